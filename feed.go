@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 )
 
@@ -47,7 +48,7 @@ func NewFeed[T any](source *Source, options FeedOptions[T]) (*Feed[T], error) {
 	}
 	f := &Feed[T]{options: options, inner: node.Feed{Feed: parsed, Fetch: options.Fetch}}
 	f.inner.CheckContent = func(content []byte) error {
-		_, err := f.decodeValue(&core.Record{Content: content}, core.OriginProvider)
+		_, err := f.decodeValue(&core.Record{Content: content}, driver.OriginProvider)
 		return err
 	}
 	return f, nil
@@ -99,10 +100,10 @@ type Value[T any] struct {
 	PublishedAt time.Time
 }
 
-func (f *Feed[T]) decodeValue(record *core.Record, origin core.Origin) (Value[T], error) {
+func (f *Feed[T]) decodeValue(record *core.Record, origin driver.Origin) (Value[T], error) {
 	// The record is shared with the protocol, so the application gets a copy.
 	value := Value[T]{Content: bytes.Clone(record.Content), Hash: hex.EncodeToString(record.Hash[:]), Version: record.Version}
-	value.Origin = [...]Origin{core.OriginPeer: OriginPeer, core.OriginProvider: OriginProvider, core.OriginStorage: OriginStorage}[origin]
+	value.Origin = [...]Origin{driver.OriginPeer: OriginPeer, driver.OriginProvider: OriginProvider, driver.OriginStorage: OriginStorage}[origin]
 	if record.PublishedAt != 0 {
 		value.PublishedAt = time.UnixMilli(record.PublishedAt)
 	}
@@ -124,7 +125,7 @@ func Get[T any](ctx context.Context, mesh *Mesh, feed *Feed[T], version uint64) 
 	if err != nil {
 		return Value[T]{}, err
 	}
-	return feed.decodeValue(record, core.OriginPeer)
+	return feed.decodeValue(record, driver.OriginPeer)
 }
 
 // FetchDirect sends one paid request from this peer, for example before an order. It does not change any subscription.
@@ -137,5 +138,5 @@ func FetchDirect[T any](ctx context.Context, mesh *Mesh, feed *Feed[T]) (Value[T
 	if feed.inner.Descriptor.Contract.IsUnversioned {
 		record.Version = uint64(time.Now().UnixMilli())
 	}
-	return feed.decodeValue(record, core.OriginProvider)
+	return feed.decodeValue(record, driver.OriginProvider)
 }

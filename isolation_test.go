@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
@@ -44,7 +44,7 @@ func TestFeedsOfOneEthCallDoNotAffectEachOther(t *testing.T) {
 			feeds = append(feeds, feed)
 		}
 		for range map[bool]int{true: 1, false: 2}[hasOverrides] {
-			_, parameters, _ := strings.Cut(string(provider.BuildBatchRequest(feeds, core.FetchRequest{}).Body), `"params":[`)
+			_, parameters, _ := strings.Cut(string(provider.BuildBatchRequest(feeds, driver.FetchRequest{}).Body), `"params":[`)
 			if transaction, _, _ := strings.Cut(parameters, `"latest"`); !hasOverrides {
 				parameters = transaction + `"latest"`
 			}
@@ -56,7 +56,7 @@ func TestFeedsOfOneEthCallDoNotAffectEachOther(t *testing.T) {
 	for index, multicall := range []string{multicall3Address, multicall3Address, "deployless"} {
 		hasOverrides = index != 0 // page-4.
 		result := requestBatch(multicall, counter, reverting, counter, counter)
-		if len(result.Items) != 4 || result.Items[1].ItemError != core.ItemErrorReverted {
+		if len(result.Items) != 4 || result.Items[1].ItemError != driver.ItemErrorReverted {
 			t.Fatalf("%s: got %+v, expected 4 items of which the second has reverted", multicall, result)
 		}
 		for _, index := range []int{0, 2, 3} {
@@ -64,7 +64,7 @@ func TestFeedsOfOneEthCallDoNotAffectEachOther(t *testing.T) {
 				t.Errorf("%s: item %d is %s, expected the result 1", multicall, index, content)
 			}
 		}
-		if result := requestBatch(multicall, counter, looping); result.Items != nil || result.ItemError == core.ItemErrorNone {
+		if result := requestBatch(multicall, counter, looping); result.Items != nil || result.ItemError == driver.ItemErrorNone {
 			t.Errorf("%s: got %+v for a call that uses up the gas, expected a batch to be halved", multicall, result)
 		}
 	}

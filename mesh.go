@@ -13,7 +13,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/proof/secp256k1"
@@ -129,8 +129,8 @@ func New(options Options) (*Mesh, error) {
 		return nil, err
 	}
 	nodeOptions := node.Options{
-		Peer: core.Options{
-			Config: core.DefaultConfig(), Namespace: options.Namespace, Proofs: m.proofs,
+		Peer: driver.Options{
+			Config: driver.DefaultConfig(), Namespace: options.Namespace, Proofs: m.proofs,
 			IsReceiveOnly: options.ReceiveOnly, HasDirectFallback: options.DirectFallback,
 		},
 		Trackers:             append([]string{}, options.Trackers...),
@@ -157,7 +157,7 @@ func New(options Options) (*Mesh, error) {
 	return m, nil
 }
 
-func (m *Mesh) queueEvent(event core.Event, feed *provider.Feed) {
+func (m *Mesh) queueEvent(event driver.Event, feed *provider.Feed) {
 	converted := Event{Type: event.Kind.String(), Version: event.Version}
 	if event.Feed != 0 {
 		converted.FeedID = fmt.Sprintf("%016x", uint64(event.Feed))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 )
 
@@ -100,8 +101,8 @@ func (s *Subscription[T]) State() State[T] {
 		// The application's functions may have taken a long time.
 		if latest := s.inner.GetState(); latest.Record == current.Record {
 			current = latest
-		} else if current.Status == core.StatusLive && !time.Now().Before(current.LiveUntil) {
-			current.Status = core.StatusExpired
+		} else if current.Status == driver.StatusLive && !time.Now().Before(current.LiveUntil) {
+			current.Status = driver.StatusExpired
 		}
 	}
 	state := State[T]{HasValue: s.value != nil, Err: cmp.Or(current.Err, s.decodeErr)}
@@ -109,11 +110,11 @@ func (s *Subscription[T]) State() State[T] {
 		state.Value = *s.value
 	}
 	switch {
-	case current.Status == core.StatusProviderRejected:
+	case current.Status == driver.StatusProviderRejected:
 		state.Status, state.Err = StatusError, cmp.Or(state.Err, errRejected)
 	case s.decodeErr != nil || current.Err != nil && !current.IsProviderErr:
 		state.Status = StatusError
-	case current.Status == core.StatusLive:
+	case current.Status == driver.StatusLive:
 		state.Status, state.LiveUntil = StatusLive, current.LiveUntil
 	case state.HasValue:
 		state.Status, state.StaleReason = StatusStale, current.Status.String()

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 )
 
@@ -71,7 +71,7 @@ func (c *channel) Read(buffer []byte) (int, error) {
 }
 
 func (c *channel) flush() {
-	for payload := range slices.Chunk(c.unsent, core.MaxPacketBytes) {
+	for payload := range slices.Chunk(c.unsent, driver.MaxPacketBytes) {
 		p := &packet{payload: payload}
 		c.inFlight = append(c.inFlight, p)
 		c.transmit(p, c.world.path.GetRoundTrip()+retransmissionMargin)

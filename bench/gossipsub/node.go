@@ -9,7 +9,7 @@ import (
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 )
@@ -80,7 +80,7 @@ func (w *world) displayMessages(ctx context.Context, n *node, feed int, subscrip
 		w.mutex.Lock()
 		n.displayedBytes += int64(len(content))
 		w.shard.Observe(&n.tab, &check.Event{
-			Time: w.getTime(), Kind: check.KindDisplay, Tab: n.index, Feed: feed, Version: version, Status: core.StatusLive, Hash: sha256.Sum256(content),
+			Time: w.getTime(), Kind: check.KindDisplay, Tab: n.index, Feed: feed, Version: version, Status: driver.StatusLive, Hash: sha256.Sum256(content),
 		})
 		w.mutex.Unlock()
 	}

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // readExampleConfig returns the configuration in docs/cli.md.
@@ -29,7 +29,7 @@ func TestConfigIsTheSameHoweverItIsSaved(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	request := expected.feeds[0].BuildRequest(core.FetchRequest{})
+	request := expected.feeds[0].BuildRequest(driver.FetchRequest{})
 	if request.URL != "https://api.example/balance/0xabc" || request.Headers[0].Value != `Bearer a"b\c` || expected.options.StateDirectory != filepath.Join("base", "state") {
 		t.Errorf("got %+v and %+v", request, expected.options)
 	}

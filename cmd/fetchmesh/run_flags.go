@@ -12,14 +12,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/htmlreport"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
-// deliveryFlagValues are the values of --delivery, indexed by core.Delivery.
-var deliveryFlagValues = []string{core.DeliveryAnnouncePull: "pull", core.DeliveryStandingPull: "push"}
+// deliveryFlagValues are the values of --delivery, indexed by driver.Delivery.
+var deliveryFlagValues = []string{driver.DeliveryAnnouncePull: "pull", driver.DeliveryStandingPull: "push"}
 
 // runFlags are the flags of every subcommand that runs a scenario.
 type runFlags struct {
@@ -29,11 +29,11 @@ type runFlags struct {
 	reportPath, tracePath string
 	htmlPath              string
 	delivery              string
-	config                core.Config
+	config                driver.Config
 }
 
 func (f *runFlags) addFlags(command *cobra.Command) {
-	f.config = core.DefaultConfig()
+	f.config = driver.DefaultConfig()
 	set := command.Flags()
 	set.IntVar(&f.tabCount, "tabs", 0, "replaces the scenario's tabs.count")
 	set.DurationVar(&f.duration, "duration", 0, "replaces the scenario's duration")
@@ -67,13 +67,13 @@ func (f *runFlags) loadScenario(command *cobra.Command, path string) (*scenario.
 }
 
 // buildConfig returns the protocol's parameters.
-func (f *runFlags) buildConfig() (core.Config, error) {
+func (f *runFlags) buildConfig() (driver.Config, error) {
 	config := f.config
 	delivery := slices.Index(deliveryFlagValues, strings.ToLower(f.delivery))
 	if delivery < 0 {
 		return config, newBadInputError(fmt.Errorf("--delivery is %q, expected one of %v", f.delivery, deliveryFlagValues))
 	}
-	config.Delivery = core.Delivery(delivery)
+	config.Delivery = driver.Delivery(delivery)
 	if err := config.Validate(); err != nil {
 		return config, newBadInputError(fmt.Errorf("--max-links or --request-budget: %w", err))
 	}

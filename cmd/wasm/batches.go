@@ -3,12 +3,12 @@
 package main
 
 import (
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
 // handleBatchResponse is HandleResponse for a request with items.
-func (d *driver) handleBatchResponse(id uint32, r *request, response provider.Response) {
+func (d *wasmDriver) handleBatchResponse(id uint32, r *request, response provider.Response) {
 	result, err := provider.ParseBatchResponse(r.items, response)
 	if err != nil {
 		d.finishRequest(id, result.GetCoreResult(), err.Error())
@@ -16,7 +16,7 @@ func (d *driver) handleBatchResponse(id uint32, r *request, response provider.Re
 	}
 	needsCheck := r.feed.Source.HasApplicationContent()
 	for index, feed := range r.items {
-		if item := result.Items[index]; item.Outcome == core.OutcomeContent {
+		if item := result.Items[index]; item.Outcome == driver.OutcomeContent {
 			_, err := verifyProof(feed, item, nil)
 			if result.FailItem(index, err); needsCheck {
 				hostAddItemCheck(feed.Descriptor.GetParameter(), viewBytes(item.Content))
@@ -41,7 +41,7 @@ func (d *driver) handleBatchResponse(id uint32, r *request, response provider.Re
 //go:wasmexport acceptItems
 func AcceptItems(nowMs float64, id uint32) {
 	d := beginCall(nowMs)
-	r := d.requests[core.RequestID(id)]
+	r := d.requests[driver.RequestID(id)]
 	if r == nil {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
@@ -20,7 +21,7 @@ type subscription struct {
 	handle uint32
 	id     core.FeedID
 	feed   *provider.Feed
-	status core.Status
+	status driver.Status
 	// isReported is false if the page does not know status, or has a new version with no lease.
 	isReported        bool
 	reportedStaleTime core.Time
@@ -48,7 +49,7 @@ func parseFeeds(document []byte, encodedParameters [][]byte) ([]*provider.Feed, 
 	return feeds, err
 }
 
-func (d *driver) findSubscription(id core.FeedID) *subscription {
+func (d *wasmDriver) findSubscription(id core.FeedID) *subscription {
 	for _, s := range d.subscriptions {
 		if s.id == id {
 			return s
@@ -67,12 +68,12 @@ func Subscribe(nowMs float64, handle uint32, restoredEpoch, restoredAgeMs float6
 	}
 }
 
-func (d *driver) addSubscription(handle uint32, restoredEpoch uint64, restoredAge time.Duration) error {
+func (d *wasmDriver) addSubscription(handle uint32, restoredEpoch uint64, restoredAge time.Duration) error {
 	feed, err := parseFeedArguments()
 	if err != nil || deferUntilVerifiable(feed) {
 		return err
 	}
-	s := &subscription{handle: handle, id: feed.Descriptor.ComputeID(d.namespace), feed: feed, status: core.StatusUnconfirmed}
+	s := &subscription{handle: handle, id: feed.Descriptor.ComputeID(d.namespace), feed: feed, status: driver.StatusUnconfirmed}
 	if existing := d.findSubscription(s.id); existing != nil && existing.handle == handle {
 		existing.feed = feed
 		return nil
@@ -103,7 +104,7 @@ func Unsubscribe(nowMs float64, handle uint32) {
 func Get(nowMs float64, handle uint32, version uint64) {
 	d := beginCall(nowMs)
 	feed, err := parseFeedArguments()
-	var id core.RequestID
+	var id driver.RequestID
 	if err == nil {
 		if deferUntilVerifiable(feed) {
 			return
@@ -117,32 +118,32 @@ func Get(nowMs float64, handle uint32, version uint64) {
 	d.gets[id] = handle
 }
 
-// CompleteGet implements core.Host.
-func (d *driver) CompleteGet(id core.RequestID, record *core.Record) {
+// CompleteGet implements driver.Host.
+func (d *wasmDriver) CompleteGet(id driver.RequestID, record *core.Record) {
 	handle := d.gets[id]
 	delete(d.gets, id)
 	if record == nil {
 		hostFailGet(handle, "")
 	} else {
-		deliverRecord(handle, record.Epoch, record, core.OriginPeer)
+		deliverRecord(handle, record.Epoch, record, driver.OriginPeer)
 	}
 }
 
-// Display implements core.Host. The page stores the record before it shows it.
-func (d *driver) Display(value core.Value) {
+// Display implements driver.Host. The page stores the record before it shows it.
+func (d *wasmDriver) Display(value driver.Value) {
 	if s := d.findSubscription(value.Feed); s != nil {
 		s.status, s.isReported = value.Status, false
 		deliverRecord(s.handle, value.Epoch, value.Record, value.Origin)
 	}
 }
 
-func deliverRecord(handle uint32, epoch uint64, record *core.Record, origin core.Origin) {
+func deliverRecord(handle uint32, epoch uint64, record *core.Record, origin driver.Origin) {
 	hostDeliverRecord(handle, float64(epoch), record.Version, record.Revision, float64(record.PublishedAt), float64(record.AsOf), uint32(origin),
 		viewBytes(record.Content), viewBytes(record.Encoded))
 }
 
-// SetStatus implements core.Host.
-func (d *driver) SetStatus(feed core.FeedID, status core.Status) {
+// SetStatus implements driver.Host.
+func (d *wasmDriver) SetStatus(feed core.FeedID, status driver.Status) {
 	if s := d.findSubscription(feed); s != nil {
 		s.status, s.isReported = status, false
 	}
@@ -150,10 +151,10 @@ func (d *driver) SetStatus(feed core.FeedID, status core.Status) {
 
 // reportFreshness gives the page each changed status and lease. With the lease,
 // the page marks a feed stale on time even if this thread stops.
-func (d *driver) reportFreshness() {
+func (d *wasmDriver) reportFreshness() {
 	for _, s := range d.subscriptions {
 		var staleTime core.Time
-		if s.status == core.StatusLive {
+		if s.status == driver.StatusLive {
 			staleTime = d.peer.GetStaleTime(s.id)
 		}
 		if s.isReported && staleTime >= s.reportedStaleTime && staleTime <= s.reportedStaleTime+2*leaseTolerance {

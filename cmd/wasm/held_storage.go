@@ -5,7 +5,7 @@ package main
 import "github.com/fetchmesh/fetchmesh/internal/core/store"
 
 // WriteHeld implements core.Storage.
-func (*driver) WriteHeld(batch *store.Batch) {
+func (*wasmDriver) WriteHeld(batch *store.Batch) {
 	for index := range batch.Deletes {
 		hostDeleteHeld(viewBytes(batch.Deletes[index][:]))
 	}

@@ -5,23 +5,23 @@ package main
 import (
 	"unsafe"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/sdp"
 )
 
 // packetBuffer receives every packet, so that the hot path allocates nothing.
-var packetBuffer [core.MaxPacketBytes]byte
+var packetBuffer [driver.MaxPacketBytes]byte
 
 //go:wasmexport getPacketAddress
 func GetPacketAddress() unsafe.Pointer { return unsafe.Pointer(&packetBuffer) }
 
 //go:wasmexport getMaxPacketBytes
-func GetMaxPacketBytes() uint32 { return core.MaxPacketBytes }
+func GetMaxPacketBytes() uint32 { return driver.MaxPacketBytes }
 
 //go:wasmexport handlePacket
 func HandlePacket(nowMs float64, link, size uint32) {
 	d := beginCall(nowMs)
-	d.peer.HandlePacket(d.now, core.LinkID(link), packetBuffer[:size])
+	d.peer.HandlePacket(d.now, driver.LinkID(link), packetBuffer[:size])
 }
 
 // HandleDescription takes the local SDP as its argument.
@@ -32,37 +32,39 @@ func HandleDescription(nowMs float64, link uint32) {
 	description, err := sdp.Compact(string(arguments[0]))
 	if err != nil {
 		hostReportError("cannot use this browser's connection description: " + err.Error())
-		d.failLink(core.LinkID(link))
+		d.failLink(driver.LinkID(link))
 		return
 	}
-	d.peer.HandleDescription(d.now, core.LinkID(link), description)
+	d.peer.HandleDescription(d.now, driver.LinkID(link), description)
 }
 
 //go:wasmexport handleLinkOpen
 func HandleLinkOpen(nowMs float64, link uint32) {
 	d := beginCall(nowMs)
-	d.peer.HandleLinkOpen(d.now, core.LinkID(link))
+	d.peer.HandleLinkOpen(d.now, driver.LinkID(link))
 }
 
 //go:wasmexport handleLinkClosed
 func HandleLinkClosed(nowMs float64, link uint32) {
 	d := beginCall(nowMs)
-	d.peer.HandleLinkClosed(d.now, core.LinkID(link))
+	d.peer.HandleLinkClosed(d.now, driver.LinkID(link))
 }
 
-func (d *driver) failLink(link core.LinkID) {
+func (d *wasmDriver) failLink(link driver.LinkID) {
 	d.CloseLink(link)
 	d.deferred = append(d.deferred, func() { d.peer.HandleLinkClosed(d.now, link) })
 }
 
-// Send implements core.Host.
-func (d *driver) Send(link core.LinkID, packet []byte) { hostSend(uint32(link), viewBytes(packet)) }
+// Send implements driver.Host.
+func (d *wasmDriver) Send(link driver.LinkID, packet []byte) {
+	hostSend(uint32(link), viewBytes(packet))
+}
 
-// CreateOffer implements core.Host.
-func (d *driver) CreateOffer(link core.LinkID) { hostOpenLink(uint32(link), "") }
+// CreateOffer implements driver.Host.
+func (d *wasmDriver) CreateOffer(link driver.LinkID) { hostOpenLink(uint32(link), "") }
 
-// AcceptOffer implements core.Host.
-func (d *driver) AcceptOffer(link core.LinkID, offer []byte) {
+// AcceptOffer implements driver.Host.
+func (d *wasmDriver) AcceptOffer(link driver.LinkID, offer []byte) {
 	if text, err := sdp.Expand(offer); err == nil {
 		hostOpenLink(uint32(link), text)
 	} else {
@@ -70,8 +72,8 @@ func (d *driver) AcceptOffer(link core.LinkID, offer []byte) {
 	}
 }
 
-// AcceptAnswer implements core.Host.
-func (d *driver) AcceptAnswer(link core.LinkID, answer []byte) {
+// AcceptAnswer implements driver.Host.
+func (d *wasmDriver) AcceptAnswer(link driver.LinkID, answer []byte) {
 	if text, err := sdp.Expand(answer); err == nil {
 		hostAcceptAnswer(uint32(link), text)
 	} else {
@@ -79,8 +81,8 @@ func (d *driver) AcceptAnswer(link core.LinkID, answer []byte) {
 	}
 }
 
-// CloseLink implements core.Host.
-func (d *driver) CloseLink(link core.LinkID) { hostCloseLink(uint32(link)) }
+// CloseLink implements driver.Host.
+func (d *wasmDriver) CloseLink(link driver.LinkID) { hostCloseLink(uint32(link)) }
 
 //go:wasmimport fetchmesh send
 func hostSend(link uint32, packet string)

@@ -15,11 +15,12 @@ import (
 	"unsafe"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
 )
 
-// driver implements core.Host with the Worker's imports.
-type driver struct {
+// wasmDriver implements driver.Host with the Worker's imports.
+type wasmDriver struct {
 	peer      *core.Peer
 	namespace string
 	now       core.Time
@@ -27,14 +28,14 @@ type driver struct {
 	deferred []func()
 
 	subscriptions []*subscription
-	requests      map[core.RequestID]*request
+	requests      map[driver.RequestID]*request
 	// gets maps a pending Get to the page's id for it.
-	gets     map[core.RequestID]uint32
+	gets     map[driver.RequestID]uint32
 	trackers trackerGroup
 }
 
 var (
-	instance  = driver{requests: map[core.RequestID]*request{}, gets: map[core.RequestID]uint32{}}
+	instance  = wasmDriver{requests: map[driver.RequestID]*request{}, gets: map[driver.RequestID]uint32{}}
 	arguments [][]byte
 )
 
@@ -55,12 +56,12 @@ func toMilliseconds(duration time.Duration) float64 {
 	return float64(duration) / float64(time.Millisecond)
 }
 
-func (d *driver) advanceClock(nowMs float64) {
+func (d *wasmDriver) advanceClock(nowMs float64) {
 	d.now = max(d.now, core.Time(nowMs*float64(time.Millisecond)))
 }
 
 // beginCall advances the clock. If the Worker was paused past the deadline, the timer runs first.
-func beginCall(nowMs float64) *driver {
+func beginCall(nowMs float64) *wasmDriver {
 	d := &instance
 	d.advanceClock(nowMs)
 	if d.now >= d.peer.NextDeadline() {
@@ -77,8 +78,8 @@ func Start(nowMs, wallMs float64, device, trackerCount uint32, isMobile, isRecei
 	d.namespace = string(arguments[0])
 	d.advanceClock(nowMs)
 	var err error
-	d.peer, err = core.NewPeer(d.now, core.Options{
-		Config:            core.DefaultConfig(),
+	d.peer, err = core.NewPeer(d.now, driver.Options{
+		Config:            driver.DefaultConfig(),
 		Storage:           d,
 		Proofs:            proofs,
 		Namespace:         d.namespace,
@@ -157,8 +158,8 @@ func ReadStats(nowMs float64) {
 		float64(stats.DisplayCount), float64(stats.SharedDisplayCount), float64(stats.SentBytes), float64(stats.ReceivedBytes))
 }
 
-// ReportEvent implements core.Host.
-func (d *driver) ReportEvent(event core.Event) {
+// ReportEvent implements driver.Host.
+func (d *wasmDriver) ReportEvent(event driver.Event) {
 	var handle uint32
 	if s := d.findSubscription(event.Feed); s != nil {
 		handle = s.handle

@@ -4,6 +4,7 @@ package main
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
@@ -38,10 +39,10 @@ func deferUntilVerifiable(feed *provider.Feed) bool {
 }
 
 // verifyProof fails a result with an invalid proof. The core checks that too, but cannot explain a failure.
-func verifyProof(feed *provider.Feed, result core.FetchResult, err error) (core.FetchResult, error) {
+func verifyProof(feed *provider.Feed, result driver.FetchResult, err error) (driver.FetchResult, error) {
 	if err == nil && feed.Descriptor.Proof != nil {
 		if err = feed.VerifySignature(result, proofs); err != nil {
-			result = core.FetchResult{Outcome: core.OutcomeFailed}
+			result = driver.FetchResult{Outcome: driver.OutcomeFailed}
 		}
 	}
 	return result, err
@@ -65,7 +66,7 @@ func BuildDirectRequest(_ float64) {
 	if feeds, err := parseFeeds(arguments[0], arguments[1:]); err != nil {
 		hostFailDirect(err.Error(), true)
 	} else if !deferUntilVerifiable(feeds[0]) {
-		sendRequest(0, 0, provider.BuildBatchRequest(feeds, core.FetchRequest{}))
+		sendRequest(0, 0, provider.BuildBatchRequest(feeds, driver.FetchRequest{}))
 	}
 }
 
@@ -83,9 +84,9 @@ func VerifyDirectResponse(_ float64) {
 			result, err = verifyProof(feed, batch.Items[index], batch.ItemErrors[index])
 		}
 		if err != nil {
-			hostFailDirect(err.Error(), result.Outcome == core.OutcomeRejected)
+			hostFailDirect(err.Error(), result.Outcome == driver.OutcomeRejected)
 		} else {
-			deliverRecord(0, 0, &core.Record{Version: result.Version, PublishedAt: result.PublishedAt, Content: result.Content}, core.OriginProvider)
+			deliverRecord(0, 0, &core.Record{Version: result.Version, PublishedAt: result.PublishedAt, Content: result.Content}, driver.OriginProvider)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
@@ -15,7 +16,7 @@ type request struct {
 	feed   *provider.Feed
 	stream *provider.Stream
 	// unchecked is the result whose content the page is checking.
-	unchecked *core.FetchResult
+	unchecked *driver.FetchResult
 	// receivedAt is when unchecked arrived.
 	receivedAt core.Time
 	// items is set for a batch, and checkedIndexes has those of its items that the page is checking.
@@ -26,15 +27,15 @@ type request struct {
 	sendNext   func()
 }
 
-// Preconnect implements core.Host.
-func (d *driver) Preconnect(feed core.FeedID) {
+// Preconnect implements driver.Host.
+func (d *wasmDriver) Preconnect(feed core.FeedID) {
 	if s := d.findSubscription(feed); s != nil {
 		hostPreconnect(s.handle)
 	}
 }
 
-// Fetch implements core.Host.
-func (d *driver) Fetch(fetch core.FetchRequest) {
+// Fetch implements driver.Host.
+func (d *wasmDriver) Fetch(fetch driver.FetchRequest) {
 	s := d.findSubscription(fetch.Feed)
 	if s == nil {
 		panic("the core fetched a feed that is not subscribed")
@@ -62,8 +63,8 @@ func sendRequest(id, handle uint32, built provider.Request) {
 	hostFetch(id, handle, built.Method, built.URL, strings.Join(lines, "\n"), viewBytes(built.Body), built.IsStream)
 }
 
-// CancelFetch implements core.Host.
-func (d *driver) CancelFetch(id core.RequestID) {
+// CancelFetch implements driver.Host.
+func (d *wasmDriver) CancelFetch(id driver.RequestID) {
 	delete(d.requests, id)
 	hostFinishFetch(uint32(id), "")
 }
@@ -97,27 +98,27 @@ func parseHeaders(text []byte) []provider.Header {
 func HandleResponse(nowMs float64, id, status uint32) {
 	d := beginCall(nowMs)
 	response := provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]}
-	if r := d.requests[core.RequestID(id)]; r != nil && len(r.items) > 0 {
+	if r := d.requests[driver.RequestID(id)]; r != nil && len(r.items) > 0 {
 		d.handleBatchResponse(id, r, response)
 		return
 	} else if r != nil && r.chainCheck != nil {
 		d.handleChainResponse(id, r, response)
 		return
 	}
-	d.advanceRequest(id, func(r *request) (core.FetchResult, error) {
+	d.advanceRequest(id, func(r *request) (driver.FetchResult, error) {
 		result, err := r.feed.ParseResponse(response)
 		return verifyProof(r.feed, result, err)
 	})
 }
 
 // handleChainResponse is HandleResponse for a check of the chain.
-func (d *driver) handleChainResponse(id uint32, r *request, response provider.Response) {
+func (d *wasmDriver) handleChainResponse(id uint32, r *request, response provider.Response) {
 	if result, err := r.feed.ParseChainResponse(*r.chainCheck, response); err != nil {
 		d.finishRequest(id, result, err.Error())
 		return
 	}
-	if r.chainCheck = nil; !d.peer.AdmitExtraRequest(d.now, core.RequestID(id)) {
-		d.finishRequest(id, core.FetchResult{Outcome: core.OutcomeFailed}, "the check of chainId has used the last request of maxRequestsPerMinute")
+	if r.chainCheck = nil; !d.peer.AdmitExtraRequest(d.now, driver.RequestID(id)) {
+		d.finishRequest(id, driver.FetchResult{Outcome: driver.OutcomeFailed}, "the check of chainId has used the last request of maxRequestsPerMinute")
 		return
 	}
 	r.sendNext()
@@ -127,14 +128,14 @@ func (d *driver) handleChainResponse(id uint32, r *request, response provider.Re
 //
 //go:wasmexport countRedirect
 func CountRedirect(nowMs float64, id uint32) {
-	beginCall(nowMs).peer.CountExtraRequest(core.RequestID(id))
+	beginCall(nowMs).peer.CountExtraRequest(driver.RequestID(id))
 }
 
 // HandleStreamLine takes the arguments headers and line. An empty line is the end of the body.
 //
 //go:wasmexport handleStreamLine
 func HandleStreamLine(nowMs float64, id uint32) {
-	beginCall(nowMs).advanceRequest(id, func(r *request) (core.FetchResult, error) {
+	beginCall(nowMs).advanceRequest(id, func(r *request) (driver.FetchResult, error) {
 		if r.stream == nil {
 			r.stream = r.feed.NewStream(parseHeaders(arguments[0]))
 		}
@@ -145,8 +146,8 @@ func HandleStreamLine(nowMs float64, id uint32) {
 	})
 }
 
-func (d *driver) advanceRequest(id uint32, parse func(*request) (core.FetchResult, error)) {
-	r := d.requests[core.RequestID(id)]
+func (d *wasmDriver) advanceRequest(id uint32, parse func(*request) (driver.FetchResult, error)) {
+	r := d.requests[driver.RequestID(id)]
 	if r == nil || r.unchecked != nil {
 		return
 	}
@@ -154,8 +155,8 @@ func (d *driver) advanceRequest(id uint32, parse func(*request) (core.FetchResul
 	case err != nil:
 		d.finishRequest(id, result, err.Error())
 	case result.IsHeartbeat:
-		d.peer.HandleFetchResult(d.now, core.RequestID(id), result)
-	case result.Outcome == core.OutcomeContent:
+		d.peer.HandleFetchResult(d.now, driver.RequestID(id), result)
+	case result.Outcome == driver.OutcomeContent:
 		r.unchecked, r.receivedAt = &result, d.now
 		hostCheckContent(id, viewBytes(result.Content))
 	default:
@@ -168,7 +169,7 @@ func (d *driver) advanceRequest(id uint32, parse func(*request) (core.FetchResul
 //go:wasmexport acceptContent
 func AcceptContent(nowMs float64, id uint32) {
 	d := beginCall(nowMs)
-	if r := d.requests[core.RequestID(id)]; r != nil {
+	if r := d.requests[driver.RequestID(id)]; r != nil {
 		r.unchecked.ValidationTime = d.now - r.receivedAt
 		d.finishRequest(id, *r.unchecked, "")
 	}
@@ -179,20 +180,20 @@ func AcceptContent(nowMs float64, id uint32) {
 //go:wasmexport failRequest
 func FailRequest(nowMs float64, id uint32, isOversized bool) {
 	d := beginCall(nowMs)
-	if r := d.requests[core.RequestID(id)]; r != nil && len(r.items) > 0 && isOversized {
-		d.finishRequest(id, core.FetchResult{Outcome: core.OutcomeRejected, ItemError: core.ItemErrorOversized}, string(arguments[0]))
+	if r := d.requests[driver.RequestID(id)]; r != nil && len(r.items) > 0 && isOversized {
+		d.finishRequest(id, driver.FetchResult{Outcome: driver.OutcomeRejected, ItemError: driver.ItemErrorOversized}, string(arguments[0]))
 	} else if r != nil {
-		d.finishRequest(id, core.FetchResult{Outcome: core.OutcomeFailed}, string(arguments[0]))
+		d.finishRequest(id, driver.FetchResult{Outcome: driver.OutcomeFailed}, string(arguments[0]))
 	}
 }
 
-func (d *driver) finishRequest(id uint32, result core.FetchResult, message string) {
-	if r := d.requests[core.RequestID(id)]; r != nil && r.chainCheck != nil {
+func (d *wasmDriver) finishRequest(id uint32, result driver.FetchResult, message string) {
+	if r := d.requests[driver.RequestID(id)]; r != nil && r.chainCheck != nil {
 		r.feed.HandleChainFailure(*r.chainCheck, result.Outcome)
 	}
-	delete(d.requests, core.RequestID(id))
+	delete(d.requests, driver.RequestID(id))
 	hostFinishFetch(id, message)
-	d.peer.HandleFetchResult(d.now, core.RequestID(id), result)
+	d.peer.HandleFetchResult(d.now, driver.RequestID(id), result)
 }
 
 //go:wasmimport fetchmesh preconnect

@@ -5,7 +5,7 @@ package main
 import (
 	"slices"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
 )
 
@@ -31,8 +31,8 @@ type trackerSocket struct {
 	peerCount, failureCount int
 }
 
-// ConnectTracker implements core.Host.
-func (d *driver) ConnectTracker() {
+// ConnectTracker implements driver.Host.
+func (d *wasmDriver) ConnectTracker() {
 	d.DisconnectTracker()
 	for index := range d.trackers.sockets {
 		d.trackers.sockets[index].isDialing = true
@@ -40,21 +40,21 @@ func (d *driver) ConnectTracker() {
 	hostConnectTrackers()
 }
 
-// DisconnectTracker implements core.Host.
-func (d *driver) DisconnectTracker() {
+// DisconnectTracker implements driver.Host.
+func (d *wasmDriver) DisconnectTracker() {
 	clear(d.trackers.sockets)
 	d.trackers = trackerGroup{codec: d.trackers.codec, sockets: d.trackers.sockets, offerOrigins: map[[2]uint64]int{}}
 	hostDisconnectTrackers()
 }
 
 // AnnounceToTracker announces on every tracker, and divides offers among them: an offer can be answered only once.
-func (d *driver) AnnounceToTracker(offers []core.Signal) {
+func (d *wasmDriver) AnnounceToTracker(offers []driver.Signal) {
 	g := &d.trackers
 	g.hasAnnounced = true
 	if !slices.ContainsFunc(g.sockets, func(s trackerSocket) bool { return s.isOpen }) {
 		return
 	}
-	shares := make([][]core.Signal, len(g.sockets))
+	shares := make([][]driver.Signal, len(g.sockets))
 	for len(offers) > 0 {
 		if g.nextSocket = (g.nextSocket + 1) % len(g.sockets); g.sockets[g.nextSocket].isOpen {
 			shares[g.nextSocket], offers = append(shares[g.nextSocket], offers[0]), offers[1:]
@@ -65,15 +65,15 @@ func (d *driver) AnnounceToTracker(offers []core.Signal) {
 	}
 }
 
-func (g *trackerGroup) announce(index int, offers []core.Signal) {
+func (g *trackerGroup) announce(index int, offers []driver.Signal) {
 	if socket := &g.sockets[index]; socket.isOpen {
 		socket.isAwaitingCount = true
 		hostSendToTracker(uint32(index), viewBytes(g.codec.EncodeAnnounce(offers)))
 	}
 }
 
-// AnswerThroughTracker implements core.Host.
-func (d *driver) AnswerThroughTracker(answer core.Signal) {
+// AnswerThroughTracker implements driver.Host.
+func (d *wasmDriver) AnswerThroughTracker(answer driver.Signal) {
 	g := &d.trackers
 	origin, hasOrigin := g.offerOrigins[[2]uint64{uint64(answer.Peer), answer.OfferID}]
 	for index, socket := range g.sockets {
@@ -144,7 +144,7 @@ func HandleTrackerTimeout(nowMs float64) { beginCall(nowMs).reportTrackerProgres
 // reportTrackerProgress reports the open connection or the highest count, once
 // every tracker has responded or the wait has timed out. Without that wait, a
 // tracker that has just restarted would tell the peer that it is alone.
-func (d *driver) reportTrackerProgress(hasTimedOut bool) {
+func (d *wasmDriver) reportTrackerProgress(hasTimedOut bool) {
 	g := &d.trackers
 	isOpen, isComplete, peerCount := false, true, 0
 	for _, socket := range g.sockets {

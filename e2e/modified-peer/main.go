@@ -17,6 +17,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh"
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
@@ -51,7 +52,7 @@ func main() {
 		log.Fatal("expected one argument, the configuration in JSON")
 	}
 	exitOnError(json.Unmarshal([]byte(os.Args[1]), &config))
-	peer, err := node.New(node.Options{Peer: core.Options{Config: core.DefaultConfig(), Namespace: config.Namespace}, Trackers: config.Trackers})
+	peer, err := node.New(node.Options{Peer: driver.Options{Config: driver.DefaultConfig(), Namespace: config.Namespace}, Trackers: config.Trackers})
 	exitOnError(err)
 	feeds := map[core.FeedID]*modifiedFeed{}
 	var subscribed []node.Feed
@@ -71,7 +72,7 @@ func main() {
 			}
 		}()
 	}
-	peer.SetFaults(core.Faults{RewriteRecord: func(id core.FeedID, encoded []byte) []byte {
+	peer.SetFaults(driver.Faults{RewriteRecord: func(id core.FeedID, encoded []byte) []byte {
 		original, err := record.Decode(encoded)
 		if err != nil || feeds[id] == nil {
 			return encoded
@@ -103,7 +104,7 @@ func (f *modifiedFeed) declareFeed(id string) node.Feed {
 }
 
 func (f *modifiedFeed) fetchSubstitute(feed node.Feed) {
-	result, err := feed.Request(context.Background(), core.FetchRequest{}, nil)
+	result, err := feed.Request(context.Background(), driver.FetchRequest{}, nil)
 	exitOnError(err)
 	f.substitute.Store(&core.Record{
 		Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf,

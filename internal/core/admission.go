@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -27,14 +28,14 @@ const (
 // acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
 func (p *Peer) acceptsLeaf(isUrgent bool) bool {
 	return p.role == roleRouter && !p.isCongested() && !p.transport.IsSlow() &&
-		p.roles.admissionDebtUntil-p.now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.isMeshGrowing())
+		p.roles.admissionDebtUntil-p.env.Now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.isMeshGrowing())
 }
 
 // countWaitingTabs returns the tracker's count, if that is recent and far above the routers that stay there.
 // An estimate that is too low sends all routers there, so frequent offers must confirm that the members wait.
 func (p *Peer) countWaitingTabs() int {
 	t := &p.join.tracker
-	if p.now-t.GetCountTime() < lingerInterval+joinInterval && p.now-p.join.newcomerOfferAt[1] < lingerInterval && bootstrap.IsCrowded(t.GetMemberCount(), p.estimateTabCount()) {
+	if p.env.Now-t.GetCountTime() < lingerInterval+joinInterval && p.env.Now-p.join.newcomerOfferAt[1] < lingerInterval && bootstrap.IsCrowded(t.GetMemberCount(), p.estimateTabCount()) {
 		return t.GetMemberCount()
 	}
 	return 0
@@ -42,19 +43,19 @@ func (p *Peer) countWaitingTabs() int {
 
 // needsDeferral reports whether this router's neighborhood grows fast, or is about to.
 func (p *Peer) needsDeferral() bool {
-	return p.isMeshGrowing() || (p.now < p.roles.backlogUntil && float64(p.roles.waitingCount) > growthLag*p.estimatePeerCount())
+	return p.isMeshGrowing() || (p.env.Now < p.roles.backlogUntil && float64(p.roles.waitingCount) > growthLag*p.estimatePeerCount())
 }
 
 // isNeighborhoodGrowing is isMeshGrowing for a router that may be too new to have joining neighbors of its own.
 func (p *Peer) isNeighborhoodGrowing() bool {
-	return p.isMeshGrowing() || (p.now-p.roles.changedAt < establishedAge && p.doRoutersNeedDeferral())
+	return p.isMeshGrowing() || (p.env.Now-p.roles.changedAt < establishedAge && p.doRoutersNeedDeferral())
 }
 
 // doRoutersNeedDeferral reports whether at least half of the neighboring routers do.
 func (p *Peer) doRoutersNeedDeferral() bool {
 	deferringCount, routers := 0, p.table.ListRouters()
 	for _, r := range routers {
-		deferringCount += compareBools(r.Link.needsDeferral, false)
+		deferringCount += driver.CompareBools(r.Link.needsDeferral, false)
 	}
 	return 2*deferringCount >= len(routers)
 }
@@ -70,7 +71,7 @@ func (p *Peer) reviewDeferral() {
 			}
 		}
 	}
-	if p.join.isDeferring && (!p.doRoutersNeedDeferral() || p.now-p.join.joinedAt > maxDeferral) {
+	if p.join.isDeferring && (!p.doRoutersNeedDeferral() || p.env.Now-p.join.joinedAt > maxDeferral) {
 		p.join.isDeferring, p.table.hasChanged = false, true
 	}
 }
@@ -80,10 +81,10 @@ func (p *Peer) noteWaitingTabs(count int) {
 		return
 	}
 	// Counts are up to several seconds old, so in a growing crowd the highest is the latest.
-	if r := &p.roles; count > r.waitingCount || p.now-r.waitingCountAt > tickInterval {
-		r.waitingCount, r.waitingCountAt = count, p.now
+	if r := &p.roles; count > r.waitingCount || p.env.Now-r.waitingCountAt > driver.TickInterval {
+		r.waitingCount, r.waitingCountAt = count, p.env.Now
 	}
-	p.roles.backlogUntil = p.now + 2*p.getFindTimeout()
+	p.roles.backlogUntil = p.env.Now + 2*p.getFindTimeout()
 }
 
 func (p *Peer) noteAdmission() {
@@ -91,7 +92,7 @@ func (p *Peer) noteAdmission() {
 	if p.needsDeferral() {
 		cost /= 2
 	}
-	p.roles.admissionDebtUntil = max(p.roles.admissionDebtUntil, p.now) + cost
+	p.roles.admissionDebtUntil = max(p.roles.admissionDebtUntil, p.env.Now) + cost
 }
 
 // countLinksKeptForLeaves returns the links that a router's trees must leave free for its part of the leaves.
@@ -108,7 +109,7 @@ func (p *Peer) selectRoomyRouter(path []PeerID) (best *link) {
 	if len(routers) == 0 {
 		return nil
 	}
-	for offset, index := p.drawIndex(len(routers)), 0; index < len(routers) && count < walkChoiceCount; index++ {
+	for offset, index := p.env.DrawIndex(len(routers)), 0; index < len(routers) && count < walkChoiceCount; index++ {
 		if r := routers[(offset+index)%len(routers)]; !r.IsAvoided && !slices.Contains(path, r.Peer) {
 			if count++; best == nil || r.Link.load.GetRoom() > best.load.GetRoom() {
 				best = r.Link

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -19,7 +20,9 @@ func checkAlternatingContent(t *testing.T, contract Contract) {
 			n.after(2*time.Second+time.Duration(n.random.Int64N(int64(10*time.Second))), change)
 		}
 		change()
-		n.respond = func(*Descriptor) FetchResult { return FetchResult{Content: fmt.Append(nil, changeCount%2)} }
+		n.respond = func(*Descriptor) driver.FetchResult {
+			return driver.FetchResult{Content: fmt.Append(nil, changeCount%2)}
+		}
 		n.subscribeAll(&Descriptor{Source: "alternating", Name: "a", Contract: contract})
 		n.run(20 * time.Minute)
 		for index, at := range n.requestTimes[1:] {

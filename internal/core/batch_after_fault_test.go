@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -50,7 +51,7 @@ func TestRedirectedBatchOfSeveralFeedsIsNotPaced(t *testing.T) {
 		s := newBatchedSource(n, test.contract, test.feedCount)
 		s.hasClock = true
 		for _, tab := range n.tabs {
-			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				for _, q := range tab.peer.fetcher.requests {
 					for range test.hopCount {
 						tab.peer.CountExtraRequest(q.id)

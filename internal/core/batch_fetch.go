@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -63,12 +64,12 @@ func (p *Peer) selectBatch(group *feed) *batchRequest {
 			p.postponeRestoredItem(group, item)
 		} else if !item.HasKnownVersion() {
 			// No member has accepted it, so it gives up its slot until its root enrolls it again.
-			table.Withdraw(item.Feed, p.now)
+			table.Withdraw(item.Feed, p.env.Now)
 		}
 	}
 	selected := &batchRequest{source: source.id, share: p.getElectionShare(group)}
 	selected.items = table.Select(&batch.Request{
-		SentAt: p.now, ArrivesAt: p.now + p.getLead(group), Share: selected.share, Limit: group.descriptor.Batch.Limit,
+		SentAt: p.env.Now, ArrivesAt: p.env.Now + p.getLead(group), Share: selected.share, Limit: group.descriptor.Batch.Limit,
 		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group), IsInDebt: p.isGroupInDebt(group),
 	})
 	for _, item := range selected.items {
@@ -88,7 +89,7 @@ func (p *Peer) resolveItem(source *feed, item *batch.Item) *Descriptor {
 	}
 	// The feed's watchers may declare other intervals. They are part of its id.
 	descriptor := *resolved
-	if descriptor.Contract = item.Contract; !batch.IsSameSource(&descriptor, source.descriptor) || descriptor.ComputeID(p.options.Namespace) != item.Feed {
+	if descriptor.Contract = item.Contract; !batch.IsSameSource(&descriptor, source.descriptor) || descriptor.ComputeID(p.env.Options.Namespace) != item.Feed {
 		return nil
 	}
 	return &descriptor
@@ -99,17 +100,17 @@ func (p *Peer) resolveItem(source *feed, item *batch.Item) *Descriptor {
 func (p *Peer) countUnseenRequests(group *feed) int {
 	e, own := group.election, group.membership
 	if !own.isAlone && e.repliedAt < e.group.resultAt && e.answeredAt <= e.group.resultAt {
-		own.renewAt = min(own.renewAt, p.now+tickInterval)
+		own.renewAt = min(own.renewAt, p.env.Now+driver.TickInterval)
 		return schedule.MaxRequestsPerVersion - 2
 	}
-	aheadCount := slices.IndexFunc(e.shortlist.ListMembers(), func(m election.Member) bool { return m.Peer == p.id })
-	return max(aheadCount-int((p.now-own.attemptAt)/(silenceSteps*p.getStep())), 0)
+	aheadCount := slices.IndexFunc(e.shortlist.ListMembers(), func(m election.Member) bool { return m.Peer == p.env.ID })
+	return max(aheadCount-int((p.env.Now-own.attemptAt)/(silenceSteps*p.getStep())), 0)
 }
 
 // isRoundIrregular is batch.Request.IsIrregular for this member's next request.
 func (p *Peer) isRoundIrregular(group *feed) bool {
 	e := group.election
-	return !group.membership.isAlone && (!e.shortlist.IsFirst(p.id) || group.lacksTable() || e.isUnconfirmed() || p.now > e.getDueTime()+p.getStep())
+	return !group.membership.isAlone && (!e.shortlist.IsFirst(p.env.ID) || group.lacksTable() || e.isUnconfirmed() || p.env.Now > e.getDueTime()+p.getStep())
 }
 
 // listTags returns nil if b is.
@@ -137,12 +138,12 @@ func getTags(r *wire.Reader) (tags []batch.Tag) {
 }
 
 // startBatch counts q in the peer's own ledger, and returns it as the driver gets it.
-func (p *Peer) startBatch(q *request) FetchRequest {
-	q.feed.election.group.ownLedger.AddRequest(q.ledgerID, p.now, 1)
+func (p *Peer) startBatch(q *request) driver.FetchRequest {
+	q.feed.election.group.ownLedger.AddRequest(q.ledgerID, p.env.Now, 1)
 	p.endFirstRequests(q.feed)
-	fetch := FetchRequest{ID: q.id, Feed: q.batch.source}
+	fetch := driver.FetchRequest{ID: q.id, Feed: q.batch.source}
 	for _, item := range q.batch.items {
-		fetch.Items = append(fetch.Items, FetchItem{Feed: item.Feed, Parameter: item.Parameter})
+		fetch.Items = append(fetch.Items, driver.FetchItem{Feed: item.Feed, Parameter: item.Parameter})
 	}
 	return fetch
 }
@@ -153,36 +154,36 @@ type itemOutcome struct {
 	// view is set if the response had the feed's latest record, which is then view.election.record.
 	view           *feed
 	isNew, isFirst bool
-	failure        Status
-	itemError      ItemError
+	failure        driver.Status
+	itemError      driver.ItemError
 }
 
 // completeBatch is completeFetch for a group. It sends the next round to the holders and the other members, each feed's record to its root, and then the table.
-func (p *Peer) completeBatch(q *request, result *FetchResult) {
+func (p *Peer) completeBatch(q *request, result *driver.FetchResult) {
 	group, e := q.feed, q.feed.election
 	o := p.buildObservation(q, result)
 	p.endRequest(q)
 	answer := &batch.Answer{
 		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: max(q.batch.share, p.getElectionShare(group)), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
 	}
-	answer.Date, answer.MayHaveDuplicates = result.Date, !group.isLocalGroup() && p.now-p.share.reducedAt < mergeSettleTime
+	answer.Date, answer.MayHaveDuplicates = result.Date, !group.isLocalGroup() && p.env.Now-p.share.reducedAt < mergeSettleTime
 	var outcomes []itemOutcome
 	ownUpdateCount := 0
 	switch {
-	case result.Outcome == OutcomeRejected && result.ItemError != ItemErrorNone:
-		o.outcome = OutcomeContent
+	case result.Outcome == driver.OutcomeRejected && result.ItemError != driver.ItemErrorNone:
+		o.outcome = driver.OutcomeContent
 		if culprit := batch.Bisect(q.batch.items, answer); culprit != nil {
 			outcomes = append(outcomes, p.failItem(group, culprit, result, answer))
 		}
-	case result.Outcome == OutcomeContent && len(result.Items) == len(q.batch.items):
-		result.isOutdated = e.group.table.ObserveVersions(q.batch.listReadings(result), p.now)
+	case result.Outcome == driver.OutcomeContent && len(result.Items) == len(q.batch.items):
+		result.IsOutdated = e.group.table.ObserveVersions(q.batch.listReadings(result), p.env.Now)
 		outage := e.group.table.FindOutage()
 		for index, item := range q.batch.items {
 			outcome := p.observeItem(q, index, result, &o, answer)
-			if outcome.view != nil && item.NoteOwnResponse(outcome.view.election.record, p.now) {
+			if outcome.view != nil && item.NoteOwnResponse(outcome.view.election.record, p.env.Now) {
 				ownUpdateCount++
 			}
-			if outcome.itemError == ItemErrorInvalid && item.Plan.GetFailureCount() <= election.ShortlistSize && !group.isLocalGroup() {
+			if outcome.itemError == driver.ItemErrorInvalid && item.Plan.GetFailureCount() <= election.ShortlistSize && !group.isLocalGroup() {
 				o.batch.hasRefusedItem = true
 			}
 			outcomes = append(outcomes, outcome)
@@ -190,14 +191,14 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 		e.group.table.SettleExcess(answer)
 		e.group.table.EndOutage(outage, answer)
 	default:
-		if !o.hasFailed() || o.outcome > OutcomeRejected {
-			o.outcome = OutcomeFailed
+		if !o.hasFailed() || o.outcome > driver.OutcomeRejected {
+			o.outcome = driver.OutcomeFailed
 		}
 		batch.FailRequest(q.batch.items, answer, o.hasTimedOut)
 	}
 	e.group.table.CountUnseenRequests(answer)
 	e.group.ownLedger.SettleBatch(q.ledgerID, o.servedAt, ownUpdateCount, group.descriptor.Contract.MinInterval)
-	e.group.resultAt, o.batch.digest = p.now, e.group.table.ComputeDigest()|1
+	e.group.resultAt, o.batch.digest = p.env.Now, e.group.table.ComputeDigest()|1
 	p.updateCooldown(q, &o)
 	volunteerAt := group.volunteerAt
 	// The result is one packet, which the other members wait for.
@@ -211,9 +212,9 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 		p.moveSurplusItems(group, outcomes)
 		p.sendTable(group)
 	}
-	if o.hasFailed() && (e.failure != StatusLive || group.isLocalGroup()) {
+	if o.hasFailed() && (e.failure != driver.StatusLive || group.isLocalGroup()) {
 		for _, item := range q.batch.items {
-			p.sendItemMessage(group, item.Feed, itemMessage{failure: o.getFailureStatus(), retryDelay: e.getDueTime() - p.now})
+			p.sendItemMessage(group, item.Feed, itemMessage{failure: o.getFailureStatus(), retryDelay: e.getDueTime() - p.env.Now})
 		}
 	}
 }
@@ -232,20 +233,20 @@ func (p *Peer) buildItemView(group *feed, item *batch.Item, descriptor *Descript
 }
 
 // observeItem applies the rules of unbatched feeds to one item of a response. whole is the observation of the request.
-func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *observation, answer *batch.Answer) itemOutcome {
+func (p *Peer) observeItem(q *request, index int, result *driver.FetchResult, whole *observation, answer *batch.Answer) itemOutcome {
 	group, item, part := q.feed, q.batch.items[index], result.Items[index]
-	if part.Outcome != OutcomeContent {
+	if part.Outcome != driver.OutcomeContent {
 		return p.failItem(group, item, &part, answer)
 	}
-	part.Age, part.HasAge, part.MaxAge, part.Date, part.isOutdated = result.Age, result.HasAge, result.MaxAge, result.Date, result.isOutdated
+	part.Age, part.HasAge, part.MaxAge, part.Date, part.IsOutdated = result.Age, result.HasAge, result.MaxAge, result.Date, result.IsOutdated
 	if q.batch.descriptors[index].IsSigned() {
-		item.DropUnconfirmed(part.Version, part.PublishedAt, p.getWallClock(), p.now)
+		item.DropUnconfirmed(part.Version, part.PublishedAt, p.env.GetWallClock(), p.env.Now)
 	}
 	view, o := p.buildItemView(group, item, q.batch.descriptors[index], part.Content), *whole
 	previous := view.election.round
 	current, isValid := p.judgeResult(&request{feed: view, sentAt: q.sentAt}, &part, &o)
 	if !isValid {
-		return p.failItem(group, item, &FetchResult{Outcome: OutcomeFailed, ItemError: ItemErrorInvalid}, answer)
+		return p.failItem(group, item, &driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}, answer)
 	}
 	o.input = p.buildPlanInput(view, &part, current, o.readAt)
 	o.input.terms = schedule.Terms{}
@@ -258,7 +259,7 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 		observed.Budget = min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
 	}
 	// Only an older item can show that a lasting lag of its batch has ended, so it does not back off while the others are sampled.
-	observed.HasSampledSibling = result.isOutdated && item.HasLastingRegression(p.now) && slices.ContainsFunc(q.batch.items, (*batch.Item).IsSampledWithoutRegression)
+	observed.HasSampledSibling = result.IsOutdated && item.HasLastingRegression(p.env.Now) && slices.ContainsFunc(q.batch.items, (*batch.Item).IsSampledWithoutRegression)
 	foundAt, updateCount := item.Ledger.GetFoundTime(), item.Plan.CountUpdates(&item.Contract, &observed)
 	isRestored, hasEarlierRun := isRestoredItemVersion(view, item, current), item.GetRestoredKey() != 0
 	item.Ledger.CopyBalance(&group.election.ledger)
@@ -270,7 +271,7 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	if item.Succeed(answer, o.verdict); o.verdict == record.VerdictHeld {
 		whole.verdict = o.verdict
 	}
-	if c := p.findClock(group.clock); c != nil && c.replicas.HasLag(p.now) {
+	if c := p.findClock(group.clock); c != nil && c.replicas.HasLag(p.env.Now) {
 		item.PostponeOverdueRequest(answer, o.verdict)
 	}
 	if overdueAt := item.Plan.GetOverdueTime(); hasEarlierRun && overdueAt != never && o.verdict.IsAccepted() && group.election.ledger.HasExcess() {
@@ -280,8 +281,8 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	if item.NoteOutcome(o.verdict, 0); item.Ledger.GetFoundTime() != foundAt && !isRestored {
 		item.NoteOutcome(o.verdict, max(updateCount, 1))
 		whole.batch.updateCount = min(whole.batch.updateCount+max(updateCount, 1), batch.MaxItemCount)
-		if previous.record != nil && schedule.IsPause(&item.Contract, p.now-foundAt, 0) {
-			group.getTable().Wake(schedule.Pause{StartedAt: foundAt, EndedAt: p.now}, p.now)
+		if previous.record != nil && schedule.IsPause(&item.Contract, p.env.Now-foundAt, 0) {
+			group.getTable().Wake(schedule.Pause{StartedAt: foundAt, EndedAt: p.env.Now}, p.env.Now)
 		}
 	}
 	if current == previous.record {
@@ -293,13 +294,13 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	return outcome
 }
 
-func (p *Peer) failItem(group *feed, item *batch.Item, part *FetchResult, answer *batch.Answer) itemOutcome {
-	outcome := itemOutcome{item: item, failure: StatusProviderFailed, itemError: min(max(part.ItemError, ItemErrorUnknown), ItemErrorInvalid)}
-	if part.Outcome == OutcomeRejected {
-		outcome.failure = StatusProviderRejected
+func (p *Peer) failItem(group *feed, item *batch.Item, part *driver.FetchResult, answer *batch.Answer) itemOutcome {
+	outcome := itemOutcome{item: item, failure: driver.StatusProviderFailed, itemError: min(max(part.ItemError, driver.ItemErrorUnknown), driver.ItemErrorInvalid)}
+	if part.Outcome == driver.OutcomeRejected {
+		outcome.failure = driver.StatusProviderRejected
 	}
 	item.Ledger.CopyBalance(&group.election.ledger)
-	item.Fail(answer, part.Outcome == OutcomeRejected, p.drawFraction())
+	item.Fail(answer, part.Outcome == driver.OutcomeRejected, p.env.DrawFraction())
 	return outcome
 }
 
@@ -314,13 +315,13 @@ func (p *Peer) publishItems(group *feed, outcomes []itemOutcome) {
 	}
 	slices.SortStableFunc(outcomes, func(a, b itemOutcome) int { return getRank(&a) - getRank(&b) })
 	share, spacing := p.getElectionShare(group), batch.GetSpacing(group.descriptor)
-	groupDueAt := max(p.getTableDueTime(group, share), p.now)
+	groupDueAt := max(p.getTableDueTime(group, share), p.env.Now)
 	for _, outcome := range outcomes {
 		dueAt := outcome.item.PredictRequestTime(groupDueAt, share, spacing)
 		if outcome.view != nil {
 			p.publishItem(group, &outcome, dueAt)
-		} else if outcome.failure != StatusLive {
-			p.sendItemMessage(group, outcome.item.Feed, itemMessage{groupNotice: groupNotice{itemError: outcome.itemError}, failure: outcome.failure, retryDelay: dueAt - p.now})
+		} else if outcome.failure != driver.StatusLive {
+			p.sendItemMessage(group, outcome.item.Feed, itemMessage{groupNotice: groupNotice{itemError: outcome.itemError}, failure: outcome.failure, retryDelay: dueAt - p.env.Now})
 		}
 	}
 }
@@ -329,12 +330,12 @@ func (p *Peer) publishItems(group *feed, outcomes []itemOutcome) {
 func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 	view, current := outcome.view, outcome.view.election.record
 	if outcome.isNew {
-		p.host.ReportEvent(Event{Kind: EventFetched, Feed: view.id, Version: current.Version})
+		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: view.id, Version: current.Version})
 	}
 	n, _ := view.election.buildNotice(&view.descriptor.Contract)
 	if n.dueAt = dueAt; !group.isLocalGroup() {
 		item := outcome.item
-		n.requestCount = item.CountLastingRequests(p.now)
+		n.requestCount = item.CountLastingRequests(p.env.Now)
 		n.group = groupNotice{level: group.descriptor.Batch.GroupLevel, rootTag: uint8(item.Tree.Root), popularity: item.Tree.Popularity}
 		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
 		if outcome.isNew {
@@ -343,7 +344,7 @@ func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 	}
 	// A private item that its table no longer lists was requested for an earlier subscription.
 	if f := p.feeds.find(view.id, group.isPrivate); f != nil && f.isCarried() && (!f.isPrivate || group.getTable().Find(f.id) == outcome.item) {
-		p.acceptAnnouncement(f, current, n, OriginProvider)
+		p.acceptAnnouncement(f, current, n, driver.OriginProvider)
 	}
 }
 
@@ -355,7 +356,7 @@ func (p *Peer) moveSurplusItems(group *feed, outcomes []itemOutcome) {
 		return
 	}
 	for _, outcome := range slices.Backward(outcomes) {
-		if table.Exceeds(capacity, 0) && outcome.isNew && table.Withdraw(outcome.item.Feed, p.now) {
+		if table.Exceeds(capacity, 0) && outcome.isNew && table.Withdraw(outcome.item.Feed, p.env.Now) {
 			p.sendItemMessage(group, outcome.item.Feed, itemMessage{isMoved: true})
 		}
 	}

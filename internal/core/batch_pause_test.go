@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -32,7 +33,7 @@ func pauseBlindBatch(n *testNetwork, duringPause func()) *batchedSource {
 // checkResumption fails unless each feed shows a new version within 5 minutes, and the time of one request, after its pause.
 func (s *batchedSource) checkResumption(t *testing.T) {
 	t.Helper()
-	const limit = 5*time.Minute + FreshnessBound
+	const limit = 5*time.Minute + driver.FreshnessBound
 	if delay := s.network.measureLongestDelay(s.network.tabs[0], s.feeds, limit+time.Minute); delay > limit {
 		t.Errorf("an update took %v after the pause, expected at most %v", delay, limit)
 	}

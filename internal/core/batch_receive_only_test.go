@@ -4,13 +4,15 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestHealthyFeedOfAReceiveOnlyWatcherLoadsBesideQuietOnes(t *testing.T) {
 	t.Parallel()
 	// The only tab that can pay has spent its own ledger on the quiet feeds.
 	n := newTestNetwork(t, 1)
-	watcher := n.addTab(Options{IsReceiveOnly: true})
+	watcher := n.addTab(driver.Options{IsReceiveOnly: true})
 	s := newBatchedSource(n, batchedContracts["declared"], 6)
 	for feeds := range slices.Chunk(s.feeds[:5], 1) {
 		feeds[0].stoppedAt = n.now
@@ -25,8 +27,8 @@ func TestHealthyFeedOfAReceiveOnlyWatcherLoadsBesideQuietOnes(t *testing.T) {
 			t.Fatal("the healthy feed has no value after 10 minutes")
 		}
 	}
-	if delay := n.now - subscribedAt; delay > FreshnessBound {
-		t.Errorf("the first value took %v, expected at most %v", delay, FreshnessBound)
+	if delay := n.now - subscribedAt; delay > driver.FreshnessBound {
+		t.Errorf("the first value took %v, expected at most %v", delay, driver.FreshnessBound)
 	}
 }
 
@@ -34,7 +36,7 @@ func TestOtherTabsNewFeedsPassATabsOwnLedgerAtABoundedRate(t *testing.T) {
 	t.Parallel()
 	const feedCount, duration = 30, 10 * time.Minute
 	n := newTestNetwork(t, 1)
-	watcher := n.addTab(Options{IsReceiveOnly: true})
+	watcher := n.addTab(driver.Options{IsReceiveOnly: true})
 	s := newBatchedSource(n, batchedContracts["declared"], 1+feedCount)
 	s.isMissing = func(int) bool { return true }
 	s.subscribeFeeds(n.tabs[0], s.feeds[:1])

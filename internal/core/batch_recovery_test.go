@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -21,7 +22,7 @@ type batchedSource struct {
 	network *testNetwork
 	feeds   []*stoppableSource
 	// isRefused makes the provider refuse a whole request, and isMissing one of its items. Both may be nil.
-	isRefused func(items []FetchItem) bool
+	isRefused func(items []driver.FetchItem) bool
 	isMissing func(index int) bool
 	// hasClock adds the provider's times to each item.
 	hasClock bool
@@ -38,16 +39,16 @@ func newBatchedSource(n *testNetwork, contract Contract, feedCount int) *batched
 	return s
 }
 
-func (s *batchedSource) buildResponse(items []FetchItem) (result FetchResult) {
+func (s *batchedSource) buildResponse(items []driver.FetchItem) (result driver.FetchResult) {
 	if s.isRefused != nil && s.isRefused(items) {
-		return FetchResult{Outcome: OutcomeRejected, ItemError: ItemErrorUnknown}
+		return driver.FetchResult{Outcome: driver.OutcomeRejected, ItemError: driver.ItemErrorUnknown}
 	}
 	for _, item := range items {
 		index, _ := strconv.Atoi(item.Parameter)
-		feed, part := s.feeds[index], FetchResult{Outcome: OutcomeRejected, ItemError: ItemErrorUnknown}
+		feed, part := s.feeds[index], driver.FetchResult{Outcome: driver.OutcomeRejected, ItemError: driver.ItemErrorUnknown}
 		if version := feed.getVersion(); s.isMissing == nil || !s.isMissing(index) {
 			feed.requestTimes[version] = append(feed.requestTimes[version], s.network.now)
-			if part = (FetchResult{Version: version, Content: fmt.Append(nil, version)}); s.hasClock {
+			if part = (driver.FetchResult{Version: version, Content: fmt.Append(nil, version)}); s.hasClock {
 				publishedAt := feed.startedAt + time.Duration(version-feed.firstVersion)*feed.period
 				part.PublishedAt, part.AsOf = testEpoch+publishedAt.Milliseconds(), testEpoch+s.network.now.Milliseconds()
 			}
@@ -59,7 +60,7 @@ func (s *batchedSource) buildResponse(items []FetchItem) (result FetchResult) {
 
 func (s *batchedSource) subscribeFeeds(tab *testTab, feeds []*stoppableSource) {
 	for _, feed := range feeds {
-		tab.subscribe(feed.descriptor, SubscribeOptions{ResolveItem: func(parameter string) *Descriptor {
+		tab.subscribe(feed.descriptor, driver.SubscribeOptions{ResolveItem: func(parameter string) *Descriptor {
 			index, _ := strconv.Atoi(parameter)
 			return s.feeds[index].descriptor
 		}})
@@ -84,7 +85,7 @@ func (s *batchedSource) reloadWatcher(count int) (tab *testTab) {
 			tab.call(tab.peer.Close)
 			tab.isStopped = true
 		}
-		tab = n.addTab(Options{})
+		tab = n.addTab(driver.Options{})
 		s.subscribeFeeds(tab, s.feeds)
 		n.run(3*time.Second + time.Duration(n.random.Int64N(int64(6*time.Second))))
 	}
@@ -185,7 +186,7 @@ func (n *testNetwork) measureLiveFraction(tab *testTab, duration time.Duration) 
 	for range duration / (250 * time.Millisecond) {
 		n.run(250 * time.Millisecond)
 		for id := range tab.descriptors {
-			liveCount, sampleCount = liveCount+compareBools(tab.values[id].Status == StatusLive, false), sampleCount+1
+			liveCount, sampleCount = liveCount+driver.CompareBools(tab.values[id].Status == driver.StatusLive, false), sampleCount+1
 		}
 	}
 	return float64(liveCount) / float64(sampleCount)
@@ -200,7 +201,7 @@ func TestRefusalOfEveryBatchIsAnOutage(t *testing.T) {
 			s.subscribeFeeds(tab, s.feeds)
 		}
 		n.run(45 * time.Second)
-		s.isRefused = func([]FetchItem) bool { return true }
+		s.isRefused = func([]driver.FetchItem) bool { return true }
 		if count, limit := n.countRequests(outage), 14+int(outage/(2*time.Second)); count > limit {
 			t.Errorf("%d requests were made in an outage of %v, expected at most %d", count, outage, limit)
 		}
@@ -216,7 +217,7 @@ func TestFeedsThatFitOnlyInTwoRequestsStayLive(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 3)
 	s := newBatchedSource(n, countedContracts["declared"], 3)
-	s.isRefused = func(items []FetchItem) bool { return len(items) > 2 }
+	s.isRefused = func(items []driver.FetchItem) bool { return len(items) > 2 }
 	s.subscribeFeeds(n.tabs[0], s.feeds)
 	n.run(10 * time.Minute)
 	if fraction := n.measureLiveFraction(n.tabs[0], 5*time.Minute); fraction < 0.95 {
@@ -237,8 +238,8 @@ func TestHealthyFeedLoadsBesideQuietOrUnknownOnes(t *testing.T) {
 		}
 		n.run(100 * time.Second)
 		s.subscribeFeeds(n.tabs[2], s.feeds[5:])
-		if n.run(FreshnessBound); countOutdatedFeeds(n.tabs[2], s.feeds[5:], 1000) > 0 {
-			t.Errorf("the healthy feed has no value %v after its subscription", FreshnessBound)
+		if n.run(driver.FreshnessBound); countOutdatedFeeds(n.tabs[2], s.feeds[5:], 1000) > 0 {
+			t.Errorf("the healthy feed has no value %v after its subscription", driver.FreshnessBound)
 		}
 		if delay := n.measureLongestDelay(n.tabs[2], s.feeds[5:], 3*time.Minute); delay > 15*time.Second {
 			t.Errorf("an update of the healthy feed took %v, expected at most 15s", delay)
@@ -308,8 +309,8 @@ func TestHealthyFeedsStayLiveBesideSeveralRefusedOnes(t *testing.T) {
 		s.subscribeFeeds(n.tabs[0], s.feeds[:refusedCount])
 		s.subscribeFeeds(n.tabs[1], s.feeds[refusedCount:])
 		n.run(time.Minute)
-		s.isRefused = func(items []FetchItem) bool {
-			return slices.ContainsFunc(items, func(item FetchItem) bool {
+		s.isRefused = func(items []driver.FetchItem) bool {
+			return slices.ContainsFunc(items, func(item driver.FetchItem) bool {
 				index, _ := strconv.Atoi(item.Parameter)
 				return index < refusedCount
 			})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
@@ -39,7 +40,7 @@ func TestLonePeerThatRestartsKeepsTheAverageOfAHealthyBatchedFeed(t *testing.T) 
 						t.Errorf("%d requests were made in 10 minutes, expected at most %d", maxCount, limit)
 					}
 					s.checkVersionLimits(t)
-					n.run(3*period + FreshnessBound)
+					n.run(3*period + driver.FreshnessBound)
 					feed.requireCurrentVersion(t)
 				})
 			}

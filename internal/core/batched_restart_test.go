@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
 
@@ -14,13 +15,13 @@ import (
 func checkBatchedCountsAfterRestart(t *testing.T, pause time.Duration) {
 	const stoppedAt, period = time.Minute, 4 * time.Second
 	n, disks, requestCounts := newTestNetwork(t, 0), newTestDisks(12), map[string]int{}
-	n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+	n.respondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
 		version := uint64(min(n.now, stoppedAt)/period) + 1
 		for _, item := range items {
 			if n.now >= stoppedAt {
 				requestCounts[item.Parameter]++
 			}
-			result.Items = append(result.Items, FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + n.now.Milliseconds()})
+			result.Items = append(result.Items, driver.FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + n.now.Milliseconds()})
 		}
 		return result
 	}
@@ -34,8 +35,8 @@ func checkBatchedCountsAfterRestart(t *testing.T, pause time.Duration) {
 			tab.isStopped = true
 		}
 		for index, disk := range disks {
-			disk.start(n, Options{})
-			disk.tab.subscribe(buildDescriptor(strconv.Itoa(index)), SubscribeOptions{ResolveItem: buildDescriptor})
+			disk.start(n, driver.Options{})
+			disk.tab.subscribe(buildDescriptor(strconv.Itoa(index)), driver.SubscribeOptions{ResolveItem: buildDescriptor})
 			n.run(50 * time.Millisecond)
 		}
 		n.run(duration)
@@ -80,7 +81,7 @@ func TestRestartOfAllPeersDoesNotDelayTheEndOfAPause(t *testing.T) {
 			return n.now - resumedAt
 		}
 		for _, pause := range []time.Duration{40 * time.Second, 80 * time.Second} {
-			if delay, limit := measureDelay(pause, true), measureDelay(pause, false)+2*FreshnessBound; delay > limit {
+			if delay, limit := measureDelay(pause, true), measureDelay(pause, false)+2*driver.FreshnessBound; delay > limit {
 				t.Errorf("the end of a pause of %v was found after %v, expected at most %v", pause, delay, limit)
 			}
 		}

@@ -14,7 +14,7 @@ func (p *Peer) listRecipients(f *feed) (replicas, members []address) {
 		replicas = append(replicas, address{Peer: holder, Gateway: holder})
 	}
 	for _, m := range e.shortlist.ListMembers() {
-		if m.Peer != p.id && !slices.Contains(e.holders[min(1, len(e.holders)):], m.Peer) {
+		if m.Peer != p.env.ID && !slices.Contains(e.holders[min(1, len(e.holders)):], m.Peer) {
 			members = append(members, m.Address)
 		}
 	}
@@ -26,7 +26,7 @@ func (p *Peer) broadcast(f *feed, kind wire.MessageType, body, announcement []by
 	if f.membership.isAlone {
 		return
 	}
-	f.membership.renewAt, f.membership.gateway = p.now+p.addJitter(election.RenewalInterval*3/4), p.getMemberAddress(f).Gateway
+	f.membership.renewAt, f.membership.gateway = p.env.Now+p.env.AddJitter(election.RenewalInterval*3/4), p.getMemberAddress(f).Gateway
 	forHolder, forMember := p.buildEnvelope(f, envelope{isForHolder: true}, body), p.buildEnvelope(f, envelope{}, body)
 	replicas, members := p.listRecipients(f)
 	p.sendToRoot(f, kind, forHolder, announcement)
@@ -47,6 +47,7 @@ type envelope struct {
 	descriptor []byte
 }
 
+// buildEnvelope returns the payload of an election message: header and what its recipient needs, followed by body.
 func (p *Peer) buildEnvelope(f *feed, header envelope, body []byte) []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, 160+len(body))}
 	w.PutFlags(header.isForHolder, header.isRelayed)
@@ -98,7 +99,7 @@ func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feed, envelope) {
 func (p *Peer) getHolderView(f *feed) *holderView {
 	e := f.election
 	if f.root != nil {
-		p.setHolderView(f, holderView{append([]PeerID{p.id}, p.listOtherHolders(f)...), f.sumWeights(), f.listTops(), e.unansweredCallCount})
+		p.setHolderView(f, holderView{append([]PeerID{p.env.ID}, p.listOtherHolders(f)...), f.sumWeights(), f.listTops(), e.unansweredCallCount})
 	}
 	return &e.holderView
 }
@@ -120,7 +121,7 @@ func (p *Peer) listOtherHolders(f *feed) (peers []PeerID) {
 func (p *Peer) relayToMembers(f *feed, m *routed, body []byte, isRecipient func(PeerID) bool) {
 	payload := p.buildEnvelope(f, envelope{isRelayed: true}, body)
 	for _, member := range f.election.shortlist.ListMembers() {
-		if member.Peer != p.id && member.Peer != m.origin.Peer && isRecipient(member.Peer) {
+		if member.Peer != p.env.ID && member.Peer != m.origin.Peer && isRecipient(member.Peer) {
 			p.relay(m, member.Address, payload)
 		}
 	}
@@ -135,6 +136,7 @@ func (p *Peer) relayToHolders(f *feed, m *routed, body []byte, reached []PeerID)
 	}
 }
 
+// relay sends a copy of m with payload to another peer, and keeps its origin.
 func (p *Peer) relay(m *routed, to address, payload []byte) {
 	relayed := *m
 	relayed.payload, relayed.isScattered, relayed.excluded = payload, false, 0

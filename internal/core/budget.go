@@ -32,7 +32,7 @@ type budget struct {
 }
 
 func (p *Peer) getRequestBudget() float64 {
-	return min(p.options.Config.RequestBudget, schedule.MaxBudget)
+	return min(p.env.Options.Config.RequestBudget, schedule.MaxBudget)
 }
 
 // getBudget returns the provider's budget, decayed to the present. At the limit it replaces the smallest one.
@@ -44,11 +44,11 @@ func (p *Peer) getBudget(provider providerKey) *budget {
 			p.budgets = slices.DeleteFunc(p.budgets, func(b budget) bool { return b.provider == smallest.provider })
 		}
 		index = len(p.budgets)
-		p.budgets = append(p.budgets, budget{provider: provider, updatedAt: p.now})
+		p.budgets = append(p.budgets, budget{provider: provider, updatedAt: p.env.Now})
 	}
 	b := &p.budgets[index]
-	b.pool.Decay(p.now - b.updatedAt)
-	b.updatedAt = p.now
+	b.pool.Decay(p.env.Now - b.updatedAt)
+	b.updatedAt = p.env.Now
 	return b
 }
 
@@ -67,7 +67,7 @@ func (p *Peer) getTerms(f *feed) schedule.Terms {
 	savingRate, freshGap := 0.0, p.getFreshGap(f)
 	for _, entry := range p.feeds.entries {
 		if other, seen := entry.feed, &entry.feed.publications; other != f && other.isWatched && other.provider == f.provider && seen.sampleCount >= minIntervalSamples {
-			savingRate += schedule.EstimateSavingRate(&other.descriptor.Contract, max(seen.meanInterval, (p.now-seen.lastAt)/4), freshGap, p.getRequestBudget())
+			savingRate += schedule.EstimateSavingRate(&other.descriptor.Contract, max(seen.meanInterval, (p.env.Now-seen.lastAt)/4), freshGap, p.getRequestBudget())
 		}
 	}
 	return p.getBudget(f.provider).pool.GetTerms(savingRate)
@@ -99,6 +99,7 @@ func (p *Peer) encodeBudgets(w *wire.Writer, l *link) {
 	}
 }
 
+// mergeBudgets adds the parts of the providers' pools that a neighbor has sent.
 func (p *Peer) mergeBudgets(r *wire.Reader) {
 	if len(r.Bytes) == 0 {
 		return

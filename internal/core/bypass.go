@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -32,18 +33,18 @@ func (p *Peer) bypassStaleParents() {
 		if !f.isWatched || f.parent == nil || !f.descriptor.IsSigned() || p.mayAwaitSlowUpdate(f, f.displayedAt) {
 			continue
 		}
-		if b.isActive = b.isActive && f.backup != nil; (b.isActive && f.backupWinCount > 0) || p.now-b.staleSeenAt > bypassResetTime {
+		if b.isActive = b.isActive && f.backup != nil; (b.isActive && f.backupWinCount > 0) || p.env.Now-b.staleSeenAt > bypassResetTime {
 			b.doublingCount = 0
 		}
-		if f.status != StatusLive {
-			b.staleSeenAt = p.now
+		if f.status != driver.StatusLive {
+			b.staleSeenAt = p.env.Now
 		}
 		// From its second step on, the repair takes backups itself.
-		if f.status == StatusLive || f.proof == nil || f.repairCount > 1 || b.liveAt == 0 {
-			b.liveAt = p.now
-		} else if p.now-b.liveAt >= minBypassDelay<<b.doublingCount && !p.isCongested() && p.takeRepairToken() {
-			b.liveAt, b.doublingCount, b.isActive = p.now, min(b.doublingCount+1, maxBypassDoublingCount), true
-			p.setBackup(f, p.selectBackup(f), p.now+backupInterval)
+		if f.status == driver.StatusLive || f.proof == nil || f.repairCount > 1 || b.liveAt == 0 {
+			b.liveAt = p.env.Now
+		} else if p.env.Now-b.liveAt >= minBypassDelay<<b.doublingCount && !p.isCongested() && p.takeRepairToken() {
+			b.liveAt, b.doublingCount, b.isActive = p.env.Now, min(b.doublingCount+1, maxBypassDoublingCount), true
+			p.setBackup(f, p.selectBackup(f), p.env.Now+backupInterval)
 			p.scheduleFeed(f)
 		}
 	}
@@ -51,7 +52,7 @@ func (p *Peer) bypassStaleParents() {
 
 // isParentUnderTest reports whether an update with received from l must leave f's backup in place.
 func (f *feed) isParentUnderTest(l *link, received *Record) bool {
-	return l == f.parent && f.bypass.isActive && (f.status != StatusLive || !received.HasContent || received.Compare(f.record) <= 0)
+	return l == f.parent && f.bypass.isActive && (f.status != driver.StatusLive || !received.HasContent || received.Compare(f.record) <= 0)
 }
 
 // getMaxLeaseTime returns the latest time at which the contract lets the lease of a version that exists now start.
@@ -59,7 +60,7 @@ func (p *Peer) getMaxLeaseTime(f *feed) Time {
 	contract := &f.descriptor.Contract
 	interval := max(contract.Period, contract.MinInterval)
 	if contract.Timing == record.TimingHint {
-		interval = max(interval, f.proof.GetHintDelay(p.getWallClock()))
+		interval = max(interval, f.proof.GetHintDelay(p.env.GetWallClock()))
 	}
-	return p.now + interval
+	return p.env.Now + interval
 }

@@ -5,17 +5,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // findRelayedLeaf adds leaves until one has a parent that is not the root of the feed.
 func (n *testNetwork) findRelayedLeaf(descriptor *Descriptor) (child, parent *testTab) {
 	for range 40 {
-		child = n.addTab(Options{IsReceiveOnly: true})
-		id := child.subscribe(descriptor, SubscribeOptions{})
+		child = n.addTab(driver.Options{IsReceiveOnly: true})
+		id := child.subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(15 * time.Second)
 		l := child.peer.feeds.get(id).parent
-		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.id == l.peer })]; parent.peer.feeds.get(id).root == nil {
+		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.env.ID == l.peer })]; parent.peer.feeds.get(id).root == nil {
 			return child, parent
 		}
 	}
@@ -33,7 +34,7 @@ func TestParentThatWithholdsBehindItsNoticesIsBypassed(t *testing.T) {
 			return first.Encoded, notice{leaseAt: 24 * time.Hour, dueAt: 24 * time.Hour}
 		},
 		"repeated failures": func(first, _, _ *Record, elapsed time.Duration) ([]byte, notice) {
-			return first.Encoded, notice{dueAt: time.Second + 4*elapsed, failure: StatusProviderFailed}
+			return first.Encoded, notice{dueAt: time.Second + 4*elapsed, failure: driver.StatusProviderFailed}
 		},
 		"no content": func(_, current, _ *Record, _ time.Duration) ([]byte, notice) {
 			return current.Announcement, notice{dueAt: time.Second}
@@ -47,7 +48,7 @@ func TestParentThatWithholdsBehindItsNoticesIsBypassed(t *testing.T) {
 			n, descriptor := newTestNetwork(t, 8), newTestDescriptor("eth")
 			id := n.subscribeAll(descriptor)
 			child, parent := n.findRelayedLeaf(descriptor)
-			parent.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+			parent.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
 			var records []*Record
 			for start := n.now; n.now < start+21*time.Second; n.run(100 * time.Millisecond) {
 				response := n.buildResponse(descriptor)
@@ -55,9 +56,9 @@ func TestParentThatWithholdsBehindItsNoticesIsBypassed(t *testing.T) {
 				encoded, sent := choose(records[0], records[len(records)-1], records[len(records)/4], n.now-start)
 				parent.runAction(func(p *Peer) {
 					var w wire.Writer
-					sent.checkedAt, sent.leaseAt, sent.dueAt = p.now, p.now+sent.leaseAt, p.now+sent.dueAt
-					p.putUpdateHead(&w, p.feeds.get(id), &sent, p.now)
-					if l := p.links.getByPeer(child.peer.id); l != nil && encoded != nil {
+					sent.checkedAt, sent.leaseAt, sent.dueAt = p.env.Now, p.env.Now+sent.leaseAt, p.env.Now+sent.dueAt
+					p.putUpdateHead(&w, p.feeds.get(id), &sent, p.env.Now)
+					if l := p.links.getByPeer(child.peer.env.ID); l != nil && encoded != nil {
 						p.send(l, message{kind: wire.MsgUpdate, head: w.Bytes, record: encoded})
 					}
 				})

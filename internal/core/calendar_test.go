@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -45,8 +46,8 @@ type replayServer func(n *testNetwork, age time.Duration) *Descriptor
 
 func buildSignedServer(hasAsOf bool) replayServer {
 	return func(n *testNetwork, age time.Duration) *Descriptor {
-		n.respond = func(descriptor *Descriptor) FetchResult {
-			result := n.buildEarlier(age, func() FetchResult { return n.buildResponse(descriptor) })
+		n.respond = func(descriptor *Descriptor) driver.FetchResult {
+			result := n.buildEarlier(age, func() driver.FetchResult { return n.buildResponse(descriptor) })
 			if !hasAsOf {
 				result.AsOf = 0
 				result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Source, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, 0, 0))
@@ -63,8 +64,8 @@ func checkReplay(t *testing.T, serve replayServer, age time.Duration) {
 	n.now = time.Hour
 	n.grow(1)
 	descriptor, relay := serve(n, age), n.tabs[0]
-	relay.peer.options.WallClock = relay.peer.options.WallClock.Add(-age)
-	watcher := n.addTab(Options{IsReceiveOnly: true})
+	relay.peer.env.Options.WallClock = relay.peer.env.Options.WallClock.Add(-age)
+	watcher := n.addTab(driver.Options{IsReceiveOnly: true})
 	id := n.subscribeAll(descriptor)
 	liveTime := n.measureLiveTime(watcher, id, time.Minute)
 	if watcher.values[id].Record == nil || (age > 0 && liveTime > 0) || (age == 0 && liveTime < 45*time.Second) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
@@ -33,7 +34,7 @@ func (s *feedSet) isAtFeedLimit() bool {
 	}
 	count := 0
 	for _, entry := range s.entries {
-		count += compareBools(entry.feed.isWatched, false)
+		count += driver.CompareBools(entry.feed.isWatched, false)
 	}
 	return count >= maxFeedCount
 }
@@ -47,7 +48,7 @@ func (p *Peer) mayRequestCopies(f *feed, isIdle bool) bool {
 	if f != nil && f.holding != nil {
 		history = f.holding.history
 	}
-	return p.store.MakeRoom(history, isIdle, p.now)
+	return p.store.MakeRoom(history, isIdle, p.env.Now)
 }
 
 // computeRelayBytes estimates the memory that f takes only for other peers, outside the store.
@@ -120,7 +121,7 @@ func (s *feedSet) sumRelayBytes() (size int) {
 
 // limitRelayState runs on each tick. It takes from the neighbor that uses the most, and there from the feeds with the oldest updates.
 func (p *Peer) limitRelayState() {
-	p.store.WriteRunAges(p.now)
+	p.store.WriteRunAges(p.env.Now)
 	p.limitConnections()
 	if p.feeds.openedCount = 0; len(p.feeds.entries) < minCheckedFeedCount {
 		return

@@ -6,13 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // uncheckedOptions skip the signatures, so that a test can invent thousands of records.
-var uncheckedOptions = Options{VerifyRecord: func(_ FeedID, _ *Descriptor, encoded []byte) (*Record, error) { return record.Decode(encoded) }}
+var uncheckedOptions = driver.Options{VerifyRecord: func(_ FeedID, _ *Descriptor, encoded []byte) (*Record, error) { return record.Decode(encoded) }}
 
 func describeInvented(index int) *Descriptor {
 	return &Descriptor{Source: "invented", Name: strconv.Itoa(index), Provider: strconv.Itoa(index)}
@@ -38,7 +39,7 @@ func floodTab(sender, target *testTab, count int, build func(index int) message)
 	for index := range count {
 		target.runAction(func(p *Peer) {
 			m := build(index)
-			p.dispatchMessage(p.links.getByPeer(sender.peer.id), m.kind, append(m.head, m.record...))
+			p.dispatchMessage(p.links.getByPeer(sender.peer.env.ID), m.kind, append(m.head, m.record...))
 		})
 		sender.network.run(time.Millisecond)
 	}
@@ -58,7 +59,7 @@ func (n *testNetwork) requireNewFeedsSaved(tabs []*testTab) {
 	names := []string{"btc", "sol", "ada", "dot"}
 	for _, name := range names {
 		for _, tab := range tabs {
-			tab.subscribe(newTestDescriptor(name), SubscribeOptions{})
+			tab.subscribe(newTestDescriptor(name), driver.SubscribeOptions{})
 		}
 	}
 	n.run(15 * time.Second)
@@ -67,7 +68,7 @@ func (n *testNetwork) requireNewFeedsSaved(tabs []*testTab) {
 		n.requireLive(tabs, descriptor)
 		for _, tab := range tabs {
 			for _, event := range tab.events {
-				if event.Kind == EventSaved && event.Feed == descriptor.ComputeID("test") {
+				if event.Kind == driver.EventSaved && event.Feed == descriptor.ComputeID("test") {
 					lastSaved = max(lastSaved, event.Version)
 				}
 			}
@@ -118,21 +119,21 @@ func TestFullStorageOpensWholeAndWorks(t *testing.T) {
 	if count := disk.tab.peer.GetStats().HeldVersionCount; count != store.MaxIdleFeedCount {
 		t.Fatalf("the peer has restored %d versions, expected %d", count, store.MaxIdleFeedCount)
 	}
-	disk.tab.subscribe(newTestDescriptor("account"), SubscribeOptions{IsPrivate: true})
+	disk.tab.subscribe(newTestDescriptor("account"), driver.SubscribeOptions{IsPrivate: true})
 	n.run(5 * time.Second)
 	n.requireNewFeedsSaved(n.tabs)
 }
 
 func TestOnlyWatchedFeedsCountTowardTheLimitOfSubscriptions(t *testing.T) {
 	t.Parallel()
-	tab := newTestNetwork(t, 0).addTab(Options{})
+	tab := newTestNetwork(t, 0).addTab(driver.Options{})
 	for index := range maxFeedCount + 1 {
-		if _, err := tab.peer.Subscribe(0, describeInvented(index), SubscribeOptions{}); (err != nil) != (index == maxFeedCount) {
+		if _, err := tab.peer.Subscribe(0, describeInvented(index), driver.SubscribeOptions{}); (err != nil) != (index == maxFeedCount) {
 			t.Fatalf("subscription %d returned %v", index, err)
 		}
 	}
 	tab.peer.Unsubscribe(0, describeInvented(0).ComputeID("test"))
-	if _, err := tab.peer.Subscribe(0, describeInvented(maxFeedCount), SubscribeOptions{}); err != nil {
+	if _, err := tab.peer.Subscribe(0, describeInvented(maxFeedCount), driver.SubscribeOptions{}); err != nil {
 		t.Error(err)
 	}
 }
@@ -170,8 +171,8 @@ func TestRecordsOfInventedFeedsTakeBoundedMemory(t *testing.T) {
 	target, visitor, encoded := n.tabs[0], n.addVisitor(), encodeInvented(record.MaxContentBytes)
 	floodTab(visitor, target, 900, func(index int) message {
 		var w wire.Writer
-		w.PutUint32(toStamp(visitor.peer.now))
-		putNotice(&w, &notice{checkedAt: visitor.peer.now})
+		w.PutUint32(driver.ToStamp(visitor.peer.env.Now))
+		putNotice(&w, &notice{checkedAt: visitor.peer.env.Now})
 		w.PutPeers(nil)
 		putDescriptor(&w, describeInvented(index))
 		m := visitor.peer.newRouted(wire.MsgPublish, describeInvented(index).ComputeID("test"), w.Bytes)
@@ -193,8 +194,8 @@ func TestRecordsOfInventedFeedsTakeBoundedMemory(t *testing.T) {
 func TestInventedSubscriptionsGiveWayToOtherNeighbors(t *testing.T) {
 	t.Parallel()
 	n, descriptor := newCapacityNetwork(t, 1), newTestDescriptor("eth")
-	target, watcher, visitor := n.tabs[0], n.addTab(Options{IsMobile: true}), n.addVisitor()
-	id := watcher.subscribe(descriptor, SubscribeOptions{})
+	target, watcher, visitor := n.tabs[0], n.addTab(driver.Options{IsMobile: true}), n.addVisitor()
+	id := watcher.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(10 * time.Second)
 	relayed := target.peer.feeds.getPublic(id)
 	floodTab(visitor, target, maxRelayBytes/relayEntryBytes+2000, func(index int) message {
@@ -205,8 +206,8 @@ func TestInventedSubscriptionsGiveWayToOtherNeighbors(t *testing.T) {
 		return message{kind: wire.MsgSubscribe, head: w.Bytes}
 	})
 	late := newTestDescriptor("btc")
-	watcher.subscribe(late, SubscribeOptions{})
-	target.subscribe(late, SubscribeOptions{})
+	watcher.subscribe(late, driver.SubscribeOptions{})
+	target.subscribe(late, driver.SubscribeOptions{})
 	n.run(7 * time.Second)
 	n.requireLive([]*testTab{watcher}, descriptor)
 	n.requireLive([]*testTab{watcher, target}, late)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -49,14 +50,14 @@ func (p *Peer) mayBeOnSmallSide() bool {
 // mayBeCutOff reports whether another router may be the root of f now. A side with under a quarter of the share buys nothing.
 func (p *Peer) mayBeCutOff(f *feed) bool {
 	return p.mayBeOnSmallSide() || slices.ContainsFunc(f.root.replicas[:], func(r replica) bool {
-		return r.link != nil && (r.link.IsSilent() || p.now-r.link.GetHeardTime() > maxReplicaSilence)
+		return r.link != nil && (r.link.IsSilent() || p.env.Now-r.link.GetHeardTime() > maxReplicaSilence)
 	})
 }
 
 // reviewSettlement runs on a root with a holding.
 func (p *Peer) reviewSettlement(f *feed) {
 	if p.mayBeCutOff(f) {
-		f.holding.unsettledAt = p.now
+		f.holding.unsettledAt = p.env.Now
 	}
 }
 
@@ -68,9 +69,9 @@ func (p *Peer) isCaughtUp(f *feed, first, last uint64) bool {
 	}
 	p.reviewSettlement(f)
 	// A replica reports only to the router that it takes for the root.
-	return p.now-max(h.unsettledAt, f.root.startedAt) >= settleTime &&
+	return p.env.Now-max(h.unsettledAt, f.root.startedAt) >= settleTime &&
 		!slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link != nil && !r.hasReported }) &&
-		!slices.ContainsFunc(h.awaited, func(a awaitedRange) bool { return a.overlaps(first, last, p.now) })
+		!slices.ContainsFunc(h.awaited, func(a awaitedRange) bool { return a.overlaps(first, last, p.env.Now) })
 }
 
 func (a *awaitedRange) overlaps(first, last uint64, now Time) bool {
@@ -96,7 +97,7 @@ func (p *Peer) mayAskWitness(f *feed, version uint64) bool {
 		return false
 	}
 	return f.holding == nil || !slices.ContainsFunc(f.holding.awaited, func(a awaitedRange) bool {
-		return a.overlaps(version, version, p.now) && f.root.findReplica(a.holder) == nil
+		return a.overlaps(version, version, p.env.Now) && f.root.findReplica(a.holder) == nil
 	})
 }
 
@@ -109,12 +110,12 @@ func (p *Peer) isReplicaCaughtUp(f *feed, holder PeerID) bool {
 
 // reviewWitness reports whether the peer is a witness of f, which may be nil. It must run at least once per holderWatchInterval.
 func (p *Peer) reviewWitness(f *feed) bool {
-	if f == nil || f.holding == nil || p.now >= f.holding.witnessUntil {
+	if f == nil || f.holding == nil || p.env.Now >= f.holding.witnessUntil {
 		return false
 	}
-	closest, key := p.table.ListClosest(uint64(f.id), HolderCount), uint64(f.id)
+	closest, key := p.table.ListClosest(uint64(f.id), driver.HolderCount), uint64(f.id)
 	if p.role != roleRouter || p.mayBeOnSmallSide() || len(closest) < replicaCount ||
-		(len(closest) == HolderCount && uint64(closest[HolderCount-1].Peer)^key < uint64(p.id)^key) {
+		(len(closest) == driver.HolderCount && uint64(closest[driver.HolderCount-1].Peer)^key < uint64(p.env.ID)^key) {
 		f.holding.witnessUntil = 0
 	}
 	return f.holding.witnessUntil != 0
@@ -124,8 +125,8 @@ func (p *Peer) reviewWitness(f *feed) bool {
 // of no use to it. It reports whether holder is a replica.
 func (p *Peer) noteInventory(f *feed, holder PeerID, received *inventory, requested []store.ID, isUsable bool) (isReplica bool) {
 	h := f.holding
-	h.awaited = slices.DeleteFunc(h.awaited, func(a awaitedRange) bool { return a.holder == holder || p.now >= a.expiresAt })
-	awaited := awaitedRange{holder, received.MinVersion, received.MaxVersion, p.now + awaitedLifetime}
+	h.awaited = slices.DeleteFunc(h.awaited, func(a awaitedRange) bool { return a.holder == holder || p.env.Now >= a.expiresAt })
+	awaited := awaitedRange{holder, received.MinVersion, received.MaxVersion, p.env.Now + awaitedLifetime}
 	if isUsable {
 		awaited.first, awaited.last = awaited.last, awaited.first
 		for _, id := range requested {
@@ -134,9 +135,9 @@ func (p *Peer) noteInventory(f *feed, holder PeerID, received *inventory, reques
 	}
 	if !isUsable || len(requested) > 0 {
 		if len(h.awaited) == maxAwaitedCount {
-			h.unsettledAt = p.now
+			h.unsettledAt = p.env.Now
 		}
-		h.awaited = appendBounded(h.awaited, awaited, maxAwaitedCount)
+		h.awaited = driver.AppendBounded(h.awaited, awaited, maxAwaitedCount)
 	}
 	r := f.root.findReplica(holder)
 	if r != nil {

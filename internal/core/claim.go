@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -89,19 +90,19 @@ func (p *Peer) broadcastClaim(f *feed, c claim) {
 // askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
 func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 	e := f.election
-	if e.askedAt = p.now; kind == claimRegister {
+	if e.askedAt = p.env.Now; kind == claimRegister {
 		p.reportRestoredLedger(f, resumedRequestCount)
 	}
 	w := wire.Writer{Bytes: claim{kind: kind, hasRound: e.hasRound()}.encode()}
 	if kind == claimRead && e.record != nil {
 		// The reader may come from the other side of a split, with requests that the holders have not heard of.
 		e.record.GetPosition().Encode(&w)
-		e.ledger.Encode(&w, p.now)
+		e.ledger.Encode(&w, p.env.Now)
 	}
 	m := p.newFeedMessage(wire.MsgClaim, f, p.buildEnvelope(f, envelope{isForHolder: true}, w.Bytes))
 	own := f.membership
 	m.excluded, m.isScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
-	if closest := p.table.ListClosest(uint64(f.id), 1); excluded == p.id && len(closest) > 0 {
+	if closest := p.table.ListClosest(uint64(f.id), 1); excluded == p.env.ID && len(closest) > 0 {
 		m.addressTo(address{Peer: closest[0].Peer, Gateway: closest[0].Peer})
 	}
 	p.forwardRouted(m)
@@ -112,18 +113,19 @@ func (p *Peer) readFromOtherHolders(f *feed) {
 	if f.descriptor.IsBatched() {
 		return
 	}
-	if e := p.openElection(f); !e.hasRound() || f.proof == nil || p.now >= e.getDueTime() {
-		for _, r := range p.table.ListClosest(uint64(f.id), HolderCount) {
+	if e := p.openElection(f); !e.hasRound() || f.proof == nil || p.env.Now >= e.getDueTime() {
+		for _, r := range p.table.ListClosest(uint64(f.id), driver.HolderCount) {
 			p.readFrom(f, address{Peer: r.Peer, Gateway: r.Peer})
 		}
 	}
 }
 
 func (p *Peer) readFrom(f *feed, peer address) {
-	f.election.askedAt, f.election.isHolder = p.now, true
+	f.election.askedAt, f.election.isHolder = p.env.Now, true
 	p.sendToPeer(peer, wire.MsgClaim, f.id, p.buildEnvelope(f, envelope{}, claim{kind: claimRead, needsContent: f.proof == nil}.encode()), nil)
 }
 
+// handleClaim handles a member's registration, read or announced request.
 func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	f, header := p.openEnvelope(m, r)
 	body := r.Bytes
@@ -134,13 +136,13 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	defer p.reviewElection(f)
 	e, sender := f.election, m.origin.Peer
 	isFirstHolder := m.mode == routeToKey && f.root != nil
-	if isFirstHolder && c.hasRound && (!e.hasRound() || (f.proof == nil && (!f.isGroup() || f.lacksTable()))) && sender != p.id {
+	if isFirstHolder && c.hasRound && (!e.hasRound() || (f.proof == nil && (!f.isGroup() || f.lacksTable()))) && sender != p.env.ID {
 		p.readFrom(f, m.origin)
 	}
 	hasMoved := slices.ContainsFunc(e.shortlist.ListMembers(), func(member election.Member) bool { return member.Peer == sender && member.Address != m.origin })
 	switch c.kind {
 	case claimRestored:
-		if sender == p.id {
+		if sender == p.env.ID {
 			p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
 		} else if !p.handleLedgerReport(f, m, r) {
 			return
@@ -162,11 +164,11 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	case claimRead:
 		p.mergeReaderLedger(f, m, r)
 		p.sendRestoredLedger(f, m.origin)
-		if e.hasRound() || e.shortlist.CountAvailable(p.now) > 0 {
+		if e.hasRound() || e.shortlist.CountAvailable(p.env.Now) > 0 {
 			p.sendRound(f, m.origin, roundReply{hasState: true, hasTable: true}, c.needsContent)
 		}
 	case claimJoin:
-		if header.isForHolder && !isFirstHolder && e.shortlist.IsOverfullWithout(sender, p.now) && !p.faults.IsOverspending {
+		if header.isForHolder && !isFirstHolder && e.shortlist.IsOverfullWithout(sender, p.env.Now) && !p.env.Faults.IsOverspending {
 			// The holders that have listed the sender may list every volunteer.
 			p.sendRound(f, m.origin, roundReply{}, false)
 			return
@@ -175,24 +177,24 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 			p.sendRound(f, m.origin, roundReply{hasState: true}, false)
 		}
 	case claimRequest:
-		if sender != p.id {
+		if sender != p.env.ID {
 			p.hearMember(f, m)
 			p.noteRequest(f, sender, &c, m.stamp)
 		}
 	case claimIntent:
-		if sender != p.id {
+		if sender != p.env.ID {
 			p.hearMember(f, m)
 			p.noteIntent(f, sender)
 		}
 	case claimDefer:
-		e.shortlist.Defer(sender, m.stamp+min(c.duration, schedule.MaxRetryAfter), p.now)
+		e.shortlist.Defer(sender, m.stamp+min(c.duration, schedule.MaxRetryAfter), p.env.Now)
 	case claimResign:
-		if sender != p.id {
+		if sender != p.env.ID {
 			if c.requestID != 0 {
 				// The resignation can overtake the announcement of the request that it abandons.
 				p.noteRequest(f, sender, &c, m.stamp)
 			}
-			e.shortlist.Remove(sender, m.stamp, p.now)
+			e.shortlist.Remove(sender, m.stamp, p.env.Now)
 		}
 	}
 	switch {
@@ -214,7 +216,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 // mergeReaderLedger takes in the ledger that may follow a read, if it is for the round's version.
 func (p *Peer) mergeReaderLedger(f *feed, m *routed, r *wire.Reader) {
 	e := f.election
-	if len(r.Bytes) == 0 || e.record == nil || m.origin.Peer == p.id {
+	if len(r.Bytes) == 0 || e.record == nil || m.origin.Peer == p.env.ID {
 		return
 	}
 	if position := record.DecodePosition(r); position.Compare(e.record.GetPosition()) != 0 && !isRenumbered(&f.descriptor.Contract, e.record, position) {
@@ -233,13 +235,13 @@ func (p *Peer) register(f *feed, m *routed) bool {
 		if !f.isConfirmedMember() {
 			p.removeFailedMembers(f)
 		}
-		if m.mode == routeToKey && m.excluded == 0 && !p.mayListFirst(f) && !p.faults.IsOverspending {
+		if m.mode == routeToKey && m.excluded == 0 && !p.mayListFirst(f) && !p.env.Faults.IsOverspending {
 			return false
 		}
 		// An excluded watcher is better than none, once calls have found no other.
-		isExcluded := e.shortlist.IsExcluded(m.origin.Peer, p.now) && (e.unansweredCallCount < 2 || e.shortlist.CountAvailable(p.now) > 0)
-		isFull := e.shortlist.CountAvailable(p.now) >= election.ShortlistSize
-		if (isExcluded && f.root != nil || isFull) && !p.faults.IsOverspending {
+		isExcluded := e.shortlist.IsExcluded(m.origin.Peer, p.env.Now) && (e.unansweredCallCount < 2 || e.shortlist.CountAvailable(p.env.Now) > 0)
+		isFull := e.shortlist.CountAvailable(p.env.Now) >= election.ShortlistSize
+		if (isExcluded && f.root != nil || isFull) && !p.env.Faults.IsOverspending {
 			return false
 		}
 		e.unansweredCallCount = 0
@@ -250,11 +252,11 @@ func (p *Peer) register(f *feed, m *routed) bool {
 // hearMember notes a message from a member. A slow peer keeps no place that another could fill.
 func (p *Peer) hearMember(f *feed, m *routed) bool {
 	list := &f.election.shortlist
-	if p.now-m.stamp > maxTransitSteps*p.getStep() && list.CountAvailable(p.now) > compareBools(list.Contains(m.origin.Peer), false) {
-		list.Remove(m.origin.Peer, m.stamp, p.now)
+	if p.env.Now-m.stamp > maxTransitSteps*p.getStep() && list.CountAvailable(p.env.Now) > driver.CompareBools(list.Contains(m.origin.Peer), false) {
+		list.Remove(m.origin.Peer, m.stamp, p.env.Now)
 		return false
 	}
-	return list.Hear(m.origin, m.stamp, p.now)
+	return list.Hear(m.origin, m.stamp, p.env.Now)
 }
 
 // noteRequest enters an announced request in the ledger, and makes the other members wait for it.
@@ -264,8 +266,8 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 		// The result overtook the announcement.
 		return
 	}
-	deadline := announcedAt + min(c.duration, requestTimeout)
-	e.shortlist.Announce(fetcher, p.id, deadline, p.now, p.getTiming(f))
+	deadline := announcedAt + min(c.duration, driver.RequestTimeout)
+	e.shortlist.Announce(fetcher, p.env.ID, deadline, p.env.Now, p.getTiming(f))
 	if c.kind == claimRequest && f.descriptor.Contract.Timing == record.TimingLongPoll {
 		e.lastPoll = announcedPoll{fetcher, c.requestID, announcedAt - c.elapsed, deadline}
 	}
@@ -275,12 +277,12 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 		if e.group != nil {
 			e.group.table.AddRequest(c.requestID, c.tags, announcedAt-c.elapsed, c.share)
 		}
-		if fetcher != p.id {
-			p.steps.AddSample(p.now-announcedAt, p.transport.GetTypicalRoundTrip())
+		if fetcher != p.env.ID {
+			p.steps.AddSample(p.env.Now-announcedAt, p.transport.GetTypicalRoundTrip())
 		}
 	}
 	if f.descriptor.Contract.Timing == record.TimingLongPoll {
-		e.ledger.NoteOpenPoll(c.requestID, min(announcedAt, p.now))
+		e.ledger.NoteOpenPoll(c.requestID, min(announcedAt, p.env.Now))
 	} else if c.kind == claimRequest && c.elapsed > 0 {
 		if e.ledger.MarkSlow(c.requestID); e.group != nil {
 			e.group.table.MarkSlow(c.requestID)
@@ -291,8 +293,8 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 // noteIntent makes a member wait for another's request, unless it has declared its own with a lower ticket.
 func (p *Peer) noteIntent(f *feed, sender PeerID) {
 	own, seed := f.membership, election.NewSeed(f.id, f.election.record)
-	if own != nil && own.request == nil && (own.intentAt == 0 || seed.DrawTicket(sender) < seed.DrawTicket(p.id)) {
-		own.intentAt, f.election.blockedUntil = 0, p.now+2*intentSteps*p.getStep()
+	if own != nil && own.request == nil && (own.intentAt == 0 || seed.DrawTicket(sender) < seed.DrawTicket(p.env.ID)) {
+		own.intentAt, f.election.blockedUntil = 0, p.env.Now+2*intentSteps*p.getStep()
 	}
 }
 
@@ -319,19 +321,19 @@ func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool)
 	state, list, ledger := p.getSentState(f, to)
 	w := wire.Writer{Bytes: make([]byte, 0, 256)}
 	w.PutUvarint(uint64(reply.confirmedID))
-	w.PutFlags(reply.hasState, reply.hasRound, list.IsOverfullWithout(to.Peer, p.now))
+	w.PutFlags(reply.hasState, reply.hasRound, list.IsOverfullWithout(to.Peer, p.env.Now))
 	p.getHolderView(f).encode(&w)
 	if reply.hasState {
 		list.Encode(&w)
-		ledger.Encode(&w, p.now)
+		ledger.Encode(&w, p.env.Now)
 	}
 	var encoded []byte
 	if reply.hasRound {
-		state.encode(&w, p.now)
+		state.encode(&w, p.env.Now)
 		encoded = f.encodeRecord(e.record, hasContent)
 	}
 	if e.group != nil && reply.hasState && (reply.hasTable || !e.hasRound()) {
-		e.group.table.Encode(&w, p.now)
+		e.group.table.Encode(&w, p.env.Now)
 	}
 	p.sendToPeer(to, wire.MsgRound, f.id, w.Bytes, encoded)
 }
@@ -366,7 +368,7 @@ func decodeRoundReply(r *wire.Reader, stamp Time, uncertainty time.Duration) rou
 // handleRound takes in a holder's reply. A reply that was not asked for is ignored.
 func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	reply, f := decodeRoundReply(r, m.getUnbiasedStamp(), m.stampUncertainty), p.feeds.getPublic(m.feed)
-	if r.HasFailed || f == nil || f.election == nil || p.now-f.election.askedAt > 3*maxTransitSteps*p.getStep() {
+	if r.HasFailed || f == nil || f.election == nil || p.env.Now-f.election.askedAt > 3*maxTransitSteps*p.getStep() {
 		return
 	}
 	if reply.hasRound && len(m.record) > 0 {
@@ -374,15 +376,15 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 			// Its signers may have been retired. The holder's shortlist still counts, or nobody would fetch the version that replaces it.
 			reply.hasRound, reply.round = false, round{}
 		} else {
-			reply.round.evidence.AllowForTransit(reply.round.record, p.now-m.getUnbiasedStamp())
+			reply.round.evidence.AllowForTransit(reply.round.record, p.env.Now-m.getUnbiasedStamp())
 		}
 	}
 	if reply.table != nil {
-		reply.table.AllowForTransit(p.now - m.getUnbiasedStamp())
+		reply.table.AllowForTransit(p.env.Now - m.getUnbiasedStamp())
 	}
 	defer p.reviewElection(f)
 	e, own := f.election, f.membership
-	e.repliedAt = p.now
+	e.repliedAt = p.env.Now
 	e.noteHolderReply(&reply, m.stamp)
 	if len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer {
 		p.setHolderView(f, reply.holderView)
@@ -395,12 +397,12 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	case own == nil || own.isAlone:
 	case reply.isOverfull && p.isRefutedBy(f, m.origin.Peer):
 		p.withdraw(f)
-	case reply.confirmedID == 0 && own.isConfirmed && own.request == nil && !e.shortlist.IsRanked(p.id) &&
-		len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer && !isListed(reply.members, p.id):
+	case reply.confirmedID == 0 && own.isConfirmed && own.request == nil && !e.shortlist.IsRanked(p.env.ID) &&
+		len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer && !isListed(reply.members, p.env.ID):
 		// No fetcher may know this member, and the first holder relays nothing to it.
 		p.suspendMembership(f)
 	case reply.confirmedID == 0:
-		p.noteListing(f, m.origin.Peer, isListed(reply.members, p.id))
+		p.noteListing(f, m.origin.Peer, isListed(reply.members, p.env.ID))
 	case own.outbox != nil && own.outbox.id == reply.confirmedID:
 		if confirmed := own.outbox.round.record; confirmed != nil {
 			p.confirmStoredItem(f.id, confirmed.Version)
@@ -424,7 +426,7 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 		// The members that seemed overdue were in a later round.
 		e.shortlist.ForgetRemovals()
 	}
-	e.shortlist.MergeReply(reply.members, p.id, f.isConfirmedMember(), p.now)
+	e.shortlist.MergeReply(reply.members, p.env.ID, f.isConfirmedMember(), p.env.Now)
 	if reply.confirmedID != 0 {
 		if own := f.membership; own != nil && own.outbox != nil && own.outbox.id == reply.confirmedID && own.outbox.round.record.Compare(e.record) == 0 {
 			p.mergeLedger(f, &reply.ledger)
@@ -444,9 +446,9 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	// Only the members know that another feed has woken this one.
 	isWoken := e.plan.WasWoken() && reply.round.answeredAt < e.answeredAt+p.getStep()
 	// Only a later answer postpones a request that is due, or repeated replies would do so without limit.
-	isDue := p.now >= e.getDueTime() && reply.round.answeredAt < e.answeredAt+p.getStep()/2
+	isDue := p.env.Now >= e.getDueTime() && reply.round.answeredAt < e.answeredAt+p.getStep()/2
 	// A peer that has missed earlier failures takes the last one for its fetcher's own. The reply corrects that once.
-	hasMissedFailures := e.failure == StatusLive && e.failures != (election.FailureLog{}) && reply.round.failure != StatusLive &&
+	hasMissedFailures := e.failure == driver.StatusLive && e.failures != (election.FailureLog{}) && reply.round.failure != driver.StatusLive &&
 		reply.round.answeredAt > e.answeredAt-p.getStep()/2
 	if order > 0 || !e.hasRound() || (order == 0 && !isWoken && (!isDue || hasMissedFailures) && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
 		p.startRound(f, reply.round)
@@ -455,6 +457,6 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 		if content != nil && content.HasContent {
 			p.holdRecord(f, content, address{})
 		}
-		p.announceRound(f, OriginPeer)
+		p.announceRound(f, driver.OriginPeer)
 	}
 }

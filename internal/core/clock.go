@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -57,6 +58,7 @@ func hashProviderKey(isPrivate bool, descriptor *Descriptor, endpoint []byte) pr
 	return key
 }
 
+// isPrivate reports whether k belongs to private feeds.
 func (k providerKey) isPrivate() bool { return k&1 != 0 }
 
 // clockReport is a neighbor's lower bound on the offset of a provider's clock.
@@ -84,6 +86,7 @@ type providerClock struct {
 	replicas lease.Replicas
 }
 
+// findClock returns the state of provider, or nil.
 func (p *Peer) findClock(provider providerKey) *providerClock {
 	for index := range p.clocks {
 		if p.clocks[index].provider == provider {
@@ -101,10 +104,10 @@ func (p *Peer) changeClock(provider providerKey, change func(*providerClock)) {
 		p.clocks = append(p.clocks, providerClock{provider: provider})
 		c = &p.clocks[len(p.clocks)-1]
 	}
-	previous, wasKnown := c.bounds.GetHigh(p.now)
+	previous, wasKnown := c.bounds.GetHigh(p.env.Now)
 	wasTrusted := wasKnown && p.isClockTrusted(c)
 	change(c)
-	if high, isKnown := c.bounds.GetHigh(p.now); isKnown && p.isClockTrusted(c) && (!wasTrusted || (high-previous).Abs() > leaseMargin) {
+	if high, isKnown := c.bounds.GetHigh(p.env.Now); isKnown && p.isClockTrusted(c) && (!wasTrusted || (high-previous).Abs() > leaseMargin) {
 		p.updateAllStatuses()
 	}
 }
@@ -114,7 +117,7 @@ func (p *Peer) resetClocksAfterSleep(previousWallClock int64) {
 	previous := p.clocks
 	p.clocks = nil
 	for index := range previous {
-		if bounds, hasFloor := previous[index].bounds.CarryOverSleep(previousWallClock, p.getWallClock(), p.now); hasFloor {
+		if bounds, hasFloor := previous[index].bounds.CarryOverSleep(previousWallClock, p.env.GetWallClock(), p.env.Now); hasFloor {
 			p.clocks = append(p.clocks, providerClock{provider: previous[index].provider, bounds: bounds})
 		}
 	}
@@ -143,17 +146,14 @@ func (p *Peer) listWatchedClocks() map[providerKey]bool {
 
 // isClockTrusted reports whether c does not rest on the word of a single relay.
 func (p *Peer) isClockTrusted(c *providerClock) bool {
-	return len(c.reports) >= reportCount || c.hasOwnSample || (p.join.joinedAt != 0 && p.now-p.join.joinedAt >= clockSettleTime)
+	return len(c.reports) >= reportCount || c.hasOwnSample || (p.join.joinedAt != 0 && p.env.Now-p.join.joinedAt >= clockSettleTime)
 }
-
-// getWallClock returns the device's calendar time in Unix milliseconds.
-func (p *Peer) getWallClock() int64 { return p.options.WallClock.Add(p.now - p.startedAt).UnixMilli() }
 
 // measureCalendarLead returns how far the device's calendar is ahead of the median of it and its neighbors', or zero.
 // It keeps a fast fetcher from taking every response for an old one. Neighbors cannot make a response older by it.
 func (p *Peer) measureCalendarLead() time.Duration {
 	var buffer [64]time.Duration
-	own := time.Duration(p.getWallClock())*time.Millisecond - p.now
+	own := time.Duration(p.env.GetWallClock())*time.Millisecond - p.env.Now
 	offsets := append(buffer[:0], own)
 	for _, l := range p.links.all {
 		if l.calendarOffset != 0 {
@@ -172,11 +172,11 @@ func (p *Peer) sampleUpdateClock(f *feed, received *Record, n notice) {
 		return
 	}
 	p.changeClock(f.clock, func(c *providerClock) {
-		switch c.replicas.AddAnswer(&f.descriptor.Contract, received, n.checkedAt, p.now); {
+		switch c.replicas.AddAnswer(&f.descriptor.Contract, received, n.checkedAt, p.env.Now); {
 		case received.AsOf != 0:
-			c.bounds.Observe(&f.descriptor.Contract, f.proof, received, &lease.Sample{CheckedAt: n.checkedAt, ReceivedAt: p.now, WallClock: p.getWallClock(), RelayedLeaseAt: n.leaseAt})
+			c.bounds.Observe(&f.descriptor.Contract, f.proof, received, &lease.Sample{CheckedAt: n.checkedAt, ReceivedAt: p.env.Now, WallClock: p.env.GetWallClock(), RelayedLeaseAt: n.leaseAt})
 		case !isRepeated:
-			c.arrivals.Add(f.id, received.PublishedAt, p.now)
+			c.arrivals.Add(f.id, received.PublishedAt, p.env.Now)
 		}
 	})
 }
@@ -202,9 +202,9 @@ func (p *Peer) estimateClockOffset(f *feed) (offset time.Duration, isKnown bool)
 	var buffer [timingSampleCount]time.Duration
 	sorted := append(buffer[:0], c.timingSamples...)
 	slices.Sort(sorted)
-	low, _ := c.bounds.GetSampledLow(p.now)
+	low, _ := c.bounds.GetSampledLow(p.env.Now)
 	// A request that lost a packet gives a sample that is too high, and a group's new member may have only one other.
-	return max(sorted[(len(sorted)-compareBools(f.descriptor.Batch.Limit != 0, false))/2], low), true
+	return max(sorted[(len(sorted)-driver.CompareBools(f.descriptor.Batch.Limit != 0, false))/2], low), true
 }
 
 // addReport replaces source's report, or else the oldest. The median counts, so that one false report changes nothing.
@@ -236,31 +236,32 @@ func (p *Peer) encodeClocks(w *wire.Writer) {
 		if watched[c.provider] != (position >= len(p.clocks)) {
 			continue
 		}
-		low, isConfirmed := c.bounds.GetSampledLow(p.now)
-		hasReplicas, hasPause := !c.replicas.IsEmpty(p.now), c.pause.IsRecent(p.now)
+		low, isConfirmed := c.bounds.GetSampledLow(p.env.Now)
+		hasReplicas, hasPause := !c.replicas.IsEmpty(p.env.Now), c.pause.IsRecent(p.env.Now)
 		if c.provider.isPrivate() || (!isConfirmed && !hasReplicas && !hasPause) {
 			continue
 		}
 		count++
 		entries.PutUint64(uint64(c.provider))
 		if entries.PutFlags(isConfirmed, hasReplicas, hasPause); isConfirmed {
-			entries.PutUvarint(uint64(max(0, (p.now + low).Milliseconds())))
+			entries.PutUvarint(uint64(max(0, (p.env.Now + low).Milliseconds())))
 		}
 		if hasReplicas {
-			c.replicas.Encode(&entries, p.now)
+			c.replicas.Encode(&entries, p.env.Now)
 		}
 		if hasPause {
-			c.pause.Encode(&entries, p.now)
+			c.pause.Encode(&entries, p.env.Now)
 		}
 	}
-	w.PutUint32(toStamp(p.now))
-	w.PutUint32(uint32(p.getWallClock() / calendarUnit.Milliseconds()))
+	w.PutUint32(driver.ToStamp(p.env.Now))
+	w.PutUint32(uint32(p.env.GetWallClock() / calendarUnit.Milliseconds()))
 	w.PutByte(count)
 	w.PutRaw(entries.Bytes)
 }
 
+// mergeClocks reads what encodeClocks has written on the other side of l.
 func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
-	readAt := p.fromStamp(r.GetUint32(), l.GetClockOffset())
+	readAt := p.env.FromStamp(r.GetUint32(), l.GetClockOffset())
 	if reading := time.Duration(r.GetUint32()); !r.HasFailed && reading < math.MaxInt64/calendarUnit {
 		l.calendarOffset = reading*calendarUnit - readAt
 	}
@@ -277,15 +278,15 @@ func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
 			replicas = lease.DecodeReplicas(r, readAt)
 		}
 		if hasPause {
-			pause = schedule.DecodePause(r, min(readAt, p.now))
+			pause = schedule.DecodePause(r, min(readAt, p.env.Now))
 		}
 		if r.HasFailed || provider.isPrivate() || reading > record.MaxUnixMilliseconds {
 			return
 		}
 		p.changeClock(provider, func(c *providerClock) {
-			c.replicas.Merge(replicas, p.now)
+			c.replicas.Merge(replicas, p.env.Now)
 			if p.mergePause(c, pause); hasReading {
-				c.addReport(clockReport{l.peer, time.Duration(reading)*time.Millisecond - readAt, p.now})
+				c.addReport(clockReport{l.peer, time.Duration(reading)*time.Millisecond - readAt, p.env.Now})
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -19,7 +20,7 @@ func TestInventedProvidersDoNotEvictTheClockOfAWatchedFeed(t *testing.T) {
 	n.run(10 * time.Second)
 	peer := n.tabs[0].peer
 	for index := range 2 * maxClockCount {
-		peer.changeClock(providerKey(2*index), func(c *providerClock) { c.addReport(clockReport{1, time.Hour, peer.now}) })
+		peer.changeClock(providerKey(2*index), func(c *providerClock) { c.addReport(clockReport{source: 1, low: time.Hour, receivedAt: peer.env.Now}) })
 	}
 	if c := peer.findClock(peer.feeds.get(id).clock); c == nil || len(peer.clocks) > maxClockCount {
 		t.Errorf("the feed's clock is %v among %d, expected it among at most %d", c, len(peer.clocks), maxClockCount)
@@ -38,7 +39,7 @@ func TestUnsignedDescriptorCannotNameTheClockOfASignedFeed(t *testing.T) {
 func TestRelayCannotExtendASignedLeaseWithoutAsOfBeyondThePeriod(t *testing.T) {
 	t.Parallel()
 	n, descriptor := newTestNetwork(t, 2), newTestDescriptor("eth")
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		result := n.buildResponse(descriptor)
 		result.AsOf = 0
 		result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Source, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, 0, 0))
@@ -50,9 +51,9 @@ func TestRelayCannotExtendASignedLeaseWithoutAsOfBeyondThePeriod(t *testing.T) {
 	peer := n.tabs[0].peer
 	f := peer.feeds.get(id)
 	forged := f.notice
-	forged.checkedAt, forged.leaseAt = peer.now+time.Second, peer.now+time.Hour
-	peer.acceptUpdate(f, f.proof, forged, nil, OriginPeer, peer.now)
-	if remaining := f.staleAt - peer.now; remaining > descriptor.Contract.Period+FreshnessBound {
+	forged.checkedAt, forged.leaseAt = peer.env.Now+time.Second, peer.env.Now+time.Hour
+	peer.acceptUpdate(f, f.proof, forged, nil, driver.OriginPeer, peer.env.Now)
+	if remaining := f.staleAt - peer.env.Now; remaining > descriptor.Contract.Period+driver.FreshnessBound {
 		t.Errorf("the feed is live for another %v, expected at most the period and 5 s", remaining)
 	}
 }
@@ -62,10 +63,12 @@ func TestTableThatASlowLinkDatedEarlyKeepsItsUpperBounds(t *testing.T) {
 	const dateError = 3800 * time.Millisecond
 	n := newBatchNetwork(t, 1)
 	descriptor := &Descriptor{Source: "prices", Name: "coin", Contract: blindContract, Batch: record.Batch{Limit: 100}}
-	n.respondToItem = func(string) FetchResult { return FetchResult{Version: 7, Content: []byte("7"), PublishedAt: testEpoch} }
+	n.respondToItem = func(string) driver.FetchResult {
+		return driver.FetchResult{Version: 7, Content: []byte("7"), PublishedAt: testEpoch}
+	}
 	n.grow(2)
 	for _, tab := range n.tabs {
-		tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+		tab.subscribe(descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
 	}
 	n.run(5 * time.Second)
 	peer := n.tabs[0].peer
@@ -76,9 +79,9 @@ func TestTableThatASlowLinkDatedEarlyKeepsItsUpperBounds(t *testing.T) {
 	}
 	expected := getUpperBound()
 	var w wire.Writer
-	group.getTable().Encode(&w, peer.now)
+	group.getTable().Encode(&w, peer.env.Now)
 	*group.getTable() = batch.Table{}
-	peer.handleTable(&routed{feed: group.id, stamp: peer.now - dateError}, &wire.Reader{Bytes: w.Bytes})
+	peer.handleTable(&routed{feed: group.id, stamp: peer.env.Now - dateError}, &wire.Reader{Bytes: w.Bytes})
 	if excess := getUpperBound() - expected; expected == 0 || excess < -time.Millisecond {
 		t.Errorf("the upper bound on the publication moved by %v, expected no earlier one", excess)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -15,7 +16,7 @@ func requireFastColdStart(t *testing.T, receiveOnlyCount int) {
 		n := newSeededTestNetwork(t, seed, 0)
 		n.loss, n.extraDelay = 0, 10*time.Millisecond-testLatency
 		for index := range 44 {
-			n.addTab(Options{IsReceiveOnly: index < receiveOnlyCount})
+			n.addTab(driver.Options{IsReceiveOnly: index < receiveOnlyCount})
 			n.run(90 * time.Millisecond)
 		}
 		if n.run(3 * time.Second); slices.ContainsFunc(n.tabs, func(tab *testTab) bool { return tab.peer.join.joinedAt == 0 }) {

@@ -3,6 +3,8 @@ package core
 import (
 	"fmt"
 	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestConcurrentGetsAreNotAnsweredAgainWhileTheirAnswersAreQueued(t *testing.T) {
@@ -17,11 +19,11 @@ func TestConcurrentGetsAreNotAnsweredAgainWhileTheirAnswersAreQueued(t *testing.
 				descriptors = append(descriptors, newTestDescriptor(fmt.Sprint("coin", index)))
 				n.subscribeAll(descriptors[index])
 			}
-			requester := n.addTab(Options{IsReceiveOnly: true})
+			requester := n.addTab(driver.Options{IsReceiveOnly: true})
 			n.run((versionCount + 5) * descriptors[0].Contract.Period)
 			receivedBytes := 0
 			n.onPacket = func(_, to *testTab, packet []byte) {
-				receivedBytes += len(packet) * compareBools(to == requester, false)
+				receivedBytes += len(packet) * driver.CompareBools(to == requester, false)
 			}
 			for _, descriptor := range descriptors {
 				for index := range uint64(versionCount) {

@@ -42,7 +42,7 @@ func (p *Peer) startConfirmation(m *routed, q getQuery) (isCaughtUp bool) {
 	if isCaughtUp = own != nil && p.isCaughtUp(f, q.version, q.version); !isCaughtUp && (m.mode != routeToKey || !p.mayAskWitness(f, q.version)) {
 		return false
 	}
-	c := &confirmation{closest: []PeerID{p.id}}
+	c := &confirmation{closest: []PeerID{p.env.ID}}
 	if own != nil {
 		c.digest, c.isWitnessed = store.GetID(own).GetDigest(), isCaughtUp || p.reviewWitness(f)
 	}
@@ -66,7 +66,7 @@ func (p *Peer) startConfirmation(m *routed, q getQuery) (isCaughtUp bool) {
 // That router may be a second root, or a holder that reports to one.
 func (p *Peer) reviewConfirmation(m *routed, q getQuery) {
 	c := q.confirmation
-	if len(c.replicas) == 0 || c.replicas[0] != p.id {
+	if len(c.replicas) == 0 || c.replicas[0] != p.env.ID {
 		return
 	}
 	f := p.feeds.getPublic(m.feed)
@@ -79,7 +79,7 @@ func (p *Peer) reviewConfirmation(m *routed, q getQuery) {
 		c.isWitnessed = c.isWitnessed || p.reviewWitness(f)
 	}
 	for _, r := range p.table.ListClosest(uint64(m.feed), maxReplicaCandidates) {
-		if uint64(r.Peer)^uint64(m.feed) < uint64(p.id)^uint64(m.feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
+		if uint64(r.Peer)^uint64(m.feed) < uint64(p.env.ID)^uint64(m.feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
 			q.confirmation, q.knownDigest = nil, c.digest
 			m.payload = q.encode()
 			p.forwardGet(*m, address{Peer: r.Peer, Gateway: r.Peer})

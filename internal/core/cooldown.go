@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 )
 
@@ -22,7 +23,7 @@ type cooldown struct {
 	until        Time
 	failedAt     Time
 	failureCount uint8
-	status       Status
+	status       driver.Status
 }
 
 // updateCooldown takes in the outcome of this peer's own request, and describes a failure in o.
@@ -32,19 +33,19 @@ func (p *Peer) updateCooldown(q *request, o *observation) {
 		c.hasSucceeded, *own = true, cooldown{}
 		return
 	}
-	device := p.options.Device
+	device := p.env.Options.Device
 	if device == 0 {
-		device = uint32(p.id >> 32)
+		device = uint32(p.env.ID >> 32)
 	}
 	// A long Retry-After may be this device's alone, and would stop the feed for all.
-	isProviderWide := o.outcome != OutcomeRejected && o.retryAfter <= maxCooldown && p.isProviderFailing(q.feed, o.getFailureStatus())
+	isProviderWide := o.outcome != driver.OutcomeRejected && o.retryAfter <= maxCooldown && p.isProviderFailing(q.feed, o.getFailureStatus())
 	o.failure = election.Failure{Device: device, Kind: uint8(o.outcome), IsProven: c.hasSucceeded, IsProviderWide: isProviderWide}
 	delay := min(minCooldown<<min(own.failureCount, 8), maxCooldown)
-	if o.outcome == OutcomeRejected {
+	if o.outcome == driver.OutcomeRejected {
 		delay = min(minRejectionCooldown<<min(own.failureCount, 8), maxRejectionCooldown)
 	}
-	own.until = p.now + max(p.addJitter(delay), o.retryAfter)
-	own.failedAt, own.failureCount = p.now, min(own.failureCount+1, 100)
+	own.until = p.env.Now + max(p.env.AddJitter(delay), o.retryAfter)
+	own.failedAt, own.failureCount = p.env.Now, min(own.failureCount+1, 100)
 	own.status = o.getFailureStatus()
 	o.failure.MayLackSigners = o.hasUnknownSigners
 	if p.mayHaveOutdatedSigners(q.feed) {
@@ -55,12 +56,12 @@ func (p *Peer) updateCooldown(q *request, o *observation) {
 		// A repeat would fail too, so the member leaves its attempts to tabs that may have the signers.
 		own.failureCount = max(own.failureCount, 2)
 	}
-	if o.outcome == OutcomeThrottled {
+	if o.outcome == driver.OutcomeThrottled {
 		if p.caps.throttledUntil == nil {
 			p.caps.throttledUntil = map[providerKey]Time{}
 		}
 		key := getThrottleKey(q.feed)
-		p.caps.throttledUntil[key] = max(p.caps.throttledUntil[key], p.now+o.retryAfter)
+		p.caps.throttledUntil[key] = max(p.caps.throttledUntil[key], p.env.Now+o.retryAfter)
 	}
 }
 
@@ -76,21 +77,21 @@ func getThrottleKey(f *feed) providerKey {
 // getCooldownEnd returns the time before which this peer's own failures and caps allow no request for f.
 func (p *Peer) getCooldownEnd(f *feed) Time {
 	end := max(f.cooldown.until, p.caps.throttledUntil[getThrottleKey(f)])
-	if end <= p.now && !p.hasRequestToken(f) {
-		return p.now + capCooldown
+	if end <= p.env.Now && !p.hasRequestToken(f) {
+		return p.env.Now + capCooldown
 	}
 	return end
 }
 
 // getOwnFailure returns the failure that keeps this peer from fetching f, or StatusLive.
-func (p *Peer) getOwnFailure(f *feed) Status {
+func (p *Peer) getOwnFailure(f *feed) driver.Status {
 	switch {
 	case f.cooldown.failedAt > f.notice.checkedAt:
 		// No other tab has had an answer since this one's request failed.
 		return f.cooldown.status
-	case p.now < p.caps.throttledUntil[getThrottleKey(f)] && p.now >= f.notice.dueAt:
+	case p.env.Now < p.caps.throttledUntil[getThrottleKey(f)] && p.env.Now >= f.notice.dueAt:
 		// Another feed's Retry-After keeps this peer from making the request that is due.
-		return StatusProviderThrottled
+		return driver.StatusProviderThrottled
 	}
-	return StatusLive
+	return driver.StatusLive
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -26,8 +27,8 @@ func TestFirstRequestsOfAnOutageAreFiveSecondsApart(t *testing.T) {
 		n := newTestNetwork(t, 8)
 		n.subscribeAll(newTestDescriptor("eth"))
 		n.run(20 * time.Second)
-		n.respond = func(*Descriptor) FetchResult {
-			return FetchResult{Outcome: OutcomeThrottled, RetryAfter: 10 * time.Second}
+		n.respond = func(*Descriptor) driver.FetchResult {
+			return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: 10 * time.Second}
 		}
 		n.requestTimes = nil
 		n.run(40 * time.Second)
@@ -49,8 +50,8 @@ func TestFeedThatResumesIsFoundWithinTheFreshnessBound(t *testing.T) {
 		s.stoppedAt = n.now
 		n.run(200 * time.Second)
 		s.stoppedAt = never
-		if n.countRequests(FreshnessBound) == 0 {
-			t.Errorf("no request followed the end of the pause within %v", FreshnessBound)
+		if n.countRequests(driver.FreshnessBound) == 0 {
+			t.Errorf("no request followed the end of the pause within %v", driver.FreshnessBound)
 		}
 	})
 }

@@ -13,12 +13,12 @@ import (
 // sendGroupResult sends target, as a holder, a result of the group with descriptor whose ledger has found updates.
 func (tab *testTab) sendGroupResult(target *testTab, descriptor *Descriptor) {
 	tab.runAction(func(p *Peer) {
-		sent := result{observation: observation{id: 1, requestID: 3, sentAt: p.now, servedAt: p.now, readAt: p.now}, round: round{answeredAt: p.now}}
+		sent := result{observation: observation{id: 1, requestID: 3, sentAt: p.env.Now, servedAt: p.env.Now, readAt: p.env.Now}, round: round{answeredAt: p.env.Now}}
 		for id := range uint32(3) {
-			sent.ledger.SettleBatch(id+1, p.now-time.Duration(3-id)*time.Second, 1, time.Second)
+			sent.ledger.SettleBatch(id+1, p.env.Now-time.Duration(3-id)*time.Second, 1, time.Second)
 		}
 		group := &feed{descriptor: descriptor, election: &electionState{}}
-		payload := p.buildEnvelope(group, envelope{isForHolder: true}, encodeResult(&sent, &election.Shortlist{}, p.now))
+		payload := p.buildEnvelope(group, envelope{isForHolder: true}, encodeResult(&sent, &election.Shortlist{}, p.env.Now))
 		p.sendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, nil)
 	})
 }

@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestThrottledDevicesDoNotStopAFeedForTheirRetryAfter(t *testing.T) {
@@ -16,14 +18,14 @@ func TestThrottledDevicesDoNotStopAFeedForTheirRetryAfter(t *testing.T) {
 		isThrottled := map[*testTab]bool{}
 		for _, tab := range n.tabs {
 			tab.peer.getConnection(tab.peer.feeds.get(descriptor.ComputeID("test"))).hasSucceeded = true
-			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				if isThrottled[tab] {
 					t.Errorf("tab %d made a request within its own Retry-After", tab.index)
 				} else if len(isThrottled) == throttledCount {
 					return result, 0
 				}
 				isThrottled[tab] = true
-				return FetchResult{Outcome: OutcomeThrottled, RetryAfter: 5 * time.Minute}, 0
+				return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: 5 * time.Minute}, 0
 			}
 		}
 		n.run(maxDelay)
@@ -40,11 +42,13 @@ func TestFeedsThatWaitForAnotherFeedsRetryAfterShowThrottled(t *testing.T) {
 			ids = append(ids, n.subscribeAll(newTestDescriptor(name)))
 		}
 		n.run(20 * time.Second)
-		n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeThrottled, RetryAfter: time.Minute} }
+		n.respond = func(*Descriptor) driver.FetchResult {
+			return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: time.Minute}
+		}
 		n.run(20 * time.Second)
 		for _, tab := range n.tabs {
 			for _, id := range ids {
-				if status := tab.values[id].Status; status != StatusProviderThrottled {
+				if status := tab.values[id].Status; status != driver.StatusProviderThrottled {
 					t.Errorf("tab %d of %d shows %v, expected provider_throttled", tab.index, tabCount, status)
 				}
 			}
@@ -62,14 +66,14 @@ func TestOneThrottledDeviceDoesNotStopAFeedAfterOtherDevicesHaveFailed(t *testin
 		// Three devices get errors, and then a fourth is throttled. The provider serves all later requests.
 		hasFailed := map[*testTab]bool{}
 		for _, tab := range n.tabs {
-			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				if len(hasFailed) == 4 {
 					return result, 0
 				}
 				if hasFailed[tab] = true; len(hasFailed) == 4 {
-					return FetchResult{Outcome: OutcomeThrottled, RetryAfter: retryAfter}, 0
+					return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: retryAfter}, 0
 				}
-				return FetchResult{Outcome: OutcomeFailed}, 0
+				return driver.FetchResult{Outcome: driver.OutcomeFailed}, 0
 			}
 		}
 		for deadline := n.now + 2*time.Minute; len(hasFailed) < 4; n.run(sampleInterval) {

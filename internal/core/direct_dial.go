@@ -21,17 +21,18 @@ const (
 // dialRelayedRouters starts the dials that are due.
 func (p *Peer) dialRelayedRouters() {
 	for _, l := range slices.Clone(p.links.all) {
-		isDue := l.via != nil && p.id < l.peer && p.now >= max(l.directDialAt, l.readyAt+minDirectDialInterval)
+		isDue := l.via != nil && p.env.ID < l.peer && p.env.Now >= max(l.directDialAt, l.readyAt+minDirectDialInterval)
 		if !isDue || !l.isUsable() || l.declaredRole != roleRouter || p.hasDirectDial(l) || !p.hasLinkCapacity(reserveSlot) || !p.takeDialTokens(transport.UrgencyHigh) {
 			continue
 		}
-		l.directDialAt = p.now + minDirectDialInterval
+		l.directDialAt = p.env.Now + minDirectDialInterval
 		offer := p.newRouted(wire.MsgOffer, 0, nil)
-		offer.mode, offer.path = routeAlongPath, []PeerID{p.id, l.via.peer, l.peer}
+		offer.mode, offer.path = routeAlongPath, []PeerID{p.env.ID, l.via.peer, l.peer}
 		p.dial(0, offer, offerTerms{purpose: purposeDirect, reserve: reserveSlot}).setup.relayedLink = l
 	}
 }
 
+// hasDirectDial reports whether a connection is being opened to replace the link relayed.
 func (p *Peer) hasDirectDial(relayed *link) bool {
 	return slices.ContainsFunc(p.links.all, func(l *link) bool { return l.setup != nil && l.setup.relayedLink == relayed })
 }
@@ -49,7 +50,7 @@ func (p *Peer) handleDirectOffer(m *routed, terms offerTerms, description []byte
 	}
 	l := p.addLink(0, nil)
 	l.setup.signal, l.setup.relayedLink = answer, relayed
-	p.host.AcceptOffer(l.id, description)
+	p.env.Host.AcceptOffer(l.id, description)
 }
 
 // handleDirectAnswer continues dialed, whose offer had purposeDirect. An empty description is a refusal.
@@ -58,7 +59,7 @@ func (p *Peer) handleDirectAnswer(dialed *link, peer PeerID, description []byte)
 	if peer != relayed.peer {
 		return
 	}
-	relayed.directDialAt = p.now + min(p.now-relayed.readyAt, maxDirectDialInterval)
+	relayed.directDialAt = p.env.Now + min(p.env.Now-relayed.readyAt, maxDirectDialInterval)
 	if len(description) == 0 {
 		p.closeLink(dialed)
 		return

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func (n *testNetwork) countRelayedLinks() (count int) {
@@ -21,7 +23,7 @@ func TestAMeshHasOnlyDirectLinksAfterASplit(t *testing.T) {
 		descriptor := newTestDescriptor("eth")
 		n.subscribeAll(descriptor)
 		n.run(10 * time.Second)
-		n.partition(func(tab *testTab) int { return compareBools(tab.index <= int(seed%3), false) })
+		n.partition(func(tab *testTab) int { return driver.CompareBools(tab.index <= int(seed%3), false) })
 		n.run(50 * time.Second)
 		n.isCut = nil
 		for range 90 {
@@ -44,14 +46,14 @@ func TestARelayedLinkStaysUsableWhileItBecomesDirect(t *testing.T) {
 	t.Parallel()
 	n, root, l := newRelayedReplica(t, 300)
 	replica, dialCount := n.findTab(l.peer), 0
-	remote := replica.peer.links.getUsable(root.peer.id)
+	remote := replica.peer.links.getUsable(root.peer.env.ID)
 	runChecked := func(duration time.Duration) {
 		for end := n.now + duration; n.now < end; {
 			hadDial := root.peer.hasDirectDial(l)
 			if n.run(100 * time.Millisecond); !l.isUsable() || !remote.isUsable() {
 				t.Fatalf("the link is not usable at %v", n.now)
 			}
-			dialCount += compareBools(!hadDial && root.peer.hasDirectDial(l), false)
+			dialCount += driver.CompareBools(!hadDial && root.peer.hasDirectDial(l), false)
 		}
 	}
 	if runChecked(20 * time.Minute); dialCount < 3 || dialCount > 6 || l.via == nil {
@@ -64,7 +66,7 @@ func TestARelayedLinkStaysUsableWhileItBecomesDirect(t *testing.T) {
 	}
 	root.events = nil
 	runChecked(time.Minute)
-	if count := len(slices.DeleteFunc(root.events, func(event Event) bool { return event.Kind != EventSaved })); count < 29 {
+	if count := len(slices.DeleteFunc(root.events, func(event driver.Event) bool { return event.Kind != driver.EventSaved })); count < 29 {
 		t.Errorf("%d of 30 versions were saved, expected at least 29", count)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -74,20 +75,20 @@ func (p *Peer) sendFind(firstHop *link, key uint64, prefixBits int, feed FeedID)
 	}
 	w := wire.Writer{Bytes: []byte{byte(prefixBits)}}
 	m := p.newRouted(wire.MsgFind, feed, w.Bytes)
-	m.key, m.origin = key, address{Peer: p.id, Gateway: p.id}
+	m.key, m.origin = key, address{Peer: p.env.ID, Gateway: p.env.ID}
 	p.sendRoutedOver(firstHop, m)
 }
 
 func (p *Peer) findSelf(firstHop *link) {
 	if p.role != roleLeaf {
-		p.sendFind(firstHop, uint64(p.id), prefixExact, 0)
+		p.sendFind(firstHop, uint64(p.env.ID), prefixExact, 0)
 	}
 }
 
 // answerFind answers at the end of the route, or earlier at a router in the
 // region that has room for the link. It reports whether the find ends here.
 func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
-	if len(m.payload) < 1 || len(m.path) == 0 || m.origin.Peer == p.id {
+	if len(m.payload) < 1 || len(m.path) == 0 || m.origin.Peer == p.env.ID {
 		return true
 	}
 	prefixBits := int(m.payload[0])
@@ -110,11 +111,11 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 			}
 		}
 		isOffered = !hasChoice || !p.table.isFull
-	} else if !overlay.IsInRegion(p.id, m.key, prefixBits) || !p.acceptsNewLink(m.origin.Peer, 0) {
+	} else if !overlay.IsInRegion(p.env.ID, m.key, prefixBits) || !p.acceptsNewLink(m.origin.Peer, 0) {
 		return false
 	}
 	if isOffered {
-		peers = append(peers, p.id)
+		peers = append(peers, p.env.ID)
 	}
 	p.forwardRouted(p.newReply(m, wire.MsgFound, encodeFound(m.key, prefixBits, peers)))
 	return true
@@ -137,18 +138,18 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 	responder := m.origin.Peer
 	path := slices.Clone(m.path)
 	slices.Reverse(path)
-	peers = slices.DeleteFunc(peers, func(peer PeerID) bool { return peer == p.id || peer == 0 })
+	peers = slices.DeleteFunc(peers, func(peer PeerID) bool { return peer == p.env.ID || peer == 0 })
 	if prefixBits == prefixStorage {
 		p.dialStorage(path, peers)
 		return
 	}
-	slices.SortFunc(peers, func(a, b PeerID) int { return cmp.Compare(a^p.id, b^p.id) })
+	slices.SortFunc(peers, func(a, b PeerID) int { return cmp.Compare(a^p.env.ID, b^p.env.ID) })
 	if prefixBits == prefixUnreachable && p.findUnreachable(responder) == nil {
-		p.addUnreachable(unreachablePeer{peer: responder, until: p.now + unreachableInterval})
+		p.addUnreachable(unreachablePeer{peer: responder, until: p.env.Now + unreachableInterval})
 	}
 	if prefixBits <= prefixExact && len(peers) > 0 {
 		closest := slices.MinFunc(peers, func(a, b PeerID) int { return cmp.Compare(uint64(a)^key, uint64(b)^key) })
-		p.table.emptyBuckets.NoteLookup(uint64(p.id)^key, p.distanceTo(closest))
+		p.table.emptyBuckets.NoteLookup(uint64(p.env.ID)^key, p.distanceTo(closest))
 	}
 	hasMatch, isSettled := false, true
 	for _, peer := range peers {
@@ -165,35 +166,35 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 	}
 	switch {
 	case m.feed != 0:
-		isClosest := !slices.ContainsFunc(peers, func(peer PeerID) bool { return uint64(peer)^key < uint64(p.id)^key })
+		isClosest := !slices.ContainsFunc(peers, func(peer PeerID) bool { return uint64(peer)^key < uint64(p.env.ID)^key })
 		// An answer from anyone but a runner-up only shows that the lookup met a gap.
-		isRunnerUp := slices.ContainsFunc(p.table.ListClosest(key, HolderCount), func(r router) bool { return r.Peer == responder })
+		isRunnerUp := slices.ContainsFunc(p.table.ListClosest(key, driver.HolderCount), func(r router) bool { return r.Peer == responder })
 		if isRunnerUp || !isClosest {
 			p.handleRootProbe(m.feed, isClosest, p.links.getUsable(path[min(1, len(path)-1)]))
 		}
-	case prefixBits == prefixExact && key == uint64(p.id):
+	case prefixBits == prefixExact && key == uint64(p.env.ID):
 		// An answer far from where the peer count puts the nearest routers comes from a gap.
 		// The tolerance widens with time, in case the count is wrong.
-		isPlausible := len(peers) > 0 && float64(p.distanceTo(peers[0]))/overlay.MaxDistance*p.estimatePeerCount() < 8*math.Exp2((p.now-p.table.startedAt).Seconds()/2)
+		isPlausible := len(peers) > 0 && float64(p.distanceTo(peers[0]))/overlay.MaxDistance*p.estimatePeerCount() < 8*math.Exp2((p.env.Now-p.table.startedAt).Seconds()/2)
 		if !isPlausible {
-			p.table.findSelfAt = p.now + transport.InitialRoundTrip
+			p.table.findSelfAt = p.env.Now + transport.InitialRoundTrip
 			break
 		}
 		if len(peers) >= overlay.NearCount {
 			p.noteGrowth(float64(p.distanceTo(peers[overlay.NearCount-1])) / overlay.MaxDistance / nearSpacingCount)
 		}
 		// Only a much better answer moves the goal, or a growing mesh would outrun its newcomers.
-		if !p.table.hasFoundSelf || (len(peers) >= HolderCount && p.distanceTo(peers[HolderCount-1]) < p.table.foundDistance/8) {
-			p.table.hasFoundSelf, p.table.foundCount = true, min(len(peers), HolderCount)
+		if !p.table.hasFoundSelf || (len(peers) >= driver.HolderCount && p.distanceTo(peers[driver.HolderCount-1]) < p.table.foundDistance/8) {
+			p.table.hasFoundSelf, p.table.foundCount = true, min(len(peers), driver.HolderCount)
 			p.table.foundDistance = p.distanceTo(peers[p.table.foundCount-1])
 		}
 		// Routers that join at the same time miss each other, so the lookup repeats until it finds nobody new.
-		if p.table.findSelfAt = p.now + p.addJitter(p.getFindTimeout()*3/2); isSettled && p.role == roleRouter {
-			p.table.findSelfAt = p.now + p.addJitter(min(findSelfInterval, max(p.now-p.table.nearChangedAt, p.getFindTimeout())))
+		if p.table.findSelfAt = p.env.Now + p.env.AddJitter(p.getFindTimeout()*3/2); isSettled && p.role == roleRouter {
+			p.table.findSelfAt = p.env.Now + p.env.AddJitter(min(findSelfInterval, max(p.env.Now-p.table.nearChangedAt, p.getFindTimeout())))
 		}
 	case prefixBits < prefixExact && !hasMatch:
 		s := p.getSearch(p.getSlot(PeerID(key)))
-		s.isEmpty, s.retryAt = true, p.now+min(p.getFindTimeout()<<min(2*s.attemptCount, 8), p.addJitter(emptySlotInterval))
+		s.isEmpty, s.retryAt = true, p.env.Now+min(p.getFindTimeout()<<min(2*s.attemptCount, 8), p.env.AddJitter(emptySlotInterval))
 	}
 	p.invalidateTable()
 }
@@ -228,16 +229,16 @@ func (p *Peer) seekLinks() (isComplete bool) {
 	// Some of the nearest may be unreachable or gone.
 	foundBucket := overlay.GetBucket(t.foundDistance)
 	isComplete = len(t.ListRouters()) >= max(1, t.foundCount-1) &&
-		(overlay.GetBucket(p.distanceTo(t.ListRouters()[0].Peer)) >= foundBucket || p.now-p.table.startedAt > connectTimeout)
+		(overlay.GetBucket(p.distanceTo(t.ListRouters()[0].Peer)) >= foundBucket || p.env.Now-p.table.startedAt > connectTimeout)
 	soughtCount := 0
 	switch {
 	case len(distances) >= overlay.NearCount && t.hasFoundSelf:
 		if soughtCount = (overlay.GetBucket(distances[overlay.NearCount-1]) + 1) * overlay.SlotsPerBucket; p.role == roleJoining {
 			soughtCount = max(soughtCount, foundBucket*overlay.SlotsPerBucket)
 		} else if p.hasLowLinkTarget() {
-			soughtCount = max(soughtCount, overlay.GetBucket(distances[HolderCount-1])*overlay.SlotsPerBucket)
+			soughtCount = max(soughtCount, overlay.GetBucket(distances[driver.HolderCount-1])*overlay.SlotsPerBucket)
 		}
-	case t.hasFoundSelf && t.foundCount == HolderCount:
+	case t.hasFoundSelf && t.foundCount == driver.HolderCount:
 		soughtCount = foundBucket * overlay.SlotsPerBucket
 	}
 	populousBits := p.countPopulousBits()
@@ -253,7 +254,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 		}
 	}
 	for _, s := range t.searches {
-		if !s.isEmpty && !isFilled[s.slot] && (!hasLowLinkTarget || !isFilled[s.slot^1]) && p.now < s.retryAt {
+		if !s.isEmpty && !isFilled[s.slot] && (!hasLowLinkTarget || !isFilled[s.slot^1]) && p.env.Now < s.retryAt {
 			allowance--
 		}
 	}
@@ -275,9 +276,9 @@ func (p *Peer) seekLinks() (isComplete bool) {
 		if isBucketReady {
 			urgency = transport.UrgencyIdle
 		}
-		if p.now >= s.retryAt && allowance > 0 && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) && p.takeDialTokens(urgency) {
+		if p.env.Now >= s.retryAt && allowance > 0 && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) && p.takeDialTokens(urgency) {
 			allowance--
-			key, prefixBits := overlay.GetSlotKey(p.id, slot, p.random.Uint64())
+			key, prefixBits := overlay.GetSlotKey(p.env.ID, slot, p.env.Random.Uint64())
 			if hasLowLinkTarget {
 				prefixBits-- // Either slot of the bucket will do.
 			}
@@ -290,26 +291,26 @@ func (p *Peer) seekLinks() (isComplete bool) {
 			} else {
 				p.sendFind(firstHop, key, prefixBits, 0)
 			}
-			s.retryAt = p.now + p.addJitter(min(p.getFindTimeout()<<min(s.attemptCount/2, 8), emptySlotInterval))
+			s.retryAt = p.env.Now + p.env.AddJitter(min(p.getFindTimeout()<<min(s.attemptCount/2, 8), emptySlotInterval))
 			s.attemptCount = min(s.attemptCount+1, 32)
 		}
-		t.maintainAt = min(t.maintainAt, max(s.retryAt, p.now+p.getFindTimeout()/2))
+		t.maintainAt = min(t.maintainAt, max(s.retryAt, p.env.Now+p.getFindTimeout()/2))
 	}
 	// Routes go around a router that still lacks a bucket or two, so a slow link does not hold it up.
-	return isComplete && missingCount <= min(int((p.now-p.table.startedAt)/p.getFindTimeout()), 2)
+	return isComplete && missingCount <= min(int((p.env.Now-p.table.startedAt)/p.getFindTimeout()), 2)
 }
 
 func (p *Peer) seekNearRouters() {
 	t := &p.table
-	if t.askNearAt != 0 && p.now >= t.askNearAt {
-		t.askNearAt, t.askedNearAt = 0, p.now
+	if t.askNearAt != 0 && p.env.Now >= t.askNearAt {
+		t.askNearAt, t.askedNearAt = 0, p.env.Now
 		for _, r := range t.ListRouters()[:min(3, len(t.ListRouters()))] {
-			p.sendFind(r.Link, uint64(p.id), prefixNeighbor, 0)
+			p.sendFind(r.Link, uint64(p.env.ID), prefixNeighbor, 0)
 		}
-		t.findSelfAt = min(t.findSelfAt, p.now+p.getFindTimeout())
+		t.findSelfAt = min(t.findSelfAt, p.env.Now+p.getFindTimeout())
 	}
-	if p.now >= t.findSelfAt {
-		t.findSelfAt = p.now + p.addJitter(p.getFindTimeout())
+	if p.env.Now >= t.findSelfAt {
+		t.findSelfAt = p.env.Now + p.env.AddJitter(p.getFindTimeout())
 		p.findSelf(p.selectRandomRouter())
 		if p.hasLostManyLinks() {
 			// The routers may have fallen apart into groups that only their leaves connect.
@@ -321,7 +322,7 @@ func (p *Peer) seekNearRouters() {
 }
 
 func (p *Peer) askNearRouters() {
-	p.table.askNearAt = max(p.now, p.table.askedNearAt+p.getFindTimeout()/2)
+	p.table.askNearAt = max(p.env.Now, p.table.askedNearAt+p.getFindTimeout()/2)
 	p.invalidateTable()
 }
 
@@ -329,13 +330,13 @@ func (p *Peer) askNearRouters() {
 func (p *Peer) noteLostRouter(l *link) {
 	if l.GetHealth() == transport.HealthUnresponsive && l.state == linkReady {
 		copy(p.table.lostAt[1:], p.table.lostAt[:])
-		p.table.lostAt[0] = p.now
+		p.table.lostAt[0] = p.env.Now
 	}
 	if l.role == roleRouter {
 		p.table.emptyBuckets.Remove(p.distanceTo(l.peer))
 	}
 	if l.role == roleRouter && p.distanceTo(l.peer) <= p.table.GetNearDistance() {
-		p.table.nearLostAt = p.now
+		p.table.nearLostAt = p.env.Now
 		p.askNearRouters()
 	}
 }
@@ -356,10 +357,10 @@ func (p *Peer) introduceRouter(l *link) {
 	isFirstInBucket = isFirstInBucket && overlay.GetBucket(distance)+3 >= overlay.GetBucket(t.GetNearDistance())
 	if isNear {
 		// A slot that was empty may have gained a router too.
-		t.nearChangedAt, t.findSelfAt = p.now, min(t.findSelfAt, p.now+4*p.getFindTimeout())
+		t.nearChangedAt, t.findSelfAt = p.env.Now, min(t.findSelfAt, p.env.Now+4*p.getFindTimeout())
 		for index := range t.searches {
 			if s := &t.searches[index]; s.isEmpty {
-				s.attemptCount, s.retryAt = min(s.attemptCount, 1), min(s.retryAt, p.now+2*p.getFindTimeout())
+				s.attemptCount, s.retryAt = min(s.attemptCount, 1), min(s.retryAt, p.env.Now+2*p.getFindTimeout())
 			}
 		}
 	}
@@ -370,11 +371,11 @@ func (p *Peer) introduceRouter(l *link) {
 	for index, r := range t.ListRouters() {
 		if r.Link != l && (index < overlay.NearCount || (isFirstInBucket && p.distanceTo(r.Peer) < distance)) {
 			m := p.newRouted(wire.MsgFound, 0, found)
-			m.mode, m.path = routeAlongPath, []PeerID{p.id, r.Peer}
+			m.mode, m.path = routeAlongPath, []PeerID{p.env.ID, r.Peer}
 			p.sendRoutedOver(r.Link, m)
 		}
 	}
-	if isNear && l.isEstablished && min(p.now-p.roles.changedAt, p.now-t.nearLostAt) > establishedAge && p.now-t.mergedAt > p.getFindTimeout() {
+	if isNear && l.isEstablished && min(p.env.Now-p.roles.changedAt, p.env.Now-t.nearLostAt) > establishedAge && p.env.Now-t.mergedAt > p.getFindTimeout() {
 		p.spreadMerge(l)
 	}
 }
@@ -384,7 +385,7 @@ func (p *Peer) introduceRouter(l *link) {
 // looked up in that overlay, and repeat this if they too find a near router.
 func (p *Peer) spreadMerge(foreign *link) {
 	t := &p.table
-	t.mergedAt, t.searches = p.now, nil
+	t.mergedAt, t.searches = p.env.Now, nil
 	for range mergeFanOut {
 		if neighbor := p.selectRandomRouter(); neighbor != foreign {
 			m := p.newRouted(wire.MsgFind, 0, []byte{prefixExact})

@@ -6,13 +6,14 @@ import (
 	"math"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 const (
 	// catchUpTimeout is how long a new subscription waits in an undivided mesh before it shows an outdated value. No peer is fetching the feed then.
-	catchUpTimeout = requestTimeout + FreshnessBound
+	catchUpTimeout = driver.RequestTimeout + driver.FreshnessBound
 	// intactWaitTime is how long an old value of intact storage waits for the mesh. The driver cannot see a run of another release or container.
 	intactWaitTime = 4 * time.Second
 	// floorReviewInterval is the time between two comparisons of a live record with a restored one that outranks it.
@@ -26,7 +27,7 @@ const (
 type display struct {
 	displayed *Record
 	epoch     uint64
-	status    Status
+	status    driver.Status
 	staleAt   Time // When the status must be evaluated again, or zero.
 	// displayedAt is when displayed was set, so its version existed by then.
 	displayedAt Time
@@ -62,31 +63,33 @@ type floor struct {
 }
 
 // startDisplay begins with the restored value. A fetcher's signature is not checked: an earlier release signed it for another feed id.
-func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
-	f.display = display{epoch: options.RestoredEpoch, status: StatusUnconfirmed, displayedAt: p.now, catchUpUntil: p.now + catchUpTimeout}
+func (p *Peer) startDisplay(f *feed, options *driver.SubscribeOptions) {
+	f.display = display{epoch: options.RestoredEpoch, status: driver.StatusUnconfirmed, displayedAt: p.env.Now, catchUpUntil: p.env.Now + catchUpTimeout}
 	if restored, err := record.Decode(options.Restored); err == nil && (!restored.HasContent || sha256.Sum256(restored.Content) == restored.Hash) {
-		isOld := options.IsRestoredFromCopy || options.RestoredAge > FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.getWallClock())
-		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld, releaseAt: never, isFromCopy: options.IsRestoredFromCopy}
+		isOld := options.IsRestoredFromCopy || options.RestoredAge > driver.FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.env.GetWallClock())
+		f.displayed, f.floor = restored, &floor{restoredAt: p.env.Now, isOld: isOld, releaseAt: never, isFromCopy: options.IsRestoredFromCopy}
 		f.floor.copyEvidence.storedDelay = p.measureDelay(restored, options.RestoredAge)
 		if options.IsRestoredIntact {
 			// No other run fits after a write of this run, or after one that is so recent.
-			f.floor.isOld, f.floor.releaseAt = options.RestoredAge > max(FreshnessBound, p.now-p.startedAt), p.now+intactWaitTime
+			f.floor.isOld, f.floor.releaseAt = options.RestoredAge > max(driver.FreshnessBound, p.env.Now-p.env.StartedAt), p.env.Now+intactWaitTime
 		}
 		if options.RestoredAge > 0 {
-			f.servedBefore = max(p.now-options.RestoredAge, 0)
+			f.servedBefore = max(p.env.Now-options.RestoredAge, 0)
 		}
 		if f.descriptor.IsSigned() {
-			_, err := p.options.verifyStoredRecord(f.id, f.descriptor, options.Restored)
+			_, err := p.env.Options.VerifyStoredRecord(f.id, f.descriptor, options.Restored)
 			f.floor.isSigned = err == nil
 		}
 	} else if options.IsRestoredFromCopy {
-		f.isCopyWithoutRecord, f.catchUpUntil = true, max(f.catchUpUntil, p.startedAt+lagDoubtTime)
+		f.isCopyWithoutRecord, f.catchUpUntil = true, max(f.catchUpUntil, p.env.StartedAt+lagDoubtTime)
 	}
-	p.updateDisplay(f, OriginPeer)
+	p.updateDisplay(f, driver.OriginPeer)
 }
 
-func (p *Peer) updateStatus(f *feed) { p.updateDisplay(f, OriginPeer) }
+// updateStatus evaluates f's lease again, and reports a change to the application.
+func (p *Peer) updateStatus(f *feed) { p.updateDisplay(f, driver.OriginPeer) }
 
+// updateAllStatuses evaluates the lease of every watched feed again.
 func (p *Peer) updateAllStatuses() {
 	for _, entry := range p.feeds.entries {
 		p.updateStatus(entry.feed)
@@ -95,7 +98,7 @@ func (p *Peer) updateAllStatuses() {
 }
 
 // updateDisplay shows f.record if it may replace the displayed one, and otherwise updates the status.
-func (p *Peer) updateDisplay(f *feed, origin Origin) {
+func (p *Peer) updateDisplay(f *feed, origin driver.Origin) {
 	if !f.isWatched {
 		return
 	}
@@ -104,44 +107,44 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 	p.reviewRestoredBatch(f, previous != nil && !wasRestored && f.displayed.Version > previous.Version)
 }
 
-func (p *Peer) showRecordOrStatus(f *feed, origin Origin) {
+func (p *Peer) showRecordOrStatus(f *feed, origin driver.Origin) {
 	previousStatus := f.status
 	p.compareWithRestored(f)
 	p.updateCopyEvidence(f)
 	status, changeAt := p.evaluateLease(f)
-	isLive, isShown := status == StatusLive, false
+	isLive, isShown := status == driver.StatusLive, false
 	if f.catchUpUntil != 0 && (p.mayMissResults(f) || f.isRestoredFromCopy()) {
-		f.catchUpUntil = max(f.catchUpUntil, p.now+catchUpTimeout)
+		f.catchUpUntil = max(f.catchUpUntil, p.env.Now+catchUpTimeout)
 	}
-	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.now >= f.catchUpUntil {
+	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.env.Now >= f.catchUpUntil {
 		if isShown = p.advanceDisplay(f, isLive); isShown {
 			p.notePublication(f)
 		}
 	}
-	if isLive && previousStatus == StatusLive && p.now < f.staleAt && f.hasOverlappingRecord() {
+	if isLive && previousStatus == driver.StatusLive && p.env.Now < f.staleAt && f.hasOverlappingRecord() {
 		// The displayed record's own lease still holds.
 		changeAt = min(changeAt, f.staleAt)
 	} else if f.displayed.Compare(f.record) != 0 {
-		if status, changeAt = StatusUnconfirmed, 0; isLive {
-			changeAt = p.now + floorReviewInterval
+		if status, changeAt = driver.StatusUnconfirmed, 0; isLive {
+			changeAt = p.env.Now + floorReviewInterval
 		}
 	}
 	f.status, f.staleAt = p.explainStatus(f, status), changeAt
 	if !isShown && f.catchUpUntil != 0 {
-		isShown, origin = p.releaseRestored(f), OriginStorage
+		isShown, origin = p.releaseRestored(f), driver.OriginStorage
 	}
 	if !isShown {
 		if f.status != previousStatus {
-			p.host.SetStatus(f.id, f.status)
+			p.env.Host.SetStatus(f.id, f.status)
 		}
 		return
 	}
 	f.catchUpUntil = 0
-	p.stats.DisplayCount++
-	if origin == OriginPeer {
-		p.stats.SharedDisplayCount++
+	p.env.Stats.DisplayCount++
+	if origin == driver.OriginPeer {
+		p.env.Stats.SharedDisplayCount++
 	}
-	p.host.Display(Value{Feed: f.id, Record: f.displayed, Epoch: f.epoch, Status: f.status, Origin: origin})
+	p.env.Host.Display(driver.Value{Feed: f.id, Record: f.displayed, Epoch: f.epoch, Status: f.status, Origin: origin})
 }
 
 // mayMissResults reports whether f can have fetchers that this peer does not hear from, because it has not joined or the mesh is split.
@@ -151,11 +154,11 @@ func (p *Peer) mayMissResults(f *feed) bool { return !p.isBuyingAlone(f) && p.ge
 // It is also true if the next request was due before this peer started, because an earlier run may have displayed that result.
 func (p *Peer) isOutdated(f *feed) bool {
 	dueAt := max(f.notice.dueAt, f.notice.checkedAt)
-	if p.mayMissResults(f) && max(f.notice.leaseAt, f.notice.checkedAt) < p.startedAt {
+	if p.mayMissResults(f) && max(f.notice.leaseAt, f.notice.checkedAt) < p.env.StartedAt {
 		// The due time is only that of this side.
 		return true
 	}
-	return f.proof == nil || p.mayPrecedeLostRun(f) || dueAt < p.startedAt || p.now > max(f.notice.leaseAt, dueAt)+FreshnessBound
+	return f.proof == nil || p.mayPrecedeLostRun(f) || dueAt < p.env.StartedAt || p.env.Now > max(f.notice.leaseAt, dueAt)+driver.FreshnessBound
 }
 
 // isRestoredFromCopy reports whether the restored value may be below one that this peer has shown. Nothing is shown before a current record then.
@@ -167,13 +170,13 @@ func (p *Peer) releaseRestored(f *feed) bool {
 	// Only a failure to join proves that. f.status does not: a peer that has links is isolated while its share is low.
 	isUnreachable := !f.isRestoredFromCopy() && p.join.joinedAt == 0 && (p.join.tracker.IsUnreachable() || p.join.joinFailureCount > 0)
 	// A current record that has not replaced the restored one may yet prove a restarted numbering, unless it was published earlier. A copy waits for any.
-	isWaiting := p.now < f.catchUpUntil && !isUnreachable && (p.isOutdated(f) || f.isRestoredFromCopy() || (f.floor != nil && !f.floor.isSigned && !p.isPublishedBeforeDisplayed(f)))
-	if f.floor != nil && f.displayed.HasContent && (!isWaiting || !f.floor.isOld || p.now >= f.floor.releaseAt) {
+	isWaiting := p.env.Now < f.catchUpUntil && !isUnreachable && (p.isOutdated(f) || f.isRestoredFromCopy() || (f.floor != nil && !f.floor.isSigned && !p.isPublishedBeforeDisplayed(f)))
+	if f.floor != nil && f.displayed.HasContent && (!isWaiting || !f.floor.isOld || p.env.Now >= f.floor.releaseAt) {
 		return true
 	}
-	if p.now < f.catchUpUntil {
-		f.staleAt = min(cmp.Or(f.staleAt, never), f.catchUpUntil, p.now+floorReviewInterval)
-		if f.floor != nil && p.now < f.floor.releaseAt {
+	if p.env.Now < f.catchUpUntil {
+		f.staleAt = min(cmp.Or(f.staleAt, never), f.catchUpUntil, p.env.Now+floorReviewInterval)
+		if f.floor != nil && p.env.Now < f.floor.releaseAt {
 			f.staleAt = min(f.staleAt, f.floor.releaseAt)
 		}
 	}
@@ -213,7 +216,7 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	}
 	f.epoch += max(withdrawalCount, f.countMissedEpochs())
 	f.noteReplacedFork(next)
-	f.displayed, f.displayedAt, f.servedBefore, f.floor = next, p.now, f.notice.checkedAt+f.notice.checkSpan, nil
+	f.displayed, f.displayedAt, f.servedBefore, f.floor = next, p.env.Now, f.notice.checkedAt+f.notice.checkSpan, nil
 	return true
 }
 
@@ -246,12 +249,12 @@ func (p *Peer) isWithdrawnFork(f *feed) bool {
 	if !isSameVersion || next.Hash == previous.Hash || next.IsPublishedAfter(previous) || (!contract.IsUnversioned && next.IsServedAfter(previous)) {
 		return false
 	}
-	hasEarlierAsOf := next.AsOf != 0 && next.AsOf < previous.AsOf && previous.AsOf <= p.getWallClock()+record.WallClockTolerance.Milliseconds()
+	hasEarlierAsOf := next.AsOf != 0 && next.AsOf < previous.AsOf && previous.AsOf <= p.env.GetWallClock()+record.WallClockTolerance.Milliseconds()
 	return hasEarlierAsOf || (contract.HasReorgs && !contract.IsUnversioned && p.isPublishedBeforeDisplayed(f))
 }
 
 func (p *Peer) isDisplayedInFuture(f *feed) bool {
-	return f.displayed.PublishedAt > p.getWallClock()+record.WallClockTolerance.Milliseconds()
+	return f.displayed.PublishedAt > p.env.GetWallClock()+record.WallClockTolerance.Milliseconds()
 }
 
 // mayPrecedeDisplayed reports whether f.record can be older than the displayed record, whatever their order. Each side of a partition
@@ -296,13 +299,13 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 	case f.record.Compare(f.displayed) > 0 && (contract.IsUnversioned || f.record.Version == f.displayed.Version || f.record.IsPublishedAfter(f.displayed)):
 		// A higher epoch alone lowers no version, because the restored record may be from another round.
 		return true
-	case p.now-s.reviewedAt < floorReviewInterval:
+	case p.env.Now-s.reviewedAt < floorReviewInterval:
 		return false
 	case contract.IsUnversioned || f.record.Version == f.displayed.Version:
-		return f.proof.PublishedAt >= f.displayed.PublishedAt || f.displayed.PublishedAt > p.getWallClock()
+		return f.proof.PublishedAt >= f.displayed.PublishedAt || f.displayed.PublishedAt > p.env.GetWallClock()
 	}
-	s.reviewedAt = p.now
+	s.reviewedAt = p.env.Now
 	candidate := Record{Version: f.record.Version, Hash: f.record.Hash, PublishedAt: f.record.PublishedAt}
-	response := record.Response{ReceivedAt: p.now, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
+	response := record.Response{ReceivedAt: p.env.Now, WallClock: p.env.GetWallClock(), MaxTime: record.MaxUnixMilliseconds}
 	return s.history.Judge(contract, f.displayed, &candidate, &response) == record.VerdictNewEpoch
 }

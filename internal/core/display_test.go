@@ -3,13 +3,15 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestStaleReasonOfAJoinedPeerDoesNotReleaseAnOldValue(t *testing.T) {
 	for name, setStaleReason := range map[string]func(*Peer, *feed){
 		"no share":        func(p *Peer, _ *feed) { p.share.isJoined, p.share.wasJoined = false, true },
 		"small share":     func(p *Peer, _ *feed) { p.share.isJoined, p.share.isSmallSide = true, true },
-		"provider failed": func(_ *Peer, f *feed) { f.notice.failure = StatusProviderFailed },
+		"provider failed": func(_ *Peer, f *feed) { f.notice.failure = driver.StatusProviderFailed },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNetwork(t, 8)
@@ -18,8 +20,8 @@ func TestStaleReasonOfAJoinedPeerDoesNotReleaseAnOldValue(t *testing.T) {
 			n.run(10 * time.Second)
 			old := n.tabs[0].values[id].Record
 			n.run(time.Minute)
-			expected, tab := n.tabs[0].values[id].Record.Version, n.addTab(Options{})
-			tab.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
+			expected, tab := n.tabs[0].values[id].Record.Version, n.addTab(driver.Options{})
+			tab.subscribe(descriptor, driver.SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
 			deadline := n.now + catchUpTimeout
 			for tab.peer.join.joinedAt == 0 && n.now < deadline {
 				n.run(time.Millisecond)

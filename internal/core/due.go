@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -16,7 +17,7 @@ const (
 	deliveryRoundTrips = 6
 	// deliveryMargin is added to it for the error of clocks and the lateness of timers.
 	deliveryMargin = 150 * time.Millisecond
-	minFreshGap    = FreshnessBound / 2
+	minFreshGap    = driver.FreshnessBound / 2
 	defaultLead    = 100 * time.Millisecond
 )
 
@@ -44,7 +45,7 @@ func (i *planInput) decode(r *wire.Reader) {
 	i.terms = schedule.DecodeTerms(r)
 }
 
-func (p *Peer) buildPlanInput(f *feed, result *FetchResult, current *Record, readAt Time) planInput {
+func (p *Peer) buildPlanInput(f *feed, result *driver.FetchResult, current *Record, readAt Time) planInput {
 	input := planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge, terms: p.getTerms(f)}
 	if bound, isCorroborated := p.getSlotBound(f, current); isCorroborated {
 		input.slotDelay = bound - readAt
@@ -54,7 +55,7 @@ func (p *Peer) buildPlanInput(f *feed, result *FetchResult, current *Record, rea
 
 // getFreshGap returns how far into a lease a request can be made if its result is to reach all watchers before the end.
 func (p *Peer) getFreshGap(f *feed) time.Duration {
-	return max(FreshnessBound-deliveryMargin-f.election.responseTime-deliveryRoundTrips*p.transport.GetTypicalRoundTrip(), minFreshGap)
+	return max(driver.FreshnessBound-deliveryMargin-f.election.responseTime-deliveryRoundTrips*p.transport.GetTypicalRoundTrip(), minFreshGap)
 }
 
 // getVerdict returns what an observation means for a round whose record is previous, which may be later than its fetcher's.
@@ -96,7 +97,7 @@ func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o
 		Verdict: getVerdict(contract, previous.record, current, o), IsHeartbeat: o.isHeartbeat, Lateness: o.evidence.GetLateness(),
 		Previous: previous.evidence.GetCredibleRecord(contract, previous.record), Current: o.evidence.GetCredibleRecord(contract, current),
 		ServedAt: o.readAt, LeaseAt: o.evidence.LeaseAt, SlotDelay: o.input.slotDelay, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
-		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
+		FreshGap: min(max(o.input.freshGap, minFreshGap), driver.FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
 	}
 	if observed.Verdict == record.VerdictNew && p.isRestoredVersion(f, current) {
 		observed.Verdict = record.VerdictSame
@@ -127,7 +128,7 @@ func (p *Peer) planAfterFailure(f *feed, previous *round, o *observation) schedu
 	next, failures := previous.plan, previous.failures
 	failures.Add(o.failure)
 	next.ObserveFailure(&f.election.ledger, schedule.Failure{
-		At: o.servedAt, RetryAfter: failures.LimitRetryAfter(o.retryAfter), IsRejected: o.outcome == OutcomeRejected, IsProviderWide: o.failure.IsProviderWide,
+		At: o.servedAt, RetryAfter: failures.LimitRetryAfter(o.retryAfter), IsRejected: o.outcome == driver.OutcomeRejected, IsProviderWide: o.failure.IsProviderWide,
 		Random: float64(o.id%1024) / 1024, Share: p.getElectionShare(f),
 	})
 	if o.retryAfter == 0 && !o.failure.MayLackSigners {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -46,9 +47,9 @@ func predictFetcher(watchers []*testTab, id FeedID, version uint64, content []by
 func (n *testNetwork) startWatchers(descriptor *Descriptor, count int) (id FeedID, holders, watchers []*testTab) {
 	id = descriptor.ComputeID("test")
 	closest := n.listClosestTabs(id)
-	holders, watchers = closest[:HolderCount], closest[len(closest)-count:]
+	holders, watchers = closest[:driver.HolderCount], closest[len(closest)-count:]
 	for _, tab := range watchers {
-		tab.subscribe(descriptor, SubscribeOptions{})
+		tab.subscribe(descriptor, driver.SubscribeOptions{})
 	}
 	period := descriptor.Contract.Period
 	n.run(10*period + period*3/4 - n.now%period)
@@ -91,7 +92,7 @@ func TestEveryFetcherFollowsFromIDsAndTheLastContentHash(t *testing.T) {
 
 func TestFeedStaysOnTimeAtTheSameCostWithoutAnyOneHolder(t *testing.T) {
 	for _, fault := range []string{"killed", "late"} {
-		for index := range HolderCount {
+		for index := range driver.HolderCount {
 			t.Run(fmt.Sprint(fault, index), func(t *testing.T) {
 				t.Parallel()
 				n := newSeededTestNetwork(t, uint64(index), 40)
@@ -104,8 +105,8 @@ func TestFeedStaysOnTimeAtTheSameCostWithoutAnyOneHolder(t *testing.T) {
 					}
 				}
 				before := len(n.requestTimes)
-				if delay := n.measureWorstDelay(watchers, descriptor, 2*time.Minute); delay >= FreshnessBound {
-					t.Errorf("a version took %v, expected under %v", delay, FreshnessBound)
+				if delay := n.measureWorstDelay(watchers, descriptor, 2*time.Minute); delay >= driver.FreshnessBound {
+					t.Errorf("a version took %v, expected under %v", delay, driver.FreshnessBound)
 				}
 				if count := len(n.requestTimes) - before; count > 63 {
 					t.Errorf("60 updates cost %d requests", count)
@@ -128,11 +129,11 @@ func TestWinnerFetchesOnTimeWhenAllHoldersDieJustBeforeTheDueTime(t *testing.T) 
 		}
 		before := len(n.requestTimes)
 		n.run(700 * time.Millisecond)
-		if value := winner.values[id]; value.Record.Version != last.Version+1 || value.Origin != OriginProvider {
+		if value := winner.values[id]; value.Record.Version != last.Version+1 || value.Origin != driver.OriginProvider {
 			t.Fatalf("seed %d: the winner shows version %d of origin %d 500 ms after version %d was published", seed, value.Record.Version, value.Origin, last.Version+1)
 		}
-		if delay := n.measureWorstDelay(watchers, descriptor, 20*time.Second); delay >= FreshnessBound {
-			t.Errorf("seed %d: a version took %v, expected under %v", seed, delay, FreshnessBound)
+		if delay := n.measureWorstDelay(watchers, descriptor, 20*time.Second); delay >= driver.FreshnessBound {
+			t.Errorf("seed %d: a version took %v, expected under %v", seed, delay, driver.FreshnessBound)
 		}
 		if count := len(n.requestTimes) - before; count > 16 {
 			t.Errorf("seed %d: 11 updates cost %d requests", seed, count)
@@ -141,12 +142,14 @@ func TestWinnerFetchesOnTimeWhenAllHoldersDieJustBeforeTheDueTime(t *testing.T) 
 }
 
 func TestOneTabsFailureCostsOnlyThatTab(t *testing.T) {
-	for name, fail := range map[string]func(FetchResult) (FetchResult, time.Duration){
-		"throttled": func(FetchResult) (FetchResult, time.Duration) {
-			return FetchResult{Outcome: OutcomeThrottled, RetryAfter: time.Minute}, 0
+	for name, fail := range map[string]func(driver.FetchResult) (driver.FetchResult, time.Duration){
+		"throttled": func(driver.FetchResult) (driver.FetchResult, time.Duration) {
+			return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: time.Minute}, 0
 		},
-		"rejected": func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeRejected}, 0 },
-		"slow":     func(result FetchResult) (FetchResult, time.Duration) { return result, 8 * time.Second },
+		"rejected": func(driver.FetchResult) (driver.FetchResult, time.Duration) {
+			return driver.FetchResult{Outcome: driver.OutcomeRejected}, 0
+		},
+		"slow": func(result driver.FetchResult) (driver.FetchResult, time.Duration) { return result, 8 * time.Second },
 	} {
 		for _, watcherCount := range []int{2, 6} {
 			t.Run(fmt.Sprint(name, watcherCount), func(t *testing.T) {
@@ -156,16 +159,16 @@ func TestOneTabsFailureCostsOnlyThatTab(t *testing.T) {
 				id, _, watchers := n.startWatchers(descriptor, watcherCount)
 				failing := n.listMembers(n.listRoots(id)[0], id)[0]
 				failing.alterResponse = fail
-				paidCount, before := failing.peer.stats.PaidRequestCount, len(n.requestTimes)
+				paidCount, before := failing.peer.env.Stats.PaidRequestCount, len(n.requestTimes)
 				for range 3000 {
 					n.run(100 * time.Millisecond)
 					for _, tab := range watchers {
-						if status := tab.values[id].Status; status != StatusLive {
+						if status := tab.values[id].Status; status != driver.StatusLive {
 							t.Fatalf("tab %d is %v at %v", tab.index, status, n.now)
 						}
 					}
 				}
-				if failing.peer.stats.PaidRequestCount == paidCount {
+				if failing.peer.env.Stats.PaidRequestCount == paidCount {
 					t.Error("the failing tab made no request")
 				}
 				if count := len(n.requestTimes) - before; count > 170 {
@@ -180,14 +183,14 @@ func TestFailureOfASecondDeviceBacksTheFeedOff(t *testing.T) {
 	n := newTestNetwork(t, 20)
 	descriptor := newTestDescriptor("eth")
 	id, _, watchers := n.startWatchers(descriptor, 15)
-	n.respond = func(*Descriptor) FetchResult {
-		return FetchResult{Outcome: OutcomeThrottled, RetryAfter: 30 * time.Second}
+	n.respond = func(*Descriptor) driver.FetchResult {
+		return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: 30 * time.Second}
 	}
 	if count := n.countRequests(25 * time.Second); count < 2 || count > 3 {
 		t.Errorf("%d requests were made within Retry-After, expected 2 or 3", count)
 	}
 	for _, tab := range watchers {
-		if status := tab.values[id].Status; status != StatusProviderThrottled {
+		if status := tab.values[id].Status; status != driver.StatusProviderThrottled {
 			t.Errorf("tab %d is %v, expected provider_throttled", tab.index, status)
 		}
 	}
@@ -204,10 +207,10 @@ func TestOverspendingPeerInAnyRoleDoesNotRaiseTheBill(t *testing.T) {
 			descriptor := newTestDescriptor("eth")
 			id, holders, watchers := n.startWatchers(descriptor, 30)
 			attacker := map[string]*testTab{"root": holders[0], "replica": holders[1], "member": n.listMembers(holders[0], id)[0]}[role]
-			attacker.peer.SetFaults(Faults{IsOverspending: true})
+			attacker.peer.SetFaults(driver.Faults{IsOverspending: true})
 			before := len(n.requestTimes)
-			if delay := n.measureWorstDelay(watchers, descriptor, 4*time.Minute); delay >= FreshnessBound {
-				t.Errorf("a version took %v, expected under %v", delay, FreshnessBound)
+			if delay := n.measureWorstDelay(watchers, descriptor, 4*time.Minute); delay >= driver.FreshnessBound {
+				t.Errorf("a version took %v, expected under %v", delay, driver.FreshnessBound)
 			}
 			if count := len(n.requestTimes) - before; count > 130 {
 				t.Errorf("120 updates cost %d requests", count)
@@ -224,7 +227,7 @@ func TestTwoOverspendingHoldersDoNotBreakTheCostLimits(t *testing.T) {
 			descriptor := newTestDescriptor("eth")
 			_, holders, watchers := n.startWatchers(descriptor, 50)
 			for _, holder := range holders[:2] {
-				holder.peer.SetFaults(Faults{IsOverspending: true})
+				holder.peer.SetFaults(driver.Faults{IsOverspending: true})
 			}
 			const updateCount = 60
 			requestCount := 0
@@ -247,7 +250,7 @@ func TestRepeatedForgedResultsAndRepliesDoNotStopAFeed(t *testing.T) {
 	descriptor := newTestDescriptor("eth")
 	id, holders, watchers := n.startWatchers(descriptor, 15)
 	root := holders[0]
-	root.peer.SetFaults(Faults{IsOverspending: true})
+	root.peer.SetFaults(driver.Faults{IsOverspending: true})
 	// They arrive at every time of a round, also between its due time and its result.
 	for range 400 {
 		root.call(func(now Time) {
@@ -266,15 +269,15 @@ func TestResultsForInventedRequestsNeitherStopAFeedNorRaiseItsCost(t *testing.T)
 	descriptor := newTestDescriptor("eth")
 	id, holders, watchers := n.startWatchers(descriptor, 15)
 	p, requestCount := holders[0].peer, 0
-	p.SetFaults(Faults{IsOverspending: true})
+	p.SetFaults(driver.Faults{IsOverspending: true})
 	for range 400 {
 		holders[0].call(func(now Time) {
 			p.HandleTimer(now)
 			for _, watcher := range watchers {
-				f, recipient, requestID := p.feeds.get(id), watcher.peer.getAddress(0), uint32(p.random.Uint64())
+				f, recipient, requestID := p.feeds.get(id), watcher.peer.getAddress(0), uint32(p.env.Random.Uint64())
 				state, list, _ := p.getSentState(f, recipient)
-				forged := result{observation: observation{id: requestID | 1, requestID: requestID, sentAt: p.now, servedAt: p.now, readAt: p.now}, round: *state}
-				payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.now))
+				forged := result{observation: observation{id: requestID | 1, requestID: requestID, sentAt: p.env.Now, servedAt: p.env.Now, readAt: p.env.Now}, round: *state}
+				payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.env.Now))
 				p.sendToPeer(recipient, wire.MsgResult, id, payload, f.encodeRecord(f.election.record, false))
 			}
 			p.HandleTimer(now)

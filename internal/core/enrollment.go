@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -17,26 +18,28 @@ import (
 
 const (
 	// withdrawalDelay is how long a feed stays in its group without a watcher, which covers a reload and the repair of its tree.
-	withdrawalDelay       = 3 * FreshnessBound
-	maxEnrollmentInterval = 2 * FreshnessBound
+	withdrawalDelay       = 3 * driver.FreshnessBound
+	maxEnrollmentInterval = 2 * driver.FreshnessBound
 )
 
 // groupNotice is the part of a notice that only batched feeds have.
 type groupNotice struct {
 	// level is that of the feed's group, or zero if unknown.
 	level     uint8
-	itemError ItemError
+	itemError driver.ItemError
 	// rootTag and popularity stand for the batch.Tree that the fetcher knew.
 	rootTag, popularity uint8
 }
 
+// encode appends the notice to w.
 func (n *groupNotice) encode(w *wire.Writer) {
 	w.PutRaw([]byte{n.level, byte(n.itemError), n.rootTag, n.popularity})
 }
 
+// decodeGroupNotice reads what Encode has written.
 func decodeGroupNotice(r *wire.Reader) groupNotice {
-	n := groupNotice{r.GetByte(), ItemError(r.GetByte()), r.GetByte(), r.GetByte()}
-	if n.level > batch.MaxLevel || n.itemError > ItemErrorInvalid {
+	n := groupNotice{r.GetByte(), driver.ItemError(r.GetByte()), r.GetByte(), r.GetByte()}
+	if n.level > batch.MaxLevel || n.itemError > driver.ItemErrorInvalid {
 		r.Fail()
 		return groupNotice{}
 	}
@@ -65,18 +68,18 @@ func (p *Peer) runEnrollment(f *feed) Time {
 	isNew := p.isNewRoot(f)
 	if own.enrollAt == 0 && f.notice.group.level == 0 && (isNew || f.root.wasHolder) {
 		// The next watchers to subscribe will tell the level. An enrollment without it gives the feed a second group.
-		own.enrollAt = p.now + p.getBackupDelay()
+		own.enrollAt = p.env.Now + p.getBackupDelay()
 	}
-	if p.now >= own.enrollAt && own.level == 0 && (own.enrollCount > 0 || isNew) && !p.isConfirmedRoot(f) {
+	if p.env.Now >= own.enrollAt && own.level == 0 && (own.enrollCount > 0 || isNew) && !p.isConfirmedRoot(f) {
 		// The group's answers may be going to a closer router, which has the feed in another group.
-		own.enrollAt = p.now + p.getBackupDelay()
+		own.enrollAt = p.env.Now + p.getBackupDelay()
 	}
-	if p.now >= own.enrollAt {
+	if p.env.Now >= own.enrollAt {
 		if own.stored != nil {
 			// The fetcher has crashed after storing it.
 			p.announceStoredItem(f)
 		}
-		own.enrollAt = p.now + min(p.addJitter(2*p.getBackupDelay())<<min(own.enrollCount/2, 4), maxEnrollmentInterval)
+		own.enrollAt = p.env.Now + min(p.env.AddJitter(2*p.getBackupDelay())<<min(own.enrollCount/2, 4), maxEnrollmentInterval)
 		own.enrollCount = min(own.enrollCount+1, 100)
 		p.enroll(f, f.record, &f.notice)
 	}
@@ -89,16 +92,16 @@ func (p *Peer) isNewRoot(f *feed) bool {
 }
 
 func (p *Peer) computeGroupID(descriptor *Descriptor, id FeedID, level uint8) FeedID {
-	return batch.DescribeGroup(descriptor, id, level).ComputeID(p.options.Namespace)
+	return batch.DescribeGroup(descriptor, id, level).ComputeID(p.env.Options.Namespace)
 }
 
 // enroll sends f's group an enrollment with its batch.Tree, with latest, which may be nil, and the count of its requests in n.
 func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
 	var w wire.Writer
-	w.PutUint64(uint64(p.id))
+	w.PutUint64(uint64(p.env.ID))
 	w.PutByte(uint8(bits.Len32(f.sumWeights())))
 	f.calls.hasEnrolled = true
-	if p.getRestoredCount(f).Encode(&w, p.now); latest != nil {
+	if p.getRestoredCount(f).Encode(&w, p.env.Now); latest != nil {
 		p.putEnrolledVersion(&w, latest, n)
 	}
 	p.sendEnrollment(f.descriptor, f.id, cmp.Or(f.calls.level, f.notice.group.level, batch.TopLevel), w.Bytes)
@@ -106,7 +109,7 @@ func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
 
 func (p *Peer) putEnrolledVersion(w *wire.Writer, latest *Record, n *notice) {
 	w.PutRaw([]byte{n.group.level, n.requestCount})
-	w.PutDuration(p.now - n.checkedAt)
+	w.PutDuration(p.env.Now - n.checkedAt)
 	w.PutDuration(n.recordAge)
 	w.PutRaw(latest.Announcement)
 }
@@ -136,14 +139,14 @@ func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
 		group, isNews = p.enrollItem(m, id, r)
 	} else if isNews = group != nil && group.getTable() != nil && !group.isLocalGroup(); isNews {
 		// A withdrawal answers a request, so some member lists the feed even if this peer does not.
-		group.getTable().Withdraw(id, p.now)
+		group.getTable().Withdraw(id, p.env.Now)
 	}
 	if !isNews {
 		return
 	}
 	if p.reviewGroup(group); isEnrollment && group.lacksTable() {
 		// The members that have the table go first.
-		p.advanceDueTime(group, p.now+batch.GetSpacing(group.descriptor))
+		p.advanceDueTime(group, p.env.Now+batch.GetSpacing(group.descriptor))
 	}
 	if m.mode == routeToKey && group.root != nil {
 		p.getHolderView(group)
@@ -159,7 +162,7 @@ func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
 func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, hasChanged bool) {
 	level, descriptor, treeState := r.GetByte(), record.DecodeDescriptor(r.GetBytes()), r.GetBytes()
 	if r.HasFailed || level < batch.TopLevel || level > batch.MaxLevel || descriptor == nil || !descriptor.IsBatched() ||
-		descriptor.ComputeID(p.options.Namespace) != id || p.computeGroupID(descriptor, id, level) != m.feed {
+		descriptor.ComputeID(p.env.Options.Namespace) != id || p.computeGroupID(descriptor, id, level) != m.feed {
 		return nil, false
 	}
 	state := wire.Reader{Bytes: treeState}
@@ -180,7 +183,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 	item := e.group.table.Find(id)
 	isCountOnly := tree.Root == 0 && len(state.Bytes) > 0
 	if !isCountOnly {
-		item, hasChanged = e.group.table.Enroll(id, descriptor, tree, capacity, p.now)
+		item, hasChanged = e.group.table.Enroll(id, descriptor, tree, capacity, p.env.Now)
 		hasChanged = (item != nil && item.Restore(restored)) || hasChanged
 	}
 	switch {
@@ -195,18 +198,18 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 	if item != nil && len(state.Bytes) > 0 {
 		lastLevel, count := state.GetByte(), batch.Count{RequestCount: state.GetByte(), At: m.stamp - max(state.GetDuration(), 0)}
 		recordAge := state.GetDuration()
-		if displayed, err := p.options.VerifyRecord(id, descriptor, state.Bytes); err == nil {
+		if displayed, err := p.env.Options.VerifyRecord(id, descriptor, state.Bytes); err == nil {
 			if lastLevel == level {
 				lastLevel = 0
 			}
-			if item.Adopt(displayed, descriptor.IsSigned(), count.At, p.now) {
+			if item.Adopt(displayed, descriptor.IsSigned(), count.At, p.env.Now) {
 				item.Evidence.History.SyncClock(&item.Contract, displayed, count.At, recordAge)
 				hasChanged = true
 			}
 			if item.Inherit(displayed, count, lastLevel); count.At < p.share.reducedAt {
 				item.NoteSplitSince(count)
 			}
-			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.now)
+			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.env.Now)
 		}
 	}
 	if own := group.membership; hasChanged && own != nil && own.isIdle {
@@ -214,7 +217,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 		p.startRound(group, e.round)
 	}
 	// A member may have missed the enrollment that the root repeats, unless the group cannot pay anyway.
-	return group, hasChanged || (item != nil && e.failure == StatusLive && p.now >= e.blockedUntil+tickInterval)
+	return group, hasChanged || (item != nil && e.failure == driver.StatusLive && p.env.Now >= e.blockedUntil+driver.TickInterval)
 }
 
 // noteGroup takes in that the group at level lists f, and reports whether it should. Otherwise it withdraws f from that group.
@@ -223,16 +226,16 @@ func (p *Peer) noteGroup(f *feed, level uint8) bool {
 	if f.sumWeights() > 0 {
 		own.unwatchedAt = 0
 	} else if own.unwatchedAt == 0 {
-		own.unwatchedAt = p.now
+		own.unwatchedAt = p.env.Now
 	}
 	// A group that has not answered several enrollments gives way to any other.
 	if own.level == 0 || own.enrollCount > 2 || (own.enrollCount > 0 && level > own.level) {
 		own.level = level
 	}
-	if level != own.level || (own.unwatchedAt != 0 && p.now-own.unwatchedAt > withdrawalDelay) {
+	if level != own.level || (own.unwatchedAt != 0 && p.env.Now-own.unwatchedAt > withdrawalDelay) {
 		p.sendWithdrawal(p.computeGroupID(f.descriptor, f.id, level), f.id)
 		if level == own.level {
-			own.enrollAt = p.now
+			own.enrollAt = p.env.Now
 		}
 		return false
 	}
@@ -242,7 +245,7 @@ func (p *Peer) noteGroup(f *feed, level uint8) bool {
 // noteGroupAnswer postpones the next enrollment until the request that is due at dueAt is overdue.
 func (p *Peer) noteGroupAnswer(f *feed, dueAt Time) {
 	own := &f.calls.enrollment
-	own.enrollAt, own.enrollCount = min(max(dueAt, p.now), p.now+maxRepairInterval+f.descriptor.Contract.Period)+3*p.getBackupDelay(), 0
+	own.enrollAt, own.enrollCount = min(max(dueAt, p.env.Now), p.env.Now+maxRepairInterval+f.descriptor.Contract.Period)+3*p.getBackupDelay(), 0
 	f.calls.actAt = min(f.calls.actAt, own.enrollAt)
 }
 
@@ -260,7 +263,7 @@ func (p *Peer) noteItemPublication(f *feed, published *Record, n notice) {
 	}
 	// The request of a withdrawn group counts toward the version's limit in the other. A popularity may be off by one, so that it does not flap.
 	excess := bits.Len32(f.sumWeights()) - int(n.group.popularity)
-	if f.sumWeights() > 0 && (n.group.level != f.calls.level || n.group.rootTag != uint8(p.id) || excess*excess > 1) {
+	if f.sumWeights() > 0 && (n.group.level != f.calls.level || n.group.rootTag != uint8(p.env.ID) || excess*excess > 1) {
 		p.enroll(f, published, &n)
 	}
 }
@@ -272,7 +275,7 @@ func (p *Peer) announceStoredItem(f *feed) {
 		// The root may have fetched the version itself, and has then not forwarded it.
 		f.proof = nil
 	}
-	p.acceptAnnouncement(f, stored, f.calls.storedNotice, OriginPeer)
+	p.acceptAnnouncement(f, stored, f.calls.storedNotice, driver.OriginPeer)
 }
 
 // itemMessage is what a group tells the root of one of its feeds besides versions. The zero value confirms an enrollment.
@@ -284,7 +287,7 @@ type itemMessage struct {
 	// isMoved means that the group is too large, and has withdrawn the feed.
 	isMoved bool
 	// failure is set if the feed's request failed. The next is due after retryDelay.
-	failure    Status
+	failure    driver.Status
 	retryDelay time.Duration
 }
 
@@ -305,6 +308,7 @@ func (p *Peer) sendItemMessage(group *feed, id FeedID, sent itemMessage) {
 	p.forwardRouted(p.newRouted(wire.MsgItem, id, w.Bytes))
 }
 
+// handleItem handles a group's message about one of its items at that item's root.
 func (p *Peer) handleItem(m *routed, r *wire.Reader) {
 	group, received := FeedID(r.GetUint64()), itemMessage{groupNotice: decodeGroupNotice(r)}
 	r.GetFlags(&received.isCall, &received.isMoved)
@@ -323,7 +327,7 @@ func (p *Peer) handleItem(m *routed, r *wire.Reader) {
 	f.notice.group.level = received.level
 	switch {
 	case received.isMoved:
-		f.calls.level, f.calls.enrollAt, f.calls.actAt = min(received.level+1, batch.MaxLevel), p.now, p.now
+		f.calls.level, f.calls.enrollAt, f.calls.actAt = min(received.level+1, batch.MaxLevel), p.env.Now, p.env.Now
 	case received.isCall:
 		// Only a shortlist that is nearly empty takes any watcher of a small tree.
 		watcherCount := p.distortEstimate(float64(f.sumWeights()))
@@ -331,8 +335,8 @@ func (p *Peer) handleItem(m *routed, r *wire.Reader) {
 			watcherCount = max(watcherCount, election.ShortlistSize+1)
 		}
 		p.spreadCall(f, election.ComputeCallLevel(watcherCount, received.memberCount, received.unansweredCallCount), f.notice.failure)
-	case received.failure != StatusLive:
-		p.noteGroupAnswer(f, p.now+received.retryDelay)
+	case received.failure != driver.StatusLive:
+		p.noteGroupAnswer(f, p.env.Now+received.retryDelay)
 		p.spreadItemFailure(f, &received)
 	}
 	p.scheduleFeed(f)
@@ -346,15 +350,6 @@ func (p *Peer) spreadItemFailure(f *feed, received *itemMessage) {
 		return
 	}
 	n := f.notice
-	n.failure, n.dueAt = received.failure, max(p.now+received.retryDelay, n.dueAt+3*confirmationSpacing)
-	p.acceptAnnouncement(f, f.proof, n, OriginPeer)
-}
-
-// GetItemError returns why a watched, batched feed has StatusProviderRejected or StatusProviderFailed,
-// or ItemErrorNone if the whole request failed. A driver may call it from Host.SetStatus and Host.Display.
-func (p *Peer) GetItemError(id FeedID) ItemError {
-	if f := p.feeds.get(id); f != nil && f.status >= StatusProviderFailed {
-		return f.notice.group.itemError
-	}
-	return ItemErrorNone
+	n.failure, n.dueAt = received.failure, max(p.env.Now+received.retryDelay, n.dueAt+3*confirmationSpacing)
+	p.acceptAnnouncement(f, f.proof, n, driver.OriginPeer)
 }

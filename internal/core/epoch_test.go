@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -27,13 +28,13 @@ func newTestSource(n *testNetwork, period time.Duration, kind string) *testSourc
 	if s.descriptor.Contract.Period = period; kind != "signed" {
 		s.descriptor.PublicKey = nil
 	}
-	n.allowsNewEpochs, n.respond = true, func(*Descriptor) FetchResult { return s.build() }
+	n.allowsNewEpochs, n.respond = true, func(*Descriptor) driver.FetchResult { return s.build() }
 	return s
 }
 
 func (s *testSource) getVersion() uint64 { return s.network.getVersion(s.descriptor) + s.shift }
 
-func (s *testSource) build() FetchResult {
+func (s *testSource) build() driver.FetchResult {
 	n := s.network
 	result := n.signResponse(s.descriptor, s.getVersion(), n.now.Truncate(s.descriptor.Contract.Period))
 	if !s.hasTimes {
@@ -45,8 +46,8 @@ func (s *testSource) build() FetchResult {
 // respondOnce makes the next response that of a provider whose versions and clock are ahead.
 func (s *testSource) respondOnce(versionShift uint64, timeShift time.Duration) {
 	n := s.network
-	n.respond = func(*Descriptor) FetchResult {
-		n.respond = func(*Descriptor) FetchResult { return s.build() }
+	n.respond = func(*Descriptor) driver.FetchResult {
+		n.respond = func(*Descriptor) driver.FetchResult { return s.build() }
 		s.shift += versionShift
 		defer func() { s.shift -= versionShift }()
 		return n.buildEarlier(-timeShift, s.build)
@@ -57,7 +58,7 @@ func (s *testSource) isLiveEverywhere() bool {
 	id := s.descriptor.ComputeID("test")
 	return !slices.ContainsFunc(s.network.listRunning(), func(tab *testTab) bool {
 		value := tab.values[id]
-		return value.Record == nil || value.Status != StatusLive || value.Record.Version != s.getVersion()
+		return value.Record == nil || value.Status != driver.StatusLive || value.Record.Version != s.getVersion()
 	})
 }
 
@@ -127,9 +128,9 @@ func TestLaggingReplicaStartsNoEpoch(t *testing.T) {
 			n.allowsNewEpochs = false
 			n.subscribeAll(s.descriptor)
 			n.run(2 * time.Minute)
-			n.respond = func(*Descriptor) FetchResult { return n.buildEarlier(time.Minute, s.build) }
+			n.respond = func(*Descriptor) driver.FetchResult { return n.buildEarlier(time.Minute, s.build) }
 			n.run(35 * time.Second)
-			n.respond = func(*Descriptor) FetchResult { return s.build() }
+			n.respond = func(*Descriptor) driver.FetchResult { return s.build() }
 			s.requireRecovery(2 * time.Minute)
 		})
 	}
@@ -166,9 +167,9 @@ func TestMeshOverrulesAWrongRestoredVersion(t *testing.T) {
 					s := newTestSource(n, 2*time.Second, kind)
 					n.subscribeAll(s.descriptor)
 					n.run(10 * time.Second)
-					tab := n.addTab(Options{})
-					id := tab.subscribe(s.descriptor, SubscribeOptions{Restored: encodeForeignRecord(version, s.build().PublishedAt), RestoredEpoch: 3})
-					if value := tab.values[id]; value.Record.Version != version || value.Epoch != 3 || value.Status == StatusLive {
+					tab := n.addTab(driver.Options{})
+					id := tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: encodeForeignRecord(version, s.build().PublishedAt), RestoredEpoch: 3})
+					if value := tab.values[id]; value.Record.Version != version || value.Epoch != 3 || value.Status == driver.StatusLive {
 						t.Fatalf("the restored value is %+v", value)
 					}
 					s.requireRecovery(recoveryLimit)
@@ -220,15 +221,15 @@ func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 			id := n.subscribeAll(s.descriptor)
 			n.run(time.Minute)
 			s.shift -= 500 * test.meshEpoch
-			tab := n.addTab(Options{IsReceiveOnly: true})
+			tab := n.addTab(driver.Options{IsReceiveOnly: true})
 			n.run(2*time.Minute - n.now%period - time.Second)
 			// Until two requests have come just too early, a lease without times may end right after the next result is due.
 			watcher := n.tabs[0].peer
-			for end := n.now + 5*time.Minute; n.now < end && watcher.feeds.get(id).notice.leaseAt < watcher.now-time.Second; {
+			for end := n.now + 5*time.Minute; n.now < end && watcher.feeds.get(id).notice.leaseAt < watcher.env.Now-time.Second; {
 				n.run(period)
 			}
 			for _, other := range n.tabs {
-				other.alterResponse = func(result FetchResult) (FetchResult, time.Duration) { return result, 5 * time.Second }
+				other.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) { return result, 5 * time.Second }
 			}
 			n.run(1200 * time.Millisecond)
 			s.shift -= test.versionDecrease
@@ -240,13 +241,13 @@ func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 			if test.kind != "signed" {
 				restored.Signer = make([]byte, 32)
 			}
-			tab.subscribe(s.descriptor, SubscribeOptions{Restored: restored.Encode()})
+			tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode()})
 			n.run(time.Second)
 			f := tab.peer.feeds.get(id)
-			if status, _ := tab.peer.evaluateLease(f); status != StatusLive || f.record.Epoch != test.meshEpoch || f.record.Hash == restored.Hash {
+			if status, _ := tab.peer.evaluateLease(f); status != driver.StatusLive || f.record.Epoch != test.meshEpoch || f.record.Hash == restored.Hash {
 				t.Fatalf("the mesh's record is %v, expected an older live one of epoch %d", status, test.meshEpoch)
 			}
-			if value := tab.values[id]; value.Record.Hash != restored.Hash || value.Status == StatusLive {
+			if value := tab.values[id]; value.Record.Hash != restored.Hash || value.Status == driver.StatusLive {
 				t.Errorf("the tab shows version %d as %v, expected stale version %d", value.Record.Version, value.Status, restored.Version)
 			}
 			for _, other := range n.tabs {
@@ -270,9 +271,9 @@ func checkRestartWithOldDisk(t *testing.T, kind string, age time.Duration) {
 	n.run(10 * time.Second)
 	old := n.tabs[0].values[id].Record
 	n.run(time.Minute)
-	startTab := func() (first Value) {
-		tab := n.addTab(Options{})
-		tab.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: age})
+	startTab := func() (first driver.Value) {
+		tab := n.addTab(driver.Options{})
+		tab.subscribe(descriptor, driver.SubscribeOptions{Restored: old.Encoded, RestoredAge: age})
 		for deadline := n.now + catchUpTimeout; tab.values[id].Record == nil && n.now <= deadline; {
 			n.run(time.Millisecond)
 		}
@@ -283,7 +284,7 @@ func checkRestartWithOldDisk(t *testing.T, kind string, age time.Duration) {
 		t.Errorf("the first value is %+v, expected at least version %d", first.Record, expected)
 	}
 	n.isTrackerDown = true
-	if first := startTab(); first.Record.Compare(old) != 0 || first.Status == StatusLive || first.Origin != OriginStorage {
+	if first := startTab(); first.Record.Compare(old) != 0 || first.Status == driver.StatusLive || first.Origin != driver.OriginStorage {
 		t.Errorf("the first value of an offline tab is %+v, expected stale version %d", first, old.Version)
 	}
 }
@@ -300,9 +301,9 @@ func TestUnversionedContentNeverGoesBackwardBehindCaches(t *testing.T) {
 			n := newTestNetwork(t, 12)
 			n.run(time.Minute)
 			descriptor := &Descriptor{Source: "s", Contract: Contract{Timing: record.TimingSampled, Period: time.Second, IsUnversioned: true}}
-			n.respond = func(*Descriptor) FetchResult {
+			n.respond = func(*Descriptor) driver.FetchResult {
 				age := drawAge(n)
-				return FetchResult{Content: fmt.Append(nil, (n.now - age).Milliseconds()), Age: age.Truncate(time.Second), HasAge: true}
+				return driver.FetchResult{Content: fmt.Append(nil, (n.now - age).Milliseconds()), Age: age.Truncate(time.Second), HasAge: true}
 			}
 			id, shown := n.subscribeAll(descriptor), make([]int, len(n.tabs))
 			for end := n.now + 5*time.Minute; n.now < end; n.run(sampleInterval) {
@@ -329,13 +330,13 @@ func TestContentThatDiffersInEachResponseAffectsNoOtherFeed(t *testing.T) {
 	noisy, clean := &Descriptor{Source: "noisy", Provider: "a"}, newTestDescriptor("eth")
 	clean.PublicKey = nil
 	requestCounts := map[uint64]int{}
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		if descriptor.Source != noisy.Source {
 			return n.buildResponse(descriptor)
 		}
 		version := uint64(min(n.now, 2*time.Minute) / (12 * time.Second))
 		requestCounts[version]++
-		return FetchResult{Version: version, Content: fmt.Append(nil, n.now)}
+		return driver.FetchResult{Version: version, Content: fmt.Append(nil, n.now)}
 	}
 	n.subscribeAll(noisy)
 	id := n.subscribeAll(clean)
@@ -356,7 +357,7 @@ func TestFeedThatIsNeverLiveFollowsARestartAtOneRequestPerVersion(t *testing.T) 
 			t.Parallel()
 			n := newTestNetwork(t, 8)
 			s := newTestSource(n, 2*time.Second, kind)
-			n.respond = func(*Descriptor) FetchResult {
+			n.respond = func(*Descriptor) driver.FetchResult {
 				result := s.build()
 				if result.Date = testEpoch + (n.now + 20*time.Second).Milliseconds(); kind == "times" {
 					result.AsOf = 0
@@ -411,10 +412,10 @@ func TestOlderRecordOfAHigherOrderIsNotDisplayed(t *testing.T) {
 				p, f := tab.peer, tab.peer.feeds.get(id)
 				tab.call(func(now Time) {
 					p.HandleTimer(now)
-					received := notice{checkedAt: p.now - period, leaseAt: p.now - period/2 + test.leaseExcess, dueAt: p.now}
-					p.acceptUpdate(f, p.verifyRecord(f, older.Encode(), signer.id), received, nil, OriginPeer, p.now)
+					received := notice{checkedAt: p.env.Now - period, leaseAt: p.env.Now - period/2 + test.leaseExcess, dueAt: p.env.Now}
+					p.acceptUpdate(f, p.verifyRecord(f, older.Encode(), signer.env.ID), received, nil, driver.OriginPeer, p.env.Now)
 				})
-				if status, _ := p.evaluateLease(f); status != StatusLive || f.record.Compare(older) != 0 {
+				if status, _ := p.evaluateLease(f); status != driver.StatusLive || f.record.Compare(older) != 0 {
 					t.Fatalf("tab %d has the record %+v as %v, expected %+v as live", tab.index, f.record.GetPosition(), status, older.GetPosition())
 				}
 				if value := tab.values[id]; value.Record.Version != s.getVersion() {
@@ -443,7 +444,7 @@ func TestRestartIsFollowedDespiteOneLaggingResponse(t *testing.T) {
 					n.run(time.Minute - n.now%(3*time.Second) + 2*time.Second)
 					last, firstIndex := s.build(), len(n.requestTimes)
 					s.shift -= s.getVersion()
-					n.respond = func(*Descriptor) FetchResult {
+					n.respond = func(*Descriptor) driver.FetchResult {
 						if len(n.requestTimes)-1 == firstIndex+laggingIndex {
 							return last
 						}
@@ -467,7 +468,7 @@ func TestHeldVersionIsRequestedAtMost8Times(t *testing.T) {
 			n.run(time.Minute - n.now%(3*time.Second))
 			s.shift -= 500
 			stopped, previousCount := s.build(), len(n.requestTimes)
-			n.respond = func(*Descriptor) FetchResult { return stopped }
+			n.respond = func(*Descriptor) driver.FetchResult { return stopped }
 			n.run(10 * time.Minute)
 			if count := len(n.requestTimes) - previousCount; count < 4 || count > 8 {
 				t.Errorf("the version was requested %d times, expected 4 to 8", count)
@@ -485,17 +486,19 @@ func TestRestartsAreFollowedAfterSplits(t *testing.T) {
 				t.Parallel()
 				n := newSeededTestNetwork(t, seed, 20)
 				descriptor := &Descriptor{Source: "restarts", Name: "feed", Contract: Contract{Timing: record.TimingDeclared, Period: period}, Batch: record.Batch{Limit: batchLimit}}
-				n.allowsNewEpochs, n.respond = true, func(*Descriptor) FetchResult {
+				n.allowsNewEpochs, n.respond = true, func(*Descriptor) driver.FetchResult {
 					count := n.getVersion(descriptor)
-					return FetchResult{Version: count%sequenceLength + 1, Content: fmt.Append(nil, count), PublishedAt: testEpoch + n.now.Truncate(period).Milliseconds()}
+					return driver.FetchResult{Version: count%sequenceLength + 1, Content: fmt.Append(nil, count), PublishedAt: testEpoch + n.now.Truncate(period).Milliseconds()}
 				}
-				n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(nil)}} }
+				n.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+					return driver.FetchResult{Items: []driver.FetchResult{n.respond(nil)}}
+				}
 				for _, tab := range n.tabs {
-					tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+					tab.subscribe(descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
 				}
 				n.run(2 * time.Minute)
 				for range 2 {
-					n.partition(func(tab *testTab) int { return compareBools(tab.index%10 < 3, false) })
+					n.partition(func(tab *testTab) int { return driver.CompareBools(tab.index%10 < 3, false) })
 					n.run(time.Minute)
 					n.isCut = nil
 					n.run(shareReturnTime)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
@@ -21,11 +22,11 @@ func TestRedirectedFeedKeepsTheAverageCost(t *testing.T) {
 			n := newTestNetwork(t, 8)
 			descriptor, source := newTestDescriptor("redirected"), newBatchedSource(n, contract, 1)
 			descriptor.Contract = contract
-			n.respond = func(*Descriptor) FetchResult {
+			n.respond = func(*Descriptor) driver.FetchResult {
 				return n.signResponse(descriptor, uint64(n.now/period)+1, n.now.Truncate(period))
 			}
 			for _, tab := range n.tabs {
-				tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+				tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 					for _, q := range tab.peer.fetcher.requests {
 						tab.peer.CountExtraRequest(q.id)
 					}
@@ -34,7 +35,7 @@ func TestRedirectedFeedKeepsTheAverageCost(t *testing.T) {
 				if isBatched {
 					source.subscribeFeeds(tab, source.feeds)
 				} else {
-					tab.subscribe(descriptor, SubscribeOptions{})
+					tab.subscribe(descriptor, driver.SubscribeOptions{})
 				}
 			}
 			for index := range 3 {
@@ -55,7 +56,7 @@ func TestRedirectsDelayAFeedByItsMeanIntervalAndNotItsLongest(t *testing.T) {
 	n := newTestNetwork(t, 3)
 	s := newStoppableSource(n, Contract{Timing: record.TimingHint, MinInterval: 2 * time.Second, MaxInterval: 10 * time.Minute}, 4*time.Second)
 	respond := n.respond
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		result := respond(descriptor)
 		result.PublishedAt = testEpoch + n.now.Truncate(s.period).Milliseconds()
 		result.NextAt = result.PublishedAt + s.period.Milliseconds()
@@ -65,7 +66,7 @@ func TestRedirectsDelayAFeedByItsMeanIntervalAndNotItsLongest(t *testing.T) {
 	n.run(2 * time.Minute)
 	redirectsEndAt := n.now + time.Minute
 	for _, tab := range n.tabs {
-		tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+		tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 			for _, q := range tab.peer.fetcher.requests {
 				if n.now < redirectsEndAt {
 					tab.peer.CountExtraRequest(q.id)
@@ -84,14 +85,14 @@ func TestExtraRequestNeedsATokenOfThePeersCap(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	tab, descriptor := n.tabs[0], newTestDescriptor("capped")
 	var verdicts []bool
-	tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+	tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 		tab.call(func(now Time) {
 			verdicts = append(verdicts, tab.peer.AdmitExtraRequest(now, tab.peer.fetcher.requests[0].id))
 		})
 		return result, 0
 	}
 	tab.call(func(now Time) { tab.peer.SetRequestCap(now, 3) })
-	tab.subscribe(descriptor, SubscribeOptions{})
+	tab.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(50 * time.Second)
 	if !slices.Equal(verdicts, []bool{true, false}) {
 		t.Errorf("got the verdicts %v under a cap of 3, expected one extra request", verdicts)
@@ -123,12 +124,12 @@ func checkCostOfRedirectedIrregularBatch(t *testing.T, hopCount int, minCost flo
 				publishedAt, nextAt = nextAt, nextAt+time.Duration(2+version*7%11)*time.Second
 			}
 		}
-		n.respond = func(*Descriptor) FetchResult {
+		n.respond = func(*Descriptor) driver.FetchResult {
 			publishDueVersions()
-			return FetchResult{Version: version, Content: []byte{byte(version)}, AsOf: testEpoch + n.now.Milliseconds(), PublishedAt: testEpoch + publishedAt.Milliseconds(), NextAt: testEpoch + nextAt.Milliseconds()}
+			return driver.FetchResult{Version: version, Content: []byte{byte(version)}, AsOf: testEpoch + n.now.Milliseconds(), PublishedAt: testEpoch + publishedAt.Milliseconds(), NextAt: testEpoch + nextAt.Milliseconds()}
 		}
 		for _, tab := range n.tabs {
-			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				for _, q := range tab.peer.fetcher.requests {
 					for range hopCount {
 						tab.peer.CountExtraRequest(q.id)
@@ -167,7 +168,7 @@ func TestRedirectedBatchWithQuietFeedsKeepsTheAverageCost(t *testing.T) {
 				s.randomizeIntervals(active)
 			}
 			for _, tab := range n.tabs {
-				tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+				tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 					for _, q := range tab.peer.fetcher.requests {
 						for range test.hopCount {
 							tab.peer.CountExtraRequest(q.id)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -17,11 +18,11 @@ func checkCountAfterOutage(t *testing.T, failureCount int) {
 	n.run(time.Minute + 2*time.Second)
 	respond, failedCount := n.respond, 0
 	s.stoppedAt = n.now
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		result := respond(descriptor)
 		if failedCount < failureCount {
 			failedCount++
-			return FetchResult{Outcome: OutcomeThrottled, RetryAfter: time.Second}
+			return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: time.Second}
 		}
 		return result
 	}
@@ -68,9 +69,9 @@ func checkResumeAfterRestart(t *testing.T, contract Contract, period, outageDura
 	n.run(time.Minute + time.Second)
 	respond, recoveredAt := n.respond, n.now+outageDuration
 	s.stoppedAt = n.now
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		if n.now < recoveredAt {
-			return FetchResult{Outcome: OutcomeThrottled}
+			return driver.FetchResult{Outcome: driver.OutcomeThrottled}
 		}
 		return respond(descriptor)
 	}
@@ -91,9 +92,9 @@ func TestOverdueVersionThatIsFoundAfterAnOutageHasNoPromptRetry(t *testing.T) {
 	n := newTestNetwork(t, 3)
 	s := newStoppableSource(n, countedContracts["blind"], 7*time.Second)
 	respond, recoveredAt := n.respond, Time(0)
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		if n.now < recoveredAt {
-			return FetchResult{Outcome: OutcomeFailed}
+			return driver.FetchResult{Outcome: driver.OutcomeFailed}
 		}
 		result := respond(descriptor)
 		result.PublishedAt = testEpoch + min(n.now, s.stoppedAt).Truncate(s.period).Milliseconds()

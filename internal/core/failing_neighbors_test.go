@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -29,10 +30,10 @@ func requireSavesBesideFailingDisks(t *testing.T, seed uint64, tabCount int) {
 	n, _, _ := newDiskNetwork(t, seed, tabCount)
 	savedCounts := map[FeedID]int{}
 	for index := range 12 {
-		savedCounts[n.tabs[0].subscribe(newTestDescriptor(fmt.Sprint("coin", index)), SubscribeOptions{})] = 0
+		savedCounts[n.tabs[0].subscribe(newTestDescriptor(fmt.Sprint("coin", index)), driver.SubscribeOptions{})] = 0
 	}
 	n.run(20 * time.Second)
-	for _, tab := range n.tabs[HolderCount:] {
+	for _, tab := range n.tabs[driver.HolderCount:] {
 		getDisk(tab).isBroken = true
 	}
 	n.run(2 * time.Minute)
@@ -42,7 +43,7 @@ func requireSavesBesideFailingDisks(t *testing.T, seed uint64, tabCount int) {
 	n.run(time.Minute)
 	for _, tab := range n.tabs {
 		for _, event := range tab.events {
-			savedCounts[event.Feed] += compareBools(event.Kind == EventSaved, false)
+			savedCounts[event.Feed] += driver.CompareBools(event.Kind == driver.EventSaved, false)
 		}
 	}
 	for id, count := range savedCounts {

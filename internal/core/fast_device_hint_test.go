@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -13,20 +14,20 @@ func TestFastDeviceIsLiveAfterSixHintedVersions(t *testing.T) {
 	n := newTestNetwork(t, 3)
 	descriptor := &Descriptor{Source: "hinted", Name: "a", Contract: Contract{Timing: record.TimingHint, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}}
 	version, publishedAt, nextAt := uint64(0), n.now, n.now
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		for ; nextAt <= n.now; version++ {
 			publishedAt, nextAt = nextAt, nextAt+time.Duration(2+version*7%11)*time.Second
 		}
-		return FetchResult{Version: version, Content: []byte{byte(version)}, PublishedAt: testEpoch + publishedAt.Milliseconds(), NextAt: testEpoch + nextAt.Milliseconds()}
+		return driver.FetchResult{Version: version, Content: []byte{byte(version)}, PublishedAt: testEpoch + publishedAt.Milliseconds(), NextAt: testEpoch + nextAt.Milliseconds()}
 	}
 	for _, tab := range n.tabs {
-		tab.peer.options.WallClock = tab.peer.options.WallClock.Add(20 * time.Second)
+		tab.peer.env.Options.WallClock = tab.peer.env.Options.WallClock.Add(20 * time.Second)
 	}
 	n.subscribeAll(descriptor)
 	n.run(80 * time.Second)
 	staleCount := 0
 	for range 200 {
-		if n.run(time.Second); n.tabs[0].values[descriptor.ComputeID("test")].Status != StatusLive {
+		if n.run(time.Second); n.tabs[0].values[descriptor.ComputeID("test")].Status != driver.StatusLive {
 			staleCount++
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -21,11 +22,11 @@ func TestSilentLossOfAllLinksMarksStaleWithinTheBound(t *testing.T) {
 		n.run(50 * time.Millisecond)
 		value := tab.values[id]
 		supersededAt := time.Duration(value.Record.Version) * descriptor.Contract.Period
-		if value.Status == StatusLive && n.now > supersededAt+FreshnessBound {
+		if value.Status == driver.StatusLive && n.now > supersededAt+driver.FreshnessBound {
 			t.Fatalf("version %d is live %v after it was superseded", value.Record.Version, n.now-supersededAt)
 		}
 	}
-	if status := tab.values[id].Status; status != StatusIsolated {
+	if status := tab.values[id].Status; status != driver.StatusIsolated {
 		t.Errorf("status is %v, expected isolated", status)
 	}
 	n.isCut = nil
@@ -37,12 +38,12 @@ func TestSubscriberAtAnyPhaseGetsTheVersionWithoutPaying(t *testing.T) {
 	n := newTestNetwork(t, 50)
 	descriptor := newTestDescriptor("eth")
 	for _, tab := range n.tabs[:10] {
-		tab.subscribe(descriptor, SubscribeOptions{})
+		tab.subscribe(descriptor, driver.SubscribeOptions{})
 	}
 	n.run(10 * time.Second)
 	start, before := n.now, len(n.requestTimes)
 	for _, tab := range n.tabs[10:] {
-		tab.subscribe(descriptor, SubscribeOptions{})
+		tab.subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(1050 * time.Millisecond)
 		n.requireLive([]*testTab{tab}, descriptor)
 	}
@@ -61,18 +62,18 @@ func TestResumedPeerIsStaleAtOnceAndCatchesUp(t *testing.T) {
 		tab.isStopped = true
 		n.run(time.Minute)
 		tab.isStopped = false
-		paidCount := tab.peer.stats.PaidRequestCount
+		paidCount := tab.peer.env.Stats.PaidRequestCount
 		if isSleep {
 			tab.origin += time.Minute
 			tab.call(func(now Time) { tab.peer.HandleSleep(now, time.UnixMilli(testEpoch).Add(n.now)) })
 		} else {
 			tab.call(tab.peer.HandleTimer)
 		}
-		if tab.values[id].Status == StatusLive {
+		if tab.values[id].Status == driver.StatusLive {
 			t.Fatalf("isSleep %v: a minute-old value is live", isSleep)
 		}
-		for tab.values[id].Status != StatusLive && n.now < 3*time.Minute {
-			if tab.peer.stats.PaidRequestCount != paidCount {
+		for tab.values[id].Status != driver.StatusLive && n.now < 3*time.Minute {
+			if tab.peer.env.Stats.PaidRequestCount != paidCount {
 				t.Fatalf("isSleep %v: the peer paid before it caught up", isSleep)
 			}
 			n.run(100 * time.Millisecond)
@@ -88,7 +89,7 @@ func TestRestoredVersionIsStaleAndNeverReplacedByAnOlderOne(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(10 * time.Second)
 	restored := n.tabs[0].values[id].Record
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		defer func(now Time) { n.now = now }(n.now)
 		n.now = time.Second
 		return n.buildResponse(descriptor)
@@ -96,12 +97,12 @@ func TestRestoredVersionIsStaleAndNeverReplacedByAnOlderOne(t *testing.T) {
 	for _, tab := range n.tabs {
 		tab.isStopped = true
 	}
-	tab := n.addTab(Options{})
-	tab.subscribe(descriptor, SubscribeOptions{Restored: restored.Encoded})
+	tab := n.addTab(driver.Options{})
+	tab.subscribe(descriptor, driver.SubscribeOptions{Restored: restored.Encoded})
 	if count := n.countRequests(20 * time.Second); count == 0 {
 		t.Fatal("the restarted peer never fetched")
 	}
-	if value := tab.values[id]; value.Record.Version != restored.Version || value.Status == StatusLive {
+	if value := tab.values[id]; value.Record.Version != restored.Version || value.Status == driver.StatusLive {
 		t.Errorf("the peer shows version %d as %v, expected stale version %d", value.Record.Version, value.Status, restored.Version)
 	}
 }
@@ -109,7 +110,7 @@ func TestRestoredVersionIsStaleAndNeverReplacedByAnOlderOne(t *testing.T) {
 func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
 	n := newTestNetwork(t, 80)
 	descriptor := newTestDescriptor("eth")
-	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+	id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(20 * time.Second)
 	version := n.getVersion(descriptor) - 3
 	n.tabs[0].isStopped = true
@@ -118,14 +119,14 @@ func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
 	}
 	for range 3 {
 		holders := listHolders()
-		if len(holders) < HolderCount {
+		if len(holders) < driver.HolderCount {
 			t.Fatalf("version %d has %d holders", version, len(holders))
 		}
 		for _, holder := range holders[1:] {
 			holder.isStopped = true
 		}
 		asker := n.listRunning()[n.random.IntN(len(n.listRunning()))]
-		var request RequestID
+		var request driver.RequestID
 		asker.call(func(now Time) { request, _ = asker.peer.Get(now, descriptor, version) })
 		if n.countRequests(10*time.Second) != 0 || asker.gets[request] == nil {
 			t.Fatalf("version %d was not retrieved for free within 10s", version)
@@ -137,7 +138,7 @@ func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
 func TestTabsOfOneDeviceNeverSaveAlone(t *testing.T) {
 	n := newTestNetwork(t, 0)
 	for _, device := range []uint32{7, 7, 7, 8} {
-		n.addTab(Options{Device: device})
+		n.addTab(driver.Options{Device: device})
 		n.run(4 * time.Second)
 	}
 	descriptor := newTestDescriptor("eth")
@@ -145,14 +146,14 @@ func TestTabsOfOneDeviceNeverSaveAlone(t *testing.T) {
 	countSaved := func() (count int) {
 		n.run(20 * time.Second)
 		for _, tab := range n.tabs {
-			count += len(slices.DeleteFunc(slices.Clone(tab.events), func(e Event) bool { return e.Kind != EventSaved }))
+			count += len(slices.DeleteFunc(slices.Clone(tab.events), func(e driver.Event) bool { return e.Kind != driver.EventSaved }))
 		}
 		return count
 	}
 	if count := countSaved(); count != 0 {
 		t.Errorf("two devices saved %d versions", count)
 	}
-	n.addTab(Options{Device: 9})
+	n.addTab(driver.Options{Device: 9})
 	if countSaved() == 0 {
 		t.Error("three devices saved nothing")
 	}
@@ -169,7 +170,7 @@ func TestPrivateFeedSendsNothingToPeers(t *testing.T) {
 			t.Fatalf("a %s packet names the private feed", wire.ListMessageNames()[packet[0]])
 		}
 	}
-	n.tabs[2].subscribe(descriptor, SubscribeOptions{IsPrivate: true})
+	n.tabs[2].subscribe(descriptor, driver.SubscribeOptions{IsPrivate: true})
 	n.run(30 * time.Second)
 	n.requireLive(n.tabs[2:3], descriptor)
 	n.tabs[2].call(func(now Time) { n.tabs[2].peer.Unsubscribe(now, id) })
@@ -205,16 +206,16 @@ func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
 	relay := n.findTab(n.listRoots(id)[0].peer.feeds.get(id).node.ListChildren()[0].Peer)
-	relay.peer.SetFaults(Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
+	relay.peer.SetFaults(driver.Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
 		return append(slices.Clone(encoded[:len(encoded)-1]), encoded[len(encoded)-1]^1)
 	}})
 	n.run(59*time.Second - n.now%descriptor.Contract.Period)
 	rejectionCount := 0
 	for _, tab := range n.tabs {
 		for _, event := range tab.events {
-			if event.Kind == EventRejected {
+			if event.Kind == driver.EventRejected {
 				rejectionCount++
-				if sender := tab.peer.links.getByPeer(event.Peer); event.Peer != relay.peer.id && sender != nil && sender.distrustedUntil != 0 {
+				if sender := tab.peer.links.getByPeer(event.Peer); event.Peer != relay.peer.env.ID && sender != nil && sender.distrustedUntil != 0 {
 					t.Errorf("tab %d distrusts an honest neighbor", tab.index)
 				}
 			}
@@ -244,7 +245,7 @@ func publishForgery(tab *testTab, id FeedID, version uint64) {
 		record.Version, record.Content, record.Hash = version, []byte("forged"), sha256.Sum256([]byte("forged"))
 		p.signRecord(f, &record)
 		w := wire.Writer{}
-		w.PutUint32(toStamp(p.now))
+		w.PutUint32(driver.ToStamp(p.env.Now))
 		putNotice(&w, &f.notice)
 		w.PutPeers(nil)
 		putDescriptor(&w, f.descriptor)
@@ -291,7 +292,7 @@ func TestTrustPeersReplacesAForgeryWithinOnePeriod(t *testing.T) {
 
 // countLinks counts from's links to one tab, in any state.
 func countLinks(from, to *testTab) int {
-	return len(slices.DeleteFunc(slices.Clone(from.peer.links.all), func(l *link) bool { return l.peer != to.peer.id }))
+	return len(slices.DeleteFunc(slices.Clone(from.peer.links.all), func(l *link) bool { return l.peer != to.peer.env.ID }))
 }
 
 func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
@@ -301,15 +302,15 @@ func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
 		a, b, via := n.tabs[0], n.tabs[1], n.tabs[2]
 		for _, pair := range [][2]*testTab{{a, b}, {b, a}} {
 			from, to := pair[0], pair[1]
-			from.peer.removeLink(from.peer.links.getByPeer(to.peer.id))
+			from.peer.removeLink(from.peer.links.getByPeer(to.peer.env.ID))
 			from.callAfter(time.Duration(from.index*offset*20)*time.Millisecond, func(now Time) {
 				from.peer.beginCall(now)
-				from.peer.considerPeer(linkCandidate{path: []PeerID{from.peer.id, via.peer.id, to.peer.id}})
+				from.peer.considerPeer(linkCandidate{path: []PeerID{from.peer.env.ID, via.peer.env.ID, to.peer.env.ID}})
 				from.peer.finishCall()
 			})
 		}
 		n.run(2 * time.Second)
-		ab, ba := a.peer.links.getUsable(b.peer.id), b.peer.links.getUsable(a.peer.id)
+		ab, ba := a.peer.links.getUsable(b.peer.env.ID), b.peer.links.getUsable(a.peer.env.ID)
 		if ab == nil || ba == nil || a.remotes[ab.id] != (testEnd{b, ba.id}) || countLinks(a, b) != 1 || countLinks(b, a) != 1 {
 			t.Fatalf("offset %d: the peers do not share exactly one link", offset)
 		}
@@ -326,9 +327,9 @@ func TestReplayingMemberIsDismissed(t *testing.T) {
 	replayed := f.record.Encoded
 	n.run(4 * time.Second)
 	attacker := slices.DeleteFunc(n.listMembers(root, id), func(tab *testTab) bool { return tab == root })[0]
-	attacker.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
-	for paidCount := attacker.peer.stats.PaidRequestCount; attacker.peer.stats.PaidRequestCount == paidCount; n.run(10 * time.Millisecond) {
-		if !f.election.shortlist.Contains(attacker.peer.id) {
+	attacker.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
+	for paidCount := attacker.peer.env.Stats.PaidRequestCount; attacker.peer.env.Stats.PaidRequestCount == paidCount; n.run(10 * time.Millisecond) {
+		if !f.election.shortlist.Contains(attacker.peer.env.ID) {
 			t.Fatal("the member left the shortlist before its replay")
 		}
 	}
@@ -336,7 +337,7 @@ func TestReplayingMemberIsDismissed(t *testing.T) {
 		n.run(10 * time.Millisecond)
 	}
 	// It may volunteer again later, like any watcher.
-	if f.election.shortlist.Contains(attacker.peer.id) {
+	if f.election.shortlist.Contains(attacker.peer.env.ID) {
 		t.Error("the member is still on the shortlist after its replay")
 	}
 	n.run(10 * time.Second)
@@ -346,7 +347,7 @@ func TestReplayingMemberIsDismissed(t *testing.T) {
 func TestLaggingFirstResponseIsNotShownAsLive(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	descriptor := newTestDescriptor("eth")
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		n.respond = n.buildResponse
 		now := n.now
 		defer func() { n.now = now }()
@@ -357,7 +358,7 @@ func TestLaggingFirstResponseIsNotShownAsLive(t *testing.T) {
 	for n.tabs[0].values[id].Record == nil {
 		n.run(10 * time.Millisecond)
 	}
-	if value := n.tabs[0].values[id]; value.Status == StatusLive {
+	if value := n.tabs[0].values[id]; value.Status == driver.StatusLive {
 		t.Errorf("version %d is live, although it was replaced over 6 s ago", value.Record.Version)
 	}
 	n.run(2 * time.Second)
@@ -374,10 +375,10 @@ func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
 	root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
 	n.run(30 * time.Second)
 	for _, member := range n.listMembers(root, id) {
-		member.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+		member.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
 	}
 	requestCounts := map[uint64]int{}
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		requestCounts[n.getVersion(descriptor)]++
 		return n.buildResponse(descriptor)
 	}

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -26,12 +27,11 @@ type feed struct {
 	display
 	publications publications
 	childPull    childPull
-
-	election   *electionState // Set on the feed's members and holders.
-	membership *membership    // Set on the feed's shortlist.
-	holding    *holding       // Set while the peer stores versions.
-	root       *rootState     // Set while no neighbor is closer to the feed.
-	calls      *rootCalls     // Set while root is.
+	election     *electionState // Set on the feed's members and holders.
+	membership   *membership    // Set on the feed's shortlist.
+	holding      *holding       // Set while the peer stores versions.
+	root         *rootState     // Set while no neighbor is closer to the feed.
+	calls        *rootCalls     // Set while root is.
 	// volunteerAt is the earliest time of the next registration.
 	volunteerAt Time
 	// passedOnAt is the time of the last passOnUnverified that sent anything.
@@ -53,6 +53,7 @@ type feed struct {
 	credentialsID uint32
 }
 
+// feedEntry is one feed with the earliest of its timers.
 type feedEntry struct {
 	id       FeedID
 	deadline Time
@@ -88,6 +89,7 @@ func (s *feedSet) search(id FeedID, isPrivate bool) (int, bool) {
 	return low, false
 }
 
+// find returns the private or the public feed with id, or nil.
 func (s *feedSet) find(id FeedID, isPrivate bool) *feed {
 	if index, isFound := s.search(id, isPrivate); isFound {
 		return s.entries[index].feed
@@ -101,6 +103,7 @@ func (s *feedSet) get(id FeedID) *feed { return cmp.Or(s.find(id, true), s.find(
 // getPublic returns a feed that other peers may know about.
 func (s *feedSet) getPublic(id FeedID) *feed { return s.find(id, false) }
 
+// getDeadline returns the earliest timer of all feeds.
 func (s *feedSet) getDeadline() Time {
 	if s.deadline == 0 {
 		s.deadline = never
@@ -111,10 +114,11 @@ func (s *feedSet) getDeadline() Time {
 	return s.deadline
 }
 
+// addFeed creates a feed that is not in the table yet.
 func (p *Peer) addFeed(id FeedID, descriptor *Descriptor, isPrivate bool) *feed {
 	index, _ := p.feeds.search(id, isPrivate)
 	f := p.allocateFeed()
-	f.id, f.descriptor, f.isPrivate, f.openedAt = id, descriptor, isPrivate, p.now
+	f.id, f.descriptor, f.isPrivate, f.openedAt = id, descriptor, isPrivate, p.env.Now
 	f.provider, f.clock = computeProviderKey(descriptor, isPrivate), computeClockKey(descriptor, isPrivate)
 	p.feeds.entries = slices.Insert(p.feeds.entries, index, feedEntry{id, never, f})
 	p.feeds.hasIdle, p.feeds.openedCount = true, p.feeds.openedCount+1
@@ -132,12 +136,13 @@ func (p *Peer) openFeed(id FeedID, encodedDescriptor []byte, isLocal bool) *feed
 		return f
 	}
 	descriptor := record.DecodeDescriptor(encodedDescriptor)
-	if descriptor == nil || (descriptor.Batch.GroupLevel != 0 && !batch.IsMeshGroup(descriptor)) || (!isLocal && !p.feeds.mayOpenFeed()) || descriptor.ComputeID(p.options.Namespace) != id {
+	if descriptor == nil || (descriptor.Batch.GroupLevel != 0 && !batch.IsMeshGroup(descriptor)) || (!isLocal && !p.feeds.mayOpenFeed()) || descriptor.ComputeID(p.env.Options.Namespace) != id {
 		return nil
 	}
 	return p.addFeed(id, descriptor, false)
 }
 
+// putDescriptor appends descriptor to w, with its length.
 func putDescriptor(w *wire.Writer, descriptor *Descriptor) {
 	inner := wire.Writer{Bytes: make([]byte, 0, 96)}
 	descriptor.Encode(&inner)
@@ -160,36 +165,36 @@ func (p *Peer) scheduleFeed(f *feed) {
 
 func (p *Peer) runFeedTimers() {
 	for _, entry := range p.feeds.entries {
-		if p.now < entry.deadline {
+		if p.env.Now < entry.deadline {
 			continue
 		}
 		f := entry.feed
-		if f.staleAt != 0 && p.now >= f.staleAt {
+		if f.staleAt != 0 && p.env.Now >= f.staleAt {
 			p.updateStatus(f)
 		}
-		if f.reviewAt != 0 && p.now >= f.reviewAt {
+		if f.reviewAt != 0 && p.env.Now >= f.reviewAt {
 			f.reviewAt = 0
 			p.reviewFeed(f)
 		}
-		if f.probeAt != 0 && p.now >= f.probeAt {
+		if f.probeAt != 0 && p.env.Now >= f.probeAt {
 			p.probeQuietParent(f)
 		}
-		if f.repairAt != 0 && p.now >= f.repairAt {
+		if f.repairAt != 0 && p.env.Now >= f.repairAt {
 			p.repairFeed(f)
 		}
-		if f.childPull.at != 0 && p.now >= f.childPull.at {
+		if f.childPull.at != 0 && p.env.Now >= f.childPull.at {
 			p.pullFromChild(f)
 		}
-		if f.election != nil && p.now >= f.election.actAt {
+		if f.election != nil && p.env.Now >= f.election.actAt {
 			p.runElectionTimer(f)
 		}
-		if f.membership != nil && p.now >= f.membership.actAt {
+		if f.membership != nil && p.env.Now >= f.membership.actAt {
 			p.runMember(f)
 		}
-		if f.holding != nil && p.now >= f.holding.maintainAt {
+		if f.holding != nil && p.env.Now >= f.holding.maintainAt {
 			p.maintainHolding(f)
 		}
-		if f.root != nil && p.now >= f.calls.actAt {
+		if f.root != nil && p.env.Now >= f.calls.actAt {
 			p.runRootTimer(f)
 		}
 		p.scheduleFeed(f)
@@ -216,7 +221,7 @@ func (p *Peer) removeIdleFeeds() {
 
 // Subscribe starts to watch a feed. The Peer keeps descriptor, which must not
 // change. It may call Host.Display. Subscribing to a watched feed does nothing.
-func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOptions) (FeedID, error) {
+func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options driver.SubscribeOptions) (FeedID, error) {
 	if err := descriptor.Validate(); err != nil {
 		return 0, err
 	}
@@ -227,7 +232,7 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOpti
 		return 0, ErrClosed
 	}
 	defer p.finishCall()
-	id := descriptor.ComputeID(p.options.Namespace)
+	id := descriptor.ComputeID(p.env.Options.Namespace)
 	f, other := p.feeds.find(id, options.IsPrivate), p.feeds.find(id, !options.IsPrivate)
 	switch {
 	case other != nil && other.isWatched:
@@ -244,7 +249,7 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOpti
 	case f.isWatched:
 		return id, nil
 	}
-	f.isWatched, f.maxRequestsPerMinute, f.status = true, options.MaxRequestsPerMinute, StatusUnconfirmed
+	f.isWatched, f.maxRequestsPerMinute, f.status = true, options.MaxRequestsPerMinute, driver.StatusUnconfirmed
 	// A descriptor from another peer or from storage can differ in the fields that the id does not cover.
 	f.descriptor, f.resolveItem, f.capKey = descriptor, options.ResolveItem, options.CapKey
 	p.startDisplay(f, &options)
@@ -314,6 +319,6 @@ func (p *Peer) computeDeadline(f *feed) Time {
 // allocateFeed returns a feed with the initial state of every protocol.
 func (p *Peer) allocateFeed() *feed {
 	f := &feed{}
-	f.status, f.deliveryDelay = StatusUnconfirmed, p.getBackupDelay()
+	f.status, f.deliveryDelay = driver.StatusUnconfirmed, p.getBackupDelay()
 	return f
 }

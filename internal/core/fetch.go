@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 const (
-	requestTimeout = 15 * time.Second
 	// connectionLifetime is how long a provider connection is assumed to stay open.
 	connectionLifetime = 50 * time.Second
 	// connectionSetupTime is the time after which a preconnect is assumed complete.
@@ -20,7 +20,7 @@ const (
 )
 
 type request struct {
-	id RequestID
+	id driver.RequestID
 	// ledgerID names the request in the ledgers of all peers.
 	ledgerID    uint32
 	feed        *feed
@@ -57,6 +57,7 @@ type fetcherState struct {
 	connections []connection
 }
 
+// getConnection returns the state of the connection to f's provider, and creates it if necessary.
 func (p *Peer) getConnection(f *feed) *connection {
 	s := &p.fetcher
 	index := slices.IndexFunc(s.connections, func(c connection) bool { return c.provider == f.provider })
@@ -69,7 +70,7 @@ func (p *Peer) getConnection(f *feed) *connection {
 
 // sampleRoundTrip returns the round trip that a response after elapsed shows, or zero. One that is too long would send a request before
 // its versions exist. A response beyond TCP's initial window takes further round trips, and a shorter batch often loses a segment, so that takes two.
-func (c *connection) sampleRoundTrip(result *FetchResult, elapsed time.Duration) (sample time.Duration) {
+func (c *connection) sampleRoundTrip(result *driver.FetchResult, elapsed time.Duration) (sample time.Duration) {
 	switch {
 	case isLongResponse(result):
 	case len(result.Items) == 0:
@@ -81,7 +82,7 @@ func (c *connection) sampleRoundTrip(result *FetchResult, elapsed time.Duration)
 }
 
 // isLongResponse reports whether result exceeds TCP's initial window.
-func isLongResponse(result *FetchResult) bool {
+func isLongResponse(result *driver.FetchResult) bool {
 	size := len(result.Content)
 	for index := range result.Items {
 		size += len(result.Items[index].Content) + itemEnvelopeBytes
@@ -91,20 +92,20 @@ func isLongResponse(result *FetchResult) bool {
 
 // useConnection notes a use of the provider connection, and reports whether it was closed.
 func (p *Peer) useConnection(c *connection) (wasClosed bool) {
-	if wasClosed = p.now-c.usedAt > connectionLifetime; wasClosed {
-		c.openedAt = p.now
+	if wasClosed = p.env.Now-c.usedAt > connectionLifetime; wasClosed {
+		c.openedAt = p.env.Now
 	}
-	c.usedAt = p.now
+	c.usedAt = p.env.Now
 	return wasClosed
 }
 
 func (p *Peer) preconnect(f *feed) {
-	if c := p.getConnection(f); p.now-c.usedAt > connectionLifetime/2 {
+	if c := p.getConnection(f); p.env.Now-c.usedAt > connectionLifetime/2 {
 		p.useConnection(c)
 		if f.isGroup() {
 			f = p.findSourceFeed(f)
 		}
-		p.host.Preconnect(f.id)
+		p.env.Host.Preconnect(f.id)
 	}
 }
 
@@ -113,23 +114,23 @@ func (p *Peer) preconnect(f *feed) {
 func (p *Peer) startFetch(f *feed, rankedAt Time, selected *batchRequest) {
 	e, c := f.election, p.getConnection(f)
 	p.useConnection(c)
-	p.lastRequestID++
-	hasKnownVersion := f.record != nil && f.record.Compare(e.record) == 0 && !e.evidence.History.IsKnownInDoubt() && !e.evidence.NeedsCurrentVersion(p.now)
+	p.env.LastRequestID++
+	hasKnownVersion := f.record != nil && f.record.Compare(e.record) == 0 && !e.evidence.History.IsKnownInDoubt() && !e.evidence.NeedsCurrentVersion(p.env.Now)
 	q := &request{
-		id: p.lastRequestID, ledgerID: uint32(p.random.Uint64()), feed: f, sentAt: p.now, isWarm: p.now-c.openedAt >= connectionSetupTime,
+		id: p.env.LastRequestID, ledgerID: uint32(p.env.Random.Uint64()), feed: f, sentAt: p.env.Now, isWarm: p.env.Now-c.openedAt >= connectionSetupTime,
 		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == record.TimingLongPoll, batch: selected,
 	}
 	if q.permittedAt = rankedAt - p.getLead(f); !selected.hasFirstRequest() {
-		q.permittedAt = max(q.permittedAt, e.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)))
+		q.permittedAt = max(q.permittedAt, e.ledger.GetNextRequestTime(p.env.Now, &f.descriptor.Contract, p.getElectionShare(f)))
 	}
 	f.membership.request = q
 	p.fetcher.requests = append(p.fetcher.requests, q)
-	p.stats.PaidRequestCount++
+	p.env.Stats.PaidRequestCount++
 	p.announceRequest(f)
 	// The announcement must leave before the request does.
 	p.transport.Flush()
 	p.storeLedger(f)
-	fetch := FetchRequest{ID: q.id, Feed: f.id, HasKnownVersion: hasKnownVersion}
+	fetch := driver.FetchRequest{ID: q.id, Feed: f.id, HasKnownVersion: hasKnownVersion}
 	if hasKnownVersion {
 		fetch.KnownVersion = f.record.Version
 	}
@@ -139,40 +140,42 @@ func (p *Peer) startFetch(f *feed, rankedAt Time, selected *batchRequest) {
 	if selected != nil {
 		fetch = p.startBatch(q)
 	}
-	p.host.Fetch(fetch)
+	p.env.Host.Fetch(fetch)
 }
 
 func (p *Peer) endRequest(q *request) {
 	p.fetcher.requests = slices.DeleteFunc(p.fetcher.requests, func(other *request) bool { return other == q })
 	own := q.feed.membership
-	own.request, own.actAt = nil, p.now
+	own.request, own.actAt = nil, p.env.Now
 }
 
 func (p *Peer) cancelFetch(f *feed) {
 	if q := f.membership.request; q != nil {
 		p.endRequest(q)
-		p.host.CancelFetch(q.id)
+		p.env.Host.CancelFetch(q.id)
 	}
 }
 
+// cancelFetches abandons every open request.
 func (p *Peer) cancelFetches() {
 	for len(p.fetcher.requests) > 0 {
 		p.cancelFetch(p.fetcher.requests[0].feed)
 	}
 }
 
+// expireFetches completes the requests that have timed out as failures.
 func (p *Peer) expireFetches() {
 	for _, q := range slices.Clone(p.fetcher.requests) {
-		if p.now-max(q.sentAt, q.heartbeatAt) > requestTimeout && (!q.isLongPoll || q.heartbeatAt != 0 || p.now-q.sentAt > 4*requestTimeout) {
-			p.host.CancelFetch(q.id)
+		if p.env.Now-max(q.sentAt, q.heartbeatAt) > driver.RequestTimeout && (!q.isLongPoll || q.heartbeatAt != 0 || p.env.Now-q.sentAt > 4*driver.RequestTimeout) {
+			p.env.Host.CancelFetch(q.id)
 			q.hasTimedOut = true
-			p.completeFetch(q, &FetchResult{Outcome: OutcomeFailed})
+			p.completeFetch(q, &driver.FetchResult{Outcome: driver.OutcomeFailed})
 		}
 	}
 }
 
 // countExtraRequest adds one paid request to the open request with id.
-func (p *Peer) countExtraRequest(id RequestID) {
+func (p *Peer) countExtraRequest(id driver.RequestID) {
 	for _, q := range p.fetcher.requests {
 		if q.id == id {
 			q.extraCount = min(q.extraCount+1, maxExtraRequestCount)
@@ -181,23 +184,23 @@ func (p *Peer) countExtraRequest(id RequestID) {
 }
 
 // admitExtraRequest counts an extra request for the open request with id if the caps allow one, and reports whether they do.
-func (p *Peer) admitExtraRequest(id RequestID) (isAllowed bool) {
+func (p *Peer) admitExtraRequest(id driver.RequestID) (isAllowed bool) {
 	if isAllowed = slices.ContainsFunc(p.fetcher.requests, func(q *request) bool { return q.id == id && p.takeRequestToken(q.feed) }); isAllowed {
-		p.stats.PaidRequestCount++
+		p.env.Stats.PaidRequestCount++
 		p.countExtraRequest(id)
 	}
 	return isAllowed
 }
 
 // handleFetchResult completes the open request with id, if there is one.
-func (p *Peer) handleFetchResult(id RequestID, result FetchResult) {
+func (p *Peer) handleFetchResult(id driver.RequestID, result driver.FetchResult) {
 	if index := slices.IndexFunc(p.fetcher.requests, func(q *request) bool { return q.id == id }); index >= 0 {
 		p.completeFetch(p.fetcher.requests[index], &result)
 	}
 }
 
 // completeFetch displays a response, and sends it with the next round to the holders and the other members.
-func (p *Peer) completeFetch(q *request, result *FetchResult) {
+func (p *Peer) completeFetch(q *request, result *driver.FetchResult) {
 	f := q.feed
 	defer p.scheduleFeed(f)
 	if q.batch != nil {
@@ -206,16 +209,16 @@ func (p *Peer) completeFetch(q *request, result *FetchResult) {
 	}
 	o, current := p.observeResponse(q, result)
 	if o.isHeartbeat {
-		q.heartbeatAt = p.now
+		q.heartbeatAt = p.env.Now
 	} else {
 		p.endRequest(q)
 		if result.IsHeartbeat {
-			p.host.CancelFetch(q.id)
+			p.env.Host.CancelFetch(q.id)
 		}
 	}
 	p.updateCooldown(q, &o)
 	if current.Compare(f.record) > 0 && current.HasContent {
-		p.host.ReportEvent(Event{Kind: EventFetched, Feed: f.id, Version: current.Version})
+		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: f.id, Version: current.Version})
 	}
 	if p.publishResult(f, &o, current, q.isOvertaken); !o.isHeartbeat {
 		p.storeLedger(f)

@@ -16,14 +16,14 @@ const maxForeignRequestCount, foreignRequestInterval = 4, 150 * time.Second
 
 // hasForeignRequestToken reports whether this tab's own ledger yields to the first request of a feed that it does not watch.
 func (p *Peer) hasForeignRequestToken(group *feed) bool {
-	return group.election.group.foreignRequestsPaidAt <= p.now+(maxForeignRequestCount-1)*foreignRequestInterval
+	return group.election.group.foreignRequestsPaidAt <= p.env.Now+(maxForeignRequestCount-1)*foreignRequestInterval
 }
 
 // takeForeignRequestToken precedes each of this peer's requests for group.
 func (p *Peer) takeForeignRequestToken(group *feed) {
 	state := group.election.group
-	if _, hasOwn := p.findFirstRequests(group, p.getElectionShare(group)); !hasOwn && state.ownLedger.GetNextRequestTime(p.now, &group.descriptor.Contract, 1) > p.now {
-		state.foreignRequestsPaidAt = max(state.foreignRequestsPaidAt, p.now) + foreignRequestInterval
+	if _, hasOwn := p.findFirstRequests(group, p.getElectionShare(group)); !hasOwn && state.ownLedger.GetNextRequestTime(p.env.Now, &group.descriptor.Contract, 1) > p.env.Now {
+		state.foreignRequestsPaidAt = max(state.foreignRequestsPaidAt, p.env.Now) + foreignRequestInterval
 	}
 }
 
@@ -33,7 +33,7 @@ func (p *Peer) findFirstRequests(group *feed, share float64) (hasAny, hasOwn boo
 		return false, false
 	}
 	for _, item := range group.getTable().ListItems() {
-		if item.IsFirstRequestDue(p.now, share) {
+		if item.IsFirstRequestDue(p.env.Now, share) {
 			f := p.feeds.find(item.Feed, group.isPrivate)
 			hasAny, hasOwn = true, hasOwn || (f != nil && f.isWatched && !f.wasRequested)
 		}
@@ -49,7 +49,7 @@ func (b *batchRequest) hasFirstRequest() bool {
 // isGroupInDebt reports whether the group's ledger or this tab's own refuses a request now.
 func (p *Peer) isGroupInDebt(group *feed) bool {
 	e, contract := group.election, &group.descriptor.Contract
-	return max(e.ledger.GetNextRequestTime(p.now, contract, p.getElectionShare(group)), e.group.ownLedger.GetNextRequestTime(p.now, contract, 1)) > p.now
+	return max(e.ledger.GetNextRequestTime(p.env.Now, contract, p.getElectionShare(group)), e.group.ownLedger.GetNextRequestTime(p.env.Now, contract, 1)) > p.env.Now
 }
 
 // endFirstRequests follows each of this peer's requests. It includes the feeds that the request omits, which a forged table could arrange.
@@ -64,9 +64,9 @@ func (p *Peer) endFirstRequests(group *feed) {
 // buildEnrollmentReply calls for volunteers among a new feed's watchers if the group is in debt, as its members then may be too.
 func (p *Peer) buildEnrollmentReply(group *feed, item *batch.Item) itemMessage {
 	e, share := group.election, p.getElectionShare(group)
-	if !item.IsFirstRequestDue(p.now, share) || share < batch.SplitShare || !p.isGroupInDebt(group) {
+	if !item.IsFirstRequestDue(p.env.Now, share) || share < batch.SplitShare || !p.isGroupInDebt(group) {
 		return itemMessage{}
 	}
-	memberCount := e.shortlist.CountAvailable(p.now)
+	memberCount := e.shortlist.CountAvailable(p.env.Now)
 	return itemMessage{isCall: memberCount < election.ShortlistSize, memberCount: min(memberCount, minGroupMemberCount-1)}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // newIndebtedSource returns a source of feedCount feeds. The retries of the first 5, which the provider
@@ -19,7 +21,7 @@ func newIndebtedSource(t *testing.T, feedCount, allowedCount int) *batchedSource
 		return nil
 	}
 	for _, feed := range s.feeds[:5] {
-		n.tabs[0].subscribe(feed.descriptor, SubscribeOptions{ResolveItem: resolveItem})
+		n.tabs[0].subscribe(feed.descriptor, driver.SubscribeOptions{ResolveItem: resolveItem})
 		n.run(10 * time.Second)
 	}
 	n.run(100 * time.Second)
@@ -32,12 +34,12 @@ func (n *testNetwork) countRequestsInDebt(duration time.Duration) (count int) {
 	n.t.Helper()
 	p := n.tabs[0].peer
 	for range duration / testLatency {
-		requestCount := p.stats.PaidRequestCount
+		requestCount := p.env.Stats.PaidRequestCount
 		isInDebt := slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
 			f := entry.feed
-			return f.isGroup() && f.membership != nil && f.election.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, 1) > p.now+2*tickInterval
+			return f.isGroup() && f.membership != nil && f.election.ledger.GetNextRequestTime(p.env.Now, &f.descriptor.Contract, 1) > p.env.Now+2*driver.TickInterval
 		})
-		if n.run(testLatency); isInDebt && p.stats.PaidRequestCount > requestCount {
+		if n.run(testLatency); isInDebt && p.env.Stats.PaidRequestCount > requestCount {
 			count++
 		}
 		if err := p.CheckInvariants(); err != nil {
@@ -53,7 +55,7 @@ func TestFirstRequestOfAFeedInAnIndebtedGroupKeepsTheInvariants(t *testing.T) {
 	s := newIndebtedSource(t, 6, 6)
 	n := s.network
 	s.subscribeFeeds(n.tabs[0], s.feeds[5:])
-	if count := n.countRequestsInDebt(FreshnessBound); count != 1 {
+	if count := n.countRequestsInDebt(driver.FreshnessBound); count != 1 {
 		t.Errorf("%d requests passed the group's ledger, expected the new feed's first one", count)
 	}
 }
@@ -62,7 +64,7 @@ func TestRefusedFeedsLetNoRequestPassTheLedgerOfAnIndebtedGroup(t *testing.T) {
 	t.Parallel()
 	s := newIndebtedSource(t, 25, 5)
 	n := s.network
-	watcher := n.addTab(Options{IsReceiveOnly: true})
+	watcher := n.addTab(driver.Options{IsReceiveOnly: true})
 	for feeds := range slices.Chunk(s.feeds[5:], 1) {
 		s.subscribeFeeds(watcher, feeds)
 		if count := n.countRequestsInDebt(15 * time.Second); count != 0 {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -71,14 +72,14 @@ func TestEpochOfAnotherRoundDoesNotLowerARestoredVersion(t *testing.T) {
 			restored := Record{Version: 526, PublishedAt: min(2*publishedAt, s.publishedAt+26_000), HasContent: true, Content: []byte("0 restored")}
 			restored.Hash = sha256.Sum256(restored.Content)
 			watcher := n.tabs[0]
-			watcher.subscribe(s.descriptor, SubscribeOptions{Restored: restored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
+			watcher.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
 			for range 20 {
 				if n.run(2 * time.Second); watcher.values[s.id].Record.Version < restored.Version {
 					t.Fatalf("the watcher shows version %d after %d", watcher.values[s.id].Record.Version, restored.Version)
 				}
 				s.publish(s.version + 1)
 			}
-			if n.run(3 * time.Second); watcher.values[s.id].Status != StatusLive {
+			if n.run(3 * time.Second); watcher.values[s.id].Status != driver.StatusLive {
 				t.Errorf("the status is %v after the replica has caught up, expected live", watcher.values[s.id].Status)
 			}
 		})
@@ -99,11 +100,13 @@ func TestRecordFromBeforeAClockCorrectionDoesNotLowerTheVersion(t *testing.T) {
 			shown := watcher.values[id].Record
 			if isRestarted {
 				watcher.call(func(now Time) { watcher.peer.Unsubscribe(now, id) })
-				watcher.subscribe(descriptor, SubscribeOptions{Restored: shown.Encoded})
+				watcher.subscribe(descriptor, driver.SubscribeOptions{Restored: shown.Encoded})
 			}
 			// The other side of a split has the last record from before the provider set its clock back by 55 s.
 			earlier.PublishedAt, earlier.AsOf = earlier.PublishedAt+55_000, earlier.AsOf+55_000
-			watcher.runAction(func(p *Peer) { p.acceptUpdate(p.feeds.get(id), &earlier, earlierNotice, nil, OriginPeer, p.now) })
+			watcher.runAction(func(p *Peer) {
+				p.acceptUpdate(p.feeds.get(id), &earlier, earlierNotice, nil, driver.OriginPeer, p.env.Now)
+			})
 			if version := watcher.values[id].Record.Version; version < shown.Version {
 				t.Errorf("the watcher shows version %d after %d", version, shown.Version)
 			}
@@ -122,7 +125,7 @@ func TestWithdrawnNumberingDoesNotReplaceARestoredVersion(t *testing.T) {
 		restored := Record{Epoch: 1, Version: 508, PublishedAt: testEpoch + n.now.Milliseconds(), HasContent: true, Content: []byte("0 restored")}
 		restored.Hash = sha256.Sum256(restored.Content)
 		watcher := n.tabs[0]
-		watcher.subscribe(s.descriptor, SubscribeOptions{Restored: restored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
+		watcher.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
 		n.run(4 * time.Second)
 		for version := restored.Version + 1; version < restored.Version+10; version++ {
 			if shown := watcher.values[s.id].Record; shown.Version > version {
@@ -131,7 +134,7 @@ func TestWithdrawnNumberingDoesNotReplaceARestoredVersion(t *testing.T) {
 			s.publish(version)
 			n.run(2 * time.Second)
 		}
-		if shown := watcher.values[s.id]; shown.Status != StatusLive || shown.Epoch != 0 {
+		if shown := watcher.values[s.id]; shown.Status != driver.StatusLive || shown.Epoch != 0 {
 			t.Errorf("the watcher is %v in epoch %d, expected live in epoch 0", shown.Status, shown.Epoch)
 		}
 	})

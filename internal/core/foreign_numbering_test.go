@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -22,7 +23,7 @@ func (s *orderedSource) writeDiskEntries(run uint64, last Record, interval time.
 		held.Revision -= min(held.Revision, distance)
 		held.Hash = sha256.Sum256(held.Content)
 		signer.signRecord(&feed{id: s.id}, &held)
-		verified, err := signer.options.VerifyRecord(s.id, s.descriptor, held.Encode())
+		verified, err := signer.env.Options.VerifyRecord(s.id, s.descriptor, held.Encode())
 		if err != nil {
 			s.network.t.Fatal(err)
 		}
@@ -38,7 +39,7 @@ func requireLatestBesideOldDisk(t *testing.T, batchLimit int, layout string, old
 	n := newTestNetwork(t, 0)
 	s := newOrderedSource(n, Contract{}, batchLimit)
 	for range layout {
-		(&testDisk{entries: map[store.Key][]byte{}}).start(n, Options{})
+		(&testDisk{entries: map[store.Key][]byte{}}).start(n, driver.Options{})
 	}
 	n.run(10 * time.Second)
 	for index, tab := range n.listClosestTabs(s.id) {
@@ -148,7 +149,7 @@ func TestDiskFromBeforeAProvidersClockCorrectionDoesNotExpireTheLatestSignedVers
 				s := &orderedSource{network: n, descriptor: newTestDescriptor("eth")}
 				s.id = s.descriptor.ComputeID("test")
 				for range layout {
-					(&testDisk{entries: map[store.Key][]byte{}}).start(n, Options{})
+					(&testDisk{entries: map[store.Key][]byte{}}).start(n, driver.Options{})
 				}
 				n.run(10 * time.Second)
 				for index, tab := range n.listClosestTabs(s.id) {
@@ -179,20 +180,20 @@ func TestRootKeepsNoExpiredVersionOfAReturningHolder(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 0)
 	s := newOrderedSource(n, Contract{}, 0)
-	for range HolderCount + 1 {
-		(&testDisk{entries: map[store.Key][]byte{}}).start(n, Options{})
+	for range driver.HolderCount + 1 {
+		(&testDisk{entries: map[store.Key][]byte{}}).start(n, driver.Options{})
 	}
 	n.run(10 * time.Second)
 	tabs := n.listClosestTabs(s.id)
 	getDisk(tabs[0]).restoreEntries(s.writeDiskEntries(2, Record{Version: 520, Revision: uint64(laterMeshTime), PublishedAt: laterMeshTime}, 6*time.Minute))
-	getDisk(tabs[HolderCount]).restoreEntries(s.writeDiskEntries(1, Record{Version: 100, Revision: uint64(earlierMeshTime), PublishedAt: earlierMeshTime}, time.Second))
+	getDisk(tabs[driver.HolderCount]).restoreEntries(s.writeDiskEntries(1, Record{Version: 100, Revision: uint64(earlierMeshTime), PublishedAt: earlierMeshTime}, time.Second))
 	n.run(30 * time.Second)
-	for _, tab := range tabs[:HolderCount] {
+	for _, tab := range tabs[:driver.HolderCount] {
 		if first := tab.peer.feeds.getPublic(s.id).holding.history.Versions()[0].Record; first.Version <= 100 {
 			t.Errorf("tab %d holds the expired version %d", tab.index, first.Version)
 		}
 	}
-	if h := tabs[HolderCount].peer.feeds.getPublic(s.id).holding; !h.history.IsSuperseded() || h.confirmedRoot == 0 {
+	if h := tabs[driver.HolderCount].peer.feeds.getPublic(s.id).holding; !h.history.IsSuperseded() || h.confirmedRoot == 0 {
 		t.Error("the returning holder has no confirmed inventory, or is not superseded")
 	}
 }

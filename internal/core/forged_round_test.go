@@ -26,18 +26,18 @@ func buildRichLedger(id uint32, now Time) (ledger schedule.Ledger) {
 // sendForgedReply sends target a holder's reply that it has not asked for.
 func (tab *testTab) sendForgedReply(target *testTab, id FeedID, encoded []byte, ledger schedule.Ledger) {
 	tab.runAction(func(p *Peer) {
-		overdue := buildOverdueRound(p.now)
-		p.sendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&overdue, &ledger, p.now), encoded)
+		overdue := buildOverdueRound(p.env.Now)
+		p.sendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&overdue, &ledger, p.env.Now), encoded)
 	})
 }
 
 // sendForgedResult sends target the result of a request that nobody has made.
 func (tab *testTab) sendForgedResult(target *testTab, descriptor *Descriptor, encoded []byte, requestID uint32) {
 	tab.runAction(func(p *Peer) {
-		at := p.now - time.Minute
-		sent := result{observation: observation{id: requestID, requestID: requestID, sentAt: at, servedAt: p.now, readAt: at}, round: buildOverdueRound(p.now)}
-		sent.ledger = buildRichLedger(requestID, p.now)
-		payload := p.buildEnvelope(&feed{descriptor: descriptor}, envelope{}, encodeResult(&sent, &election.Shortlist{}, p.now))
+		at := p.env.Now - time.Minute
+		sent := result{observation: observation{id: requestID, requestID: requestID, sentAt: at, servedAt: p.env.Now, readAt: at}, round: buildOverdueRound(p.env.Now)}
+		sent.ledger = buildRichLedger(requestID, p.env.Now)
+		payload := p.buildEnvelope(&feed{descriptor: descriptor}, envelope{}, encodeResult(&sent, &election.Shortlist{}, p.env.Now))
 		p.sendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, encoded)
 	})
 }
@@ -49,7 +49,7 @@ func TestForgedRoundsDoNotRaiseTheBill(t *testing.T) {
 			visitor.sendForgedReply(target, descriptor.ComputeID("test"), encoded, schedule.Ledger{})
 		},
 		"rich ledger": func(visitor, target *testTab, descriptor *Descriptor, encoded []byte, index int) {
-			visitor.sendForgedReply(target, descriptor.ComputeID("test"), encoded, buildRichLedger(uint32(index+1), visitor.peer.now))
+			visitor.sendForgedReply(target, descriptor.ComputeID("test"), encoded, buildRichLedger(uint32(index+1), visitor.peer.env.Now))
 		},
 		"result": func(visitor, target *testTab, descriptor *Descriptor, encoded []byte, index int) {
 			visitor.sendForgedResult(target, descriptor, encoded, uint32(index+1))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -22,10 +23,10 @@ func forgeRepliesToAll(t *testing.T, forge func(sent *round, ledger *schedule.Le
 	for range 100 {
 		encoded := n.forgeCurrentRecord(visitor, descriptor, nil)
 		visitor.runAction(func(p *Peer) {
-			sent, ledger := round{answeredAt: p.now}, schedule.Ledger{}
-			forge(&sent, &ledger, p.now)
+			sent, ledger := round{answeredAt: p.env.Now}, schedule.Ledger{}
+			forge(&sent, &ledger, p.env.Now)
 			for _, target := range watchers {
-				p.sendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&sent, &ledger, p.now), encoded)
+				p.sendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&sent, &ledger, p.env.Now), encoded)
 			}
 		})
 		n.run(200 * time.Millisecond)
@@ -86,15 +87,15 @@ func checkForgedTable(t *testing.T, forge func(item *batch.Item, known *Record, 
 			var table batch.Table
 			for _, name := range []string{"coin0", "coin1"} {
 				descriptor := newBatchedDescriptor(name)
-				item, _ := table.Enroll(descriptor.ComputeID("test"), descriptor, batch.Tree{}, batch.GetCapacity(descriptor), p.now)
+				item, _ := table.Enroll(descriptor.ComputeID("test"), descriptor, batch.Tree{}, batch.GetCapacity(descriptor), p.env.Now)
 				response := n.buildResponse(descriptor)
 				known := p.parseResult(&feed{descriptor: descriptor}, &response)
-				forge(item, known, p.now)
+				forge(item, known, p.env.Now)
 				item.SetKnown(known)
-				item.Succeed(&batch.Answer{RequestID: 1, At: p.now, ServedAt: p.now, Share: 1}, 0)
+				item.Succeed(&batch.Answer{RequestID: 1, At: p.env.Now, ServedAt: p.env.Now, Share: 1}, 0)
 			}
 			var w wire.Writer
-			table.Encode(&w, p.now)
+			table.Encode(&w, p.env.Now)
 			for _, target := range n.tabs[:3] {
 				p.sendToPeer(target.getAddress(), wire.MsgTable, group, w.Bytes, nil)
 			}
@@ -102,7 +103,7 @@ func checkForgedTable(t *testing.T, forge func(item *batch.Item, known *Record, 
 		n.run(time.Second)
 	}
 	visitor.isStopped = true
-	if n.run(time.Minute); n.tabs[0].values[newBatchedDescriptor("coin0").ComputeID("test")].Status == StatusLive {
+	if n.run(time.Minute); n.tabs[0].values[newBatchedDescriptor("coin0").ComputeID("test")].Status == driver.StatusLive {
 		t.Fatal("the forged table had no effect")
 	}
 	n.run(schedule.MaxRetryAfter + time.Minute)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -19,11 +20,11 @@ func (tab *testTab) runAction(action func(p *Peer)) {
 	})
 }
 
-func (tab *testTab) getAddress() address { return tab.peer.getAddress(uint64(tab.peer.id)) }
+func (tab *testTab) getAddress() address { return tab.peer.getAddress(uint64(tab.peer.env.ID)) }
 
 // addVisitor returns a joined tab that never routes, holds or pays.
 func (n *testNetwork) addVisitor() *testTab {
-	visitor := n.addTab(Options{IsReceiveOnly: true})
+	visitor := n.addTab(driver.Options{IsReceiveOnly: true})
 	n.run(5 * time.Second)
 	return visitor
 }
@@ -39,8 +40,8 @@ func (tab *testTab) signForged(descriptor *Descriptor, forged Record) []byte {
 func (tab *testTab) publishForged(target *testTab, descriptor *Descriptor, encoded []byte, delay time.Duration) {
 	tab.runAction(func(p *Peer) {
 		var w wire.Writer
-		w.PutUint32(toStamp(p.now))
-		putNotice(&w, &notice{checkedAt: p.now, leaseAt: p.now + delay, dueAt: p.now + delay})
+		w.PutUint32(driver.ToStamp(p.env.Now))
+		putNotice(&w, &notice{checkedAt: p.env.Now, leaseAt: p.env.Now + delay, dueAt: p.env.Now + delay})
 		w.PutPeers(nil)
 		putDescriptor(&w, descriptor)
 		p.sendToPeer(target.getAddress(), wire.MsgPublish, descriptor.ComputeID("test"), w.Bytes, encoded)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -20,8 +21,8 @@ func TestStalledSampledSourceWithoutPublishTimesIsNotLive(t *testing.T) {
 func measureLiveTimeInStall(t *testing.T, idleTime time.Duration) time.Duration {
 	n := newTestNetwork(t, 3)
 	descriptor := &Descriptor{Source: "chain", Name: "block", Contract: sampledContract}
-	block := FetchResult{BlockTime: time.Second}
-	n.respond = func(*Descriptor) FetchResult {
+	block := driver.FetchResult{BlockTime: time.Second}
+	n.respond = func(*Descriptor) driver.FetchResult {
 		block.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
 		return block
 	}
@@ -39,7 +40,7 @@ func measureLiveTimeInStall(t *testing.T, idleTime time.Duration) time.Duration 
 	addBlocks(1)
 	n.run(idleTime)
 	addBlocks(60)
-	if status := n.tabs[0].values[id].Status; status != StatusLive {
+	if status := n.tabs[0].values[id].Status; status != driver.StatusLive {
 		t.Fatalf("the status is %v before the stall, expected live", status)
 	}
 	n.run(10 * time.Second)
@@ -79,12 +80,12 @@ func TestFastDeviceIsLiveDuringItsFirstSixVersions(t *testing.T) {
 		const period = 20 * time.Second
 		n := newTestNetwork(t, 3)
 		descriptor := &Descriptor{Source: "declared", Name: "a", Contract: Contract{Timing: record.TimingDeclared, Period: period}}
-		n.respond = func(*Descriptor) FetchResult {
+		n.respond = func(*Descriptor) driver.FetchResult {
 			version := uint64(n.now / period)
-			return FetchResult{Version: version, Content: fmt.Append(nil, version), PublishedAt: testEpoch + n.now.Truncate(period).Milliseconds()}
+			return driver.FetchResult{Version: version, Content: fmt.Append(nil, version), PublishedAt: testEpoch + n.now.Truncate(period).Milliseconds()}
 		}
 		for _, tab := range n.tabs {
-			tab.peer.options.WallClock = tab.peer.options.WallClock.Add(15 * time.Second)
+			tab.peer.env.Options.WallClock = tab.peer.env.Options.WallClock.Add(15 * time.Second)
 		}
 		id := n.subscribeAll(descriptor)
 		n.run(2 * period)
@@ -107,7 +108,7 @@ func TestRestoredPublishTimeThatWasAheadDoesNotKeepAFeedWithAnEpochStale(t *test
 			s.publish(s.version + 1)
 			n.run(2 * time.Second)
 		}
-		if status := n.tabs[0].values[s.id].Status; status != StatusLive {
+		if status := n.tabs[0].values[s.id].Status; status != driver.StatusLive {
 			t.Errorf("the status is %v after 10 higher versions, expected live", status)
 		}
 	})
@@ -119,7 +120,7 @@ func TestRecoveredBatchIsLiveSoonAlthoughItsAdvancingItemWasStoredLater(t *testi
 	knownbug.ExpectFailure(t, "reads-5", "item 3 is", func(t *testing.T) {
 		b := restoreBehindStuckReplica(t, 3*time.Second)
 		b.versions = append(b.versions, 100)
-		options := SubscribeOptions{Restored: encodeItemRecord(100), RestoredAge: 3 * time.Second, ResolveItem: buildSampledItem}
+		options := driver.SubscribeOptions{Restored: encodeItemRecord(100), RestoredAge: 3 * time.Second, ResolveItem: buildSampledItem}
 		b.ids = append(b.ids, b.tabs[0].subscribe(buildSampledItem("8"), options))
 		b.run(3 * time.Second)
 		b.unsubscribeOlderItems()

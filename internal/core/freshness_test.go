@@ -6,13 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 const sampleInterval = 50 * time.Millisecond
 
 // buildEarlier returns what build returned lag ago.
-func (n *testNetwork) buildEarlier(lag time.Duration, build func() FetchResult) FetchResult {
+func (n *testNetwork) buildEarlier(lag time.Duration, build func() driver.FetchResult) driver.FetchResult {
 	n.now -= lag
 	defer func() { n.now += lag }()
 	return build()
@@ -26,11 +27,11 @@ func (n *testNetwork) requireNoOutdatedLiveValue(id FeedID, duration time.Durati
 	for end := n.now + duration; n.now < end; n.run(sampleInterval) {
 		for _, tab := range n.listRunning() {
 			value := tab.values[id]
-			if sampleCount++; value.Record == nil || value.Status != StatusLive {
+			if sampleCount++; value.Record == nil || value.Status != driver.StatusLive {
 				continue
 			}
 			liveCount++
-			if age := n.now - getReplacedAt(value.Record.Version); age > FreshnessBound {
+			if age := n.now - getReplacedAt(value.Record.Version); age > driver.FreshnessBound {
 				n.t.Fatalf("tab %d shows version %d as live %v after it was replaced", tab.index, value.Record.Version, age)
 			}
 		}
@@ -49,9 +50,9 @@ func TestFrozenReplicaNeverBecomesLiveAgain(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
 	frozen := n.buildResponse(descriptor)
-	n.respond = func(*Descriptor) FetchResult { return frozen }
+	n.respond = func(*Descriptor) driver.FetchResult { return frozen }
 	n.requireNoOutdatedLiveValue(id, 8*time.Minute, getPeriodEnd(descriptor))
-	n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+	n.addTab(driver.Options{}).subscribe(descriptor, driver.SubscribeOptions{})
 	n.requireNoOutdatedLiveValue(id, 4*time.Minute, getPeriodEnd(descriptor))
 }
 
@@ -59,12 +60,12 @@ func TestLaggingSiblingsDoNotExtendTheLeaseOfAFailingFeed(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 20)
 	var isDown bool
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		switch {
 		case descriptor.Name != "eth":
-			return n.buildEarlier(30*time.Second, func() FetchResult { return n.buildResponse(descriptor) })
+			return n.buildEarlier(30*time.Second, func() driver.FetchResult { return n.buildResponse(descriptor) })
 		case isDown:
-			return FetchResult{Outcome: OutcomeFailed}
+			return driver.FetchResult{Outcome: driver.OutcomeFailed}
 		}
 		return n.buildResponse(descriptor)
 	}
@@ -83,23 +84,23 @@ func TestLaggingSiblingsDoNotExtendTheLeaseOfAFailingFeed(t *testing.T) {
 }
 
 func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
-	for name, buildResult := range map[string]func(n *testNetwork, descriptor *Descriptor) FetchResult{
-		"cache with Age": func(n *testNetwork, descriptor *Descriptor) FetchResult {
+	for name, buildResult := range map[string]func(n *testNetwork, descriptor *Descriptor) driver.FetchResult{
+		"cache with Age": func(n *testNetwork, descriptor *Descriptor) driver.FetchResult {
 			age := time.Duration(n.random.Int64N(int64(3 * time.Second)))
-			result := n.buildEarlier(age, func() FetchResult { return n.buildResponse(descriptor) })
+			result := n.buildEarlier(age, func() driver.FetchResult { return n.buildResponse(descriptor) })
 			result.AsOf, result.Age, result.HasAge = 0, age.Truncate(time.Second), true
 			return result
 		},
-		"as_of with varying lag": func(n *testNetwork, descriptor *Descriptor) FetchResult {
+		"as_of with varying lag": func(n *testNetwork, descriptor *Descriptor) driver.FetchResult {
 			lag := time.Duration(n.random.Int64N(int64(3*time.Second))) * time.Duration(n.random.IntN(2))
-			return n.buildEarlier(lag, func() FetchResult { return n.buildResponse(descriptor) })
+			return n.buildEarlier(lag, func() driver.FetchResult { return n.buildResponse(descriptor) })
 		},
-		"node one version behind": func(n *testNetwork, descriptor *Descriptor) FetchResult {
+		"node one version behind": func(n *testNetwork, descriptor *Descriptor) driver.FetchResult {
 			var lag time.Duration
 			if n.now > 2*time.Minute && n.random.IntN(3) == 0 {
 				lag = descriptor.Contract.Period
 			}
-			result := n.buildEarlier(lag, func() FetchResult { return n.buildResponse(descriptor) })
+			result := n.buildEarlier(lag, func() driver.FetchResult { return n.buildResponse(descriptor) })
 			result.AsOf = 0
 			return result
 		},
@@ -109,7 +110,7 @@ func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
 			n := newTestNetwork(t, 12)
 			descriptor := newTestDescriptor("eth")
 			descriptor.PublicKey, descriptor.Contract.Period = nil, 12*time.Second
-			n.respond = func(descriptor *Descriptor) FetchResult { return buildResult(n, descriptor) }
+			n.respond = func(descriptor *Descriptor) driver.FetchResult { return buildResult(n, descriptor) }
 			id := n.subscribeAll(descriptor)
 			n.run(time.Minute)
 			expectedLive := 0.75
@@ -131,7 +132,7 @@ func TestEarlyPublicationShortensLaterLeases(t *testing.T) {
 			n := newTestNetwork(t, 12)
 			const period = 12 * time.Second
 			getReplacedAt := func(version uint64) Time { return Time(version)*period - Time(version%3/2)*7*time.Second }
-			n.respond = func(descriptor *Descriptor) FetchResult {
+			n.respond = func(descriptor *Descriptor) driver.FetchResult {
 				result := n.buildResponse(descriptor)
 				if version := result.Version; descriptor.Name == "early" {
 					if n.now >= getReplacedAt(version) {
@@ -163,8 +164,8 @@ func TestStuckNodeIsNeverLiveAndDoesNotBlockTheTrueVersion(t *testing.T) {
 	n.grow(5)
 	descriptor := newTestDescriptor("eth")
 	descriptor.PublicKey, descriptor.Contract = nil, Contract{Timing: record.TimingDeclared, Period: 12 * time.Second, Jitter: 4 * time.Second, MaxVersionsPerSecond: 1}
-	stuck := n.buildEarlier(2*time.Hour, func() FetchResult { return n.buildResponse(descriptor) })
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	stuck := n.buildEarlier(2*time.Hour, func() driver.FetchResult { return n.buildResponse(descriptor) })
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		result := stuck
 		if len(n.requestTimes)%2 == 0 {
 			result = n.buildResponse(descriptor)
@@ -173,7 +174,7 @@ func TestStuckNodeIsNeverLiveAndDoesNotBlockTheTrueVersion(t *testing.T) {
 		return result
 	}
 	id := n.subscribeAll(descriptor)
-	n.requireNoOutdatedLiveValue(id, FreshnessBound, getPeriodEnd(descriptor))
+	n.requireNoOutdatedLiveValue(id, driver.FreshnessBound, getPeriodEnd(descriptor))
 	if slices.ContainsFunc(n.tabs, func(tab *testTab) bool { return tab.values[id].Record.Version == stuck.Version }) {
 		t.Errorf("a tab still shows version %d of the stuck node", stuck.Version)
 	}

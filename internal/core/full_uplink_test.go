@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -12,15 +13,15 @@ func addWatcherOfMemberWithFullUplink(t *testing.T, seed uint64) (watcher *testT
 	n := newSeededTestNetwork(t, seed, 8)
 	n.contentBytes = 30_000
 	descriptor, member := newTestDescriptor("book"), n.tabs[0]
-	member.peer.SetFaults(Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
+	member.peer.SetFaults(driver.Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
 		if len(encoded) > n.contentBytes {
 			return nil
 		}
 		return encoded
 	}})
-	member.subscribe(descriptor, SubscribeOptions{})
+	member.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(10 * time.Second)
-	return n.tabs[1], n.tabs[1].subscribe(descriptor, SubscribeOptions{})
+	return n.tabs[1], n.tabs[1].subscribe(descriptor, driver.SubscribeOptions{})
 }
 
 // K23.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -30,6 +31,7 @@ func (c *getCandidate) getDigest() uint64 {
 	return store.GetID(c.content).GetDigest()
 }
 
+// addRecord takes in one holder's answer.
 func (c *getCandidate) addRecord(answer *Record) {
 	c.noteDigest(store.GetID(answer).GetDigest())
 	// A later revision of the same content outranks more of the other contents.
@@ -48,9 +50,9 @@ func (p *Peer) hasWorkingLink() bool {
 // noteCutOff records that the peer has lately had a link, and none answers now.
 func (p *Peer) noteCutOff() {
 	if p.hasWorkingLink() {
-		p.linkedAt = p.now
-	} else if p.now-p.linkedAt < tableRepairTime {
-		p.cutOffAt = p.now
+		p.linkedAt = p.env.Now
+	} else if p.env.Now-p.linkedAt < tableRepairTime {
+		p.cutOffAt = p.env.Now
 	}
 }
 
@@ -63,13 +65,13 @@ func (p *Peer) expectsLinks(get *pendingGet) bool {
 	case !p.share.wasJoined:
 		return j.joinFailureCount == 0
 	default:
-		return get.hasOwnRecord && p.now-p.cutOffAt < settleTime && j.routerSeenAt > min(p.linkedAt, p.cutOffAt-tickInterval)
+		return get.hasOwnRecord && p.env.Now-p.cutOffAt < settleTime && j.routerSeenAt > min(p.linkedAt, p.cutOffAt-driver.TickInterval)
 	}
 }
 
 // extendSettleTime gives the holders delay to answer, if the time limit of get allows.
 func (p *Peer) extendSettleTime(get *pendingGet, delay time.Duration) {
-	get.settleAt = max(get.settleAt, min(p.now+delay, get.startedAt+getTimeLimit-getRetryInterval/2))
+	get.settleAt = max(get.settleAt, min(p.env.Now+delay, get.startedAt+getTimeLimit-getRetryInterval/2))
 }
 
 func (p *Peer) addOwnCandidate(get *pendingGet) {
@@ -77,7 +79,7 @@ func (p *Peer) addOwnCandidate(get *pendingGet) {
 	own := f.findVersion(get.version)
 	if own != nil && get.descriptor.Proof != nil {
 		// Its signers may have been removed since it was stored.
-		own, _ = p.options.VerifyRecord(get.feed, get.descriptor, own.Encoded)
+		own, _ = p.env.Options.VerifyRecord(get.feed, get.descriptor, own.Encoded)
 	}
 	if own != nil {
 		get.hasOwnRecord = true
@@ -87,9 +89,9 @@ func (p *Peer) addOwnCandidate(get *pendingGet) {
 
 // completeGet reports whether get has ended. It never returns a record that it knows to be replaced.
 func (p *Peer) completeGet(get *pendingGet) bool {
-	hasTimedOut := p.now-get.startedAt >= GetTimeout
+	hasTimedOut := p.env.Now-get.startedAt >= GetTimeout
 	isConfirmed := get.confirmedDigest == get.getDigest()
-	if !hasTimedOut && (get.content == nil || (!isConfirmed && p.now < get.settleAt)) {
+	if !hasTimedOut && (get.content == nil || (!isConfirmed && p.env.Now < get.settleAt)) {
 		return false
 	}
 	var found *Record
@@ -101,9 +103,9 @@ func (p *Peer) completeGet(get *pendingGet) bool {
 	case get.latest.Compare(get.content) == 0:
 		found = get.content
 	default:
-		found, _ = p.options.VerifyRecord(get.feed, get.descriptor, encodeWithContent(get.latest, get.content))
+		found, _ = p.env.Options.VerifyRecord(get.feed, get.descriptor, encodeWithContent(get.latest, get.content))
 	}
-	p.host.CompleteGet(get.id, found)
+	p.env.Host.CompleteGet(get.id, found)
 	return true
 }
 
@@ -131,7 +133,7 @@ func (p *Peer) handleGot(m *routed) {
 		})
 		return
 	}
-	answer, err := p.options.VerifyRecord(m.feed, p.gets[index].descriptor, m.record)
+	answer, err := p.env.Options.VerifyRecord(m.feed, p.gets[index].descriptor, m.record)
 	if err != nil || answer.Version != q.version {
 		return
 	}
@@ -144,11 +146,11 @@ func (p *Peer) handleGot(m *routed) {
 		}
 		if get.latest == nil {
 			// Other holders may answer the same attempt.
-			if p.extendSettleTime(get, getRetryInterval); p.now > get.startedAt+getTimeLimit {
+			if p.extendSettleTime(get, getRetryInterval); p.env.Now > get.startedAt+getTimeLimit {
 				// The call is late in any case, and the first holder to answer may be outdated.
-				get.settleAt = min(p.now+slowGetRetryInterval+getRetryInterval, get.startedAt+GetTimeout-getRetryInterval/2)
+				get.settleAt = min(p.env.Now+slowGetRetryInterval+getRetryInterval, get.startedAt+GetTimeout-getRetryInterval/2)
 			}
-			p.getAt = min(p.getAt, max(get.settleAt, p.now))
+			p.getAt = min(p.getAt, max(get.settleAt, p.env.Now))
 		}
 		get.addRecord(answer)
 		p.addOwnCandidate(get)
@@ -161,7 +163,7 @@ func (p *Peer) handleGot(m *routed) {
 func (p *Peer) postponeRetries(answered *pendingGet) {
 	for _, get := range p.gets {
 		if get != answered && get.content == nil && get.attemptCount == 1 && (get.startedAt-answered.startedAt).Abs() < getRetryInterval/2 {
-			get.retryAt = max(get.retryAt, min(p.now+getRetryInterval/2, get.startedAt+getTimeLimit-3*getRetryInterval))
+			get.retryAt = max(get.retryAt, min(p.env.Now+getRetryInterval/2, get.startedAt+getTimeLimit-3*getRetryInterval))
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestRepeatedGetOfALargeVersionIsAnsweredAtOnce(t *testing.T) {
@@ -13,7 +15,7 @@ func TestRepeatedGetOfALargeVersionIsAnsweredAtOnce(t *testing.T) {
 	descriptor := newTestDescriptor("eth")
 	descriptor.Contract.Period = 10 * time.Minute
 	n.subscribeAll(descriptor)
-	requester := n.addTab(Options{IsReceiveOnly: true})
+	requester := n.addTab(driver.Options{IsReceiveOnly: true})
 	n.run(time.Minute)
 	for range 6 {
 		n.requireGet(requester, descriptor, 1, 3*time.Second)
@@ -26,12 +28,12 @@ func TestConcurrentGetsVerifyEachAnswerOnce(t *testing.T) {
 	n := newTestNetwork(t, 3)
 	descriptor := newTestDescriptor("eth")
 	n.subscribeAll(descriptor)
-	requester := n.addTab(Options{IsReceiveOnly: true})
+	requester := n.addTab(driver.Options{IsReceiveOnly: true})
 	n.run((callCount + 10) * descriptor.Contract.Period)
 	// A retry would bring a second answer.
 	n.loss = 0
-	verifyRecord, verifiedCount := requester.peer.options.VerifyRecord, 0
-	requester.peer.options.VerifyRecord = func(id FeedID, descriptor *Descriptor, encoded []byte) (*Record, error) {
+	verifyRecord, verifiedCount := requester.peer.env.Options.VerifyRecord, 0
+	requester.peer.env.Options.VerifyRecord = func(id FeedID, descriptor *Descriptor, encoded []byte) (*Record, error) {
 		verifiedCount++
 		return verifyRecord(id, descriptor, encoded)
 	}
@@ -52,7 +54,7 @@ func TestFirstAttemptReachesTheOtherSurvivorsOfAMassCrash(t *testing.T) {
 	closest := n.listClosestTabs(descriptor.ComputeID("test"))
 	requester := closest[len(closest)/2]
 	holder := closest[slices.IndexFunc(closest, func(tab *testTab) bool {
-		return slices.Index(closest, tab) > len(closest)/2 && requester.peer.links.getUsable(tab.peer.id) != nil
+		return slices.Index(closest, tab) > len(closest)/2 && requester.peer.links.getUsable(tab.peer.env.ID) != nil
 	})]
 	n.storeOnlyCopy(holder, descriptor)
 	nextHop := n.findTab(requester.peer.selectNextHop(uint64(descriptor.ComputeID("test")), 0).peer)

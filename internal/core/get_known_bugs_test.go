@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -33,7 +34,7 @@ func TestBusyCallerReturnsAVersionThatItHoldsIfNoRootAnswers(t *testing.T) {
 			t.Fatal("the caller is no holder")
 		}
 		// The test network drops only whole packets, so each query is changed to one for another version.
-		query := binary.AppendUvarint(getQuery{requester: caller.peer.id}.encode()[:8], version)
+		query := binary.AppendUvarint(getQuery{requester: caller.peer.env.ID}.encode()[:8], version)
 		n.onPacket = func(from, _ *testTab, packet []byte) {
 			for index := bytes.Index(packet, query); from == caller && index >= 0; index = bytes.Index(packet, query) {
 				packet[index+8] ^= 0x40
@@ -42,7 +43,7 @@ func TestBusyCallerReturnsAVersionThatItHoldsIfNoRootAnswers(t *testing.T) {
 		for index := range uint64(100) {
 			caller.call(func(now Time) { _, _ = caller.peer.Get(now, n.descriptor, 1000+index) })
 		}
-		var request RequestID
+		var request driver.RequestID
 		caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
 		if n.run(GetTimeout + time.Second); caller.gets[request] == nil {
 			t.Errorf("Get of the held version %d returned no record", version)
@@ -64,8 +65,8 @@ func TestLostHolderIsReplacedAlthoughTheRootLacksTheSigners(t *testing.T) {
 				holderCount++
 			}
 		}
-		if holderCount < HolderCount {
-			t.Errorf("version %d is on %d running tabs, expected %d", saved.Version, holderCount, HolderCount)
+		if holderCount < driver.HolderCount {
+			t.Errorf("version %d is on %d running tabs, expected %d", saved.Version, holderCount, driver.HolderCount)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -17,13 +18,13 @@ func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int, outa
 	closest := n.listClosestTabs(id)
 	others, callers := closest[:len(closest)-callerCount], closest[len(closest)-callerCount:]
 	for _, tab := range others {
-		tab.subscribe(descriptor, SubscribeOptions{})
+		tab.subscribe(descriptor, driver.SubscribeOptions{})
 	}
 	n.run(20 * time.Second)
 	version := n.listSaved()[0].Version
 	n.stopTracker()
 	n.run(outageAge)
-	n.partition(func(tab *testTab) int { return compareBools(slices.Contains(callers, tab), false) })
+	n.partition(func(tab *testTab) int { return driver.CompareBools(slices.Contains(callers, tab), false) })
 	n.run(45 * time.Second)
 	n.isCut = nil
 	// The driver fails a link that has been silent for that long.
@@ -74,7 +75,7 @@ func TestGetIsOnTimeOverSlowLinks(t *testing.T) {
 		for seed := range uint64(10) {
 			n := newSeededTestNetwork(t, seed+1, 100)
 			descriptor := newTestDescriptor("eth")
-			n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+			n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
 			n.run(20 * time.Second)
 			version := n.getVersion(descriptor) - 3
 			n.loss, n.extraDelay = 0.1, 1500*time.Millisecond

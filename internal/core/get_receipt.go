@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -28,7 +29,7 @@ type receiptState struct {
 
 func (s *receiptState) noteDigest(digest uint64) {
 	if !slices.Contains(s.seenDigests, digest) {
-		s.seenDigests = appendBounded(s.seenDigests, digest, maxSeenDigests)
+		s.seenDigests = driver.AppendBounded(s.seenDigests, digest, maxSeenDigests)
 	}
 }
 
@@ -36,14 +37,14 @@ func (s *receiptState) noteDigest(digest uint64) {
 func (p *Peer) hasCompetingGets() bool {
 	count := 0
 	for _, get := range p.gets {
-		count += compareBools(get.attemptCount < settleAttemptCount, false)
+		count += driver.CompareBools(get.attemptCount < settleAttemptCount, false)
 	}
 	return count >= minBusyGets && p.hasWorkingLink()
 }
 
 // awaitsConfirmedContent reports whether get has a record, and waits for another content that a root has confirmed.
 func (p *Peer) awaitsConfirmedContent(get *pendingGet) bool {
-	return get.content != nil && get.confirmedDigest != 0 && !slices.Contains(get.seenDigests, get.confirmedDigest) && p.now < get.startedAt+receiptTimeout
+	return get.content != nil && get.confirmedDigest != 0 && !slices.Contains(get.seenDigests, get.confirmedDigest) && p.env.Now < get.startedAt+receiptTimeout
 }
 
 // awaitsReceipt reports whether get may lack a later content only because answers were lost.
@@ -58,7 +59,7 @@ func (p *Peer) awaitsReceipt(get *pendingGet) bool {
 // getTokenRank is lowest for the oldest call that has a record and would fail for lack of a receipt, because a steady rate of newer calls
 // would take all of its tokens. That applies in every second getRetryInterval, which leaves half of the tokens to the other calls.
 func (p *Peer) getTokenRank(get *pendingGet) Time {
-	if get.needsReceipt && get.content != nil && p.now >= get.settleAt && p.now/getRetryInterval%2 == 0 {
+	if get.needsReceipt && get.content != nil && p.env.Now >= get.settleAt && p.env.Now/getRetryInterval%2 == 0 {
 		return get.startedAt
 	}
 	return never

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -21,7 +22,7 @@ func startOutdatedHolder(t *testing.T, seed uint64) (n *savedNetwork, holder *te
 	holder.runAction(func(p *Peer) {
 		f := p.feeds.get(n.id)
 		p.dropHolding(f)
-		p.openHolding(f).history.Add(withdrawn, p.now)
+		p.openHolding(f).history.Add(withdrawn, p.env.Now)
 		f.holding.maintainAt = never
 	})
 	return n, holder, version
@@ -30,8 +31,8 @@ func startOutdatedHolder(t *testing.T, seed uint64) (n *savedNetwork, holder *te
 // dropAnswers makes tabs lose their answers for duration, as a full queue does.
 func (n *savedNetwork) dropAnswers(tabs []*testTab, duration time.Duration) {
 	for _, tab := range tabs {
-		tab.peer.faults.RewriteRecord = func(FeedID, []byte) []byte { return nil }
-		n.after(duration, func() { tab.peer.faults.RewriteRecord = nil })
+		tab.peer.env.Faults.RewriteRecord = func(FeedID, []byte) []byte { return nil }
+		n.after(duration, func() { tab.peer.env.Faults.RewriteRecord = nil })
 	}
 }
 
@@ -63,7 +64,7 @@ func TestCallerWithoutTheRootsContentWaitsOnlyUntilTheReceiptTimeout(t *testing.
 	t.Parallel()
 	n, caller, version := startOutdatedHolder(t, 1)
 	n.dropAnswers(n.tabs, GetTimeout)
-	var request RequestID
+	var request driver.RequestID
 	caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
 	if n.run(receiptTimeout - getPollInterval); caller.gets[request] != nil {
 		t.Fatal("Get returned before receiptTimeout, expected it to wait for the root's content")
@@ -102,7 +103,7 @@ func TestCallThatLacksOnlyAReceiptGetsTokensBesideNewerCalls(t *testing.T) {
 		// The first retries of these calls need more than all tokens.
 		for index := range uint64(1000) {
 			n.after(time.Duration(index)*time.Second/20, func() {
-				var request RequestID
+				var request driver.RequestID
 				caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, 1000+index) })
 				n.after(5*time.Second, func() { caller.peer.CancelGet(request) })
 			})
@@ -123,7 +124,7 @@ func TestLateGetDoesNotReturnItsFirstAnswerAtOnce(t *testing.T) {
 	n.checkGet(caller, version, GetTimeout)
 	n.run(getTimeLimit + time.Second)
 	holder.runAction(func(p *Peer) {
-		answer := getQuery{requester: caller.peer.id, version: version}
+		answer := getQuery{requester: caller.peer.env.ID, version: version}
 		p.sendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.encode(), p.feeds.get(n.id).findVersion(version).Encoded)
 	})
 	n.run(GetTimeout)

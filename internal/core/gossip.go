@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -42,9 +43,10 @@ func (p *Peer) estimatePeerCount() float64 {
 	return p.distortEstimate(count)
 }
 
+// distortEstimate applies Faults.EstimateFactor to count.
 func (p *Peer) distortEstimate(count float64) float64 {
-	if p.faults.EstimateFactor > 0 {
-		return count * p.faults.EstimateFactor
+	if p.env.Faults.EstimateFactor > 0 {
+		return count * p.env.Faults.EstimateFactor
 	}
 	return count
 }
@@ -53,10 +55,10 @@ func (p *Peer) distortEstimate(count float64) float64 {
 // which also tests idle links in turn.
 func (p *Peer) runGossip() {
 	g := &p.gossip
-	if p.now < g.idleCheckAt {
+	if p.env.Now < g.idleCheckAt {
 		return
 	}
-	g.idleCheckAt = p.now + gossipInterval - tickInterval/2
+	g.idleCheckAt = p.env.Now + gossipInterval - driver.TickInterval/2
 	if p.role == roleRouter {
 		p.blendLocalEstimate()
 	}
@@ -66,12 +68,12 @@ func (p *Peer) runGossip() {
 			quietest = l
 		}
 	}
-	if quietest != nil && (p.role != roleLeaf || p.hasUnsentBudget() || p.now-g.sentAt > leafGossipInterval-tickInterval/2) {
-		g.sentAt = p.now
+	if quietest != nil && (p.role != roleLeaf || p.hasUnsentBudget() || p.env.Now-g.sentAt > leafGossipInterval-driver.TickInterval/2) {
+		g.sentAt = p.env.Now
 		p.sendNow(quietest, p.buildGossip(quietest, true))
 	}
 	for _, l := range p.links.all {
-		if l.state == linkReady && l.GetHealth() == transport.HealthGood && p.now-l.GetHeardTime() > idleLinkInterval {
+		if l.state == linkReady && l.GetHealth() == transport.HealthGood && p.env.Now-l.GetHeardTime() > idleLinkInterval {
 			p.probeLink(l)
 		}
 	}
@@ -87,7 +89,7 @@ func (p *Peer) getLocalSpacing() float64 {
 
 func (p *Peer) blendLocalEstimate() {
 	switch g, local := &p.gossip, p.getLocalSpacing(); {
-	case g.spacing != 0 && local > g.spacing && len(p.table.ListRouters()) >= HolderCount && (p.isMeshGrowing() || p.now-p.roles.changedAt < establishedAge):
+	case g.spacing != 0 && local > g.spacing && len(p.table.ListRouters()) >= driver.HolderCount && (p.isMeshGrowing() || p.env.Now-p.roles.changedAt < establishedAge):
 		// The table lags behind the mesh.
 	case g.spacing == 0 || len(p.table.ListRouters()) < overlay.NearCount:
 		g.spacing = local
@@ -121,6 +123,7 @@ func (p *Peer) buildGossip(l *link, isRequest bool) message {
 	return message{kind: wire.MsgGossip, head: w.Bytes}
 }
 
+// handleGossip merges a neighbor's estimates, and answers if it has asked for this peer's.
 func (p *Peer) handleGossip(l *link, r *wire.Reader) {
 	var isRequest bool
 	if r.GetFlags(&isRequest); isRequest {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -37,8 +38,10 @@ type groupState struct {
 	foreignRequestsPaidAt Time
 }
 
+// isGroup reports whether f stands for a group of batched feeds, and so has an election but no versions.
 func (f *feed) isGroup() bool { return f.descriptor.Batch.GroupLevel != 0 }
 
+// isLocalGroup reports whether f is a group whose items this peer fetches for itself.
 func (f *feed) isLocalGroup() bool { return f.descriptor.Batch.GroupLevel == batch.LocalLevel }
 
 // getTable returns the table of a group that has an election, and otherwise nil.
@@ -52,7 +55,7 @@ func (f *feed) getTable() *batch.Table {
 func (f *feed) hasWatchedItems() bool { return f.getTable() != nil && f.getTable().CountWatched() > 0 }
 
 // validateBatch checks the part of a subscription that declares its batches.
-func (p *Peer) validateBatch(descriptor *Descriptor, options *SubscribeOptions) error {
+func (p *Peer) validateBatch(descriptor *Descriptor, options *driver.SubscribeOptions) error {
 	switch {
 	case descriptor.Batch.GroupLevel != 0:
 		return errors.New("Batch.GroupLevel is " + strconv.Itoa(int(descriptor.Batch.GroupLevel)) + ", expected 0")
@@ -61,7 +64,7 @@ func (p *Peer) validateBatch(descriptor *Descriptor, options *SubscribeOptions) 
 	case options.ResolveItem == nil:
 		return errors.New("ResolveItem is nil, expected a function for the batched source " + strconv.Quote(descriptor.Source))
 	}
-	if resolved := options.ResolveItem(descriptor.GetParameter()); resolved == nil || resolved.ComputeID(p.options.Namespace) != descriptor.ComputeID(p.options.Namespace) {
+	if resolved := options.ResolveItem(descriptor.GetParameter()); resolved == nil || resolved.ComputeID(p.env.Options.Namespace) != descriptor.ComputeID(p.env.Options.Namespace) {
 		return errors.New("the batch declaration of source " + strconv.Quote(descriptor.Source) + " does not allow feed " + strconv.Quote(descriptor.Name))
 	}
 	return nil
@@ -89,7 +92,7 @@ func (p *Peer) leaveGroups() {
 
 // openGroup returns the group with descriptor, which it creates if needed.
 func (p *Peer) openGroup(descriptor *Descriptor, isPrivate bool) *feed {
-	id := descriptor.ComputeID(p.options.Namespace)
+	id := descriptor.ComputeID(p.env.Options.Namespace)
 	if group := p.feeds.find(id, isPrivate); group != nil {
 		return group
 	}
@@ -118,13 +121,13 @@ func (p *Peer) reviewLocalGroup(f *feed) {
 		f.localGroup = group
 	case !isAlone && group != nil:
 		if f.localGroup = nil; group.election != nil {
-			group.getTable().Withdraw(f.id, p.now)
+			group.getTable().Withdraw(f.id, p.env.Now)
 		}
 	default:
 		return
 	}
 	if p.reviewMembership(group); group.membership != nil {
-		group.membership.notBefore = max(group.membership.notBefore, p.now+gatherDelay)
+		group.membership.notBefore = max(group.membership.notBefore, p.env.Now+gatherDelay)
 		p.reviewGroup(group)
 	}
 }
@@ -134,8 +137,8 @@ func (p *Peer) enrollLocally(f *feed) *feed {
 	for index := int(f.credentialsID) * maxFeedCount; ; index++ {
 		group := p.openGroup(batch.DescribeLocalGroup(f.descriptor, index), f.isPrivate)
 		group.maxRequestsPerMinute, group.credentialsID = f.maxRequestsPerMinute, f.credentialsID
-		if item, _ := p.openElection(group).group.table.Enroll(f.id, f.descriptor, batch.Tree{}, batch.GetCapacity(group.descriptor), p.now); item != nil {
-			item.Adopt(f.record, f.descriptor.IsSigned(), f.notice.checkedAt, p.now)
+		if item, _ := p.openElection(group).group.table.Enroll(f.id, f.descriptor, batch.Tree{}, batch.GetCapacity(group.descriptor), p.env.Now); item != nil {
+			item.Adopt(f.record, f.descriptor.IsSigned(), f.notice.checkedAt, p.env.Now)
 			return group
 		}
 	}
@@ -143,7 +146,7 @@ func (p *Peer) enrollLocally(f *feed) *feed {
 
 // getTableDueTime returns when a group's table calls for a request, if the peer has share.
 func (p *Peer) getTableDueTime(group *feed, share float64) Time {
-	return group.getTable().GetDueTime(p.now, share, batch.GetSpacing(group.descriptor))
+	return group.getTable().GetDueTime(p.env.Now, share, batch.GetSpacing(group.descriptor))
 }
 
 // lacksTable reports whether f is a group whose table lacks the outcome of the round's request.
@@ -153,8 +156,8 @@ func (f *feed) lacksTable() bool {
 
 // isGroupIdle reports whether f is a group whose table has nothing that a late member may request. Silent members have then not failed.
 func (p *Peer) isGroupIdle(f *feed) bool {
-	request := batch.Request{SentAt: p.now, ArrivesAt: p.now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true}
-	if e := f.election; p.now < max(e.getDueTime(), e.blockedUntil)+election.ShortlistSize*silenceSteps*p.getStep() {
+	request := batch.Request{SentAt: p.env.Now, ArrivesAt: p.env.Now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true}
+	if e := f.election; p.env.Now < max(e.getDueTime(), e.blockedUntil)+election.ShortlistSize*silenceSteps*p.getStep() {
 		// The members are silenceSteps apart for a version's last request. One that is dropped meanwhile would miss its announcement.
 		request.UnseenCount = 1
 	}
@@ -170,9 +173,9 @@ func (p *Peer) reviewGroup(group *feed) {
 
 // advanceDueTime makes a group's round due at dueAt, unless it is due earlier or the group is backing off.
 func (p *Peer) advanceDueTime(group *feed, dueAt Time) {
-	if e := group.election; e.hasRound() && e.failure == StatusLive && max(dueAt, p.now) < e.getDueTime()-p.getStep()/2 {
-		e.plan.SetDueTime(max(dueAt, p.now))
-		e.blockedUntil = min(e.blockedUntil, p.now)
+	if e := group.election; e.hasRound() && e.failure == driver.StatusLive && max(dueAt, p.env.Now) < e.getDueTime()-p.getStep()/2 {
+		e.plan.SetDueTime(max(dueAt, p.env.Now))
+		e.blockedUntil = min(e.blockedUntil, p.env.Now)
 		p.startRound(group, e.round)
 	}
 	p.reviewElection(group)
@@ -181,24 +184,24 @@ func (p *Peer) advanceDueTime(group *feed, dueAt Time) {
 // getAllowedTime returns when the ledger allows the next request. For a group, this peer's own table and its own ledger must allow it too.
 func (p *Peer) getAllowedTime(f *feed) Time {
 	e, contract, share := f.election, &f.descriptor.Contract, p.getElectionShare(f)
-	allowedAt := e.ledger.GetNextRequestTime(p.now, contract, share)
+	allowedAt := e.ledger.GetNextRequestTime(p.env.Now, contract, share)
 	if e.group == nil {
-		if allowedAt <= p.now && e.answeredAt > e.plan.GetOverdueTime() && e.ledger.CountAnswers(p.now) >= p.getVersionLimit(f) {
+		if allowedAt <= p.env.Now && e.answeredAt > e.plan.GetOverdueTime() && e.ledger.CountAnswers(p.env.Now) >= p.getVersionLimit(f) {
 			// The ledger forgives a duplicate because it expects the version to be replaced on time, which an answer has refuted.
-			return p.now + electionLifetime
+			return p.env.Now + electionLifetime
 		}
 		return allowedAt
 	}
-	e.group.table.NoteShare(p.now+p.getLead(f), share)
+	e.group.table.NoteShare(p.env.Now+p.getLead(f), share)
 	hasFirstRequest, hasOwnFirstRequest := p.findFirstRequests(f, share)
 	if hasFirstRequest {
-		allowedAt = p.now
+		allowedAt = p.env.Now
 	}
 	if dueAt := p.getTableDueTime(f, share); dueAt > e.getDueTime()+batch.TimeTolerance && !f.lacksTable() {
 		allowedAt = max(allowedAt, dueAt-p.getLead(f))
 	}
 	if f.membership != nil && !hasOwnFirstRequest && (!hasFirstRequest || !p.hasForeignRequestToken(f)) {
-		allowedAt = max(allowedAt, e.group.ownLedger.GetNextRequestTime(p.now, contract, 1))
+		allowedAt = max(allowedAt, e.group.ownLedger.GetNextRequestTime(p.env.Now, contract, 1))
 	}
 	return allowedAt
 }
@@ -206,10 +209,10 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 // sendTable sends a group's table to the members, in the order of the next round, and to its holders. After a split any of them may be the only one on its side.
 func (p *Peer) sendTable(group *feed) {
 	w := wire.Writer{Bytes: make([]byte, 0, 4096)}
-	group.getTable().Encode(&w, p.now)
+	group.getTable().Encode(&w, p.env.Now)
 	list := &group.election.shortlist
 	for _, m := range list.ListMembers() {
-		if m.Peer != p.id {
+		if m.Peer != p.env.ID {
 			p.sendToPeer(m.Address, wire.MsgTable, group.id, w.Bytes, nil)
 		}
 	}
@@ -217,19 +220,20 @@ func (p *Peer) sendTable(group *feed) {
 	// The replicas count each announced request. Without the outcomes, those requests would stop the feeds once the members have left.
 	replicas, _ := p.listRecipients(group)
 	for _, replica := range replicas {
-		if replica.Peer != p.id && !list.Contains(replica.Peer) {
+		if replica.Peer != p.env.ID && !list.Contains(replica.Peer) {
 			p.sendToPeer(replica, wire.MsgTable, group.id, w.Bytes, nil)
 		}
 	}
 }
 
+// handleTable merges a group's table of items from another member or holder.
 func (p *Peer) handleTable(m *routed, r *wire.Reader) {
 	group, stamp := p.feeds.getPublic(m.feed), m.getUnbiasedStamp()
 	if group == nil || group.getTable() == nil || group.isLocalGroup() || m.isLocal {
 		return
 	}
 	if received := batch.DecodeTable(r, stamp, m.stampUncertainty); !r.HasFailed {
-		received.AllowForTransit(p.now - stamp)
+		received.AllowForTransit(p.env.Now - stamp)
 		p.mergeTable(group, received)
 	}
 }
@@ -240,7 +244,7 @@ func (p *Peer) mergeTable(group *feed, received *batch.Table) {
 		return
 	}
 	wasLacking := group.lacksTable()
-	group.getTable().Merge(received, p.now)
+	group.getTable().Merge(received, p.env.Now)
 	if own := group.membership; own != nil && wasLacking && !group.lacksTable() && own.hasRead {
 		// The member has been waiting for it, and so may others that must still be a step apart.
 		own.notBefore = 0
@@ -259,7 +263,7 @@ func (p *Peer) linkToGroup(group *feed) {
 	}
 	for _, m := range group.election.shortlist.ListMembers() {
 		// Only one of the two dials.
-		if m.Peer < p.id || p.links.getByPeer(m.Peer) != nil {
+		if m.Peer < p.env.ID || p.links.getByPeer(m.Peer) != nil {
 			p.pinLink(group, m.Address, true)
 		}
 	}
@@ -298,22 +302,22 @@ func (p *Peer) penalizeGroupTicket(ticket float64, level election.CallLevel) flo
 // shouldLeaveGroup reports whether the group has no use for this member, or can spare it while the tab has too much load.
 func (p *Peer) shouldLeaveGroup(group *feed) bool {
 	if !group.hasWatchedItems() && !group.lacksTable() {
-		return p.now >= group.membership.termEnd
+		return p.env.Now >= group.membership.termEnd
 	}
 	// Only the last of the ranked members leaves, so that they do not all leave together.
 	ranked := slices.DeleteFunc(slices.Clone(group.election.shortlist.ListMembers()), func(m election.Member) bool { return !m.IsRanked })
-	return len(ranked) > minGroupMemberCount && ranked[len(ranked)-1].Peer == p.id && p.computeGroupLoad() > maxGroupLoad
+	return len(ranked) > minGroupMemberCount && ranked[len(ranked)-1].Peer == p.env.ID && p.computeGroupLoad() > maxGroupLoad
 }
 
 // runGroupCalls calls for volunteers while a group's shortlist has a vacancy, because no update of the group could carry the call.
 // It returns when to look again.
 func (p *Peer) runGroupCalls(group *feed) Time {
 	actAt, e, calls := p.runCalls(group), group.election, group.calls
-	if count := e.shortlist.CountAvailable(p.now); count == 0 || count >= election.ShortlistSize {
+	if count := e.shortlist.CountAvailable(p.env.Now); count == 0 || count >= election.ShortlistSize {
 		return actAt
 	}
-	if p.now >= calls.vacancyCallAt {
-		calls.vacancyCallAt = p.now + min(2*callInterval<<min(e.unansweredCallCount, 8), maxVacancyCallInterval)
+	if p.env.Now >= calls.vacancyCallAt {
+		calls.vacancyCallAt = p.env.Now + min(2*callInterval<<min(e.unansweredCallCount, 8), maxVacancyCallInterval)
 		e.unansweredCallCount = min(e.unansweredCallCount+1, 2*calledItemCount)
 		p.callThroughItems(group)
 	}
@@ -325,9 +329,9 @@ func (p *Peer) callThroughItems(group *feed) {
 	e := group.election
 	items := slices.DeleteFunc(slices.Clone(e.group.table.ListItems()), func(i *batch.Item) bool { return !i.IsWatched() })
 	for range min(calledItemCount, len(items)) {
-		index := p.drawIndex(len(items))
+		index := p.env.DrawIndex(len(items))
 		p.sendItemMessage(group, items[index].Feed, itemMessage{
-			isCall: true, memberCount: e.shortlist.CountAvailable(p.now), unansweredCallCount: max(e.unansweredCallCount-1, 0) / calledItemCount,
+			isCall: true, memberCount: e.shortlist.CountAvailable(p.env.Now), unansweredCallCount: max(e.unansweredCallCount-1, 0) / calledItemCount,
 		})
 		items = slices.Delete(items, index, index+1)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -32,13 +33,13 @@ type batchNetwork struct {
 	*testNetwork
 	// parameterCounts counts the requests that named each parameter.
 	parameterCounts map[string]int
-	respondToItem   func(parameter string) FetchResult
+	respondToItem   func(parameter string) driver.FetchResult
 }
 
 func newBatchNetwork(t testing.TB, tabCount int) *batchNetwork {
 	n := &batchNetwork{testNetwork: newTestNetwork(t, tabCount), parameterCounts: map[string]int{}}
-	n.respondToItem = func(parameter string) FetchResult { return n.buildResponse(newBatchedDescriptor(parameter)) }
-	n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+	n.respondToItem = func(parameter string) driver.FetchResult { return n.buildResponse(newBatchedDescriptor(parameter)) }
+	n.respondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
 		for _, item := range items {
 			n.parameterCounts[item.Parameter]++
 			result.Items = append(result.Items, n.respondToItem(item.Parameter))
@@ -49,7 +50,7 @@ func newBatchNetwork(t testing.TB, tabCount int) *batchNetwork {
 }
 
 func (tab *testTab) subscribeItem(name string, isPrivate bool) FeedID {
-	return tab.subscribe(newBatchedDescriptor(name), SubscribeOptions{IsPrivate: isPrivate, ResolveItem: resolveTestItem})
+	return tab.subscribe(newBatchedDescriptor(name), driver.SubscribeOptions{IsPrivate: isPrivate, ResolveItem: resolveTestItem})
 }
 
 // subscribeLists gives each tab feedCount feeds of its own.
@@ -92,7 +93,7 @@ func TestTabsWithDifferentListsShareRequests(t *testing.T) {
 		"signed": func(*batchNetwork) {},
 		"literal order": func(n *batchNetwork) {
 			for _, tab := range n.tabs {
-				tab.peer.options.Config.Delivery = DeliveryAnnouncePull
+				tab.peer.env.Options.Config.Delivery = driver.DeliveryAnnouncePull
 			}
 		},
 	} {
@@ -120,12 +121,12 @@ func TestBatchesWithoutProviderClockStayLiveAndCheap(t *testing.T) {
 			descriptor.PublicKey, descriptor.Contract.Timing, descriptor.Contract.IsUnversioned = nil, timing, true
 			return descriptor
 		}
-		n.respondToItem = func(parameter string) FetchResult {
+		n.respondToItem = func(parameter string) driver.FetchResult {
 			result := n.buildResponse(newBatchedDescriptor(parameter))
-			return FetchResult{Content: result.Content, PublishedAt: result.PublishedAt}
+			return driver.FetchResult{Content: result.Content, PublishedAt: result.PublishedAt}
 		}
 		for index := range 100 {
-			n.tabs[index%5].subscribe(resolve("coin"+strconv.Itoa(index)), SubscribeOptions{ResolveItem: resolve})
+			n.tabs[index%5].subscribe(resolve("coin"+strconv.Itoa(index)), driver.SubscribeOptions{ResolveItem: resolve})
 			n.run(130 * time.Millisecond)
 		}
 		n.run(time.Minute)
@@ -134,7 +135,7 @@ func TestBatchesWithoutProviderClockStayLiveAndCheap(t *testing.T) {
 			n.run(batchPeriod / 10)
 			for _, tab := range n.tabs {
 				for _, value := range tab.values {
-					sampleCount, staleCount = sampleCount+1, staleCount+compareBools(value.Status != StatusLive, false)
+					sampleCount, staleCount = sampleCount+1, staleCount+driver.CompareBools(value.Status != driver.StatusLive, false)
 				}
 			}
 		}
@@ -176,12 +177,12 @@ func TestUnwatchedFeedLeavesItsGroup(t *testing.T) {
 
 func TestBadItemFailsOnlyItsOwnFeed(t *testing.T) {
 	t.Parallel()
-	rejected := FetchResult{Outcome: OutcomeRejected, ItemError: ItemErrorReverted}
+	rejected := driver.FetchResult{Outcome: driver.OutcomeRejected, ItemError: driver.ItemErrorReverted}
 	for _, isPrivate := range []bool{false, true} {
 		for _, refusesRequest := range []bool{false, true} {
 			n, isBad := newBatchNetwork(t, 4), map[string]bool{"coin1": true}
 			respond := n.respondToBatch
-			n.respondToBatch = func(items []FetchItem) FetchResult {
+			n.respondToBatch = func(items []driver.FetchItem) driver.FetchResult {
 				result := respond(items)
 				for index, item := range items {
 					if isBad[item.Parameter] && refusesRequest {
@@ -200,7 +201,7 @@ func TestBadItemFailsOnlyItsOwnFeed(t *testing.T) {
 			n.requireListsLive("coin1", "coin6")
 			for index, name := range []string{"coin1", "coin6"} {
 				tab, id := n.tabs[index], newBatchedDescriptor(name).ComputeID("test")
-				if status, reason := tab.values[id].Status, tab.peer.GetItemError(id); status != StatusProviderRejected || reason != ItemErrorReverted {
+				if status, reason := tab.values[id].Status, tab.peer.GetItemError(id); status != driver.StatusProviderRejected || reason != driver.ItemErrorReverted {
 					t.Errorf("private %v, whole request %v: %s is %v because of %q, expected provider_rejected and reverted", isPrivate, refusesRequest, name, status, reason)
 				}
 			}
@@ -216,14 +217,14 @@ func TestFetcherRequestsOnlyWhatItsDeclarationAllows(t *testing.T) {
 	n := newBatchNetwork(t, 5)
 	n.subscribeLists(2, false)
 	n.run(20 * time.Second)
-	other := n.addTab(Options{IsReceiveOnly: true})
-	other.subscribe(newBatchedDescriptor("../admin"), SubscribeOptions{ResolveItem: newBatchedDescriptor})
+	other := n.addTab(driver.Options{IsReceiveOnly: true})
+	other.subscribe(newBatchedDescriptor("../admin"), driver.SubscribeOptions{ResolveItem: newBatchedDescriptor})
 	n.run(30 * time.Second)
 	if count := n.parameterCounts["../admin"]; count != 0 {
 		t.Errorf("the parameter that no fetcher allows was requested %d times, expected 0", count)
 	}
 	n.requireListsLive("../admin")
-	if _, err := other.peer.Subscribe(n.now-other.origin, newBatchedDescriptor("other"), SubscribeOptions{ResolveItem: resolveTestItem}); err == nil {
+	if _, err := other.peer.Subscribe(n.now-other.origin, newBatchedDescriptor("other"), driver.SubscribeOptions{ResolveItem: resolveTestItem}); err == nil {
 		t.Error("Subscribe accepted a feed that the declaration does not allow")
 	}
 }
@@ -285,7 +286,7 @@ func TestForgedTablesCannotRaiseATabsBill(t *testing.T) {
 			if group := victim.peer.feeds.get(groupID); group.membership != nil && group.membership.request == nil {
 				item, e := group.getTable().Find(id), group.election
 				item.State = batch.State{}
-				e.ledger.SettleBatch(uint32(step), victim.peer.now, 100, time.Millisecond)
+				e.ledger.SettleBatch(uint32(step), victim.peer.env.Now, 100, time.Millisecond)
 				e.answeredAt = 1
 				victim.peer.reviewGroup(group)
 			}
@@ -321,7 +322,7 @@ func checkCountAfterLossOfTable(t *testing.T, n *batchNetwork) {
 	n.run(30 * time.Second)
 	version, publishedAt := n.getVersion(descriptor)+1, n.now.Truncate(batchPeriod)+batchPeriod
 	pausedCount := 0
-	n.respondToItem = func(parameter string) FetchResult {
+	n.respondToItem = func(parameter string) driver.FetchResult {
 		if n.now < publishedAt {
 			return respond(parameter)
 		}
@@ -354,7 +355,7 @@ func TestPopularFeedsGetSmallGroupsAndDirectLinks(t *testing.T) {
 	}
 	n.run(time.Minute)
 	respond, checkedCount := n.respondToBatch, 0
-	n.respondToBatch = func(items []FetchItem) FetchResult {
+	n.respondToBatch = func(items []driver.FetchItem) driver.FetchResult {
 		if limit := batch.GroupSize / 2 * 9 / 8; len(items) > limit {
 			t.Errorf("a request named %d feeds, expected at most %d", len(items), limit)
 		}
@@ -364,9 +365,9 @@ func TestPopularFeedsGetSmallGroupsAndDirectLinks(t *testing.T) {
 	n.requireListsLive()
 	for _, tab := range n.tabs {
 		for _, entry := range tab.peer.feeds.entries {
-			if group := entry.feed; group.isGroup() && group.isConfirmedMember() && group.election.shortlist.IsFirst(tab.peer.id) {
+			if group := entry.feed; group.isGroup() && group.isConfirmedMember() && group.election.shortlist.IsFirst(tab.peer.env.ID) {
 				for _, item := range group.getTable().ListItems() {
-					if root := n.listRoots(item.Feed)[0]; item.IsWatched() && root != tab && tab.peer.links.getUsable(root.peer.id) == nil {
+					if root := n.listRoots(item.Feed)[0]; item.IsWatched() && root != tab && tab.peer.links.getUsable(root.peer.env.ID) == nil {
 						t.Errorf("the next fetcher, tab %d, has no link to the root of %s", tab.index, item.Parameter)
 					}
 					checkedCount++

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -13,12 +14,12 @@ func checkLongPollAfterHang(t *testing.T, hangDuration, maxDelay time.Duration) 
 	n := newTestNetwork(t, 3)
 	s := newStoppableSource(n, Contract{Timing: record.TimingLongPoll}, 4*time.Second)
 	for _, tab := range n.tabs {
-		tab.peer.host = hangingHost{tab, s, 0}
+		tab.peer.env.Host = hangingHost{tab, s, 0}
 	}
 	n.subscribeAll(s.descriptor)
 	n.run(30 * time.Second)
 	for _, tab := range n.tabs {
-		tab.peer.host = hangingHost{tab, s, n.now + hangDuration}
+		tab.peer.env.Host = hangingHost{tab, s, n.now + hangDuration}
 	}
 	n.run(hangDuration)
 	version, recoveredAt := s.getVersion(), n.now
@@ -48,7 +49,7 @@ type unresponsiveHost struct {
 	recoveredAt Time
 }
 
-func (h unresponsiveHost) Fetch(request FetchRequest) {
+func (h unresponsiveHost) Fetch(request driver.FetchRequest) {
 	if h.network.now >= h.recoveredAt {
 		h.testTab.Fetch(request)
 	}
@@ -69,7 +70,7 @@ func TestFeedWithoutIntervalsResumesAfterItsProviderHangs(t *testing.T) {
 			}
 			n.run(time.Minute)
 			for _, tab := range n.tabs {
-				tab.peer.host = unresponsiveHost{tab, n.now + hangDuration}
+				tab.peer.env.Host = unresponsiveHost{tab, n.now + hangDuration}
 			}
 			n.run(hangDuration)
 			version, recoveredAt := s.getVersion(), n.now

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
@@ -41,17 +42,20 @@ func (h *holding) getLatest() *Record {
 	return h.history.GetLatest()
 }
 
-func (p *Peer) isCurrentHolder(h *holding) bool { return p.now-h.activeAt < currentHolderInterval }
+// isCurrentHolder reports whether the peer has lately been sent a record as one of the feed's holders.
+func (p *Peer) isCurrentHolder(h *holding) bool { return p.env.Now-h.activeAt < currentHolderInterval }
 
+// openHolding returns f's holding, and creates it if necessary.
 func (p *Peer) openHolding(f *feed) *holding {
 	if f.holding == nil {
-		f.holding = &holding{history: p.store.Open(f.id, f.descriptor), openedAt: p.now, maintainAt: p.now + p.addJitter(holderWatchInterval/4)}
-		f.holding.token, f.holding.unsettledAt = uint64(p.id)^uint64(p.now), p.now
-		f.holding.history.SetOpenWallClock(p.getWallClock())
+		f.holding = &holding{history: p.store.Open(f.id, f.descriptor), openedAt: p.env.Now, maintainAt: p.env.Now + p.env.AddJitter(holderWatchInterval/4)}
+		f.holding.token, f.holding.unsettledAt = uint64(p.env.ID)^uint64(p.env.Now), p.env.Now
+		f.holding.history.SetOpenWallClock(p.env.GetWallClock())
 	}
 	return f.holding
 }
 
+// dropHolding deletes f's held versions.
 func (p *Peer) dropHolding(f *feed) {
 	if f.holding != nil {
 		f.holding.history.Close()
@@ -71,7 +75,7 @@ func (p *Peer) holdRecord(f *feed, held *Record, publisher address) {
 	if (known == nil || held.Compare(known.Record) > 0) && (h.publisher.Peer == 0 || held.Compare(h.getLatest()) > 0) {
 		h.publisher, h.published = publisher, id
 	}
-	if p.storeRecord(f, held, p.now) {
+	if p.storeRecord(f, held, p.env.Now) {
 		p.replicate(f)
 	}
 	p.scheduleFeed(f)
@@ -82,24 +86,24 @@ func (p *Peer) activateHolding(f *feed) *holding {
 	h := p.openHolding(f)
 	if !p.isCurrentHolder(h) {
 		// The root is not caught up before it has a new replica's inventory.
-		h.requestInventory(p.now)
+		h.requestInventory(p.env.Now)
 	}
-	h.activeAt = p.now
+	h.activeAt = p.env.Now
 	return h
 }
 
 // storeRecord adds a verified record with content to the history of a public feed, and reports whether it is new.
 func (p *Peer) storeRecord(f *feed, held *Record, storedAt Time) bool {
 	h := f.holding
-	h.history.SetStoredWallClock(p.getWallClock() - (p.now - storedAt).Milliseconds())
-	if !h.history.Admit(held, storedAt, p.now) || !h.history.Add(held, storedAt) {
+	h.history.SetStoredWallClock(p.env.GetWallClock() - (p.env.Now - storedAt).Milliseconds())
+	if !h.history.Admit(held, storedAt, p.env.Now) || !h.history.Add(held, storedAt) {
 		return false
 	}
 	h.verified = store.GetID(held)
 	if newest := h.history.Get(h.newest); newest == nil || storedAt >= newest.StoredAt {
 		h.newest = store.GetID(held)
 	}
-	if p.options.Storage == nil {
+	if p.env.Options.Storage == nil {
 		p.noteDurable(f, held)
 	}
 	return true
@@ -108,7 +112,7 @@ func (p *Peer) storeRecord(f *feed, held *Record, storedAt Time) bool {
 // noteDurable counts this peer as a holder of the versions in records.
 func (p *Peer) noteDurable(f *feed, records ...*Record) {
 	for _, held := range records {
-		p.host.ReportEvent(Event{Kind: EventHeld, Feed: f.id, Version: held.Version, Hash: held.Hash})
+		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventHeld, Feed: f.id, Version: held.Version, Hash: held.Hash})
 	}
 	if f.root != nil {
 		p.reportSaved(f)
@@ -126,12 +130,12 @@ func (p *Peer) maintainHolding(f *feed) {
 		h.history.ClearSuperseded()
 	}
 	if p.reviewLastVerified(f) {
-		h.history.DropExpired(p.now)
+		h.history.DropExpired(p.env.Now)
 	}
 	if p.isFeedInUse(f) {
-		h.history.MarkUsed(p.now)
+		h.history.MarkUsed(p.env.Now)
 	}
-	if h.getLatest() == nil && p.now-max(h.activeAt, h.openedAt) > currentHolderInterval {
+	if h.getLatest() == nil && p.env.Now-max(h.activeAt, h.openedAt) > currentHolderInterval {
 		p.dropHolding(f)
 		p.reviewFeed(f)
 		return
@@ -140,9 +144,9 @@ func (p *Peer) maintainHolding(f *feed) {
 	if !p.isCurrentHolder(h) {
 		watchInterval *= 2
 	}
-	h.maintainAt = p.now + p.addJitter(holderWatchInterval)
+	h.maintainAt = p.env.Now + p.env.AddJitter(holderWatchInterval)
 	if p.isCaughtUp(f, 0, math.MaxUint64) {
-		h.witnessUntil = p.now + witnessLifetime
+		h.witnessUntil = p.env.Now + witnessLifetime
 	}
 	p.reviewWitness(f)
 	if p.isBuyingAlone(f) || h.getLatest() == nil || p.join.joinedAt == 0 {
@@ -164,7 +168,7 @@ func (p *Peer) maintainHolding(f *feed) {
 
 // watchLink pings a neighbor that has been silent for interval.
 func (p *Peer) watchLink(l *link, interval time.Duration) {
-	if l != nil && l.state == linkReady && l.GetHealth() == transport.HealthGood && p.now-l.GetHeardTime() > interval {
+	if l != nil && l.state == linkReady && l.GetHealth() == transport.HealthGood && p.env.Now-l.GetHeardTime() > interval {
 		p.probeLink(l)
 	}
 }

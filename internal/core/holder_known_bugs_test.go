@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -19,14 +20,14 @@ func TestSavedVersionIsRetrievedAfterItsSignersAreRemoved(t *testing.T) {
 		n.run(20 * time.Second)
 		tab, version := n.tabs[0], n.listSaved()[0].Version
 		requireRecord := func(phase string) {
-			var request RequestID
+			var request driver.RequestID
 			tab.call(func(now Time) { request, _ = tab.peer.Get(now, descriptor, version) })
 			if n.run(GetTimeout); tab.gets[request] == nil {
 				t.Fatalf("Get of the saved version %d returned no record %s", version, phase)
 			}
 		}
 		requireRecord("before the removal")
-		tab.peer.options.Proofs.SetRotations([]proof.Rotation{{Source: descriptor.Source, Sets: []proof.SignerSet{{Threshold: 1, Keys: []string{string(make([]byte, 32))}}}}})
+		tab.peer.env.Options.Proofs.SetRotations([]proof.Rotation{{Source: descriptor.Source, Sets: []proof.SignerSet{{Threshold: 1, Keys: []string{string(make([]byte, 32))}}}}})
 		requireRecord("after the removal")
 	})
 }
@@ -39,9 +40,9 @@ func TestReceiveOnlyPeerWithStoredVersionsHoldsNone(t *testing.T) {
 		holder := n.listClosestTabs(id)[1]
 		holder.isStopped = true
 		disk := getDisk(holder)
-		disk.start(n, Options{IsReceiveOnly: true})
+		disk.start(n, driver.Options{IsReceiveOnly: true})
 		n.run(time.Minute)
-		if index := slices.IndexFunc(disk.tab.events, func(event Event) bool { return event.Kind == EventHeld }); index >= 0 {
+		if index := slices.IndexFunc(disk.tab.events, func(event driver.Event) bool { return event.Kind == driver.EventHeld }); index >= 0 {
 			t.Errorf("the receive-only peer reports that it holds version %d, expected none", disk.tab.events[index].Version)
 		}
 	})

@@ -5,12 +5,14 @@ package core
 import (
 	"errors"
 	"fmt"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // CheckInvariants returns an error for each violated invariant of the peer's state. It
 // changes nothing. The simulator calls it between calls into a peer that does not misbehave.
 func (p *Peer) CheckInvariants() error {
-	if p.isClosed {
+	if p.env.IsClosed {
 		return nil
 	}
 	return errors.Join(
@@ -26,8 +28,8 @@ func (p *Peer) checkCallInvariants() error {
 	if len(p.loopback) > 0 {
 		return fmt.Errorf("%d messages to the peer itself are undelivered, expected 0 between calls", len(p.loopback))
 	}
-	if delay := p.deadline - p.now; delay > tickInterval {
-		return fmt.Errorf("the next deadline is %v away, expected at most %v", delay, tickInterval)
+	if delay := p.deadline - p.env.Now; delay > driver.TickInterval {
+		return fmt.Errorf("the next deadline is %v away, expected at most %v", delay, driver.TickInterval)
 	}
 	return nil
 }

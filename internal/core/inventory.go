@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -26,6 +27,7 @@ const (
 	inventoryCutoff = 15 * time.Second
 )
 
+// knownHolder is a peer that has reported versions of a feed to this one.
 type knownHolder struct {
 	address
 	feed   FeedID
@@ -62,7 +64,7 @@ func (h *holding) requestInventory(now Time) {
 // resendInventories makes every inventory due, because those of an isolated peer reached nobody.
 func (p *Peer) resendInventories() {
 	for _, entry := range p.feeds.entries {
-		entry.feed.holding.requestInventory(p.now)
+		entry.feed.holding.requestInventory(p.env.Now)
 		p.scheduleFeed(entry.feed)
 	}
 }
@@ -74,7 +76,7 @@ func (p *Peer) sendDueInventory(f *feed) {
 	if next == nil && f.root == nil {
 		p.reviewFeed(f)
 	}
-	if next == nil && h.reportedAt != 0 && p.now-h.reportedAt <= knownHolderLifetime {
+	if next == nil && h.reportedAt != 0 && p.env.Now-h.reportedAt <= knownHolderLifetime {
 		return
 	}
 	interval := h.inventoryDelay
@@ -84,23 +86,23 @@ func (p *Peer) sendDueInventory(f *feed) {
 	case h.confirmedRoot != 0 && (next == nil || h.confirmedRoot == next.peer):
 		interval = neighborInventoryInterval
 	}
-	if dueAt := h.inventoryAt + interval; p.now < dueAt {
+	if dueAt := h.inventoryAt + interval; p.env.Now < dueAt {
 		h.maintainAt = min(h.maintainAt, dueAt)
 		return
 	}
 	if h.inventoryLink != nil && h.inventoryLink.peer == h.confirmedRoot && next != h.inventoryLink {
 		h.confirmedRoot = 0
 	}
-	h.inventoryLink, h.inventoryAt, h.inventoryDelay = next, p.now, min(max(h.inventoryDelay*5/4, holderWatchInterval), inventoryInterval)
+	h.inventoryLink, h.inventoryAt, h.inventoryDelay = next, p.env.Now, min(max(h.inventoryDelay*5/4, holderWatchInterval), inventoryInterval)
 	p.reportRestoredLedger(f, minHeldRequestCount)
-	sent, hasVersion := h.history.BuildInventory(p.now+inventoryCutoff, h.confirmedSequence)
+	sent, hasVersion := h.history.BuildInventory(p.env.Now+inventoryCutoff, h.confirmedSequence)
 	if !hasVersion {
 		return
 	}
 	w := wire.Writer{Bytes: make([]byte, 0, 160)}
 	putDescriptor(&w, f.descriptor)
 	w.PutUint64(h.rootToken)
-	w.PutFlags(h.history.IsSuperseded(), h.confirmedRoot == 0, h.confirmedSequence == 0, h.history.IsIdle(p.now))
+	w.PutFlags(h.history.IsSuperseded(), h.confirmedRoot == 0, h.confirmedSequence == 0, h.history.IsIdle(p.env.Now))
 	for _, value := range [...]uint64{sent.Sequence, sent.MinVersion, sent.MaxVersion - sent.MinVersion, sent.MaxRevision} {
 		w.PutUvarint(value)
 	}
@@ -130,14 +132,14 @@ func (p *Peer) readInventory(m *routed) *inventory {
 	received.Sequence, received.MinVersion = r.GetUvarint(), r.GetUvarint()
 	received.MaxVersion, received.MaxRevision, received.Last = received.MinVersion+r.GetUvarint(), r.GetUvarint(), store.ReadID(r)
 	received.Added = store.ReadIDs(r, store.MaxVersionCount)
-	if r.HasFailed || m.origin.Peer == p.id {
+	if r.HasFailed || m.origin.Peer == p.env.ID {
 		return nil
 	}
-	known := knownHolder{address: m.origin, feed: m.feed, seenAt: p.now, first: received.MinVersion, last: received.MaxVersion}
+	known := knownHolder{address: m.origin, feed: m.feed, seenAt: p.env.Now, first: received.MinVersion, last: received.MaxVersion}
 	p.knownHolders = slices.DeleteFunc(p.knownHolders, func(k knownHolder) bool {
-		return (k.feed == known.feed && k.Peer == known.Peer) || p.now-k.seenAt > knownHolderLifetime
+		return (k.feed == known.feed && k.Peer == known.Peer) || p.env.Now-k.seenAt > knownHolderLifetime
 	})
-	p.knownHolders = appendBounded(p.knownHolders, known, maxKnownHolders)
+	p.knownHolders = driver.AppendBounded(p.knownHolders, known, maxKnownHolders)
 	return received
 }
 
@@ -149,6 +151,7 @@ func (p *Peer) forwardInventory(m *routed) {
 	p.forwardRouted(m)
 }
 
+// handleInventory compares a holder's versions with the root's, and requests the missing ones.
 func (p *Peer) handleInventory(m *routed) {
 	received := p.readInventory(m)
 	if received == nil || p.selectNextHop(uint64(m.feed), 0) != nil {
@@ -168,12 +171,12 @@ func (p *Peer) handleInventory(m *routed) {
 	if f.root == nil {
 		return
 	}
-	h.reportedAt = p.now
+	h.reportedAt = p.env.Now
 	isUsable := received.isFull || received.rootToken == h.token
 	var requested, replaced []store.ID
 	for _, id := range received.Added {
 		switch v := h.history.Get(id); {
-		case v == nil && (!h.history.HasExpired(id, p.now) || (id == received.Last && !received.isSuperseded)):
+		case v == nil && (!h.history.HasExpired(id, p.env.Now) || (id == received.Last && !received.isSuperseded)):
 			// Only the provider's times in a holder's last record can show that this root's revisions are from a fast clock.
 			requested = append(requested, id)
 		case v != nil && store.GetID(v.Record).GetDigest() != id.GetDigest():
@@ -187,7 +190,7 @@ func (p *Peer) handleInventory(m *routed) {
 			return
 		}
 	}
-	h.openedAt = p.now
+	h.openedAt = p.env.Now
 	isBehind := !isReplica && p.isHolderBehind(f, received)
 	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || isBehind != received.isSuperseded {
 		w := newWriter()
@@ -208,7 +211,7 @@ func (p *Peer) isHolderBehind(f *feed, received *inventory) bool {
 	history := f.holding.history
 	if !history.Supersedes(&received.Inventory) {
 		// A new root may not have the later version yet.
-		return received.isSuperseded && p.now-f.root.startedAt < knownHolderLifetime
+		return received.isSuperseded && p.env.Now-f.root.startedAt < knownHolderLifetime
 	}
 	if f.descriptor.Proof == nil {
 		return true
@@ -232,10 +235,10 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 		h.history.ClearSuperseded()
 	} else if !h.history.HasAddedSince(sequence) {
 		// Otherwise the later version that the root meant may be this holder's last by now.
-		h.history.MarkSuperseded(p.now)
+		h.history.MarkSuperseded(p.env.Now)
 	}
 	// An answer that has waited through a pause or a cut says nothing about that time.
-	if isCaughtUp && p.now-m.stamp < holderWatchInterval {
+	if isCaughtUp && p.env.Now-m.stamp < holderWatchInterval {
 		h.witnessUntil = m.stamp + witnessLifetime
 	}
 	if h.lastRoot != m.origin.Peer {
@@ -246,7 +249,7 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	}
 	switch {
 	case !isUsable:
-		h.requestInventory(p.now)
+		h.requestInventory(p.env.Now)
 		p.scheduleFeed(f)
 	case len(requested) > 0:
 		h.confirmedRoot = 0
@@ -265,15 +268,16 @@ func (p *Peer) sendCopies(f *feed, to address, ids []store.ID) {
 	for _, id := range slices.Backward(ids[max(0, len(ids)-maxCopyCount):]) {
 		if v := f.holding.history.Get(id); v != nil && size < maxCopyBytes {
 			w := wire.Writer{}
-			w.PutDuration(p.now - v.StoredAt)
+			w.PutDuration(p.env.Now - v.StoredAt)
 			p.sendToPeer(to, wire.MsgCopy, f.id, w.Bytes, v.Record.Encoded)
 			size += len(v.Record.Encoded)
 		}
 	}
 }
 
+// handleCopy stores a version that this peer has requested from another holder.
 func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
-	age := min(max(r.GetDuration(), 0), p.options.Config.Retention+retentionSlack)
+	age := min(max(r.GetDuration(), 0), p.env.Options.Config.Retention+retentionSlack)
 	f := p.feeds.getPublic(m.feed)
 	if r.HasFailed || f == nil || f.holding == nil {
 		return
@@ -281,9 +285,9 @@ func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
 	received := p.verifyRecord(f, m.record, m.origin.Peer)
 	if received == nil {
 		p.reportUnverified(f, m)
-	} else if f.holding.history.HasExpired(store.GetID(received), p.now) {
+	} else if f.holding.history.HasExpired(store.GetID(received), p.env.Now) {
 		// A holder's last record stays only if it is a candidate for the latest.
-		age = p.options.Config.Retention + retentionSlack
+		age = p.env.Options.Config.Retention + retentionSlack
 	}
 	if received == nil || !received.HasContent || !p.storeRecord(f, received, m.stamp-age) {
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 )
@@ -42,7 +43,7 @@ type joinState struct {
 	// joinFailureCount counts the consecutive connections through which the peer could not join.
 	joinFailureCount int
 	announceAt       Time
-	offers           []Signal
+	offers           []driver.Signal
 	heldOffers       []trackerOffer
 	// forwardedOffers wait for the answer of a router.
 	forwardedOffers []trackerOffer
@@ -56,6 +57,7 @@ type joinState struct {
 	isFallback   bool
 }
 
+// runJoin connects to the trackers while the peer needs them, and announces when that is due.
 func (p *Peer) runJoin() {
 	j := &p.join
 	if len(p.table.ListRouters()) > 0 || (p.table.uplink != nil && p.role != roleRouter) {
@@ -63,47 +65,47 @@ func (p *Peer) runJoin() {
 	} else if j.joinedAt != 0 && !p.hasRouterLink() && !p.mayStayAlone() {
 		p.restartJoin()
 	}
-	if isFallback := p.options.HasDirectFallback && j.joinedAt == 0 && p.now-max(j.isolatedAt, p.startedAt) > fallbackDelay; isFallback != j.isFallback {
+	if isFallback := p.env.Options.HasDirectFallback && j.joinedAt == 0 && p.env.Now-max(j.isolatedAt, p.env.StartedAt) > fallbackDelay; isFallback != j.isFallback {
 		j.isFallback, p.table.hasChanged = isFallback, true
 		p.setFallback(isFallback)
 	}
 	p.reviewBootstrapRole()
 	p.expireForwardedOffers()
 	isCrowded := bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimateTabCount())
-	isLingering := len(j.forwardedOffers) > 0 || (p.now-j.joinedAt < lingerInterval && (isCrowded || p.role != roleLeaf))
+	isLingering := len(j.forwardedOffers) > 0 || (p.env.Now-j.joinedAt < lingerInterval && (isCrowded || p.role != roleLeaf))
 	if isCutOff := p.isCutOff(); isCutOff != j.isCutOff {
 		if j.isCutOff = isCutOff; isCutOff && j.joinedAt != 0 {
-			j.announceAt = p.now
+			j.announceAt = p.env.Now
 		}
 	}
 	// A leaf with an uplink first tries an open dial, unless the time limit of a Get is running.
 	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent() || p.hasPendingGets())
 	needsRoutersForGet := p.needsRoutersForGet()
-	isNeeded := lacksRouter || needsRoutersForGet || p.hasLostMostRouters() || j.term.IsActive(p.now) || (isLingering && j.tracker.IsConnected())
+	isNeeded := lacksRouter || needsRoutersForGet || p.hasLostMostRouters() || j.term.IsActive(p.env.Now) || (isLingering && j.tracker.IsConnected())
 	switch {
 	case needsRoutersForGet && j.isCutOff:
 		// On the small side of a split, one offer in dozens gives a link.
-		j.announceAt = p.now
+		j.announceAt = p.env.Now
 	case needsRoutersForGet || p.lacksWholeShare():
-		j.announceAt = min(j.announceAt, p.now+joinInterval)
+		j.announceAt = min(j.announceAt, p.env.Now+joinInterval)
 	}
-	if j.tracker.ExpireReply(p.now) {
-		p.share.outage.NoteFailure(p.now)
+	if j.tracker.ExpireReply(p.env.Now) {
+		p.share.outage.NoteFailure(p.env.Now)
 		p.disconnectTracker()
 	}
 	switch {
 	case !isNeeded:
 		p.disconnectTracker()
-	case j.tracker.MayConnect(p.now):
-		j.tracker.StartConnecting(p.now)
-		p.host.ConnectTracker()
+	case j.tracker.MayConnect(p.env.Now):
+		j.tracker.StartConnecting(p.env.Now)
+		p.env.Host.ConnectTracker()
 		if j.attempts = (bootstrap.Attempts{}); j.joinedAt == 0 && !j.tracker.HasFailed() {
 			// Gathering candidates takes a round trip, which the connection hides.
 			p.createTrackerOffers(bootstrap.FirstOfferCount)
 		}
-	case j.tracker.HasTimedOut(p.now):
+	case j.tracker.HasTimedOut(p.env.Now):
 		p.noteTrackerFailure()
-	case j.tracker.IsConnected() && p.now >= j.announceAt:
+	case j.tracker.IsConnected() && p.env.Now >= j.announceAt:
 		p.announce()
 	}
 	p.flushOffers(true)
@@ -117,18 +119,18 @@ func (p *Peer) reviewBootstrapRole() {
 	}
 	routerCount := p.estimatePeerCount()
 	load := p.getLoad()
-	if j.term.IsDrawDue(p.now) {
-		end, ticket, other := p.now+p.addJitter(bootstrap.TermDuration), p.drawFraction(), p.selectRandomRouter()
+	if j.term.IsDrawDue(p.env.Now) {
+		end, ticket, other := p.env.Now+p.env.AddJitter(bootstrap.TermDuration), p.env.DrawFraction(), p.selectRandomRouter()
 		j.term.Draw(end, ticket, routerCount, p.estimateTabCount(), other != nil && load.GetRoom() >= other.load.GetRoom())
 	}
-	j.term.Review(p.now, &j.tracker, bootstrap.Situation{RouterCount: routerCount, IsDelegate: p.lacksWholeShare() && p.isDelegate(), HasRoom: load.AcceptsLeaf(false)})
+	j.term.Review(p.env.Now, &j.tracker, bootstrap.Situation{RouterCount: routerCount, IsDelegate: p.lacksWholeShare() && p.isDelegate(), HasRoom: load.AcceptsLeaf(false)})
 }
 
 // isDelegate reports whether no neighbor in this router's region has a lower id. Every component
 // has a delegate, whatever its estimates are, so a claim of another component cannot miss it.
 func (p *Peer) isDelegate() bool {
 	return !slices.ContainsFunc(p.table.ListRouters(), func(r router) bool {
-		return r.Peer < p.id && !r.Link.IsSilent() && overlay.IsInRegion(r.Peer, uint64(p.id), delegatePrefixBits)
+		return r.Peer < p.env.ID && !r.Link.IsSilent() && overlay.IsInRegion(r.Peer, uint64(p.env.ID), delegatePrefixBits)
 	})
 }
 
@@ -146,36 +148,36 @@ func (p *Peer) needsRoutersForGet() bool {
 	}
 	workingCount := 0
 	for _, r := range p.table.ListRouters() {
-		workingCount += compareBools(!r.Link.IsSilent(), false)
+		workingCount += driver.CompareBools(!r.Link.IsSilent(), false)
 	}
 	// A lost link counts after it has closed, as it does when its peer answers one of the offers.
 	hasSilentLink := slices.ContainsFunc(p.links.all, (*link).IsSilent)
 	isStalled := slices.ContainsFunc(p.gets, func(get *pendingGet) bool {
-		return p.now-get.startedAt >= getRetryInterval/2 && (hasSilentLink || p.table.lostAt[0] >= get.startedAt)
+		return p.env.Now-get.startedAt >= getRetryInterval/2 && (hasSilentLink || p.table.lostAt[0] >= get.startedAt)
 	})
 	return p.isGetCutOff() || (isStalled && workingCount < overlay.AttachmentCount)
 }
 
 func (p *Peer) hasLostManyLinks() bool {
-	return p.now-p.table.lostAt[len(p.table.lostAt)-1] < bootstrap.TermDuration
+	return p.env.Now-p.table.lostAt[len(p.table.lostAt)-1] < bootstrap.TermDuration
 }
 
 // mayStayAlone reports whether a router without links remains a mesh of its own.
 func (p *Peer) mayStayAlone() bool {
-	mayClaim := p.join.tracker.IsConnected() && !p.share.account.HasContender(p.now)
-	return p.role == roleRouter && (p.isJoined() || mayClaim || p.now-p.roles.changedAt < 2*connectTimeout)
+	mayClaim := p.join.tracker.IsConnected() && !p.share.account.HasContender(p.env.Now)
+	return p.role == roleRouter && (p.isJoined() || mayClaim || p.env.Now-p.roles.changedAt < 2*connectTimeout)
 }
 
 // getJoinStatus returns why the peer gets no updates from the mesh, or StatusLive if it knows no reason.
-func (p *Peer) getJoinStatus() Status {
+func (p *Peer) getJoinStatus() driver.Status {
 	switch j := &p.join; {
 	case p.share.isJoined:
 	case p.isTrackerUnreachable():
-		return StatusTrackerUnreachable
+		return driver.StatusTrackerUnreachable
 	case p.share.wasJoined || j.joinFailureCount > 0 || j.isolatedAt != 0:
-		return StatusIsolated
+		return driver.StatusIsolated
 	}
-	return StatusLive
+	return driver.StatusLive
 }
 
 // isTrackerUnreachable reports whether this peer's attempts or its component's reports show an outage. A peer in a mesh may have stopped trying, so its failures expire.
@@ -184,12 +186,12 @@ func (p *Peer) isTrackerUnreachable() bool {
 	if j.joinedAt == 0 {
 		return j.tracker.IsUnreachable()
 	}
-	return (j.tracker.IsUnreachable() && outage.HasRecentFailure(p.now)) || outage.IsEstablished(p.now)
+	return (j.tracker.IsUnreachable() && outage.HasRecentFailure(p.env.Now)) || outage.IsEstablished(p.env.Now)
 }
 
 // isCutOff reports whether no router answers. A peer that blames itself for that keeps its links, and a new one settles the question.
 func (p *Peer) isCutOff() bool {
-	return !slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return !r.Link.IsOverdue(p.now) })
+	return !slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return !r.Link.IsOverdue(p.env.Now) })
 }
 
 func (p *Peer) hasRouterLink() bool {
@@ -200,13 +202,13 @@ func (p *Peer) hasRouterLink() bool {
 func (p *Peer) restartJoin() {
 	j := &p.join
 	wasJoined := j.joinedAt != 0
-	j.joinedAt, j.isolatedAt, j.attempts, j.announceAt = 0, p.now, bootstrap.Attempts{}, 0
+	j.joinedAt, j.isolatedAt, j.attempts, j.announceAt = 0, p.env.Now, bootstrap.Attempts{}, 0
 	p.forgetShare()
 	p.table.unreachable = nil
 	p.setRole(roleLeaf)
 	p.updateAllStatuses()
 	if wasJoined {
-		p.host.ReportEvent(Event{Kind: EventIsolated})
+		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventIsolated})
 	}
 }
 
@@ -215,10 +217,10 @@ func (p *Peer) markJoined() {
 	if j.joinedAt != 0 {
 		return
 	}
-	j.joinedAt, j.announceAt = p.now, p.now+bootstrap.MergeOfferInterval
-	j.firstJoinedAt = cmp.Or(j.firstJoinedAt, p.now)
+	j.joinedAt, j.announceAt = p.env.Now, p.env.Now+bootstrap.MergeOfferInterval
+	j.firstJoinedAt = cmp.Or(j.firstJoinedAt, p.env.Now)
 	// The other offers of the attempt may still give a link.
-	p.table.attachAt = p.now + p.getFindTimeout()/2
+	p.table.attachAt = p.env.Now + p.getFindTimeout()/2
 	j.isDeferring = j.tracker.GetMemberCount() > minBacklogCount && bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimateTabCount())
 	p.reviewDeferral()
 	p.answerHeldOffers()
@@ -226,29 +228,30 @@ func (p *Peer) markJoined() {
 		j.joinFailureCount = 0
 	}
 	p.resendInventories()
-	p.host.ReportEvent(Event{Kind: EventJoined})
+	p.env.Host.ReportEvent(driver.Event{Kind: driver.EventJoined})
 	p.updateAllStatuses()
 }
 
 func (p *Peer) mayFoundMesh() bool {
-	return !p.options.IsReceiveOnly && !p.join.tracker.IsRecovering(p.now)
+	return !p.env.Options.IsReceiveOnly && !p.join.tracker.IsRecovering(p.env.Now)
 }
 
 // foundMesh makes this peer the first router of a component that has no share yet.
 func (p *Peer) foundMesh() {
 	p.markJoined()
-	p.table.hasFoundSelf, p.table.startedAt, p.table.findSelfAt = true, p.now, p.now+p.getFindTimeout()
+	p.table.hasFoundSelf, p.table.startedAt, p.table.findSelfAt = true, p.env.Now, p.env.Now+p.getFindTimeout()
 	p.join.term.RequestDraw()
-	p.join.announceAt = p.now + share.RecountDelay
+	p.join.announceAt = p.env.Now + share.RecountDelay
 	p.setRole(roleRouter)
 	p.reviewClaim()
 }
 
+// disconnectTracker closes the connection to the trackers, if there is one.
 func (p *Peer) disconnectTracker() {
 	j := &p.join
 	if !j.tracker.IsDisconnected() {
 		p.forgetTrackerConnection()
-		p.host.DisconnectTracker()
+		p.env.Host.DisconnectTracker()
 	}
 }
 
@@ -267,12 +270,12 @@ func (p *Peer) forgetTrackerConnection() {
 // backOffTracker disconnects for about delay.
 func (p *Peer) backOffTracker(delay time.Duration) {
 	p.disconnectTracker()
-	p.join.tracker.SetRetryTime(p.now + p.addJitter(delay))
+	p.join.tracker.SetRetryTime(p.env.Now + p.env.AddJitter(delay))
 	p.updateAllStatuses()
 }
 
 func (p *Peer) noteTrackerFailure() {
-	p.share.outage.NoteFailure(p.now)
+	p.share.outage.NoteFailure(p.env.Now)
 	p.reviewOutage()
 	p.backOffTracker(p.join.tracker.NoteFailure())
 }
@@ -282,11 +285,11 @@ func (p *Peer) noteTrackerFailure() {
 func (p *Peer) announce() {
 	j, a := &p.join, &p.join.attempts
 	offerCount, memberCount := bootstrap.RetryOfferCount, j.tracker.GetMemberCount()
-	j.announceAt = p.now + joinInterval
+	j.announceAt = p.env.Now + joinInterval
 	switch isAlone := p.isCutOff(); {
 	case j.joinedAt != 0 && memberCount == 1 && j.tracker.GetCountTime() >= j.tracker.GetConnectTime():
 		if offerCount = 0; p.getShare() == 1 {
-			j.announceAt = p.now + p.addJitter(bootstrap.MergeOfferInterval)
+			j.announceAt = p.env.Now + p.env.AddJitter(bootstrap.MergeOfferInterval)
 		}
 	case p.needsRoutersForGet():
 		offerCount = bootstrap.MaxOfferCount
@@ -300,12 +303,12 @@ func (p *Peer) announce() {
 		if offerCount = a.CountRejoinOffers(memberCount); p.hasPendingGets() {
 			offerCount = bootstrap.MaxOfferCount
 		}
-	case j.joinedAt != 0 && !j.term.IsActive(p.now):
+	case j.joinedAt != 0 && !j.term.IsActive(p.env.Now):
 		return
 	case j.joinedAt != 0 && !j.term.IsBootstrapPeer(p.estimatePeerCount()) && memberCount > bootstrap.PeerCount:
-		offerCount, j.announceAt = 0, p.now+p.addJitter(bootstrap.TermDuration/2)
+		offerCount, j.announceAt = 0, p.env.Now+p.env.AddJitter(bootstrap.TermDuration/2)
 	case j.joinedAt != 0:
-		offerCount, j.announceAt = 1, p.now+p.addJitter(bootstrap.MergeOfferInterval)
+		offerCount, j.announceAt = 1, p.env.Now+p.env.AddJitter(bootstrap.MergeOfferInterval)
 	case p.mayFoundMesh() && a.DrawFounder(memberCount, p.drawFounderFraction):
 		p.foundMesh()
 		return
@@ -321,13 +324,13 @@ func (p *Peer) announce() {
 	}
 }
 
-// drawFounderFraction is drawFraction for bootstrap.Attempts.DrawFounder. After a pause of all peers, none is alone
+// drawFounderFraction is DrawFraction for bootstrap.Attempts.DrawFounder. After a pause of all peers, none is alone
 // on the tracker, so only that draw founds a mesh, and nearly half of the attempts would have no winner.
 func (p *Peer) drawFounderFraction() float64 {
-	if j := &p.join; j.resumedAt != 0 && p.now-j.resumedAt < rejoinWindow {
-		return p.drawFraction() / j.attempts.GetFounderFactor()
+	if j := &p.join; j.resumedAt != 0 && p.env.Now-j.resumedAt < rejoinWindow {
+		return p.env.DrawFraction() / j.attempts.GetFounderFactor()
 	}
-	return p.drawFraction()
+	return p.env.DrawFraction()
 }
 
 // createTrackerOffers starts an attempt with up to count offers, and returns their number.
@@ -335,7 +338,7 @@ func (p *Peer) createTrackerOffers(count int) (createdCount int) {
 	for ; createdCount < count && p.hasLinkCapacity(reserveTracker); createdCount++ {
 		l := p.addLink(0, nil)
 		l.isOfferer, l.isFromTracker, l.setup.offerID = true, true, uint64(l.id)
-		p.host.CreateOffer(l.id)
+		p.env.Host.CreateOffer(l.id)
 	}
 	p.join.attempts.NoteAttempt(createdCount)
 	if memberCount := p.join.tracker.GetMemberCount(); memberCount > 1 {
@@ -347,14 +350,14 @@ func (p *Peer) createTrackerOffers(count int) (createdCount int) {
 // handleTrackerOpen announces on a new connection to the trackers.
 func (p *Peer) handleTrackerOpen() {
 	if j := &p.join; j.tracker.IsConnecting() {
-		if wasDown := j.tracker.Open(p.now); wasDown {
-			p.share.account.NoteDisruption(p.now)
+		if wasDown := j.tracker.Open(p.env.Now); wasDown {
+			p.share.account.NoteDisruption(p.env.Now)
 		}
 		p.updateAllStatuses()
 		if !j.attempts.HasOffered() {
 			p.announce()
 		} else {
-			j.announceAt = p.now + joinInterval
+			j.announceAt = p.env.Now + joinInterval
 			p.flushOffers(false)
 		}
 	}
@@ -370,7 +373,7 @@ func (p *Peer) handleTrackerClosed() {
 
 // handleTrackerCount records the swarm size, and founds a mesh if the peer is alone.
 func (p *Peer) handleTrackerCount(peerCount int) {
-	p.join.tracker.NoteCount(p.now, peerCount)
+	p.join.tracker.NoteCount(p.env.Now, peerCount)
 	if peerCount <= 1 && p.join.joinedAt == 0 && p.mayFoundMesh() {
 		p.foundMesh()
 	}

@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestSmallSideIsIsolatedOnceTheTrackerHasReturned(t *testing.T) {
@@ -11,8 +13,8 @@ func TestSmallSideIsIsolatedOnceTheTrackerHasReturned(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	n.stopTracker()
-	n.partition(func(tab *testTab) int { return compareBools(tab.index < 2, false) })
-	requireStatus := func(expected Status) {
+	n.partition(func(tab *testTab) int { return driver.CompareBools(tab.index < 2, false) })
+	requireStatus := func(expected driver.Status) {
 		t.Helper()
 		for _, tab := range n.tabs[:2] {
 			if status := tab.values[id].Status; status != expected {
@@ -21,10 +23,10 @@ func TestSmallSideIsIsolatedOnceTheTrackerHasReturned(t *testing.T) {
 		}
 	}
 	n.run(35 * time.Second)
-	requireStatus(StatusTrackerUnreachable)
+	requireStatus(driver.StatusTrackerUnreachable)
 	n.isTrackerDown = false
 	n.run(20 * time.Second)
-	requireStatus(StatusIsolated)
+	requireStatus(driver.StatusIsolated)
 }
 
 // Most tabs of a large mesh never dial the tracker, and learn of its outage only from their neighbors.
@@ -52,7 +54,7 @@ func TestFailureOfAnEndedTrackerOutageIsForgotten(t *testing.T) {
 	n.run(3 * time.Minute)
 	n.isTrackerDown = false
 	n.run(time.Minute)
-	n.partition(func(tab *testTab) int { return compareBools(tab.index%3 == 0, false) })
+	n.partition(func(tab *testTab) int { return driver.CompareBools(tab.index%3 == 0, false) })
 	n.run(15 * time.Second)
 	for _, tab := range n.tabs {
 		if stats := tab.peer.GetStats(); !stats.IsJoined {

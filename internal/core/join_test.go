@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestOneTabFoundsTheMeshAmongWaitingReceiveOnlyTabs(t *testing.T) {
@@ -14,10 +16,10 @@ func TestOneTabFoundsTheMeshAmongWaitingReceiveOnlyTabs(t *testing.T) {
 			n := newTestNetwork(t, 0)
 			n.random = rand.New(rand.NewPCG(seed, 0))
 			for range receiveOnlyCount {
-				n.addTab(Options{IsReceiveOnly: true})
+				n.addTab(driver.Options{IsReceiveOnly: true})
 			}
 			n.run(time.Second)
-			founder := n.addTab(Options{})
+			founder := n.addTab(driver.Options{})
 			n.run(20 * time.Second)
 			if !founder.peer.GetStats().IsRouter {
 				t.Fatalf("seed %d: no mesh after 20 s with %d receive-only tabs", seed, receiveOnlyCount)
@@ -38,7 +40,7 @@ func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testi
 		descriptor := newTestDescriptor(fmt.Sprint("feed", index))
 		descriptor.Contract.Period = 10 * time.Minute
 		descriptors = append(descriptors, descriptor)
-		n.tabs[index].subscribe(descriptor, SubscribeOptions{})
+		n.tabs[index].subscribe(descriptor, driver.SubscribeOptions{})
 	}
 	n.run(20 * time.Second)
 	n.isTrackerDown = true
@@ -50,14 +52,14 @@ func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testi
 		tab.peer.join.tracker.SetRetryTime(never)
 	}
 	for index := range waitingCount {
-		n.addTab(Options{}).subscribe(descriptors[index%feedCount], SubscribeOptions{})
+		n.addTab(driver.Options{}).subscribe(descriptors[index%feedCount], driver.SubscribeOptions{})
 	}
 	n.run(24 * time.Second)
 	n.isTrackerDown = false
 	requestCount := len(n.requestTimes)
 	// A tab that never saw the outage arrives first, and founds a mesh that the waiting tabs join.
 	waitingTabs := slices.Clone(n.tabs[len(oldTabs):])
-	n.addTab(Options{})
+	n.addTab(driver.Options{})
 	n.run(4 * testLatency)
 	for _, tab := range waitingTabs {
 		tab.peer.disconnectTracker()
@@ -79,7 +81,7 @@ func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testi
 func TestLeafThatLosesARouterAsksTheTrackerOnlyWhileAGetStalls(t *testing.T) {
 	for _, hasGet := range []bool{false, true} {
 		n := newTestNetwork(t, 40)
-		leaf := n.addTab(Options{IsMobile: true})
+		leaf := n.addTab(driver.Options{IsMobile: true})
 		n.run(20 * time.Second)
 		// The leaf keeps one router, and can link to no other.
 		kept, lost := n.findTab(leaf.peer.table.ListRouters()[0].Peer), leaf.peer.table.ListRouters()[1].Link

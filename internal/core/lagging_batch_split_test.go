@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // lagHalfOfItems makes half of the items of s come from a replica that is 9 s behind while isLagging returns true.
@@ -11,7 +13,7 @@ import (
 func (s *batchedSource) lagHalfOfItems(isLagging func() bool) map[string]int {
 	n, answerCounts := s.network, map[string]int{}
 	s.hasClock = true
-	n.respondToBatch = func(items []FetchItem) FetchResult {
+	n.respondToBatch = func(items []driver.FetchItem) driver.FetchResult {
 		result := s.buildResponse(items)
 		result.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
 		for index := range result.Items {
@@ -63,7 +65,7 @@ func TestBatchThatStopsBehindLaggingReplicasInASplitKeepsTheVersionLimit(t *test
 			feed.stoppedAt = time.Duration(62+6*index) * time.Second
 		}
 		n.run(75*time.Second - n.now)
-		n.partition(func(tab *testTab) int { return compareBools(tab.index < 2+int(seed%2), false) })
+		n.partition(func(tab *testTab) int { return driver.CompareBools(tab.index < 2+int(seed%2), false) })
 		n.run(time.Duration(20+10*seed) * time.Second)
 		n.isCut = nil
 		n.run(400 * time.Second)

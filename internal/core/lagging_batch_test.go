@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestOlderItemsOfABatchRefuteItsUnchangedOnes(t *testing.T) {
@@ -14,7 +16,7 @@ func TestOlderItemsOfABatchRefuteItsUnchangedOnes(t *testing.T) {
 	n := newBatchNetwork(t, 1)
 	// The feed "quiet" changes once, at changedAt. The others change every second, and the replica lags from then on.
 	changedAt := n.now + 30*time.Second
-	n.respondToItem = func(parameter string) FetchResult {
+	n.respondToItem = func(parameter string) driver.FetchResult {
 		version := uint64(min(n.now, changedAt) / time.Second)
 		if n.now >= changedAt {
 			version = uint64((changedAt - lag) / time.Second)
@@ -22,17 +24,17 @@ func TestOlderItemsOfABatchRefuteItsUnchangedOnes(t *testing.T) {
 		if parameter == "quiet" {
 			version = 1
 		}
-		return FetchResult{Version: version, Content: fmt.Append(nil, version)}
+		return driver.FetchResult{Version: version, Content: fmt.Append(nil, version)}
 	}
-	tab, options := n.tabs[0], SubscribeOptions{IsPrivate: true, ResolveItem: buildSampledItem}
+	tab, options := n.tabs[0], driver.SubscribeOptions{IsPrivate: true, ResolveItem: buildSampledItem}
 	id := tab.subscribe(buildSampledItem("quiet"), options)
 	for index := range feedCount {
 		tab.subscribe(buildSampledItem(strconv.Itoa(index)), options)
 	}
-	if n.run(changedAt - n.now); tab.values[id].Status != StatusLive {
+	if n.run(changedAt - n.now); tab.values[id].Status != driver.StatusLive {
 		t.Fatalf("the status is %v before the replica lags, expected live", tab.values[id].Status)
 	}
-	if n.run(FreshnessBound); tab.values[id].Status == StatusLive {
+	if n.run(driver.FreshnessBound); tab.values[id].Status == driver.StatusLive {
 		t.Error("the feed is live 5 s after the last current response")
 	}
 }
@@ -54,9 +56,9 @@ func buildSampledItem(name string) *Descriptor {
 // newReplicaBatch returns a private batch if tabCount is 0.
 func newReplicaBatch(t *testing.T, tabCount int) *replicaBatch {
 	b := &replicaBatch{batchNetwork: newBatchNetwork(t, max(tabCount, 1)), isPrivate: tabCount == 0}
-	b.respondToItem = func(parameter string) FetchResult {
+	b.respondToItem = func(parameter string) driver.FetchResult {
 		index, _ := strconv.Atoi(parameter)
-		return FetchResult{Version: b.versions[index], Content: fmt.Append(nil, b.versions[index])}
+		return driver.FetchResult{Version: b.versions[index], Content: fmt.Append(nil, b.versions[index])}
 	}
 	return b
 }
@@ -76,7 +78,7 @@ func runWithStuckReplica(t *testing.T, run func(t *testing.T, b *replicaBatch)) 
 			b.run(8 * time.Second)
 			b.requireLiveness(3, true, time.Second)
 			b.versions[1], b.versions[2] = 100, 100
-			b.run(FreshnessBound)
+			b.run(driver.FreshnessBound)
 			run(t, b)
 		})
 	}
@@ -86,7 +88,7 @@ func (b *replicaBatch) addItem(restored []byte) {
 	var id FeedID
 	b.versions = append(b.versions, 100)
 	for _, tab := range b.tabs {
-		id = tab.subscribe(buildSampledItem(strconv.Itoa(len(b.ids))), SubscribeOptions{IsPrivate: b.isPrivate, Restored: restored, ResolveItem: buildSampledItem})
+		id = tab.subscribe(buildSampledItem(strconv.Itoa(len(b.ids))), driver.SubscribeOptions{IsPrivate: b.isPrivate, Restored: restored, ResolveItem: buildSampledItem})
 	}
 	b.ids = append(b.ids, id)
 }
@@ -96,7 +98,7 @@ func (b *replicaBatch) requireLiveness(index int, isLive bool, duration time.Dur
 	b.t.Helper()
 	for startedAt := b.now; b.now < startedAt+duration; b.run(250 * time.Millisecond) {
 		for _, tab := range b.tabs {
-			if value, hasValue := tab.values[b.ids[index]]; (hasValue && value.Status == StatusLive) != isLive {
+			if value, hasValue := tab.values[b.ids[index]]; (hasValue && value.Status == driver.StatusLive) != isLive {
 				b.t.Fatalf("item %d is %v in tab %d after %v, expected live to be %v", index, value.Status, tab.index, b.now-startedAt, isLive)
 			}
 		}
@@ -133,7 +135,7 @@ func TestSampledBatchIsLiveSoonAfterALongLag(t *testing.T) {
 			runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
 				b.requireLiveness(3, false, duration)
 				b.versions[1], b.versions[2] = 101, 101
-				b.run(FreshnessBound)
+				b.run(driver.FreshnessBound)
 				b.requireLiveness(1, true, time.Second)
 				b.requireLiveness(3, true, time.Minute)
 			})

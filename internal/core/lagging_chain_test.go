@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -44,15 +45,15 @@ func (c chainCase) run(t *testing.T, seed uint64) (result chainResult) {
 		}
 	}
 	findHead := func() int { return slices.IndexFunc(blocks, func(b block) bool { return b.visibleAt > n.now }) - 1 }
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		index := findHead()
 		if c.hasStuckNode && len(n.requestTimes)%2 == 1 {
-			return FetchResult{Version: 400, Content: []byte("old"), PublishedAt: testEpoch + (origin - 2*time.Hour).Milliseconds()}
+			return driver.FetchResult{Version: 400, Content: []byte("old"), PublishedAt: testEpoch + (origin - 2*time.Hour).Milliseconds()}
 		}
 		if random.Float64() < c.behindFraction {
 			index--
 		}
-		return FetchResult{Version: uint64(1000 + index), Content: fmt.Append(nil, index), PublishedAt: testEpoch + (blocks[index].slotAt - c.clockError).Milliseconds()}
+		return driver.FetchResult{Version: uint64(1000 + index), Content: fmt.Append(nil, index), PublishedAt: testEpoch + (blocks[index].slotAt - c.clockError).Milliseconds()}
 	}
 	contract := Contract{Timing: record.TimingDeclared, Period: chainSlot, Jitter: 4 * time.Second, HasReorgs: true, MaxVersionsPerSecond: 16}
 	descriptor, watchers := &Descriptor{Source: "chain", Contract: contract}, n.tabs
@@ -60,22 +61,22 @@ func (c chainCase) run(t *testing.T, seed uint64) (result chainResult) {
 		watchers = n.tabs[:1]
 	}
 	for _, tab := range watchers {
-		tab.subscribe(descriptor, SubscribeOptions{IsPrivate: c.isPrivate})
+		tab.subscribe(descriptor, driver.SubscribeOptions{IsPrivate: c.isPrivate})
 	}
 	id, liveCount, sampleCount := descriptor.ComputeID("test"), 0, 0
 	watchUntil := func(end Time) {
 		for n.now < end {
 			n.run(50 * time.Millisecond)
 			for _, tab := range watchers {
-				if value := tab.values[id]; value.Record != nil && value.Status == StatusLive {
-					result.excess = max(result.excess, n.now-blocks[max(value.Record.Version, 999)-1000+1].visibleAt-FreshnessBound)
+				if value := tab.values[id]; value.Record != nil && value.Status == driver.StatusLive {
+					result.excess = max(result.excess, n.now-blocks[max(value.Record.Version, 999)-1000+1].visibleAt-driver.FreshnessBound)
 					liveCount++
 				}
 				sampleCount++
 			}
 		}
 	}
-	watchUntil(n.now + FreshnessBound)
+	watchUntil(n.now + driver.FreshnessBound)
 	firstHead, firstRequest := findHead(), len(n.requestTimes)
 	watchUntil(n.now + chainDuration)
 	result.requestsPerBlock = float64(len(n.requestTimes)-firstRequest) / float64(findHead()-firstHead)

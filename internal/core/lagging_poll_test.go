@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -19,7 +20,7 @@ func TestBlindBatchedFeedsSeldomStopBehindKnownLaggingReplicas(t *testing.T) {
 		// The answers can take minutes to reveal the lag. A feed that has stopped before then resumes within 1 minute.
 		for _, tab := range n.tabs {
 			for index := range tab.peer.clocks {
-				tab.peer.clocks[index].replicas.AddLag(tab.peer.now, tab.peer.now)
+				tab.peer.clocks[index].replicas.AddLag(tab.peer.env.Now, tab.peer.env.Now)
 			}
 		}
 		n.sampleValues(75 * time.Second)
@@ -28,7 +29,7 @@ func TestBlindBatchedFeedsSeldomStopBehindKnownLaggingReplicas(t *testing.T) {
 		}
 		n.sampleValues(8 * time.Minute)
 		for _, f := range n.feeds {
-			stoppedCount += compareBools(f.maxDelay > deliveryLimit, false)
+			stoppedCount += driver.CompareBools(f.maxDelay > deliveryLimit, false)
 		}
 	}
 	if stoppedCount > maxStoppedCount {

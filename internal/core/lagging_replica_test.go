@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -38,20 +39,20 @@ func (c replicaCase) run(t *testing.T, seed uint64) (result replicaResult) {
 	for at := n.now - drawDuration(20*time.Second, 30*time.Second); at < n.now+c.warmup+2*duration; at += c.contract.Period + drawDuration(c.contract.MinInterval, c.contract.MaxInterval) {
 		publishTimes = append(publishTimes, at+drawDuration(0, c.contract.Jitter))
 	}
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		readAt := n.now
 		if random.Float64() < c.laggingFraction {
 			readAt -= drawDuration(500*time.Millisecond, 4*time.Second)
 		}
 		count, _ := slices.BinarySearch(publishTimes, readAt)
-		response := FetchResult{Version: uint64(count), Content: fmt.Append(nil, count), Date: (testEpoch + (n.now + clockOffset).Milliseconds()) / 1000 * 1000}
+		response := driver.FetchResult{Version: uint64(count), Content: fmt.Append(nil, count), Date: (testEpoch + (n.now + clockOffset).Milliseconds()) / 1000 * 1000}
 		if c.hasPublishedAt {
 			response.PublishedAt = testEpoch + (publishTimes[count-1] + clockOffset).Milliseconds()
 		}
 		return response
 	}
 	for _, tab := range n.tabs {
-		tab.alterResponse = func(response FetchResult) (FetchResult, time.Duration) {
+		tab.alterResponse = func(response driver.FetchResult) (driver.FetchResult, time.Duration) {
 			return response, drawDuration(200*time.Millisecond, 1200*time.Millisecond)
 		}
 	}
@@ -59,8 +60,8 @@ func (c replicaCase) run(t *testing.T, seed uint64) (result replicaResult) {
 	for elapsed := -c.warmup; elapsed < duration; elapsed += step {
 		n.run(step)
 		for _, tab := range n.tabs {
-			if value := tab.values[id]; value.Record != nil && value.Status == StatusLive {
-				if excess := max(n.now, tab.origin+tab.peer.GetStaleTime(id)) - publishTimes[value.Record.Version] - FreshnessBound; excess > 0 {
+			if value := tab.values[id]; value.Record != nil && value.Status == driver.StatusLive {
+				if excess := max(n.now, tab.origin+tab.peer.GetStaleTime(id)) - publishTimes[value.Record.Version] - driver.FreshnessBound; excess > 0 {
 					result.excess, lateVersions[value.Record.Version] = max(result.excess, excess), true
 				}
 				if elapsed >= 0 {
@@ -115,7 +116,7 @@ func TestEvidenceOnReplicasReachesOtherFeedsAndNewTabs(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 6)
 	s := newScriptedProvider(n)
-	s.editResult = func(result *FetchResult) { result.AsOf, result.Signature = 0, nil }
+	s.editResult = func(result *driver.FetchResult) { result.AsOf, result.Signature = 0, nil }
 	var id FeedID
 	for index := range 12 {
 		descriptor := newBlindDescriptor(fmt.Sprint(index), 2*time.Second, 12*time.Second)
@@ -138,9 +139,9 @@ func TestEvidenceOnReplicasReachesOtherFeedsAndNewTabs(t *testing.T) {
 	n.grow(1)
 	requireVerified(true)
 	respond := n.respond
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		n.respond = respond
-		return n.buildEarlier(30*time.Second, func() FetchResult { return respond(descriptor) })
+		return n.buildEarlier(30*time.Second, func() driver.FetchResult { return respond(descriptor) })
 	}
 	n.run(30 * time.Second)
 	requireVerified(false)

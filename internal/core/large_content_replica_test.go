@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -15,9 +16,11 @@ func checkLargeFeedIsLive(t *testing.T, warmup, duration time.Duration) {
 	for seed := range uint64(12) {
 		n := newSeededTestNetwork(t, seed, 0)
 		n.loss, n.extraDelay = 0, 2*time.Millisecond-testLatency
-		n.respond = func(*Descriptor) FetchResult { return FetchResult{Content: fmt.Appendf(nil, "%0120000d", n.now)} }
+		n.respond = func(*Descriptor) driver.FetchResult {
+			return driver.FetchResult{Content: fmt.Appendf(nil, "%0120000d", n.now)}
+		}
 		for range 4 {
-			n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+			n.addTab(driver.Options{}).subscribe(descriptor, driver.SubscribeOptions{})
 			n.run(400 * time.Millisecond)
 		}
 		n.run(warmup)
@@ -25,7 +28,7 @@ func checkLargeFeedIsLive(t *testing.T, warmup, duration time.Duration) {
 		for range duration / (250 * time.Millisecond) {
 			n.run(250 * time.Millisecond)
 			for _, tab := range n.tabs {
-				staleCount += compareBools(tab.values[descriptor.ComputeID("test")].Status != StatusLive, false)
+				staleCount += driver.CompareBools(tab.values[descriptor.ComputeID("test")].Status != driver.StatusLive, false)
 			}
 		}
 		if staleCount > 0 {

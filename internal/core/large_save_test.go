@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -23,7 +24,7 @@ func (n *testNetwork) countSavedVersions(descriptor *Descriptor, duration time.D
 	last := n.getVersion(descriptor)
 	n.run(time.Minute)
 	for _, event := range n.listSaved() {
-		savedCount += compareBools(first <= event.Version && event.Version <= last, false)
+		savedCount += driver.CompareBools(first <= event.Version && event.Version <= last, false)
 	}
 	return savedCount, int(last - first + 1)
 }
@@ -36,9 +37,9 @@ func TestReplicaThatWatchesALargeFeedGetsOneCopy(t *testing.T) {
 	descriptor.Contract.Period = 6 * time.Second
 	root := n.listClosestTabs(n.subscribeAll(descriptor))[0]
 	n.run(30 * time.Second)
-	sentBytes := root.peer.stats.SentBytes
+	sentBytes := root.peer.env.Stats.SentBytes
 	savedCount, versionCount := n.countSavedVersions(descriptor, time.Minute)
-	copyCount := float64(root.peer.stats.SentBytes-sentBytes) / float64(2*versionCount*n.contentBytes)
+	copyCount := float64(root.peer.env.Stats.SentBytes-sentBytes) / float64(2*versionCount*n.contentBytes)
 	if savedCount < versionCount || copyCount > 2.2 {
 		t.Errorf("%d of %d versions were saved with %.1f copies from the root, expected all with at most 2.2", savedCount, versionCount, copyCount)
 	}
@@ -69,7 +70,7 @@ func measureRelayedSaves(t *testing.T) (savedCount, versionCount int) {
 	descriptor := newTestDescriptor("eth")
 	closest := n.listClosestTabs(descriptor.ComputeID("test"))
 	n.forbidLinks(closest[0], closest[1])
-	closest[0].subscribe(descriptor, SubscribeOptions{})
+	closest[0].subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(90 * time.Second)
 	n.loss = 0.05
 	return n.countSavedVersions(descriptor, 3*time.Minute)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -14,8 +15,8 @@ import (
 func measureSavesOnSpares(t *testing.T, seed uint64) (savedCount, versionCount int) {
 	n, descriptor := newSeededTestNetwork(t, seed, 0), newTestDescriptor("eth")
 	n.hasVolatileTabs, n.contentBytes, descriptor.Contract.Period = true, 250_000, 10*time.Second
-	for range HolderCount {
-		(&testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}).start(n, Options{})
+	for range driver.HolderCount {
+		(&testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}).start(n, driver.Options{})
 	}
 	n.grow(3)
 	n.limitUplinks(125_000)
@@ -48,22 +49,22 @@ func TestEveryVersionOfTheLargestContentIsSavedOnSparesOverSlowUplinks(t *testin
 // A queue of background messages that never empties stands for an uplink that the updates fill.
 func TestUnsavedLargeVersionGoesAheadOfTheBackgroundUntilItIsSaved(t *testing.T) {
 	t.Parallel()
-	n, descriptor := newTestNetwork(t, HolderCount+1), newTestDescriptor("eth")
+	n, descriptor := newTestNetwork(t, driver.HolderCount+1), newTestDescriptor("eth")
 	n.contentBytes, descriptor.Contract.Period = 100_000, 10*time.Minute
 	id := descriptor.ComputeID("test")
 	closest := n.listClosestTabs(id)
 	root := closest[0]
-	root.peer.faults.RewriteRecord = func(FeedID, []byte) []byte { return nil }
-	root.subscribe(descriptor, SubscribeOptions{})
+	root.peer.env.Faults.RewriteRecord = func(FeedID, []byte) []byte { return nil }
+	root.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(savedReportWindow + 3*time.Second)
 	if root.values[id].Record == nil || len(n.listSaved()) > 0 {
 		t.Fatalf("the root shows %+v and has %d saved versions, expected an unsaved value", root.values[id], len(n.listSaved()))
 	}
-	root.peer.faults.RewriteRecord = nil
+	root.peer.env.Faults.RewriteRecord = nil
 	for range 600 {
 		root.runAction(func(p *Peer) {
 			for p.transport.GetUsage().TransferCount < 4 {
-				p.transport.Send(&p.links.getByPeer(closest[HolderCount].peer.id).Link, transport.Message{Type: wire.MsgCopy, Body: make([]byte, 250_000)}, transport.ClassBackground)
+				p.transport.Send(&p.links.getByPeer(closest[driver.HolderCount].peer.env.ID).Link, transport.Message{Type: wire.MsgCopy, Body: make([]byte, 250_000)}, transport.ClassBackground)
 			}
 		})
 		n.run(100 * time.Millisecond)

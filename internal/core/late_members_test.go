@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -28,7 +29,7 @@ func checkVersionLimitWithLateMembers(t *testing.T, seed uint64, delay time.Dura
 	id := descriptor.ComputeID("test")
 	// The provider publishes only every fifth version, so most requests return the same one.
 	countsByVersion, isCongested := map[uint64]int{}, false
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		version := n.getVersion(descriptor)
 		if isCongested {
 			version -= version % 5
@@ -38,7 +39,7 @@ func checkVersionLimitWithLateMembers(t *testing.T, seed uint64, delay time.Dura
 	}
 	watchers := n.listClosestTabs(id)[25:]
 	for _, tab := range watchers {
-		tab.subscribe(descriptor, SubscribeOptions{})
+		tab.subscribe(descriptor, driver.SubscribeOptions{})
 	}
 	if isNewFeed {
 		n.runUntil("a volunteer", func() bool {
@@ -70,13 +71,13 @@ func TestRouterThatIsNoConfirmedRootStartsNoShortlist(t *testing.T) {
 		p := router.peer
 		p.beginCall(now)
 		m := p.newRouted(wire.MsgClaim, id, nil)
-		m.origin = address{Peer: volunteer.peer.id, Gateway: volunteer.peer.id}
+		m.origin = address{Peer: volunteer.peer.env.ID, Gateway: volunteer.peer.env.ID}
 		f := p.addFeed(newTestDescriptor("btc").ComputeID("test"), newTestDescriptor("btc"), false)
 		if p.openElection(f); p.register(f, m) {
 			t.Error("register returned true for a feed without a shortlist or a confirmed root, expected false")
 		}
 		// The root has listed the volunteer, and sends it on.
-		if m.excluded = tabs[0].peer.id; !p.register(f, m) {
+		if m.excluded = tabs[0].peer.env.ID; !p.register(f, m) {
 			t.Error("register returned false for a second holder, expected true")
 		}
 	})

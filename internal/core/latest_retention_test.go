@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -13,18 +14,18 @@ import (
 func newSpareNetwork(t *testing.T, seed uint64) (*testNetwork, *Descriptor, []*testDisk) {
 	n := newSeededTestNetwork(t, seed, 0)
 	n.hasVolatileTabs, n.loss = true, 0
-	n.grow(HolderCount)
+	n.grow(driver.HolderCount)
 	var disks []*testDisk
-	for index := range HolderCount {
+	for index := range driver.HolderCount {
 		disks = append(disks, &testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond})
-		disks[index].start(n, Options{})
+		disks[index].start(n, driver.Options{})
 	}
 	n.run(20 * time.Second)
 	for index := 0; ; index++ {
 		descriptor := newTestDescriptor(fmt.Sprint("feed", index))
 		closest := n.listClosestTabs(descriptor.ComputeID("test"))
-		if !slices.ContainsFunc(closest[:HolderCount], func(tab *testTab) bool { return !tab.peer.isVolatile }) {
-			closest[0].subscribe(descriptor, SubscribeOptions{})
+		if !slices.ContainsFunc(closest[:driver.HolderCount], func(tab *testTab) bool { return !tab.peer.env.IsVolatile }) {
+			closest[0].subscribe(descriptor, driver.SubscribeOptions{})
 			n.run(30 * time.Second)
 			return n, descriptor, disks
 		}
@@ -33,7 +34,7 @@ func newSpareNetwork(t *testing.T, seed uint64) (*testNetwork, *Descriptor, []*t
 
 // stopProviderAt makes version the provider's last.
 func (n *testNetwork) stopProviderAt(version uint64) {
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		served := min(n.getVersion(descriptor), version)
 		return n.signResponse(descriptor, served, time.Duration(served-1)*descriptor.Contract.Period)
 	}
@@ -80,7 +81,7 @@ func TestSparesKeepTheLatestSavedVersionWhenItsSuccessorIsLost(t *testing.T) {
 		disk.tab.call(func(now Time) { disk.tab.peer.feeds.getPublic(id).holding.history.MarkSuperseded(now) })
 	}
 	for _, tab := range n.tabs {
-		tab.isStopped = tab.peer.isVolatile
+		tab.isStopped = tab.peer.env.IsVolatile
 	}
 	requireOnDisksAfterRetention(n, descriptor, disks, last)
 }
@@ -97,7 +98,7 @@ func TestRecordOfRemovedSignersDoesNotExpireTheLatestVersion(t *testing.T) {
 	n.rotateOracle(descriptor, n.tabs)
 	n.run(30 * time.Second)
 	lastResponse := n.respond(descriptor)
-	n.respond = func(*Descriptor) FetchResult { return lastResponse }
+	n.respond = func(*Descriptor) driver.FetchResult { return lastResponse }
 	n.run(10 * time.Second)
 	latest := n.tabs[0].values[id].Record
 	for _, tab := range n.tabs {

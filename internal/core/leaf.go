@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
@@ -34,7 +35,7 @@ func (p *Peer) selectUplink() (best *link) {
 	}
 	for _, l := range p.links.all {
 		isCandidate := l.isUsable() && l.hasRouter && l.via == nil && l.declaredRole != roleRouter
-		if isCandidate && (best == nil || (!l.isAvoided(p.now) && (l == p.table.uplink || best.isAvoided(p.now)))) {
+		if isCandidate && (best == nil || (!l.isAvoided(p.env.Now) && (l == p.table.uplink || best.isAvoided(p.env.Now)))) {
 			best = l
 		}
 	}
@@ -46,7 +47,7 @@ func (p *Peer) selectRandomBridge() (selected *link) {
 	count := 0
 	for _, l := range p.links.all {
 		if l.isUsable() && !l.IsSilent() && l.hasRouter && l.declaredRole != roleRouter {
-			if count++; p.drawIndex(count) == 0 {
+			if count++; p.env.DrawIndex(count) == 0 {
 				selected = l
 			}
 		}
@@ -81,7 +82,8 @@ func (p *Peer) advertiseRouter() {
 	}
 }
 
-func (p *Peer) isNeededElsewhere(l *link) bool { return p.isDataLink(l) || p.now < l.pinnedUntil }
+// isNeededElsewhere reports whether another protocol uses l.
+func (p *Peer) isNeededElsewhere(l *link) bool { return p.isDataLink(l) || p.env.Now < l.pinnedUntil }
 
 // rankAttachment orders a leaf's links to routers, best first. Zero does not count as an attachment.
 func (p *Peer) rankAttachment(l *link) int {
@@ -89,9 +91,9 @@ func (p *Peer) rankAttachment(l *link) int {
 	case l.via != nil || (l.isAskedToMove && !p.isNeededElsewhere(l)):
 		return 0
 	case p.isNeededElsewhere(l):
-		return 3 + compareBools(!l.isSpare, false)
+		return 3 + driver.CompareBools(!l.isSpare, false)
 	}
-	return 1 + compareBools(!l.isSpare, false)
+	return 1 + driver.CompareBools(!l.isSpare, false)
 }
 
 // maintainAttachments closes the spare links to routers, and dials the missing ones.
@@ -103,7 +105,7 @@ func (p *Peer) maintainAttachments() {
 	}
 	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(p.rankAttachment(b), p.rankAttachment(a)) })
 	attachedCount, targetCount := 0, overlay.AttachmentCount
-	if p.now < p.getStalledUntil {
+	if p.env.Now < p.getStalledUntil {
 		// A stalled Get needs minProxyCount neighbors of any role.
 		otherCount := 0
 		for _, l := range p.links.all {
@@ -122,15 +124,15 @@ func (p *Peer) maintainAttachments() {
 		if isSpare && !p.isNeededElsewhere(l) && !p.isRouteInUse(l) && !p.mayBeSplit() {
 			p.closeLink(l)
 		} else if isSpare != l.isSpare {
-			l.isSpare, l.spareSince = isSpare, p.now
+			l.isSpare, l.spareSince = isSpare, p.env.Now
 			p.sendHello(l)
 		}
 	}
 	if attachedCount >= min(targetCount, int(p.estimatePeerCount()+0.5)) && attachedCount > 0 {
-		t.attachAttempts, t.attachAt = 0, min(t.attachAt, p.now)
+		t.attachAttempts, t.attachAt = 0, min(t.attachAt, p.env.Now)
 		return
 	}
-	if p.now >= t.attachAt {
+	if p.env.Now >= t.attachAt {
 		p.dialAttachment()
 	}
 	t.maintainAt = min(t.maintainAt, t.attachAt)
@@ -141,7 +143,7 @@ func (p *Peer) isRouteInUse(l *link) bool {
 	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
 		f := entry.feed
 		return (f.membership != nil && f.membership.gateway == l.peer) ||
-			((f.parent == l || f.backup == l) && (!l.isSpare || p.now-l.spareSince < handoverTimeout))
+			((f.parent == l || f.backup == l) && (!l.isSpare || p.env.Now-l.spareSince < handoverTimeout))
 	})
 }
 
@@ -149,12 +151,12 @@ func (p *Peer) isRouteInUse(l *link) bool {
 func (p *Peer) dialAttachment() {
 	t := &p.table
 	isUrgent := p.isCutOff()
-	firstHop := p.selectNextHop(p.random.Uint64(), 0)
+	firstHop := p.selectNextHop(p.env.Random.Uint64(), 0)
 	// No other repair helps a leaf without a router, so its dial does not compete with them for tokens.
-	if t.attachAt = p.now + tickInterval; firstHop == nil || !p.makeRoom(reserveEssential) || (!isUrgent && !p.takeDialTokens(transport.UrgencyHigh)) {
+	if t.attachAt = p.env.Now + driver.TickInterval; firstHop == nil || !p.makeRoom(reserveEssential) || (!isUrgent && !p.takeDialTokens(transport.UrgencyHigh)) {
 		return
 	}
 	p.dial(0, p.newOpenOffer(), offerTerms{purpose: purposeAttachment, isUrgent: isUrgent}).setup.firstHop = firstHop
-	t.attachAt = p.now + p.addJitter(min(p.getFindTimeout()*3/2<<(t.attachAttempts/2), maxAttachInterval))
+	t.attachAt = p.env.Now + p.env.AddJitter(min(p.getFindTimeout()*3/2<<(t.attachAttempts/2), maxAttachInterval))
 	t.attachAttempts = min(t.attachAttempts+1, 16)
 }

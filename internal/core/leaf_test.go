@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 )
 
@@ -28,7 +29,7 @@ func TestMostTabsOfALargeMeshAreLeavesThatSurviveTheLossOfTheirRouters(t *testin
 	}
 	descriptor := newTestDescriptor("eth")
 	for _, tab := range leaves[:200] {
-		tab.subscribe(descriptor, SubscribeOptions{})
+		tab.subscribe(descriptor, driver.SubscribeOptions{})
 	}
 	n.run(20 * time.Second)
 	index := slices.IndexFunc(leaves, func(tab *testTab) bool { return tab.peer.selectRandomBridge() != nil })
@@ -41,7 +42,7 @@ func TestMostTabsOfALargeMeshAreLeavesThatSurviveTheLossOfTheirRouters(t *testin
 		n.findTab(r.Peer).isStopped = true
 	}
 	other := newTestDescriptor("btc")
-	leaf.subscribe(other, SubscribeOptions{})
+	leaf.subscribe(other, driver.SubscribeOptions{})
 	n.run(15 * time.Second)
 	n.requireLive([]*testTab{leaf}, descriptor)
 	n.requireLive([]*testTab{leaf}, other)
@@ -56,11 +57,11 @@ func TestMembersOfTheTrackerWithoutRoomPassOffersOn(t *testing.T) {
 	var members []PeerID
 	for _, tab := range n.tabs {
 		if tab.isOnTracker {
-			tab.peer.roles.admissionDebtUntil, members = tab.peer.now+time.Hour, append(members, tab.peer.id)
+			tab.peer.roles.admissionDebtUntil, members = tab.peer.env.Now+time.Hour, append(members, tab.peer.env.ID)
 		}
 	}
 	n.loss = 0
-	phone := n.addTab(Options{IsMobile: true})
+	phone := n.addTab(driver.Options{IsMobile: true})
 	n.run(3 * time.Second)
 	// The newcomer may also have answered a bootstrap peer's offer.
 	routers := slices.DeleteFunc(slices.Clone(phone.peer.table.ListRouters()), func(r router) bool { return !r.Link.isOfferer })
@@ -71,13 +72,13 @@ func TestMembersOfTheTrackerWithoutRoomPassOffersOn(t *testing.T) {
 
 func TestALeafThatIsAskedToMoveClosesItsLinkOnlyOnceItHasAnother(t *testing.T) {
 	n := newTestNetwork(t, 40)
-	phone := n.addTab(Options{IsMobile: true})
+	phone := n.addTab(driver.Options{IsMobile: true})
 	n.run(10 * time.Second)
 	former := n.findTab(phone.peer.table.ListRouters()[0].Peer)
 	former.call(func(now Time) {
 		p := former.peer
 		p.beginCall(now)
-		l := p.links.getByPeer(phone.peer.id)
+		l := p.links.getByPeer(phone.peer.env.ID)
 		l.isEvicting = true
 		p.sendHello(l)
 		p.finishCall()
@@ -88,7 +89,7 @@ func TestALeafThatIsAskedToMoveClosesItsLinkOnlyOnceItHasAnother(t *testing.T) {
 			t.Fatalf("the leaf has %d routers at %v, expected at least %d", count, n.now, overlay.AttachmentCount)
 		}
 	}
-	if phone.peer.links.getByPeer(former.peer.id) != nil {
+	if phone.peer.links.getByPeer(former.peer.env.ID) != nil {
 		t.Error("the leaf still has its link after 10s")
 	}
 }
@@ -101,7 +102,7 @@ func TestLeavesOnAShortlistDoNotAllPayWhenTheirCommonGatewayCrashes(t *testing.T
 		descriptor := newTestDescriptor("eth")
 		descriptor.Contract.Period = 10 * time.Second
 		for range 6 {
-			n.addTab(Options{IsMobile: true}).subscribe(descriptor, SubscribeOptions{})
+			n.addTab(driver.Options{IsMobile: true}).subscribe(descriptor, driver.SubscribeOptions{})
 			n.run(time.Second)
 		}
 		n.run(45 * time.Second)

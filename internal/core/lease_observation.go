@@ -2,22 +2,23 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 )
 
 // buildLeaseObservation returns the context of the response to q, without what the endpoint's other feeds have shown.
-func (p *Peer) buildLeaseObservation(q *request, result *FetchResult) lease.Observation {
+func (p *Peer) buildLeaseObservation(q *request, result *driver.FetchResult) lease.Observation {
 	return lease.Observation{
-		SentAt: q.sentAt, ReceivedAt: p.now, IsHeld: q.isLongPoll, IsShared: !q.feed.isPrivate, SiblingCount: p.countSiblings(q.feed),
-		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(), CalendarLead: p.measureCalendarLead(), IsOutdated: result.isOutdated,
-		BlockTime: max(result.BlockTime, 0), IsDelayed: result.IsDelayed, ValidationTime: min(max(result.ValidationTime, 0), p.now-q.sentAt),
+		SentAt: q.sentAt, ReceivedAt: p.env.Now, IsHeld: q.isLongPoll, IsShared: !q.feed.isPrivate, SiblingCount: p.countSiblings(q.feed),
+		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.env.GetWallClock(), CalendarLead: p.measureCalendarLead(), IsOutdated: result.IsOutdated,
+		BlockTime: max(result.BlockTime, 0), IsDelayed: result.IsDelayed, ValidationTime: min(max(result.ValidationTime, 0), p.env.Now-q.sentAt),
 	}
 }
 
 // listReadings returns the items that have content in result, the answer to b.
-func (b *batchRequest) listReadings(result *FetchResult) (readings []batch.Reading) {
+func (b *batchRequest) listReadings(result *driver.FetchResult) (readings []batch.Reading) {
 	for index, item := range b.items {
-		if part := &result.Items[index]; part.Outcome == OutcomeContent {
+		if part := &result.Items[index]; part.Outcome == driver.OutcomeContent {
 			readings = append(readings, batch.Reading{Item: item, Version: part.Version, PublishedAt: part.PublishedAt})
 		}
 	}

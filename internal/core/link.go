@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -36,7 +37,7 @@ const (
 
 // link is one connection to a neighbor, direct or relayed.
 type link struct {
-	id    LinkID
+	id    driver.LinkID
 	state linkState
 	// role is declaredRole, or roleLeaf while the link is slow, so that nothing is routed through or stored on it.
 	role, declaredRole role
@@ -112,16 +113,17 @@ type linkSetup struct {
 // linkSet holds all links in creation order, with the keys in parallel slices
 // so that a lookup reads a few cache lines.
 type linkSet struct {
-	ids        []LinkID
+	ids        []driver.LinkID
 	peers      []PeerID
 	all        []*link
-	lastID     LinkID
+	lastID     driver.LinkID
 	setupCount int
 	// directCount counts the links that are connections of the driver.
 	directCount int
 }
 
-func (s *linkSet) getByID(id LinkID) *link {
+// getByID returns the link with id, or nil.
+func (s *linkSet) getByID(id driver.LinkID) *link {
 	if index := slices.Index(s.ids, id); index >= 0 {
 		return s.all[index]
 	}
@@ -149,6 +151,7 @@ func (s *linkSet) setPeer(l *link, peer PeerID) {
 	s.peers[slices.Index(s.all, l)] = peer
 }
 
+// isUsable reports whether l is ready and responsive.
 func (l *link) isUsable() bool {
 	return l.state == linkReady && l.GetHealth() < transport.HealthUnresponsive && !l.IsUnverified()
 }
@@ -158,19 +161,20 @@ func (l *link) isAvoided(now Time) bool {
 	return l.GetHealth() != transport.HealthGood || l.IsSlow() || now < l.distrustedUntil
 }
 
+// addLink creates a link to peer that has no connection yet. via is its relay, or nil.
 func (p *Peer) addLink(peer PeerID, via *link) *link {
 	s := &p.links
-	if via == nil && s.directCount >= p.options.Config.MaxLinkCount {
+	if via == nil && s.directCount >= p.env.Options.Config.MaxLinkCount {
 		p.closeLongestSilentLink()
 	}
 	s.lastID++
-	l := &link{id: s.lastID, state: linkDescribing, peer: peer, via: via, setup: &linkSetup{expiresAt: p.now + max(signalTimeout, 2*p.getConnectTimeout())}}
+	l := &link{id: s.lastID, state: linkDescribing, peer: peer, via: via, setup: &linkSetup{expiresAt: p.env.Now + max(signalTimeout, 2*p.getConnectTimeout())}}
 	var envelopeBytes uint8
 	if via != nil {
 		envelopeBytes = relayHeaderBytes
 	}
 	l.Owner = l
-	p.transport.AddLink(&l.Link, uint16(p.random.Uint64()), envelopeBytes)
+	p.transport.AddLink(&l.Link, uint16(p.env.Random.Uint64()), envelopeBytes)
 	s.ids, s.peers, s.all = append(s.ids, l.id), append(s.peers, peer), append(s.all, l)
 	s.setupCount++
 	if via == nil {
@@ -181,10 +185,10 @@ func (p *Peer) addLink(peer PeerID, via *link) *link {
 
 // hasLinkCapacity reports whether a new link would leave reserve links free. Silent links give way to new ones.
 func (p *Peer) hasLinkCapacity(reserve int) bool {
-	limit := p.options.Config.MaxLinkCount
+	limit := p.env.Options.Config.MaxLinkCount
 	excessCount := p.links.directCount - limit + min(reserve, reserve*limit/64)
 	for index := 0; excessCount >= 0 && index < len(p.links.all); index++ {
-		if p.links.all[index].isReplaceable(p.now) {
+		if p.links.all[index].isReplaceable(p.env.Now) {
 			excessCount--
 		}
 	}
@@ -198,7 +202,7 @@ func (l *link) isReplaceable(now Time) bool {
 func (p *Peer) closeLongestSilentLink() {
 	var longest *link
 	for _, l := range p.links.all {
-		if l.isReplaceable(p.now) && (longest == nil || l.GetWaitStart() < longest.GetWaitStart()) {
+		if l.isReplaceable(p.env.Now) && (longest == nil || l.GetWaitStart() < longest.GetWaitStart()) {
 			longest = l
 		}
 	}
@@ -214,7 +218,7 @@ func (p *Peer) getConnectTimeout() time.Duration {
 
 // openRelayedLink starts a link to peer through a common neighbor, or returns nil at the limit.
 func (p *Peer) openRelayedLink(peer PeerID, via *link) *link {
-	if len(p.links.all)-p.links.directCount >= maxRelayedLinks || via.via != nil || peer == 0 || peer == p.id {
+	if len(p.links.all)-p.links.directCount >= maxRelayedLinks || via.via != nil || peer == 0 || peer == p.env.ID {
 		return nil
 	}
 	l := p.addLink(peer, via)
@@ -223,14 +227,14 @@ func (p *Peer) openRelayedLink(peer PeerID, via *link) *link {
 }
 
 // handleLinkOpen opens a link whose connection the driver has established.
-func (p *Peer) handleLinkOpen(id LinkID) {
+func (p *Peer) handleLinkOpen(id driver.LinkID) {
 	if l := p.links.getByID(id); l != nil && l.state == linkConnecting {
 		p.openLink(l)
 	}
 }
 
 // handleLinkClosed removes a link whose connection has ended.
-func (p *Peer) handleLinkClosed(id LinkID) {
+func (p *Peer) handleLinkClosed(id driver.LinkID) {
 	if l := p.links.getByID(id); l != nil {
 		p.noteFailedDial(l)
 		l.hasFailed = true
@@ -247,9 +251,9 @@ func (p *Peer) openLink(l *link) {
 	}
 	l.state = linkOpen
 	p.transport.OpenLink(&l.Link)
-	l.setup.expiresAt = p.now + p.getConnectTimeout()
+	l.setup.expiresAt = p.env.Now + p.getConnectTimeout()
 	// A leaf's link is spare until maintainAttachments chooses it.
-	l.isSpare, l.spareSince = p.role == roleLeaf && len(p.table.ListRouters()) >= overlay.AttachmentCount, p.now
+	l.isSpare, l.spareSince = p.role == roleLeaf && len(p.table.ListRouters()) >= overlay.AttachmentCount, p.env.Now
 	p.sendHello(l)
 }
 
@@ -257,13 +261,13 @@ func (p *Peer) openLink(l *link) {
 func (p *Peer) sendHello(l *link) {
 	w := newWriter()
 	w.PutByte(ProtocolVersion)
-	w.PutUint64(uint64(p.id))
+	w.PutUint64(uint64(p.env.ID))
 	w.PutByte(byte(p.role))
-	w.PutUint32(p.options.Device)
+	w.PutUint32(p.env.Options.Device)
 	l.helloCount++
 	w.PutUvarint(uint64(l.helloCount))
-	w.PutFlags(l.isSpare, p.role == roleRouter && p.now-p.roles.changedAt > establishedAge, p.table.isFull, p.options.IsMobile,
-		!p.isCutOff(), l.isEvicting, p.now < l.invitedUntil, p.isVolatile)
+	w.PutFlags(l.isSpare, p.role == roleRouter && p.env.Now-p.roles.changedAt > establishedAge, p.table.isFull, p.env.Options.IsMobile,
+		!p.isCutOff(), l.isEvicting, p.env.Now < l.invitedUntil, p.env.IsVolatile)
 	p.encodeLoad(&w)
 	p.encodeShare(&w)
 	if l.state != linkReady {
@@ -272,6 +276,7 @@ func (p *Peer) sendHello(l *link) {
 	p.sendNow(l, message{kind: wire.MsgHello, head: w.Bytes})
 }
 
+// handleHello takes in a neighbor's identity and role, and closes l if they are invalid.
 func (p *Peer) handleHello(l *link, r *wire.Reader) {
 	version, peer, remoteRole, device := r.GetByte(), PeerID(r.GetUint64()), role(r.GetByte()), r.GetUint32()
 	count := uint32(r.GetUvarint())
@@ -312,7 +317,7 @@ func (p *Peer) handleHello(l *link, r *wire.Reader) {
 		}
 	}
 	if len(r.Bytes) > 0 {
-		l.greeting = slices.Clone(r.Bytes[:min(len(r.Bytes), MaxPacketBytes)])
+		l.greeting = slices.Clone(r.Bytes[:min(len(r.Bytes), driver.MaxPacketBytes)])
 	}
 	p.completeLink(l)
 	p.acceptInvitation(l)
@@ -324,7 +329,7 @@ func (p *Peer) completeLink(l *link) {
 		return
 	}
 	defer p.openRelayTargets(l, l.setup.relayTargets)
-	l.state, l.setup, l.readyAt = linkReady, nil, p.now
+	l.state, l.setup, l.readyAt = linkReady, nil, p.env.Now
 	p.roles.setupCount++
 	l.MarkReady()
 	p.links.setupCount--
@@ -352,17 +357,19 @@ func (p *Peer) closeLink(l *link) {
 		p.transport.SendRaw(&l.Link, []byte{byte(wire.MsgBye)}, nil)
 	}
 	if l.via == nil {
-		p.host.CloseLink(l.id)
+		p.env.Host.CloseLink(l.id)
 	}
 	p.removeLink(l)
 }
 
+// closeAllLinks ends every link from this side.
 func (p *Peer) closeAllLinks() {
 	for len(p.links.all) > 0 {
 		p.closeLink(p.links.all[len(p.links.all)-1])
 	}
 }
 
+// removeLink forgets l and the links that it relays, without telling the neighbor.
 func (p *Peer) removeLink(l *link) {
 	p.noteClosingLink(l)
 	s := &p.links
@@ -376,7 +383,7 @@ func (p *Peer) removeLink(l *link) {
 	if l.via == nil {
 		s.directCount--
 	}
-	if p.isClosed {
+	if p.env.IsClosed {
 		return
 	}
 	if len(s.all) > s.directCount {
@@ -433,7 +440,7 @@ func (p *Peer) expireLinks() {
 		return
 	}
 	for _, l := range slices.Clone(p.links.all) {
-		if l.state != linkClosed && l.setup != nil && p.now >= l.setup.expiresAt {
+		if l.state != linkClosed && l.setup != nil && p.env.Now >= l.setup.expiresAt {
 			p.noteFailedDial(l)
 			p.closeLink(l)
 			p.relayFailedDial(l)

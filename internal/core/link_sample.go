@@ -80,7 +80,7 @@ func (p *Peer) noteClosingLink(l *link) {
 			count++
 		}
 	}
-	if count <= overlay.NearCount && l.routerCount > 2*float64(count+1) && !p.isClosed {
+	if count <= overlay.NearCount && l.routerCount > 2*float64(count+1) && !p.env.IsClosed {
 		l.hasFailed = true
 		p.noteSilentLink(l)
 	}
@@ -88,7 +88,7 @@ func (p *Peer) noteClosingLink(l *link) {
 
 // checkNeighborLoss makes a router with idle links take part in the estimate.
 func (p *Peer) checkNeighborLoss() {
-	if p.now-p.share.sample.startedAt > lossWindow {
+	if p.env.Now-p.share.sample.startedAt > lossWindow {
 		p.openSample()
 	}
 }
@@ -97,16 +97,17 @@ func isSampled(l *link) bool {
 	return l.state == linkReady && l.via == nil && l.declaredRole == roleRouter && l.loss == nil
 }
 
+// openSample starts a router's count of lost links, or has the open one reviewed now.
 func (p *Peer) openSample() {
 	s := &p.share.sample
-	if s.reviewAt = p.now; s.isOpen() || p.role != roleRouter {
+	if s.reviewAt = p.env.Now; s.isOpen() || p.role != roleRouter {
 		return
 	}
-	*s = linkSample{routerCount: p.estimatePeerCount(), startedAt: p.now, reviewAt: p.now, endAt: p.now + p.getSampleTimeout()}
+	*s = linkSample{routerCount: p.estimatePeerCount(), startedAt: p.env.Now, reviewAt: p.env.Now, endAt: p.env.Now + p.getSampleTimeout()}
 	for _, l := range p.links.all {
-		if isSampled(l) && (!l.IsSilent() || p.now-l.GetWaitStart() < lossWindow) {
+		if isSampled(l) && (!l.IsSilent() || p.env.Now-l.GetWaitStart() < lossWindow) {
 			s.links, s.routerCount = append(s.links, l), max(s.routerCount, l.routerCount)
-			last, other := len(s.links)-1, p.drawIndex(len(s.links))
+			last, other := len(s.links)-1, p.env.DrawIndex(len(s.links))
 			s.links[last], s.links[other] = s.links[other], s.links[last]
 		}
 	}
@@ -119,10 +120,10 @@ func (p *Peer) getSampleTimeout() time.Duration {
 // reviewSample sends the sample's probes, and records its loss once they have timed out.
 func (p *Peer) reviewSample() {
 	s := &p.share.sample
-	s.reviewAt = p.now + sampleReviewDelay
-	if timeout := p.getSampleTimeout(); s.endAt > p.now+2*timeout {
+	s.reviewAt = p.env.Now + sampleReviewDelay
+	if timeout := p.getSampleTimeout(); s.endAt > p.env.Now+2*timeout {
 		// The round trip has fallen after a latency spike, and an open sample blocks averaging.
-		s.endAt = p.now + timeout
+		s.endAt = p.env.Now + timeout
 		p.share.exchangeAt = min(p.share.exchangeAt, s.endAt)
 	}
 	silent := share.Loss{LinkCount: len(s.links)}
@@ -132,7 +133,7 @@ func (p *Peer) reviewSample() {
 		}
 	}
 	if !s.isComplete && (silent.LostCount >= completeSampleCount || silent.IsSignificant()) {
-		s.isComplete, s.endAt = true, p.now+p.getSampleTimeout()
+		s.isComplete, s.endAt = true, p.env.Now+p.getSampleTimeout()
 	}
 	if !s.hasLostMost && 2*silent.LostCount > len(s.links) {
 		// The few links that remain are a poor estimate, which can be averaged only once those neighbors have their own.
@@ -143,10 +144,10 @@ func (p *Peer) reviewSample() {
 			}
 		}
 	}
-	if p.now < s.endAt {
+	if p.env.Now < s.endAt {
 		// A probe sent later could not be answered before the end.
 		for index, l := range s.links {
-			if (s.isComplete || index < spotCheckCount) && l.GetAckTime() <= s.startedAt && s.endAt-p.now > p.getSampleTimeout()/2 {
+			if (s.isComplete || index < spotCheckCount) && l.GetAckTime() <= s.startedAt && s.endAt-p.env.Now > p.getSampleTimeout()/2 {
 				p.transport.Probe(&l.Link)
 			}
 		}
@@ -154,7 +155,7 @@ func (p *Peer) reviewSample() {
 		return
 	}
 	loss := s.countLoss()
-	loss.SampleTime = p.now - s.startedAt
+	loss.SampleTime = p.env.Now - s.startedAt
 	// Links that were not probed are no evidence of a split.
 	ofAllLinks := share.Loss{LinkCount: len(s.links), LostCount: loss.LostCount}
 	if s.isComplete && ofAllLinks.IsSignificant() && p.role == roleRouter {
@@ -165,7 +166,7 @@ func (p *Peer) reviewSample() {
 				}
 			}
 		}
-		p.share.account.RecordLoss(p.now, &loss)
+		p.share.account.RecordLoss(p.env.Now, &loss)
 		p.share.exchangeCount = shareExchangeCount
 	}
 	s.links, s.isComplete, s.hasLostMost = nil, false, false
@@ -178,7 +179,7 @@ func (p *Peer) restoreLostLink(l *link) {
 		p.share.account.RestoreLink(l.loss)
 		l.loss = nil
 		// The other links of the loss are likely to follow, and the neighbors need only the result.
-		p.share.exchangeAt = max(p.share.exchangeAt, p.now+2*l.GetRetryTimeout())
+		p.share.exchangeAt = max(p.share.exchangeAt, p.env.Now+2*l.GetRetryTimeout())
 		p.spreadShare()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -53,10 +54,10 @@ func TestLateRouterIsRoutedAroundUntilItRecovers(t *testing.T) {
 		}
 		for _, tab := range others {
 			f := tab.peer.feeds.get(id)
-			if f.parent != nil && f.parent.peer == late.peer.id {
+			if f.parent != nil && f.parent.peer == late.peer.env.ID {
 				t.Fatalf("tab %d has the late router as its parent at %v", tab.index, n.now)
 			}
-			if f.root != nil && slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link.peer == late.peer.id }) {
+			if f.root != nil && slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link.peer == late.peer.env.ID }) {
 				t.Fatalf("the late router is a holder at %v", n.now)
 			}
 		}
@@ -75,11 +76,11 @@ func TestLateRouterIsRoutedAroundUntilItRecovers(t *testing.T) {
 func TestSilentLinksGiveWayAtTheLinkLimit(t *testing.T) {
 	n := newTestNetwork(t, 40)
 	p := n.tabs[0].peer
-	p.options.Config.MaxLinkCount = p.links.directCount
+	p.env.Options.Config.MaxLinkCount = p.links.directCount
 	if p.hasLinkCapacity(0) {
 		t.Fatal("the peer has capacity at its limit")
 	}
-	p.options.Config.MaxLinkCount = n.config.MaxLinkCount
+	p.env.Options.Config.MaxLinkCount = n.config.MaxLinkCount
 	silent := p.table.ListRouters()[len(p.table.ListRouters())-1].Link
 	n.findTab(silent.peer).isStopped = true
 	n.tabs[0].call(func(now Time) {
@@ -88,13 +89,13 @@ func TestSilentLinksGiveWayAtTheLinkLimit(t *testing.T) {
 		p.finishCall()
 	})
 	n.run(2 * time.Second)
-	p.options.Config.MaxLinkCount = p.links.directCount
+	p.env.Options.Config.MaxLinkCount = p.links.directCount
 	if !p.hasLinkCapacity(0) {
 		t.Fatal("a silent link uses up the capacity")
 	}
 	p.addLink(0, nil)
-	if silent.state != linkClosed || p.links.directCount > p.options.Config.MaxLinkCount {
-		t.Errorf("the silent link has state %d among %d links, expected it replaced within %d", silent.state, p.links.directCount, p.options.Config.MaxLinkCount)
+	if silent.state != linkClosed || p.links.directCount > p.env.Options.Config.MaxLinkCount {
+		t.Errorf("the silent link has state %d among %d links, expected it replaced within %d", silent.state, p.links.directCount, p.env.Options.Config.MaxLinkCount)
 	}
 }
 
@@ -118,17 +119,17 @@ func TestMeshFormsAndBuysEachUpdateOnceAtAnyLatency(t *testing.T) {
 
 func TestRoutedStampIsEarlyByItsUncertaintyFromADistantPeer(t *testing.T) {
 	n := newTestNetwork(t, 10)
-	distant := n.addTab(Options{})
+	distant := n.addTab(driver.Options{})
 	distant.pathDelay = 200 * time.Millisecond
 	n.run(time.Minute)
 	receiver := n.findTab(distant.peer.table.ListRouters()[0].Peer)
 	for _, tab := range []*testTab{distant, receiver} {
 		tab.call(tab.peer.HandleTimer)
 	}
-	sentAt, sent := receiver.peer.now, distant.peer.newRouted(wire.MsgFind, 0, nil).encode()
+	sentAt, sent := receiver.peer.env.Now, distant.peer.newRouted(wire.MsgFind, 0, nil).encode()
 	n.run(time.Second)
 	receiver.call(receiver.peer.HandleTimer)
-	m := receiver.peer.decodeRouted(sent.kind, &wire.Reader{Bytes: sent.head}, receiver.peer.links.getByPeer(distant.peer.id))
+	m := receiver.peer.decodeRouted(sent.kind, &wire.Reader{Bytes: sent.head}, receiver.peer.links.getByPeer(distant.peer.env.ID))
 	if m.stamp > sentAt || (m.getUnbiasedStamp()-sentAt).Abs() > 10*time.Millisecond {
 		t.Errorf("the stamp is off by %v and the unbiased one by %v, expected at most 0 and about 0", m.stamp-sentAt, m.getUnbiasedStamp()-sentAt)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
@@ -16,16 +17,16 @@ type longPollHost struct {
 	hasHeartbeats bool
 }
 
-func (h longPollHost) Fetch(request FetchRequest) {
+func (h longPollHost) Fetch(request driver.FetchRequest) {
 	const checkInterval, holdTime = 100 * time.Millisecond, 20 * time.Second
 	var check func(elapsed time.Duration)
 	check = func(elapsed time.Duration) {
 		result := h.source.build()
 		isHeld := request.HasKnownVersion && result.Version <= request.KnownVersion
 		if isHeld && h.hasHeartbeats {
-			result.Outcome, result.IsHeartbeat = OutcomeUnchanged, elapsed < holdTime
+			result.Outcome, result.IsHeartbeat = driver.OutcomeUnchanged, elapsed < holdTime
 		} else if isHeld {
-			result = FetchResult{Outcome: OutcomeFailed}
+			result = driver.FetchResult{Outcome: driver.OutcomeFailed}
 		}
 		isLast := !isHeld || elapsed >= holdTime
 		if isLast || (h.hasHeartbeats && elapsed > 0 && elapsed%schedule.HeartbeatInterval == 0) {
@@ -48,11 +49,11 @@ func TestLongPollFollowsARestartedNumbering(t *testing.T) {
 					s := newTestSource(n, 2*time.Second, kind)
 					s.descriptor.Contract.Timing, s.descriptor.Contract.MinInterval = record.TimingLongPoll, 2*time.Second
 					for _, tab := range n.tabs {
-						tab.peer.host = longPollHost{tab, s, hasHeartbeats}
+						tab.peer.env.Host = longPollHost{tab, s, hasHeartbeats}
 					}
 					n.subscribeAll(s.descriptor)
 					n.run(time.Minute)
-					s.requireRecovery(FreshnessBound)
+					s.requireRecovery(driver.FreshnessBound)
 					s.shift -= s.getVersion()
 					s.requireRecovery(2 * recoveryLimit)
 				})
@@ -67,7 +68,7 @@ type countingHost struct {
 	requestCount *int
 }
 
-func (h countingHost) Fetch(request FetchRequest) {
+func (h countingHost) Fetch(request driver.FetchRequest) {
 	*h.requestCount++
 	h.longPollHost.Fetch(request)
 }
@@ -81,14 +82,14 @@ func TestLongPollWithoutAMinIntervalCostsOneRequestPerUpdate(t *testing.T) {
 			s := newTestSource(n, period, kind)
 			s.descriptor.Contract.Timing = record.TimingLongPoll
 			for _, tab := range n.tabs {
-				tab.peer.host = countingHost{longPollHost{tab, s, true}, &requestCount}
+				tab.peer.env.Host = countingHost{longPollHost{tab, s, true}, &requestCount}
 			}
 			n.subscribeAll(s.descriptor)
 			n.run(duration)
 			if cost := float64(requestCount) / float64(duration/period); cost > 1.05 {
 				t.Errorf("an update cost %.2f requests, expected at most 1.05", cost)
 			}
-			s.requireRecovery(FreshnessBound)
+			s.requireRecovery(driver.FreshnessBound)
 		})
 	}
 }

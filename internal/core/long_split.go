@@ -53,7 +53,7 @@ func (h *splitHistory) update(now Time, share float64) {
 // getLastSplitEnd returns the time from which the possible requests of the other sides of the last long split allow one for f.
 func (p *Peer) getLastSplitEnd(f *feed) Time {
 	if f.isGroup() || p.share.splits.last.Share == 0 || p.isBuyingAlone(f) {
-		return p.now
+		return p.env.Now
 	}
 	return f.election.ledger.GetSplitLimitEnd(&f.descriptor.Contract, p.share.splits.last)
 }
@@ -64,13 +64,13 @@ func computeSplitChecksum(body []byte) []byte { return computeLedgerChecksum(sto
 // storeLastSplit writes the last long split if it has changed, so that its charge outlasts a restart. The entry expires like a ledger.
 func (p *Peer) storeLastSplit() {
 	h := &p.share.splits
-	if h.last.Share == 0 || h.last.EndedAt == h.storedEndedAt || p.options.Storage == nil || p.options.IsReceiveOnly ||
+	if h.last.Share == 0 || h.last.EndedAt == h.storedEndedAt || p.env.Options.Storage == nil || p.env.Options.IsReceiveOnly ||
 		(h.current.Share != 0 && h.last.EndedAt < h.storedEndedAt+splitWriteInterval) {
 		return
 	}
 	h.storedEndedAt = h.last.EndedAt
 	var w wire.Writer
-	w.PutVarint(p.getWallClock() - (p.now - h.last.EndedAt).Milliseconds())
+	w.PutVarint(p.env.GetWallClock() - (p.env.Now - h.last.EndedAt).Milliseconds())
 	w.PutDuration(h.last.EndedAt - h.last.StartedAt)
 	w.PutUint64(math.Float64bits(h.last.Share))
 	p.storedLedgers.put(lastSplitID, &storedLedger{expiresAt: h.last.EndedAt + electionLifetime})
@@ -82,8 +82,8 @@ func (p *Peer) restoreLastSplit(value []byte) {
 	r, h := wire.Reader{Bytes: value}, &p.share.splits
 	checksum := r.GetRaw(ledgerChecksumBytes)
 	isIntact := bytes.Equal(checksum, computeSplitChecksum(r.Bytes))
-	age := p.getWallClock() - r.GetVarint()
-	split := schedule.Split{EndedAt: p.now - time.Duration(age)*time.Millisecond}
+	age := p.env.GetWallClock() - r.GetVarint()
+	split := schedule.Split{EndedAt: p.env.Now - time.Duration(age)*time.Millisecond}
 	split.StartedAt, split.Share = split.EndedAt-r.GetDuration(), math.Float64frombits(r.GetUint64())
 	switch {
 	case h.last.Share != 0 && (!isIntact || h.last.EndedAt >= split.EndedAt):

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // loseNextRequests makes the fetchers of the next count requests unsubscribe before the response, and subscribe again after
@@ -11,11 +13,11 @@ import (
 func loseNextRequests(n *testNetwork, descriptor *Descriptor, count int) {
 	n.t.Helper()
 	respond, lostCount := n.respond, 0
-	n.respond = func(requested *Descriptor) FetchResult {
+	n.respond = func(requested *Descriptor) driver.FetchResult {
 		for _, tab := range n.listRunning() {
 			if len(tab.peer.fetcher.requests) > 0 && lostCount < count {
 				tab.call(func(now Time) { tab.peer.Unsubscribe(now, descriptor.ComputeID("test")) })
-				n.after(time.Second, func() { tab.subscribe(descriptor, SubscribeOptions{}) })
+				n.after(time.Second, func() { tab.subscribe(descriptor, driver.SubscribeOptions{}) })
 				lostCount++
 			}
 		}
@@ -39,7 +41,7 @@ func TestFeedContinuesAfterAHangAndLostRequests(t *testing.T) {
 				n.run(time.Minute)
 				recoveredAt, lastVersion := n.now+hangTime, n.getVersion(descriptor)
 				for _, tab := range n.tabs {
-					tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+					tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 						if n.now < recoveredAt {
 							return result, time.Minute
 						}
@@ -66,7 +68,7 @@ func TestFeedContinuesWhenItsWatchersRestartAfterAHang(t *testing.T) {
 			s, responseDelay := newSource(n), 700*time.Millisecond
 			restartTab := func(disk *testDisk) {
 				n.restartAll([]*testDisk{disk}, s.descriptor)
-				disk.tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) { return result, responseDelay }
+				disk.tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) { return result, responseDelay }
 			}
 			for _, disk := range disks {
 				restartTab(disk)
@@ -99,7 +101,7 @@ func TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang(t *testing.T) {
 			restartTabs := func() {
 				n.restartAll(disks, s.descriptor)
 				for _, disk := range disks {
-					disk.tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+					disk.tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 						result.AsOf = 0
 						return result, max(recoveredAt-n.now, 0)
 					}

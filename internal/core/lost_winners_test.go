@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -31,7 +32,7 @@ func checkCostOfUnresponsiveWinners(t *testing.T, timeout time.Duration) {
 		root := n.listRoots(id)[0]
 		root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
 		requestCounts, leaveCount := map[uint64]int{}, 0
-		n.respond = func(descriptor *Descriptor) FetchResult {
+		n.respond = func(descriptor *Descriptor) driver.FetchResult {
 			requestCounts[n.getVersion(descriptor)]++
 			for _, tab := range n.listRunning() {
 				if len(tab.peer.fetcher.requests) > 0 && leaveCount < 14 {
@@ -76,7 +77,7 @@ func TestWinnersThatCrashBeforeTheDueTimeDoNotDelayTheNextVersion(t *testing.T) 
 	if crashCount < 8 {
 		t.Fatalf("%d winners crashed, expected at least %d", crashCount, 8)
 	}
-	n.run(2*descriptor.Contract.Period + FreshnessBound - n.now)
+	n.run(2*descriptor.Contract.Period + driver.FreshnessBound - n.now)
 	for _, tab := range n.listRunning() {
 		if version := tab.values[id].Record.Version; tab != root && version != 3 {
 			t.Errorf("tab %d displays version %d, expected 3", tab.index, version)
@@ -121,7 +122,7 @@ func checkCostOfLostWinners(t *testing.T, duration time.Duration, stopTab func(*
 	root := n.listRoots(id)[0]
 	root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
 	requestCounts, crashCount := map[uint64]int{}, 0
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		requestCounts[n.getVersion(descriptor)]++
 		for _, tab := range n.listRunning() {
 			if len(tab.peer.fetcher.requests) > 0 && crashCount < 12 {
@@ -152,7 +153,7 @@ func TestFetchersThatCrashInARowBuyAStoppedVersionAtMostEightTimes(t *testing.T)
 		n.run(time.Minute)
 		s.stoppedAt = n.now
 		respond := n.respond
-		n.respond = func(descriptor *Descriptor) FetchResult {
+		n.respond = func(descriptor *Descriptor) driver.FetchResult {
 			for _, tab := range n.listRunning() {
 				tab.isStopped = len(tab.peer.fetcher.requests) > 0
 			}
@@ -172,11 +173,11 @@ func TestTimeoutsBetweenErrorsAreNotTakenForCrashedFetchers(t *testing.T) {
 		n.run(time.Minute)
 		recoveredAt, requestCount := n.now+3*time.Minute, 0
 		for _, tab := range n.tabs {
-			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				if requestCount++; n.now >= recoveredAt {
 					return result, 0
 				} else if requestCount%4 == 0 {
-					return FetchResult{Outcome: OutcomeFailed}, 0
+					return driver.FetchResult{Outcome: driver.OutcomeFailed}, 0
 				}
 				return result, time.Minute
 			}

@@ -9,12 +9,12 @@ import (
 
 // maintainTable releases spare links, seeks missing ones and updates the role.
 func (p *Peer) maintainTable() {
-	p.table.maintainAt = p.now + p.addJitter(10*time.Second)
+	p.table.maintainAt = p.env.Now + p.env.AddJitter(10*time.Second)
 	if p.join.joinedAt == 0 {
 		return
 	}
 	for _, r := range p.table.ListRouters() {
-		if r.IsAvoided && !r.Link.isAvoided(p.now) {
+		if r.IsAvoided && !r.Link.isAvoided(p.env.Now) {
 			p.rebuildRouters()
 			break
 		}
@@ -43,7 +43,7 @@ func (p *Peer) noteJoiningNeighbors() {
 		}
 	}
 	if count >= growingJoiningCount {
-		p.table.growingUntil = p.now + 2*p.getFindTimeout()
+		p.table.growingUntil = p.env.Now + 2*p.getFindTimeout()
 	}
 }
 
@@ -72,7 +72,7 @@ func (p *Peer) isUnwanted(l *link) bool {
 // mayBeSplit reports whether a spare link may be the last between two parts of the mesh: many links are silent, or one
 // has just fallen silent and the probes of the others are under way.
 func (p *Peer) mayBeSplit() bool {
-	return p.hasManySilentLinks() || slices.ContainsFunc(p.links.all, func(l *link) bool { return l.IsSilent() && p.now-l.GetWaitStart() < p.getFindTimeout() })
+	return p.hasManySilentLinks() || slices.ContainsFunc(p.links.all, func(l *link) bool { return l.IsSilent() && p.env.Now-l.GetWaitStart() < p.getFindTimeout() })
 }
 
 // hasManySilentLinks reports whether over a third of the links are silent.
@@ -121,7 +121,7 @@ func (p *Peer) releaseSpareLinks() {
 		if other := keepers[slot^1]; isKeeper && other != nil && (p.table.isFull || p.isUnwanted(l) || p.isUnwanted(other)) {
 			isKeeper = getRank(l) > getRank(other) || (getRank(l) == getRank(other) && l.id < other.id)
 		}
-		isSpare := !isKeeper && !isNear && !isRelay && p.now >= l.pinnedUntil && !p.isDataLink(l) && !p.isReplicaLink(l)
+		isSpare := !isKeeper && !isNear && !isRelay && p.env.Now >= l.pinnedUntil && !p.isDataLink(l) && !p.isReplicaLink(l)
 		if isSpare && l.isRemoteSpare && !keepsLinks {
 			released = append(released, l)
 		} else if isSpare != l.isSpare {

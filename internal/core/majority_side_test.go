@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -11,8 +12,8 @@ import (
 func watchBlindFeedsWithoutAsOf(n *testNetwork, feedCount int) []*stoppableSource {
 	s := newBatchedSource(n, countedContracts["blind"], feedCount)
 	s.hasClock = true
-	n.respond = func(descriptor *Descriptor) FetchResult {
-		result := s.buildResponse([]FetchItem{{Parameter: descriptor.Name}}).Items[0]
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
+		result := s.buildResponse([]driver.FetchItem{{Parameter: descriptor.Name}}).Items[0]
 		result.AsOf, result.Date = 0, testEpoch+n.now.Truncate(time.Second).Milliseconds()
 		return result
 	}
@@ -33,7 +34,7 @@ func (n *testNetwork) measureLongestStaleTime(tab *testTab, feeds []*stoppableSo
 	for range duration / step {
 		n.run(step)
 		for index, feed := range feeds {
-			if staleTimes[index] += step; tab.values[feed.descriptor.ComputeID("test")].Status == StatusLive {
+			if staleTimes[index] += step; tab.values[feed.descriptor.ComputeID("test")].Status == driver.StatusLive {
 				staleTimes[index] = 0
 			}
 			longest = max(longest, staleTimes[index])

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -58,13 +59,14 @@ type membership struct {
 	outbox *outgoingResult
 }
 
+// isConfirmedMember reports whether a holder has listed this peer on f's shortlist.
 func (f *feed) isConfirmedMember() bool { return f.membership != nil && f.membership.isConfirmed }
 
 // getMemberAddress returns the address under which the other members reach this one. A leaf's gateway is its router
 // farthest from the feed: the closest would be the root for all members, and its failure would cut them off from each other.
 func (p *Peer) getMemberAddress(f *feed) address {
 	if own := f.membership; own != nil && own.gateway != 0 && !p.isAddressOutdated(own.gateway) {
-		return address{Peer: p.id, Gateway: own.gateway}
+		return address{Peer: p.env.ID, Gateway: own.gateway}
 	}
 	return p.getAddress(^uint64(f.id))
 }
@@ -80,14 +82,14 @@ func (p *Peer) reviewMembership(f *feed) {
 		p.endMembership(f)
 	}
 	if own := f.membership; own != nil && own.gateway != 0 && p.isAddressOutdated(own.gateway) {
-		own.gateway, own.renewAt, own.actAt = 0, p.now, p.now
+		own.gateway, own.renewAt, own.actAt = 0, p.env.Now, p.env.Now
 	}
 	if isAlone && f.membership == nil {
 		e := p.openElection(f)
 		e.shortlist = election.Shortlist{}
 		p.startRound(f, e.round)
-		e.shortlist.Hear(address{Peer: p.id, Gateway: p.id}, p.now, p.now)
-		f.membership = &membership{isAlone: true, registration: registration{isConfirmed: true}, actAt: p.now, termEnd: never, renewAt: never}
+		e.shortlist.Hear(address{Peer: p.env.ID, Gateway: p.env.ID}, p.env.Now, p.env.Now)
+		f.membership = &membership{isAlone: true, registration: registration{isConfirmed: true}, actAt: p.env.Now, termEnd: never, renewAt: never}
 	}
 }
 
@@ -99,7 +101,7 @@ func (p *Peer) resign(f *feed) {
 	if !f.membership.isAlone && f.election.askedAt != 0 {
 		c := claim{kind: claimResign}
 		if q := f.membership.request; q != nil {
-			c.requestID, c.elapsed, c.tags = q.ledgerID, p.now-q.sentAt, q.batch.listTags()
+			c.requestID, c.elapsed, c.tags = q.ledgerID, p.env.Now-q.sentAt, q.batch.listTags()
 		}
 		p.broadcastClaim(f, c)
 	}
@@ -111,7 +113,7 @@ func (p *Peer) endMembership(f *feed) {
 	e := f.election
 	f.membership = nil
 	if e.isHolder {
-		e.shortlist.Remove(p.id, p.now, p.now)
+		e.shortlist.Remove(p.env.ID, p.env.Now, p.env.Now)
 		return
 	}
 	// The list would be out of date at the next registration. The ledger still holds.
@@ -122,7 +124,7 @@ func (p *Peer) endMembership(f *feed) {
 // suspendMembership makes a member that may have missed rounds catch up with the holders before it pays.
 func (p *Peer) suspendMembership(f *feed) {
 	if own := f.membership; own != nil && !own.isAlone {
-		own.registration, own.outbox, own.actAt = registration{askAt: p.now}, nil, p.now
+		own.registration, own.outbox, own.actAt = registration{askAt: p.env.Now}, nil, p.env.Now
 	}
 }
 
@@ -132,13 +134,13 @@ func (p *Peer) runMember(f *feed) {
 	own.actAt = p.resendResult(f)
 	// A wait that was counted in steps ends early if the step has shrunk since, as after a time of high latency.
 	step := p.getStep()
-	own.askAt, own.notBefore = min(own.askAt, p.now+registrationSteps*step), min(own.notBefore, p.now+max(registrationSteps*step, gatherDelay))
-	if step > tickInterval {
-		own.actAt = min(own.actAt, p.now+tickInterval)
+	own.askAt, own.notBefore = min(own.askAt, p.env.Now+registrationSteps*step), min(own.notBefore, p.env.Now+max(registrationSteps*step, gatherDelay))
+	if step > driver.TickInterval {
+		own.actAt = min(own.actAt, p.env.Now+driver.TickInterval)
 	}
 	switch {
 	case own.request != nil:
-		if p.now >= own.progressAt {
+		if p.env.Now >= own.progressAt {
 			p.announceRequest(f)
 		}
 		own.actAt = min(own.actAt, own.progressAt)
@@ -152,8 +154,8 @@ func (p *Peer) runMember(f *feed) {
 	case own.outbox == nil && p.shouldResign(f):
 		p.resign(f)
 	default:
-		if p.now >= own.renewAt {
-			f.election.askedAt = p.now
+		if p.env.Now >= own.renewAt {
+			f.election.askedAt = p.env.Now
 			p.broadcastClaim(f, claim{kind: claimJoin, hasRound: f.election.hasRound(), needsReply: true})
 		}
 		own.actAt = min(own.actAt, own.renewAt, p.runAttempt(f))
@@ -164,11 +166,11 @@ func (p *Peer) runMember(f *feed) {
 // noteMissingShare makes a member whose version is overdue during a split watch for the return of its share.
 func (p *Peer) noteMissingShare(f *feed) {
 	own, e := f.membership, f.election
-	if p.now < e.blockedUntil || e.ledger.HasRepeatedRequest() {
+	if p.env.Now < e.blockedUntil || e.ledger.HasRepeatedRequest() {
 		own.missingShare = max(own.missingShare, 1-p.getElectionShare(f))
 	}
 	if own.missingShare > share.Min {
-		own.actAt = min(own.actAt, p.now+tickInterval)
+		own.actAt = min(own.actAt, p.env.Now+driver.TickInterval)
 	}
 }
 
@@ -179,21 +181,21 @@ func (p *Peer) shouldResign(f *feed) bool {
 	switch {
 	case own.isAlone || len(members) == 0:
 		return false
-	case list.IsSurplus(p.id):
+	case list.IsSurplus(p.env.ID):
 		return true
-	case p.isOverloaded() && !list.IsFirst(p.id) && list.CountAvailable(p.now) > 1:
-		f.volunteerAt = max(f.volunteerAt, p.now+reregistrationDelay)
+	case p.isOverloaded() && !list.IsFirst(p.env.ID) && list.CountAvailable(p.env.Now) > 1:
+		f.volunteerAt = max(f.volunteerAt, p.env.Now+reregistrationDelay)
 		return true
 	case f.isGroup() && p.shouldLeaveGroup(f):
 		return true
 	case int(f.countWatchers()) <= len(members) && !f.isGroup():
 		return false
-	case p.now < f.volunteerAt:
+	case p.env.Now < f.volunteerAt:
 		return len(members) > 1
-	case f.countWatchers() >= popularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.id) && p.isPoorFetcher(f):
-		return p.now-own.confirmedAt > minMemberTerm
+	case f.countWatchers() >= popularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.env.ID) && p.isPoorFetcher(f):
+		return p.env.Now-own.confirmedAt > minMemberTerm
 	}
-	return p.now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.id
+	return p.env.Now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.env.ID
 }
 
 // isOverloaded reports whether the peer's uplink is congested while it is on many shortlists.
@@ -213,8 +215,8 @@ func (p *Peer) isOverloaded() bool {
 // runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
 func (p *Peer) runAttempt(f *feed) Time {
 	own, e := f.membership, f.election
-	if !e.shortlist.Hear(p.getMemberAddress(f), p.now, p.now) {
-		return p.now + tickInterval
+	if !e.shortlist.Hear(p.getMemberAddress(f), p.env.Now, p.env.Now) {
+		return p.env.Now + driver.TickInterval
 	}
 	if f.isGroup() {
 		p.adoptGroupLedger(f)
@@ -222,81 +224,81 @@ func (p *Peer) runAttempt(f *feed) Time {
 	}
 	p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
 	timing := p.getTiming(f)
-	rankedAttemptAt := e.shortlist.GetAttemptTime(p.id, timing)
+	rankedAttemptAt := e.shortlist.GetAttemptTime(p.env.ID, timing)
 	attemptAt := max(rankedAttemptAt, own.notBefore)
-	if !own.isAlone && !e.shortlist.IsRanked(p.id) && f.status == StatusLive && f.notice.dueAt != 0 {
+	if !own.isAlone && !e.shortlist.IsRanked(p.env.ID) && f.status == driver.StatusLive && f.notice.dueAt != 0 {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
-		attemptAt = max(attemptAt, min(f.notice.dueAt+election.UnrankedStepCount*timing.Step, f.notice.leaseAt+FreshnessBound))
+		attemptAt = max(attemptAt, min(f.notice.dueAt+election.UnrankedStepCount*timing.Step, f.notice.leaseAt+driver.FreshnessBound))
 	}
-	isLate := own.attemptAt == attemptAt && p.now-attemptAt > timing.Step
+	isLate := own.attemptAt == attemptAt && p.env.Now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
-	rankedAt := e.shortlist.GetEarliestAttemptTime(p.id, timing.Step)
+	rankedAt := e.shortlist.GetEarliestAttemptTime(p.env.ID, timing.Step)
 	gateway, probeAt := p.getUnheardGateway(own, timing), attemptAt-timing.Step*3/4
 	switch cooldownEnd := p.getCooldownEnd(f); {
-	case p.now < attemptAt && p.now < e.blockedUntil:
+	case p.env.Now < attemptAt && p.env.Now < e.blockedUntil:
 		return min(attemptAt, e.blockedUntil)
-	case p.now < probeAt && gateway != nil:
+	case p.env.Now < probeAt && gateway != nil:
 		return probeAt
-	case p.now < attemptAt:
+	case p.env.Now < attemptAt:
 		if gateway != nil {
 			p.probeLink(gateway)
 		}
 		return attemptAt
-	case cooldownEnd > p.now && own.deferredUntil > p.now:
+	case cooldownEnd > p.env.Now && own.deferredUntil > p.env.Now:
 		return min(cooldownEnd, own.deferredUntil)
-	case cooldownEnd > p.now:
+	case cooldownEnd > p.env.Now:
 		own.deferredUntil = cooldownEnd
-		e.shortlist.Defer(p.id, cooldownEnd, p.now)
-		p.broadcastClaim(f, claim{kind: claimDefer, duration: cooldownEnd - p.now})
-		if cooldownEnd-p.now >= capCooldown {
+		e.shortlist.Defer(p.env.ID, cooldownEnd, p.env.Now)
+		p.broadcastClaim(f, claim{kind: claimDefer, duration: cooldownEnd - p.env.Now})
+		if cooldownEnd-p.env.Now >= capCooldown {
 			f.volunteerAt = cooldownEnd
 		}
-		return p.now + time.Millisecond
+		return p.env.Now + time.Millisecond
 	case p.needsConfirmation(f):
 		// The wait is not a late timer.
 		own.attemptAt = 0
 		return p.awaitConfirmation(f)
-	case f.descriptor.Contract.Timing == record.TimingLongPoll && f.record.Compare(e.record) < 0 && p.now < attemptAt+timing.Step/2:
+	case f.descriptor.Contract.Timing == record.TimingLongPoll && f.record.Compare(e.record) < 0 && p.env.Now < attemptAt+timing.Step/2:
 		// The round's version is still on its way down the tree. A poll that does not name it would return it again.
-		return p.now + gatherDelay
+		return p.env.Now + gatherDelay
 	case isLate && !own.wasLate && !own.isAlone:
 		// The next member's announcement may be waiting behind this timer.
-		own.wasLate, own.notBefore = true, p.now+timing.Step
+		own.wasLate, own.notBefore = true, p.env.Now+timing.Step
 		return own.notBefore
 	case gateway != nil && gateway.GetWaitStart() != 0:
 		// The announcements of the members ahead may have been lost with the gateway.
-		own.hasRead, own.notBefore = true, p.now+3*timing.Step
+		own.hasRead, own.notBefore = true, p.env.Now+3*timing.Step
 		p.askHolders(f, claimRead, gateway.peer)
 		return own.notBefore
 	case p.isBehind(f) && !own.hasRead && !own.isAlone:
-		own.hasRead, own.notBefore = true, p.now+2*timing.Step
+		own.hasRead, own.notBefore = true, p.env.Now+2*timing.Step
 		p.askHolders(f, claimRead, 0)
 		return own.notBefore
 	case p.isBehindTree(f):
 		// The other members rank by the round that they have, so this one keeps its attempt if the next request is already due.
-		if p.restartFromTree(f); p.getTiming(f).StartAt > p.now || e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) {
-			return p.now + time.Millisecond
+		if p.restartFromTree(f); p.getTiming(f).StartAt > p.env.Now || e.ledger.IsNearVersionLimit(p.env.Now, &f.descriptor.Contract) {
+			return p.env.Now + time.Millisecond
 		}
 	}
 	var selected *batchRequest
 	if f.isGroup() {
 		if selected = p.selectBatch(f); selected == nil {
 			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), true
-			return p.now + max(timing.Step/2, gatherDelay)
+			return p.env.Now + max(timing.Step/2, gatherDelay)
 		}
-		if own.isIdle && !own.isAlone && !e.shortlist.IsFirst(p.id) {
+		if own.isIdle && !own.isAlone && !e.shortlist.IsFirst(p.env.ID) {
 			// The attempts of several members may have passed, and they must still be a step apart.
-			own.isIdle, e.blockedUntil = false, p.now
-			return p.now + time.Millisecond
+			own.isIdle, e.blockedUntil = false, p.env.Now
+			return p.env.Now + time.Millisecond
 		}
 	}
-	isNearLimit := e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.now, selected.share))
+	isNearLimit := e.ledger.IsNearVersionLimit(p.env.Now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.env.Now, selected.share))
 	// A split's side has a lower limit. A version's second request is exempt, because it is expected to find the next one.
-	isNearLimit = isNearLimit || (selected == nil && e.ledger.CountAnswers(p.now) >= max(p.getVersionLimit(f)-1, 2))
-	isNearLimit = isNearLimit || p.isNearRestoredLimit(f, selected) || (selected == nil && e.ledger.IsNearLostRequestLimit(p.now, &f.descriptor.Contract))
+	isNearLimit = isNearLimit || (selected == nil && e.ledger.CountAnswers(p.env.Now) >= max(p.getVersionLimit(f)-1, 2))
+	isNearLimit = isNearLimit || p.isNearRestoredLimit(f, selected) || (selected == nil && e.ledger.IsNearLostRequestLimit(p.env.Now, &f.descriptor.Contract))
 	if !own.isAlone && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
 		// Members with different lists, as after a split, can each rank first.
-		own.intentAt, own.notBefore = p.now, p.now+intentSteps*timing.Step
+		own.intentAt, own.notBefore = p.env.Now, p.env.Now+intentSteps*timing.Step
 		p.broadcastClaim(f, claim{kind: claimIntent})
 		p.askHolders(f, claimRead, 0)
 		return own.notBefore
@@ -322,15 +324,15 @@ func (p *Peer) getUnheardGateway(own *membership, timing election.Timing) *link 
 // isBehind reports whether there are signs of a later round than the member's.
 func (p *Peer) isBehind(f *feed) bool {
 	e, step := f.election, p.getStep()
-	if e.failure != StatusLive && !e.shortlist.IsFirst(p.id) {
+	if e.failure != driver.StatusLive && !e.shortlist.IsFirst(p.env.ID) {
 		// A failure sends no version down the tree, so a missed Retry-After has no other sign.
 		return true
 	}
-	if !e.shortlist.IsRanked(p.id) && p.now-e.repliedAt > 2*step {
+	if !e.shortlist.IsRanked(p.env.ID) && p.env.Now-e.repliedAt > 2*step {
 		// The fetchers may not know of this member.
 		return true
 	}
-	return e.pending != nil || f.lacksTable() || p.isBehindTree(f) || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.now+step)
+	return e.pending != nil || f.lacksTable() || p.isBehindTree(f) || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.env.Now+step)
 }
 
 // isBehindTree reports whether the tree has delivered a version, or answers with the same one, that the member's ledger lacks.
@@ -371,9 +373,9 @@ func (p *Peer) announceRequest(f *feed) {
 	if usual == 0 {
 		usual = firstResponseTime
 	}
-	elapsed := p.now - q.sentAt
+	elapsed := p.env.Now - q.sentAt
 	wait := max(usual*3/2, elapsed/2, p.getStep()/2)
-	own.progressAt = p.now + wait
+	own.progressAt = p.env.Now + wait
 	switch limit := lease.GetStallTime(usual); {
 	case q.isLongPoll && q.heartbeatAt != 0:
 		own.progressAt = never
@@ -385,7 +387,7 @@ func (p *Peer) announceRequest(f *feed) {
 		wait, own.progressAt = max(limit-elapsed, 0), never
 	}
 	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, share: p.getElectionShare(f), tags: q.batch.listTags()}
-	p.noteRequest(f, p.id, &c, p.now)
+	p.noteRequest(f, p.env.ID, &c, p.env.Now)
 	p.broadcastClaim(f, c)
 }
 
@@ -394,7 +396,7 @@ func (p *Peer) prepareToFetch(f *feed) {
 	e := f.election
 	p.preconnect(f)
 	holders := e.holders
-	if (f.countWatchers() < popularWeight || len(e.tops) > 0) && !f.isStarved(p.now) {
+	if (f.countWatchers() < popularWeight || len(e.tops) > 0) && !f.isStarved(p.env.Now) {
 		holders = holders[:min(1, len(holders))]
 	}
 	for _, holder := range holders {
@@ -410,18 +412,18 @@ func (p *Peer) pinLink(f *feed, to address, mayBeLeaf bool) {
 	if f.isGroup() {
 		limit = batch.GroupSize
 	}
-	if l == nil && to.Peer != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < limit &&
+	if l == nil && to.Peer != p.env.ID && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < limit &&
 		p.takeDialTokens(transport.UrgencyIdle) {
-		l = p.dial(to.Peer, p.newRouted(wire.MsgOffer, 0, nil).addressTo(to), offerTerms{reserve: 1, purpose: purposeSlot * purpose(compareBools(mayBeLeaf, false))})
+		l = p.dial(to.Peer, p.newRouted(wire.MsgOffer, 0, nil).addressTo(to), offerTerms{reserve: 1, purpose: purposeSlot * purpose(driver.CompareBools(mayBeLeaf, false))})
 	}
-	if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < limit) {
-		l.pinnedUntil = max(l.pinnedUntil, max(f.election.getDueTime(), p.now)+pinInterval)
+	if l != nil && (l.pinnedUntil > p.env.Now || l.setup != nil || p.countPinnedLinks() < limit) {
+		l.pinnedUntil = max(l.pinnedUntil, max(f.election.getDueTime(), p.env.Now)+pinInterval)
 	}
 }
 
 func (p *Peer) countPinnedLinks() (count int) {
 	for _, l := range p.links.all {
-		if l.pinnedUntil > p.now {
+		if l.pinnedUntil > p.env.Now {
 			count++
 		}
 	}

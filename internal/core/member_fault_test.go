@@ -7,15 +7,16 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
 )
 
 // refuseItems makes the tab's own checks refuse every item of its responses from firstIndex on.
 func (tab *testTab) refuseItems(firstIndex int) {
-	tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+	tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 		for index := firstIndex; index < len(result.Items); index++ {
-			result.Items[index] = FetchResult{Outcome: OutcomeFailed, ItemError: ItemErrorInvalid}
+			result.Items[index] = driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}
 		}
 		return result, 0
 	}
@@ -53,9 +54,9 @@ func TestItemThatEveryMemberRefusesFailsOnlyItsFeed(t *testing.T) {
 			n.subscribeLists(2, false)
 			n.run(time.Minute)
 			respond := n.respondToItem
-			n.respondToItem = func(parameter string) FetchResult {
+			n.respondToItem = func(parameter string) driver.FetchResult {
 				if parameter == "coin1" {
-					return FetchResult{Outcome: OutcomeFailed, ItemError: ItemErrorInvalid}
+					return driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}
 				}
 				return respond(parameter)
 			}
@@ -77,11 +78,11 @@ func TestFeedWhoseLastRoundHasRetiredSignersStartsAgain(t *testing.T) {
 		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
 	}
 	n.run(10 * time.Second)
-	watcher := n.addTab(Options{IsMobile: true})
+	watcher := n.addTab(driver.Options{IsMobile: true})
 	n.rotateOracle(descriptor, n.tabs)
 	n.run(5 * time.Second)
-	watcher.subscribe(descriptor, SubscribeOptions{})
-	if n.run(10 * time.Second); watcher.values[id].Record == nil || watcher.values[id].Status != StatusLive {
+	watcher.subscribe(descriptor, driver.SubscribeOptions{})
+	if n.run(10 * time.Second); watcher.values[id].Record == nil || watcher.values[id].Status != driver.StatusLive {
 		t.Errorf("the watcher shows %+v 10 s after its subscription, expected a live record", watcher.values[id])
 	}
 }
@@ -90,7 +91,7 @@ func TestFeedWhoseLastRoundHasRetiredSignersStartsAgain(t *testing.T) {
 func (n *testNetwork) rotateOracle(descriptor *Descriptor, tabs []*testTab) {
 	key, _ := hex.DecodeString(mockoracle.Generation(1).ListSigners()[descriptor.Proof.Scheme.Name].Keys[0])
 	for _, tab := range tabs {
-		tab.peer.options.Proofs.SetRotations([]proof.Rotation{{Source: descriptor.Source, Sets: []proof.SignerSet{{Threshold: 1, Keys: []string{string(key)}}}}})
+		tab.peer.env.Options.Proofs.SetRotations([]proof.Rotation{{Source: descriptor.Source, Sets: []proof.SignerSet{{Threshold: 1, Keys: []string{string(key)}}}}})
 	}
 	n.serveOracleOfGeneration(1, 0)
 }
@@ -102,9 +103,9 @@ func TestOftenInvalidItemLeavesItsGroupSeveralMembers(t *testing.T) {
 			n := newBatchNetwork(t, 5)
 			n.subscribeLists(2, false)
 			respond, count := n.respondToItem, seed
-			n.respondToItem = func(parameter string) FetchResult {
+			n.respondToItem = func(parameter string) driver.FetchResult {
 				if count++; parameter != "coin0" && parameter <= "coin2" && count%3 == 0 {
-					return FetchResult{Outcome: OutcomeFailed, ItemError: ItemErrorInvalid}
+					return driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}
 				}
 				return respond(parameter)
 			}

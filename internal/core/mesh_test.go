@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func (n *testNetwork) countRequests(duration time.Duration) int {
@@ -37,7 +39,7 @@ func TestEachUpdateIsBoughtOnce(t *testing.T) {
 }
 
 func TestEveryDeliveryKeepsFeedsLive(t *testing.T) {
-	for _, delivery := range []Delivery{DeliveryAnnouncePull, DeliveryStandingPull} {
+	for _, delivery := range []driver.Delivery{driver.DeliveryAnnouncePull, driver.DeliveryStandingPull} {
 		for _, tabCount := range []int{1, 30} {
 			t.Run(fmt.Sprint(delivery, tabCount), func(t *testing.T) {
 				n := newTestNetwork(t, 0)

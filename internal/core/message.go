@@ -16,8 +16,10 @@ type message struct {
 	record []byte
 }
 
+// size returns the length of the message's body in bytes.
 func (m message) size() int { return len(m.head) + len(m.record) }
 
+// newWriter returns a writer with the capacity for a short message.
 func newWriter() wire.Writer { return wire.Writer{Bytes: make([]byte, 0, 48)} }
 
 // dispatchMessage handles a complete message from a neighbor. Unknown types are

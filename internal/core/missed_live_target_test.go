@@ -1,6 +1,8 @@
 package core
 
-import "testing"
+import (
+	"testing"
+)
 
 // liveFloorsByTest lists the tests whose live-time target is expected to fail. Three had met it with over 1.5 requests per
 // update, and the others by counting every overtaken version. Each value is the fraction that the test still requires. See journal/excess.md.

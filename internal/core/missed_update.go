@@ -1,6 +1,8 @@
 package core
 
-import "github.com/fetchmesh/fetchmesh/internal/core/record"
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
 
 // Invariant: a ledger lists only the answers of its round's version. Every result carries its fetcher's record, so a peer that
 // has missed an update can learn of it from a heartbeat, a failure or a rejected response, none of which has found that version.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
@@ -15,14 +16,14 @@ type heldPollHost struct {
 	source *stoppableSource
 }
 
-func (h heldPollHost) Fetch(request FetchRequest) {
+func (h heldPollHost) Fetch(request driver.FetchRequest) {
 	n, version, delay := h.network, h.source.getVersion(), time.Duration(0)
 	if request.HasKnownVersion && request.KnownVersion == version {
 		delay = h.source.period - n.now%h.source.period
 	}
 	for at := schedule.HeartbeatInterval; at < delay; at += schedule.HeartbeatInterval {
 		h.callAfter(at, func(now Time) {
-			h.peer.HandleFetchResult(now, request.ID, FetchResult{Outcome: OutcomeUnchanged, IsHeartbeat: true, Version: version, AsOf: testEpoch + (n.now - testLatency).Milliseconds()})
+			h.peer.HandleFetchResult(now, request.ID, driver.FetchResult{Outcome: driver.OutcomeUnchanged, IsHeartbeat: true, Version: version, AsOf: testEpoch + (n.now - testLatency).Milliseconds()})
 		})
 	}
 	n.after(delay, func() { h.testTab.Fetch(request) })
@@ -41,7 +42,7 @@ func (s *stoppableSource) runWithCountCheck(t *testing.T, duration time.Duration
 				continue
 			}
 			version := f.election.record.Version
-			if count, expected := f.election.ledger.CountAnswers(tab.peer.now), len(s.requestTimes[version]); count > expected {
+			if count, expected := f.election.ledger.CountAnswers(tab.peer.env.Now), len(s.requestTimes[version]); count > expected {
 				t.Fatalf("tab %d counts %d answers for version %d at %v, expected at most %d", tab.index, count, version, n.now, expected)
 			}
 		}
@@ -55,12 +56,12 @@ func TestLongPollCountsNoEarlierVersionsWhileHoldersChange(t *testing.T) {
 			n := newSeededTestNetwork(t, seed, 2)
 			s := newStoppableSource(n, Contract{Timing: record.TimingLongPoll, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}, 10*time.Second)
 			for _, tab := range n.tabs {
-				tab.peer.host = heldPollHost{tab, s}
+				tab.peer.env.Host = heldPollHost{tab, s}
 			}
 			n.subscribeAll(s.descriptor)
 			for range 12 {
 				s.runWithCountCheck(t, 7*time.Second)
-				n.addTab(Options{})
+				n.addTab(driver.Options{})
 			}
 			if len(s.requestTimes) < 8 {
 				t.Errorf("%d versions were requested, expected at least 8", len(s.requestTimes))
@@ -72,12 +73,12 @@ func TestLongPollCountsNoEarlierVersionsWhileHoldersChange(t *testing.T) {
 // The holders are reset to a paused version with most of its requests used, as if they had received nothing since.
 func TestHolderThatMissedAnUpdateDoesNotAddItsRequestsToTheNextVersion(t *testing.T) {
 	t.Parallel()
-	for name, response := range map[string]FetchResult{"failure": {Outcome: OutcomeFailed}, "lagging": {Version: 19, Content: []byte("19")}} {
+	for name, response := range map[string]driver.FetchResult{"failure": {Outcome: driver.OutcomeFailed}, "lagging": {Version: 19, Content: []byte("19")}} {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNetwork(t, 6)
 			s := newStoppableSource(n, countedContracts["declared"], 4*time.Second)
 			watcher := n.tabs[0]
-			id := watcher.subscribe(s.descriptor, SubscribeOptions{})
+			id := watcher.subscribe(s.descriptor, driver.SubscribeOptions{})
 			n.run(time.Minute)
 			s.stoppedAt = n.now
 			n.run(2 * time.Minute)
@@ -93,7 +94,7 @@ func TestHolderThatMissedAnUpdateDoesNotAddItsRequestsToTheNextVersion(t *testin
 			s.stoppedAt = never
 			n.run(4 * time.Minute)
 			recoveredAt := n.now + 8*time.Second
-			watcher.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+			watcher.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				for e, state := range paused {
 					e.round, e.ledger = state.round, state.ledger
 				}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -93,14 +94,14 @@ func runWithMutatedMessages(t *testing.T, seed uint64) {
 		}
 		return descriptor
 	}
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		result := n.buildResponse(newTestDescriptor(descriptor.Name))
 		if !hasTimes && !descriptor.IsSigned() {
 			result.PublishedAt, result.AsOf = 0, 0
 		}
 		return result
 	}
-	n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+	n.respondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
 		for _, item := range items {
 			result.Items = append(result.Items, n.respond(describe(item.Parameter)))
 		}
@@ -108,7 +109,7 @@ func runWithMutatedMessages(t *testing.T, seed uint64) {
 	}
 	for _, tab := range n.tabs {
 		for _, name := range []string{"eth", "coin0", "coin1", "coin2", "coin3"} {
-			tab.subscribe(describe(name), SubscribeOptions{ResolveItem: describe})
+			tab.subscribe(describe(name), driver.SubscribeOptions{ResolveItem: describe})
 		}
 	}
 	n.onPacket = func(from, to *testTab, packet []byte) {
@@ -120,7 +121,7 @@ func runWithMutatedMessages(t *testing.T, seed uint64) {
 		body := mutateMessage(random, from, kind, packet[headerBytes:])
 		n.after(testLatency/2, func() {
 			to.runAction(func(p *Peer) {
-				if l := p.links.getByPeer(from.peer.id); l != nil {
+				if l := p.links.getByPeer(from.peer.env.ID); l != nil {
 					p.dispatchMessage(l, kind, body)
 				}
 			})
@@ -157,7 +158,7 @@ func FuzzTable(f *testing.F) {
 	}
 	n.run(20 * time.Second)
 	var w wire.Writer
-	group, now := batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel), n.tabs[0].peer.now
+	group, now := batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel), n.tabs[0].peer.env.Now
 	n.tabs[0].peer.feeds.getPublic(group.ComputeID("test")).getTable().Encode(&w, now)
 	for seed := range uint64(300) {
 		f.Add(mutateBytes(rand.New(rand.NewPCG(seed, 4)), w.Bytes))

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // newMixedNATNetwork starts one tab a second for each letter of kinds: p has a public address,
@@ -16,7 +18,7 @@ func newMixedNATNetwork(t *testing.T, seed uint64, kinds string, descriptor *Des
 		return pair == "ss" || pair == "sn" || pair == "ns"
 	}
 	for range kinds {
-		n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+		n.addTab(driver.Options{}).subscribe(descriptor, driver.SubscribeOptions{})
 		if n.run(time.Second); len(n.tabs) == 1 {
 			n.run(3 * time.Second)
 		}
@@ -49,12 +51,12 @@ func TestATabWithOneReachableRouterStaysLiveAndLinksToItsNearest(t *testing.T) {
 	for seed := range uint64(5) {
 		n := newSeededTestNetwork(t, seed, 40)
 		// The tab can reach only the router farthest from it, which its nearest routers have little reason to link to.
-		tab := n.addTab(Options{})
+		tab := n.addTab(driver.Options{})
 		descriptors := []*Descriptor{newTestDescriptor("eth"), newTestDescriptor("btc"), newTestDescriptor("sol")}
 		for _, descriptor := range descriptors {
 			n.subscribeAll(descriptor)
 		}
-		byDistance := n.listClosestTabs(FeedID(tab.peer.id))
+		byDistance := n.listClosestTabs(FeedID(tab.peer.env.ID))
 		byDistance = slices.DeleteFunc(byDistance, func(other *testTab) bool { return other == tab })
 		reachable := slices.DeleteFunc(slices.Clone(byDistance), func(other *testTab) bool { return !other.isOnTracker })
 		relay := reachable[len(reachable)-1]
@@ -69,8 +71,8 @@ func TestATabWithOneReachableRouterStaysLiveAndLinksToItsNearest(t *testing.T) {
 				n.requireLive([]*testTab{tab}, descriptor)
 			}
 		}
-		for _, near := range byDistance[:HolderCount] {
-			if near.peer.links.getUsable(tab.peer.id) == nil {
+		for _, near := range byDistance[:driver.HolderCount] {
+			if near.peer.links.getUsable(tab.peer.env.ID) == nil {
 				t.Errorf("seed %d: tab %d has no link to the tab, of which it is one of the nearest routers", seed, near.index)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -30,11 +31,15 @@ type testEvent struct {
 type testQueue []testEvent
 
 func (q testQueue) Len() int { return len(q) }
+
 func (q testQueue) Less(i, j int) bool {
 	return q[i].at < q[j].at || (q[i].at == q[j].at && q[i].order < q[j].order)
 }
+
 func (q testQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *testQueue) Push(x any)   { *q = append(*q, x.(testEvent)) }
+
+func (q *testQueue) Push(x any) { *q = append(*q, x.(testEvent)) }
+
 func (q *testQueue) Pop() any {
 	last := (*q)[len(*q)-1]
 	*q = (*q)[:len(*q)-1]
@@ -49,15 +54,15 @@ type testNetwork struct {
 	queue      testQueue
 	eventCount int
 	random     *rand.Rand
-	config     Config
+	config     driver.Config
 	loss       float64
 	extraDelay time.Duration // Added to the latency of each packet between tabs.
 	tabs       []*testTab
 	// isCut drops the packets from one tab to another.
 	isCut          func(from, to *testTab) bool
 	onPacket       func(from, to *testTab, packet []byte)
-	respond        func(descriptor *Descriptor) FetchResult
-	respondToBatch func(items []FetchItem) FetchResult
+	respond        func(descriptor *Descriptor) driver.FetchResult
+	respondToBatch func(items []driver.FetchItem) driver.FetchResult
 	requestTimes   []Time
 	contentBytes   int
 	isTrackerDown  bool
@@ -72,7 +77,7 @@ type testNetwork struct {
 
 type testEnd struct {
 	tab  *testTab
-	link LinkID
+	link driver.LinkID
 }
 
 type testTab struct {
@@ -89,13 +94,13 @@ type testTab struct {
 	hasDeadTrackerSocket bool
 	// isCutFromTracker makes the tab's connections to the tracker time out.
 	isCutFromTracker bool
-	remotes          map[LinkID]testEnd
+	remotes          map[driver.LinkID]testEnd
 	descriptors      map[FeedID]*Descriptor
-	values           map[FeedID]Value
-	gets             map[RequestID]*Record
-	events           []Event
+	values           map[FeedID]driver.Value
+	gets             map[driver.RequestID]*Record
+	events           []driver.Event
 	// alterResponse replaces and delays the provider's responses to this tab.
-	alterResponse func(FetchResult) (FetchResult, time.Duration)
+	alterResponse func(driver.FetchResult) (driver.FetchResult, time.Duration)
 }
 
 func newTestNetwork(t testing.TB, tabCount int) *testNetwork {
@@ -103,7 +108,7 @@ func newTestNetwork(t testing.TB, tabCount int) *testNetwork {
 }
 
 func newSeededTestNetwork(t testing.TB, seed uint64, tabCount int) *testNetwork {
-	n := &testNetwork{t: t, random: rand.New(rand.NewPCG(seed, 2)), config: DefaultConfig(), loss: 0.02, contentBytes: 300}
+	n := &testNetwork{t: t, random: rand.New(rand.NewPCG(seed, 2)), config: driver.DefaultConfig(), loss: 0.02, contentBytes: 300}
 	n.respond, n.effects = n.buildResponse, startEffectDigest(t)
 	n.grow(tabCount)
 	return n
@@ -111,16 +116,16 @@ func newSeededTestNetwork(t testing.TB, seed uint64, tabCount int) *testNetwork 
 
 func (n *testNetwork) grow(tabCount int) {
 	for range tabCount {
-		n.addTab(Options{})
+		n.addTab(driver.Options{})
 		n.run(max(3*time.Second/time.Duration(len(n.tabs)), 50*time.Millisecond))
 	}
 	n.run(15 * time.Second)
 }
 
-func (n *testNetwork) addTab(options Options) *testTab {
+func (n *testNetwork) addTab(options driver.Options) *testTab {
 	tab := &testTab{
 		network: n, index: len(n.tabs), origin: n.now - time.Duration(n.random.Int64N(int64(time.Hour))),
-		remotes: map[LinkID]testEnd{}, descriptors: map[FeedID]*Descriptor{}, values: map[FeedID]Value{}, gets: map[RequestID]*Record{},
+		remotes: map[driver.LinkID]testEnd{}, descriptors: map[FeedID]*Descriptor{}, values: map[FeedID]driver.Value{}, gets: map[driver.RequestID]*Record{},
 	}
 	options.Config, options.Namespace, options.WallClock = n.config, "test", time.UnixMilli(testEpoch).Add(n.now)
 	binary.BigEndian.PutUint64(options.Seed[:], n.random.Uint64())
@@ -128,7 +133,7 @@ func (n *testNetwork) addTab(options Options) *testTab {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	tab.peer, peer.isVolatile = peer, peer.isVolatile && n.hasVolatileTabs
+	tab.peer, peer.env.IsVolatile = peer, peer.env.IsVolatile && n.hasVolatileTabs
 	n.tabs = append(n.tabs, tab)
 	tab.call(peer.HandleTimer)
 	return tab
@@ -155,7 +160,7 @@ func (tab *testTab) call(handle func(now Time)) {
 		return
 	}
 	handle(n.now - tab.origin)
-	if wakeAt := tab.peer.NextDeadline() + tab.origin; !tab.peer.isClosed && (tab.wakeAt <= n.now || wakeAt < tab.wakeAt) {
+	if wakeAt := tab.peer.NextDeadline() + tab.origin; !tab.peer.env.IsClosed && (tab.wakeAt <= n.now || wakeAt < tab.wakeAt) {
 		tab.wakeAt = wakeAt
 		n.after(wakeAt-n.now, func() {
 			if tab.wakeAt == wakeAt {
@@ -180,12 +185,12 @@ func (n *testNetwork) getVersion(descriptor *Descriptor) uint64 {
 	return uint64(n.now/descriptor.Contract.Period) + 1
 }
 
-func (n *testNetwork) buildResponse(descriptor *Descriptor) FetchResult {
+func (n *testNetwork) buildResponse(descriptor *Descriptor) driver.FetchResult {
 	return n.signResponse(descriptor, n.getVersion(descriptor), n.now.Truncate(descriptor.Contract.Period))
 }
 
-func (n *testNetwork) signResponse(descriptor *Descriptor, version uint64, publishedAt Time) FetchResult {
-	result := FetchResult{
+func (n *testNetwork) signResponse(descriptor *Descriptor, version uint64, publishedAt Time) driver.FetchResult {
+	result := driver.FetchResult{
 		Version: version, Content: fmt.Appendf(nil, "%s %0*d", descriptor.Name, n.contentBytes, version),
 		PublishedAt: testEpoch + publishedAt.Milliseconds(), AsOf: testEpoch + n.now.Milliseconds(),
 	}
@@ -194,7 +199,7 @@ func (n *testNetwork) signResponse(descriptor *Descriptor, version uint64, publi
 	return result
 }
 
-func (tab *testTab) subscribe(descriptor *Descriptor, options SubscribeOptions) FeedID {
+func (tab *testTab) subscribe(descriptor *Descriptor, options driver.SubscribeOptions) FeedID {
 	id := descriptor.ComputeID("test")
 	tab.descriptors[id] = descriptor
 	tab.call(func(now Time) {
@@ -211,7 +216,7 @@ func (n *testNetwork) listRunning() []*testTab {
 
 func (n *testNetwork) subscribeAll(descriptor *Descriptor) (id FeedID) {
 	for _, tab := range n.listRunning() {
-		id = tab.subscribe(descriptor, SubscribeOptions{})
+		id = tab.subscribe(descriptor, driver.SubscribeOptions{})
 	}
 	return id
 }
@@ -221,17 +226,17 @@ func (n *testNetwork) requireLive(tabs []*testTab, descriptor *Descriptor) {
 	n.t.Helper()
 	for _, tab := range tabs {
 		value := tab.values[descriptor.ComputeID("test")]
-		if value.Record == nil || value.Status != StatusLive || value.Record.Version+1 < n.getVersion(descriptor) {
+		if value.Record == nil || value.Status != driver.StatusLive || value.Record.Version+1 < n.getVersion(descriptor) {
 			n.t.Fatalf("tab %d shows %+v at %v, expected live version %d", tab.index, value, n.now, n.getVersion(descriptor))
 		}
 	}
 }
 
-func (tab *testTab) Send(link LinkID, packet []byte) {
+func (tab *testTab) Send(link driver.LinkID, packet []byte) {
 	tab.addEffect('S', packet, uint64(link))
 	n, remote := tab.network, tab.remotes[link]
-	if len(packet) > MaxPacketBytes {
-		n.t.Fatalf("packet has %d bytes, expected at most %d", len(packet), MaxPacketBytes)
+	if len(packet) > driver.MaxPacketBytes {
+		n.t.Fatalf("packet has %d bytes, expected at most %d", len(packet), driver.MaxPacketBytes)
 	}
 	if remote.tab == nil || n.random.Float64() < n.loss || (n.isCut != nil && n.isCut(tab, remote.tab)) {
 		return
@@ -244,7 +249,7 @@ func (tab *testTab) Send(link LinkID, packet []byte) {
 	remote.tab.callAfter(delay, func(now Time) { remote.tab.peer.HandlePacket(now, remote.link, packet) })
 }
 
-func (tab *testTab) describe(link LinkID) {
+func (tab *testTab) describe(link driver.LinkID) {
 	description := binary.BigEndian.AppendUint64(nil, uint64(tab.index)<<32|uint64(link))
 	tab.callAfter(time.Millisecond, func(now Time) { tab.peer.HandleDescription(now, link, description) })
 }
@@ -253,13 +258,14 @@ func (n *testNetwork) parseDescription(description []byte) testEnd {
 	if len(description) != 8 || int(binary.BigEndian.Uint32(description)) >= len(n.tabs) {
 		return testEnd{}
 	}
-	return testEnd{n.tabs[binary.BigEndian.Uint32(description)], LinkID(binary.BigEndian.Uint32(description[4:]))}
+	return testEnd{n.tabs[binary.BigEndian.Uint32(description)], driver.LinkID(binary.BigEndian.Uint32(description[4:]))}
 }
 
-func (tab *testTab) CreateOffer(link LinkID)           { tab.describe(link) }
-func (tab *testTab) AcceptOffer(link LinkID, _ []byte) { tab.describe(link) }
+func (tab *testTab) CreateOffer(link driver.LinkID) { tab.describe(link) }
 
-func (tab *testTab) AcceptAnswer(link LinkID, answer []byte) {
+func (tab *testTab) AcceptOffer(link driver.LinkID, _ []byte) { tab.describe(link) }
+
+func (tab *testTab) AcceptAnswer(link driver.LinkID, answer []byte) {
 	n := tab.network
 	remote := n.parseDescription(answer)
 	if remote.tab == nil || remote.tab.isStopped || (n.isCut != nil && n.isCut(tab, remote.tab)) {
@@ -271,7 +277,7 @@ func (tab *testTab) AcceptAnswer(link LinkID, answer []byte) {
 	}
 }
 
-func (tab *testTab) CloseLink(link LinkID) { delete(tab.remotes, link) }
+func (tab *testTab) CloseLink(link driver.LinkID) { delete(tab.remotes, link) }
 
 func (tab *testTab) ConnectTracker() {
 	if !tab.network.isTrackerDown && !tab.isCutFromTracker {
@@ -281,7 +287,7 @@ func (tab *testTab) ConnectTracker() {
 
 func (tab *testTab) DisconnectTracker() { tab.isOnTracker, tab.hasDeadTrackerSocket = false, false }
 
-func (tab *testTab) AnnounceToTracker(offers []Signal) {
+func (tab *testTab) AnnounceToTracker(offers []driver.Signal) {
 	n := tab.network
 	if n.isTrackerDown || tab.hasDeadTrackerSocket {
 		return
@@ -292,31 +298,32 @@ func (tab *testTab) AnnounceToTracker(offers []Signal) {
 	tab.isOnTracker = true
 	tab.callAfter(2*testLatency, func(now Time) { tab.peer.HandleTrackerCount(now, len(others)+1) })
 	for index, position := range n.random.Perm(len(others))[:min(len(others), len(offers))] {
-		offer, other := Signal{tab.peer.id, offers[index].OfferID, slices.Clone(offers[index].Payload)}, others[position]
+		offer, other := driver.Signal{Peer: tab.peer.env.ID, OfferID: offers[index].OfferID, Payload: slices.Clone(offers[index].Payload)}, others[position]
 		other.callAfter(2*testLatency, func(now Time) { other.peer.HandleTrackerOffer(now, offer) })
 	}
 }
 
-func (tab *testTab) AnswerThroughTracker(answer Signal) {
+func (tab *testTab) AnswerThroughTracker(answer driver.Signal) {
 	for _, other := range tab.network.tabs {
-		if other.peer.id == answer.Peer {
-			signal := Signal{tab.peer.id, answer.OfferID, slices.Clone(answer.Payload)}
+		if other.peer.env.ID == answer.Peer {
+			signal := driver.Signal{Peer: tab.peer.env.ID, OfferID: answer.OfferID, Payload: slices.Clone(answer.Payload)}
 			other.callAfter(2*testLatency, func(now Time) { other.peer.HandleTrackerAnswer(now, signal) })
 		}
 	}
 }
 
-func (tab *testTab) Preconnect(FeedID)     {}
-func (tab *testTab) CancelFetch(RequestID) {}
+func (tab *testTab) Preconnect(FeedID) {}
 
-func (n *testNetwork) respondTo(tab *testTab, request FetchRequest) FetchResult {
+func (tab *testTab) CancelFetch(driver.RequestID) {}
+
+func (n *testNetwork) respondTo(tab *testTab, request driver.FetchRequest) driver.FetchResult {
 	if request.Items != nil {
 		return n.respondToBatch(request.Items)
 	}
 	return n.respond(tab.descriptors[request.Feed])
 }
 
-func (tab *testTab) Fetch(request FetchRequest) {
+func (tab *testTab) Fetch(request driver.FetchRequest) {
 	tab.addEffect('F', nil, uint64(request.Feed), request.KnownVersion, uint64(len(request.Items)))
 	n := tab.network
 	n.after(testLatency, func() {
@@ -330,7 +337,7 @@ func (tab *testTab) Fetch(request FetchRequest) {
 }
 
 // Display checks the integrity promise in every test.
-func (tab *testTab) Display(value Value) {
+func (tab *testTab) Display(value driver.Value) {
 	tab.addEffect('D', value.Record.Encoded, uint64(value.Feed), value.Epoch, uint64(value.Status), uint64(value.Origin))
 	if previous := tab.values[value.Feed]; previous.Record != nil {
 		expectedEpoch := previous.Epoch
@@ -349,12 +356,13 @@ func (tab *testTab) Display(value Value) {
 	tab.values[value.Feed] = value
 }
 
-func (tab *testTab) SetStatus(feed FeedID, status Status) {
+func (tab *testTab) SetStatus(feed FeedID, status driver.Status) {
 	tab.addEffect('T', nil, uint64(feed), uint64(status))
 	value := tab.values[feed]
 	value.Status = status
 	tab.values[feed] = value
 }
 
-func (tab *testTab) CompleteGet(request RequestID, record *Record) { tab.gets[request] = record }
-func (tab *testTab) ReportEvent(event Event)                       { tab.events = append(tab.events, event) }
+func (tab *testTab) CompleteGet(request driver.RequestID, record *Record) { tab.gets[request] = record }
+
+func (tab *testTab) ReportEvent(event driver.Event) { tab.events = append(tab.events, event) }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
@@ -18,7 +19,7 @@ func TestWaitOfNewRootsCountsFromEachSplit(t *testing.T) {
 		t.Helper()
 		for _, tab := range n.tabs {
 			p := tab.peer
-			if isWaiting := p.mayHaveCompetingRoot(&feed{id: FeedID(p.id), root: &rootState{startedAt: p.now}}); isWaiting != expected {
+			if isWaiting := p.mayHaveCompetingRoot(&feed{id: FeedID(p.env.ID), root: &rootState{startedAt: p.env.Now}}); isWaiting != expected {
 				t.Fatalf("mayHaveCompetingRoot is %t for tab %d with a share of %.2f at %v, expected %t", isWaiting, tab.index, p.getShare(), n.now, expected)
 			}
 		}
@@ -51,15 +52,15 @@ func TestExhaustedLedgerOfAReplacedVersionDoesNotStopAFeed(t *testing.T) {
 	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.membership != nil }) {
 		tab.isStopped = true
 		// No holder has a link to these ids, so only a timeout removes them.
-		names = append(names, election.Member{Address: address{Peer: tab.peer.id + 2, Gateway: tab.peer.id}, IsRanked: true})
+		names = append(names, election.Member{Address: address{Peer: tab.peer.env.ID + 2, Gateway: tab.peer.env.ID}, IsRanked: true})
 	}
 	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.election != nil }) {
 		p, e := tab.peer, tab.peer.feeds.get(id).election
 		e.record, e.ledger, e.shortlist = outdated, schedule.Ledger{}, election.Shortlist{}
 		p.startRound(p.feeds.get(id), e.round)
-		e.shortlist.Merge(names, false, p.now)
+		e.shortlist.Merge(names, false, p.env.Now)
 		for index := range uint32(schedule.MaxRequestsPerVersion) {
-			e.ledger.Settle(index+1, p.now-20*time.Second, schedule.Answer{Kind: min(schedule.AnswerNew+schedule.AnswerKind(index), schedule.AnswerSame), UpdateCount: 1})
+			e.ledger.Settle(index+1, p.env.Now-20*time.Second, schedule.Answer{Kind: min(schedule.AnswerNew+schedule.AnswerKind(index), schedule.AnswerSame), UpdateCount: 1})
 		}
 	}
 	n.run(20 * time.Second)
@@ -69,7 +70,7 @@ func TestExhaustedLedgerOfAReplacedVersionDoesNotStopAFeed(t *testing.T) {
 func TestLeafLearnsOfASmallRiseThatAllowsAnotherRequest(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 12)
-	leaf := n.addTab(Options{IsMobile: true})
+	leaf := n.addTab(driver.Options{IsMobile: true})
 	n.run(20 * time.Second)
 	n.stopTracker()
 	n.loss = 0
@@ -78,7 +79,7 @@ func TestLeafLearnsOfASmallRiseThatAllowsAnotherRequest(t *testing.T) {
 			tab.call(func(now Time) {
 				p := tab.peer
 				p.beginCall(now)
-				p.share.account.Inherit(p.now, share.State{Grant: 1, Deficit: deficit}, share.Limit{})
+				p.share.account.Inherit(p.env.Now, share.State{Grant: 1, Deficit: deficit}, share.Limit{})
 				p.announceShare()
 				p.finishCall()
 			})
@@ -97,16 +98,16 @@ func TestReplyPostponesADueRequestOnceForMissedFailures(t *testing.T) {
 	f := p.feeds.get(id)
 	e := f.election
 	e.failures.Add(election.Failure{Device: 1, IsProven: true})
-	e.answeredAt = p.now
-	e.plan.SetDueTime(p.now)
-	reply, expected := roundReply{hasState: true, hasRound: true, round: e.round}, p.now+5*time.Second
-	reply.round.failure = StatusProviderFailed
+	e.answeredAt = p.env.Now
+	e.plan.SetDueTime(p.env.Now)
+	reply, expected := roundReply{hasState: true, hasRound: true, round: e.round}, p.env.Now+5*time.Second
+	reply.round.failure = driver.StatusProviderFailed
 	for index := range 2 {
-		reply.round.plan.SetDueTime(p.now + 5*time.Second)
+		reply.round.plan.SetDueTime(p.env.Now + 5*time.Second)
 		if p.mergeReply(f, &reply); e.getDueTime() != expected {
 			t.Fatalf("the due time after reply %d differs by %v from that of the first, expected 0", index+1, e.getDueTime()-expected)
 		}
-		p.now = expected
+		p.env.Now = expected
 	}
 }
 
@@ -116,7 +117,7 @@ func TestCountOfAQuietVersionOutlastsAllItsLedgers(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(20*time.Second - n.now%descriptor.Contract.Period)
 	version, publishedAt, requestCount := n.getVersion(descriptor), n.now, 0
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		requestCount++
 		return n.signResponse(descriptor, version, publishedAt)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -38,7 +39,7 @@ func TestWrongHintWithoutMaxIntervalMakesNoMarkLate(t *testing.T) {
 		// One version is 16 s late, which makes the longest recent interval 36 s. Its hint is wrong, and the next version follows after 4 s.
 		"after a long interval": {
 			contract: contract, interval: 20 * time.Second, fields: "pan", getDelay: during(time.Second, 16*time.Second),
-			editResult: func(elapsed time.Duration, result *FetchResult) {
+			editResult: func(elapsed time.Duration, result *driver.FetchResult) {
 				result.NextAt += during(4*time.Second, time.Hour)(elapsed - 16*time.Second).Milliseconds()
 			},
 		},

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -11,15 +12,15 @@ import (
 // requireVersionAfterRetention requires that Get returns the content of run 2 for version. The holders have the entries of run 2, and one more tab those of run 1.
 func (s *orderedSource) requireVersionAfterRetention(version uint64, buildEntries func(run uint64) []store.Entry) {
 	n := s.network
-	for range HolderCount + 1 {
-		(&testDisk{entries: map[store.Key][]byte{}}).start(n, Options{})
+	for range driver.HolderCount + 1 {
+		(&testDisk{entries: map[store.Key][]byte{}}).start(n, driver.Options{})
 	}
 	n.run(10 * time.Second)
 	tabs := n.listClosestTabs(s.id)
-	for _, tab := range tabs[:HolderCount] {
+	for _, tab := range tabs[:driver.HolderCount] {
 		getDisk(tab).restoreEntries(buildEntries(2))
 	}
-	getDisk(tabs[HolderCount]).restoreEntries(buildEntries(1))
+	getDisk(tabs[driver.HolderCount]).restoreEntries(buildEntries(1))
 	n.run(2 * (n.config.Retention + retentionSlack))
 	s.requireRetrievedContent(version, "run 2")
 }

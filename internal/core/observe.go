@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -16,7 +17,7 @@ import (
 type observation struct {
 	// id is different for each heartbeat of the request that requestID names in the ledger.
 	id, requestID uint32
-	outcome       Outcome
+	outcome       driver.Outcome
 	isHeartbeat   bool
 	// verdict is set unless the request failed; a group's is VerdictHeld if some feed's is.
 	// evidence includes the response; it travels as part of the round.
@@ -43,13 +44,14 @@ type observation struct {
 	batch   batchObservation
 }
 
-func (o *observation) hasFailed() bool { return o.outcome > OutcomeUnchanged }
+func (o *observation) hasFailed() bool { return o.outcome > driver.OutcomeUnchanged }
 
 // getFailureStatus requires hasFailed.
-func (o *observation) getFailureStatus() Status {
-	return [...]Status{StatusProviderThrottled, StatusProviderFailed, StatusProviderRejected}[o.outcome-OutcomeThrottled]
+func (o *observation) getFailureStatus() driver.Status {
+	return [...]driver.Status{driver.StatusProviderThrottled, driver.StatusProviderFailed, driver.StatusProviderRejected}[o.outcome-driver.OutcomeThrottled]
 }
 
+// encode appends the observation to w.
 func (o *observation) encode(w *wire.Writer, stamp Time) {
 	w.PutUint32(o.id)
 	w.PutUint32(o.requestID)
@@ -70,8 +72,9 @@ func (o *observation) encode(w *wire.Writer, stamp Time) {
 // getPastTime reads a time that is written as its age at stamp. It is never zero, which means that there is none.
 func getPastTime(r *wire.Reader, stamp Time) Time { return max(stamp-max(r.GetDuration(), 0), 1) }
 
+// decodeObservation reads what Encode has written.
 func decodeObservation(r *wire.Reader, stamp Time) observation {
-	o := observation{id: r.GetUint32(), requestID: r.GetUint32(), outcome: Outcome(r.GetByte())}
+	o := observation{id: r.GetUint32(), requestID: r.GetUint32(), outcome: driver.Outcome(r.GetByte())}
 	o.verdict = min(record.Verdict(r.GetByte()), record.VerdictHeld)
 	var hasExtraRequests bool
 	if r.GetFlags(&o.isHeartbeat, &o.hasTimedOut, &hasExtraRequests); hasExtraRequests {
@@ -81,12 +84,12 @@ func decodeObservation(r *wire.Reader, stamp Time) observation {
 		*t = getPastTime(r, stamp)
 	}
 	o.retryAfter, o.lead = max(r.GetDuration(), 0), min(max(r.GetDuration(), 0), time.Second)
-	o.responseTime = min(max(r.GetDuration(), 0), requestTimeout)
+	o.responseTime = min(max(r.GetDuration(), 0), driver.RequestTimeout)
 	o.input.decode(r)
 	if o.hasFailed() {
 		o.failure = election.DecodeFailure(r)
 	}
-	if o.outcome > OutcomeRejected {
+	if o.outcome > driver.OutcomeRejected {
 		r.Fail()
 	}
 	return o
@@ -106,7 +109,7 @@ type round struct {
 	lead     time.Duration
 	failures election.FailureLog
 	// failure is the status that the feed's last failure gives it, or StatusLive.
-	failure   Status
+	failure   driver.Status
 	isPolling bool // A long poll is open.
 	// digest stands for the last versions of a group's feeds. It is zero for any other feed.
 	digest uint64
@@ -123,6 +126,7 @@ func (r *round) getSeed(id FeedID) election.Seed {
 // getDueTime returns when the next request should reach the provider.
 func (r *round) getDueTime() Time { return r.plan.GetDueTime() }
 
+// encode appends the round to w.
 func (r *round) encode(w *wire.Writer, stamp Time) {
 	r.plan.Encode(w, stamp)
 	r.evidence.Encode(w, stamp)
@@ -136,12 +140,13 @@ func (r *round) encode(w *wire.Writer, stamp Time) {
 	}
 }
 
+// decode reads what Encode has written.
 func (r *round) decode(source *wire.Reader, stamp Time, uncertainty time.Duration) {
 	r.plan.Decode(source, stamp)
 	r.evidence.Decode(source, stamp)
 	r.evidence.Widen(uncertainty)
 	r.answeredAt = getPastTime(source, stamp)
-	r.responseTime = min(max(source.GetDuration(), 0), requestTimeout)
+	r.responseTime = min(max(source.GetDuration(), 0), driver.RequestTimeout)
 	r.lead = min(max(source.GetDuration(), 0), time.Second)
 	r.failures.Decode(source)
 	r.failure = getFailure(source)
@@ -159,7 +164,7 @@ func (r *round) buildNotice(contract *Contract) (notice, bool) {
 	}
 	n.checkSpan = max(r.evidence.History.GetGeneratedBefore()-n.checkedAt, 0)
 	n.recordAge = r.evidence.History.GetRecordAge(contract, r.record, n.checkedAt)
-	if contract.Timing == record.TimingLongPoll && !r.isPolling && r.failure == StatusLive {
+	if contract.Timing == record.TimingLongPoll && !r.isPolling && r.failure == driver.StatusLive {
 		// The next request is held until its first heartbeat.
 		n.dueAt += schedule.HeartbeatInterval
 	}
@@ -169,15 +174,15 @@ func (r *round) buildNotice(contract *Contract) (notice, bool) {
 // rebuildRound returns a round for a version that reached this peer only through the tree.
 func (p *Peer) rebuildRound(f *feed) round {
 	rebuilt := f.election.round
-	rebuilt.record, rebuilt.answeredAt = cmp.Or(f.proof, f.record), cmp.Or(f.notice.checkedAt, p.now)
-	rebuilt.evidence.Adopt(&f.descriptor.Contract, f.election.record, rebuilt.record, rebuilt.answeredAt, f.notice.leaseAt, p.now)
+	rebuilt.record, rebuilt.answeredAt = cmp.Or(f.proof, f.record), cmp.Or(f.notice.checkedAt, p.env.Now)
+	rebuilt.evidence.Adopt(&f.descriptor.Contract, f.election.record, rebuilt.record, rebuilt.answeredAt, f.notice.leaseAt, p.env.Now)
 	rebuilt.evidence.History.SyncClock(&f.descriptor.Contract, rebuilt.record, f.notice.checkedAt, f.notice.recordAge)
-	rebuilt.plan, rebuilt.failure, rebuilt.isPolling = schedule.Plan{}, StatusLive, false
+	rebuilt.plan, rebuilt.failure, rebuilt.isPolling = schedule.Plan{}, driver.StatusLive, false
 	dueAt := f.notice.dueAt
-	if f.notice.failure == StatusLive {
+	if f.notice.failure == driver.StatusLive {
 		// The notice's time includes the wait for its fetcher's ledger, whose share may have returned since.
 		// The bound must not depend on when a member rebuilds the round, or each would lose its step by waiting for it.
-		dueAt = min(dueAt, max(f.notice.leaseAt, rebuilt.answeredAt)+FreshnessBound)
+		dueAt = min(dueAt, max(f.notice.leaseAt, rebuilt.answeredAt)+driver.FreshnessBound)
 	}
 	rebuilt.plan.SetDueTime(dueAt)
 	return rebuilt
@@ -192,17 +197,17 @@ func (p *Peer) getEarliestUsefulTime(f *feed) Time {
 		return 0
 	}
 	// The bound limits the effect of a wrong estimate.
-	return min(lease.GetContractStart(&f.descriptor.Contract, current)-offset, max(f.election.getDueTime(), f.updateCredit.at)+FreshnessBound)
+	return min(lease.GetContractStart(&f.descriptor.Contract, current)-offset, max(f.election.getDueTime(), f.updateCredit.at)+driver.FreshnessBound)
 }
 
 // observeResponse turns a response into an observation and the record of the next round, which is nil before the first version.
-func (p *Peer) observeResponse(q *request, result *FetchResult) (o observation, current *Record) {
+func (p *Peer) observeResponse(q *request, result *driver.FetchResult) (o observation, current *Record) {
 	f := q.feed
 	o = p.buildObservation(q, result)
 	current, isValid := p.judgeResult(q, result, &o)
 	if !isValid {
-		if o.outcome <= OutcomeUnchanged || o.outcome > OutcomeRejected {
-			o.outcome = OutcomeFailed
+		if o.outcome <= driver.OutcomeUnchanged || o.outcome > driver.OutcomeRejected {
+			o.outcome = driver.OutcomeFailed
 		}
 		return o, current
 	}
@@ -230,7 +235,7 @@ func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observ
 	} else {
 		next.plan, _ = p.planAfterResponse(f, previous, current, o)
 	}
-	next.failures, next.failure = election.FailureLog{}, StatusLive
+	next.failures, next.failure = election.FailureLog{}, driver.StatusLive
 	if o.responseTime != 0 {
 		next.responseTime = cmp.Or(next.responseTime, o.responseTime)
 		next.responseTime += (o.responseTime - next.responseTime) / 4
@@ -256,19 +261,19 @@ func (p *Peer) getLead(f *feed) time.Duration {
 	return cmp.Or(p.getConnection(f).roundTrip/2, lead)
 }
 
-func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
-	c, elapsed := p.getConnection(q.feed), p.now-q.sentAt
-	c.usedAt = p.now
-	if hasStalled := lease.HasStalled(elapsed, q.feed.election.responseTime); q.isWarm && !q.isLongPoll && !hasStalled && result.Outcome <= OutcomeUnchanged {
+func (p *Peer) buildObservation(q *request, result *driver.FetchResult) observation {
+	c, elapsed := p.getConnection(q.feed), p.env.Now-q.sentAt
+	c.usedAt = p.env.Now
+	if hasStalled := lease.HasStalled(elapsed, q.feed.election.responseTime); q.isWarm && !q.isLongPoll && !hasStalled && result.Outcome <= driver.OutcomeUnchanged {
 		c.roundTrip = cmp.Or(c.roundTrip, c.sampleRoundTrip(result, elapsed)) + c.roundTrip/64
 	}
 	// Any response bounds the round trip. With too long a one, requests would come before their due time.
-	if result.Outcome <= OutcomeUnchanged {
+	if result.Outcome <= driver.OutcomeUnchanged {
 		c.roundTrip = min(c.roundTrip, elapsed)
 	}
 	oneWay := min(elapsed/2, cmp.Or(p.getLead(q.feed), defaultLead))
 	o := observation{
-		id: uint32(p.random.Uint64()) | 1, requestID: q.ledgerID, outcome: result.Outcome, hasTimedOut: q.hasTimedOut, sentAt: q.sentAt, servedAt: p.now - oneWay,
+		id: uint32(p.env.Random.Uint64()) | 1, requestID: q.ledgerID, outcome: result.Outcome, hasTimedOut: q.hasTimedOut, sentAt: q.sentAt, servedAt: p.env.Now - oneWay,
 		retryAfter: min(max(result.RetryAfter, 0), schedule.MaxRetryAfter), lead: c.roundTrip / 2, hasUnknownSigners: result.HasUnknownSigners,
 	}
 	if o.readAt = o.servedAt; !result.IsHeartbeat {

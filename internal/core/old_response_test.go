@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -14,12 +15,14 @@ func TestResponseOfAnyAgeBeyondTheBoundIsNeverLive(t *testing.T) {
 		for _, tabCount := range []int{1, 5} {
 			n := newTestNetwork(t, tabCount)
 			n.run(time.Minute)
-			n.respond = func(*Descriptor) FetchResult { return FetchResult{Content: []byte("1"), Age: age, HasAge: true} }
+			n.respond = func(*Descriptor) driver.FetchResult {
+				return driver.FetchResult{Content: []byte("1"), Age: age, HasAge: true}
+			}
 			id := n.subscribeAll(&Descriptor{Source: "s", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second, IsUnversioned: true}})
 			liveCount := 0
 			for end := n.now + time.Minute; n.now < end; n.run(sampleInterval) {
 				for _, tab := range n.tabs {
-					if value := tab.values[id]; value.Record != nil && value.Status == StatusLive {
+					if value := tab.values[id]; value.Record != nil && value.Status == driver.StatusLive {
 						liveCount++
 					}
 				}

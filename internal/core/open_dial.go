@@ -37,7 +37,7 @@ func (p *Peer) dialRegion(firstHop *link, key uint64, prefixBits int) {
 // newOpenOffer returns an offer that names no recipient. Its answer returns along its path.
 func (p *Peer) newOpenOffer() *routed {
 	m := p.newRouted(wire.MsgOffer, 0, nil)
-	m.origin.Gateway = p.id
+	m.origin.Gateway = p.env.ID
 	return m
 }
 
@@ -62,7 +62,7 @@ func (p *Peer) routeOpenDial(m *routed) {
 		p.routeAttachment(m, terms)
 		return
 	}
-	isInside := p.role == roleRouter && overlay.IsInRegion(p.id, m.key, terms.prefixBits)
+	isInside := p.role == roleRouter && overlay.IsInRegion(p.env.ID, m.key, terms.prefixBits)
 	if isInside && p.acceptsNewLink(m.origin.Peer, m.hopCount) {
 		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
 		return
@@ -75,7 +75,7 @@ func (p *Peer) routeOpenDial(m *routed) {
 	}
 	switch next, _ := p.selectRoute(m); {
 	case len(candidates) > 0 && m.hopCount < maxHops/2:
-		p.sendRoutedOver(candidates[p.drawIndex(len(candidates))], m)
+		p.sendRoutedOver(candidates[p.env.DrawIndex(len(candidates))], m)
 	case next != nil && !slices.Contains(m.path, next.peer):
 		p.sendRoutedOver(next, m)
 	case isInside && p.links.getByPeer(m.origin.Peer) == nil:

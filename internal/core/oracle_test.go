@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
@@ -20,11 +21,11 @@ func (n *testNetwork) serveOracle(age time.Duration) *Descriptor {
 func (n *testNetwork) serveOracleOfGeneration(generation mockoracle.Generation, age time.Duration) *Descriptor {
 	scheme := proof.FindScheme("pyth-pro-ed25519")
 	key, _ := hex.DecodeString(mockoracle.Generation(0).ListSigners()[scheme.Name].Keys[0])
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		properties, at := []string{"price", "exponent", "confidence", "feedUpdateTimestamp"}, time.UnixMilli(testEpoch).Add(n.now-age).Truncate(time.Second)
 		update, _ := generation.BuildProUpdate("solana", []uint32{1}, properties, at)
 		statement, _ := scheme.Parse(update, "1")
-		return FetchResult{Version: statement.Version, PublishedAt: statement.SignedAt, AsOf: statement.SignedAt, Content: statement.Content, Signature: update}
+		return driver.FetchResult{Version: statement.Version, PublishedAt: statement.SignedAt, AsOf: statement.SignedAt, Content: statement.Content, Signature: update}
 	}
 	return &Descriptor{
 		Source: "prices", Name: "1", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second},
@@ -36,7 +37,7 @@ func (n *testNetwork) serveOracleOfGeneration(generation mockoracle.Generation, 
 func (n *testNetwork) measureLiveTime(tab *testTab, id FeedID, duration time.Duration) (liveTime time.Duration) {
 	const step = 100 * time.Millisecond
 	for range duration / step {
-		if n.run(step); tab.values[id].Record != nil && tab.values[id].Status == StatusLive {
+		if n.run(step); tab.values[id].Record != nil && tab.values[id].Status == driver.StatusLive {
 			liveTime += step
 		}
 	}
@@ -46,8 +47,8 @@ func (n *testNetwork) measureLiveTime(tab *testTab, id FeedID, duration time.Dur
 func TestOneNeighborCannotPassOffAnOldStreamOfProofsAsLive(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	descriptor, relay := n.serveOracle(time.Hour), n.tabs[0]
-	relay.peer.options.WallClock = relay.peer.options.WallClock.Add(-time.Hour)
-	watcher := n.addTab(Options{IsReceiveOnly: true})
+	relay.peer.env.Options.WallClock = relay.peer.env.Options.WallClock.Add(-time.Hour)
+	watcher := n.addTab(driver.Options{IsReceiveOnly: true})
 	id := n.subscribeAll(descriptor)
 	if liveTime := n.measureLiveTime(watcher, id, time.Minute); liveTime > 0 || watcher.values[id].Record == nil {
 		t.Errorf("got %+v after %v live, expected a value that is never live", watcher.values[id], liveTime)
@@ -56,8 +57,8 @@ func TestOneNeighborCannotPassOffAnOldStreamOfProofsAsLive(t *testing.T) {
 
 func TestOracleIsLiveOnADeviceWhoseClockIsFast(t *testing.T) {
 	n := newTestNetwork(t, 8)
-	descriptor, watcher := n.serveOracle(0), n.addTab(Options{IsReceiveOnly: true})
-	watcher.peer.options.WallClock = watcher.peer.options.WallClock.Add(time.Hour)
+	descriptor, watcher := n.serveOracle(0), n.addTab(driver.Options{IsReceiveOnly: true})
+	watcher.peer.env.Options.WallClock = watcher.peer.env.Options.WallClock.Add(time.Hour)
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
 	if liveTime := n.measureLiveTime(watcher, id, time.Minute); liveTime < time.Minute {
@@ -93,8 +94,8 @@ func TestSampledFeedIsStale5SecondsAfterTheNextPublication(t *testing.T) {
 			descriptor, getPublishTime := n.serveOracle(0), func(shown *Record) Time { return time.Duration(shown.PublishedAt-testEpoch) * time.Millisecond }
 			if descriptor.Contract.Period = test.period; !test.isOracle {
 				descriptor.Proof, getPublishTime = nil, func(shown *Record) Time { return time.Duration(shown.Version) * time.Second }
-				n.respond = func(*Descriptor) FetchResult {
-					return FetchResult{Version: uint64(n.now / time.Second), Content: fmt.Append(nil, n.now.Truncate(time.Second))}
+				n.respond = func(*Descriptor) driver.FetchResult {
+					return driver.FetchResult{Version: uint64(n.now / time.Second), Content: fmt.Append(nil, n.now.Truncate(time.Second))}
 				}
 			}
 			id, start := n.subscribeAll(descriptor), n.now
@@ -103,12 +104,12 @@ func TestSampledFeedIsStale5SecondsAfterTheNextPublication(t *testing.T) {
 				for _, tab := range n.tabs {
 					staleAt := tab.peer.GetStaleTime(id)
 					if n.now > start+20*time.Second {
-						liveCount, sampleCount = liveCount+float64(compareBools(staleAt != 0, false)), sampleCount+1
+						liveCount, sampleCount = liveCount+float64(driver.CompareBools(staleAt != 0, false)), sampleCount+1
 					}
 					if staleAt == 0 {
 						continue
 					}
-					if excess := staleAt + tab.origin - getPublishTime(tab.values[id].Record) - time.Second - FreshnessBound; excess > 0 {
+					if excess := staleAt + tab.origin - getPublishTime(tab.values[id].Record) - time.Second - driver.FreshnessBound; excess > 0 {
 						t.Fatalf("the lease of tab %d is %v too long at %v", tab.index, excess, n.now)
 					}
 				}
@@ -126,7 +127,7 @@ func TestRelayWithoutTheCurveBlamesNoSender(t *testing.T) {
 	descriptor.Proof = &proof.Policy{Scheme: proof.FindScheme("pyth-hermes")}
 	f, sender := p.addFeed(descriptor.ComputeID("test"), descriptor, false), &link{}
 	eventCount := len(n.tabs[0].events)
-	received := p.verifyRecord(f, (&Record{Signature: []byte{1}}).Encode(), n.tabs[1].peer.id)
+	received := p.verifyRecord(f, (&Record{Signature: []byte{1}}).Encode(), n.tabs[1].peer.env.ID)
 	if p.distrustLink(f, sender); received != nil || sender.distrustedUntil != 0 || len(n.tabs[0].events) > eventCount {
 		t.Errorf("got the record %v, distrust until %v and the events %v", received, sender.distrustedUntil, n.tabs[0].events[eventCount:])
 	}

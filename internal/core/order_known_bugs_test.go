@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -17,8 +18,8 @@ func requireNoEarlierVersion(t *testing.T, isFromCopy bool) {
 	n.run(time.Minute)
 	shown := n.tabs[0].values[id].Record
 	n.tabs[0].isStopped, n.isTrackerDown = true, true
-	restarted := n.addTab(Options{})
-	restarted.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute, IsRestoredFromCopy: isFromCopy})
+	restarted := n.addTab(driver.Options{})
+	restarted.subscribe(descriptor, driver.SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute, IsRestoredFromCopy: isFromCopy})
 	runPhase := func() {
 		if n.run(time.Minute); restarted.values[id].Record != nil && restarted.values[id].Record.Version < shown.Version {
 			t.Fatalf("the peer shows version %d after %d", restarted.values[id].Record.Version, shown.Version)
@@ -28,11 +29,11 @@ func requireNoEarlierVersion(t *testing.T, isFromCopy bool) {
 	for _, tab := range n.tabs {
 		tab.isStopped = tab != restarted
 	}
-	n.isTrackerDown, n.respond = false, func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+	n.isTrackerDown, n.respond = false, func(*Descriptor) driver.FetchResult { return driver.FetchResult{Outcome: driver.OutcomeFailed} }
 	runPhase()
 	runPhase()
 	n.respond = n.buildResponse
-	if runPhase(); restarted.values[id].Status != StatusLive {
+	if runPhase(); restarted.values[id].Status != driver.StatusLive {
 		t.Errorf("the status is %v a minute after the provider's recovery, expected live", restarted.values[id].Status)
 	}
 }
@@ -55,18 +56,20 @@ func TestRestoredCopyOfASignedFeedWaitsForTheMeshsRecord(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(time.Minute)
 	old, restartedAt := n.tabs[0].values[id].Record, n.now.Truncate(descriptor.Contract.Period)
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		return n.signResponse(descriptor, uint64((n.now-restartedAt)/descriptor.Contract.Period)+1, n.now.Truncate(descriptor.Contract.Period))
 	}
 	n.run(30 * time.Second)
 	// The subscription has to begin while the next version is on its way.
 	for _, tab := range n.tabs {
-		tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) { return result, 800 * time.Millisecond }
+		tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
+			return result, 800 * time.Millisecond
+		}
 	}
 	for range 8 {
-		restarted := n.addTab(Options{})
+		restarted := n.addTab(driver.Options{})
 		n.run(2 * time.Second)
-		restarted.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute, IsRestoredFromCopy: true})
+		restarted.subscribe(descriptor, driver.SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute, IsRestoredFromCopy: true})
 		for end := n.now + 3300*time.Millisecond; n.now < end; n.run(10 * time.Millisecond) {
 			if shown := restarted.values[id].Record; shown != nil && shown.PublishedAt <= old.PublishedAt {
 				t.Fatalf("the peer shows version %d of its copy while the mesh has a later one", shown.Version)

@@ -3,12 +3,14 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // K18. The first failure may be one device's own, so a second device tries at once.
 func TestRequestsAreFiveSecondsApartOnceAFailureIsTheFeeds(t *testing.T) {
 	t.Parallel()
-	for name, failure := range map[string]FetchResult{"error": {Outcome: OutcomeFailed}, "throttle": {Outcome: OutcomeThrottled}, "Retry-After": {Outcome: OutcomeThrottled, RetryAfter: 10 * time.Second}} {
+	for name, failure := range map[string]driver.FetchResult{"error": {Outcome: driver.OutcomeFailed}, "throttle": {Outcome: driver.OutcomeThrottled}, "Retry-After": {Outcome: driver.OutcomeThrottled, RetryAfter: 10 * time.Second}} {
 		for seed := range uint64(6) {
 			n := newSeededTestNetwork(t, seed, 8)
 			requestTimes := map[string][]Time{}
@@ -16,7 +18,7 @@ func TestRequestsAreFiveSecondsApartOnceAFailureIsTheFeeds(t *testing.T) {
 				n.subscribeAll(newTestDescriptor(feedName))
 			}
 			n.run(2 * time.Minute)
-			n.respond = func(descriptor *Descriptor) FetchResult {
+			n.respond = func(descriptor *Descriptor) driver.FetchResult {
 				requestTimes[descriptor.Name] = append(requestTimes[descriptor.Name], n.now)
 				return failure
 			}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -31,12 +32,12 @@ func checkGapsAfterRecovery(t *testing.T, outage outageInPause) {
 		s := newFastDeclaredSource(n)
 		healthy, respondPaused := *s.descriptor, n.respond
 		healthy.Name = "healthy"
-		n.respond = func(descriptor *Descriptor) FetchResult {
+		n.respond = func(descriptor *Descriptor) driver.FetchResult {
 			if descriptor.Name != healthy.Name {
 				return respondPaused(descriptor)
 			}
 			version := n.getVersion(descriptor)
-			return FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + n.now.Milliseconds()}
+			return driver.FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + n.now.Milliseconds()}
 		}
 		n.subscribeAll(s.descriptor)
 		n.subscribeAll(&healthy)

@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestOnlyWatcherFetchesAlthoughItsListAsAHolderIsFullOfCrashedMembers(t *testing.T) {
@@ -10,12 +12,12 @@ func TestOnlyWatcherFetchesAlthoughItsListAsAHolderIsFullOfCrashedMembers(t *tes
 	for seed := range uint64(6) {
 		n, descriptor := newSeededTestNetwork(t, seed, 3), newTestDescriptor("eth")
 		watcher := n.listClosestTabs(descriptor.ComputeID("test"))[1+seed%2]
-		id := watcher.subscribe(descriptor, SubscribeOptions{})
+		id := watcher.subscribe(descriptor, driver.SubscribeOptions{})
 		watcher.runAction(func(p *Peer) {
 			e := p.openElection(p.feeds.get(id))
 			e.isHolder = true
 			for peer := PeerID(1); peer <= 5; peer++ {
-				e.shortlist.Hear(address{Peer: peer, Gateway: peer}, p.now, p.now)
+				e.shortlist.Hear(address{Peer: peer, Gateway: peer}, p.env.Now, p.env.Now)
 			}
 			e.shortlist.RankAll()
 		})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -14,8 +15,8 @@ func newSiblingFeeds(t *testing.T, contract Contract, feedCount int, isBatched b
 	n := newTestNetwork(t, 3)
 	s := newBatchedSource(n, contract, feedCount)
 	s.hasClock = true
-	n.respond = func(descriptor *Descriptor) FetchResult {
-		return s.buildResponse([]FetchItem{{Parameter: descriptor.Name}}).Items[0]
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
+		return s.buildResponse([]driver.FetchItem{{Parameter: descriptor.Name}}).Items[0]
 	}
 	for _, feed := range s.feeds {
 		if !isBatched {
@@ -41,7 +42,7 @@ func checkOverlappingPauses(t *testing.T, contract Contract, isBatched bool, sta
 	n.run(9 * time.Minute)
 	long.checkVersionLimit(t)
 	// The ninth request of a batched feed can wait for one that its sibling needs.
-	const maxGap = maxResumeDelay + FreshnessBound
+	const maxGap = maxResumeDelay + driver.FreshnessBound
 	times := append(long.requestTimes[long.getVersion()], n.now)
 	for index := 1; index < len(times); index++ {
 		if gap := times[index] - times[index-1]; gap > maxGap {

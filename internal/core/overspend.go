@@ -17,12 +17,12 @@ import (
 // tells each that it is the only member, that a request is due, and that none has been made.
 func (p *Peer) getSentState(f *feed, recipient address) (*round, *election.Shortlist, *schedule.Ledger) {
 	e := f.election
-	if !p.faults.IsOverspending {
+	if !p.env.Faults.IsOverspending {
 		return &e.round, &e.shortlist, &e.ledger
 	}
 	forged, list := e.round, &election.Shortlist{}
-	forged.forgeDueTime(p.now)
-	list.Merge([]election.Member{{Address: recipient, IsRanked: true}}, false, p.now)
+	forged.forgeDueTime(p.env.Now)
+	list.Merge([]election.Member{{Address: recipient, IsRanked: true}}, false, p.env.Now)
 	return &forged, list, &schedule.Ledger{}
 }
 
@@ -30,7 +30,7 @@ func (p *Peer) getSentState(f *feed, recipient address) (*round, *election.Short
 // It names the last real request, because one of its own would count in their ledgers and make them pay less.
 func (p *Peer) overspend(f *feed) {
 	e := f.election
-	if !p.faults.IsOverspending || p.isBuyingAlone(f) {
+	if !p.env.Faults.IsOverspending || p.isBuyingAlone(f) {
 		return
 	}
 	var recipients []address
@@ -38,13 +38,13 @@ func (p *Peer) overspend(f *feed) {
 		recipients = append(recipients, m.Address)
 	}
 	for _, c := range f.node.ListChildren() {
-		recipients = append(recipients, address{Peer: c.Peer, Gateway: p.id})
+		recipients = append(recipients, address{Peer: c.Peer, Gateway: p.env.ID})
 	}
-	for _, recipient := range slices.DeleteFunc(recipients, func(a address) bool { return a.Peer == p.id }) {
+	for _, recipient := range slices.DeleteFunc(recipients, func(a address) bool { return a.Peer == p.env.ID }) {
 		state, list, _ := p.getSentState(f, recipient)
-		forged := result{observation: observation{id: uint32(p.random.Uint64()) | 1, requestID: e.observationIDs[0], sentAt: p.now, servedAt: p.now, readAt: p.now}, round: *state}
-		forged.ledger.AddRequest(forged.requestID, p.now, 1)
-		payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.now))
+		forged := result{observation: observation{id: uint32(p.env.Random.Uint64()) | 1, requestID: e.observationIDs[0], sentAt: p.env.Now, servedAt: p.env.Now, readAt: p.env.Now}, round: *state}
+		forged.ledger.AddRequest(forged.requestID, p.env.Now, 1)
+		payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.env.Now))
 		p.sendToPeer(recipient, wire.MsgResult, f.id, payload, f.encodeRecord(e.record, false))
 		p.sendRound(f, recipient, roundReply{hasState: true}, false)
 	}

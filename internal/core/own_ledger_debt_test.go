@@ -25,15 +25,15 @@ func TestMemberWhoseOwnLedgerRefusesLeavesItsGroupToOthers(t *testing.T) {
 			for _, tab := range n.tabs {
 				p, group := tab.peer, tab.peer.feeds.getPublic(groupID)
 				if tab.index != index {
-					group.volunteerAt, group.election.unansweredCallCount = p.now+reregistrationDelay, 8
+					group.volunteerAt, group.election.unansweredCallCount = p.env.Now+reregistrationDelay, 8
 					p.reviewElection(group)
 					continue
 				}
 				ledger := &group.election.group.ownLedger
 				*ledger = schedule.Ledger{}
-				ledger.SettleBatch(1, p.now-time.Minute, 1, time.Second)
+				ledger.SettleBatch(1, p.env.Now-time.Minute, 1, time.Second)
 				for id := range uint32(30) {
-					ledger.SettleBatch(id+2, p.now-time.Duration(29-id)*time.Second, 0, time.Second)
+					ledger.SettleBatch(id+2, p.env.Now-time.Duration(29-id)*time.Second, 0, time.Second)
 				}
 			}
 			if delay := n.measureLongestDelay(n.tabs[0], s.feeds, 80*time.Second); delay > 15*time.Second {

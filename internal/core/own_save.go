@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -38,23 +39,25 @@ func (p *Peer) reportUnverified(f *feed, m *routed) {
 	}
 }
 
+// handleUnverified records that the sender of m could not verify a record of this peer.
 func (p *Peer) handleUnverified(m *routed) {
 	if f := p.feeds.getPublic(m.feed); f != nil && f.holding != nil && f.descriptor.Proof != nil {
-		f.holding.unverifiedBy, f.holding.unverifiedAt = m.origin.Peer, p.now
+		f.holding.unverifiedBy, f.holding.unverifiedAt = m.origin.Peer, p.env.Now
 	}
 }
 
 // limitCopies returns one of requested if root has just refused a record, because it requests the same versions after every inventory.
 // That one is random, so that a single refused record cannot hold back the others.
 func (p *Peer) limitCopies(h *holding, root PeerID, requested []store.ID) []store.ID {
-	if len(requested) == 0 || root != h.unverifiedBy || p.now-h.unverifiedAt >= awaitedLifetime {
+	if len(requested) == 0 || root != h.unverifiedBy || p.env.Now-h.unverifiedAt >= awaitedLifetime {
 		return requested
 	}
-	return requested[p.drawIndex(len(requested)):][:1]
+	return requested[p.env.DrawIndex(len(requested)):][:1]
 }
 
+// startOwnSave makes this peer find holders for a version that it has fetched.
 func (p *Peer) startOwnSave(f *feed, fetched *Record) {
-	f.holding.ownSaves = appendBounded(f.holding.ownSaves, ownSave{id: store.GetID(fetched)}, maxOwnSaveCount)
+	f.holding.ownSaves = driver.AppendBounded(f.holding.ownSaves, ownSave{id: store.GetID(fetched)}, maxOwnSaveCount)
 	p.reviewOwnSaves(f)
 }
 
@@ -64,7 +67,7 @@ func (p *Peer) countOwnSaveAcks(f *feed, from *link, stored []store.ID) {
 	}
 	for _, id := range stored {
 		if v := f.holding.history.GetAnyRevision(id); v != nil && id.Covers(store.GetID(v.Record)) && !slices.Contains(v.Holders, from.peer) {
-			v.Holders = appendBounded(v.Holders, from.peer, replicaCount+maxSpareCount)
+			v.Holders = driver.AppendBounded(v.Holders, from.peer, replicaCount+maxSpareCount)
 		}
 	}
 	p.reviewOwnSaves(f)
@@ -79,13 +82,13 @@ func (p *Peer) reviewOwnSaves(f *feed) {
 	links, pending := p.listReplicaCandidates(f, maxReplicaCandidates, false), h.ownSaves[:0]
 	for _, save := range h.ownSaves {
 		v := h.history.Get(save.id)
-		if v == nil || v.IsSaved || f.root != nil || p.now-v.StoredAt >= savedReportWindow {
+		if v == nil || v.IsSaved || f.root != nil || p.env.Now-v.StoredAt >= savedReportWindow {
 			continue
 		}
 		var holders []PeerID
 		var others []*link
-		if v.IsDurable() && !p.isVolatile {
-			holders = append(holders, p.id)
+		if v.IsDurable() && !p.env.IsVolatile {
+			holders = append(holders, p.env.ID)
 		}
 		for _, l := range links {
 			if slices.Contains(v.Holders, l.peer) {
@@ -94,15 +97,15 @@ func (p *Peer) reviewOwnSaves(f *feed) {
 				others = append(others, l)
 			}
 		}
-		if v.IsSaved = len(holders) >= HolderCount; v.IsSaved {
-			p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [HolderCount]PeerID(holders)})
+		if v.IsSaved = len(holders) >= driver.HolderCount; v.IsSaved {
+			p.env.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]PeerID(holders)})
 			continue
 		}
-		if p.now >= save.retryAt && !p.isCongested() {
+		if p.env.Now >= save.retryAt && !p.isCongested() {
 			for _, l := range selectRoundRobin(h.sortByAcknowledgement(others), save.attemptCount, replicaCount) {
 				p.sendStore(f, &replica{link: l}, v, transport.ClassControl)
 			}
-			save.attemptCount, save.retryAt = save.attemptCount+1, p.now+saveTimeout
+			save.attemptCount, save.retryAt = save.attemptCount+1, p.env.Now+saveTimeout
 		}
 		pending = append(pending, save)
 	}
@@ -115,6 +118,6 @@ func (h *holding) sortByAcknowledgement(links []*link) []*link {
 	hasAcknowledged := func(l *link) bool {
 		return slices.ContainsFunc(versions[max(len(versions)-maxOwnSaveCount, 0):], func(v store.Version) bool { return slices.Contains(v.Holders, l.peer) })
 	}
-	slices.SortStableFunc(links, func(a, b *link) int { return compareBools(hasAcknowledged(b), hasAcknowledged(a)) })
+	slices.SortStableFunc(links, func(a, b *link) int { return driver.CompareBools(hasAcknowledged(b), hasAcknowledged(a)) })
 	return links
 }

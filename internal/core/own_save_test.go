@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -17,15 +18,17 @@ import (
 func startOutdatedRoot(t *testing.T, seed uint64, isBatched bool) (n *testNetwork, descriptor *Descriptor, watchers []*testTab) {
 	n = newSeededTestNetwork(t, seed, 0)
 	for range 10 {
-		(&testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}).start(n, Options{})
+		(&testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}).start(n, driver.Options{})
 		n.run(time.Second)
 	}
 	n.run(15 * time.Second)
 	descriptor = n.serveOracle(0)
-	var options SubscribeOptions
+	var options driver.SubscribeOptions
 	if isBatched {
 		descriptor.Batch.Limit, options.ResolveItem = 10, func(string) *Descriptor { return descriptor }
-		n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(descriptor)}} }
+		n.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+			return driver.FetchResult{Items: []driver.FetchResult{n.respond(descriptor)}}
+		}
 	}
 	watchers = n.listClosestTabs(descriptor.ComputeID("test"))[5:]
 	for _, tab := range watchers {
@@ -62,7 +65,7 @@ func TestVersionsOfAnOutdatedRootAreSavedOnThreeDisksAndRetrieved(t *testing.T) 
 			// The fetcher and one more holder crash.
 			event := saved[len(saved)/2]
 			n.findTab(event.Holders[0]).isStopped, n.findTab(event.Holders[1]).isStopped = true, true
-			requests := map[*testTab]RequestID{}
+			requests := map[*testTab]driver.RequestID{}
 			for _, tab := range watchers {
 				tab.call(func(now Time) { requests[tab], _ = tab.peer.Get(now, descriptor, event.Version) })
 			}
@@ -88,7 +91,7 @@ func TestOracleIsSavedAlthoughTheRootsClosestNeighborsLackTheSigners(t *testing.
 			tabs := n.listClosestTabs(id)
 			updated := []*testTab{tabs[0], tabs[8], tabs[9]}
 			for _, tab := range updated {
-				tab.subscribe(descriptor, SubscribeOptions{})
+				tab.subscribe(descriptor, driver.SubscribeOptions{})
 			}
 			n.run(30 * time.Second)
 			n.rotateOracle(descriptor, updated)
@@ -124,7 +127,7 @@ func TestOutdatedRootIsNotSentTheSameCopiesAgain(t *testing.T) {
 	root := n.listRoots(descriptor.ComputeID("test"))[0]
 	root.events = nil
 	n.run(time.Minute)
-	if count := len(slices.DeleteFunc(root.events, func(event Event) bool { return event.Kind != EventRejected })); count > 400 {
+	if count := len(slices.DeleteFunc(root.events, func(event driver.Event) bool { return event.Kind != driver.EventRejected })); count > 400 {
 		t.Errorf("the root refused %d records in a minute, expected at most 400", count)
 	}
 }
@@ -154,12 +157,12 @@ func TestOracleIsSavedAlthoughAllRoutersLackTheSigners(t *testing.T) {
 		descriptor := n.serveOracle(0)
 		var watchers []*testTab
 		for range 4 {
-			watchers = append(watchers, n.addTab(Options{IsMobile: true}))
+			watchers = append(watchers, n.addTab(driver.Options{IsMobile: true}))
 		}
 		n.run(10 * time.Second)
 		n.rotateOracle(descriptor, watchers)
 		for _, tab := range watchers {
-			tab.subscribe(descriptor, SubscribeOptions{})
+			tab.subscribe(descriptor, driver.SubscribeOptions{})
 		}
 		n.run(time.Minute)
 		if watchers[0].values[descriptor.ComputeID("test")].Record == nil {

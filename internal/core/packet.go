@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -16,20 +16,9 @@ const (
 	dialTokenCount = 12
 	// relayHeaderBytes holds a type and the id of a relayed link's other end.
 	relayHeaderBytes = transport.MaxEnvelopeBytes
-	// maxStampAge leaves a margin below 2^31 ms, at which the difference of two stamps changes its sign.
-	maxStampAge = 20 * 24 * time.Hour
 )
 
-func toStamp(t Time) uint32 { return wire.ToStamp(t) }
-
-// limitStampAge returns t, or the oldest time whose stamp a receiver does not take for a future one.
-func (p *Peer) limitStampAge(t Time) Time { return max(t, p.now-maxStampAge) }
-
-// fromStamp converts a stamp of a clock that is offset ahead of this peer's.
-func (p *Peer) fromStamp(stamp, offset uint32) Time {
-	return p.now.Truncate(time.Millisecond) + time.Duration(int32(stamp-offset-toStamp(p.now)))*time.Millisecond
-}
-
+// toTransport returns m in the transport's form.
 func (m message) toTransport() transport.Message {
 	return transport.Message{Type: m.kind, Head: m.head, Body: m.record}
 }
@@ -56,11 +45,13 @@ func getClass(kind wire.MessageType) transport.Class {
 
 // mayDuplicate reports whether m is one packet, and the uplink so idle that a second copy delays nothing.
 func (p *Peer) mayDuplicate(m message) bool {
-	return m.size() <= maxBodyBytes && p.transport.GetUsage().InFlightBytes < 3*MaxPacketBytes && !p.isCongested()
+	return m.size() <= maxBodyBytes && p.transport.GetUsage().InFlightBytes < 3*driver.MaxPacketBytes && !p.isCongested()
 }
 
+// probeLink sends a packet that the neighbor must acknowledge.
 func (p *Peer) probeLink(l *link) { p.transport.Probe(&l.Link) }
 
+// isCongested reports whether messages are waiting for the uplink.
 func (p *Peer) isCongested() bool { return p.transport.IsCongested() }
 
 // takeRepairToken reports whether one repair subscription, repeated dial or retry
@@ -74,9 +65,9 @@ func (p *Peer) takeDialTokens(urgency transport.Urgency) bool {
 }
 
 // handlePacket passes a received packet to the transport.
-func (p *Peer) handlePacket(id LinkID, packet []byte) {
-	if l := p.links.getByID(id); l != nil && len(packet) <= MaxPacketBytes {
-		p.stats.ReceivedBytes += uint64(len(packet))
+func (p *Peer) handlePacket(id driver.LinkID, packet []byte) {
+	if l := p.links.getByID(id); l != nil && len(packet) <= driver.MaxPacketBytes {
+		p.env.Stats.ReceivedBytes += uint64(len(packet))
 		p.transport.NoteArrival()
 		if l.state == linkConnecting {
 			p.openLink(l)
@@ -105,10 +96,10 @@ func (h *transportHandler) SendPacket(to *transport.Link, packet []byte) {
 	if l.state == linkClosed {
 		return
 	}
-	p.stats.SentBytes += uint64(len(packet))
-	p.stats.SentBytesByMessage[kind] += uint64(len(packet))
-	p.stats.SentPacketsByMessage[kind]++
-	p.host.Send(l.id, packet)
+	p.env.Stats.SentBytes += uint64(len(packet))
+	p.env.Stats.SentBytesByMessage[kind] += uint64(len(packet))
+	p.env.Stats.SentPacketsByMessage[kind]++
+	p.env.Host.Send(l.id, packet)
 }
 
 func (h *transportHandler) HandleMessage(from *transport.Link, kind wire.MessageType, body []byte) {
@@ -122,7 +113,7 @@ func (h *transportHandler) HandleRawPacket(from *transport.Link, packet []byte) 
 		return
 	}
 	if l.via == nil {
-		p.host.CloseLink(l.id)
+		p.env.Host.CloseLink(l.id)
 	}
 	p.removeLink(l)
 }

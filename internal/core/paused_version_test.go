@@ -5,12 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // maxResumeDelay is the promised time from the end of a pause to the next request, with the time of one request.
-const maxResumeDelay = 5*time.Minute + FreshnessBound
+const maxResumeDelay = 5*time.Minute + driver.FreshnessBound
 
 // checkRequestGaps fails if the provider could have resumed, at any time from recoveredAt on, without a request for over maxResumeDelay.
 func (s *stoppableSource) checkRequestGaps(t *testing.T, recoveredAt Time) {
@@ -36,14 +37,14 @@ func (o outageInPause) start(s *stoppableSource) (recoveredAt Time) {
 	s.stoppedAt, recoveredAt = n.now, n.now+o.delay+o.duration
 	failedAt := n.now + o.delay
 	for _, tab := range n.tabs {
-		tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+		tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 			switch {
 			case n.now < failedAt || n.now >= recoveredAt:
 				return result, 0
 			case o.isHang:
 				return result, time.Hour
 			}
-			return FetchResult{Outcome: OutcomeFailed}, 0
+			return driver.FetchResult{Outcome: driver.OutcomeFailed}, 0
 		}
 	}
 	return recoveredAt
@@ -105,7 +106,9 @@ func TestStoppedFeedResumesBesideAFailingDevice(t *testing.T) {
 			n := s.network
 			s.stoppedAt = n.now
 			n.run(10 * time.Second)
-			n.tabs[index].alterResponse = func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, delay }
+			n.tabs[index].alterResponse = func(driver.FetchResult) (driver.FetchResult, time.Duration) {
+				return driver.FetchResult{Outcome: driver.OutcomeFailed}, delay
+			}
 			s.stoppedAt = never
 			n.run(75 * time.Second)
 			s.requireCurrentVersion(t)

@@ -4,10 +4,10 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"math/rand/v2"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -15,11 +15,6 @@ import (
 )
 
 const (
-	// clockBase is added to the driver's clock, so that zero means "unset" and
-	// times before the peer's start are positive.
-	clockBase = 10000 * time.Hour
-
-	tickInterval = time.Second
 	// pauseThreshold is the gap between calls that shows that the peer was paused.
 	pauseThreshold = 2500 * time.Millisecond
 	// longPause is the gap after which the neighbors have replaced the peer in their tables.
@@ -39,48 +34,38 @@ const (
 
 // Peer is the protocol state of one tab.
 type Peer struct {
-	host      Host
-	id        PeerID
-	now       Time // Includes clockBase.
-	deadline  Time
-	tickAt    Time
-	role      role
-	isClosed  bool
-	transport transport.Transport
-	links     linkSet
-	feeds     feedSet
-	loopback  []*routed // Messages to this peer, delivered at the end of the call.
-	clocks    []providerClock
-	faults    Faults
-	stats     Stats
-
-	areTimersThrottled bool
-	timerDelay         lease.TimerDelay
-	reference          lease.ReferenceClock
-	random             rand.PCG
-	table              table
-	roles              roleState
-	join               joinState
-	gossip             gossipState
-	share              shareState
-	fetcher            fetcherState
-	storedLedgers      storedLedgers
-	budgets            []budget
-	budgetIndex        int // The budget that was gossiped last.
-	uplinkLoad         float64
-	uplinkLoadAt       Time
-	steps              election.StepEstimator
-	caps               requestCaps
-	gets               []*pendingGet
-	getAt              Time          // When retryGets is due.
-	knownHolders       []knownHolder // The most recently heard last.
+	deadline      Time
+	tickAt        Time
+	role          role
+	transport     transport.Transport
+	links         linkSet
+	feeds         feedSet
+	loopback      []*routed // Messages to this peer, delivered at the end of the call.
+	clocks        []providerClock
+	timerDelay    lease.TimerDelay
+	reference     lease.ReferenceClock
+	table         table
+	roles         roleState
+	join          joinState
+	gossip        gossipState
+	share         shareState
+	fetcher       fetcherState
+	storedLedgers storedLedgers
+	budgets       []budget
+	budgetIndex   int // The budget that was gossiped last.
+	uplinkLoad    float64
+	uplinkLoadAt  Time
+	steps         election.StepEstimator
+	caps          requestCaps
+	gets          []*pendingGet
+	getAt         Time          // When retryGets is due.
+	knownHolders  []knownHolder // The most recently heard last.
 	// itemsBehindRestored holds the feeds for which isBehindRestored was true at their last update.
 	itemsBehindRestored []*feed
 	unsubscribedItems   []unsubscribedItem
 	getStalledUntil     Time // See noteRetry.
 	getOverdraftAt      Time // See takeGetToken.
 	linkedAt, cutOffAt  Time // See noteCutOff.
-	lastRequestID       RequestID
 	relayBuffer         []byte
 	store               *store.Store
 	unstoredItems       unstoredItems
@@ -88,25 +73,23 @@ type Peer struct {
 	signersRevision uint32
 	recentAnswers   []recentAnswer
 	signingKey      ed25519.PrivateKey // Derived on first use.
-	startedAt       Time
-	options         Options
-	// isVolatile means that the peer has no storage, and so does not count toward a saved version.
-	isVolatile bool
+	env             driver.Env
 }
 
 // NewPeer returns a peer that starts to join the mesh at its first deadline. It calls no Host method.
-func NewPeer(now Time, options Options, host Host) (*Peer, error) {
+func NewPeer(now Time, options driver.Options, host driver.Host) (*Peer, error) {
 	if err := options.Config.Validate(); err != nil {
 		return nil, err
 	}
-	options.completeVerifier()
-	now += clockBase
-	p := &Peer{host: host, options: options, now: now, startedAt: now, tickAt: now, deadline: now}
+	options.CompleteVerifier()
+	now += driver.ClockBase
+	p := &Peer{tickAt: now, deadline: now}
+	p.env.Host, p.env.Options, p.env.Now, p.env.StartedAt = host, options, now, now
 	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))
-	p.id = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
-	p.random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
-	p.store = store.New(store.Options{Retention: options.Config.Retention + retentionSlack, HasStorage: options.Storage != nil, Run: uint64(p.id)})
-	p.getAt, p.isVolatile = never, options.Storage == nil
+	p.env.ID = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
+	p.env.Random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
+	p.store = store.New(store.Options{Retention: options.Config.Retention + retentionSlack, HasStorage: options.Storage != nil, Run: uint64(p.env.ID)})
+	p.getAt, p.env.IsVolatile = never, options.Storage == nil
 	p.transport.Init((*transportHandler)(p), now)
 	p.table.maintainAt = never
 	p.feeds.deadline = never
@@ -114,11 +97,11 @@ func NewPeer(now Time, options Options, host Host) (*Peer, error) {
 }
 
 // ID returns the peer's id.
-func (p *Peer) ID() PeerID { return p.id }
+func (p *Peer) ID() PeerID { return p.env.ID }
 
 // NextDeadline returns the time at which the driver must call HandleTimer. It
 // is at most a second away until the peer is closed.
-func (p *Peer) NextDeadline() Time { return p.deadline - clockBase }
+func (p *Peer) NextDeadline() Time { return p.deadline - driver.ClockBase }
 
 // HandleTimer runs what is due. Calling it early is harmless. A driver calls it first after a pause.
 func (p *Peer) HandleTimer(now Time) {
@@ -135,8 +118,8 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	if !p.beginCall(now) {
 		return
 	}
-	previousWallClock := p.getWallClock()
-	p.options.WallClock = wallClock.Add(p.startedAt - p.now)
+	previousWallClock := p.env.GetWallClock()
+	p.env.Options.WallClock = wallClock.Add(p.env.StartedAt - p.env.Now)
 	p.reference = lease.ReferenceClock{}
 	p.resetClocksAfterSleep(previousWallClock)
 	p.cancelFetches()
@@ -155,7 +138,7 @@ func (p *Peer) SetReferenceClock(now Time, earliest, latest time.Time) {
 	if !p.beginCall(now) {
 		return
 	}
-	p.reference.AddSample(p.now, earliest, latest)
+	p.reference.AddSample(p.env.Now, earliest, latest)
 	p.updateAllStatuses()
 	p.finishCall()
 }
@@ -165,13 +148,13 @@ func (p *Peer) SetTimersThrottled(now Time, isThrottled bool) {
 	if !p.beginCall(now) {
 		return
 	}
-	p.areTimersThrottled = isThrottled
+	p.env.AreTimersThrottled = isThrottled
 	p.updateAllStatuses()
 	p.finishCall()
 }
 
 // SetFaults replaces the injected faults.
-func (p *Peer) SetFaults(faults Faults) { p.faults = faults }
+func (p *Peer) SetFaults(faults driver.Faults) { p.env.Faults = faults }
 
 // Close leaves the mesh gracefully, closing all links. The Peer ignores later calls.
 func (p *Peer) Close(now Time) {
@@ -183,7 +166,7 @@ func (p *Peer) Close(now Time) {
 		p.resign(entry.feed)
 	}
 	p.transport.Flush()
-	p.isClosed = true
+	p.env.IsClosed = true
 	p.closeAllLinks()
 	p.disconnectTracker()
 	p.failGets()
@@ -193,13 +176,13 @@ func (p *Peer) Close(now Time) {
 // failGets ends every pending Get without a result.
 func (p *Peer) failGets() {
 	for _, get := range p.gets {
-		p.host.CompleteGet(get.id, nil)
+		p.env.Host.CompleteGet(get.id, nil)
 	}
 }
 
 // GetStats returns a snapshot of the counters.
-func (p *Peer) GetStats() Stats {
-	stats := p.stats
+func (p *Peer) GetStats() driver.Stats {
+	stats := p.env.Stats
 	p.addNetworkStats(&stats)
 	for _, entry := range p.feeds.entries {
 		f := entry.feed
@@ -217,19 +200,19 @@ func (p *Peer) GetStats() Stats {
 
 // beginCall advances the clock and reports whether the peer still runs.
 func (p *Peer) beginCall(now Time) bool {
-	if p.isClosed {
+	if p.env.IsClosed {
 		return false
 	}
-	gap := now + clockBase - p.now
-	p.now += max(gap, 0)
-	p.transport.SetTime(p.now)
-	if lateness := p.now - p.deadline; !p.areTimersThrottled || lateness > tickInterval {
+	gap := now + driver.ClockBase - p.env.Now
+	p.env.Now += max(gap, 0)
+	p.transport.SetTime(p.env.Now)
+	if lateness := p.env.Now - p.deadline; !p.env.AreTimersThrottled || lateness > driver.TickInterval {
 		p.transport.NoteLateTimer(min(lateness, pauseThreshold))
 	}
 	if gap > pauseThreshold {
 		p.recoverFromPause(gap)
 	}
-	if !p.areTimersThrottled && p.timerDelay.AddSample(p.now-p.deadline, p.now) {
+	if !p.env.AreTimersThrottled && p.timerDelay.AddSample(p.env.Now-p.deadline, p.env.Now) {
 		p.updateAllStatuses()
 	}
 	return true
@@ -263,7 +246,7 @@ func (p *Peer) discardLinksAfterPause(gap time.Duration) {
 		// Routers with so few links would confirm each other as the roots of most feeds.
 		p.setRole(roleJoining)
 	}
-	p.table.hasChanged, p.table.nearLostAt = true, p.now
+	p.table.hasChanged, p.table.nearLostAt = true, p.env.Now
 }
 
 // verifyLinksAfterPause sends a hello on each link. After a long pause a link is used only once it has acknowledged a new packet.
@@ -283,15 +266,15 @@ func (p *Peer) verifyLinksAfterPause(gap time.Duration) {
 // Timers run on every call, so that a peer with throttled timers keeps time by its traffic.
 func (p *Peer) finishCall() {
 	p.transport.RunTimers()
-	if p.now >= p.tickAt {
-		p.tickAt = p.now + tickInterval
+	if p.env.Now >= p.tickAt {
+		p.tickAt = p.env.Now + driver.TickInterval
 		p.runTick()
 	}
-	if p.now >= p.getAt {
+	if p.env.Now >= p.getAt {
 		p.retryGets()
 	}
 	p.runShare()
-	if p.now >= p.table.maintainAt {
+	if p.env.Now >= p.table.maintainAt {
 		p.maintainTable()
 	}
 	for {
@@ -299,7 +282,7 @@ func (p *Peer) finishCall() {
 			p.table.hasChanged = false
 			p.reviewAllFeeds()
 		}
-		if p.now >= p.feeds.getDeadline() {
+		if p.env.Now >= p.feeds.getDeadline() {
 			p.runFeedTimers()
 		}
 		if !p.deliverLoopback() {
@@ -310,7 +293,7 @@ func (p *Peer) finishCall() {
 	p.storeLastSplit()
 	p.removeExpiredLedgers()
 	p.startDueWrite()
-	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.GetDeadline(), p.share.getDeadline(), p.table.maintainAt, p.feeds.getDeadline(), p.getAt, p.store.GetWriteTime()))
+	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.transport.GetDeadline(), p.share.getDeadline(), p.table.maintainAt, p.feeds.getDeadline(), p.getAt, p.store.GetWriteTime()))
 }
 
 func (p *Peer) runTick() {
@@ -324,16 +307,6 @@ func (p *Peer) runTick() {
 	p.noteCutOff()
 	p.removeIdleFeeds()
 	p.limitRelayState()
-}
-
-// drawFraction returns a uniform number in [0, 1).
-func (p *Peer) drawFraction() float64 { return float64(p.random.Uint64()>>11) / (1 << 53) }
-
-func (p *Peer) drawIndex(count int) int { return int(p.random.Uint64() % uint64(count)) }
-
-// addJitter returns a duration between 0.75 and 1.25 times base.
-func (p *Peer) addJitter(base time.Duration) time.Duration {
-	return time.Duration(float64(base) * (0.75 + p.drawFraction()/2))
 }
 
 // tickNetwork runs the periodic work on links, joining, roles, the share and gossip.
@@ -350,7 +323,7 @@ func (p *Peer) tickNetwork() {
 }
 
 // addNetworkStats sets the gauges of stats that describe the links and the component.
-func (p *Peer) addNetworkStats(stats *Stats) {
+func (p *Peer) addNetworkStats(stats *driver.Stats) {
 	// Only the tracker can link a side of a split to the holders on the others.
 	cannotMerge := p.getRecordedShare() < batch.SplitShare && p.isTrackerUnreachable()
 	stats.IsJoined, stats.Share = p.isJoined() && !cannotMerge, p.getShare()

@@ -1,7 +1,11 @@
 package core
 
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+)
+
 // HandleFetchResult passes in a response or a heartbeat.
-func (p *Peer) HandleFetchResult(now Time, id RequestID, result FetchResult) {
+func (p *Peer) HandleFetchResult(now Time, id driver.RequestID, result driver.FetchResult) {
 	if p.beginCall(now) {
 		p.handleFetchResult(id, result)
 		p.finishCall()
@@ -28,10 +32,10 @@ func (p *Peer) ChargeRequest(now Time, source string, isTabWide bool) {
 
 // CountExtraRequest takes in that the open request id has needed a further HTTP request, such as the hop of a redirect.
 // Its result then charges the ledgers of all members for that. ChargeRequest charges the caps.
-func (p *Peer) CountExtraRequest(id RequestID) { p.countExtraRequest(id) }
+func (p *Peer) CountExtraRequest(id driver.RequestID) { p.countExtraRequest(id) }
 
 // AdmitExtraRequest is CountExtraRequest for a request that the driver has not sent yet. It reports whether the caps allow that, and charges them.
-func (p *Peer) AdmitExtraRequest(now Time, id RequestID) (isAllowed bool) {
+func (p *Peer) AdmitExtraRequest(now Time, id driver.RequestID) (isAllowed bool) {
 	if !p.beginCall(now) {
 		return false
 	}

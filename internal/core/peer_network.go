@@ -1,7 +1,11 @@
 package core
 
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+)
+
 // HandleLinkOpen reports that a link can carry packets.
-func (p *Peer) HandleLinkOpen(now Time, id LinkID) {
+func (p *Peer) HandleLinkOpen(now Time, id driver.LinkID) {
 	if p.beginCall(now) {
 		p.handleLinkOpen(id)
 		p.finishCall()
@@ -9,7 +13,7 @@ func (p *Peer) HandleLinkOpen(now Time, id LinkID) {
 }
 
 // HandleLinkClosed reports that a link failed or that the remote side closed it.
-func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
+func (p *Peer) HandleLinkClosed(now Time, id driver.LinkID) {
 	if p.beginCall(now) {
 		p.handleLinkClosed(id)
 		p.finishCall()
@@ -17,7 +21,7 @@ func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
 }
 
 // HandleDescription passes in the local offer or answer of a link.
-func (p *Peer) HandleDescription(now Time, id LinkID, description []byte) {
+func (p *Peer) HandleDescription(now Time, id driver.LinkID, description []byte) {
 	if p.beginCall(now) {
 		p.handleDescription(id, description)
 		p.finishCall()
@@ -25,7 +29,7 @@ func (p *Peer) HandleDescription(now Time, id LinkID, description []byte) {
 }
 
 // HandlePacket processes a packet, which is valid only during the call.
-func (p *Peer) HandlePacket(now Time, id LinkID, packet []byte) {
+func (p *Peer) HandlePacket(now Time, id driver.LinkID, packet []byte) {
 	if p.beginCall(now) {
 		p.handlePacket(id, packet)
 		p.finishCall()
@@ -57,7 +61,7 @@ func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
 }
 
 // HandleTrackerOffer passes in another peer's offer.
-func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
+func (p *Peer) HandleTrackerOffer(now Time, offer driver.Signal) {
 	if p.beginCall(now) {
 		p.handleTrackerOffer(offer)
 		p.finishCall()
@@ -65,7 +69,7 @@ func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 }
 
 // HandleTrackerAnswer passes in the answer to an offer of this peer. Without a description it is a refusal.
-func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
+func (p *Peer) HandleTrackerAnswer(now Time, answer driver.Signal) {
 	if p.beginCall(now) {
 		p.handleTrackerAnswer(answer)
 		p.finishCall()

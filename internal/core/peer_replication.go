@@ -1,6 +1,9 @@
 package core
 
-import "github.com/fetchmesh/fetchmesh/internal/core/store"
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+)
 
 // HandleWriteResult completes Storage.WriteHeld. The Peer acknowledges no version of a failed write, and repeats it later.
 func (p *Peer) HandleWriteResult(now Time, isSuccess bool) {
@@ -23,7 +26,7 @@ func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
 
 // Get asks the holders of a public feed for the content of version that the provider served last, and never pays.
 // Host.CompleteGet is called once, by a later call, unless CancelGet precedes that.
-func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (RequestID, error) {
+func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (driver.RequestID, error) {
 	if err := p.validateGet(descriptor); err != nil {
 		return 0, err
 	}
@@ -31,9 +34,9 @@ func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (RequestID,
 		return 0, ErrClosed
 	}
 	p.finishCall()
-	p.deadline = p.now
+	p.deadline = p.env.Now
 	return p.startGet(descriptor, version), nil
 }
 
 // CancelGet ends a pending Get without calling Host.CompleteGet. It does nothing for a call that has completed.
-func (p *Peer) CancelGet(id RequestID) { p.cancelGet(id) }
+func (p *Peer) CancelGet(id driver.RequestID) { p.cancelGet(id) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -128,14 +129,14 @@ func (p *Peer) runPlacement() {
 		if !f.isPlaced() || !f.isLate() || p.isDirect(f) || f.isTop {
 			f.lateSince = 0
 		} else if f.lateSince == 0 {
-			f.lateSince = p.now
+			f.lateSince = p.env.Now
 		}
-		isLate := f.lateSince != 0 && p.now-f.lateSince >= lateSubtreeDelay/time.Duration(min(f.sumWeights()+1, 20))*2
+		isLate := f.lateSince != 0 && p.env.Now-f.lateSince >= lateSubtreeDelay/time.Duration(min(f.sumWeights()+1, 20))*2
 		switch {
-		case p.now < f.searchingUntil || (f.placed != nil && f.placed.state < linkReady):
+		case p.env.Now < f.searchingUntil || (f.placed != nil && f.placed.state < linkReady):
 			openCount++
 		case f.needsRoot():
-			if p.now >= f.searchAt {
+			if p.env.Now >= f.searchAt {
 				due = append(due, f)
 			}
 		case needsParent && !f.hasQueried && f.proof != nil && p.isWorthQuery(f):
@@ -145,7 +146,7 @@ func (p *Peer) runPlacement() {
 			}
 		case needsParent && f.entry != nil && f.searchCount < maxEntrySearchCount:
 			due = append(due, f)
-		case (needsParent || isLate || p.mayFillTopVacancy(f)) && p.now >= f.searchAt && f.proof != nil:
+		case (needsParent || isLate || p.mayFillTopVacancy(f)) && p.env.Now >= f.searchAt && f.proof != nil:
 			due = append(due, f)
 		}
 	}
@@ -153,11 +154,11 @@ func (p *Peer) runPlacement() {
 		p.querySlots(l, unqueried)
 	}
 	slices.SortStableFunc(due, func(a, b *feed) int {
-		return cmp.Or(compareBools(b.isLarge(), a.isLarge()), cmp.Compare(b.sumWeights(), a.sumWeights()), cmp.Compare(a.popularity, b.popularity))
+		return cmp.Or(driver.CompareBools(b.isLarge(), a.isLarge()), cmp.Compare(b.sumWeights(), a.sumWeights()), cmp.Compare(a.popularity, b.popularity))
 	})
 	for _, f := range due[:max(0, min(len(due), max(minConcurrentSearches, (len(due)+openCount)/2)-openCount))] {
 		// A subtree needs its parent more than the peer needs its reserve.
-		reserve := (p.getParentReserve() + openCount) * compareBools(f.node.SumWeights() < tree.HeavyWeight, false)
+		reserve := (p.getParentReserve() + openCount) * driver.CompareBools(f.node.SumWeights() < tree.HeavyWeight, false)
 		if p.hasLinkCapacity(reserve) && !p.isCongested() && p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
 			p.searchParent(f)
 			openCount++
@@ -192,12 +193,12 @@ func (p *Peer) isWorthQuery(f *feed) bool {
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
 func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
 	if f.isTop = f.isTop && p.hasTreeLinks(f) && f.isHub(); hasFailed {
-		f.excluded = appendBounded(f.excluded, f.placed.peer, 3)
+		f.excluded = driver.AppendBounded(f.excluded, f.placed.peer, 3)
 	} else {
 		f.searchAt, f.searchCount = 0, 0
 	}
 	f.placed, f.hasQueried, f.searchingUntil = nil, false, 0
-	p.scheduleReview(f, p.now)
+	p.scheduleReview(f, p.env.Now)
 	p.scheduleFeed(f)
 }
 
@@ -221,20 +222,20 @@ func (p *Peer) searchParent(f *feed) {
 			search.Limit = report.Arrival - f.frontier*time.Duration(minGain)/100
 		}
 	}
-	f.searchingUntil = p.now + max(searchTimeout, 12*p.transport.GetTypicalRoundTrip())
+	f.searchingUntil = p.env.Now + max(searchTimeout, 12*p.transport.GetTypicalRoundTrip())
 	backoff := f.searchCount
 	if f.placed == nil && (p.role == roleLeaf || f.popularity >= minEntryPopularity) {
 		// Routers drop searches until a young tree has enough entries.
 		backoff, f.hasQueried = backoff/4, f.hasQueried && f.searchCount >= maxEntrySearchCount
 	}
-	f.searchAt = p.now + p.addJitter(min(searchTimeout<<min(backoff, 6), maxSearchInterval))
+	f.searchAt = p.env.Now + p.env.AddJitter(min(searchTimeout<<min(backoff, 6), maxSearchInterval))
 	f.searchCount = min(f.searchCount+1, 100)
 	w := newWriter()
 	search.Encode(&w)
 	m := p.newRouted(wire.MsgSearch, f.id, w.Bytes)
 	if entry := f.takeSearchEntry(&search); entry != nil {
 		// The grant and the dial return along the search's path, so no router carries them.
-		m.addressTo(address{Peer: entry.peer}).path = []PeerID{p.id}
+		m.addressTo(address{Peer: entry.peer}).path = []PeerID{p.env.ID}
 	}
 	if next, _ := p.selectRoute(m); next != nil {
 		p.sendRoutedOver(next, m)
@@ -260,7 +261,7 @@ func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
 	var isTop bool
 	r.GetFlags(&isTop)
 	depth := min(r.GetByte(), maxHops)
-	if r.HasFailed || f == nil || p.now >= f.searchingUntil || m.origin.Peer == p.id {
+	if r.HasFailed || f == nil || p.env.Now >= f.searchingUntil || m.origin.Peer == p.env.ID {
 		return
 	}
 	f.searchingUntil = 0
@@ -268,12 +269,12 @@ func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
 	switch {
 	case l != nil && l.via == nil:
 	case l != nil || p.findUnreachable(m.origin.Peer) != nil:
-		f.excluded = appendBounded(f.excluded, m.origin.Peer, 3)
+		f.excluded = driver.AppendBounded(f.excluded, m.origin.Peer, 3)
 		return
 	case !p.hasLinkCapacity(reserveEssential):
 		return
 	default:
-		l = p.dial(m.origin.Peer, p.newReply(m, wire.MsgOffer, nil), offerTerms{reserve: reserveParent * compareBools(!isTop, false), purpose: purposeSlot})
+		l = p.dial(m.origin.Peer, p.newReply(m, wire.MsgOffer, nil), offerTerms{reserve: reserveParent * driver.CompareBools(!isTop, false), purpose: purposeSlot})
 	}
 	p.place(f, l, slot, depth, isTop)
 }
@@ -283,8 +284,8 @@ func (p *Peer) place(f *feed, l *link, slot time.Duration, parentDepth uint8, is
 		f.searchAt, f.searchCount = 0, 0
 	}
 	f.placed, f.placedSlot, f.lateSince, f.searchingUntil = l, slot, 0, 0
-	f.placedDepth = (parentDepth + 1) * uint8(compareBools(!isTop, false))
-	l.noteSubscription(p.now)
+	f.placedDepth = (parentDepth + 1) * uint8(driver.CompareBools(!isTop, false))
+	l.noteSubscription(p.env.Now)
 	if l == f.parent {
 		p.sendSubscribe(f, l)
 	}
@@ -307,7 +308,7 @@ func (p *Peer) greetNeighbor(l *link) {
 // hasExclusiveLink reports whether the link to f's placed parent would close without f.
 func (p *Peer) hasExclusiveLink(f *feed) bool {
 	l := f.parent
-	return f.isPlaced() && !f.isTop && l.subscriptionCount == 1 && p.now >= l.pinnedUntil && !l.isKeptForOverlay()
+	return f.isPlaced() && !f.isTop && l.subscriptionCount == 1 && p.env.Now >= l.pinnedUntil && !l.isKeptForOverlay()
 }
 
 // isKeptForOverlay reports whether l is an attachment or in the routing table.
@@ -315,12 +316,12 @@ func (l *link) isKeptForOverlay() bool { return l.declaredRole != roleLeaf && !l
 
 // querySlots asks l for slots in the unplaced feeds and, at growing intervals, in those whose own link it could replace.
 func (p *Peer) querySlots(l *link, unplaced []*feed) {
-	if !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.now) || (p.role != roleLeaf && !p.hasFewLeaves() && l.declaredRole != roleLeaf) {
+	if !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.env.Now) || (p.role != roleLeaf && !p.hasFewLeaves() && l.declaredRole != roleLeaf) {
 		return
 	}
 	feeds := slices.Clip(unplaced)
-	if p.now >= l.requeryAt {
-		l.requeryAt = p.now + p.addJitter(min(max(requeryFactor*(p.now-l.readyAt), minRequeryInterval), maxRequeryInterval))
+	if p.env.Now >= l.requeryAt {
+		l.requeryAt = p.env.Now + p.env.AddJitter(min(max(requeryFactor*(p.env.Now-l.readyAt), minRequeryInterval), maxRequeryInterval))
 		for _, entry := range p.feeds.entries {
 			if f := entry.feed; f.parent != l && p.hasExclusiveLink(f) {
 				feeds = append(feeds, f)
@@ -351,7 +352,7 @@ func (p *Peer) handleSlotOffer(l *link, r *wire.Reader) {
 			f.entry = l
 			continue
 		}
-		isEarlier := f.placed != nil && slot < addPercent(f.placedSlot, -minOfferGain) && p.now-f.parentSince < searchTimeout
+		isEarlier := f.placed != nil && slot < addPercent(f.placedSlot, -minOfferGain) && p.env.Now-f.parentSince < searchTimeout
 		savesLink := p.hasExclusiveLink(f) && (l.subscriptionCount > 0 || l.isKeptForOverlay())
 		if (p.needsParent(f) || isEarlier || savesLink) && (!f.node.HasPlacedChild() || (depth < f.depth && slot <= f.node.GetArrival())) {
 			p.place(f, l, slot, depth, false)

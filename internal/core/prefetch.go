@@ -5,6 +5,7 @@ package core
 import (
 	"encoding/binary"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/prefetch"
@@ -26,18 +27,18 @@ type Prefetcher struct {
 }
 
 type comingPacket struct {
-	link  LinkID
+	link  driver.LinkID
 	bytes []byte
 }
 
 // Start loads the fields of peer, whose timers will run until end.
 func (h *Prefetcher) Start(peer *Peer, end Time) {
-	h.peer, h.end, h.packets, h.feeds = peer, end+clockBase, h.packets[:0], h.feeds[:0]
+	h.peer, h.end, h.packets, h.feeds = peer, end+driver.ClockBase, h.packets[:0], h.feeds[:0]
 	prefetch.Value(peer)
 }
 
 // AddPacket loads a packet that HandlePacket will get.
-func (h *Prefetcher) AddPacket(id LinkID, packet []byte) {
+func (h *Prefetcher) AddPacket(id driver.LinkID, packet []byte) {
 	h.packets = append(h.packets, comingPacket{id, packet})
 	prefetch.Slice(packet)
 }

@@ -1,6 +1,8 @@
 package core
 
-import "slices"
+import (
+	"slices"
+)
 
 // A private feed is an entry of its own in the feedSet, beside any public feed with its id, which the peer relays and holds
 // as if it had no private one. Messages find only public entries. A private entry has no link, no holder and no other member,

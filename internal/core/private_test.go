@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -30,9 +31,9 @@ func runWithPrivateFeed(t *testing.T, test func(t *testing.T, n *testNetwork, de
 				return descriptor
 			}
 			n := newTestNetwork(t, 5)
-			n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+			n.respondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
 				for _, item := range items {
-					if result.Items = append(result.Items, n.respond(describe(item.Parameter))); result.Items[0].Outcome == OutcomeThrottled {
+					if result.Items = append(result.Items, n.respond(describe(item.Parameter))); result.Items[0].Outcome == driver.OutcomeThrottled {
 						return result.Items[0]
 					}
 				}
@@ -40,7 +41,7 @@ func runWithPrivateFeed(t *testing.T, test func(t *testing.T, n *testNetwork, de
 			}
 			descriptor := describe("secret-wallet")
 			test(t, n, descriptor, func(tab *testTab) FeedID {
-				return tab.subscribe(descriptor, SubscribeOptions{IsPrivate: true, ResolveItem: describe})
+				return tab.subscribe(descriptor, driver.SubscribeOptions{IsPrivate: true, ResolveItem: describe})
 			})
 		})
 	}
@@ -52,8 +53,8 @@ func TestPrivateFeedSendsNothingAfterAClockStep(t *testing.T) {
 		owner := n.tabs[2]
 		subscribe(owner)
 		n.run(10 * time.Second)
-		n.respond = func(*Descriptor) FetchResult {
-			return FetchResult{Outcome: OutcomeThrottled, RetryAfter: 10 * time.Second}
+		n.respond = func(*Descriptor) driver.FetchResult {
+			return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: 10 * time.Second}
 		}
 		n.run(3 * time.Second)
 		n.respond = n.buildResponse
@@ -75,7 +76,7 @@ func TestPublicationDoesNotReachALaterPrivateSubscription(t *testing.T) {
 		id := subscribe(owner)
 		for range 20 {
 			visitor.publishForged(owner, descriptor, forged, 24*time.Hour)
-			if n.run(500 * time.Millisecond); owner.values[id].Record != nil && owner.values[id].Origin != OriginProvider {
+			if n.run(500 * time.Millisecond); owner.values[id].Record != nil && owner.values[id].Origin != driver.OriginProvider {
 				t.Fatalf("the private feed shows %q from a peer", owner.values[id].Record.Content)
 			}
 		}
@@ -85,14 +86,14 @@ func TestPublicationDoesNotReachALaterPrivateSubscription(t *testing.T) {
 
 func TestPrivateFeedAndPublicFeedWithOneIDShareNothing(t *testing.T) {
 	runWithPrivateFeed(t, func(t *testing.T, n *testNetwork, descriptor *Descriptor, subscribe func(*testTab) FeedID) {
-		id, watcher := descriptor.ComputeID("test"), n.addTab(Options{})
+		id, watcher := descriptor.ComputeID("test"), n.addTab(driver.Options{})
 		n.run(15 * time.Second)
-		watcher.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+		watcher.subscribe(descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
 		n.run(10 * time.Second)
 		// The owners are the public feed's root, holders and relays.
 		owners := n.tabs[:5]
 		for _, owner := range owners {
-			owner.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+			owner.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				if result.Content = []byte("owner-balance"); len(result.Items) > 0 {
 					result.Items[0].Content = result.Content
 				}
@@ -128,13 +129,13 @@ func TestPrivateSubscriptionGetsNothingOfThePreviousOne(t *testing.T) {
 		other.Name = "other-wallet"
 		id := subscribe(owner)
 		// This keeps the tab's own group alive.
-		owner.subscribe(&other, SubscribeOptions{IsPrivate: true, ResolveItem: owner.peer.feeds.get(id).resolveItem})
+		owner.subscribe(&other, driver.SubscribeOptions{IsPrivate: true, ResolveItem: owner.peer.feeds.get(id).resolveItem})
 		n.run(10 * time.Second)
 		for requestCount := len(n.requestTimes); len(n.requestTimes) == requestCount; {
 			n.run(time.Millisecond)
 		}
 		// A response for the first user is on its way, and the second user's versions are lower.
-		n.respond = func(requested *Descriptor) FetchResult {
+		n.respond = func(requested *Descriptor) driver.FetchResult {
 			result := n.buildResponse(requested)
 			if requested.Name == descriptor.Name {
 				result.Version, result.Content = result.Version-10, []byte("second user")
@@ -149,7 +150,7 @@ func TestPrivateSubscriptionGetsNothingOfThePreviousOne(t *testing.T) {
 				t.Fatalf("the second user sees version %d of the first", owner.values[id].Record.Version)
 			}
 		}
-		if status := owner.values[id].Status; owner.values[id].Record == nil || status != StatusLive {
+		if status := owner.values[id].Status; owner.values[id].Record == nil || status != driver.StatusLive {
 			t.Errorf("the second user's feed is %v after 3 s, expected live", status)
 		}
 	})
@@ -166,7 +167,7 @@ func TestPrivateSubscriptionKeepsThePublicVersionsThatThePeerHolds(t *testing.T)
 	n.run(5 * time.Second)
 	for _, tab := range n.tabs {
 		heldCount := tab.peer.GetStats().HeldVersionCount
-		if tab.subscribe(descriptor, SubscribeOptions{IsPrivate: true}); heldCount == 0 || tab.peer.GetStats().HeldVersionCount != heldCount {
+		if tab.subscribe(descriptor, driver.SubscribeOptions{IsPrivate: true}); heldCount == 0 || tab.peer.GetStats().HeldVersionCount != heldCount {
 			t.Errorf("tab %d holds %d versions, expected the %d from before", tab.index, tab.peer.GetStats().HeldVersionCount, heldCount)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -32,7 +33,7 @@ type timesCase struct {
 	getClockError func(elapsed time.Duration) time.Duration
 	// getLag is that of the replica. getCacheAge also applies to Date.
 	getLag, getCacheAge func(elapsed time.Duration) time.Duration
-	editResult          func(elapsed time.Duration, result *FetchResult)
+	editResult          func(elapsed time.Duration, result *driver.FetchResult)
 	// deviceError is how far the devices' calendars are ahead.
 	deviceError time.Duration
 	// firstDeviceError is added to it for the first watcher.
@@ -84,7 +85,7 @@ func (c timesCase) run(t *testing.T, kind string) {
 		}
 		return testEpoch + (at + evaluate(c.getClockError, stampedAt)).Milliseconds()
 	}
-	buildResult := func(name string) FetchResult {
+	buildResult := func(name string) driver.FetchResult {
 		generatedAt := n.now - evaluate(c.getCacheAge, n.now)
 		readAt := generatedAt - evaluate(c.getLag, n.now)
 		index := int64(readAt / c.interval)
@@ -92,7 +93,7 @@ func (c timesCase) run(t *testing.T, kind string) {
 			index--
 		}
 		publishedAt := getPublishTime(index)
-		result := FetchResult{
+		result := driver.FetchResult{
 			Version: uint64(index), Content: fmt.Append(nil, index), PublishedAt: readClock("p", publishedAt, publishedAt), AsOf: readClock("a", readAt, readAt),
 			NextAt: readClock("n", getPublishTime(index+1), publishedAt), Date: readClock("d", generatedAt, generatedAt) / 1000 * 1000, BlockTime: c.blockTime,
 		}
@@ -107,15 +108,15 @@ func (c timesCase) run(t *testing.T, kind string) {
 		}
 		return result
 	}
-	n.respond = func(descriptor *Descriptor) FetchResult { return buildResult(descriptor.Name) }
-	n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult { return buildResult(descriptor.Name) }
+	n.respondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
 		for _, item := range items {
 			result.Items = append(result.Items, buildResult(item.Parameter))
 			result.Date = result.Items[0].Date
 		}
 		return result
 	}
-	descriptor, options, watchers := &Descriptor{Source: "times", Name: "a", Contract: c.contract}, SubscribeOptions{}, n.tabs
+	descriptor, options, watchers := &Descriptor{Source: "times", Name: "a", Contract: c.contract}, driver.SubscribeOptions{}, n.tabs
 	switch kind {
 	case "signed":
 		descriptor.PublicKey = newTestDescriptor("").PublicKey
@@ -126,7 +127,7 @@ func (c timesCase) run(t *testing.T, kind string) {
 	}
 	var id FeedID
 	for _, tab := range watchers {
-		tab.peer.options.WallClock = tab.peer.options.WallClock.Add(c.deviceError + c.firstDeviceError*time.Duration(1-min(tab.index, 1)))
+		tab.peer.env.Options.WallClock = tab.peer.env.Options.WallClock.Add(c.deviceError + c.firstDeviceError*time.Duration(1-min(tab.index, 1)))
 		id = tab.subscribe(descriptor, options)
 	}
 	const step = 100 * time.Millisecond
@@ -135,14 +136,14 @@ func (c timesCase) run(t *testing.T, kind string) {
 	for end := faultAt + timesRunTime; n.now < end; n.run(step) {
 		for _, tab := range watchers {
 			value := tab.values[id]
-			if value.Record == nil || value.Status != StatusLive {
+			if value.Record == nil || value.Status != driver.StatusLive {
 				continue
 			}
 			var index int64
 			if _, err := fmt.Sscan(string(value.Record.Content), &index); err != nil {
 				t.Fatal(err)
 			}
-			if excess = max(excess, n.now-getPublishTime(index+1)-FreshnessBound); n.now >= end-finalWindow {
+			if excess = max(excess, n.now-getPublishTime(index+1)-driver.FreshnessBound); n.now >= end-finalWindow {
 				finalLive += float64(step) / float64(finalWindow) / float64(len(watchers))
 			}
 		}
@@ -181,14 +182,16 @@ var (
 	unversionedContract = Contract{Timing: record.TimingSampled, Period: 2 * time.Second, IsUnversioned: true}
 )
 
-func shiftPublishTime(getShift func(time.Duration) time.Duration) func(time.Duration, *FetchResult) {
-	return func(elapsed time.Duration, result *FetchResult) {
+func shiftPublishTime(getShift func(time.Duration) time.Duration) func(time.Duration, *driver.FetchResult) {
+	return func(elapsed time.Duration, result *driver.FetchResult) {
 		result.PublishedAt += getShift(elapsed).Milliseconds()
 	}
 }
 
-func shiftHint(getShift func(time.Duration) time.Duration) func(time.Duration, *FetchResult) {
-	return func(elapsed time.Duration, result *FetchResult) { result.NextAt += getShift(elapsed).Milliseconds() }
+func shiftHint(getShift func(time.Duration) time.Duration) func(time.Duration, *driver.FetchResult) {
+	return func(elapsed time.Duration, result *driver.FetchResult) {
+		result.NextAt += getShift(elapsed).Milliseconds()
+	}
 }
 
 func TestHintThatIsAheadFreezesNoFeed(t *testing.T) {
@@ -201,7 +204,7 @@ func TestHintThatIsAheadFreezesNoFeed(t *testing.T) {
 		"without any other time":    {contract: hintContract, interval: interval, fields: "n", editResult: wrongHint, minFinalLive: 0.5},
 		"always":                    {contract: hintContract, interval: interval, fields: "pan", editResult: shiftHint(returnAlways(time.Hour)), minFinalLive: 0.7},
 		"no longest interval":       {contract: unbounded, interval: interval, fields: "pan", editResult: wrongHint, minFinalLive: 0.95},
-		"as_of 300 ms behind":       {contract: hintContract, interval: 9 * time.Second, fields: "pan", editResult: func(_ time.Duration, result *FetchResult) { result.AsOf -= 300 }, minFinalLive: 0.99},
+		"as_of 300 ms behind":       {contract: hintContract, interval: 9 * time.Second, fields: "pan", editResult: func(_ time.Duration, result *driver.FetchResult) { result.AsOf -= 300 }, minFinalLive: 0.99},
 		"publish times 1.5 s ahead": {contract: hintContract, interval: 12 * time.Second, fields: "pan", editResult: shiftPublishTime(returnAlways(1500 * time.Millisecond)), minFinalLive: 0.99},
 		"a lead in the first response": {
 			contract: hintContract, interval: 12 * time.Second, fields: "pan", getDelay: returnAlways(9 * time.Second), editResult: shiftPublishTime(returnAlways(2 * time.Second)), minFinalLive: 0.99,
@@ -251,7 +254,7 @@ func TestPublishTimesShowTheLagOfASampledSource(t *testing.T) {
 	runTimesCases(t, map[string]timesCase{
 		"half speed":          {contract: sampledContract, interval: interval, fields: "p", getLag: func(elapsed time.Duration) time.Duration { return getElapsedTime(elapsed) / 2 }, maxExcess: 3 * time.Second},
 		"behind for a minute": {contract: sampledContract, interval: interval, fields: "pd", getLag: during(time.Minute, 20*time.Second), minFinalLive: 0.99},
-		"times in whole minutes": {contract: sampledContract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99, editResult: func(_ time.Duration, result *FetchResult) {
+		"times in whole minutes": {contract: sampledContract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99, editResult: func(_ time.Duration, result *driver.FetchResult) {
 			result.PublishedAt -= result.PublishedAt % 60_000
 		}},
 		"rare changes": {contract: sampledContract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99},
@@ -271,11 +274,11 @@ func TestOldDateIsAge(t *testing.T) {
 		"an older copy": {contract: unversionedContract, interval: interval, fields: "d", getCacheAge: func(elapsed time.Duration) time.Duration {
 			return getElapsedTime(elapsed) + during(time.Hour, 10*time.Second)(elapsed)
 		}},
-		"one fast gateway": {contract: unversionedContract, interval: interval, fields: "d", minFinalLive: 0.99, editResult: func(elapsed time.Duration, result *FetchResult) {
+		"one fast gateway": {contract: unversionedContract, interval: interval, fields: "d", minFinalLive: 0.99, editResult: func(elapsed time.Duration, result *driver.FetchResult) {
 			result.Date += during(2*time.Second, 5*time.Second)((elapsed + time.Hour) % (6 * time.Second)).Milliseconds()
 		}},
 		"no cache, fast device": {contract: unversionedContract, interval: interval, fields: "d", deviceError: 20 * time.Second, minFinalLive: 0.99},
-		"one Date an hour ahead": {contract: sampledContract, interval: interval, fields: "d", minFinalLive: 0.99, deviceError: 20 * time.Second, editResult: func(elapsed time.Duration, result *FetchResult) {
+		"one Date an hour ahead": {contract: sampledContract, interval: interval, fields: "d", minFinalLive: 0.99, deviceError: 20 * time.Second, editResult: func(elapsed time.Duration, result *driver.FetchResult) {
 			result.Date += during(3*time.Second, time.Hour)(elapsed).Milliseconds()
 		}},
 	}, "unsigned", "signed", "batched", "private")
@@ -346,7 +349,7 @@ func TestLagThatBeginsIsNoCorrectionOfTheClock(t *testing.T) {
 }
 
 func TestAsOfInWholeSecondsMakesNoMarkLate(t *testing.T) {
-	truncateAsOf := func(_ time.Duration, result *FetchResult) { result.AsOf -= result.AsOf % 1000 }
+	truncateAsOf := func(_ time.Duration, result *driver.FetchResult) { result.AsOf -= result.AsOf % 1000 }
 	cases := map[string]timesCase{}
 	for _, delay := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond} {
 		cases[fmt.Sprint("stalled at phase ", delay)] = timesCase{contract: declaredContract, fields: "pa", getDelay: returnAlways(delay), editResult: truncateAsOf, getLag: getElapsedTime}
@@ -357,7 +360,7 @@ func TestAsOfInWholeSecondsMakesNoMarkLate(t *testing.T) {
 
 func TestAsOfThatIsAheadCostsOnlyItsOwnVersion(t *testing.T) {
 	// The fault is in the final window.
-	shiftAsOf := func(elapsed time.Duration, result *FetchResult) {
+	shiftAsOf := func(elapsed time.Duration, result *driver.FetchResult) {
 		result.AsOf += during(2*time.Second, 30*time.Second)(elapsed - timesRunTime + finalWindow).Milliseconds()
 	}
 	contract := Contract{Timing: record.TimingDeclared, Period: 2 * time.Second}

@@ -4,18 +4,19 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // isLiteral reports whether a version is announced only after the holders have stored it.
-func (p *Peer) isLiteral() bool { return p.options.Config.Delivery == DeliveryAnnouncePull }
+func (p *Peer) isLiteral() bool { return p.env.Options.Config.Delivery == driver.DeliveryAnnouncePull }
 
 // buildRoundNotice returns the notice for the record of f's round, and false if there is none.
 func (p *Peer) buildRoundNotice(f *feed) (notice, bool) {
 	n, isKnown := f.election.buildNotice(&f.descriptor.Contract)
-	n.requestCount = uint8(f.election.ledger.CountLastingRequests(p.now, &f.descriptor.Contract))
+	n.requestCount = uint8(f.election.ledger.CountLastingRequests(p.env.Now, &f.descriptor.Contract))
 	// Watchers that expect an update which the ledger does not allow would repair a tree that works.
-	if allowedAt := f.election.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)); allowedAt > p.now && allowedAt < never {
+	if allowedAt := f.election.ledger.GetNextRequestTime(p.env.Now, &f.descriptor.Contract, p.getElectionShare(f)); allowedAt > p.env.Now && allowedAt < never {
 		n.dueAt = max(n.dueAt, allowedAt)
 	}
 	return n, isKnown
@@ -25,8 +26,8 @@ func (p *Peer) buildRoundNotice(f *feed) (notice, bool) {
 func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	e := f.election
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
-	n.callLevel, n.checkedAt = p.computeCallLevel(f), p.limitStampAge(n.checkedAt)
-	w.PutUint32(toStamp(p.now))
+	n.callLevel, n.checkedAt = p.computeCallLevel(f), p.env.LimitStampAge(n.checkedAt)
+	w.PutUint32(driver.ToStamp(p.env.Now))
 	putNotice(&w, &n)
 	m := p.newFeedMessage(wire.MsgPublish, f, w.Bytes)
 	m.record, m.isScattered = f.encodeRecord(e.record, hasContent), isRetry
@@ -60,7 +61,7 @@ func (f *feed) isCopiedToReplicas(size int, reachedTops []PeerID) bool {
 
 // getPublishedNotice converts a notice from the fetcher's clock, whose reading is also in m.stamp.
 func (p *Peer) getPublishedNotice(m *routed, r *wire.Reader) notice {
-	return p.getNotice(r, r.GetUint32()-toStamp(m.stamp))
+	return p.getNotice(r, r.GetUint32()-driver.ToStamp(m.stamp))
 }
 
 // handlePublish stores a fetcher's version and forwards it down this holder's subtree.
@@ -102,7 +103,7 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 	if !p.isLiteral() || rebased != nil || received.Compare(f.record) <= 0 {
 		n.callLevel = p.computeCallLevel(f)
 		p.sampleFirstHop(f, m, received)
-		p.acceptAnnouncement(f, received, n, OriginPeer)
+		p.acceptAnnouncement(f, received, n, driver.OriginPeer)
 	}
 	if received.HasContent {
 		p.holdRecord(f, received, m.origin)
@@ -125,7 +126,7 @@ func (p *Peer) acceptAtTop(m *routed, n notice) {
 			p.markDirect(f, n)
 		}
 		p.sampleUpdateClock(f, received, n)
-		p.acceptUpdate(f, received, n, nil, OriginPeer, p.now-f.node.GetArrival())
+		p.acceptUpdate(f, received, n, nil, driver.OriginPeer, p.env.Now-f.node.GetArrival())
 	} else {
 		p.passOnUnverified(f, m, m.payload)
 	}
@@ -135,20 +136,22 @@ func (p *Peer) acceptAtTop(m *routed, n notice) {
 func (p *Peer) sampleFirstHop(f *feed, m *routed, received *Record) {
 	if received.HasContent && received.Compare(f.record) > 0 {
 		firstCopyTime := p.transport.GetTypicalRoundTrip()/2 + p.transport.EstimateSlowStart(len(received.Encoded)) + p.getCopyTime(f)
-		f.node.AddArrivalSample(p.now - m.getUnbiasedStamp() - firstCopyTime)
+		f.node.AddArrivalSample(p.env.Now - m.getUnbiasedStamp() - firstCopyTime)
 	}
 }
 
-func (p *Peer) getNextUpdateDeadline(n notice) Time { return max(n.dueAt, p.now) + FreshnessBound }
+func (p *Peer) getNextUpdateDeadline(n notice) Time {
+	return max(n.dueAt, p.env.Now) + driver.FreshnessBound
+}
 
 func (p *Peer) markDirect(f *feed, n notice) {
 	f.depth, f.directUntil = 0, p.getNextUpdateDeadline(n)
 	f.node.InitArrival()
-	p.scheduleReview(f, p.now+reportDelay)
+	p.scheduleReview(f, p.env.Now+reportDelay)
 }
 
 // announceRound passes the round's record to this peer's own subtree and display.
-func (p *Peer) announceRound(f *feed, origin Origin) {
+func (p *Peer) announceRound(f *feed, origin driver.Origin) {
 	n, isKnown := p.buildRoundNotice(f)
 	if isKnown {
 		n.callLevel = p.computeCallLevel(f)
@@ -159,23 +162,23 @@ func (p *Peer) announceRound(f *feed, origin Origin) {
 }
 
 // acceptAnnouncement is acceptUpdate for a record whose content may be in the store.
-func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin Origin) {
+func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin driver.Origin) {
 	// A replica that gets fragmented content only from the root is an ordinary child, which is served in the order of its weight.
 	// The content of its own request says nothing about whether other fetchers send it a copy.
 	isDirect := f.root != nil || (announced.HasContent && announced != f.record) || !f.isLarge()
 	if content := f.findContent(announced); !announced.HasContent && content.Compare(f.record) > 0 {
-		if announced = p.verifyRecord(f, encodeWithContent(announced, content), p.id); announced == nil {
+		if announced = p.verifyRecord(f, encodeWithContent(announced, content), p.env.ID); announced == nil {
 			return
 		}
 	}
-	if origin == OriginPeer {
+	if origin == driver.OriginPeer {
 		p.sampleUpdateClock(f, announced, n)
 		if f.holdingUntil = p.getNextUpdateDeadline(n); isDirect {
 			p.markDirect(f, n)
 		}
 	}
 	// A fetcher's own subtree gets the update early, which says nothing about its slots.
-	p.acceptUpdate(f, announced, n, nil, origin, p.now-f.node.GetArrival())
+	p.acceptUpdate(f, announced, n, nil, origin, p.env.Now-f.node.GetArrival())
 }
 
 // handleStored tells the fetcher that its version is on the holders. In the literal order it then announces.
@@ -185,12 +188,13 @@ func (p *Peer) handleStored(m *routed, r *wire.Reader) {
 	if r.HasFailed || (p.feeds.getPublic(m.feed) == nil && !p.isOwnItem(m.feed)) {
 		return
 	}
-	p.host.ReportEvent(Event{Kind: EventStored, Feed: m.feed, Version: version})
+	p.env.Host.ReportEvent(driver.Event{Kind: driver.EventStored, Feed: m.feed, Version: version})
 	if p.isLiteral() {
 		p.forwardRouted(p.newRouted(wire.MsgAnnounce, m.feed, nil))
 	}
 }
 
+// handleAnnounce makes a root announce the version that its fetcher has stored.
 func (p *Peer) handleAnnounce(m *routed) {
 	if f := p.feeds.getPublic(m.feed); f != nil && f.root != nil && f.calls.stored != nil {
 		p.announceStoredItem(f)
@@ -199,14 +203,14 @@ func (p *Peer) handleAnnounce(m *routed) {
 			// The root fetched the version itself and has not forwarded it.
 			f.proof = nil
 		}
-		p.announceRound(f, OriginPeer)
+		p.announceRound(f, driver.OriginPeer)
 		p.scheduleFeed(f)
 	}
 }
 
 // announceOverdueVersion announces a stored version whose fetcher has not, because it crashed after storing it.
 func (p *Peer) announceOverdueVersion(f *feed) {
-	if e := f.election; e.record.Compare(f.record) > 0 && p.now-e.answeredAt > p.getDeliveryTimeout(0) {
-		p.announceRound(f, OriginPeer)
+	if e := f.election; e.record.Compare(f.record) > 0 && p.env.Now-e.answeredAt > p.getDeliveryTimeout(0) {
+		p.announceRound(f, driver.OriginPeer)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // A fifth of the responses take up to 9 s, the devices' clocks disagree, and the mesh keeps splitting.
@@ -18,7 +20,7 @@ func TestContentKeepsTheProvidersOrderUnderRandomFaults(t *testing.T) {
 				// Only wall clocks can order the records of fetchers that have never shared one.
 				n.run(10 * time.Second)
 				for _, tab := range n.tabs {
-					tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+					tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 						if n.random.IntN(5) == 0 {
 							return result, time.Duration(n.random.Int64N(int64(9 * time.Second)))
 						}

@@ -50,7 +50,7 @@ func (p *Peer) rebaseOnStorage(f *feed, s *rebaseState, published *Record, n *no
 	if s.checkedAt = n.checkedAt; s.held != held.GetPosition() {
 		s.held, s.history = held.GetPosition(), record.History{}
 	}
-	response := record.Response{GeneratedAfter: n.checkedAt, ReceivedAt: p.now, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
+	response := record.Response{GeneratedAfter: n.checkedAt, ReceivedAt: p.env.Now, WallClock: p.env.GetWallClock(), MaxTime: record.MaxUnixMilliseconds}
 	rebased := s.history.Rebase(&f.descriptor.Contract, held, published, &response)
 	if rebased != nil && f.descriptor.Contract.IsUnversioned {
 		n.redateRebased(rebased, published, held)
@@ -93,14 +93,14 @@ func (p *Peer) signRebased(f *feed, rebased, original *Record) *Record {
 	}
 	rebased.HasContent, rebased.Content = true, original.Content
 	p.signRecord(f, rebased)
-	return p.verifyRecord(f, rebased.Encode(), p.id)
+	return p.verifyRecord(f, rebased.Encode(), p.env.ID)
 }
 
 // isRestoredAhead reports whether the restored value of an unversioned feed has a version above f.record's, and that is a time which has passed.
 // The fetchers' clock is then behind the one that numbered it.
 func (p *Peer) isRestoredAhead(f *feed) bool {
 	return f.floor != nil && f.descriptor.Contract.IsUnversioned && f.record.Version < p.getRestoredVersion(f) &&
-		f.displayed.Version <= uint64(max(p.getWallClock()+record.WallClockTolerance.Milliseconds(), 0))
+		f.displayed.Version <= uint64(max(p.env.GetWallClock()+record.WallClockTolerance.Milliseconds(), 0))
 }
 
 // getRestoredVersion returns the highest version of an unversioned feed that an earlier run may have shown. For a copy that is the
@@ -109,7 +109,7 @@ func (p *Peer) getRestoredVersion(f *feed) uint64 {
 	if !f.isRestoredFromCopy() || f.notice.leaseAt <= f.floor.restoredAt || p.signingKey == nil || !bytes.Equal(f.record.Signer, p.signingKey[ed25519.SeedSize:]) {
 		return f.displayed.Version
 	}
-	return max(f.displayed.Version, uint64(max(p.getWallClock()-(p.now-p.startedAt).Milliseconds(), 0)))
+	return max(f.displayed.Version, uint64(max(p.env.GetWallClock()-(p.env.Now-p.env.StartedAt).Milliseconds(), 0)))
 }
 
 // rebaseOnRestored renumbers f.record above the restored value if it was current after the restore, and reports whether it did.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -27,13 +28,15 @@ func newOrderedSource(n *testNetwork, contract Contract, batchLimit int) *ordere
 	contract.Timing, contract.Period = record.TimingSampled, 2*time.Second
 	s := &orderedSource{network: n, descriptor: &Descriptor{Source: "ordered", Name: "feed", Contract: contract, Batch: record.Batch{Limit: batchLimit}}, version: 100}
 	s.id, n.allowsNewEpochs = s.descriptor.ComputeID("test"), true
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		if contract.IsUnversioned {
-			return FetchResult{Content: fmt.Append(nil, n.now.Milliseconds())}
+			return driver.FetchResult{Content: fmt.Append(nil, n.now.Milliseconds())}
 		}
-		return FetchResult{Version: s.version, Content: s.buildContent(), PublishedAt: s.publishedAt}
+		return driver.FetchResult{Version: s.version, Content: s.buildContent(), PublishedAt: s.publishedAt}
 	}
-	n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(nil)}} }
+	n.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+		return driver.FetchResult{Items: []driver.FetchResult{n.respond(nil)}}
+	}
 	return s
 }
 
@@ -51,14 +54,14 @@ func (s *orderedSource) publish(version uint64) string {
 
 func (s *orderedSource) subscribe(tabs []*testTab) {
 	for _, tab := range tabs {
-		tab.subscribe(s.descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return s.descriptor }})
+		tab.subscribe(s.descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return s.descriptor }})
 	}
 }
 
 // skewWallClocks sets the devices' clocks up to 30 s off.
 func (n *testNetwork) skewWallClocks() {
 	for _, tab := range n.tabs {
-		options := &tab.peer.options
+		options := &tab.peer.env.Options
 		options.WallClock = options.WallClock.Add(time.Duration(n.random.Int64N(int64(time.Minute))) - 30*time.Second)
 	}
 }
@@ -66,7 +69,7 @@ func (n *testNetwork) skewWallClocks() {
 // delayNextResponse delays the next response to any tab, after calling onRequest with that tab.
 func (n *testNetwork) delayNextResponse(delay time.Duration, onRequest func(tab *testTab)) {
 	for _, tab := range n.tabs {
-		tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+		tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 			for _, other := range n.tabs {
 				other.alterResponse = nil
 			}
@@ -114,8 +117,8 @@ func (s *orderedSource) requireStoredContent(version uint64, expected string) {
 			}
 		}
 	}
-	if holderCount < HolderCount || string(latest.Content) != expected {
-		n.t.Errorf("%d tabs hold %q and the latest record is %+v, expected %d tabs and that content", holderCount, expected, latest, HolderCount)
+	if holderCount < driver.HolderCount || string(latest.Content) != expected {
+		n.t.Errorf("%d tabs hold %q and the latest record is %+v, expected %d tabs and that content", holderCount, expected, latest, driver.HolderCount)
 	}
 }
 
@@ -173,7 +176,9 @@ func TestLaterForkWinsAfterAPartition(t *testing.T) {
 				content = s.publish(101)
 				for _, tab := range n.tabs {
 					if tab.alterResponse = nil; tab.index%2 != side {
-						tab.alterResponse = func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, 0 }
+						tab.alterResponse = func(driver.FetchResult) (driver.FetchResult, time.Duration) {
+							return driver.FetchResult{Outcome: driver.OutcomeFailed}, 0
+						}
 					}
 				}
 				for deadline := n.now + time.Minute; string(n.tabs[side].values[s.id].Record.Content) != content; n.run(sampleInterval) {
@@ -206,7 +211,7 @@ func (s *orderedSource) storeOnAllTabs(stored Record) *Record {
 			}
 			p.signRecord(f, &stored)
 			p.openHolding(f)
-			p.storeRecord(f, p.verifyRecord(f, stored.Encode(), p.id), p.now)
+			p.storeRecord(f, p.verifyRecord(f, stored.Encode(), p.env.ID), p.env.Now)
 			p.reviewFeed(f)
 		})
 	}
@@ -240,13 +245,15 @@ func TestNewRoundContinuesAboveTheStoredRecords(t *testing.T) {
 			}
 			n.run(3 * time.Second)
 			current := n.tabs[0].values[s.id]
-			if current.Status != StatusLive || current.Epoch != 0 || current.Record.Compare(stored) <= 0 {
+			if current.Status != driver.StatusLive || current.Epoch != 0 || current.Record.Compare(stored) <= 0 {
 				t.Fatalf("the tab shows %v as %v in epoch %d, expected a live record after %v in epoch 0", current.Record.GetPosition(), current.Status, current.Epoch, stored.GetPosition())
 			}
 			n.run(time.Second)
 			s.requireStoredContent(current.Record.Version, string(current.Record.Content))
 			if !slices.ContainsFunc(n.tabs, func(tab *testTab) bool {
-				return slices.ContainsFunc(tab.events, func(event Event) bool { return event.Kind == EventSaved && event.Version == current.Record.Version })
+				return slices.ContainsFunc(tab.events, func(event driver.Event) bool {
+					return event.Kind == driver.EventSaved && event.Version == current.Record.Version
+				})
 			}) {
 				t.Errorf("version %d was not reported saved", current.Record.Version)
 			}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -18,7 +19,9 @@ func TestQuietVersionIsBoughtAtMostEightTimesAcrossAShortSplit(t *testing.T) {
 		n.partition(func(tab *testTab) int { return min(tab.index%4, 1) })
 		n.run(3*period - n.now%period)
 		version, publishedAt := n.getVersion(descriptor), n.now
-		n.respond = func(descriptor *Descriptor) FetchResult { return n.signResponse(descriptor, version, publishedAt) }
+		n.respond = func(descriptor *Descriptor) driver.FetchResult {
+			return n.signResponse(descriptor, version, publishedAt)
+		}
 		requestCount := n.countRequests(10 * time.Second)
 		n.isCut = nil
 		if requestCount += n.countRequests(6 * time.Minute); requestCount > 8 {
@@ -35,7 +38,7 @@ func TestFeedResumesWhenOnlyANoticeWithALateDueTimeSurvives(t *testing.T) {
 	for _, tab := range n.tabs {
 		tab.call(func(Time) {
 			f := tab.peer.feeds.get(id)
-			f.election, f.membership, f.notice.dueAt = nil, nil, tab.peer.now+9*time.Minute
+			f.election, f.membership, f.notice.dueAt = nil, nil, tab.peer.env.Now+9*time.Minute
 		})
 	}
 	n.run(20 * time.Second)
@@ -46,15 +49,15 @@ func TestCongestedMemberKeepsOnlyTheShortlistsThatNeedIt(t *testing.T) {
 	const sharedCount = 3 * maxCongestedMembershipCount
 	n := newTestNetwork(t, 12)
 	slow, own := n.tabs[0], newTestDescriptor("own")
-	slow.subscribe(own, SubscribeOptions{})
+	slow.subscribe(own, driver.SubscribeOptions{})
 	for index := range sharedCount {
 		for _, tab := range n.tabs[:3] {
-			tab.subscribe(newTestDescriptor(fmt.Sprint("feed", index)), SubscribeOptions{})
+			tab.subscribe(newTestDescriptor(fmt.Sprint("feed", index)), driver.SubscribeOptions{})
 		}
 	}
 	countMemberships := func() (count int) {
 		for _, entry := range slow.peer.feeds.entries {
-			count += compareBools(entry.feed.isConfirmedMember(), false)
+			count += driver.CompareBools(entry.feed.isConfirmedMember(), false)
 		}
 		return count
 	}
@@ -87,7 +90,7 @@ func TestProviderOutageCostsFewRequestsAndEndsForAllFeedsTogether(t *testing.T) 
 			n.subscribeAll(descriptors[index])
 		}
 		n.run(30 * time.Second)
-		n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+		n.respond = func(*Descriptor) driver.FetchResult { return driver.FetchResult{Outcome: driver.OutcomeFailed} }
 		if count := n.countRequests(outageLength); count > 8*feedCount {
 			t.Errorf("seed %d: an outage of %v cost %d requests, expected at most 8 for each of %d feeds", seed, outageLength, count, feedCount)
 		}
@@ -104,7 +107,7 @@ func TestOutdatedRoundTripToTheProviderCostsOneEarlyRequest(t *testing.T) {
 	descriptor := newTestDescriptor("eth")
 	descriptor.Contract.Period = time.Minute
 	tab := n.tabs[0]
-	tab.subscribe(descriptor, SubscribeOptions{})
+	tab.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(3*time.Minute + 10*time.Second - n.now%time.Minute)
 	tab.peer.getConnection(tab.peer.feeds.get(descriptor.ComputeID("test"))).roundTrip = 4 * time.Second
 	if count := n.countRequests(time.Minute); count > 2 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -22,7 +23,7 @@ func TestRedirectedBatchWithinTheCostLimitIsNotSlowed(t *testing.T) {
 			}
 		}
 		for _, tab := range n.tabs {
-			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				for _, q := range tab.peer.fetcher.requests {
 					for range hopCount {
 						tab.peer.CountExtraRequest(q.id)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -18,7 +19,7 @@ func TestBatchContinuesAfterLaggingAnswersDuringASplit(t *testing.T) {
 			n := newSeededTestNetwork(t, seed, 7)
 			s := newBatchedSource(n, countedContracts["declared"], 5)
 			s.hasClock = true
-			n.respondToBatch = func(items []FetchItem) FetchResult {
+			n.respondToBatch = func(items []driver.FetchItem) driver.FetchResult {
 				result := s.buildResponse(items)
 				result.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
 				for index := range result.Items {

@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -40,7 +41,7 @@ func (p *Peer) hasExhaustedDials(peer PeerID) bool {
 	}
 	failedCount := 0
 	for _, u := range p.table.unreachable {
-		if p.now < u.until && !u.hasRefused && isInBucket(u.peer) {
+		if p.env.Now < u.until && !u.hasRefused && isInBucket(u.peer) {
 			failedCount++
 		}
 	}
@@ -85,7 +86,7 @@ func (p *Peer) linkThroughRelay(candidate linkCandidate) {
 		pending = p.dialAlongPath(neighbors[index], relayPath[:slices.Index(relayPath, neighbors[index])+1], reserveEssential)
 	}
 	if pending != nil && !slices.Contains(pending.setup.relayTargets, peer) {
-		pending.setup.relayTargets = appendBounded(pending.setup.relayTargets, peer, maxRelayedLinks)
+		pending.setup.relayTargets = driver.AppendBounded(pending.setup.relayTargets, peer, maxRelayedLinks)
 	}
 	if !candidate.hasAsked && p.role != roleLeaf && p.findUnreachable(peer) != nil {
 		p.sendOwnNeighbors(path)
@@ -101,7 +102,7 @@ func (p *Peer) sendOwnNeighbors(path []PeerID) {
 			peers = append(peers, r.Peer)
 		}
 	}
-	m := p.newRouted(wire.MsgFound, 0, encodeFound(uint64(peer), prefixUnreachable, append(peers, p.id)))
+	m := p.newRouted(wire.MsgFound, 0, encodeFound(uint64(peer), prefixUnreachable, append(peers, p.env.ID)))
 	m.mode, m.path = routeAlongPath, path
 	p.forwardRouted(m)
 }

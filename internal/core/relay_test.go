@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // newRelayedReplica returns a mesh whose root fetches contentBytes every 2 s, and its relayed link to a replica.
@@ -13,9 +15,9 @@ func newRelayedReplica(t *testing.T, contentBytes int) (*testNetwork, *testTab, 
 	closest := n.listClosestTabs(descriptor.ComputeID("test"))
 	root, replica := closest[0], closest[1]
 	n.forbidLinks(root, replica)
-	root.subscribe(descriptor, SubscribeOptions{})
+	root.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(90 * time.Second)
-	l := root.peer.links.getUsable(replica.peer.id)
+	l := root.peer.links.getUsable(replica.peer.env.ID)
 	if l == nil || l.via == nil {
 		t.Fatal("the root has no relayed link to the replica")
 	}
@@ -29,7 +31,7 @@ func TestLargeVersionsAreSavedOverARelayedLink(t *testing.T) {
 		n.run(5 * time.Minute)
 		savedCount := 0
 		for _, event := range root.events {
-			if event.Kind == EventSaved {
+			if event.Kind == driver.EventSaved {
 				savedCount++
 			}
 		}

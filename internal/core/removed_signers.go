@@ -14,7 +14,7 @@ import (
 // signer sets a peer therefore drops such records unless they still verify. The next response replaces any other record of a removed set.
 
 func (p *Peer) isInFuture(r *Record) bool {
-	return r != nil && r.PublishedAt > p.getWallClock()+record.WallClockTolerance.Milliseconds()
+	return r != nil && r.PublishedAt > p.env.GetWallClock()+record.WallClockTolerance.Milliseconds()
 }
 
 // isRevoked reports whether r, which may be nil, has a time in the future and no accepted signers.
@@ -22,7 +22,7 @@ func (p *Peer) isRevoked(f *feed, r *Record) bool {
 	if !p.isInFuture(r) {
 		return false
 	}
-	_, err := p.options.VerifyRecord(f.id, f.descriptor, r.Encoded)
+	_, err := p.env.Options.VerifyRecord(f.id, f.descriptor, r.Encoded)
 	return err != nil
 }
 
@@ -37,7 +37,7 @@ func (p *Peer) dropUnprovenItem(view *feed, publishedAt int64) {
 
 // reviewSigners drops the revoked records once after each change of the signer sets.
 func (p *Peer) reviewSigners() {
-	revision := p.options.Proofs.GetRevision()
+	revision := p.env.Options.Proofs.GetRevision()
 	if revision == p.signersRevision {
 		return
 	}
@@ -58,7 +58,7 @@ func (p *Peer) reviewSigners() {
 		}
 		if p.isRevoked(f, f.displayed) {
 			// It becomes a restored value, which a current record can overrule.
-			f.floor = cmp.Or(f.floor, &floor{restoredAt: p.now})
+			f.floor = cmp.Or(f.floor, &floor{restoredAt: p.env.Now})
 			f.floor.isSigned = false
 		}
 	}
@@ -107,7 +107,7 @@ func (p *Peer) reviewLastVerified(f *feed) bool {
 			if checkCount++; checkCount > maxSignerCheckCount {
 				return false
 			}
-			if _, err := p.options.VerifyRecord(f.id, f.descriptor, v.Record.Encoded); err != nil {
+			if _, err := p.env.Options.VerifyRecord(f.id, f.descriptor, v.Record.Encoded); err != nil {
 				h.refused = append(h.refused, id)
 				continue
 			}

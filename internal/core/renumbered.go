@@ -1,6 +1,8 @@
 package core
 
-import "github.com/fetchmesh/fetchmesh/internal/core/record"
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
 
 // isRenumbered reports whether known, which may be nil, is the same update as the record at other, whatever their numbers.
 // Without the provider's numbers each side of a split gives one content the time of its own request.

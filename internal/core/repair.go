@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
@@ -64,7 +65,7 @@ func (p *Peer) getTransferTime(f *feed) time.Duration {
 
 // scheduleRepair learns from the arrival of an update and sets the time at which the next is overdue.
 func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
-	if delay := p.now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < max(minOutlierDelay, 2*p.getBackupDelay())+2*p.getTransferTime(f) {
+	if delay := p.env.Now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < max(minOutlierDelay, 2*p.getBackupDelay())+2*p.getTransferTime(f) {
 		if delay < f.deliveryDelay {
 			f.deliveryDelay += (delay - f.deliveryDelay) / 2
 		} else {
@@ -77,11 +78,11 @@ func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
 	}
 	dueAt := f.notice.dueAt
 	if dueAt == 0 {
-		dueAt = p.now
+		dueAt = p.env.Now
 	}
-	dueAt = min(dueAt, min(max(f.notice.leaseAt, p.now), p.getMaxLeaseTime(f))+2*maxRepairInterval)
-	f.repairAt = max(dueAt+f.deliveryDelay, p.now) + p.getOverdueMargin()
-	if probeAt := dueAt + f.deliveryDelay - p.getBackupDelay(); probeAt > p.now {
+	dueAt = min(dueAt, min(max(f.notice.leaseAt, p.env.Now), p.getMaxLeaseTime(f))+2*maxRepairInterval)
+	f.repairAt = max(dueAt+f.deliveryDelay, p.env.Now) + p.getOverdueMargin()
+	if probeAt := dueAt + f.deliveryDelay - p.getBackupDelay(); probeAt > p.env.Now {
 		f.probeAt = probeAt
 	}
 }
@@ -91,9 +92,9 @@ func (p *Peer) probeQuietParent(f *feed) {
 	if f.probeAt = 0; f.parent == nil || p.isDirect(f) {
 		return
 	}
-	silence, silentCount := p.now-f.parent.GetHeardTime(), 0
+	silence, silentCount := p.env.Now-f.parent.GetHeardTime(), 0
 	for _, l := range p.links.all {
-		silentCount += compareBools(l.IsSilent(), false)
+		silentCount += driver.CompareBools(l.IsSilent(), false)
 	}
 	isWorthProbe := silence >= minProbedSilence/time.Duration(max(f.sumWeights(), 1)) || silentCount >= departureSilentCount
 	if silence > p.getBackupDelay() && isWorthProbe && p.transport.TakeRepairTokens(0, transport.UrgencyLow) {
@@ -112,6 +113,7 @@ func (f *feed) getRepairStagger() time.Duration {
 	return min(stagger, maxStagger)
 }
 
+// repairFeed runs when an update of f is overdue, and tries the parent and then another neighbor.
 func (p *Peer) repairFeed(f *feed) {
 	f.repairAt = 0
 	if f.parent == nil {
@@ -120,27 +122,27 @@ func (p *Peer) repairFeed(f *feed) {
 	switch l := f.parent; {
 	case f.repairCount == 0:
 		// A parent that is heard may still be slow, which only a round trip shows.
-		if margin := p.getOverdueMargin(); p.now-l.GetAckTime() > margin && (p.now-l.GetHeardTime() > margin || p.now-l.GetAckTime() > FreshnessBound) {
+		if margin := p.getOverdueMargin(); p.env.Now-l.GetAckTime() > margin && (p.env.Now-l.GetHeardTime() > margin || p.env.Now-l.GetAckTime() > driver.FreshnessBound) {
 			p.probeLink(l)
 		}
-	case f.isLarge() && l.IsReceivingFragments(p.now) && p.now < f.notice.dueAt+2*FreshnessBound,
+	case f.isLarge() && l.IsReceivingFragments(p.env.Now) && p.env.Now < f.notice.dueAt+2*driver.FreshnessBound,
 		l.isUsable() && !l.IsSilent() && p.mayAwaitSlowUpdate(f, f.acceptedAt):
 		// A backup would send the content a second time.
-		f.repairAt = p.now + p.getBackupDelay()
+		f.repairAt = p.env.Now + p.getBackupDelay()
 		return
-	case (p.isCongested() && p.now-max(f.acceptedAt, f.starvedAt, f.parentSince) < congestedRepairInterval) || !p.takeRepairToken():
-		f.repairAt = p.now + p.addJitter(p.getBackupDelay())
+	case (p.isCongested() && p.env.Now-max(f.acceptedAt, f.starvedAt, f.parentSince) < congestedRepairInterval) || !p.takeRepairToken():
+		f.repairAt = p.env.Now + p.env.AddJitter(p.getBackupDelay())
 		return
-	case f.record == nil && f.repairCount < firstValueRepairCount && l.needsDeferral && !l.isAvoided(p.now):
+	case f.record == nil && f.repairCount < firstValueRepairCount && l.needsDeferral && !l.isAvoided(p.env.Now):
 		// In a fast-growing mesh such a feed is probably waiting for its first fetcher, which more subscriptions would only delay.
 	default:
 		p.sendSubscribe(f, l)
-		f.starvedAt = p.now
+		f.starvedAt = p.env.Now
 		if f.sumWeights() > 0 {
-			p.setBackup(f, p.selectBackup(f), p.now+maxRepairInterval)
+			p.setBackup(f, p.selectBackup(f), p.env.Now+maxRepairInterval)
 		}
 	}
-	f.repairAt = p.now + min((p.getBackupDelay()+p.getTransferTime(f))<<min(f.repairCount, 4), maxRepairInterval)
+	f.repairAt = p.env.Now + min((p.getBackupDelay()+p.getTransferTime(f))<<min(f.repairCount, 4), maxRepairInterval)
 	if f.repairCount == 0 {
 		f.repairAt += f.getRepairStagger()
 	}
@@ -149,7 +151,7 @@ func (p *Peer) repairFeed(f *feed) {
 
 // takeParentChangeToken reports whether f may leave its parent now. Leaving one that still works can wait.
 func (p *Peer) takeParentChangeToken(f *feed) bool {
-	if f.parent.isUsable() && !f.parent.isAvoided(p.now) {
+	if f.parent.isUsable() && !f.parent.isAvoided(p.env.Now) {
 		return p.transport.TakeRepairTokens(1, transport.UrgencyLow)
 	}
 	return p.takeRepairToken()
@@ -165,6 +167,7 @@ func (p *Peer) selectBackup(f *feed) *link {
 	return candidates[int(f.repairCount)/4%len(candidates)].Link
 }
 
+// isStarved reports whether f's parent has lately failed to deliver an update.
 func (f *feed) isStarved(now Time) bool { return now-f.starvedAt < distrustInterval }
 
 // noteDelivery keeps a backup for as long as it delivers and the parent does not.
@@ -184,8 +187,8 @@ func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
 			p.dropPlacement(f, true)
 		}
 	case isFirst && (f.sumWeights() > 0 || uint64(l.peer)^uint64(f.id) < p.getProgressLimit(uint64(f.id))):
-		f.backupUntil, f.backupWinCount = p.now+backupInterval, f.backupWinCount+1
-		f.starvedAt = p.now
+		f.backupUntil, f.backupWinCount = p.env.Now+backupInterval, f.backupWinCount+1
+		f.starvedAt = p.env.Now
 	}
 }
 
@@ -194,14 +197,14 @@ func (p *Peer) distrustLink(f *feed, l *link) {
 	if !p.prepareVerifier(f) {
 		return
 	}
-	wasTrusted := p.now >= l.distrustedUntil
-	l.distrustedUntil, f.starvedAt = p.now+distrustInterval, p.now
+	wasTrusted := p.env.Now >= l.distrustedUntil
+	l.distrustedUntil, f.starvedAt = p.env.Now+distrustInterval, p.env.Now
 	l.hasForged = f.descriptor.Proof == nil || (l.hasForged && !wasTrusted)
 	if wasTrusted {
 		p.rebuildRouters()
 	}
 	if f.backup == nil && f.sumWeights() > 0 && p.selectNextHop(uint64(f.id), 0) == l {
-		p.setBackup(f, p.selectBackup(f), p.now+backupInterval)
+		p.setBackup(f, p.selectBackup(f), p.env.Now+backupInterval)
 		p.scheduleFeed(f)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -35,14 +36,14 @@ type replicaRepair struct {
 
 // isOverdue reports whether v's first copies have had time to be acknowledged.
 func (p *Peer) isOverdue(v *store.Version) bool {
-	return v.IsRestored || p.now >= v.StoredAt+saveTimeout+estimateTransferTime(v.Record)
+	return v.IsRestored || p.env.Now >= v.StoredAt+saveTimeout+estimateTransferTime(v.Record)
 }
 
 // listOverdue returns the ascending ids of the last maxCopyCount overdue versions that match, and are not about to expire.
 func (p *Peer) listOverdue(h *holding, isMatch func(v *store.Version) bool) (ids []store.ID) {
 	versions := h.history.Versions()
 	for index := len(versions) - 1; index >= 0 && len(ids) < maxCopyCount; index-- {
-		if v := &versions[index]; isMatch(v) && p.isOverdue(v) && h.history.GetExpiry(index) > p.now+3*inventoryCutoff/2 {
+		if v := &versions[index]; isMatch(v) && p.isOverdue(v) && h.history.GetExpiry(index) > p.env.Now+3*inventoryCutoff/2 {
 			ids = append(ids, store.GetID(v.Record))
 		}
 	}
@@ -56,26 +57,26 @@ func (p *Peer) repairReplica(f *feed, r *replica, replicas []*replica, isSpare b
 		p.sendMissing(f, r, isSpare)
 		return
 	}
-	if p.now < r.queryAt || p.isCongested() {
+	if p.env.Now < r.queryAt || p.isCongested() {
 		return
 	}
 	ids := p.listOverdue(f.holding, func(v *store.Version) bool {
-		return !r.hasAcknowledged(v) && (!isSpare || p.countDurableHolders(v, replicas) < HolderCount)
+		return !r.hasAcknowledged(v) && (!isSpare || p.countDurableHolders(v, replicas) < driver.HolderCount)
 	})
-	needsInventory := !isSpare && !r.hasReported && p.now-r.selectedAt >= holderWatchInterval
+	needsInventory := !isSpare && !r.hasReported && p.env.Now-r.selectedAt >= holderWatchInterval
 	if len(ids) == 0 && !needsInventory {
 		r.queryDelay = 0
 		return
 	}
 	// A query that overtook a copy would cause another.
-	if p.transport.HasTransfer(&r.link.Link, 0) && p.now < max(r.queryAt, r.selectedAt)+maxQueryDelay {
+	if p.transport.HasTransfer(&r.link.Link, 0) && p.env.Now < max(r.queryAt, r.selectedAt)+maxQueryDelay {
 		return
 	}
 	if len(ids) > 0 {
 		r.oldestQueried = ids[0]
 	}
 	r.queryDelay = min(max(2*r.queryDelay, minQueryDelay), maxQueryDelay)
-	r.queryAt = p.now + r.queryDelay
+	r.queryAt = p.env.Now + r.queryDelay
 	p.sendQuery(f, r, ids, needsInventory)
 }
 
@@ -83,7 +84,7 @@ func (p *Peer) sendQuery(f *feed, r *replica, ids []store.ID, needsInventory boo
 	r.isQueried = true
 	w := newWriter()
 	w.PutUint64(uint64(f.id))
-	w.PutFlags(needsInventory, f.holding.history.IsIdle(p.now))
+	w.PutFlags(needsInventory, f.holding.history.IsIdle(p.env.Now))
 	store.PutIDs(&w, ids)
 	p.send(r.link, message{kind: wire.MsgStoreQuery, head: w.Bytes})
 }
@@ -95,7 +96,7 @@ func (p *Peer) sendMissing(f *feed, r *replica, isSpare bool) {
 		last, class := len(r.missing)-1, transport.ClassBackground
 		v := h.history.Get(r.missing[last])
 		// A version is new for as long as reportSaved can report it, because the updates may starve the background queue.
-		isNew := v != nil && !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && v.StoredAt > max(f.root.startedAt-savedReportWindow, p.now-retentionSlack)
+		isNew := v != nil && !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && v.StoredAt > max(f.root.startedAt-savedReportWindow, p.env.Now-retentionSlack)
 		isUrgent := isNew && !r.link.isVolatile && !r.hasFailedWrite && (!isSpare || p.lacksHolder(f)) && !p.transport.HasTransfer(&r.link.Link, 0)
 		switch {
 		case isUrgent && !p.isOverdue(v):
@@ -108,8 +109,8 @@ func (p *Peer) sendMissing(f *feed, r *replica, isSpare bool) {
 		}
 		if v != nil && !r.hasAcknowledged(v) {
 			p.sendStore(f, r, v, class)
-			r.queryAt = max(r.queryAt, p.now+minQueryDelay+estimateTransferTime(v.Record))
-			h.maintainAt = min(h.maintainAt, p.now+copyPollInterval)
+			r.queryAt = max(r.queryAt, p.env.Now+minQueryDelay+estimateTransferTime(v.Record))
+			h.maintainAt = min(h.maintainAt, p.env.Now+copyPollInterval)
 		}
 		r.missing = r.missing[:last]
 	}
@@ -135,10 +136,10 @@ func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
 	}
 	h := p.activateHolding(f)
 	if h.source = l; needsInventory {
-		h.requestInventory(p.now)
+		h.requestInventory(p.env.Now)
 	}
 	if isDelivered {
-		p.storeRecord(f, f.record, p.now)
+		p.storeRecord(f, f.record, p.env.Now)
 	}
 	for _, queriedID := range queried {
 		if v := h.history.Get(queriedID); v == nil {

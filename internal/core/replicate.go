@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -13,7 +14,7 @@ import (
 // content is in its storage. While one of them fails to store, a spare replica takes its part.
 // So it does for a volatile peer, which has no storage: that one holds and serves like any other, but makes no version saved.
 const (
-	replicaCount         = HolderCount - 1
+	replicaCount         = driver.HolderCount - 1
 	maxSpareCount        = 2
 	maxReplicaCandidates = 16
 	// savedReportWindow keeps a new root from reporting old versions again.
@@ -50,27 +51,27 @@ func (r *replica) hasAcknowledged(v *store.Version) bool {
 }
 
 func countHolders(v *store.Version, replicas []*replica) int {
-	count := compareBools(v.IsDurable(), false)
+	count := driver.CompareBools(v.IsDurable(), false)
 	for _, r := range replicas {
-		count += compareBools(r.hasAcknowledged(v), false)
+		count += driver.CompareBools(r.hasAcknowledged(v), false)
 	}
 	return count
 }
 
 // countDurableHolders is countHolders without the volatile peers.
 func (p *Peer) countDurableHolders(v *store.Version, replicas []*replica) int {
-	count := compareBools(v.IsDurable() && !p.isVolatile, false)
+	count := driver.CompareBools(v.IsDurable() && !p.env.IsVolatile, false)
 	for _, r := range replicas {
-		count += compareBools(r.hasAcknowledged(v) && !r.link.isVolatile, false)
+		count += driver.CompareBools(r.hasAcknowledged(v) && !r.link.isVolatile, false)
 	}
 	return count
 }
 
 // countVolatileHolders counts among this root and its replicas. No spare is volatile.
 func (p *Peer) countVolatileHolders(f *feed) int {
-	count := compareBools(p.isVolatile, false)
+	count := driver.CompareBools(p.env.IsVolatile, false)
 	for _, r := range f.root.replicas {
-		count += compareBools(r.link != nil && r.link.isVolatile, false)
+		count += driver.CompareBools(r.link != nil && r.link.isVolatile, false)
 	}
 	return count
 }
@@ -89,10 +90,12 @@ type replication struct {
 	spareAt Time
 }
 
+// estimateTransferTime returns the time for one copy of held at minTransferRate.
 func estimateTransferTime(held *Record) time.Duration {
 	return time.Duration(len(held.Encoded)) * time.Second / minTransferRate
 }
 
+// isReplicaLink reports whether this peer, as a root, replicates a feed over l.
 func (p *Peer) isReplicaLink(l *link) bool {
 	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
 		root := entry.feed.root
@@ -120,14 +123,14 @@ func (f *feed) listReplicas() []*replica {
 
 // listReplicaCandidates returns up to count neighbors, closest to the feed first, each on another device.
 func (p *Peer) listReplicaCandidates(f *feed, count int, allowsVolatile bool) (links []*link) {
-	devices := []uint32{p.options.Device}
+	devices := []uint32{p.env.Options.Device}
 	// Volatile neighbors do not use up the candidates for spares.
 	limit := maxReplicaCandidates
 	if !allowsVolatile {
 		limit += p.countVolatileRouters()
 	}
 	for _, r := range p.table.ListClosest(uint64(f.id), limit) {
-		if len(links) < count && (allowsVolatile || !r.Link.isVolatile) && (r.Link.device == 0 || !slices.Contains(devices, r.Link.device)) && (p.now >= r.Link.distrustedUntil || !r.Link.hasForged) {
+		if len(links) < count && (allowsVolatile || !r.Link.isVolatile) && (r.Link.device == 0 || !slices.Contains(devices, r.Link.device)) && (p.env.Now >= r.Link.distrustedUntil || !r.Link.hasForged) {
 			links, devices = append(links, r.Link), append(devices, r.Link.device)
 		}
 	}
@@ -153,7 +156,7 @@ func (p *Peer) selectReplicas(f *feed) (hasChanged bool) {
 		f.holding.spares = nil
 		// A silent replica may have become the root in this one's place, and a first one may come from another mesh.
 		if slices.ContainsFunc(previous[:], func(r replica) bool { return r.link == nil || r.link.IsSilent() }) {
-			f.holding.unsettledAt = p.now
+			f.holding.unsettledAt = p.env.Now
 		}
 	}
 	return hasChanged
@@ -167,7 +170,7 @@ func (p *Peer) newReplica(f *feed, l *link) replica {
 			versions[index].Holders = slices.DeleteFunc(versions[index].Holders, func(holder PeerID) bool { return holder == l.peer })
 		}
 	}
-	return replica{link: l, selectedAt: p.now}
+	return replica{link: l, selectedAt: p.env.Now}
 }
 
 // replicate sends the root's versions to the replicas that lack them, and reports those that have become saved.
@@ -195,32 +198,32 @@ func isSlowToCopy(v *store.Version) bool { return estimateTransferTime(v.Record)
 func (p *Peer) sendNewest(f *feed, r *replica) {
 	h := f.holding
 	v := h.history.Get(h.newest)
-	if v == nil || r.sent == v.Record || r.hasAcknowledged(v) || p.now-v.StoredAt >= savedReportWindow {
+	if v == nil || r.sent == v.Record || r.hasAcknowledged(v) || p.env.Now-v.StoredAt >= savedReportWindow {
 		return
 	}
 	if isSlowToCopy(v) && !p.isLiteral() && f.hasChild(r.link) {
 		// A child stores the content of its update.
 		if p.transport.IsUpdatePending(&r.link.Link, f.id) {
-			h.maintainAt = min(h.maintainAt, p.now+copyPollInterval)
+			h.maintainAt = min(h.maintainAt, p.env.Now+copyPollInterval)
 			return
 		}
-		r.sent, r.queryAt = v.Record, max(r.queryAt, p.now+minQueryDelay)
+		r.sent, r.queryAt = v.Record, max(r.queryAt, p.env.Now+minQueryDelay)
 		p.sendQuery(f, r, []store.ID{store.GetID(v.Record)}, false)
 		return
 	}
 	// In the literal order every watcher waits for the save, which is worth a second copy.
 	isCopied := len(h.spares) == 0 && !p.isLiteral() && f.isCopiedToReplicas(len(v.Record.Encoded), f.root.reachedTops)
 	// The fetcher has probably sent its own copy to a replica that has acknowledged an earlier version.
-	if sendAt := v.StoredAt + r.link.GetRetryTimeout() + estimateTransferTime(v.Record); isCopied && r.hasAnswered && p.now < sendAt {
+	if sendAt := v.StoredAt + r.link.GetRetryTimeout() + estimateTransferTime(v.Record); isCopied && r.hasAnswered && p.env.Now < sendAt {
 		h.maintainAt = min(h.maintainAt, sendAt)
 		return
 	}
 	if isSlowToCopy(v) && p.transport.HasTransfer(&r.link.Link, maxCopyDelay) {
-		h.maintainAt = min(h.maintainAt, p.now+copyPollInterval)
+		h.maintainAt = min(h.maintainAt, p.env.Now+copyPollInterval)
 		return
 	}
 	if r.sent = v.Record; p.isOverdue(v) {
-		r.queryAt = max(r.queryAt, p.now+minQueryDelay)
+		r.queryAt = max(r.queryAt, p.env.Now+minQueryDelay)
 	}
 	p.sendStore(f, r, v, transport.ClassControl)
 }
@@ -229,7 +232,7 @@ func (p *Peer) sendStore(f *feed, r *replica, v *store.Version, class transport.
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	w.PutUint64(uint64(f.id))
 	putDescriptor(&w, f.descriptor)
-	w.PutDuration(p.now - v.StoredAt)
+	w.PutDuration(p.env.Now - v.StoredAt)
 	if encoded := p.rewriteRecord(f.id, v.Record.Encoded); encoded != nil {
 		p.transport.Send(&r.link.Link, message{kind: wire.MsgStore, head: w.Bytes, record: encoded}.toTransport(), class)
 	}
@@ -239,7 +242,7 @@ func (p *Peer) sendStore(f *feed, r *replica, v *store.Version, class transport.
 // An older version counts only if storage fails or is missing, or a replica makes no progress, because a new replica takes time to fill.
 func (p *Peer) reviewSpares(f *feed) {
 	h := f.holding
-	if p.now < h.spareAt {
+	if p.env.Now < h.spareAt {
 		return
 	}
 	volatileCount := p.countVolatileHolders(f)
@@ -250,10 +253,10 @@ func (p *Peer) reviewSpares(f *feed) {
 	replicas, spareLimit := f.listReplicas(), max(maxSpareCount, p.countFailingHolders(f))+volatileCount+p.countRefusingSpares(f)
 	isStalled := volatileCount > 0 || p.store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *replica) bool { return r.queryDelay >= stalledQueryDelay })
 	overdue := p.listOverdue(h, func(v *store.Version) bool {
-		return (isStalled || (!v.IsSaved && !v.IsRestored && p.now-v.StoredAt < savedReportWindow)) && p.countDurableHolders(v, replicas) < HolderCount
+		return (isStalled || (!v.IsSaved && !v.IsRestored && p.env.Now-v.StoredAt < savedReportWindow)) && p.countDurableHolders(v, replicas) < driver.HolderCount
 	})
 	if len(overdue) == 0 {
-		if v := h.history.Get(h.newest); len(h.spares) > 0 && !isStalled && v != nil && countHolders(v, replicas[:len(replicas)-len(h.spares)]) == HolderCount {
+		if v := h.history.Get(h.newest); len(h.spares) > 0 && !isStalled && v != nil && countHolders(v, replicas[:len(replicas)-len(h.spares)]) == driver.HolderCount {
 			h.spares = nil
 		}
 		return
@@ -261,7 +264,7 @@ func (p *Peer) reviewSpares(f *feed) {
 	if p.isCongested() || (!isStalled && p.delaysSpares(f)) {
 		return
 	}
-	h.spareAt = p.now + saveTimeout + estimateTransferTime(h.history.Get(overdue[len(overdue)-1]).Record)
+	h.spareAt = p.env.Now + saveTimeout + estimateTransferTime(h.history.Get(overdue[len(overdue)-1]).Record)
 	links := slices.DeleteFunc(p.listReplicaCandidates(f, replicaCount+min(len(h.spares)+1, spareLimit), false), func(l *link) bool {
 		return slices.ContainsFunc(replicas, func(r *replica) bool {
 			return r.link == l || (l.device != 0 && r.link.device == l.device)
@@ -278,9 +281,9 @@ func (p *Peer) reviewSpares(f *feed) {
 
 // countFailingHolders counts the storages that fail among this root, its replicas and its spares.
 func (p *Peer) countFailingHolders(f *feed) int {
-	count := compareBools(p.store.HasFailedWrite(), false)
+	count := driver.CompareBools(p.store.HasFailedWrite(), false)
 	for _, r := range f.listReplicas() {
-		count += compareBools(r.hasFailedWrite, false)
+		count += driver.CompareBools(r.hasFailedWrite, false)
 	}
 	return count
 }
@@ -288,12 +291,13 @@ func (p *Peer) countFailingHolders(f *feed) int {
 // countRefusingSpares counts the spares of an oracle's feed that store nothing although their storage works, as one without its signers does.
 func (p *Peer) countRefusingSpares(f *feed) (count int) {
 	for _, r := range f.holding.spares {
-		isSilent := !r.hasAnswered && p.now-r.selectedAt >= saveTimeout
-		count += compareBools(f.descriptor.Proof != nil && !r.hasFailedWrite && (isSilent || r.queryDelay >= stalledQueryDelay), false)
+		isSilent := !r.hasAnswered && p.env.Now-r.selectedAt >= saveTimeout
+		count += driver.CompareBools(f.descriptor.Proof != nil && !r.hasFailedWrite && (isSilent || r.queryDelay >= stalledQueryDelay), false)
 	}
 	return count
 }
 
+// handleStore stores a version that a root has sent to this peer as a replica.
 func (p *Peer) handleStore(l *link, r *wire.Reader) {
 	id, descriptor, age := FeedID(r.GetUint64()), r.GetBytes(), max(r.GetDuration(), 0)
 	if r.HasFailed || p.role != roleRouter {
@@ -305,7 +309,7 @@ func (p *Peer) handleStore(l *link, r *wire.Reader) {
 	}
 	if received := p.verifyRecord(f, r.Bytes, l.peer); received != nil && received.HasContent {
 		p.activateHolding(f).source = l
-		if !p.storeRecord(f, received, p.now-min(age, p.options.Config.Retention+retentionSlack)) {
+		if !p.storeRecord(f, received, p.env.Now-min(age, p.env.Options.Config.Retention+retentionSlack)) {
 			p.acknowledgeStored(f, received)
 		}
 		// This replica's subtree waits for the content.
@@ -349,6 +353,7 @@ func (p *Peer) sendStoreAck(l *link, id FeedID, stored, missing []store.ID) {
 	p.send(l, message{kind: wire.MsgStoreAck, head: w.Bytes})
 }
 
+// handleStoreAck counts a replica's acknowledgements, and reports the versions that they make saved.
 func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
 	f, stored, missing := p.feeds.getPublic(FeedID(r.GetUint64())), store.ReadIDs(r, maxCopyCount), store.ReadIDs(r, maxCopyCount)
 	var hasFailedWrite bool
@@ -366,7 +371,7 @@ func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
 		sender.hasFailedWrite = hasFailedWrite
 		for _, id := range stored {
 			if sender.hasAnswered = true; h.history.Get(id) == nil {
-				sender.earlyAcks = appendBounded(sender.earlyAcks, id, maxEarlyAckCount)
+				sender.earlyAcks = driver.AppendBounded(sender.earlyAcks, id, maxEarlyAckCount)
 			}
 			sender.countAck(h, id)
 		}
@@ -387,7 +392,7 @@ func (r *replica) countAck(h *holding, id store.ID) {
 		return
 	}
 	// The limit drops the acknowledgements of former replicas, or else causes one more query.
-	v.Holders = appendBounded(v.Holders, r.link.peer, replicaCount+max(maxSpareCount, len(h.spares)))
+	v.Holders = driver.AppendBounded(v.Holders, r.link.peer, replicaCount+max(maxSpareCount, len(h.spares)))
 	if id.CompareVersion(r.oldestQueried) == 0 {
 		r.queryAt, r.queryDelay = 0, 0
 	}
@@ -405,8 +410,8 @@ func (p *Peer) reportSaved(f *feed) {
 	versions := h.history.Versions()
 	for index := range versions {
 		v := &versions[index]
-		if v.IsSaved || v.IsRestored || v.StoredAt <= f.root.startedAt-savedReportWindow || p.countDurableHolders(v, replicas) < HolderCount ||
-			h.history.GetExpiry(index) < p.now+p.options.Config.Retention+inventoryCutoff {
+		if v.IsSaved || v.IsRestored || v.StoredAt <= f.root.startedAt-savedReportWindow || p.countDurableHolders(v, replicas) < driver.HolderCount ||
+			h.history.GetExpiry(index) < p.env.Now+p.env.Options.Config.Retention+inventoryCutoff {
 			continue
 		}
 		// The event names only the version number, so it would count for the content that has replaced this one.
@@ -414,21 +419,21 @@ func (p *Peer) reportSaved(f *feed) {
 			continue
 		}
 		holders := make([]PeerID, 0, 1+len(replicas))
-		if v.IsDurable() && !p.isVolatile {
-			holders = append(holders, p.id)
+		if v.IsDurable() && !p.env.IsVolatile {
+			holders = append(holders, p.env.ID)
 		}
 		for _, r := range replicas {
 			if r.hasAcknowledged(v) && !r.link.isVolatile {
 				holders = append(holders, r.link.peer)
 			}
 		}
-		p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [HolderCount]PeerID(holders)})
+		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]PeerID(holders)})
 	}
 	if h.publisher.Peer == 0 {
 		return
 	}
 	// In a mesh of fewer devices the publisher is told when all of them have the version.
-	if v := h.history.Get(h.published); v != nil && countHolders(v, replicas) >= min(HolderCount, 1+len(replicas)) {
+	if v := h.history.Get(h.published); v != nil && countHolders(v, replicas) >= min(driver.HolderCount, 1+len(replicas)) {
 		w := wire.Writer{}
 		w.PutUvarint(v.Record.Version)
 		w.PutUint64(h.published.GetDigest())

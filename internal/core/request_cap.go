@@ -99,7 +99,7 @@ func (p *Peer) getRequestCaps(f *feed) (source, tabWide *requestCap) {
 		key := cmp.Or(watched.capKey, f.descriptor.Source)
 		if source = p.caps.findSource(key); source == nil {
 			added := &sourceCap{source: key}
-			added.setLimit(p.now, f.maxRequestsPerMinute, p.drawFraction())
+			added.setLimit(p.env.Now, f.maxRequestsPerMinute, p.env.DrawFraction())
 			p.caps.sources, source = append(p.caps.sources, added), &added.requestCap
 		}
 	}
@@ -117,7 +117,7 @@ func (p *Peer) hasRequestToken(f *feed) bool {
 	if source != nil && source.perMinute >= 2 {
 		reservedCount = max(int(source.perMinute/10), 1)
 	}
-	return source.hasToken(p.now, reservedCount) && tabWide.hasToken(p.now, 0)
+	return source.hasToken(p.env.Now, reservedCount) && tabWide.hasToken(p.env.Now, 0)
 }
 
 // takeRequestToken counts a request for f if the caps allow it, and reports whether they do.
@@ -126,8 +126,8 @@ func (p *Peer) takeRequestToken(f *feed) bool {
 		return false
 	}
 	source, tabWide := p.getRequestCaps(f)
-	source.charge(p.now)
-	tabWide.charge(p.now)
+	source.charge(p.env.Now)
+	tabWide.charge(p.env.Now)
 	return true
 }
 
@@ -139,14 +139,14 @@ func (p *Peer) setRequestCap(perMinute float64) {
 		if p.caps.tabWide == nil {
 			p.caps.tabWide = &requestCap{}
 		}
-		p.caps.tabWide.setLimit(p.now, perMinute, p.drawFraction())
+		p.caps.tabWide.setLimit(p.env.Now, perMinute, p.env.DrawFraction())
 	}
 }
 
 // chargeRequest counts a request that the driver has sent outside the core against the caps.
 func (p *Peer) chargeRequest(source string, isTabWide bool) {
-	p.caps.findSource(source).charge(p.now)
+	p.caps.findSource(source).charge(p.env.Now)
 	if isTabWide {
-		p.caps.tabWide.charge(p.now)
+		p.caps.tabWide.charge(p.env.Now)
 	}
 }

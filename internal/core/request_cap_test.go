@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestFractionalCapsLimitAllPeersTogether(t *testing.T) {
@@ -12,10 +14,10 @@ func TestFractionalCapsLimitAllPeersTogether(t *testing.T) {
 		var counts [minuteCount]float64
 		for index := range peerCount {
 			var limit requestCap
-			limit.setLimit(clockBase, perMinute, (float64(index)+0.5)/peerCount)
+			limit.setLimit(driver.ClockBase, perMinute, (float64(index)+0.5)/peerCount)
 			for elapsed := time.Duration(0); elapsed < minuteCount*time.Minute; elapsed += time.Second {
-				if limit.hasToken(clockBase+elapsed, 0) {
-					limit.charge(clockBase + elapsed)
+				if limit.hasToken(driver.ClockBase+elapsed, 0) {
+					limit.charge(driver.ClockBase + elapsed)
 					counts[elapsed/time.Minute]++
 				}
 			}
@@ -32,8 +34,8 @@ func TestIdlePeersDoNotCollectFractionalTokens(t *testing.T) {
 	holderCount := 0
 	for index := range 1500 {
 		var limit requestCap
-		limit.setLimit(clockBase, 1.0/150, (float64(index)+0.5)/1500)
-		if limit.hasToken(clockBase+24*time.Hour, 0) {
+		limit.setLimit(driver.ClockBase, 1.0/150, (float64(index)+0.5)/1500)
+		if limit.hasToken(driver.ClockBase+24*time.Hour, 0) {
 			holderCount++
 		}
 	}

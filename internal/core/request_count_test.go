@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -27,10 +28,10 @@ type stoppableSource struct {
 
 func newStoppableSource(n *testNetwork, contract Contract, period time.Duration) *stoppableSource {
 	s := &stoppableSource{n, &Descriptor{Source: "stoppable", Name: "a", Contract: contract}, period, never, map[uint64][]Time{}, 1, 0}
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		version := s.getVersion()
 		s.requestTimes[version] = append(s.requestTimes[version], n.now)
-		return FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + n.now.Milliseconds()}
+		return driver.FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + n.now.Milliseconds()}
 	}
 	return s
 }
@@ -87,7 +88,7 @@ func (n *testNetwork) restartAll(disks []*testDisk, descriptor *Descriptor) {
 		}
 	}
 	for _, disk := range disks {
-		disk.start(n, Options{})
+		disk.start(n, driver.Options{})
 		disk.tab.subscribe(descriptor, buildSubscribeOptions(descriptor))
 		n.run(200 * time.Millisecond)
 	}
@@ -156,7 +157,7 @@ func TestLonePeerThatRestartsKeepsTheAverageOfAHealthyFeed(t *testing.T) {
 				if count, limit := len(n.requestTimes), 1.5*float64((n.now-startedAt)/period)+schedule.MaxRequestsPerVersion; float64(count) > limit {
 					t.Errorf("seed %d: %d requests were made, expected at most %v", seed, count, limit)
 				}
-				n.run(3*period + FreshnessBound)
+				n.run(3*period + driver.FreshnessBound)
 				s.requireCurrentVersion(t)
 			}
 		})
@@ -217,8 +218,8 @@ func TestStoredLedgerIsDeletedOnceItIsExpiredOrDamaged(t *testing.T) {
 		if isDamaged {
 			disk.entries[key], lifetime = disk.entries[key][:20], 0
 		}
-		disk.start(n, Options{})
-		if n.run(lifetime - time.Minute*time.Duration(compareBools(!isDamaged, false))); disk.entries[key] == nil {
+		disk.start(n, driver.Options{})
+		if n.run(lifetime - time.Minute*time.Duration(driver.CompareBools(!isDamaged, false))); disk.entries[key] == nil {
 			t.Fatal("storage has no ledger")
 		}
 		if n.run(150 * time.Second); disk.entries[key] != nil {
@@ -229,8 +230,8 @@ func TestStoredLedgerIsDeletedOnceItIsExpiredOrDamaged(t *testing.T) {
 
 func TestPrivateFeedStoresNoLedger(t *testing.T) {
 	n, disk := newTestNetwork(t, 0), newTestDisks(1)[0]
-	disk.start(n, Options{})
-	disk.tab.subscribe(newStoppableSource(n, countedContracts["declared"], 4*time.Second).descriptor, SubscribeOptions{IsPrivate: true})
+	disk.start(n, driver.Options{})
+	disk.tab.subscribe(newStoppableSource(n, countedContracts["declared"], 4*time.Second).descriptor, driver.SubscribeOptions{IsPrivate: true})
 	if n.run(time.Minute); len(n.requestTimes) == 0 || len(disk.entries) > 0 {
 		t.Errorf("%d requests left the entries %x, expected some and none", len(n.requestTimes), slices.Collect(maps.Keys(disk.entries)))
 	}
@@ -259,7 +260,7 @@ type heartbeatHost struct {
 	isSilent bool
 }
 
-func (h heartbeatHost) Fetch(request FetchRequest) {
+func (h heartbeatHost) Fetch(request driver.FetchRequest) {
 	n, version := h.network, h.source.getVersion()
 	if !request.HasKnownVersion || request.KnownVersion != version {
 		h.testTab.Fetch(request)
@@ -268,7 +269,7 @@ func (h heartbeatHost) Fetch(request FetchRequest) {
 	h.source.requestTimes[version] = append(h.source.requestTimes[version], n.now)
 	for delay := schedule.HeartbeatInterval; delay < 20*time.Second && !h.isSilent; delay += schedule.HeartbeatInterval {
 		h.callAfter(delay, func(now Time) {
-			h.peer.HandleFetchResult(now, request.ID, FetchResult{Outcome: OutcomeUnchanged, IsHeartbeat: true, Version: version, AsOf: testEpoch + (n.now - testLatency).Milliseconds()})
+			h.peer.HandleFetchResult(now, request.ID, driver.FetchResult{Outcome: driver.OutcomeUnchanged, IsHeartbeat: true, Version: version, AsOf: testEpoch + (n.now - testLatency).Milliseconds()})
 		})
 	}
 }
@@ -286,9 +287,9 @@ func checkCanceledLongPolls(t *testing.T, isSilent bool) {
 	n := newTestNetwork(t, 3)
 	s := newStoppableSource(n, Contract{Timing: record.TimingLongPoll, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}, time.Hour)
 	for range 30 {
-		tab := n.addTab(Options{})
-		tab.peer.host = heartbeatHost{tab, s, isSilent}
-		tab.subscribe(s.descriptor, SubscribeOptions{})
+		tab := n.addTab(driver.Options{})
+		tab.peer.env.Host = heartbeatHost{tab, s, isSilent}
+		tab.subscribe(s.descriptor, driver.SubscribeOptions{})
 		n.run(8 * time.Second)
 		tab.call(tab.peer.Close)
 		tab.isStopped = true
@@ -305,7 +306,7 @@ type hangingHost struct {
 	recoveredAt Time
 }
 
-func (h hangingHost) Fetch(request FetchRequest) {
+func (h hangingHost) Fetch(request driver.FetchRequest) {
 	n, delay := h.network, time.Duration(0)
 	if request.HasKnownVersion && request.KnownVersion == h.source.getVersion() {
 		delay = h.source.period - n.now%h.source.period
@@ -320,14 +321,14 @@ func TestLongPollResumesAfterReloadsWhileItsProviderHangs(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 3)
 	s := newStoppableSource(n, Contract{Timing: record.TimingLongPoll, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}, 4*time.Second)
-	tab := n.addTab(Options{})
-	tab.peer.host = hangingHost{tab, s, 0}
-	id := tab.subscribe(s.descriptor, SubscribeOptions{})
+	tab := n.addTab(driver.Options{})
+	tab.peer.env.Host = hangingHost{tab, s, 0}
+	id := tab.subscribe(s.descriptor, driver.SubscribeOptions{})
 	n.run(30 * time.Second)
-	tab.peer.host = hangingHost{tab, s, n.now + 90*time.Second}
+	tab.peer.env.Host = hangingHost{tab, s, n.now + 90*time.Second}
 	for range 9 {
 		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
-		tab.subscribe(s.descriptor, SubscribeOptions{})
+		tab.subscribe(s.descriptor, driver.SubscribeOptions{})
 		n.run(10 * time.Second)
 	}
 	version := s.getVersion()

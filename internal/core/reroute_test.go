@@ -6,12 +6,14 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // listClosestTabs returns the running tabs, closest to the feed first.
 func (n *testNetwork) listClosestTabs(id FeedID) []*testTab {
 	return slices.SortedFunc(slices.Values(n.listRunning()), func(a, b *testTab) int {
-		return cmp.Compare(uint64(a.peer.id)^uint64(id), uint64(b.peer.id)^uint64(id))
+		return cmp.Compare(uint64(a.peer.env.ID)^uint64(id), uint64(b.peer.env.ID)^uint64(id))
 	})
 }
 
@@ -22,7 +24,7 @@ func (n *testNetwork) forbidLinks(tab *testTab, others ...*testTab) {
 	}
 	for _, other := range others {
 		for _, pair := range [][2]*Peer{{tab.peer, other.peer}, {other.peer, tab.peer}} {
-			if l := pair[0].links.getByPeer(pair[1].id); l != nil {
+			if l := pair[0].links.getByPeer(pair[1].env.ID); l != nil {
 				pair[0].closeLink(l)
 			}
 		}
@@ -35,13 +37,13 @@ func TestReportIsReroutedPastAReplayingRelay(t *testing.T) {
 	id := descriptor.ComputeID("test")
 	closest := n.listClosestTabs(id)
 	root, watcher := closest[0], closest[len(closest)-1]
-	n.forbidLinks(watcher, closest[:HolderCount]...)
-	watcher.subscribe(descriptor, SubscribeOptions{})
+	n.forbidLinks(watcher, closest[:driver.HolderCount]...)
+	watcher.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(20 * time.Second)
 	replayed := watcher.values[id].Record.Encoded
 	n.run(4 * time.Second)
 	relay := n.findTab(watcher.peer.selectNextHop(uint64(id), 0).peer)
-	relay.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
+	relay.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
 	for range 60 {
 		n.run(time.Second)
 		if held := root.peer.feeds.get(id).holding.getLatest().Version; held+10 < n.getVersion(descriptor) {
@@ -79,13 +81,13 @@ func TestBackupBypassesAWithholdingParentTwoHopsAway(t *testing.T) {
 	n.run(time.Minute)
 	descriptor, route := n.findConvergingBackup()
 	watcher, parent, root := route[0], route[1], route[len(route)-1]
-	root.subscribe(descriptor, SubscribeOptions{})
+	root.subscribe(descriptor, driver.SubscribeOptions{})
 	for _, tab := range []*testTab{watcher, parent} {
 		// Only the root fetches.
-		tab.peer.feeds.get(tab.subscribe(descriptor, SubscribeOptions{})).volunteerAt = never
+		tab.peer.feeds.get(tab.subscribe(descriptor, driver.SubscribeOptions{})).volunteerAt = never
 	}
 	n.run(6 * time.Second)
-	parent.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+	parent.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
 	n.run(7 * time.Second)
 	n.requireLive([]*testTab{watcher}, descriptor)
 }
@@ -96,13 +98,13 @@ func TestFeedResumesWhileRegisteringTakesOverASecond(t *testing.T) {
 	id := descriptor.ComputeID("test")
 	closest := n.listClosestTabs(id)
 	first, second := closest[len(closest)-1], closest[len(closest)-2]
-	first.subscribe(descriptor, SubscribeOptions{})
+	first.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(10 * time.Second)
 	first.call(func(now Time) { first.peer.Unsubscribe(now, id) })
 	for ; n.extraDelay < 500*time.Millisecond; n.run(5 * time.Second) {
 		n.extraDelay += 100 * time.Millisecond
 	}
-	second.subscribe(descriptor, SubscribeOptions{})
+	second.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(15 * time.Second)
 	n.requireLive([]*testTab{second}, descriptor)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -12,14 +13,16 @@ import (
 func (s *stoppableSource) startHang(duration time.Duration) {
 	n := s.network
 	recoveredAt := n.now + duration
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		servedAt := max(n.now, recoveredAt)
 		version := s.firstVersion + uint64((min(servedAt, s.stoppedAt)-s.startedAt)/s.period)
 		s.requestTimes[version] = append(s.requestTimes[version], servedAt)
-		return FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + servedAt.Milliseconds()}
+		return driver.FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + servedAt.Milliseconds()}
 	}
 	for _, tab := range n.listRunning() {
-		tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) { return result, max(recoveredAt-n.now, 0) }
+		tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
+			return result, max(recoveredAt-n.now, 0)
+		}
 	}
 }
 

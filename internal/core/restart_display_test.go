@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -24,8 +25,10 @@ func checkIntactValueIsShown(t *testing.T, delay time.Duration) {
 	id := n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	isOnSmallSide := func(tab *testTab) bool { return tab.index%10 < 3 }
-	n.partition(func(tab *testTab) int { return compareBools(isOnSmallSide(tab), false) })
-	failRequest := func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, 0 }
+	n.partition(func(tab *testTab) int { return driver.CompareBools(isOnSmallSide(tab), false) })
+	failRequest := func(driver.FetchResult) (driver.FetchResult, time.Duration) {
+		return driver.FetchResult{Outcome: driver.OutcomeFailed}, 0
+	}
 	for _, tab := range n.tabs {
 		if isOnSmallSide(tab) {
 			tab.alterResponse = failRequest
@@ -34,12 +37,12 @@ func checkIntactValueIsShown(t *testing.T, delay time.Duration) {
 	n.run(20 * time.Second)
 	stored := n.tabs[5].values[id].Record
 	n.run(10 * time.Second)
-	restarted := n.addTab(Options{})
+	restarted := n.addTab(driver.Options{})
 	restarted.alterResponse = failRequest
-	restarted.subscribe(descriptor, SubscribeOptions{Restored: stored.Encoded, RestoredAge: 10 * time.Second, IsRestoredIntact: true})
+	restarted.subscribe(descriptor, driver.SubscribeOptions{Restored: stored.Encoded, RestoredAge: 10 * time.Second, IsRestoredIntact: true})
 	n.run(delay)
 	for end := n.now + time.Minute; n.now < end; n.run(sampleInterval) {
-		if value := restarted.values[id]; value.Record == nil || value.Record.Compare(stored) != 0 || value.Status == StatusLive {
+		if value := restarted.values[id]; value.Record == nil || value.Record.Compare(stored) != 0 || value.Status == driver.StatusLive {
 			t.Fatalf("the peer shows %+v, expected stale version %d", value, stored.Version)
 		}
 	}
@@ -54,7 +57,7 @@ func TestRequestThatOverlappedTheRestoredOneDoesNotReplaceIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := newTestNetwork(t, 3)
-			s, tab := newOrderedSource(n, contract, 0), n.addTab(Options{IsReceiveOnly: true})
+			s, tab := newOrderedSource(n, contract, 0), n.addTab(driver.Options{IsReceiveOnly: true})
 			n.run(15 * time.Second)
 			encodeResponse := func(content string, age time.Duration) []byte {
 				fetchTime := uint64(testEpoch + (n.now - age).Milliseconds())
@@ -70,11 +73,11 @@ func TestRequestThatOverlappedTheRestoredOneDoesNotReplaceIt(t *testing.T) {
 				tab.call(func(now Time) {
 					p, f := tab.peer, tab.peer.feeds.get(s.id)
 					p.HandleTimer(now)
-					p.acceptUpdate(f, p.verifyRecord(f, overlapping, p.id), notice{checkedAt: p.now - age, leaseAt: p.now - age, dueAt: p.now + 2*time.Second}, nil, OriginPeer, p.now)
+					p.acceptUpdate(f, p.verifyRecord(f, overlapping, p.env.ID), notice{checkedAt: p.env.Now - age, leaseAt: p.env.Now - age, dueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 				})
 				return string(tab.values[s.id].Record.Content)
 			}
-			tab.subscribe(s.descriptor, SubscribeOptions{Restored: encodeResponse("held", 9*time.Second), RestoredAge: time.Second})
+			tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: encodeResponse("held", 9*time.Second), RestoredAge: time.Second})
 			if content := deliver(2 * time.Second); content != "held" {
 				t.Errorf("the tab shows %q, expected the restored content", content)
 			}

@@ -42,7 +42,7 @@ func (p *Peer) noteUnsubscribedItem(f *feed) {
 		return
 	}
 	p.unsubscribedItems = slices.DeleteFunc(p.unsubscribedItems, func(u unsubscribedItem) bool { return u.id == f.id && u.isSiblingOf(f) })
-	p.unsubscribedItems = append(p.unsubscribedItems, unsubscribedItem{f.id, f.descriptor, f.isPrivate, f.displayed.Version, storedAt, p.now + regressionMemoryTime})
+	p.unsubscribedItems = append(p.unsubscribedItems, unsubscribedItem{f.id, f.descriptor, f.isPrivate, f.displayed.Version, storedAt, p.env.Now + regressionMemoryTime})
 }
 
 // hasPrivateRegression reports whether f is a private item whose last response had an older version, which no sibling has refuted.
@@ -73,12 +73,12 @@ func (p *Peer) reviewRestoredBatch(f *feed, hasAdvanced bool) {
 	lag := f.restoredLag
 	hasPassedStored := hasAdvanced && lag != nil && lag.storedAt != 0 && f.displayed.Version > lag.restored.Version
 	isRefuted := func(storedAt Time) bool {
-		return (hasAdvanced && p.now-storedAt >= maxRestoredLag) || (hasPassedStored && (storedAt-lag.storedAt).Abs() <= sameResponseTolerance)
+		return (hasAdvanced && p.env.Now-storedAt >= maxRestoredLag) || (hasPassedStored && (storedAt-lag.storedAt).Abs() <= sameResponseTolerance)
 	}
 	previousCount := len(p.itemsBehindRestored) + len(p.unsubscribedItems)
 	p.unsubscribedItems = slices.DeleteFunc(p.unsubscribedItems, func(u unsubscribedItem) bool {
 		isReplaced := u.id == f.id && (f.isBehindRestored() || (f.floor == nil && f.displayed != nil && f.displayed.Version >= u.version))
-		return p.now >= u.expiresAt || ((isReplaced || isRefuted(u.storedAt)) && u.isSiblingOf(f))
+		return p.env.Now >= u.expiresAt || ((isReplaced || isRefuted(u.storedAt)) && u.isSiblingOf(f))
 	})
 	p.itemsBehindRestored = slices.DeleteFunc(p.itemsBehindRestored, func(item *feed) bool {
 		if isRefuted(item.servedBefore) && item.floor != nil && areBatchSiblings(item, f) {
@@ -108,7 +108,7 @@ func (p *Peer) isRefutedByRestoredItems(f *feed) bool {
 	}
 	olderCount, itemCount := 0, 0
 	for _, u := range p.unsubscribedItems {
-		if p.now < u.expiresAt && f.descriptor.IsBatched() && u.isSiblingOf(f) {
+		if p.env.Now < u.expiresAt && f.descriptor.IsBatched() && u.isSiblingOf(f) {
 			olderCount, itemCount = olderCount+1, itemCount+1
 		}
 	}

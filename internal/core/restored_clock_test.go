@@ -25,7 +25,7 @@ func TestFullHolderThatRestartsWithAFastClockDropsNoVersion(t *testing.T) {
 		previous.FinishWrite(0, true)
 	}
 	disk.start(n, uncheckedOptions)
-	disk.tab.peer.options.WallClock = disk.tab.peer.options.WallClock.Add(time.Hour)
+	disk.tab.peer.env.Options.WallClock = disk.tab.peer.env.Options.WallClock.Add(time.Hour)
 	n.run(2 * time.Second)
 	disk.tab.runAction(func(p *Peer) {
 		descriptor := describeInvented(-1)

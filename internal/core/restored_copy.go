@@ -26,7 +26,7 @@ func (p *Peer) measureDelay(r *Record, age time.Duration) time.Duration {
 	if providerTime == 0 {
 		return 0
 	}
-	return time.Duration(max(p.getWallClock()-age.Milliseconds()-providerTime, 0)) * time.Millisecond
+	return time.Duration(max(p.env.GetWallClock()-age.Milliseconds()-providerTime, 0)) * time.Millisecond
 }
 
 func (p *Peer) updateCopyEvidence(f *feed) {
@@ -34,23 +34,23 @@ func (p *Peer) updateCopyEvidence(f *feed) {
 		return
 	}
 	if e := &f.floor.copyEvidence; e.latest == nil || e.latest.Hash != f.proof.Hash || e.latest.PublishedAt != f.proof.PublishedAt {
-		e.latest, e.unchangedSince = f.proof, p.now
+		e.latest, e.unchangedSince = f.proof, p.env.Now
 	}
 }
 
 // mayPrecedeLostRun reports whether the storage is a copy, and f.proof, which must not be nil, may be behind what a run after the backup has shown.
 func (p *Peer) mayPrecedeLostRun(f *feed) bool {
-	if f.notice.leaseAt >= p.startedAt {
+	if f.notice.leaseAt >= p.env.StartedAt {
 		return false
 	}
 	if !f.isRestoredFromCopy() {
 		// Without a record nothing shows the feed's usual delay, so the wait is bounded.
-		return f.isCopyWithoutRecord && p.now < p.startedAt+lagDoubtTime
+		return f.isCopyWithoutRecord && p.env.Now < p.env.StartedAt+lagDoubtTime
 	}
 	e := &f.floor.copyEvidence
-	hasUsualDelay := e.storedDelay > lagDoubtTime && f.notice.checkedAt >= p.startedAt+delayTolerance &&
-		(p.measureDelay(f.proof, p.now-f.notice.checkedAt)-e.storedDelay).Abs() <= delayTolerance
+	hasUsualDelay := e.storedDelay > lagDoubtTime && f.notice.checkedAt >= p.env.StartedAt+delayTolerance &&
+		(p.measureDelay(f.proof, p.env.Now-f.notice.checkedAt)-e.storedDelay).Abs() <= delayTolerance
 	// Only as_of tells a stuck replica from a feed that rests.
-	isResting := f.proof.AsOf == 0 && e.latest != nil && p.now-e.unchangedSince >= lagDoubtTime
+	isResting := f.proof.AsOf == 0 && e.latest != nil && p.env.Now-e.unchangedSince >= lagDoubtTime
 	return !hasUsualDelay && !isResting
 }

@@ -4,19 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // subscribeFromCopy adds a tab whose state directory is a copy with backup.
-func (s *testSource) subscribeFromCopy(backup Value) *testTab {
-	tab := s.network.addTab(Options{})
-	tab.subscribe(s.descriptor, SubscribeOptions{Restored: backup.Record.Encoded, RestoredEpoch: backup.Epoch, RestoredAge: time.Minute, IsRestoredFromCopy: true})
+func (s *testSource) subscribeFromCopy(backup driver.Value) *testTab {
+	tab := s.network.addTab(driver.Options{})
+	tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: backup.Record.Encoded, RestoredEpoch: backup.Epoch, RestoredAge: time.Minute, IsRestoredFromCopy: true})
 	return tab
 }
 
 // runUntilFirstValue returns the first value that tab shows within timeout, which has no Record if there is none.
-func (s *testSource) runUntilFirstValue(tab *testTab, timeout time.Duration) Value {
+func (s *testSource) runUntilFirstValue(tab *testTab, timeout time.Duration) driver.Value {
 	n, id := s.network, s.descriptor.ComputeID("test")
 	for end := n.now + timeout; n.now < end && tab.values[id].Record == nil; {
 		n.run(10 * time.Millisecond)
@@ -36,10 +37,10 @@ func TestCopyDoesNotShowAWithdrawnValueWhileTheFeedRests(t *testing.T) {
 	s.shift -= 500
 	s.requireRecovery(time.Minute)
 	resting := s.build()
-	n.respond = func(*Descriptor) FetchResult { return resting }
+	n.respond = func(*Descriptor) driver.FetchResult { return resting }
 	tab := s.subscribeFromCopy(backup)
 	first := s.runUntilFirstValue(tab, time.Minute)
-	if n.respond = func(*Descriptor) FetchResult { return s.build() }; first.Record == nil {
+	if n.respond = func(*Descriptor) driver.FetchResult { return s.build() }; first.Record == nil {
 		first = s.runUntilFirstValue(tab, time.Minute)
 	}
 	if first.Record == nil || first.Epoch != 1 || first.Record.Version > s.getVersion() {
@@ -62,7 +63,7 @@ func TestCopyDoesNotShowTheResponseOfALaggingReplica(t *testing.T) {
 			for _, tab := range n.tabs {
 				tab.isStopped, tab.isOnTracker = true, false
 			}
-			n.respond = func(*Descriptor) FetchResult {
+			n.respond = func(*Descriptor) driver.FetchResult {
 				result := n.buildEarlier(20*time.Second, s.build)
 				result.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
 				return result
@@ -113,8 +114,8 @@ func TestOldValueThatSeemsIntactWaitsForTheMesh(t *testing.T) {
 	n.run(20 * time.Second)
 	snapshot := n.tabs[0].values[id]
 	n.run(20 * time.Second)
-	shownVersion, tab := n.tabs[0].values[id].Record.Version, n.addTab(Options{})
-	tab.subscribe(s.descriptor, SubscribeOptions{Restored: snapshot.Record.Encoded, RestoredAge: 20 * time.Second, IsRestoredIntact: true})
+	shownVersion, tab := n.tabs[0].values[id].Record.Version, n.addTab(driver.Options{})
+	tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: snapshot.Record.Encoded, RestoredAge: 20 * time.Second, IsRestoredIntact: true})
 	if first := s.runUntilFirstValue(tab, time.Minute); first.Record == nil || first.Record.Version < shownVersion {
 		t.Errorf("the first value is %+v, expected at least version %d", first.Record, shownVersion)
 	}
@@ -126,11 +127,11 @@ func TestIntactValueOfTheLastFiveSecondsOrOfThisRunIsShownAtOnce(t *testing.T) {
 	s := newTestSource(n, 2*time.Second, "times")
 	id := n.subscribeAll(s.descriptor)
 	n.run(20 * time.Second)
-	stored, running := n.tabs[0].values[id].Record, n.addTab(Options{})
+	stored, running := n.tabs[0].values[id].Record, n.addTab(driver.Options{})
 	n.run(time.Minute)
-	for age, tab := range map[time.Duration]*testTab{FreshnessBound: n.addTab(Options{}), 50 * time.Second: running} {
-		tab.subscribe(s.descriptor, SubscribeOptions{IsPrivate: true, Restored: stored.Encoded, RestoredAge: age, IsRestoredIntact: true})
-		if value := tab.values[id]; value.Record == nil || value.Origin != OriginStorage {
+	for age, tab := range map[time.Duration]*testTab{driver.FreshnessBound: n.addTab(driver.Options{}), 50 * time.Second: running} {
+		tab.subscribe(s.descriptor, driver.SubscribeOptions{IsPrivate: true, Restored: stored.Encoded, RestoredAge: age, IsRestoredIntact: true})
+		if value := tab.values[id]; value.Record == nil || value.Origin != driver.OriginStorage {
 			t.Errorf("age %v: got %+v, expected the stored value", age, value)
 		}
 	}
@@ -144,12 +145,12 @@ func TestSnapshotThatSeemsIntactIsNotShownWithoutTheMesh(t *testing.T) {
 		n.run(20 * time.Second)
 		snapshot := n.tabs[0].values[id]
 		n.run(20 * time.Second)
-		n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+		n.respond = func(*Descriptor) driver.FetchResult { return driver.FetchResult{Outcome: driver.OutcomeFailed} }
 		for _, tab := range n.tabs {
 			tab.isStopped, tab.isOnTracker = true, false
 		}
-		tab := n.addTab(Options{})
-		tab.subscribe(s.descriptor, SubscribeOptions{Restored: snapshot.Record.Encoded, RestoredAge: 20 * time.Second, IsRestoredIntact: true})
+		tab := n.addTab(driver.Options{})
+		tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: snapshot.Record.Encoded, RestoredAge: 20 * time.Second, IsRestoredIntact: true})
 		if first := s.runUntilFirstValue(tab, 10*time.Second); first.Record != nil {
 			t.Errorf("the peer shows the snapshot's version %d", first.Record.Version)
 		}
@@ -159,7 +160,7 @@ func TestSnapshotThatSeemsIntactIsNotShownWithoutTheMesh(t *testing.T) {
 // respondWithLag makes the provider's data and times lag behind its Date header.
 func (s *testSource) respondWithLag(lag time.Duration) {
 	n := s.network
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		result := n.buildEarlier(lag, s.build)
 		result.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
 		return result
@@ -177,7 +178,7 @@ func TestCopyShowsADelayedOrRestingFeed(t *testing.T) {
 			if s.respondWithLag(5 * time.Minute); name == "resting" {
 				resting := n.respond(s.descriptor)
 				resting.AsOf, resting.Date = 0, 0
-				n.respond = func(*Descriptor) FetchResult { return resting }
+				n.respond = func(*Descriptor) driver.FetchResult { return resting }
 			}
 			id := n.subscribeAll(s.descriptor)
 			n.run(30 * time.Second)
@@ -199,7 +200,7 @@ func TestCopyShowsARestingFeedWithAConstantAsOf(t *testing.T) {
 		n.run(time.Minute)
 		resting := n.respond(s.descriptor)
 		resting.AsOf, resting.Date = resting.PublishedAt, 0
-		n.respond = func(*Descriptor) FetchResult { return resting }
+		n.respond = func(*Descriptor) driver.FetchResult { return resting }
 		id := n.subscribeAll(s.descriptor)
 		n.run(30 * time.Second)
 		backup := n.tabs[0].values[id]
@@ -233,20 +234,20 @@ func TestCopyShowsDelayedDataAfterARest(t *testing.T) {
 }
 
 // requireNoLaggingValueFromCopy restores the result of buildBackup after 4 more minutes of current responses. startLag makes the provider lag from then on.
-func requireNoLaggingValueFromCopy(t *testing.T, buildBackup func(s *testSource) SubscribeOptions, startLag func(s *testSource)) {
+func requireNoLaggingValueFromCopy(t *testing.T, buildBackup func(s *testSource) driver.SubscribeOptions, startLag func(s *testSource)) {
 	n := newTestNetwork(t, 3)
 	s := newTestSource(n, 2*time.Second, "times")
 	n.run(4 * time.Minute)
 	id := n.subscribeAll(s.descriptor)
 	options := buildBackup(s)
-	n.respond = func(*Descriptor) FetchResult { return s.build() }
+	n.respond = func(*Descriptor) driver.FetchResult { return s.build() }
 	n.run(4 * time.Minute)
 	shownVersion := n.tabs[0].values[id].Record.Version
 	for _, tab := range n.tabs {
 		tab.isStopped, tab.isOnTracker = true, false
 	}
 	startLag(s)
-	tab := n.addTab(Options{})
+	tab := n.addTab(driver.Options{})
 	tab.subscribe(s.descriptor, options)
 	if first := s.runUntilFirstValue(tab, 2*time.Minute); first.Record != nil && first.Record.Version < shownVersion {
 		t.Errorf("the peer shows version %d after %d", first.Record.Version, shownVersion)
@@ -254,9 +255,9 @@ func requireNoLaggingValueFromCopy(t *testing.T, buildBackup func(s *testSource)
 }
 
 // takeBackup returns the options that restore a copy of the first tab's value, 4 minutes after its write.
-func (s *testSource) takeBackup() SubscribeOptions {
+func (s *testSource) takeBackup() driver.SubscribeOptions {
 	s.network.run(30 * time.Second)
-	return SubscribeOptions{Restored: s.network.tabs[0].values[s.descriptor.ComputeID("test")].Record.Encoded, RestoredAge: 4 * time.Minute, IsRestoredFromCopy: true}
+	return driver.SubscribeOptions{Restored: s.network.tabs[0].values[s.descriptor.ComputeID("test")].Record.Encoded, RestoredAge: 4 * time.Minute, IsRestoredFromCopy: true}
 }
 
 // respondWithOldResult makes the provider repeat its response of 3 minutes ago, with or without its AsOf.
@@ -265,7 +266,7 @@ func (s *testSource) respondWithOldResult(hasAsOf bool) {
 	if result.Date = 0; !hasAsOf {
 		result.AsOf = 0
 	}
-	s.network.respond = func(*Descriptor) FetchResult { return result }
+	s.network.respond = func(*Descriptor) driver.FetchResult { return result }
 }
 
 // This is the execution that a copy cannot tell from that of TestCopyShowsARestingFeedWithAConstantAsOf.
@@ -285,7 +286,7 @@ func TestCopyDoesNotShowAReplicaThatLagsAsMuchAsAtTheBackup(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "disks-1", `shows version \d+ after`, func(t *testing.T) {
 		startLag := func(s *testSource) { s.respondWithLag(3 * time.Minute) }
-		requireNoLaggingValueFromCopy(t, func(s *testSource) SubscribeOptions {
+		requireNoLaggingValueFromCopy(t, func(s *testSource) driver.SubscribeOptions {
 			startLag(s)
 			return s.takeBackup()
 		}, startLag)
@@ -295,7 +296,7 @@ func TestCopyDoesNotShowAReplicaThatLagsAsMuchAsAtTheBackup(t *testing.T) {
 func TestCopyWithoutARecordDoesNotShowAReplicaThatLagsByMinutes(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "disks-7", `shows version \d+ after`, func(t *testing.T) {
-		requireNoLaggingValueFromCopy(t, func(*testSource) SubscribeOptions { return SubscribeOptions{IsRestoredFromCopy: true} },
+		requireNoLaggingValueFromCopy(t, func(*testSource) driver.SubscribeOptions { return driver.SubscribeOptions{IsRestoredFromCopy: true} },
 			func(s *testSource) { s.respondWithLag(3 * time.Minute) })
 	})
 }
@@ -309,7 +310,7 @@ func TestCopyWaitsForALaggingReplicaToPassTheStart(t *testing.T) {
 			s := newTestSource(n, 2*time.Second, "times")
 			id := n.subscribeAll(s.descriptor)
 			n.run(20 * time.Second)
-			options := SubscribeOptions{IsRestoredFromCopy: true}
+			options := driver.SubscribeOptions{IsRestoredFromCopy: true}
 			if name == "with a record" {
 				options.Restored, options.RestoredAge = n.tabs[0].values[id].Record.Encoded, 4*time.Minute
 			}
@@ -319,7 +320,7 @@ func TestCopyWaitsForALaggingReplicaToPassTheStart(t *testing.T) {
 				tab.isStopped, tab.isOnTracker = true, false
 			}
 			s.respondWithLag(lag)
-			tab := n.addTab(Options{})
+			tab := n.addTab(driver.Options{})
 			tab.subscribe(s.descriptor, options)
 			if first := s.runUntilFirstValue(tab, lag+time.Minute); first.Record == nil || first.Record.Version < shownVersion {
 				t.Errorf("the first value is %+v, expected at least version %d", first.Record, shownVersion)
@@ -334,14 +335,14 @@ func TestCopyOfAPrivateFeedCountsTheEpochsThatItHasMissed(t *testing.T) {
 		n := newTestNetwork(t, 1)
 		s := newTestSource(n, 2*time.Second, "times")
 		id := s.descriptor.ComputeID("test")
-		n.tabs[0].subscribe(s.descriptor, SubscribeOptions{IsPrivate: true})
+		n.tabs[0].subscribe(s.descriptor, driver.SubscribeOptions{IsPrivate: true})
 		n.run(time.Minute)
 		backup := n.tabs[0].values[id]
 		n.run(time.Minute)
 		s.shift -= 20
 		s.requireRecovery(time.Minute)
-		tab := n.addTab(Options{})
-		tab.subscribe(s.descriptor, SubscribeOptions{IsPrivate: true, Restored: backup.Record.Encoded, RestoredAge: time.Minute, IsRestoredFromCopy: true})
+		tab := n.addTab(driver.Options{})
+		tab.subscribe(s.descriptor, driver.SubscribeOptions{IsPrivate: true, Restored: backup.Record.Encoded, RestoredAge: time.Minute, IsRestoredFromCopy: true})
 		if first, shownEpoch := s.runUntilFirstValue(tab, time.Minute), n.tabs[0].values[id].Epoch; first.Record != nil && first.Epoch < shownEpoch {
 			t.Errorf("the peer shows epoch %d after epoch %d", first.Epoch, shownEpoch)
 		}

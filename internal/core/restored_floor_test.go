@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestRestoredRecordWithoutContentIsOnlyAFloor(t *testing.T) {
@@ -16,14 +18,14 @@ func TestRestoredRecordWithoutContentIsOnlyAFloor(t *testing.T) {
 			n.run(10 * time.Second)
 			floor, respond := n.tabs[0].values[id].Record, n.respond
 			n.tabs[0].isStopped = true
-			n.respond = func(*Descriptor) FetchResult {
+			n.respond = func(*Descriptor) driver.FetchResult {
 				if isLagging {
 					return earlier
 				}
-				return FetchResult{Outcome: OutcomeFailed}
+				return driver.FetchResult{Outcome: driver.OutcomeFailed}
 			}
-			tab := n.addTab(Options{})
-			tab.subscribe(s.descriptor, SubscribeOptions{Restored: floor.Announcement, RestoredAge: time.Hour})
+			tab := n.addTab(driver.Options{})
+			tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: floor.Announcement, RestoredAge: time.Hour})
 			if n.run(30 * time.Second); tab.values[id].Record != nil && tab.values[id].Epoch == 0 {
 				t.Errorf("%s, isLagging %t: version %d is displayed, expected none below %d", kind, isLagging, tab.values[id].Record.Version, floor.Version)
 			}

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
@@ -47,7 +48,7 @@ func (p *Peer) compareWithRestored(f *feed) {
 	if f.descriptor.Contract.IsUnversioned {
 		isBehind = p.isPublishedBeforeDisplayed(f)
 	}
-	if isBehind && f.notice.checkedAt-s.restoredAt >= FreshnessBound {
+	if isBehind && f.notice.checkedAt-s.restoredAt >= driver.FreshnessBound {
 		f.restoredLag = &restoredLag{f.displayed, s.restoredAt, f.notice.checkedAt, f.servedBefore}
 	}
 	if f.record.Version > f.displayed.Version && (s.firstHigher.checkedAt == 0 || f.record.Version < s.firstHigher.version) {
@@ -83,14 +84,6 @@ func (p *Peer) continuesRestoredNumbering(f *feed) bool {
 	}
 	rate := float64(f.record.Version-first.version) / (f.notice.checkedAt - first.checkedAt).Seconds()
 	// The restored publish time is at most WallClockTolerance ahead, or isDisplayedInFuture would have decided.
-	seconds := float64(p.getWallClock()-f.displayed.PublishedAt)/1000 + record.WallClockTolerance.Seconds() - (p.now - first.checkedAt).Seconds()
-	return float64(first.version-f.displayed.Version) <= maxRateFactor*rate*max(seconds, FreshnessBound.Seconds())
-}
-
-// GetLatestRecord returns the latest record of a feed, which a restored value can keep from being displayed, or nil.
-func (p *Peer) GetLatestRecord(id FeedID) *Record {
-	if f := p.feeds.get(id); f != nil {
-		return f.record
-	}
-	return nil
+	seconds := float64(p.env.GetWallClock()-f.displayed.PublishedAt)/1000 + record.WallClockTolerance.Seconds() - (p.env.Now - first.checkedAt).Seconds()
+	return float64(first.version-f.displayed.Version) <= maxRateFactor*rate*max(seconds, driver.FreshnessBound.Seconds())
 }

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func subscribeWithRestored(tab *testTab, s *orderedSource, restored Record) {
 	restored.HasContent, restored.Hash = true, sha256.Sum256(restored.Content)
-	tab.subscribe(s.descriptor, SubscribeOptions{Restored: restored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
+	tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
 }
 
 // lag-10.
@@ -24,7 +26,7 @@ func TestRestoredPublishTimeThatWasAheadDoesNotKeepAFeedStale(t *testing.T) {
 			s.publish(s.version + 1)
 			n.run(2 * time.Second)
 		}
-		if status := watcher.values[s.id].Status; status != StatusLive {
+		if status := watcher.values[s.id].Status; status != driver.StatusLive {
 			t.Errorf("the status is %v after 10 higher versions, expected live", status)
 		}
 	})
@@ -58,9 +60,9 @@ func TestLaggingReplicaIsNotLiveAtTheRestoredVersion(t *testing.T) {
 			n.run(time.Minute)
 			// The replica is 20 s behind a feed with a version every 10 s, which rests from version 102 on.
 			startedAt := n.now
-			n.respond = func(*Descriptor) FetchResult {
+			n.respond = func(*Descriptor) driver.FetchResult {
 				index := min(int64((n.now-startedAt)/(10*time.Second)), 2)
-				return FetchResult{Version: uint64(100 + index), Content: fmt.Append(nil, index), PublishedAt: testEpoch + startedAt.Milliseconds() + (index-2)*10_000}
+				return driver.FetchResult{Version: uint64(100 + index), Content: fmt.Append(nil, index), PublishedAt: testEpoch + startedAt.Milliseconds() + (index-2)*10_000}
 			}
 			watcher := n.tabs[0]
 			s.subscribe(n.tabs[1:])
@@ -84,9 +86,9 @@ func TestLaggingReplicaIsNotLiveAtTheKnownVersion(t *testing.T) {
 			s := newOrderedSource(n, Contract{}, 0)
 			n.run(time.Minute)
 			startedAt, lag := n.now, time.Duration(0)
-			n.respond = func(*Descriptor) FetchResult {
+			n.respond = func(*Descriptor) driver.FetchResult {
 				index := int64((n.now - lag - startedAt) / (10 * time.Second))
-				return FetchResult{Version: uint64(100 + index), Content: fmt.Append(nil, index), PublishedAt: testEpoch + startedAt.Milliseconds() + index*10_000 + 1}
+				return driver.FetchResult{Version: uint64(100 + index), Content: fmt.Append(nil, index), PublishedAt: testEpoch + startedAt.Milliseconds() + index*10_000 + 1}
 			}
 			s.subscribe(n.tabs)
 			n.run(65 * time.Second)
@@ -96,7 +98,7 @@ func TestLaggingReplicaIsNotLiveAtTheKnownVersion(t *testing.T) {
 				t.Errorf("the watcher was live for %v, expected stale", liveTime)
 			}
 			lag = 0
-			if n.run(40 * time.Second); n.tabs[0].values[s.id].Status != StatusLive {
+			if n.run(40 * time.Second); n.tabs[0].values[s.id].Status != driver.StatusLive {
 				t.Errorf("the status is %v after the lag has ended, expected live", n.tabs[0].values[s.id].Status)
 			}
 		})

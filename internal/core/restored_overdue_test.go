@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -20,11 +21,13 @@ func TestRestoredVersionIsNotLiveOnceItIsOverdue(t *testing.T) {
 			s.id = s.descriptor.ComputeID("test")
 			n.run(time.Minute)
 			version := uint64(100)
-			n.respond = func(*Descriptor) FetchResult { return FetchResult{Version: version, Content: fmt.Append(nil, version)} }
+			n.respond = func(*Descriptor) driver.FetchResult {
+				return driver.FetchResult{Version: version, Content: fmt.Append(nil, version)}
+			}
 			restored := Record{Version: version, Content: fmt.Append(nil, version), HasContent: true}
 			restored.Hash = sha256.Sum256(restored.Content)
 			watcher := n.tabs[0]
-			watcher.subscribe(s.descriptor, SubscribeOptions{Restored: restored.Encode(), RestoredAge: age, ResolveItem: func(string) *Descriptor { return s.descriptor }})
+			watcher.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode(), RestoredAge: age, ResolveItem: func(string) *Descriptor { return s.descriptor }})
 			if liveTime := n.measureLiveTime(watcher, s.id, period); (liveTime > 0) != (age < period) {
 				t.Errorf("a version that was stored %v ago was live for %v", age, liveTime)
 			}
@@ -50,10 +53,10 @@ func TestRestoredContentWithoutVersionsIsNotLiveOnceItIsOverdue(t *testing.T) {
 			s.id = s.descriptor.ComputeID("test")
 			n.run(time.Minute)
 			content, watcher := "stored", n.tabs[0]
-			n.respond = func(*Descriptor) FetchResult { return FetchResult{Content: []byte(content)} }
-			restored := Record{Version: uint64(watcher.peer.getWallClock() - age.Milliseconds()), Content: []byte(content), HasContent: true}
+			n.respond = func(*Descriptor) driver.FetchResult { return driver.FetchResult{Content: []byte(content)} }
+			restored := Record{Version: uint64(watcher.peer.env.GetWallClock() - age.Milliseconds()), Content: []byte(content), HasContent: true}
 			restored.Hash = sha256.Sum256(restored.Content)
-			watcher.subscribe(s.descriptor, SubscribeOptions{Restored: restored.Encode(), RestoredAge: age, ResolveItem: func(string) *Descriptor { return s.descriptor }})
+			watcher.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode(), RestoredAge: age, ResolveItem: func(string) *Descriptor { return s.descriptor }})
 			if liveTime := n.measureLiveTime(watcher, s.id, period); (liveTime > 0) != (age < period) {
 				t.Errorf("content that was stored %v ago was live for %v", age, liveTime)
 			}

@@ -41,8 +41,8 @@ func (f *feed) hasReplaced(versionKey uint64) bool {
 
 func (p *Peer) encodeLedgerReport(stored *storedLedger) []byte {
 	w := wire.Writer{Bytes: claim{kind: claimRestored}.encode()}
-	w.PutDuration(stored.expiresAt - p.now)
-	stored.encode(&w, stored.restored, p.now)
+	w.PutDuration(stored.expiresAt - p.env.Now)
+	stored.encode(&w, stored.restored, p.env.Now)
 	return w.Bytes
 }
 
@@ -56,14 +56,14 @@ func (p *Peer) reportRestoredLedger(f *feed, minRequestCount int) {
 
 // reportLedgerAfterUpdate follows an update with the version of f's restored ledger, whose count may lack those requests.
 func (p *Peer) reportLedgerAfterUpdate(f *feed) {
-	if f.popularity <= maxReporterBits || f.membership != nil || p.random.Uint64()>>(64+maxReporterBits-f.popularity) == 0 {
+	if f.popularity <= maxReporterBits || f.membership != nil || p.env.Random.Uint64()>>(64+maxReporterBits-f.popularity) == 0 {
 		p.reportRestoredLedger(f, 1)
 	}
 }
 
 // sendRestoredLedger precedes a holder's reply to a volunteer or a new root, while no round has a record.
 func (p *Peer) sendRestoredLedger(f *feed, to address) {
-	if stored := p.findReportableLedger(f); stored != nil && stored.requestCount >= resumedRequestCount && f.election.record == nil && to.Peer != p.id {
+	if stored := p.findReportableLedger(f); stored != nil && stored.requestCount >= resumedRequestCount && f.election.record == nil && to.Peer != p.env.ID {
 		p.sendToPeer(to, wire.MsgClaim, f.id, p.buildEnvelope(f, envelope{}, p.encodeLedgerReport(stored)), nil)
 	}
 }
@@ -72,7 +72,7 @@ func (p *Peer) sendRestoredLedger(f *feed, to address) {
 func (p *Peer) handleLedgerReport(f *feed, m *routed, r *wire.Reader) bool {
 	stamp := m.getUnbiasedStamp()
 	received := &storedLedger{expiresAt: stamp + min(r.GetDuration(), electionLifetime), isReported: true}
-	received.decode(r, stamp, p.now)
+	received.decode(r, stamp, p.env.Now)
 	switch known := p.findRestoredLedger(f.id); {
 	case r.HasFailed || received.requestCount == 0 || f.isGroup() || f.descriptor.IsBatched():
 		return false
@@ -81,10 +81,10 @@ func (p *Peer) handleLedgerReport(f *feed, m *routed, r *wire.Reader) bool {
 	case f.hasReplaced(received.versionKey):
 		return false
 	case known != nil && known.versionKey == received.versionKey:
-		if !known.restored.AddRestoredAnswers(received.restored, p.now) {
+		if !known.restored.AddRestoredAnswers(received.restored, p.env.Now) {
 			return false
 		}
-		known.requestCount, known.dueAt, known.expiresAt = known.restored.CountAnswers(p.now), max(known.dueAt, received.dueAt), max(known.expiresAt, received.expiresAt)
+		known.requestCount, known.dueAt, known.expiresAt = known.restored.CountAnswers(p.env.Now), max(known.dueAt, received.dueAt), max(known.expiresAt, received.expiresAt)
 		received = known
 	case known != nil && known.restored.GetLastAnswerTime() >= received.restored.GetLastAnswerTime():
 		return false
@@ -100,7 +100,7 @@ func (p *Peer) handleLedgerReport(f *feed, m *routed, r *wire.Reader) bool {
 func (p *Peer) addRestoredAnswers(f *feed, stored *storedLedger) bool {
 	e := f.election
 	return stored != nil && stored.versionKey != 0 && !f.isPrivate && stored.versionKey == schedule.ComputeVersionKey(&f.descriptor.Contract, e.record) &&
-		e.ledger.AddRestoredAnswers(stored.restored, p.now)
+		e.ledger.AddRestoredAnswers(stored.restored, p.env.Now)
 }
 
 // storeHeldLedger follows a result on a holder. The ledger of an overdue version then outlasts the disks of its few watchers.
@@ -109,7 +109,7 @@ func (p *Peer) storeHeldLedger(f *feed) {
 	if f.isWatched || f.isGroup() || !p.canStoreLedger(f) {
 		return
 	}
-	key, count := schedule.ComputeVersionKey(contract, e.record), e.ledger.CountAnswers(p.now)
+	key, count := schedule.ComputeVersionKey(contract, e.record), e.ledger.CountAnswers(p.env.Now)
 	if stored := p.storedLedgers.byFeed[f.id]; key != 0 && count >= minHeldRequestCount && e.ledger.GetLastAnswerTime() > e.ledger.GetReplacedTime(contract) {
 		p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
 		p.writeLedger(f, &e.ledger, &storedLedger{versionKey: key, dueAt: e.getDueTime()})

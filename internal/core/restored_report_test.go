@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -18,7 +19,7 @@ func (n *testNetwork) crashAndRestart(disks []*testDisk, watcherCount int, descr
 	}
 	n.run(time.Second)
 	for _, index := range n.random.Perm(len(disks)) {
-		if disks[index].start(n, Options{}); index < watcherCount {
+		if disks[index].start(n, driver.Options{}); index < watcherCount {
 			disks[index].tab.subscribe(descriptor, buildSubscribeOptions(descriptor))
 		}
 		n.run(50 * time.Millisecond)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -14,9 +15,9 @@ func TestRestartedFetcherWithoutVersionsShowsNoEarlierPublication(t *testing.T) 
 	n := newTestNetwork(t, 1)
 	descriptor := &Descriptor{Source: "price", Contract: Contract{Timing: record.TimingSampled, Period: time.Second, IsUnversioned: true}}
 	var lag time.Duration
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		publishedAt := testEpoch + (n.now - lag).Truncate(time.Second).Milliseconds()
-		return FetchResult{Content: fmt.Append(nil, publishedAt), PublishedAt: publishedAt}
+		return driver.FetchResult{Content: fmt.Append(nil, publishedAt), PublishedAt: publishedAt}
 	}
 	id := n.subscribeAll(descriptor)
 	n.run(time.Minute)
@@ -47,8 +48,8 @@ func (c publicationCase) run(t *testing.T, batchLimit int, isRestarted bool) {
 	c.contract.IsUnversioned = true
 	descriptor := &Descriptor{Source: "price", Name: "eth", Contract: c.contract, Batch: record.Batch{Limit: batchLimit}}
 	content, publishedAt := "withdrawn", int64(testEpoch)
-	n.respond = func(*Descriptor) FetchResult {
-		result := FetchResult{Content: []byte(content), PublishedAt: publishedAt}
+	n.respond = func(*Descriptor) driver.FetchResult {
+		result := driver.FetchResult{Content: []byte(content), PublishedAt: publishedAt}
 		if c.isLagging && content != "withdrawn" {
 			result.PublishedAt += n.now.Truncate(10 * time.Second).Milliseconds()
 			result.Content = fmt.Append(nil, result.PublishedAt)
@@ -58,9 +59,11 @@ func (c publicationCase) run(t *testing.T, batchLimit int, isRestarted bool) {
 		}
 		return result
 	}
-	n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(nil)}} }
+	n.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+		return driver.FetchResult{Items: []driver.FetchResult{n.respond(nil)}}
+	}
 	id := descriptor.ComputeID("test")
-	options := SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }}
+	options := driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }}
 	for _, tab := range n.tabs {
 		tab.subscribe(descriptor, options)
 	}
@@ -72,14 +75,14 @@ func (c publicationCase) run(t *testing.T, batchLimit int, isRestarted bool) {
 		}
 		for _, tab := range stopped {
 			options.Restored = tab.values[id].Record.Encoded
-			restarted := n.addTab(Options{})
+			restarted := n.addTab(driver.Options{})
 			restarted.values[id] = tab.values[id]
 			restarted.subscribe(descriptor, options)
 		}
 	}
 	requireContent := func(expected string) {
 		for _, tab := range n.listRunning() {
-			if shown := tab.values[id]; string(shown.Record.Content) != expected || (expected == "withdrawn" && shown.Status == StatusLive) {
+			if shown := tab.values[id]; string(shown.Record.Content) != expected || (expected == "withdrawn" && shown.Status == driver.StatusLive) {
 				t.Fatalf("tab %d shows %q as %v at %v, expected %q", tab.index, shown.Record.Content, shown.Status, n.now, expected)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -20,20 +21,22 @@ func TestRestartedPeerOnAnOutdatedSideShowsNoEarlierVersion(t *testing.T) {
 				s := newTestSource(n, 2*time.Second, kind)
 				id := n.subscribeAll(s.descriptor)
 				n.run(20 * time.Second)
-				var options SubscribeOptions
+				var options driver.SubscribeOptions
 				if disk == "old" {
-					options = SubscribeOptions{Restored: n.tabs[0].values[id].Record.Encoded, RestoredAge: time.Minute}
+					options = driver.SubscribeOptions{Restored: n.tabs[0].values[id].Record.Encoded, RestoredAge: time.Minute}
 				}
 				isOnSmallSide := func(tab *testTab) bool { return tab.index%10 < 3 }
-				n.partition(func(tab *testTab) int { return compareBools(isOnSmallSide(tab), false) })
-				failRequest := func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, 0 }
+				n.partition(func(tab *testTab) int { return driver.CompareBools(isOnSmallSide(tab), false) })
+				failRequest := func(driver.FetchResult) (driver.FetchResult, time.Duration) {
+					return driver.FetchResult{Outcome: driver.OutcomeFailed}, 0
+				}
 				for _, tab := range n.tabs {
 					if isOnSmallSide(tab) {
 						tab.alterResponse = failRequest
 					}
 				}
 				n.run(20 * time.Second)
-				shownVersion, restarted := n.tabs[5].values[id].Record.Version, n.addTab(Options{})
+				shownVersion, restarted := n.tabs[5].values[id].Record.Version, n.addTab(driver.Options{})
 				restarted.alterResponse = failRequest
 				restarted.subscribe(s.descriptor, options)
 				for end := n.now + 2*time.Minute; n.now < end && restarted.values[id].Record == nil; n.run(sampleInterval) {
@@ -53,14 +56,14 @@ func TestOutdatedValueIsShownIfNoPeerFetches(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 6)
 	descriptor := newTestDescriptor("eth")
-	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+	id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(10 * time.Second)
 	old := n.tabs[0].values[id].Record
 	n.tabs[0].call(func(now Time) { n.tabs[0].peer.Unsubscribe(now, id) })
 	n.run(time.Minute)
-	tab := n.addTab(Options{IsReceiveOnly: true})
-	tab.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
-	if n.run(catchUpTimeout + 10*time.Second); tab.values[id].Record == nil || tab.values[id].Status == StatusLive {
+	tab := n.addTab(driver.Options{IsReceiveOnly: true})
+	tab.subscribe(descriptor, driver.SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
+	if n.run(catchUpTimeout + 10*time.Second); tab.values[id].Record == nil || tab.values[id].Status == driver.StatusLive {
 		t.Errorf("the tab shows %+v, expected a stale value", tab.values[id])
 	}
 }
@@ -76,24 +79,24 @@ func TestReplayDoesNotReplaceARestoredSignedRecord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := newTestNetwork(t, 0)
-			descriptor, tab := newTestDescriptor("eth"), n.addTab(Options{IsReceiveOnly: true})
+			descriptor, tab := newTestDescriptor("eth"), n.addTab(driver.Options{IsReceiveOnly: true})
 			encodeSigned := func(version uint64, publishedAt int64) []byte {
 				signed := Record{Version: version, PublishedAt: publishedAt, HasContent: true, Content: fmt.Append(nil, version)}
 				signed.Hash = sha256.Sum256(signed.Content)
 				signed.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Source, descriptor.Name, version, signed.Hash, publishedAt, 0, 0))
 				return signed.Encode()
 			}
-			id := tab.subscribe(descriptor, SubscribeOptions{Restored: encodeSigned(5000, test.restoredAt)})
+			id := tab.subscribe(descriptor, driver.SubscribeOptions{Restored: encodeSigned(5000, test.restoredAt)})
 			for index := range uint64(15) {
 				n.run(2 * time.Second)
 				tab.call(func(now Time) {
 					p, f := tab.peer, tab.peer.feeds.get(id)
 					p.HandleTimer(now)
-					replayed := p.verifyRecord(f, encodeSigned(test.firstReplayedVersion+index, test.replayedAt), p.id)
-					p.acceptUpdate(f, replayed, notice{checkedAt: p.now, leaseAt: p.now, dueAt: p.now + 2*time.Second}, nil, OriginPeer, p.now)
+					replayed := p.verifyRecord(f, encodeSigned(test.firstReplayedVersion+index, test.replayedAt), p.env.ID)
+					p.acceptUpdate(f, replayed, notice{checkedAt: p.env.Now, leaseAt: p.env.Now, dueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 				})
 			}
-			if value := tab.values[id]; value.Record.Version != 5000 || value.Status == StatusLive {
+			if value := tab.values[id]; value.Record.Version != 5000 || value.Status == driver.StatusLive {
 				t.Errorf("the tab shows version %d as %v, expected stale version 5000", value.Record.Version, value.Status)
 			}
 		})
@@ -107,9 +110,9 @@ func (n *testNetwork) restartWatchers(descriptor *Descriptor) {
 		tab.isStopped = true
 	}
 	for _, tab := range stopped {
-		restarted := n.addTab(Options{})
+		restarted := n.addTab(driver.Options{})
 		restarted.values[id] = tab.values[id]
-		restarted.subscribe(descriptor, SubscribeOptions{Restored: tab.values[id].Record.Encoded})
+		restarted.subscribe(descriptor, driver.SubscribeOptions{Restored: tab.values[id].Record.Encoded})
 		n.run(time.Second)
 	}
 }
@@ -122,10 +125,10 @@ func TestLaggingReplicaStartsNoEpochAfterARestart(t *testing.T) {
 			s := newTestSource(n, 2*time.Second, "no times")
 			id := n.subscribeAll(s.descriptor)
 			n.run(4 * time.Minute)
-			n.respond = func(*Descriptor) FetchResult { return n.buildEarlier(lag, s.build) }
+			n.respond = func(*Descriptor) driver.FetchResult { return n.buildEarlier(lag, s.build) }
 			n.restartWatchers(s.descriptor)
 			n.run(40 * time.Second)
-			n.respond = func(*Descriptor) FetchResult { return s.build() }
+			n.respond = func(*Descriptor) driver.FetchResult { return s.build() }
 			s.requireRecovery(2 * time.Minute)
 			for _, tab := range n.listRunning() {
 				if epoch := tab.values[id].Epoch; epoch != 0 {
@@ -141,14 +144,14 @@ func TestReturningContentDoesNotReuseARestoredVersion(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 4)
 	descriptor := &Descriptor{Source: "flag", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second, IsUnversioned: true}}
-	n.respond = func(*Descriptor) FetchResult { return FetchResult{Content: []byte("a")} }
+	n.respond = func(*Descriptor) driver.FetchResult { return driver.FetchResult{Content: []byte("a")} }
 	buildStored := func(content string, age time.Duration) *Record {
 		version := uint64(testEpoch + (n.now - age).Milliseconds())
 		return &Record{Version: version, Hash: sha256.Sum256([]byte(content)), HasContent: true, Content: []byte(content), Signer: make([]byte, 32)}
 	}
-	watcher, between := n.addTab(Options{IsReceiveOnly: true}), buildStored("b", time.Minute)
-	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{Restored: buildStored("a", 2*time.Minute).Encode()})
-	watcher.subscribe(descriptor, SubscribeOptions{Restored: between.Encode()})
+	watcher, between := n.addTab(driver.Options{IsReceiveOnly: true}), buildStored("b", time.Minute)
+	id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{Restored: buildStored("a", 2*time.Minute).Encode()})
+	watcher.subscribe(descriptor, driver.SubscribeOptions{Restored: between.Encode()})
 	n.run(15 * time.Second)
 	if value := watcher.values[id]; string(value.Record.Content) != "a" || value.Epoch != 0 || value.Record.Version <= between.Version {
 		t.Errorf("the watcher shows %q as version %d of epoch %d, expected \"a\" after version %d of epoch 0", value.Record.Content, value.Record.Version, value.Epoch, between.Version)
@@ -173,8 +176,8 @@ func TestOldDiskFromBeforeARestartedNumberingIsNotShown(t *testing.T) {
 			n.grow(4)
 			n.subscribeAll(s.descriptor)
 			n.run(10 * time.Second)
-			tab := n.addTab(Options{})
-			tab.subscribe(s.descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
+			tab := n.addTab(driver.Options{})
+			tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
 			for end := n.now + time.Minute; n.now < end && tab.values[id].Record == nil; {
 				n.run(time.Millisecond)
 			}
@@ -192,7 +195,7 @@ func TestLaggingForkWithALaterRequestIsNotDisplayed(t *testing.T) {
 			t.Run(fmt.Sprint(field, "/restored ", isRestored), func(t *testing.T) {
 				t.Parallel()
 				n := newTestNetwork(t, 3)
-				s, tab := newOrderedSource(n, Contract{HasReorgs: true}, 0), n.addTab(Options{IsReceiveOnly: true})
+				s, tab := newOrderedSource(n, Contract{HasReorgs: true}, 0), n.addTab(driver.Options{IsReceiveOnly: true})
 				n.run(5 * time.Second)
 				buildFork := func(content string, revision uint64, age time.Duration) []byte {
 					fork := &Record{Version: 100, Revision: revision, HasContent: true, Content: []byte(content), Hash: sha256.Sum256([]byte(content))}
@@ -204,13 +207,13 @@ func TestLaggingForkWithALaterRequestIsNotDisplayed(t *testing.T) {
 					tab.call(func(now Time) {
 						p, f := tab.peer, tab.peer.feeds.get(s.id)
 						p.HandleTimer(now)
-						p.acceptUpdate(f, p.verifyRecord(f, encoded, p.id), notice{checkedAt: p.now, leaseAt: p.now, dueAt: p.now + 2*time.Second}, nil, OriginPeer, p.now)
+						p.acceptUpdate(f, p.verifyRecord(f, encoded, p.env.ID), notice{checkedAt: p.env.Now, leaseAt: p.env.Now, dueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 					})
 				}
 				if replacement := buildFork("replacement", 1, 0); isRestored {
-					tab.subscribe(s.descriptor, SubscribeOptions{Restored: replacement})
+					tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: replacement})
 				} else {
-					tab.subscribe(s.descriptor, SubscribeOptions{})
+					tab.subscribe(s.descriptor, driver.SubscribeOptions{})
 					deliver(replacement)
 				}
 				n.run(time.Second)
@@ -229,15 +232,15 @@ func TestSlowClockOfTheFirstFetcherStartsNoEpoch(t *testing.T) {
 		runWithAndWithoutBatches(t, lag.String(), func(t *testing.T, batchLimit int) {
 			n := newTestNetwork(t, 5)
 			s, fetcher := newOrderedSource(n, Contract{IsUnversioned: true}, batchLimit), n.tabs[0]
-			fetcher.peer.options.WallClock = fetcher.peer.options.WallClock.Add(-lag)
+			fetcher.peer.env.Options.WallClock = fetcher.peer.env.Options.WallClock.Add(-lag)
 			stored := Record{Version: uint64(testEpoch + n.now.Milliseconds()), Hash: sha256.Sum256([]byte("0")), HasContent: true, Content: []byte("0"), Signer: make([]byte, 32)}
 			s.subscribe(n.tabs[:1])
 			n.run(5 * time.Second)
-			watcher := n.addTab(Options{IsReceiveOnly: true})
-			watcher.subscribe(s.descriptor, SubscribeOptions{Restored: stored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
+			watcher := n.addTab(driver.Options{IsReceiveOnly: true})
+			watcher.subscribe(s.descriptor, driver.SubscribeOptions{Restored: stored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
 			s.requireAscendingRanks(make([]int, len(n.tabs)), 20*time.Second)
 			value := watcher.values[s.id]
-			if age := n.now.Milliseconds() - int64(parseRank(value.Record)); value.Epoch != 0 || value.Status != StatusLive || age > 3000 {
+			if age := n.now.Milliseconds() - int64(parseRank(value.Record)); value.Epoch != 0 || value.Status != driver.StatusLive || age > 3000 {
 				t.Errorf("the watcher shows content of %d ms ago as %v in epoch %d, expected a current live one in epoch 0", age, value.Status, value.Epoch)
 			}
 		})

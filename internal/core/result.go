@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -44,6 +45,7 @@ type outgoingResult struct {
 	resendCount int
 }
 
+// encodeResult returns the body of a MsgResult.
 func encodeResult(sent *result, list *election.Shortlist, stamp Time) []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, 256)}
 	sent.encode(&w, stamp)
@@ -81,14 +83,14 @@ func (p *Peer) getDeliveryTimeout(contentBytes int) time.Duration {
 func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertaken bool) {
 	e, own := f.election, f.membership
 	isNew := current.Compare(e.record) > 0
-	sent := result{observation: *o, isOvertaken: isOvertaken && !isNew, deferral: max(f.cooldown.until-p.now, 0), round: e.round}
+	sent := result{observation: *o, isOvertaken: isOvertaken && !isNew, deferral: max(f.cooldown.until-p.env.Now, 0), round: e.round}
 	if isNew {
 		sent.contentBytes = len(current.Content)
 	}
 	isUnfit := (isOvertaken && o.responseTime > lease.GetStallTime(0)) || o.batch.hasRefusedItem
-	if isUnfit || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == OutcomeRejected {
+	if isUnfit || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == driver.OutcomeRejected {
 		// The member gives up its place or, if no watcher can take it, ranks last.
-		f.volunteerAt = max(p.now+reregistrationDelay, f.cooldown.until, f.volunteerAt)
+		f.volunteerAt = max(p.env.Now+reregistrationDelay, f.cooldown.until, f.volunteerAt)
 		if isUnfit {
 			sent.deferral = reregistrationDelay
 		}
@@ -97,10 +99,10 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 	// The members that this result drops get it too, so that one which is alive registers again.
 	former := slices.Clone(e.shortlist.ListMembers())
 	if sent.isOvertaken {
-		p.releaseRequest(f, p.id, &sent, current)
+		p.releaseRequest(f, p.env.ID, &sent, current)
 	} else {
 		sent.round = p.advanceRound(f, &e.round, current, o)
-		p.completeRound(f, p.id, &sent)
+		p.completeRound(f, p.env.ID, &sent)
 		e.shortlist.RankAll()
 	}
 	sent.ledger = e.ledger
@@ -116,7 +118,7 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 		p.transport.Flush()
 	}
 	if !own.isAlone {
-		body, announcement := encodeResult(&sent, &e.shortlist, p.now), f.encodeRecord(e.record, false)
+		body, announcement := encodeResult(&sent, &e.shortlist, p.env.Now), f.encodeRecord(e.record, false)
 		p.broadcast(f, wire.MsgResult, body, announcement)
 		for _, m := range former {
 			if !e.shortlist.Contains(m.Peer) {
@@ -128,10 +130,10 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 		return
 	}
 	if !own.isAlone {
-		e.askedAt, own.outbox = p.now, &outgoingResult{result: sent, resendAt: p.now + p.getDeliveryTimeout(sent.contentBytes)/2}
-		own.actAt = p.now
+		e.askedAt, own.outbox = p.env.Now, &outgoingResult{result: sent, resendAt: p.env.Now + p.getDeliveryTimeout(sent.contentBytes)/2}
+		own.actAt = p.env.Now
 	}
-	p.announceRound(f, OriginProvider)
+	p.announceRound(f, driver.OriginProvider)
 	p.prepareToFetch(f)
 	p.overspend(f)
 }
@@ -143,20 +145,20 @@ func (p *Peer) resendResult(f *feed) Time {
 	switch {
 	case sent == nil:
 		return never
-	case p.now < sent.resendAt:
+	case p.env.Now < sent.resendAt:
 	case sent.resendCount == maxResendCount || e.answeredAt != sent.round.answeredAt:
 		own.outbox = nil
 		return never
-	case f.isLarge() && p.transport.GetUsage().TransferCount > 0 && p.now < sent.servedAt+p.getDeliveryTimeout(sent.contentBytes):
+	case f.isLarge() && p.transport.GetUsage().TransferCount > 0 && p.env.Now < sent.servedAt+p.getDeliveryTimeout(sent.contentBytes):
 		// A second copy would only delay the first.
-		sent.resendAt = p.now + p.getStep()
+		sent.resendAt = p.env.Now + p.getStep()
 	default:
 		sent.resendCount++
-		sent.resendAt, e.askedAt = p.now+p.getDeliveryTimeout(sent.contentBytes)*time.Duration(sent.resendCount)/2, p.now
+		sent.resendAt, e.askedAt = p.env.Now+p.getDeliveryTimeout(sent.contentBytes)*time.Duration(sent.resendCount)/2, p.env.Now
 		if n, isKnown := p.buildRoundNotice(f); isKnown {
 			p.sendVersion(f, n, true, true)
 		}
-		m := p.newRouted(wire.MsgResult, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.now)))
+		m := p.newRouted(wire.MsgResult, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.env.Now)))
 		m.record, m.isScattered = f.encodeRecord(e.record, false), true
 		p.forwardRouted(m)
 	}
@@ -175,13 +177,13 @@ func (p *Peer) releaseRequest(f *feed, fetcher PeerID, done *result, current *Re
 	e := f.election
 	p.settleRequest(f, &e.round, current, &done.observation)
 	if e.shortlist.Release(fetcher); done.deferral > 0 {
-		e.shortlist.Defer(fetcher, done.servedAt+done.deferral, p.now)
+		e.shortlist.Defer(fetcher, done.servedAt+done.deferral, p.env.Now)
 	}
 	// Failures count alike whether their requests overlap or follow each other.
 	if !done.hasFailed() || current.Compare(e.record) != 0 || e.failures == (election.FailureLog{}) || !e.failures.Add(done.failure) {
 		return
 	}
-	if e.failure == StatusLive {
+	if e.failure == driver.StatusLive {
 		// Peers get the results in different orders, and must draw the same delay.
 		o := done.observation
 		o.id = uint32(f.id)
@@ -196,19 +198,20 @@ func (p *Peer) completeRound(f *feed, fetcher PeerID, done *result) {
 	e := f.election
 	timing := p.getTiming(f)
 	p.settleRequest(f, p.settleMissedUpdate(f, done), done.round.record, &done.observation)
-	e.shortlist.Complete(fetcher, p.id, p.now, timing)
+	e.shortlist.Complete(fetcher, p.env.ID, p.env.Now, timing)
 	if done.deferral > 0 {
-		e.shortlist.Defer(fetcher, done.servedAt+done.deferral, p.now)
+		e.shortlist.Defer(fetcher, done.servedAt+done.deferral, p.env.Now)
 	}
 	p.startRound(f, done.round)
 	if done.isHeartbeat {
-		e.shortlist.Announce(fetcher, p.id, e.getDueTime()+e.responseTime, p.now, p.getTiming(f))
-	} else if poll := e.lastPoll; poll.sentAt > done.servedAt && poll.deadline > p.now && !e.observationIDs.contains(poll.requestID) {
+		e.shortlist.Announce(fetcher, p.env.ID, e.getDueTime()+e.responseTime, p.env.Now, p.getTiming(f))
+	} else if poll := e.lastPoll; poll.sentAt > done.servedAt && poll.deadline > p.env.Now && !e.observationIDs.contains(poll.requestID) {
 		// The next poll starts at once, so its announcement can overtake this result.
-		e.shortlist.Announce(poll.fetcher, p.id, poll.deadline, p.now, p.getTiming(f))
+		e.shortlist.Announce(poll.fetcher, p.env.ID, poll.deadline, p.env.Now, p.getTiming(f))
 	}
 }
 
+// handleResult applies the result of another member's request.
 func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 	f, header := p.openEnvelope(m, r)
 	body := r.Bytes
@@ -221,7 +224,7 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 		if received.round.record = p.verifyRecord(f, m.record, m.origin.Peer); received.round.record == nil {
 			return
 		}
-		received.round.evidence.AllowForTransit(received.round.record, p.now-m.getUnbiasedStamp())
+		received.round.evidence.AllowForTransit(received.round.record, p.env.Now-m.getUnbiasedStamp())
 		received.evidence = received.round.evidence
 	}
 	defer p.reviewElection(f)
@@ -241,7 +244,7 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 	}
 	if header.isForHolder && current.Compare(e.record) == 0 {
 		if !p.isLiteral() || current.Compare(f.record) <= 0 {
-			p.announceRound(f, OriginPeer)
+			p.announceRound(f, driver.OriginPeer)
 		}
 	}
 	if m.mode != routeToKey {
@@ -256,7 +259,7 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 		p.holdRecord(f, f.findContent(current), m.origin)
 		p.sendRound(f, m.origin, roundReply{confirmedID: received.id}, false)
 	}
-	if f.root != nil && !p.faults.IsOverspending {
+	if f.root != nil && !p.env.Faults.IsOverspending {
 		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
 		p.relayToMembers(f, m, body, func(peer PeerID) bool { return p.links.getUsable(peer) != nil || !isListed(received.members, peer) })
 	}
@@ -279,9 +282,9 @@ func (p *Peer) awaitContent(f *feed, m *routed, received *result) {
 	e.isPendingLarge = received.contentBytes > promptFragmentCount*maxBodyBytes
 	e.ledger.RemoveReplacedRequests(&received.ledger, func(id uint32) bool { return e.isAnnouncedBy(m.origin.Peer, id) })
 	deadline := received.servedAt + p.getDeliveryTimeout(received.contentBytes)
-	e.pendingUntil, e.actAt = deadline+FreshnessBound, p.now+p.getStep()/2
+	e.pendingUntil, e.actAt = deadline+driver.FreshnessBound, p.env.Now+p.getStep()/2
 	if p.hearFetcher(f, m, received) {
-		e.shortlist.Announce(m.origin.Peer, p.id, deadline, p.now, p.getTiming(f))
+		e.shortlist.Announce(m.origin.Peer, p.env.ID, deadline, p.env.Now, p.getTiming(f))
 	}
 }
 
@@ -304,10 +307,10 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	if (isEntitled && order >= 0) || f.membership == nil {
 		if f.isConfirmedMember() && slices.ContainsFunc(received.members, func(m election.Member) bool { return m.IsRanked && !e.shortlist.Contains(m.Peer) }) {
 			// Two members that joined together have missed each other's message, and neither ranks a mere name.
-			f.membership.renewAt = p.now
+			f.membership.renewAt = p.env.Now
 		}
 		// The new members are ranked after the fetcher's place in the old ranking has been judged.
-		defer e.shortlist.Merge(received.members, f.isConfirmedMember(), p.now)
+		defer e.shortlist.Merge(received.members, f.isConfirmedMember(), p.env.Now)
 	}
 	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || p.isPremature(f, m.origin.Peer, o) || o.servedAt < e.answeredAt)) {
 		if isAnnounced {
@@ -325,7 +328,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		p.checkDueTime(f, received)
 	} else {
 		// This peer's ledger lacks the feed's history.
-		received.ledger.Merge(&e.ledger, p.now)
+		received.ledger.Merge(&e.ledger, p.env.Now)
 		e.ledger = received.ledger
 	}
 	own := f.membership
@@ -343,14 +346,14 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		p.askHolders(f, claimRead, 0)
 	}
 	if own == nil {
-		e.shortlist.RemoveUnlisted(received.members, p.now-2*maxTransitSteps*step, p.now)
+		e.shortlist.RemoveUnlisted(received.members, p.env.Now-2*maxTransitSteps*step, p.env.Now)
 	}
-	if f.root != nil && max(e.shortlist.CountAvailable(p.now), len(received.members)) < min(election.ShortlistSize, int(f.countWatchers())) {
+	if f.root != nil && max(e.shortlist.CountAvailable(p.env.Now), len(received.members)) < min(election.ShortlistSize, int(f.countWatchers())) {
 		e.unansweredCallCount++
 	}
 	if f.isConfirmedMember() {
 		p.prepareToFetch(f)
-		if !isListed(received.members, p.id) && (e.shortlist.IsRanked(p.id) || m.stamp-own.confirmedAt > maxTransitSteps*step) {
+		if !isListed(received.members, p.env.ID) && (e.shortlist.IsRanked(p.env.ID) || m.stamp-own.confirmedAt > maxTransitSteps*step) {
 			p.suspendMembership(f)
 		}
 	}
@@ -363,11 +366,11 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 func (p *Peer) isPremature(f *feed, fetcher PeerID, o *observation) bool {
 	e := f.election
 	isLongPoll, isAnnounced := f.descriptor.Contract.Timing == record.TimingLongPoll, e.isAnnouncedBy(fetcher, o.requestID)
-	if isLongPoll && !isAnnounced && (!o.isHeartbeat || e.shortlist.HasOpenRequest(fetcher, p.now)) {
+	if isLongPoll && !isAnnounced && (!o.isHeartbeat || e.shortlist.HasOpenRequest(fetcher, p.env.Now)) {
 		// Only a heartbeat can replace a lost announcement, and it must not end another member's open poll.
 		return true
 	}
-	isExempt := isLongPoll || f.isGroup() || e.failure != StatusLive
+	isExempt := isLongPoll || f.isGroup() || e.failure != driver.StatusLive
 	return o.servedAt < e.getDueTime()-p.getStep() && (!isExempt || !isAnnounced)
 }
 
@@ -379,7 +382,7 @@ func (p *Peer) checkDueTime(f *feed, received *result) {
 	}
 	e, current := f.election, received.round.record
 	computed := p.advanceRound(f, &e.round, current, &received.observation)
-	isConsecutive := current.Compare(e.record) == 0 || received.servedAt-e.getDueTime() < FreshnessBound
+	isConsecutive := current.Compare(e.record) == 0 || received.servedAt-e.getDueTime() < driver.FreshnessBound
 	if excess := received.round.getDueTime() - computed.getDueTime(); isConsecutive && (excess < -p.getStep()/2 || excess > maxDueTimeExcess) {
 		received.round = computed
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -18,7 +19,7 @@ const maxOwnFailureCount = 2
 func (n *testNetwork) requireOwnRetryAfter(getName func() string) {
 	for _, tab := range n.tabs {
 		retryAt := map[string]Time{}
-		tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+		tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 			if n.now < retryAt[getName()] {
 				n.t.Errorf("tab %d requested %s %v before the end of its own Retry-After", tab.index, getName(), retryAt[getName()]-n.now)
 			}
@@ -58,7 +59,7 @@ func TestHelloBufferedDuringAPauseDoesNotJoinThePeer(t *testing.T) {
 	tab := n.tabs[3]
 	n.after(time.Second, func() {
 		for _, other := range n.listRunning() {
-			if l := other.peer.links.getUsable(tab.peer.id); l != nil {
+			if l := other.peer.links.getUsable(tab.peer.env.ID); l != nil {
 				other.call(func(Time) { other.peer.sendHello(l) })
 			}
 		}
@@ -82,7 +83,7 @@ func TestRetryAfterHoldsWhileFormerRootsResume(t *testing.T) {
 		for index := range feedCount {
 			descriptor := newTestDescriptor(fmt.Sprint("feed", index))
 			for _, position := range n.random.Perm(len(n.tabs))[:12] {
-				n.tabs[position].subscribe(descriptor, SubscribeOptions{})
+				n.tabs[position].subscribe(descriptor, driver.SubscribeOptions{})
 			}
 		}
 		n.run(15 * time.Second)
@@ -94,7 +95,7 @@ func TestRetryAfterHoldsWhileFormerRootsResume(t *testing.T) {
 		throttledAt, requestCounts := map[string]Time{}, map[string]int{}
 		var lastName string
 		n.requireOwnRetryAfter(func() string { return lastName })
-		n.respond = func(descriptor *Descriptor) FetchResult {
+		n.respond = func(descriptor *Descriptor) driver.FetchResult {
 			lastName = descriptor.Name
 			// A request sent before the response could have been shared is not early.
 			requestCounts[descriptor.Name]++
@@ -102,7 +103,7 @@ func TestRetryAfterHoldsWhileFormerRootsResume(t *testing.T) {
 				t.Errorf("seed %d: %s at %v was requested %v after a 429", seed, descriptor.Name, n.now, delay)
 			}
 			throttledAt[descriptor.Name] = n.now
-			return FetchResult{Outcome: OutcomeThrottled, RetryAfter: retryAfter}
+			return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: retryAfter}
 		}
 		n.run(12 * time.Second)
 		if len(throttledAt) != feedCount {
@@ -118,7 +119,9 @@ func TestResumedRootKeepsTheRetryAfterOfItsSuccessor(t *testing.T) {
 	n.run(10 * time.Second)
 	root := n.listRoots(id)[0]
 	root.isStopped = true
-	n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeThrottled, RetryAfter: time.Minute} }
+	n.respond = func(*Descriptor) driver.FetchResult {
+		return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: time.Minute}
+	}
 	if count := n.countRequests(12 * time.Second); count == 0 {
 		t.Fatal("no request was sent while the root was paused")
 	}
@@ -147,13 +150,13 @@ func TestRetryAfterHoldsWhileTwoRootsCannotLink(t *testing.T) {
 		var throttledAt Time
 		requestCount := 0
 		n.requireOwnRetryAfter(func() string { return "eth" })
-		n.respond = func(*Descriptor) FetchResult {
+		n.respond = func(*Descriptor) driver.FetchResult {
 			requestCount++
 			if delay := n.now - throttledAt; requestCount > maxOwnFailureCount+1 && delay > 4*testLatency && delay < retryAfter {
 				t.Errorf("seed %d: a request at %v came %v after a 429", seed, n.now, delay)
 			}
 			throttledAt = n.now
-			return FetchResult{Outcome: OutcomeThrottled, RetryAfter: retryAfter}
+			return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: retryAfter}
 		}
 		if count := n.countRequests(20 * time.Second); count < maxOwnFailureCount+2 {
 			t.Errorf("seed %d: %d requests in 20 s, expected at least %d", seed, count, maxOwnFailureCount+2)
@@ -182,7 +185,7 @@ func TestRejoinedHolderReportsToTheRootAtOnce(t *testing.T) {
 	holder := holders[slices.IndexFunc(holders, isJoined)]
 	n.run(600 * time.Millisecond)
 	if !slices.ContainsFunc(n.listRoots(id), func(root *testTab) bool {
-		return slices.ContainsFunc(root.peer.knownHolders, func(k knownHolder) bool { return k.feed == id && k.Peer == holder.peer.id })
+		return slices.ContainsFunc(root.peer.knownHolders, func(k knownHolder) bool { return k.feed == id && k.Peer == holder.peer.env.ID })
 	}) {
 		t.Error("the root does not know the holder 600 ms after it has joined")
 	}
@@ -211,7 +214,7 @@ func TestLeafKeepsItsPausedRoutersDuringATrackerOutage(t *testing.T) {
 	// The leaf reviews its links once a second, so the pauses end at several points of that second.
 	for duration := 12 * time.Second; duration < 13*time.Second; duration += 100 * time.Millisecond {
 		n := newTestNetwork(t, 12)
-		leaf := n.addTab(Options{IsMobile: true})
+		leaf := n.addTab(driver.Options{IsMobile: true})
 		n.run(20 * time.Second)
 		for _, tab := range n.tabs {
 			tab.isOnTracker = false

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
@@ -17,9 +18,9 @@ func TestHolderDoesNotReturnItsOwnRecordOfRemovedSigners(t *testing.T) {
 	for _, isRemoved := range []bool{false, true} {
 		tab := n.tabs[0]
 		if isRemoved {
-			tab.peer.options.Proofs.SetRotations([]proof.Rotation{{Source: descriptor.Source, Sets: []proof.SignerSet{{Threshold: 1, Keys: []string{string(make([]byte, 32))}}}}})
+			tab.peer.env.Options.Proofs.SetRotations([]proof.Rotation{{Source: descriptor.Source, Sets: []proof.SignerSet{{Threshold: 1, Keys: []string{string(make([]byte, 32))}}}}})
 		}
-		var request RequestID
+		var request driver.RequestID
 		tab.call(func(now Time) { request, _ = tab.peer.Get(now, descriptor, version) })
 		if n.run(GetTimeout); (tab.gets[request] == nil) != isRemoved {
 			t.Errorf("with the signers removed: %t, Get returned %v", isRemoved, tab.gets[request])

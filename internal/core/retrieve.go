@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -61,7 +62,7 @@ const (
 var ErrClosed = errors.New("the peer is closed")
 
 type pendingGet struct {
-	id           RequestID
+	id           driver.RequestID
 	feed         FeedID
 	descriptor   *Descriptor
 	version      uint64
@@ -81,7 +82,7 @@ type getQuery struct {
 	version      uint64
 	attemptCount int
 	// firstCall and lastCall bound the requester's pending calls of version when the attempt left.
-	firstCall, lastCall RequestID
+	firstCall, lastCall driver.RequestID
 	// knownDigest is the store.ID.GetDigest of the content that the requester has or is being sent, or zero.
 	knownDigest uint64
 	// confirmation is set on the way from a root through its replicas to the requester.
@@ -97,6 +98,7 @@ type getQuery struct {
 	reached []uint16
 }
 
+// encode returns the payload of a MsgGet.
 func (q getQuery) encode() []byte {
 	w := newWriter()
 	w.PutUint64(uint64(q.requester))
@@ -122,7 +124,7 @@ func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
 	q = getQuery{requester: PeerID(r.GetUint64()), version: r.GetUvarint(), attemptCount: int(r.GetByte())}
 	var hasConfirmation bool
 	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsReceipt)
-	q.firstCall, q.lastCall, q.knownDigest = RequestID(r.GetUvarint()), RequestID(r.GetUvarint()), r.GetUvarint()
+	q.firstCall, q.lastCall, q.knownDigest = driver.RequestID(r.GetUvarint()), driver.RequestID(r.GetUvarint()), r.GetUvarint()
 	q.budget = int(min(r.GetUvarint(), floodBudget))
 	for range r.GetCount(floodBudget + 1) {
 		q.reached = append(q.reached, uint16(r.GetUvarint()))
@@ -136,7 +138,7 @@ func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
 // recentAnswer is an answer of several packets, or to a flood, that may still be on its way until expiresAt.
 type recentAnswer struct {
 	requester PeerID
-	call      RequestID
+	call      driver.RequestID
 	record    *Record
 	expiresAt Time
 }
@@ -153,19 +155,19 @@ func (p *Peer) validateGet(descriptor *Descriptor) error {
 }
 
 // startGet adds a pending Get, whose first attempt is due at once.
-func (p *Peer) startGet(descriptor *Descriptor, version uint64) RequestID {
-	p.lastRequestID++
+func (p *Peer) startGet(descriptor *Descriptor, version uint64) driver.RequestID {
+	p.env.LastRequestID++
 	get := &pendingGet{
-		id: p.lastRequestID, feed: descriptor.ComputeID(p.options.Namespace), descriptor: descriptor,
-		version: version, startedAt: p.now, getCandidate: getCandidate{settleAt: p.now + settleTime},
+		id: p.env.LastRequestID, feed: descriptor.ComputeID(p.env.Options.Namespace), descriptor: descriptor,
+		version: version, startedAt: p.env.Now, getCandidate: getCandidate{settleAt: p.env.Now + settleTime},
 	}
 	p.gets = append(p.gets, get)
-	p.getAt = p.now
+	p.getAt = p.env.Now
 	return get.id
 }
 
 // cancelGet forgets the pending Get with id.
-func (p *Peer) cancelGet(id RequestID) {
+func (p *Peer) cancelGet(id driver.RequestID) {
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool { return get.id == id })
 }
 
@@ -179,10 +181,10 @@ func (p *Peer) retryGets() {
 	isBusy := p.hasCompetingGets()
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
 		if get.needsReceipt = get.needsReceipt || isBusy; p.expectsLinks(get) {
-			get.settleAt = max(get.settleAt, min(p.now+minSettleTime, get.startedAt+GetTimeout-minSettleTime))
+			get.settleAt = max(get.settleAt, min(p.env.Now+minSettleTime, get.startedAt+GetTimeout-minSettleTime))
 		}
-		if p.now >= get.lookupAt {
-			get.lookupAt = p.now + getPollInterval
+		if p.env.Now >= get.lookupAt {
+			get.lookupAt = p.env.Now + getPollInterval
 			p.addOwnCandidate(get)
 		}
 		return p.completeGet(get)
@@ -193,15 +195,15 @@ func (p *Peer) retryGets() {
 		case isCutOff || (f != nil && f.isPrivate):
 			// The attempts so far may have reached nobody, so the next one is a first attempt again.
 			get.attemptCount, get.retryAt = 0, 0
-		case p.now >= get.retryAt && (get.attemptCount == 0 || p.takeGetToken()):
+		case p.env.Now >= get.retryAt && (get.attemptCount == 0 || p.takeGetToken()):
 			if get.attemptCount == 0 {
 				p.extendSettleTime(get, minSettleTime)
 			}
 			p.sendGet(get)
 			p.scheduleRetry(get)
 		}
-		p.getAt = min(p.getAt, max(get.retryAt, p.now+getPollInterval), get.startedAt+GetTimeout)
-		if get.settleAt > p.now {
+		p.getAt = min(p.getAt, max(get.retryAt, p.env.Now+getPollInterval), get.startedAt+GetTimeout)
+		if get.settleAt > p.env.Now {
 			p.getAt = min(p.getAt, get.settleAt)
 		} else if p.awaitsConfirmedContent(get) {
 			p.getAt = min(p.getAt, get.startedAt+receiptTimeout)
@@ -222,20 +224,20 @@ func (p *Peer) scheduleRetry(sent *pendingGet) {
 		if get.feed != sent.feed || get.version != sent.version {
 			continue
 		}
-		get.attemptCount, get.retryAt = sent.attemptCount, p.now+getRetryInterval
+		get.attemptCount, get.retryAt = sent.attemptCount, p.env.Now+getRetryInterval
 		if get.content != nil && int(get.attemptCount) > sweepAttempt {
 			// The call only waits for a root to settle.
 			get.retryAt += getRetryInterval
 		}
 		if get.retryAt >= get.startedAt+getTimeLimit {
-			get.retryAt = p.now + slowGetRetryInterval
+			get.retryAt = p.env.Now + slowGetRetryInterval
 		}
 	}
 }
 
 // sendGet sends one attempt.
 func (p *Peer) sendGet(get *pendingGet) {
-	q := getQuery{requester: p.id, version: get.version, attemptCount: int(get.attemptCount), firstCall: get.id, lastCall: p.lastRequestID, knownDigest: get.getDigest(), needsReceipt: get.needsReceipt}
+	q := getQuery{requester: p.env.ID, version: get.version, attemptCount: int(get.attemptCount), firstCall: get.id, lastCall: p.env.LastRequestID, knownDigest: get.getDigest(), needsReceipt: get.needsReceipt}
 	for _, other := range p.gets {
 		if other.feed == get.feed && other.version == get.version {
 			if q.firstCall = min(q.firstCall, other.id); other.getDigest() != q.knownDigest {
@@ -299,7 +301,7 @@ func (p *Peer) selectProxy(get *pendingGet) *link {
 	} else if get.proxies = nil; len(links) == 0 {
 		return nil
 	}
-	proxy := links[p.drawIndex(len(links))]
+	proxy := links[p.env.DrawIndex(len(links))]
 	get.proxies = append(get.proxies, proxy.peer)
 	return proxy
 }
@@ -307,7 +309,7 @@ func (p *Peer) selectProxy(get *pendingGet) *link {
 // noteRetry makes a leaf look for more neighbors if the attempts before q have failed, because all of its own may withhold records.
 func (p *Peer) noteRetry(q getQuery) {
 	if q.knownDigest == 0 && q.attemptCount >= stalledAttempt && q.attemptCount < int(getTimeLimit/getRetryInterval) && p.role == roleLeaf {
-		p.getStalledUntil = p.now + slowGetRetryInterval
+		p.getStalledUntil = p.env.Now + slowGetRetryInterval
 		p.invalidateTable()
 	}
 }
@@ -333,11 +335,11 @@ func (p *Peer) awaitsOnlyConfirmation(q getQuery) bool {
 }
 
 func (p *Peer) hasLostLinks() bool {
-	return p.hasManySilentLinks() || p.now-p.table.lostAt[damagedLossCount-1] < tableRepairTime
+	return p.hasManySilentLinks() || p.env.Now-p.table.lostAt[damagedLossCount-1] < tableRepairTime
 }
 
 func (p *Peer) hasCompleteTable() bool {
-	return len(p.table.ListRouters()) >= overlay.NearCount && p.now-p.table.lostAt[damagedLossCount-1] >= tableRepairTime
+	return len(p.table.ListRouters()) >= overlay.NearCount && p.env.Now-p.table.lostAt[damagedLossCount-1] >= tableRepairTime
 }
 
 // startFlood floods m if its attempt is due for that and this peer's routes may be broken, and marks m so that no later hop does.
@@ -349,9 +351,9 @@ func (p *Peer) startFlood(m *routed, q getQuery) {
 	m.payload = q.encode()
 	copied := *m
 	if copied.isScattered = false; len(m.path) == 0 {
-		copied.path = []PeerID{p.id}
+		copied.path = []PeerID{p.env.ID}
 	}
-	q.isFinal, q.budget, q.reached = true, floodBudget, []uint16{uint16(p.id)}
+	q.isFinal, q.budget, q.reached = true, floodBudget, []uint16{uint16(p.env.ID)}
 	p.floodGet(copied, q)
 }
 
@@ -397,7 +399,7 @@ func (p *Peer) isOffloadingRoot(f *feed, version uint64) bool {
 // answerGet sends the requester this peer's record unless it has that content, and reports whether the peer has one.
 func (p *Peer) answerGet(m *routed, q getQuery) bool {
 	found := p.feeds.getPublic(m.feed).findVersion(q.version)
-	if found == nil || q.requester == p.id {
+	if found == nil || q.requester == p.env.ID {
 		return found != nil // retryGets takes the peer's own record.
 	}
 	if p.noteRetry(q); q.knownDigest == store.GetID(found).GetDigest() {
@@ -419,13 +421,13 @@ func (p *Peer) admitAnswer(q getQuery, found *Record) bool {
 		return true
 	}
 	if slices.ContainsFunc(p.recentAnswers, func(a recentAnswer) bool {
-		return a.requester == q.requester && a.call >= q.firstCall && a.record == found && p.now < a.expiresAt
+		return a.requester == q.requester && a.call >= q.firstCall && a.record == found && p.env.Now < a.expiresAt
 	}) {
 		return false
 	}
 	transferTime := estimateTransferTime(found)
-	answer := recentAnswer{q.requester, q.lastCall, found, p.now + transferTime + min(max(3*transferTime, getRetryInterval/2), 2*getRetryInterval)}
-	p.recentAnswers = appendBounded(p.recentAnswers, answer, maxRecentAnswers)
+	answer := recentAnswer{q.requester, q.lastCall, found, p.env.Now + transferTime + min(max(3*transferTime, getRetryInterval/2), 2*getRetryInterval)}
+	p.recentAnswers = driver.AppendBounded(p.recentAnswers, answer, maxRecentAnswers)
 	return true
 }
 
@@ -451,8 +453,8 @@ func (p *Peer) interceptGet(m *routed) bool {
 	}
 	if m.isScattered && m.origin.Peer == q.requester {
 		// This peer is the proxy.
-		if m.origin = p.getAddress(p.random.Uint64()); q.attemptCount%2 == 0 {
-			m.path = []PeerID{p.id}
+		if m.origin = p.getAddress(p.env.Random.Uint64()); q.attemptCount%2 == 0 {
+			m.path = []PeerID{p.env.ID}
 		}
 	}
 	p.startFlood(m, q)
@@ -476,6 +478,7 @@ func (p *Peer) interceptGet(m *routed) bool {
 	return false
 }
 
+// handleGet answers or passes on a Get at the end of its route.
 func (p *Peer) handleGet(m *routed) {
 	q, isValid := decodeGetQuery(m)
 	if !isValid {
@@ -511,12 +514,12 @@ func (p *Peer) handleGet(m *routed) {
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
 	asked, askedCount := p.askKnownHolders(*m, q), 1
-	isSettled := p.hasCompleteTable() && p.now-max(p.table.nearChangedAt, p.table.nearLostAt) >= getTimeLimit
+	isSettled := p.hasCompleteTable() && p.env.Now-max(p.table.nearChangedAt, p.table.nearLostAt) >= getTimeLimit
 	if !isAnswered && m.excluded == 0 && !p.isCongested() && (q.attemptCount < sweepAttempt || !p.awaitsOnlyConfirmation(q)) {
 		if q.attemptCount < sweepAttempt || !isSettled {
 			askedCount = maxAskedNeighbors
 		}
-		if q.requester != p.id {
+		if q.requester != p.env.ID {
 			p.sweepNeighbors(m, q)
 		}
 	}
@@ -527,7 +530,7 @@ func (p *Peer) handleGet(m *routed) {
 		}
 	}
 	// A router that cannot link to the feed's holders takes itself for the root.
-	if !isAnswered && m.isScattered && m.excluded == 0 && (q.attemptCount%2 == 1 || (!p.awaitsOnlyConfirmation(q) && (q.requester == p.id || !isSettled))) {
+	if !isAnswered && m.isScattered && m.excluded == 0 && (q.attemptCount%2 == 1 || (!p.awaitsOnlyConfirmation(q) && (q.requester == p.env.ID || !isSettled))) {
 		p.routeAroundSelf(*m)
 	}
 }
@@ -550,7 +553,7 @@ func (p *Peer) askKnownHolders(m routed, q getQuery) []address {
 // listKnownHolders returns the holders whose last inventory covers version, the most recently heard first.
 func (p *Peer) listKnownHolders(id FeedID, version uint64) (holders []address) {
 	for _, k := range slices.Backward(p.knownHolders) {
-		if k.feed == id && k.first <= version && version <= k.last && p.now-k.seenAt <= knownHolderLifetime {
+		if k.feed == id && k.first <= version && version <= k.last && p.env.Now-k.seenAt <= knownHolderLifetime {
 			holders = append(holders, k.address)
 		}
 	}
@@ -568,7 +571,7 @@ func selectRoundRobin[T any](candidates []T, attemptCount, count int) (selected 
 // routeAroundSelf routes m toward its key from a random neighbor, on a route that does not pass this router.
 func (p *Peer) routeAroundSelf(m routed) {
 	if firstHop := p.selectRandomRouter(); firstHop != nil {
-		m.excluded = p.id
+		m.excluded = p.env.ID
 		p.sendRoutedOver(firstHop, &m)
 	}
 }
@@ -581,12 +584,13 @@ func (p *Peer) forwardGet(m routed, holder address) {
 
 // redirectAnswer addresses an answer that has reached its proxy to the requester.
 func (p *Peer) redirectAnswer(m *routed) {
-	if q, isValid := decodeGetQuery(m); isValid && q.requester != p.id && p.isDestination(m) {
+	if q, isValid := decodeGetQuery(m); isValid && q.requester != p.env.ID && p.isDestination(m) {
 		m.addressTo(address{Peer: q.requester, Gateway: q.requester})
 		m.path, m.isScattered = nil, false
 	}
 }
 
+// forwardAnswer passes an answer to a Get toward its caller.
 func (p *Peer) forwardAnswer(m *routed) {
 	p.redirectAnswer(m)
 	p.forwardRouted(m)
@@ -598,9 +602,9 @@ func (p *Peer) takeGetToken() bool {
 	if p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
 		return true
 	}
-	if p.now < p.getOverdraftAt || !p.transport.TakeRepairTokens(1, transport.UrgencyDeadline) {
+	if p.env.Now < p.getOverdraftAt || !p.transport.TakeRepairTokens(1, transport.UrgencyDeadline) {
 		return false
 	}
-	p.getOverdraftAt = p.now + getPollInterval
+	p.getOverdraftAt = p.env.Now + getPollInterval
 	return true
 }

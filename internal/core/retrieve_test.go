@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -22,12 +23,12 @@ func (n *testNetwork) storeOnlyCopy(holder *testTab, descriptor *Descriptor) {
 		Hash: sha256.Sum256(result.Content), HasContent: true, Content: result.Content,
 	}
 	holder.peer.openHolding(f).maintainAt = never
-	holder.peer.storeRecord(f, holder.peer.verifyRecord(f, record.Encode(), 0), holder.peer.now)
+	holder.peer.storeRecord(f, holder.peer.verifyRecord(f, record.Encode(), 0), holder.peer.env.Now)
 }
 
 func (n *testNetwork) requireGet(requester *testTab, descriptor *Descriptor, version uint64, timeout time.Duration) {
 	n.t.Helper()
-	var request RequestID
+	var request driver.RequestID
 	requester.call(func(now Time) { request, _ = requester.peer.Get(now, descriptor, version) })
 	n.run(timeout)
 	if got := requester.gets[request]; got == nil || got.Hash != sha256.Sum256(n.signResponse(descriptor, version, 0).Content) {
@@ -47,7 +48,7 @@ func TestGetFindsAFormerHolderThatTheRootDoesNotKnow(t *testing.T) {
 
 func TestGetFindsAFormerHolderThatIsALeaf(t *testing.T) {
 	n := newTestNetwork(t, 20)
-	phone := n.addTab(Options{IsMobile: true})
+	phone := n.addTab(driver.Options{IsMobile: true})
 	descriptor := newTestDescriptor("eth")
 	n.subscribeAll(descriptor)
 	if n.run(20 * time.Second); phone.peer.role != roleLeaf {
@@ -60,10 +61,10 @@ func TestGetFindsAFormerHolderThatIsALeaf(t *testing.T) {
 func TestGetPassesARouterThatTakesItselfForTheRoot(t *testing.T) {
 	n := newTestNetwork(t, 20)
 	descriptor := newTestDescriptor("eth")
-	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+	id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(20 * time.Second)
 	closest := n.listClosestTabs(id)
-	requester, closer := closest[HolderCount+1], closest[:HolderCount+1]
+	requester, closer := closest[driver.HolderCount+1], closest[:driver.HolderCount+1]
 	n.forbidLinks(requester, closer...)
 	if key := uint64(id); requester.peer.selectNextHop(key, 0) != nil || requester.peer.lacksRouteTo(key) {
 		t.Fatal("the requester does not take itself for the root")
@@ -76,19 +77,19 @@ func TestRestartedGetIsAnsweredOnceByEachHolder(t *testing.T) {
 	n := newTestNetwork(t, 20)
 	n.loss = 0
 	descriptor := newTestDescriptor("eth")
-	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+	id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(30 * time.Second)
 	closest := n.listClosestTabs(id)
 	root, replica := closest[0], closest[1].peer
 	requester := n.findTab(replica.table.ListRouters()[len(replica.table.ListRouters())-1].Peer).peer
-	m := requester.newRouted(wire.MsgGet, id, getQuery{requester: requester.id, version: n.getVersion(descriptor) - 3, attemptCount: 1}.encode())
-	m.isScattered, m.isLocal, m.excluded = true, false, root.peer.id
+	m := requester.newRouted(wire.MsgGet, id, getQuery{requester: requester.env.ID, version: n.getVersion(descriptor) - 3, attemptCount: 1}.encode())
+	m.isScattered, m.isLocal, m.excluded = true, false, root.peer.env.ID
 	closest[1].call(func(now Time) {
 		replica.beginCall(now)
 		replica.receiveRouted(m)
 		replica.finishCall()
 	})
-	if count := replica.stats.SentPacketsByMessage[wire.MsgGot]; count != 1 {
+	if count := replica.env.Stats.SentPacketsByMessage[wire.MsgGot]; count != 1 {
 		t.Errorf("the replica sent %d replies, expected 1", count)
 	}
 }
@@ -102,7 +103,7 @@ func TestFormerHolderReportsToANewRootWithinTheTimeLimit(t *testing.T) {
 		closest := n.listClosestTabs(id)
 		former, requester := closest[len(closest)-1], closest[len(closest)/2]
 		n.storeOnlyCopy(former, descriptor)
-		former.peer.feeds.get(id).holding.requestInventory(former.peer.now)
+		former.peer.feeds.get(id).holding.requestInventory(former.peer.env.Now)
 		former.peer.scheduleFeed(former.peer.feeds.get(id))
 		n.run(30*time.Second + time.Duration(seed)*1500*time.Millisecond)
 		for _, tab := range n.tabs {
@@ -119,12 +120,12 @@ func TestGetOfAMissingVersionHasABoundedCost(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	requester := n.listClosestTabs(id)[40]
-	var request RequestID
+	var request driver.RequestID
 	requester.call(func(now Time) { request, _ = requester.peer.Get(now, descriptor, 1) })
 	n.run(GetTimeout + time.Second)
 	var packetCount uint32
 	for _, tab := range n.tabs {
-		packetCount += tab.peer.stats.SentPacketsByMessage[wire.MsgGet]
+		packetCount += tab.peer.env.Stats.SentPacketsByMessage[wire.MsgGet]
 	}
 	if got, isComplete := requester.gets[request]; got != nil || !isComplete || packetCount > maxPacketCount {
 		t.Errorf("Get returned %v (complete: %t) after %d packets, expected nil after at most %d", got, isComplete, packetCount, maxPacketCount)
@@ -152,7 +153,7 @@ func TestGetDoesNotWaitForLinksThatHaveAllFallenSilent(t *testing.T) {
 	n := newTestNetwork(t, 60)
 	descriptor := newTestDescriptor("eth")
 	n.subscribeAll(descriptor)
-	requester := n.addTab(Options{IsReceiveOnly: true})
+	requester := n.addTab(driver.Options{IsReceiveOnly: true})
 	n.run(20 * time.Second)
 	// Every link of the requester stops working, as after a change of its address. New ones would work.
 	for id, remote := range requester.remotes {
@@ -207,19 +208,19 @@ func TestGetIsRetriedWhileOtherRepairsKeepTheBucketEmpty(t *testing.T) {
 func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
 	for _, isLeafTheHolder := range []bool{false, true} {
 		n := newTestNetwork(t, 40)
-		leaf, descriptor := n.addTab(Options{IsMobile: true}), newTestDescriptor("eth")
-		id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+		leaf, descriptor := n.addTab(driver.Options{IsMobile: true}), newTestDescriptor("eth")
+		id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(40 * time.Second)
 		if leaf.peer.role != roleLeaf || len(leaf.peer.links.all) > 3 {
 			t.Fatalf("the tab has role %d and %d links, expected a leaf with at most 3", leaf.peer.role, len(leaf.peer.links.all))
 		}
 		requester, version := leaf, n.getVersion(descriptor)-3
 		for _, l := range leaf.peer.links.all {
-			n.findTab(l.peer).peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+			n.findTab(l.peer).peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
 		}
 		if isLeafTheHolder {
 			n.storeOnlyCopy(leaf, descriptor)
-			leaf.peer.feeds.get(id).holding.requestInventory(leaf.peer.now)
+			leaf.peer.feeds.get(id).holding.requestInventory(leaf.peer.env.Now)
 			leaf.peer.scheduleFeed(leaf.peer.feeds.get(id))
 			requester, version = n.listClosestTabs(id)[20], 1
 		}
@@ -233,13 +234,13 @@ func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
 func TestGetFindsAFormerHolderThatOnlyTheHopsBeforeACrashedRootKnow(t *testing.T) {
 	n := newTestNetwork(t, 100)
 	descriptor := newTestDescriptor("eth")
-	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+	id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(10 * time.Second)
 	closest := n.listClosestTabs(id)
 	former, requester := closest[len(closest)-1], closest[len(closest)/2]
 	n.storeOnlyCopy(former, descriptor)
 	h := former.peer.feeds.get(id).holding
-	h.requestInventory(former.peer.now)
+	h.requestInventory(former.peer.env.Now)
 	former.peer.scheduleFeed(former.peer.feeds.get(id))
 	n.run(5 * time.Second)
 	h.maintainAt = never
@@ -258,7 +259,7 @@ func TestGetCrossesAChainOfLinksThatNoRouteFollows(t *testing.T) {
 	for len(chain) < 8 {
 		slices.Reverse(others[1:])
 		chain = append(chain, others[slices.IndexFunc(others, func(tab *testTab) bool {
-			return !slices.Contains(chain, tab) && tab.peer.links.getUsable(chain[len(chain)-1].peer.id) != nil
+			return !slices.Contains(chain, tab) && tab.peer.links.getUsable(chain[len(chain)-1].peer.env.ID) != nil
 		})])
 	}
 	n.isTrackerDown = true
@@ -288,13 +289,13 @@ func checkLargeAnswerIsPassedOn(t *testing.T, isHolderSettled bool, timeLimit ti
 	holder := closest[0]
 	n.storeOnlyCopy(holder, descriptor)
 	if isHolderSettled {
-		holder.peer.feeds.get(id).holding.requestInventory(holder.peer.now)
+		holder.peer.feeds.get(id).holding.requestInventory(holder.peer.env.Now)
 		holder.peer.scheduleFeed(holder.peer.feeds.get(id))
 		// By then the holder is a root that is caught up, and its replicas leave the answer to it.
 		n.run(2 * currentHolderInterval)
 	}
 	// The answer to a neighbor of the holder needs no relay.
-	closest = slices.DeleteFunc(closest, func(tab *testTab) bool { return tab.peer.links.getByPeer(holder.peer.id) != nil })
+	closest = slices.DeleteFunc(closest, func(tab *testTab) bool { return tab.peer.links.getByPeer(holder.peer.env.ID) != nil })
 	requester := closest[len(closest)-1]
 	var holderEndAt, relayStartAt Time
 	n.onPacket = func(from, _ *testTab, packet []byte) {

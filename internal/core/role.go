@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -61,12 +62,12 @@ func (l *link) isAttachedLeaf() bool {
 }
 
 func (p *Peer) getLoad() overlay.Load {
-	limit := p.options.Config.MaxLinkCount
+	limit := p.env.Options.Config.MaxLinkCount
 	leafCount, freeCount := 0, limit-p.links.directCount
 	for _, l := range p.links.all {
 		if l.isAttachedLeaf() {
 			leafCount++
-		} else if l.isReplaceable(p.now) || (p.role == roleRouter && l.isParentLink()) {
+		} else if l.isReplaceable(p.env.Now) || (p.role == roleRouter && l.isParentLink()) {
 			freeCount++
 		}
 	}
@@ -85,18 +86,18 @@ func (p *Peer) sampleLoads() (sample overlay.Sample) {
 }
 
 func (p *Peer) getTicket() overlay.Ticket {
-	if p.options.IsReceiveOnly || p.transport.IsSlow() {
+	if p.env.Options.IsReceiveOnly || p.transport.IsSlow() {
 		return overlay.TicketNone
 	}
 	return overlay.Candidate{
-		Age: p.now - p.startedAt, FreeLinkCount: p.getLoad().FreeLinkCount, IsMobile: p.options.IsMobile,
+		Age: p.env.Now - p.env.StartedAt, FreeLinkCount: p.getLoad().FreeLinkCount, IsMobile: p.env.Options.IsMobile,
 		SetupCount: p.roles.setupCount, FailedSetupCount: p.roles.failedSetupCount,
 	}.GetTicket()
 }
 
 // isNewcomer counts from the first join, so that it holds after a long wait at the tracker, and not after a rejoin.
 func (p *Peer) isNewcomer() bool {
-	return p.join.firstJoinedAt == 0 || p.now-p.join.firstJoinedAt < newcomerAge
+	return p.join.firstJoinedAt == 0 || p.env.Now-p.join.firstJoinedAt < newcomerAge
 }
 
 // encodeLoad writes the part of a hello or a gossip message that roles depend on.
@@ -145,32 +146,33 @@ func (p *Peer) tickRole() {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
 	}
-	if p.roles.backlog.AddSample(p.roles.waitingCount * compareBools(p.now < p.roles.backlogUntil, false)); p.now < p.roles.backlogUntil && p.getShare() > 0.5 {
+	if p.roles.backlog.AddSample(p.roles.waitingCount * driver.CompareBools(p.env.Now < p.roles.backlogUntil, false)); p.env.Now < p.roles.backlogUntil && p.getShare() > 0.5 {
 		sample.AddWaitingTabs(p.roles.backlog.PredictCount() / p.estimateFutureRouterCount())
 	}
 	sample.AddInvitations(p.countInvitations())
 	isTiny := len(p.table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()
 	if !isTiny {
-		p.roles.notTinyAt = p.now
+		p.roles.notTinyAt = p.env.Now
 	}
 	// A table is short for a moment while it is built, and after a neighbor has stepped down.
-	needsPhones := p.now-max(p.roles.notTinyAt, p.roles.changedAt) > longPause
+	needsPhones := p.env.Now-max(p.roles.notTinyAt, p.roles.changedAt) > longPause
 	rate := sample.GetPromotionRate(routerCount)
 	if usual := &p.roles.usualTabsPerRouter; p.lacksWholeShare() {
 		rate = max(rate, overlay.GetReplacementRate(p.roles.tabsPerRouter, *usual))
 	} else {
 		rate = max(rate, overlay.GetReliefRate(p.countRootedFeeds()))
-		*usual += (p.roles.tabsPerRouter - *usual) / min(1+(p.now-p.roles.changedAt).Seconds(), usualSampleCount)
+		*usual += (p.roles.tabsPerRouter - *usual) / min(1+(p.env.Now-p.roles.changedAt).Seconds(), usualSampleCount)
 	}
-	if draw := p.drawFraction(); draw < rate || (isTiny && draw < 0.25) {
+	if draw := p.env.DrawFraction(); draw < rate || (isTiny && draw < 0.25) {
 		p.inviteLeaf(func(l *link) bool {
-			return l.ticket > overlay.TicketMobile || (p.now-l.readyAt > longPause && (needsPhones || sample.GetPressure() >= mobilePressure))
+			return l.ticket > overlay.TicketMobile || (p.env.Now-l.readyAt > longPause && (needsPhones || sample.GetPressure() >= mobilePressure))
 		})
-	} else if p.now-p.roles.changedAt > establishedAge && draw > 1-p.getDemotionRate(sample) {
+	} else if p.env.Now-p.roles.changedAt > establishedAge && draw > 1-p.getDemotionRate(sample) {
 		p.setRole(roleLeaf)
 	}
 }
 
+// countRootedFeeds returns the number of trees whose root this peer is.
 func (p *Peer) countRootedFeeds() (count int) {
 	for _, entry := range p.feeds.entries {
 		if entry.feed.root != nil && entry.feed.isCarried() {
@@ -213,7 +215,7 @@ func (p *Peer) getDemotionRate(sample overlay.Sample) float64 {
 	switch {
 	case p.lacksWholeShare() || len(p.table.ListRouters()) <= overlay.NearCount:
 		return 0
-	case p.options.IsMobile && sample.GetPressure() < 0 && ((hasDesktops && estimate > 2*HolderCount) || (sample.GetTabsPerRouter() < 4 && estimate > 4*HolderCount)):
+	case p.env.Options.IsMobile && sample.GetPressure() < 0 && ((hasDesktops && estimate > 2*driver.HolderCount) || (sample.GetTabsPerRouter() < 4 && estimate > 4*driver.HolderCount)):
 		return 0.1
 	case desktopCount < 2*minDesktopRouters || p.isHolderOrRoot():
 		// A holder would have to hand over its versions and its ledger.
@@ -235,7 +237,7 @@ func (p *Peer) inviteNewcomers() {
 // countInvitations counts the invited neighbors that are not routers yet.
 func (p *Peer) countInvitations() (count int) {
 	for _, l := range p.links.all {
-		if l.isUsable() && l.declaredRole != roleRouter && p.now < l.invitedUntil {
+		if l.isUsable() && l.declaredRole != roleRouter && p.env.Now < l.invitedUntil {
 			count++
 		}
 	}
@@ -246,7 +248,7 @@ func (p *Peer) countInvitations() (count int) {
 func (p *Peer) inviteLeaf(isEligible func(*link) bool) bool {
 	var best *link
 	for _, l := range p.links.all {
-		isCandidate := l.isUsable() && l.declaredRole == roleLeaf && p.now >= l.invitedUntil && l.ticket != overlay.TicketNone && !l.isAvoided(p.now)
+		isCandidate := l.isUsable() && l.declaredRole == roleLeaf && p.env.Now >= l.invitedUntil && l.ticket != overlay.TicketNone && !l.isAvoided(p.env.Now)
 		if isCandidate && isEligible(l) && (best == nil || l.ticket > best.ticket) {
 			best = l
 		}
@@ -254,7 +256,7 @@ func (p *Peer) inviteLeaf(isEligible func(*link) bool) bool {
 	if best == nil || p.countInvitations() >= maxInvitationCount {
 		return false
 	}
-	best.invitedUntil = p.now + invitationTimeout
+	best.invitedUntil = p.env.Now + invitationTimeout
 	p.sendHello(best)
 	return true
 }
@@ -265,17 +267,17 @@ func (p *Peer) acceptInvitation(from *link) {
 	}
 	if from.hasInvitation = false; p.role == roleLeaf && from.role == roleRouter && p.getTicket() != overlay.TicketNone {
 		p.setRole(roleJoining)
-		p.table.findSelfAt = p.now + p.getFindTimeout()
+		p.table.findSelfAt = p.env.Now + p.getFindTimeout()
 		p.findSelf(from)
 	}
 }
 
 // completePromotion makes a joining peer a router once its table is complete.
 func (p *Peer) completePromotion(isTableComplete bool) {
-	if p.table.hasFoundSelf && (isTableComplete || p.now-p.table.startedAt > 10*p.getFindTimeout()) {
+	if p.table.hasFoundSelf && (isTableComplete || p.env.Now-p.table.startedAt > 10*p.getFindTimeout()) {
 		p.setRole(roleRouter)
 	} else {
-		p.table.maintainAt = min(p.table.maintainAt, p.now+p.getFindTimeout()/4)
+		p.table.maintainAt = min(p.table.maintainAt, p.env.Now+p.getFindTimeout()/4)
 	}
 }
 
@@ -285,12 +287,12 @@ func (p *Peer) setRole(value role) {
 		p.forgetShare()
 	}
 	t := &p.table
-	p.role, p.roles.changedAt, t.hasChanged, t.isFull = value, p.now, true, false
+	p.role, p.roles.changedAt, t.hasChanged, t.isFull = value, p.env.Now, true, false
 	if value == roleRouter {
-		t.findSelfAt, t.nearChangedAt, t.searches = p.now+transport.InitialRoundTrip, p.now, nil
+		t.findSelfAt, t.nearChangedAt, t.searches = p.env.Now+transport.InitialRoundTrip, p.env.Now, nil
 		p.roles.reportedLoad = p.getLoad()
 	} else {
-		t.discovery = discovery{startedAt: p.now, unreachable: t.unreachable}
+		t.discovery = discovery{startedAt: p.env.Now, unreachable: t.unreachable}
 		p.join.term.End()
 	}
 	p.invalidateTable()

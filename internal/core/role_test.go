@@ -3,13 +3,15 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // newPhoneNetwork returns a mesh that phones founded and desktops then joined. The phones are the first tabs.
 func newPhoneNetwork(t *testing.T, phoneCount, desktopCount int) *testNetwork {
 	n := newTestNetwork(t, 0)
 	for range phoneCount {
-		n.addTab(Options{IsMobile: true})
+		n.addTab(driver.Options{IsMobile: true})
 		n.run(time.Second)
 	}
 	n.run(30 * time.Second)

@@ -52,21 +52,21 @@ func (p *Peer) updateRoles(f *feed, isClosest, isCarried bool) {
 func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 	switch {
 	case !isRoot && f.root != nil:
-		f.holding.requestInventory(p.now)
+		f.holding.requestInventory(p.env.Now)
 		if f.root, f.calls, p.feeds.hasIdle = nil, nil, true; f.election.hasRound() && !p.isBuyingAlone(f) {
 			// The new root reads the round from a peer that shows that it has one.
 			p.askHolders(f, claimRead, 0)
 		}
 	case isRoot && f.root == nil:
-		f.root = &rootState{startedAt: p.now, wasHolder: f.holding != nil && p.isCurrentHolder(f.holding)}
+		f.root = &rootState{startedAt: p.env.Now, wasHolder: f.holding != nil && p.isCurrentHolder(f.holding)}
 		f.calls = &rootCalls{}
 		fallthrough
 	case isRoot:
 		if p.selectReplicas(f) {
 			p.replicate(f)
-			f.holding.requestInventory(p.now)
+			f.holding.requestInventory(p.env.Now)
 		}
-		f.calls.actAt = p.now
+		f.calls.actAt = p.env.Now
 	}
 }
 
@@ -86,13 +86,13 @@ func (p *Peer) mayListFirst(f *feed) bool {
 	if f.root != nil && p.isConfirmedRoot(f) {
 		return true
 	}
-	return f.election.shortlist.CountAvailable(p.now) > 0 && !p.isNeighborhoodGrowing()
+	return f.election.shortlist.CountAvailable(p.env.Now) > 0 && !p.isNeighborhoodGrowing()
 }
 
 // mayHaveCompetingRoot reports whether a root of a split, merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
-	if !f.root.wasHolder && p.now-f.root.startedAt < splitRepairTime && p.isOverlayDamaged() {
+	if !f.root.wasHolder && p.env.Now-f.root.startedAt < splitRepairTime && p.isOverlayDamaged() {
 		// Lookups end at several routers, and each one's shortlist would spend the whole share. The former holders have links to each other.
 		return true
 	}
@@ -100,7 +100,7 @@ func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
 	dialCount, isDialingCloser := 0, false
 	for _, l := range p.links.all {
 		if l.state < linkReady && l.fillsSlot() {
-			dialCount, isDialingCloser = dialCount+1, isDialingCloser || uint64(l.peer)^key < uint64(p.id)^key
+			dialCount, isDialingCloser = dialCount+1, isDialingCloser || uint64(l.peer)^key < uint64(p.env.ID)^key
 		}
 	}
 	if len(routers) < overlay.NearCount && (dialCount > len(routers) || slices.ContainsFunc(routers, func(r router) bool { return r.Link.routerCount > 4*overlay.NearCount })) {
@@ -108,8 +108,8 @@ func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
 		return true
 	}
 	// The neighbors of a new router are new too, and lookups end at the gaps that they share.
-	isNew := p.now-p.roles.changedAt < establishedAge
-	return p.isNeighborhoodGrowing() && (isNew || isDialingCloser || p.lacksRouteTo(key) || overlay.GetBucket(uint64(p.id)^key) < overlay.GetBucket(p.table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
+	isNew := p.env.Now-p.roles.changedAt < establishedAge
+	return p.isNeighborhoodGrowing() && (isNew || isDialingCloser || p.lacksRouteTo(key) || overlay.GetBucket(uint64(p.env.ID)^key) < overlay.GetBucket(p.table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
 }
 
 // handleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
@@ -121,15 +121,15 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
 	calls := f.calls
 	if !isClosest {
 		calls.confirmationCount = 0
-		calls.probeAt = min(calls.probeAt, p.now+rootProbeRetry)
+		calls.probeAt = min(calls.probeAt, p.env.Now+rootProbeRetry)
 		// A link to a closer router can take several failed dials. Until then the neighbor that has a route delivers.
 		if firstHop != nil && f.backup == nil && f.sumWeights() > 0 && p.takeRepairToken() {
-			p.setBackup(f, firstHop, p.now+backupInterval)
+			p.setBackup(f, firstHop, p.env.Now+backupInterval)
 		}
 	} else if calls.confirmationCount++; calls.confirmationCount == rootProbeCount {
-		calls.probeAt, calls.probeCount = p.now+p.addJitter(p.getRootProbeInterval()), 0
+		calls.probeAt, calls.probeCount = p.env.Now+p.env.AddJitter(p.getRootProbeInterval()), 0
 	}
-	calls.actAt = p.now
+	calls.actAt = p.env.Now
 	p.scheduleFeed(f)
 }
 
@@ -141,19 +141,20 @@ func (p *Peer) getRootProbeInterval() time.Duration {
 	return rootProbeInterval
 }
 
+// runRootTimer sends a root's due probes and calls for volunteers.
 func (p *Peer) runRootTimer(f *feed) {
 	calls := f.calls
 	calls.actAt = never
 	if f.sumWeights() == 0 && !f.hasWatchedItems() {
 		return
 	}
-	if p.now >= calls.probeAt {
-		calls.probeAt, calls.probedAt = p.now+p.addJitter(p.getRootProbeInterval()), p.now
+	if p.env.Now >= calls.probeAt {
+		calls.probeAt, calls.probedAt = p.env.Now+p.env.AddJitter(p.getRootProbeInterval()), p.env.Now
 		for range max(1, rootProbeCount-calls.confirmationCount) {
 			p.sendFind(p.selectRandomRouter(), uint64(f.id), prefixExact, f.id)
 		}
 		if calls.confirmationCount < rootProbeCount {
-			calls.probeAt = p.now + min(rootProbeRetry*time.Duration(2+calls.probeCount/2), maxCallInterval)
+			calls.probeAt = p.env.Now + min(rootProbeRetry*time.Duration(2+calls.probeCount/2), maxCallInterval)
 			calls.probeCount = min(calls.probeCount+1, 100)
 			p.readFromOtherHolders(f)
 		}

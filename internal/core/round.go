@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
@@ -21,6 +22,7 @@ type holderView struct {
 	unansweredCallCount int
 }
 
+// encode appends the view to w.
 func (v *holderView) encode(w *wire.Writer) {
 	w.PutPeers(v.holders)
 	w.PutUvarint(uint64(v.watcherCount))
@@ -29,7 +31,7 @@ func (v *holderView) encode(w *wire.Writer) {
 }
 
 func decodeHolderView(r *wire.Reader) holderView {
-	return holderView{r.GetPeers(HolderCount), uint32(r.GetCount(tree.MaxWeight)), r.GetPeers(maxListedTops), int(r.GetByte())}
+	return holderView{r.GetPeers(driver.HolderCount), uint32(r.GetCount(tree.MaxWeight)), r.GetPeers(maxListedTops), int(r.GetByte())}
 }
 
 // electionState is what a member or a holder knows of a feed's election. All of them keep the same state, by the same rules.
@@ -89,13 +91,13 @@ func (e *electionState) hasRound() bool { return e != nil && e.answeredAt != 0 }
 // openElection returns f's state, which it creates if needed, and keeps it alive.
 func (p *Peer) openElection(f *feed) *electionState {
 	if f.election == nil {
-		f.election = &electionState{actAt: p.now + electionLifetime}
-		f.election.shortlist.StartRound(election.NewSeed(f.id, nil), 0, p.now)
+		f.election = &electionState{actAt: p.env.Now + electionLifetime}
+		f.election.shortlist.StartRound(election.NewSeed(f.id, nil), 0, p.env.Now)
 		if f.isGroup() {
 			f.election.group = &groupState{}
 		}
 	}
-	f.election.activeAt = p.now
+	f.election.activeAt = p.env.Now
 	return f.election
 }
 
@@ -110,9 +112,9 @@ func (p *Peer) startRound(f *feed, next round) {
 		}
 	}
 	e.round, e.pending = next, nil
-	e.plan.LimitDueTime(&f.descriptor.Contract, e.record.GetHintDelay(p.getWallClock()), p.now)
-	e.shortlist.StartRound(e.getSeed(f.id), e.getDueTime(), p.now)
-	e.shortlist.RemoveSilent(p.id, p.now)
+	e.plan.LimitDueTime(&f.descriptor.Contract, e.record.GetHintDelay(p.env.GetWallClock()), p.env.Now)
+	e.shortlist.StartRound(e.getSeed(f.id), e.getDueTime(), p.env.Now)
+	e.shortlist.RemoveSilent(p.env.ID, p.env.Now)
 	if own := f.membership; own != nil {
 		own.hasRead, own.wasLate, own.isIdle, own.intentAt = false, false, false, 0
 	}
@@ -121,22 +123,23 @@ func (p *Peer) startRound(f *feed, next round) {
 // reviewElection makes the peer act on a change of f's state before the current call ends.
 func (p *Peer) reviewElection(f *feed) {
 	if f.membership != nil {
-		f.membership.actAt = p.now
+		f.membership.actAt = p.env.Now
 	}
 	if f.root != nil {
-		f.calls.actAt = p.now
+		f.calls.actAt = p.env.Now
 	}
 	p.scheduleFeed(f)
 }
 
+// runElectionTimer runs the due timers of f's election.
 func (p *Peer) runElectionTimer(f *feed) {
 	e := f.election
-	if p.now >= e.pendingUntil {
+	if p.env.Now >= e.pendingUntil {
 		e.pending = nil
 	}
 	// The content can also reach a holder's store, by replication.
 	p.adoptPendingResult(f)
-	if e.actAt = p.now + electionLifetime/4; p.now-e.activeAt >= electionLifetime && f.membership == nil {
+	if e.actAt = p.env.Now + electionLifetime/4; p.env.Now-e.activeAt >= electionLifetime && f.membership == nil {
 		f.election, p.feeds.hasIdle = nil, true
 	}
 }
@@ -163,9 +166,9 @@ func (p *Peer) getTiming(f *feed) election.Timing {
 		startAt -= p.getLead(f)
 	}
 	// The ledger of a replaced version says nothing about the next request. A member updates it before it pays.
-	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f), p.getLostRequestsEnd(f), p.getLastSplitEnd(f)); allowedAt > p.now && f.record.Compare(e.record) <= 0 {
+	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f), p.getLostRequestsEnd(f), p.getLastSplitEnd(f)); allowedAt > p.env.Now && f.record.Compare(e.record) <= 0 {
 		// The share can return at any time. The members must then still be a step apart.
-		e.blockedUntil, startAt = min(allowedAt, p.now+tickInterval), max(startAt, min(allowedAt, p.now+electionLifetime))
+		e.blockedUntil, startAt = min(allowedAt, p.env.Now+driver.TickInterval), max(startAt, min(allowedAt, p.env.Now+electionLifetime))
 	}
 	return election.Timing{StartAt: max(startAt, e.blockedUntil), Step: p.getStep()}
 }
@@ -173,9 +176,9 @@ func (p *Peer) getTiming(f *feed) election.Timing {
 // getLostRequestsEnd returns the time from which the requests of f whose fetchers fell silent allow another.
 func (p *Peer) getLostRequestsEnd(f *feed) Time {
 	if f.isGroup() || f.isPrivate {
-		return p.now
+		return p.env.Now
 	}
-	return f.election.ledger.GetLostRequestsEnd(p.now, &f.descriptor.Contract)
+	return f.election.ledger.GetLostRequestsEnd(p.env.Now, &f.descriptor.Contract)
 }
 
 // countWatchers returns the best known number of f's watchers.
@@ -200,5 +203,5 @@ func (p *Peer) getStep() time.Duration { return p.steps.GetStep(p.transport.GetT
 
 // isFeedInUse reports whether f has a watcher below this peer, or an election that has lately been active.
 func (p *Peer) isFeedInUse(f *feed) bool {
-	return f.isCarried() || (f.election != nil && p.now-f.election.activeAt < currentHolderInterval)
+	return f.isCarried() || (f.election != nil && p.env.Now-f.election.activeAt < currentHolderInterval)
 }

@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // A peer without a round takes the next one, and its ledger, unchecked.
 func TestReceivedTimesCannotMakeAPeerForgetThatItHasARound(t *testing.T) {
-	const stamp = clockBase + time.Hour
+	const stamp = driver.ClockBase + time.Hour
 	var w wire.Writer
 	new(observation).encode(&w, stamp)
 	new(round).encode(&w, stamp)

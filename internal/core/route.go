@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
+// maxHops bounds the length of a route.
 const maxHops = 24
 
 type routeMode uint8
@@ -56,13 +58,14 @@ func (m *routed) isSearch() bool {
 // getUnbiasedStamp returns the stamp for state that travels on from peer to peer, in which a bias would accumulate.
 func (m *routed) getUnbiasedStamp() Time { return m.stamp + m.stampUncertainty }
 
+// encode returns m as a message to the next hop.
 func (m *routed) encode() message {
 	w := wire.Writer{Bytes: make([]byte, 0, 56+8*len(m.path)+len(m.payload))}
 	hasGateway, hasKey := m.origin.Gateway != m.origin.Peer, m.key != uint64(m.feed)
 	w.PutByte(byte(m.mode))
 	w.PutFlags(m.isScattered, hasGateway, hasKey, m.target != 0, m.feed != 0, m.excluded != 0)
 	w.PutByte(m.hopCount)
-	w.PutUint32(toStamp(m.stamp))
+	w.PutUint32(driver.ToStamp(m.stamp))
 	w.PutDuration(m.stampUncertainty)
 	w.PutUint64(uint64(m.origin.Peer))
 	for _, field := range [...]struct {
@@ -94,8 +97,8 @@ func (p *Peer) decodeRouted(kind wire.MessageType, r *wire.Reader, from *link) *
 			uncertainty = from.GetClockUncertainty()
 		}
 	}
-	m.stamp = min(p.fromStamp(r.GetUint32(), clockOffset), p.now)
-	m.stampUncertainty = min(max(r.GetDuration(), 0)+uncertainty, p.now-m.stamp)
+	m.stamp = min(p.env.FromStamp(r.GetUint32(), clockOffset), p.env.Now)
+	m.stampUncertainty = min(max(r.GetDuration(), 0)+uncertainty, p.env.Now-m.stamp)
 	m.origin.Peer = PeerID(r.GetUint64())
 	getOptional := func(isPresent bool, fallback uint64) uint64 {
 		if isPresent {
@@ -121,22 +124,23 @@ func (p *Peer) decodeRouted(kind wire.MessageType, r *wire.Reader, from *link) *
 func (p *Peer) getAddress(key uint64) address {
 	if p.role != roleRouter {
 		if gateway := p.selectNextHop(key, 0); gateway != nil {
-			return address{Peer: p.id, Gateway: gateway.peer}
+			return address{Peer: p.env.ID, Gateway: gateway.peer}
 		}
 	}
-	return address{Peer: p.id, Gateway: p.id}
+	return address{Peer: p.env.ID, Gateway: p.env.ID}
 }
 
 // isAddressOutdated reports whether this peer can no longer rely on an address with gateway, and has another.
 func (p *Peer) isAddressOutdated(gateway PeerID) bool {
 	if p.role == roleRouter {
-		return gateway != p.id
+		return gateway != p.env.ID
 	}
 	return len(p.table.ListRouters()) > 0 && !slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return r.Peer == gateway })
 }
 
+// newRouted returns a message from this peer to the router closest to a feed.
 func (p *Peer) newRouted(kind wire.MessageType, feed FeedID, payload []byte) *routed {
-	m := &routed{kind: kind, feed: feed, key: uint64(feed), origin: p.getAddress(uint64(feed)), stamp: p.now, payload: payload, isLocal: true}
+	m := &routed{kind: kind, feed: feed, key: uint64(feed), origin: p.getAddress(uint64(feed)), stamp: p.env.Now, payload: payload, isLocal: true}
 	if kind == wire.MsgClaim || kind == wire.MsgResult {
 		p.setMemberOrigin(m)
 	}
@@ -157,12 +161,14 @@ func (p *Peer) sendToRoot(f *feed, kind wire.MessageType, payload, record []byte
 	p.forwardRouted(m)
 }
 
+// sendToPeer routes a message to another peer through its gateway.
 func (p *Peer) sendToPeer(to address, kind wire.MessageType, feed FeedID, payload, record []byte) {
 	m := p.newRouted(kind, feed, payload)
 	m.record = record
 	p.forwardRouted(m.addressTo(to))
 }
 
+// addressTo makes to the destination of m, and returns m.
 func (m *routed) addressTo(to address) *routed {
 	m.mode, m.target, m.key = routeToPeer, to.Peer, uint64(to.Gateway)
 	return m
@@ -175,13 +181,14 @@ func (p *Peer) newReply(request *routed, kind wire.MessageType, payload []byte) 
 		return m.addressTo(request.origin)
 	}
 	m.mode, m.path = routeAlongPath, slices.Clone(request.path)
-	if m.path[len(m.path)-1] != p.id {
-		m.path = append(m.path, p.id)
+	if m.path[len(m.path)-1] != p.env.ID {
+		m.path = append(m.path, p.env.ID)
 	}
 	slices.Reverse(m.path)
 	return m
 }
 
+// receiveRouted handles a routed message that a neighbor has sent.
 func (p *Peer) receiveRouted(m *routed) {
 	switch {
 	case m.kind == wire.MsgFind && m.mode == routeToKey && p.answerFind(m, false):
@@ -202,7 +209,7 @@ func (p *Peer) forwardRouted(m *routed) {
 		// A link of the path has closed. An offer is for a router; an answer may be for a newcomer or a leaf, which only its neighbor can reach.
 		last := len(m.path) - 1
 		m.addressTo(address{Peer: m.path[last], Gateway: m.path[last]})
-		if m.kind != wire.MsgOffer && m.path[last-1] != p.id {
+		if m.kind != wire.MsgOffer && m.path[last-1] != p.env.ID {
 			m.key = uint64(m.path[last-1])
 		}
 		m.path = nil
@@ -215,31 +222,33 @@ func (p *Peer) forwardRouted(m *routed) {
 	}
 }
 
+// isDestination reports whether the route of m ends at this peer.
 func (p *Peer) isDestination(m *routed) bool {
 	_, isDestination := p.selectRoute(m)
 	return isDestination
 }
 
+// selectRoute returns the next hop of m, or nil, and whether its route ends at this peer.
 func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 	switch m.mode {
 	case routeAlongPath:
-		if m.path[len(m.path)-1] == p.id {
+		if m.path[len(m.path)-1] == p.env.ID {
 			return nil, true
 		}
-		for index := len(m.path) - 1; index >= 0 && m.path[index] != p.id; index-- {
+		for index := len(m.path) - 1; index >= 0 && m.path[index] != p.env.ID; index-- {
 			if l := p.links.getUsable(m.path[index]); l != nil {
 				return l, false
 			}
 		}
 		return nil, false
 	case routeToPeer:
-		if m.target == p.id {
+		if m.target == p.env.ID {
 			return nil, true
 		}
 		if l := p.links.getUsable(m.target); l != nil {
 			return l, false
 		}
-		if m.key == uint64(p.id) {
+		if m.key == uint64(p.env.ID) {
 			// The target has left this gateway, perhaps to become a router.
 			m.key = uint64(m.target)
 		}
@@ -276,14 +285,15 @@ func (p *Peer) isScatteredHere(m *routed) bool {
 	return true
 }
 
+// sendRoutedOver sends m over l, unless it is private or has reached the limit of hops.
 func (p *Peer) sendRoutedOver(l *link, m *routed) {
 	if m.hopCount >= maxHops || m.isPrivate {
 		return
 	}
 	hop := *m
 	hop.hopCount++
-	if (m.isSearch() || len(m.path) > 0 && (m.kind == wire.MsgGet || m.kind == wire.MsgSearch)) && !slices.Contains(m.path, p.id) {
-		hop.path = append(slices.Clip(m.path), p.id)
+	if (m.isSearch() || len(m.path) > 0 && (m.kind == wire.MsgGet || m.kind == wire.MsgSearch)) && !slices.Contains(m.path, p.env.ID) {
+		hop.path = append(slices.Clip(m.path), p.env.ID)
 	}
 	if len(m.record) > 0 {
 		if hop.record = p.rewriteRecord(m.feed, m.record); hop.record == nil {
@@ -324,10 +334,10 @@ func (p *Peer) rerouteUnacknowledged(l *link) {
 
 // rewriteRecord applies Faults.RewriteRecord to an outgoing record.
 func (p *Peer) rewriteRecord(feed FeedID, encoded []byte) []byte {
-	if p.faults.RewriteRecord == nil {
+	if p.env.Faults.RewriteRecord == nil {
 		return encoded
 	}
-	return p.faults.RewriteRecord(feed, encoded)
+	return p.env.Faults.RewriteRecord(feed, encoded)
 }
 
 // deliverLoopback delivers the messages that the peer has sent to itself, and reports whether there were any.

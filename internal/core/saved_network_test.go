@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
@@ -22,7 +23,7 @@ type savedNetwork struct {
 	id         FeedID
 	disks      []*testDisk
 	// publications are in the order in which the provider served them. A content ends with its index.
-	publications []FetchResult
+	publications []driver.FetchResult
 	// nextVersion, unless it is zero, replaces the number of the next publication.
 	nextVersion uint64
 	isHalted    bool
@@ -38,8 +39,8 @@ type savedHost struct {
 	observer *savedNetwork
 }
 
-func (h savedHost) ReportEvent(event Event) {
-	if h.testTab.ReportEvent(event); event.Kind == EventSaved && event.Feed == h.observer.id {
+func (h savedHost) ReportEvent(event driver.Event) {
+	if h.testTab.ReportEvent(event); event.Kind == driver.EventSaved && event.Feed == h.observer.id {
 		h.observer.checkSaved(h.testTab, event)
 	}
 }
@@ -71,7 +72,7 @@ func (n *savedNetwork) publish() {
 			n.nextVersion = n.getLatestVersion() + 1
 		}
 		content := fmt.Appendf(nil, "publication %0*d", n.contentBytes, len(n.publications))
-		n.publications = append(n.publications, FetchResult{Version: n.nextVersion, Content: content, PublishedAt: testEpoch + n.now.Milliseconds()})
+		n.publications = append(n.publications, driver.FetchResult{Version: n.nextVersion, Content: content, PublishedAt: testEpoch + n.now.Milliseconds()})
 		n.nextVersion = 0
 	}
 	n.after(n.descriptor.Contract.Period, n.publish)
@@ -81,7 +82,7 @@ func (n *savedNetwork) getLatestVersion() uint64 {
 	return n.publications[len(n.publications)-1].Version
 }
 
-func (n *savedNetwork) serveLatest(*Descriptor) FetchResult {
+func (n *savedNetwork) serveLatest(*Descriptor) driver.FetchResult {
 	result := n.publications[len(n.publications)-1]
 	result.AsOf = testEpoch + n.now.Milliseconds()
 	statement := record.AppendStatement(nil, n.descriptor.Source, n.descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
@@ -90,30 +91,30 @@ func (n *savedNetwork) serveLatest(*Descriptor) FetchResult {
 }
 
 func (n *savedNetwork) startDisk(disk *testDisk) {
-	disk.start(n.testNetwork, Options{VerifyRecord: func(id FeedID, descriptor *Descriptor, encoded []byte) (verified *Record, err error) {
+	disk.start(n.testNetwork, driver.Options{VerifyRecord: func(id FeedID, descriptor *Descriptor, encoded []byte) (verified *Record, err error) {
 		if verified = n.verified[string(encoded)]; verified == nil {
 			verified, err = record.Verify(id, descriptor, encoded)
 			n.verified[string(encoded)] = verified
 		}
 		return verified, err
 	}})
-	disk.tab.peer.host = savedHost{disk.tab, n}
-	disk.tab.subscribe(n.descriptor, SubscribeOptions{})
+	disk.tab.peer.env.Host = savedHost{disk.tab, n}
+	disk.tab.subscribe(n.descriptor, driver.SubscribeOptions{})
 }
 
 func (n *savedNetwork) findPublication(content []byte) int {
-	return slices.IndexFunc(n.publications, func(result FetchResult) bool { return bytes.Equal(result.Content, content) })
+	return slices.IndexFunc(n.publications, func(result driver.FetchResult) bool { return bytes.Equal(result.Content, content) })
 }
 
 // hasPublication reports whether disk has the publication with index, or a later one of the same version number.
 func (n *savedNetwork) hasPublication(disk *testDisk, index int) bool {
 	values := slices.Collect(maps.Values(disk.entries))
-	return slices.ContainsFunc(n.publications[index:], func(result FetchResult) bool {
+	return slices.ContainsFunc(n.publications[index:], func(result driver.FetchResult) bool {
 		return result.Version == n.publications[index].Version && slices.ContainsFunc(values, func(value []byte) bool { return bytes.HasSuffix(value, result.Content) })
 	})
 }
 
-func (n *savedNetwork) checkSaved(root *testTab, event Event) {
+func (n *savedNetwork) checkSaved(root *testTab, event driver.Event) {
 	index := -1
 	for _, v := range root.peer.feeds.get(n.id).holding.history.Versions() {
 		if v.IsSaved && v.Record.Version == event.Version {
@@ -133,7 +134,7 @@ func (n *savedNetwork) checkSaved(root *testTab, event Event) {
 // A caller that stops or pauses meanwhile only has to return no earlier publication.
 func (n *savedNetwork) checkGet(caller *testTab, version uint64, timeout time.Duration) {
 	expected, startedAt := n.savedIndexes[version], n.now
-	var request RequestID
+	var request driver.RequestID
 	caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
 	n.after(timeout, func() {
 		switch got := caller.gets[request]; {
@@ -159,8 +160,8 @@ func (n *savedNetwork) requireHolders() {
 	n.t.Helper()
 	for _, index := range slices.Sorted(maps.Values(n.savedIndexes)) {
 		holders := slices.DeleteFunc(slices.Clone(n.disks), func(disk *testDisk) bool { return disk.tab.isStopped || !n.hasPublication(disk, index) })
-		if len(holders) < HolderCount {
-			n.t.Errorf("publication %d (version %d) has %d holders at %v, expected %d", index, n.publications[index].Version, len(holders), n.now, HolderCount)
+		if len(holders) < driver.HolderCount {
+			n.t.Errorf("publication %d (version %d) has %d holders at %v, expected %d", index, n.publications[index].Version, len(holders), n.now, driver.HolderCount)
 		}
 	}
 }

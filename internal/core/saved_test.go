@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -48,7 +49,7 @@ func TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent(t *tes
 		},
 		"cut": func(n *savedNetwork, tab *testTab) func() {
 			n.isCut = func(from, to *testTab) bool { return from == tab || to == tab }
-			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) { return result, time.Hour }
+			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) { return result, time.Hour }
 			return func() { n.isCut, tab.alterResponse = nil, nil }
 		},
 		"restart": func(n *savedNetwork, tab *testTab) func() {
@@ -58,7 +59,7 @@ func TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent(t *tes
 	}
 	for name, startFault := range faults {
 		for index := range uint64(6) {
-			rank, isSigned := index%HolderCount, index >= HolderCount
+			rank, isSigned := index%driver.HolderCount, index >= driver.HolderCount
 			t.Run(fmt.Sprint(name, "/rank ", rank, "/signed ", isSigned), func(t *testing.T) {
 				t.Parallel()
 				n := newSavedNetwork(t, index, 8, isSigned, 300)
@@ -73,7 +74,7 @@ func TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent(t *tes
 				endFault()
 				for range 40 {
 					for _, disk := range n.disks {
-						n.checkGet(disk.tab, version, getTimeLimit+5*time.Second*time.Duration(compareBools(disk == getDisk(holder), false)))
+						n.checkGet(disk.tab, version, getTimeLimit+5*time.Second*time.Duration(driver.CompareBools(disk == getDisk(holder), false)))
 					}
 					n.run(200 * time.Millisecond)
 				}
@@ -84,7 +85,7 @@ func TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent(t *tes
 }
 
 func TestSoleSurvivingHolderAnswersWithinTheTimeLimit(t *testing.T) {
-	for rank := range HolderCount {
+	for rank := range driver.HolderCount {
 		for _, hasOtherTabs := range []bool{false, true} {
 			t.Run(fmt.Sprint("rank ", rank, "/other tabs ", hasOtherTabs), func(t *testing.T) {
 				t.Parallel()
@@ -119,19 +120,19 @@ func TestReplicationContinuesAfterDroppedCopies(t *testing.T) {
 	const feedCount = 40
 	n := newSeededTestNetwork(t, 1, 4)
 	n.contentBytes = 20_000
-	n.respond = func(descriptor *Descriptor) FetchResult { return n.signResponse(descriptor, 1, 0) }
+	n.respond = func(descriptor *Descriptor) driver.FetchResult { return n.signResponse(descriptor, 1, 0) }
 	var ids []FeedID
 	for index := range feedCount {
 		descriptor := newTestDescriptor(fmt.Sprint("book ", index))
 		descriptor.Contract.Period = 10 * time.Minute
-		id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+		id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
 		n.runUntil("the feed has a value", func() bool { return n.tabs[0].values[id].Record != nil })
 		n.tabs[0].call(func(now Time) { n.tabs[0].peer.Unsubscribe(now, id) })
 		ids = append(ids, id)
 	}
 	n.run(40 * time.Second)
 	n.tabs[1].isStopped = true
-	for _, faults := range []Faults{{RewriteRecord: func(FeedID, []byte) []byte { return nil }}, {}} {
+	for _, faults := range []driver.Faults{{RewriteRecord: func(FeedID, []byte) []byte { return nil }}, {}} {
 		for _, tab := range n.tabs {
 			tab.peer.SetFaults(faults)
 		}
@@ -142,9 +143,9 @@ func TestReplicationContinuesAfterDroppedCopies(t *testing.T) {
 			t.Errorf("tab %d holds %d versions, expected %d", tab.index, count, len(ids))
 		}
 	}
-	sentBytes := n.tabs[0].peer.stats.SentBytes
-	if n.run(time.Minute); n.tabs[0].peer.stats.SentBytes-sentBytes > 3*uint64(n.contentBytes) {
-		t.Errorf("an idle holder sent %d bytes in a minute, expected at most %d", n.tabs[0].peer.stats.SentBytes-sentBytes, 3*n.contentBytes)
+	sentBytes := n.tabs[0].peer.env.Stats.SentBytes
+	if n.run(time.Minute); n.tabs[0].peer.env.Stats.SentBytes-sentBytes > 3*uint64(n.contentBytes) {
+		t.Errorf("an idle holder sent %d bytes in a minute, expected at most %d", n.tabs[0].peer.env.Stats.SentBytes-sentBytes, 3*n.contentBytes)
 	}
 }
 
@@ -154,12 +155,12 @@ func TestSpareHoldsOldVersionsForANewReplicaWhoseDiskFails(t *testing.T) {
 	n.isHalted = true
 	n.run(40 * time.Second)
 	closest := n.listClosestTabs(n.id)
-	for _, tab := range closest[HolderCount:] {
+	for _, tab := range closest[driver.HolderCount:] {
 		// The tab may have been a holder while the mesh grew.
 		tab.call(func(Time) { tab.peer.dropHolding(tab.peer.feeds.get(n.id)) })
 		clear(getDisk(tab).entries)
 	}
-	closest[1].isStopped, getDisk(closest[HolderCount]).isBroken = true, true
+	closest[1].isStopped, getDisk(closest[driver.HolderCount]).isBroken = true, true
 	n.run(time.Minute)
 	n.requireHolders()
 }
@@ -182,7 +183,7 @@ func TestVersionsAreReportedSavedOnceAThirdDeviceJoins(t *testing.T) {
 
 // runRandomFault applies one fault to a holder, or to the whole mesh, and returns when it has ended.
 func (n *savedNetwork) runRandomFault(random *rand.Rand, backups map[*testDisk]map[store.Key][]byte) {
-	tab := n.listClosestTabs(n.id)[random.IntN(HolderCount)]
+	tab := n.listClosestTabs(n.id)[random.IntN(driver.HolderCount)]
 	disk, duration := getDisk(tab), time.Second+time.Duration(random.Int64N(int64(10*time.Second)))
 	switch kind := random.IntN(7); kind {
 	case 0:
@@ -287,7 +288,7 @@ func TestOldDiskOfAnotherMeshDeletesNoSavedVersion(t *testing.T) {
 	old.run(12 * time.Minute)
 	for _, tab := range old.tabs {
 		// The next write is this run's last, which shows the age of the other entries.
-		tab.subscribe(newTestDescriptor("other"), SubscribeOptions{})
+		tab.subscribe(newTestDescriptor("other"), driver.SubscribeOptions{})
 	}
 	old.respond = old.buildResponse
 	old.run(10 * time.Second)
@@ -304,7 +305,7 @@ func TestOldDiskOfAnotherMeshDeletesNoSavedVersion(t *testing.T) {
 			disk.tab.isStopped = true
 		}
 		for _, disk := range append([]*testDisk{{entries: maps.Clone(old.disks[0].entries)}}, n.disks...) {
-			disk.start(n.testNetwork, Options{})
+			disk.start(n.testNetwork, driver.Options{})
 		}
 		n.run(30 * time.Second)
 		n.requireHolders()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
@@ -18,12 +19,12 @@ type scriptedProvider struct {
 	// requestCounts is by feed and version.
 	requestCounts map[string]map[uint64]int
 	// editResult changes a response before it is returned.
-	editResult func(*FetchResult)
+	editResult func(*driver.FetchResult)
 }
 
 func newScriptedProvider(n *testNetwork) *scriptedProvider {
 	s := &scriptedProvider{network: n, publishTimes: map[string][]Time{}, requestCounts: map[string]map[uint64]int{}}
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		version := s.getVersion(descriptor.Name, n.now)
 		s.requestCounts[descriptor.Name][version]++
 		result := n.signResponse(descriptor, version, s.publishTimes[descriptor.Name][version-1])
@@ -97,7 +98,7 @@ func newBlindDescriptor(name string, shortest, longest time.Duration) *Descripto
 // addChain adds an unsigned feed without a clock, whose blocks appear 1 to 3 s into their slot and carry its start.
 func (s *scriptedProvider) addChain(missedSlot int) FeedID {
 	const period = 12 * time.Second
-	s.editResult = func(result *FetchResult) {
+	s.editResult = func(result *driver.FetchResult) {
 		result.AsOf, result.Signature = 0, nil
 		result.PublishedAt -= (result.PublishedAt - testEpoch) % period.Milliseconds()
 	}
@@ -124,8 +125,8 @@ func TestBlockAfterAMissedSlotIsOnTime(t *testing.T) {
 		s := newScriptedProvider(newTestNetwork(t, 6))
 		id, missedAt := s.addChain(missedSlot), Time(missedSlot)*12*time.Second
 		s.network.run(missedAt - s.network.now)
-		if delay := s.measureDelay("block", id, missedAt); delay > FreshnessBound {
-			t.Errorf("the block after slot %d took %v, expected at most %v", missedSlot, delay, FreshnessBound)
+		if delay := s.measureDelay("block", id, missedAt); delay > driver.FreshnessBound {
+			t.Errorf("the block after slot %d took %v, expected at most %v", missedSlot, delay, driver.FreshnessBound)
 		}
 	}
 }
@@ -135,17 +136,17 @@ func TestBlockAfterAReorgIsOnTime(t *testing.T) {
 		s := newScriptedProvider(newTestNetwork(t, 6))
 		n, id := s.network, s.addChain(0)
 		editBlock := s.editResult
-		s.editResult = func(result *FetchResult) {
+		s.editResult = func(result *driver.FetchResult) {
 			// The block of reorgSlot replaces the one before it.
 			if editBlock(result); result.Version > reorgSlot {
 				result.Version--
 			}
 		}
 		for version := reorgSlot + 1; version <= reorgSlot+3; version++ {
-			n.run(s.publishTimes["block"][version-1] + FreshnessBound - n.now)
+			n.run(s.publishTimes["block"][version-1] + driver.FreshnessBound - n.now)
 			for _, tab := range n.tabs {
 				if slot := (tab.values[id].Record.PublishedAt - testEpoch) / 12_000; slot != int64(version-1) {
-					t.Fatalf("reorg in slot %d: tab %d shows slot %d after %v, expected %d", reorgSlot, tab.index, slot, FreshnessBound, version-1)
+					t.Fatalf("reorg in slot %d: tab %d shows slot %d after %v, expected %d", reorgSlot, tab.index, slot, driver.FreshnessBound, version-1)
 				}
 			}
 		}
@@ -164,8 +165,8 @@ func TestVersionThatIsLateJustAfterTheStartIsShownSoon(t *testing.T) {
 			return Time(index) * period
 		})
 		s.network.run(Time(lateIndex)*period - s.network.now)
-		if delay := s.measureDelay("eth", id, s.network.now); delay > FreshnessBound {
-			t.Errorf("late version %d after the start took %v, expected at most %v", position+1, delay, FreshnessBound)
+		if delay := s.measureDelay("eth", id, s.network.now); delay > driver.FreshnessBound {
+			t.Errorf("late version %d after the start took %v, expected at most %v", position+1, delay, driver.FreshnessBound)
 		}
 	}
 }
@@ -279,8 +280,8 @@ func TestFeedThatResumesWakesTheOthersOfItsProvider(t *testing.T) {
 	}
 	n.run(reopenedAt - n.now)
 	lateDelay := s.measureDelay("late", ids["late"], reopenedAt)
-	if delay := s.measureDelay("early", ids["early"], reopenedAt); delay > lateDelay+FreshnessBound {
-		t.Errorf("one feed resumed after %v and the other after %v, expected within %v of each other", lateDelay, delay, FreshnessBound)
+	if delay := s.measureDelay("early", ids["early"], reopenedAt); delay > lateDelay+driver.FreshnessBound {
+		t.Errorf("one feed resumed after %v and the other after %v, expected within %v of each other", lateDelay, delay, driver.FreshnessBound)
 	}
 }
 
@@ -319,14 +320,14 @@ func TestEndOfAPauseWakesFeedsWithOtherWatchers(t *testing.T) {
 				tab.call(func(now Time) {
 					tab.peer.beginCall(now)
 					tab.peer.wakeFeeds(tab.peer.feeds.get(newTestDescriptor("other").ComputeID("test")).provider, func(e *electionState) bool {
-						e.plan.SetDueTime(tab.peer.now)
+						e.plan.SetDueTime(tab.peer.env.Now)
 						return true
 					})
 					tab.peer.finishCall()
 				})
 			}
 			n.run(20 * time.Second)
-			if isWoken := n.tabs[0].values[id].Status == StatusLive; isWoken != test.isWoken {
+			if isWoken := n.tabs[0].values[id].Status == driver.StatusLive; isWoken != test.isWoken {
 				t.Errorf("the feed is live: %v, expected %v", isWoken, test.isWoken)
 			}
 		})

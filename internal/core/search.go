@@ -51,7 +51,7 @@ func (p *Peer) routeEntry(m *routed) {
 		if p.isLastHop(f) {
 			interval = lastHopInterval
 		}
-		if gate.entries.Add(m.origin, slot, p.now); !gate.entryLimiter.Take(entrySpacingFactor*interval, p.now) {
+		if gate.entries.Add(m.origin, slot, p.env.Now); !gate.entryLimiter.Take(entrySpacingFactor*interval, p.env.Now) {
 			return
 		}
 	}
@@ -68,13 +68,13 @@ func (p *Peer) isLastHop(f *feed) bool {
 func (p *Peer) admitSearch(f *feed, m *routed, search *tree.Search) bool {
 	gate := f.openSearchGate()
 	switch {
-	case search.WasTop || (search.Weight >= tree.HeavyWeight && gate.subtreeLimiter.Take(passInterval, p.now)):
+	case search.WasTop || (search.Weight >= tree.HeavyWeight && gate.subtreeLimiter.Take(passInterval, p.env.Now)):
 		return true
-	case p.isLastHop(f) && !gate.entries.IsEmpty(p.now) && !gate.lastHopLimiter.Take(lastHopInterval, p.now):
-	case gate.searchLimiter.Take(passInterval, p.now):
+	case p.isLastHop(f) && !gate.entries.IsEmpty(p.env.Now) && !gate.lastHopLimiter.Take(lastHopInterval, p.env.Now):
+	case gate.searchLimiter.Take(passInterval, p.env.Now):
 		return true
 	}
-	entry, isFound := gate.entries.Take(p.now)
+	entry, isFound := gate.entries.Take(p.env.Now)
 	m.addressTo(entry)
 	return isFound
 }
@@ -89,7 +89,7 @@ func (p *Peer) routeSearch(m *routed) {
 		if f == nil || m.mode != routeToKey || p.admitSearch(f, m, &search) {
 			p.forwardRouted(m)
 		}
-	case f != nil && m.origin.Peer != p.id:
+	case f != nil && m.origin.Peer != p.env.ID:
 		p.searchSubtree(f, m, &search)
 	}
 }
@@ -102,10 +102,10 @@ func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
 		m.path = nil
 	}
 	at := tree.Situation{
-		Self: p.id, Origin: m.origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.drawFraction(),
-		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.now, Depth: f.depth,
+		Self: p.env.ID, Origin: m.origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.env.DrawFraction(),
+		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.env.Now, Depth: f.depth,
 	}
-	if search.MayBeTop && p.hasTopVacancy(f, search.WasTop) && (isLinked || p.makeRoom(reserveEssential)) && !slices.Contains(search.Excluded, p.id) {
+	if search.MayBeTop && p.hasTopVacancy(f, search.WasTop) && (isLinked || p.makeRoom(reserveEssential)) && !slices.Contains(search.Excluded, p.env.ID) {
 		p.grantSlot(f, m, search.Weight, getTopSlot(at.Costs), true)
 		return
 	}
@@ -113,7 +113,7 @@ func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
 		// The parent has raised its estimate for this subtree, and is told if that was wrong.
 		f.reported.BestSlot = search.SenderSlot + at.Costs.CopyTime
 	}
-	p.scheduleReview(f, p.now+reportDelay)
+	p.scheduleReview(f, p.env.Now+reportDelay)
 	p.scheduleFeed(f)
 	w := newWriter()
 	action, child := f.node.Route(search, at)
@@ -133,7 +133,7 @@ func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
 }
 
 func (p *Peer) grantSlot(f *feed, search *routed, weight uint32, slot time.Duration, isTop bool) {
-	f.node.Reserve(search.origin.Peer, weight, isTop, p.now+reservationTimeout, p.now)
+	f.node.Reserve(search.origin.Peer, weight, isTop, p.env.Now+reservationTimeout, p.env.Now)
 	w := newWriter()
 	tree.PutTime(&w, slot)
 	w.PutFlags(isTop)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -61,7 +62,7 @@ type shareState struct {
 	// isSmallSide means that the recorded share was last under batch.SplitShare, so that the ledgers may not allow every version.
 	isSmallSide bool
 	// joinStatus is the last result of Peer.getJoinStatus that the feeds have.
-	joinStatus Status
+	joinStatus driver.Status
 	sample     linkSample
 	awaited    []awaitedRouter
 	splits     splitHistory
@@ -72,13 +73,13 @@ func (p *Peer) getShare() float64 {
 	if p.role != roleRouter {
 		return p.getNeighborShare(func(l *link) float64 { return l.share })
 	}
-	return share.Round(p.getShareLevel() * p.share.sample.getSurvivingFraction(p.now))
+	return share.Round(p.getShareLevel() * p.share.sample.getSurvivingFraction(p.env.Now))
 }
 
 // getShareLevel returns a router's recorded level, or zero while routers that it has lost may claim its share unseen.
 func (p *Peer) getShareLevel() float64 {
-	if s := &p.share; !s.outage.SuspendsShare(p.now, s.account.GetState().GetLevel()) {
-		return s.account.GetLevel(p.now)
+	if s := &p.share; !s.outage.SuspendsShare(p.env.Now, s.account.GetState().GetLevel()) {
+		return s.account.GetLevel(p.env.Now)
 	}
 	return 0
 }
@@ -123,7 +124,7 @@ func (p *Peer) isOverlayDamaged() bool { return p.share.tableShare*repairDecay >
 
 // forgetShare is for a peer whose neighbors have had time to claim its share.
 func (p *Peer) forgetShare() {
-	p.share.account.Inherit(p.now, share.State{}, share.Limit{})
+	p.share.account.Inherit(p.env.Now, share.State{}, share.Limit{})
 	p.share.sample = linkSample{}
 	for _, l := range p.links.all {
 		l.hasShare, l.recordedShare = false, 0
@@ -132,10 +133,10 @@ func (p *Peer) forgetShare() {
 
 // recoverShareFromPause tests all links after a short pause, in which the mesh may have split.
 func (p *Peer) recoverShareFromPause(gap time.Duration) {
-	p.join.announceAt = p.now
-	p.join.tracker.NotePause(p.now)
+	p.join.announceAt = p.env.Now
+	p.join.tracker.NotePause(p.env.Now)
 	if gap >= longPause {
-		p.join.resumedAt = p.now
+		p.join.resumedAt = p.env.Now
 		p.startCorrection()
 		p.forgetShare()
 		return
@@ -148,14 +149,15 @@ func (p *Peer) recoverShareFromPause(gap time.Duration) {
 // runShare samples links and exchanges the share when either is due.
 func (p *Peer) runShare() {
 	s := &p.share
-	if s.sample.isOpen() && p.now >= s.sample.reviewAt {
+	if s.sample.isOpen() && p.env.Now >= s.sample.reviewAt {
 		p.reviewSample()
 	}
-	if s.exchangeCount > 0 && p.now >= s.exchangeAt {
+	if s.exchangeCount > 0 && p.env.Now >= s.exchangeAt {
 		p.exchangeShare()
 	}
 }
 
+// getDeadline returns the time at which runShare is due.
 func (s *shareState) getDeadline() Time {
 	deadline := never
 	if s.sample.isOpen() {
@@ -218,14 +220,14 @@ func (p *Peer) exchangeShare() {
 		s.exchangeCount = 0
 		return
 	}
-	for offset, index := p.drawIndex(len(p.table.ListRouters())), 0; index < len(p.table.ListRouters()); index++ {
+	for offset, index := p.env.DrawIndex(len(p.table.ListRouters())), 0; index < len(p.table.ListRouters()); index++ {
 		if l := p.table.ListRouters()[(offset+index)%len(p.table.ListRouters())].Link; !l.IsSilent() {
-			s.exchangeAt = p.now + 3*l.GetRetryTimeout()
+			s.exchangeAt = p.env.Now + 3*l.GetRetryTimeout()
 			p.sendShare(l, shareRequest, share.Transfer{})
 			return
 		}
 	}
-	s.exchangeAt = p.now + tickInterval
+	s.exchangeAt = p.env.Now + driver.TickInterval
 }
 
 // shareKind is the first byte of a wire.MsgShare.
@@ -244,12 +246,13 @@ func (p *Peer) sendShareNotice(l *link) { p.sendShare(l, shareNotice, share.Tran
 func (p *Peer) sendShare(l *link, kind shareKind, transfer share.Transfer) {
 	w := newWriter()
 	w.PutByte(byte(kind))
-	w.PutFlags(p.share.account.HasRecentLoss(p.now) || p.share.sample.hasLostMost)
+	w.PutFlags(p.share.account.HasRecentLoss(p.env.Now) || p.share.sample.hasLostMost)
 	transfer.Encode(&w)
 	p.encodeShare(&w)
 	p.sendNow(l, message{kind: wire.MsgShare, head: w.Bytes})
 }
 
+// handleShare takes in a neighbor's message about the component's share.
 func (p *Peer) handleShare(l *link, r *wire.Reader) {
 	s, kind := &p.share, shareKind(r.GetByte())
 	var hasRecentLoss bool
@@ -273,7 +276,7 @@ func (p *Peer) handleShare(l *link, r *wire.Reader) {
 		p.sendShare(l, shareReply, s.account.Average(report.state))
 	case kind == shareReply:
 		s.account.AddTransfer(report.state, transfer)
-		s.exchangeAt = min(s.exchangeAt, p.now+shareExchangeInterval)
+		s.exchangeAt = min(s.exchangeAt, p.env.Now+shareExchangeInterval)
 	}
 	if transfer.IsSignificant() {
 		s.exchangeCount = shareExchangeCount
@@ -285,10 +288,10 @@ func (p *Peer) handleShare(l *link, r *wire.Reader) {
 func (p *Peer) encodeShare(w *wire.Writer) {
 	p.share.sendCount++
 	w.PutUvarint(p.share.sendCount)
-	p.share.account.GetState().Encode(w, p.now)
+	p.share.account.GetState().Encode(w, p.env.Now)
 	share.EncodeShare(w, p.getShare())
 	share.EncodeShare(w, p.getRecordedShare())
-	w.PutDuration(max(p.share.account.GetLimit().Until-p.now, 0))
+	w.PutDuration(max(p.share.account.GetLimit().Until-p.env.Now, 0))
 	p.share.outage.GetReport().Encode(w)
 }
 
@@ -304,7 +307,7 @@ type shareReport struct {
 }
 
 func (p *Peer) decodeShareReport(l *link, r *wire.Reader) shareReport {
-	if report := (shareReport{r.GetUvarint(), share.DecodeState(r, p.now-l.GetRoundTrip()/2), share.DecodeShare(r), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime), share.DecodeOutageReport(r)}); !r.HasFailed {
+	if report := (shareReport{r.GetUvarint(), share.DecodeState(r, p.env.Now-l.GetRoundTrip()/2), share.DecodeShare(r), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime), share.DecodeOutageReport(r)}); !r.HasFailed {
 		return report
 	}
 	return shareReport{}
@@ -323,22 +326,22 @@ func (p *Peer) mergeShare(l *link, report shareReport) {
 	}
 	account, other := &p.share.account, report.state
 	l.share, l.hasShare = report.share, true
-	if p.share.outage.Merge(p.now, report.outage) && p.role == roleRouter {
+	if p.share.outage.Merge(p.env.Now, report.outage) && p.role == roleRouter {
 		p.share.exchangeCount = shareExchangeCount
 	}
 	// The loss of a router without neighbors is its own, and must not be averaged into the mesh that it rejoins.
 	isRejoining := l.state != linkReady && !p.hasWorkingRouterBesides(l) && other.GetLevel() > account.GetState().GetLevel()
 	// Just after a split, the other router may not have measured its own loss yet.
-	isRejoining = isRejoining && !account.HasRecentLoss(p.now)
+	isRejoining = isRejoining && !account.HasRecentLoss(p.env.Now)
 	if p.role != roleRouter || isRejoining {
 		limit := account.GetLimit()
-		if p.now+report.limitTime > limit.Until {
-			limit = share.Limit{Level: report.share, Until: p.now + report.limitTime}
+		if p.env.Now+report.limitTime > limit.Until {
+			limit = share.Limit{Level: report.share, Until: p.env.Now + report.limitTime}
 		}
-		account.Inherit(p.now, other, limit)
+		account.Inherit(p.env.Now, other, limit)
 		p.share.outage.Inherit(report.outage)
 		p.share.sample = linkSample{}
-	} else if account.Merge(p.now, other, p.getComponentSize()) {
+	} else if account.Merge(p.env.Now, other, p.getComponentSize()) {
 		p.share.exchangeCount = shareExchangeCount
 	}
 	p.reviewOutage()
@@ -351,8 +354,8 @@ func (p *Peer) reviewOutage() {
 		return
 	}
 	s := &p.share
-	level := s.account.GetState().GetLevel() * s.sample.getSurvivingFraction(p.now)
-	if s.outage.Review(p.now, p.join.tracker.IsConnected(), !p.hasWorkingRouterBesides(nil), level) {
+	level := s.account.GetState().GetLevel() * s.sample.getSurvivingFraction(p.env.Now)
+	if s.outage.Review(p.env.Now, p.join.tracker.IsConnected(), !p.hasWorkingRouterBesides(nil), level) {
 		s.exchangeCount = shareExchangeCount
 	}
 }
@@ -372,7 +375,7 @@ func (p *Peer) getComponentSize() float64 {
 	size, routerCount := 1.0, 0
 	for _, l := range p.links.all {
 		if l.isUsable() && !l.IsSilent() {
-			size, routerCount = size+1, routerCount+compareBools(l.role == roleRouter, false)
+			size, routerCount = size+1, routerCount+driver.CompareBools(l.role == roleRouter, false)
 		}
 	}
 	if routerCount < overlay.NearCount {
@@ -404,15 +407,15 @@ func (p *Peer) tickShare() {
 		s.tableShare = 1
 	}
 	if !s.wasJoined || p.getShare() >= batch.SplitShare {
-		s.unreducedAt = p.now
-	} else if p.now-s.unreducedAt > FreshnessBound {
-		s.reducedAt = p.now
+		s.unreducedAt = p.env.Now
+	} else if p.env.Now-s.unreducedAt > driver.FreshnessBound {
+		s.reducedAt = p.env.Now
 	}
 	p.reviewOutage()
-	if p.role == roleRouter && s.account.ReviewTotal(p.now) {
+	if p.role == roleRouter && s.account.ReviewTotal(p.env.Now) {
 		p.spreadShare()
 	}
-	s.splits.update(p.now, p.getRecordedShare())
+	s.splits.update(p.env.Now, p.getRecordedShare())
 	p.reviewAwaitedRouters()
 	p.reviewClaim()
 	p.announceShare()
@@ -427,7 +430,7 @@ func (p *Peer) mustKeepNegativeDeficit() bool {
 
 func (p *Peer) reviewClaim() {
 	j := &p.join
-	if p.role != roleRouter || !j.tracker.IsConnected() || j.tracker.GetCountTime() < max(j.tracker.GetConnectTime(), p.now-2*joinInterval) || p.share.sample.isComplete {
+	if p.role != roleRouter || !j.tracker.IsConnected() || j.tracker.GetCountTime() < max(j.tracker.GetConnectTime(), p.env.Now-2*joinInterval) || p.share.sample.isComplete {
 		return
 	}
 	census := share.Census{ConnectedAt: j.tracker.GetConnectTime(), MemberCount: j.tracker.GetMemberCount(), CountedAt: j.tracker.GetCountTime(), Size: p.getComponentSize(), MinContenderCount: 1}
@@ -435,7 +438,7 @@ func (p *Peer) reviewClaim() {
 		// The waiting tabs send offers to every member, so a component that they can reach has grown as this one has.
 		census.MinContenderCount = bootstrap.PeerCount
 	}
-	if p.share.account.ReviewClaim(p.now, census, uint32(p.random.Uint64())) {
+	if p.share.account.ReviewClaim(p.env.Now, census, uint32(p.env.Random.Uint64())) {
 		p.spreadShare()
 	}
 }

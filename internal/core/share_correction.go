@@ -32,7 +32,7 @@ func (p *Peer) awaitRouter(l *link, isForPause bool) {
 	case index >= 0:
 		s.awaited[index].isForPause = s.awaited[index].isForPause || isForPause
 	case len(s.awaited) < maxAwaitedRouters:
-		s.awaited = append(s.awaited, awaitedRouter{link: l, isForPause: isForPause, since: p.now})
+		s.awaited = append(s.awaited, awaitedRouter{link: l, isForPause: isForPause, since: p.env.Now})
 	case isForPause:
 		s.account.CancelCorrection()
 	}
@@ -58,7 +58,7 @@ func (p *Peer) reviewAwaitedRouters() {
 			p.restoreLostLink(a.link)
 			return true
 		}
-		isExpired := p.now-a.since > transport.LinkTimeout
+		isExpired := p.env.Now-a.since > transport.LinkTimeout
 		if isExpired && a.isForPause {
 			s.account.CancelCorrection()
 		}
@@ -68,12 +68,12 @@ func (p *Peer) reviewAwaitedRouters() {
 		a := &s.awaited[index]
 		l := p.links.getByPeer(a.link.peer)
 		switch {
-		case p.role != roleRouter || p.now < a.lookupAt:
+		case p.role != roleRouter || p.env.Now < a.lookupAt:
 		case l != nil && l.state == linkReady:
-			a.lookupAt = p.now + lookupInterval
+			a.lookupAt = p.env.Now + lookupInterval
 			p.probeLink(l)
 		case p.takeRepairToken():
-			a.lookupAt = p.now + lookupInterval
+			a.lookupAt = p.env.Now + lookupInterval
 			p.sendFind(p.selectRandomRouter(), uint64(a.link.peer), prefixExact, 0)
 		}
 	}

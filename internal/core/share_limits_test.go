@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -61,12 +62,12 @@ func TestCongestedTabRepeatsALostSubscription(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(15 * time.Second)
 	for _, tab := range n.tabs[:5] {
-		tab.peer.feeds.get(id).node.RemoveChild(tab.peer.links.getByPeer(watcher.peer.id))
+		tab.peer.feeds.get(id).node.RemoveChild(tab.peer.links.getByPeer(watcher.peer.env.ID))
 	}
 	// The network has no bandwidth limit, so long round trips keep the window full.
 	watcher.pathDelay = 250 * time.Millisecond
 	f := watcher.peer.feeds.get(id)
-	f.repairAt = watcher.peer.now + 5*time.Second
+	f.repairAt = watcher.peer.env.Now + 5*time.Second
 	watcher.peer.scheduleFeed(f)
 	version := f.record.Version
 	for second := range 30 {
@@ -104,7 +105,7 @@ func TestNewcomerAtARestartedTrackerTakesNoSecondShare(t *testing.T) {
 			n.stopTracker()
 			n.run(time.Duration(20+seed) * time.Second)
 			n.isTrackerDown = false
-			newcomer := n.addTab(Options{})
+			newcomer := n.addTab(driver.Options{})
 			for range 100 {
 				n.run(100 * time.Millisecond)
 				hasOwnGrant := newcomer.peer.share.account.GetState().Grant != n.tabs[0].peer.share.account.GetState().Grant
@@ -135,11 +136,11 @@ func TestVisitorsAfterAnUnreachableFirstOneAreLiveWithin30Seconds(t *testing.T) 
 	for seed := range uint64(20) {
 		n, descriptor := newSeededTestNetwork(t, seed, 0), newTestDescriptor("eth")
 		n.partition(func(tab *testTab) int { return min(tab.index, 1) })
-		id := n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+		id := n.addTab(driver.Options{}).subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(8 * time.Second)
 		startedAt := n.now
 		for range 3 {
-			n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+			n.addTab(driver.Options{}).subscribe(descriptor, driver.SubscribeOptions{})
 			n.run(3 * time.Second)
 		}
 		for n.now < startedAt+2*time.Minute && slices.ContainsFunc(n.tabs[1:], func(tab *testTab) bool { return tab.values[id].Record == nil }) {

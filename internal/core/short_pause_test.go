@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -16,15 +17,15 @@ func TestFeedWithWideJitterResumesSoonAfterAShortPause(t *testing.T) {
 		n := newTestNetwork(t, 1)
 		n.run(time.Minute)
 		tab, pausedAt := n.tabs[0], (n.now/period+12)*period
-		n.respond = func(*Descriptor) FetchResult {
-			publishedAt, wallClock := n.now/period*period, tab.peer.getWallClock()
+		n.respond = func(*Descriptor) driver.FetchResult {
+			publishedAt, wallClock := n.now/period*period, tab.peer.env.GetWallClock()
 			if n.now >= pausedAt && n.now < pausedAt+pause {
 				publishedAt = pausedAt
 			}
 			version := uint64(publishedAt / period)
-			return FetchResult{Version: version, Content: fmt.Append(nil, version), PublishedAt: wallClock - (n.now - publishedAt).Milliseconds(), AsOf: wallClock}
+			return driver.FetchResult{Version: version, Content: fmt.Append(nil, version), PublishedAt: wallClock - (n.now - publishedAt).Milliseconds(), AsOf: wallClock}
 		}
-		id := tab.subscribe(&Descriptor{Source: "prices", Contract: Contract{Timing: record.TimingDeclared, Period: period, Jitter: time.Second}}, SubscribeOptions{})
+		id := tab.subscribe(&Descriptor{Source: "prices", Contract: Contract{Timing: record.TimingDeclared, Period: period, Jitter: time.Second}}, driver.SubscribeOptions{})
 		n.run(pausedAt + pause - n.now)
 		for tab.values[id].Record.Version <= uint64(pausedAt/period) && n.now < pausedAt+10*time.Minute {
 			n.run(250 * time.Millisecond)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -40,28 +41,28 @@ func TestDelayedSiblingsDoNotLengthenALeaseOnADeviceThatIsSlowByTheirDelay(t *te
 func checkPunctualLease(t *testing.T, batchLimit int, clockError time.Duration) {
 	const period, siblingDelay = 6 * time.Second, 3 * time.Second
 	n := newBatchNetwork(t, 3)
-	n.respondToItem = func(name string) FetchResult {
+	n.respondToItem = func(name string) driver.FetchResult {
 		slot := n.now / period
 		if name != "0" {
 			slot = (n.now - siblingDelay) / period
 		}
-		return FetchResult{Version: uint64(100 + slot), Content: fmt.Append(nil, slot), PublishedAt: testEpoch + (slot * period).Milliseconds()}
+		return driver.FetchResult{Version: uint64(100 + slot), Content: fmt.Append(nil, slot), PublishedAt: testEpoch + (slot * period).Milliseconds()}
 	}
-	n.respond = func(descriptor *Descriptor) FetchResult { return n.respondToItem(descriptor.Name) }
+	n.respond = func(descriptor *Descriptor) driver.FetchResult { return n.respondToItem(descriptor.Name) }
 	buildDescriptor := func(name string) *Descriptor {
 		descriptor := &Descriptor{Source: "prices", Name: name, Contract: Contract{Timing: record.TimingDeclared, Period: period}}
 		descriptor.Batch.Limit = batchLimit
 		return descriptor
 	}
 	for _, tab := range n.tabs {
-		tab.peer.options.WallClock = tab.peer.options.WallClock.Add(clockError)
+		tab.peer.env.Options.WallClock = tab.peer.env.Options.WallClock.Add(clockError)
 	}
 	// The siblings have found their phase when the punctual feed is subscribed, too late in its slot to refute that.
 	var id FeedID
 	for index := 4; index >= 0; index-- {
 		n.run(time.Minute - n.now%period + siblingDelay + time.Second)
 		for _, tab := range n.tabs {
-			id = tab.subscribe(buildDescriptor(strconv.Itoa(index)), SubscribeOptions{ResolveItem: buildDescriptor})
+			id = tab.subscribe(buildDescriptor(strconv.Itoa(index)), driver.SubscribeOptions{ResolveItem: buildDescriptor})
 		}
 	}
 	const stepCount = 1200
@@ -73,8 +74,8 @@ func checkPunctualLease(t *testing.T, batchLimit int, clockError time.Duration) 
 			continue
 		}
 		liveCount, staleAt = liveCount+1, staleAt+tab.origin
-		if nextAt := time.Duration(tab.values[id].Record.Version-99) * period; staleAt > nextAt+FreshnessBound {
-			t.Fatalf("the feed is live until %v after its next publication, expected at most %v", staleAt-nextAt, FreshnessBound)
+		if nextAt := time.Duration(tab.values[id].Record.Version-99) * period; staleAt > nextAt+driver.FreshnessBound {
+			t.Fatalf("the feed is live until %v after its next publication, expected at most %v", staleAt-nextAt, driver.FreshnessBound)
 		}
 	}
 	if liveCount < stepCount*9/10 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -36,9 +37,10 @@ type unreachablePeer struct {
 	hasRefused bool
 }
 
+// findUnreachable returns the entry of a peer that has lately failed a dial, or nil.
 func (p *Peer) findUnreachable(peer PeerID) *unreachablePeer {
 	for index := range p.table.unreachable {
-		if u := &p.table.unreachable[index]; u.peer == peer && p.now < u.until {
+		if u := &p.table.unreachable[index]; u.peer == peer && p.env.Now < u.until {
 			return u
 		}
 	}
@@ -47,8 +49,8 @@ func (p *Peer) findUnreachable(peer PeerID) *unreachablePeer {
 
 func (p *Peer) addUnreachable(entry unreachablePeer) {
 	d := &p.table.discovery
-	d.unreachable = slices.DeleteFunc(d.unreachable, func(u unreachablePeer) bool { return p.now >= u.until })
-	d.unreachable = appendBounded(d.unreachable, entry, maxUnreachablePeers)
+	d.unreachable = slices.DeleteFunc(d.unreachable, func(u unreachablePeer) bool { return p.env.Now >= u.until })
+	d.unreachable = driver.AppendBounded(d.unreachable, entry, maxUnreachablePeers)
 }
 
 // makeRoom reports whether a link fits. For an essential one it closes a link whose other side can do without it.
@@ -81,7 +83,7 @@ func (p *Peer) noteFailedDial(l *link) {
 		return
 	}
 	if l.state >= linkConnecting {
-		p.addUnreachable(unreachablePeer{peer: l.peer, until: p.now + unreachableInterval})
+		p.addUnreachable(unreachablePeer{peer: l.peer, until: p.env.Now + unreachableInterval})
 	}
 	if value, _ := p.rateNeed(l.peer); (value == needEssential && !l.isFromTracker) || len(l.setup.relayTargets) > 0 {
 		p.askNearRouters()
@@ -173,7 +175,7 @@ func (p *Peer) dial(peer PeerID, signal *routed, terms offerTerms) *link {
 	l.setup.signal = signal
 	terms.id = uint64(l.id)
 	signal.payload = terms.encode()
-	p.host.CreateOffer(l.id)
+	p.env.Host.CreateOffer(l.id)
 	return l
 }
 
@@ -185,20 +187,20 @@ func (p *Peer) dialAlongPath(peer PeerID, path []PeerID, reserve int) *link {
 }
 
 // handleDescription sends the local offer or answer of a link.
-func (p *Peer) handleDescription(id LinkID, description []byte) {
+func (p *Peer) handleDescription(id driver.LinkID, description []byte) {
 	if l := p.links.getByID(id); l != nil && l.state == linkDescribing {
 		p.sendDescription(l, description)
 	}
 }
 
 func (p *Peer) sendDescription(l *link, description []byte) {
-	if len(description) == 0 || len(description) > MaxDescriptionBytes {
+	if len(description) == 0 || len(description) > driver.MaxDescriptionBytes {
 		p.closeLink(l)
 		return
 	}
-	l.state, l.setup.expiresAt = linkConnecting, p.now+p.getConnectTimeout()+time.Second
+	l.state, l.setup.expiresAt = linkConnecting, p.env.Now+p.getConnectTimeout()+time.Second
 	if l.isOfferer {
-		l.state, l.setup.expiresAt = linkAwaitingAnswer, p.now+max(answerTimeout, 2*p.getFindTimeout())
+		l.state, l.setup.expiresAt = linkAwaitingAnswer, p.env.Now+max(answerTimeout, 2*p.getFindTimeout())
 	}
 	if l.setup.signal == nil {
 		p.sendTrackerDescription(l, description)
@@ -221,8 +223,8 @@ func (p *Peer) resolveGlare(peer PeerID) bool {
 	if existing == nil {
 		return true
 	}
-	isSimultaneous := existing.state < linkReady || (existing.via == nil && p.now-existing.GetHeardTime() < glareInterval)
-	if isSimultaneous && (!existing.isOfferer || existing.state == linkReady || p.id < peer) {
+	isSimultaneous := existing.state < linkReady || (existing.via == nil && p.env.Now-existing.GetHeardTime() < glareInterval)
+	if isSimultaneous && (!existing.isOfferer || existing.state == linkReady || p.env.ID < peer) {
 		return false
 	}
 	p.closeLink(existing)
@@ -237,10 +239,11 @@ func (p *Peer) newAnswer(offer *routed, terms offerTerms) *routed {
 	return p.newReply(offer, wire.MsgAnswer, w.Bytes)
 }
 
+// handleOffer answers or refuses an offer that was routed through the mesh.
 func (p *Peer) handleOffer(m *routed, r *wire.Reader) {
 	terms := decodeOfferTerms(r)
 	peer, reserve := terms.getOfferer(m), terms.reserve
-	if r.HasFailed || len(r.Bytes) == 0 || len(r.Bytes) > MaxDescriptionBytes || peer == p.id {
+	if r.HasFailed || len(r.Bytes) == 0 || len(r.Bytes) > driver.MaxDescriptionBytes || peer == p.env.ID {
 		return
 	}
 	if terms.purpose == purposeDirect {
@@ -263,18 +266,18 @@ func (p *Peer) handleOffer(m *routed, r *wire.Reader) {
 	l := p.addLink(peer, nil)
 	l.setup.signal, l.setup.isAttachment, l.isFromTracker = answer, terms.purpose == purposeAttachment, terms.newcomer != 0
 	if l.isForSlot = terms.purpose == purposeSlot; l.isForSlot {
-		l.usedUntil = p.now + idleLinkTimeout
+		l.usedUntil = p.env.Now + idleLinkTimeout
 	}
-	p.host.AcceptOffer(l.id, r.Bytes)
+	p.env.Host.AcceptOffer(l.id, r.Bytes)
 }
 
 // handleAnswer completes a dial.
 func (p *Peer) handleAnswer(m *routed, r *wire.Reader) {
 	id, newcomer, peer := r.GetUvarint(), PeerID(r.GetUvarint()), m.origin.Peer
-	if r.HasFailed || peer == p.id || len(r.Bytes) > MaxDescriptionBytes {
+	if r.HasFailed || peer == p.env.ID || len(r.Bytes) > driver.MaxDescriptionBytes {
 		return
 	}
-	switch l := p.links.getByID(LinkID(id)); {
+	switch l := p.links.getByID(driver.LinkID(id)); {
 	case newcomer != 0:
 		p.returnTrackerAnswer(newcomer, id, peer, r.Bytes)
 	case l == nil || l.state != linkAwaitingAnswer || l.isFromTracker:
@@ -292,7 +295,7 @@ func (p *Peer) handleAnswer(m *routed, r *wire.Reader) {
 func (p *Peer) assignPeer(l *link, peer PeerID) bool {
 	if existing := p.links.getByPeer(peer); existing != nil {
 		// A peer that answers has given up its end of a silent link.
-		if !existing.IsSilent() && (existing.state == linkReady || (existing.isOfferer && existing.state >= linkConnecting) || (!existing.isOfferer && peer < p.id)) {
+		if !existing.IsSilent() && (existing.state == linkReady || (existing.isOfferer && existing.state >= linkConnecting) || (!existing.isOfferer && peer < p.env.ID)) {
 			p.closeLink(l)
 			return false
 		}
@@ -304,12 +307,12 @@ func (p *Peer) assignPeer(l *link, peer PeerID) bool {
 
 func (p *Peer) acceptAnswer(l *link, description []byte) {
 	if len(description) == 0 {
-		p.addUnreachable(unreachablePeer{peer: l.peer, until: p.now + refusalInterval, hasRefused: true})
-		s := p.getSearch(p.getSlot(l.peer) &^ compareBools(p.hasLowLinkTarget(), false))
-		s.retryAt = min(s.retryAt, p.now+transport.InitialRoundTrip*time.Duration(s.attemptCount/2))
+		p.addUnreachable(unreachablePeer{peer: l.peer, until: p.env.Now + refusalInterval, hasRefused: true})
+		s := p.getSearch(p.getSlot(l.peer) &^ driver.CompareBools(p.hasLowLinkTarget(), false))
+		s.retryAt = min(s.retryAt, p.env.Now+transport.InitialRoundTrip*time.Duration(s.attemptCount/2))
 		p.closeLink(l)
 		return
 	}
-	l.state, l.setup.expiresAt = linkConnecting, p.now+p.getConnectTimeout()
-	p.host.AcceptAnswer(l.id, description)
+	l.state, l.setup.expiresAt = linkConnecting, p.env.Now+p.getConnectTimeout()
+	p.env.Host.AcceptAnswer(l.id, description)
 }

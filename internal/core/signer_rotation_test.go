@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // countSavedSince returns the number of versions of the feed with id, after version, that have been reported saved.
@@ -12,7 +14,7 @@ func (n *testNetwork) countSavedSince(id FeedID, version uint64) int {
 	versions := map[uint64]bool{}
 	for _, tab := range n.tabs {
 		for _, event := range tab.events {
-			if event.Kind == EventSaved && event.Feed == id && event.Version > version {
+			if event.Kind == driver.EventSaved && event.Feed == id && event.Version > version {
 				versions[event.Version] = true
 			}
 		}
@@ -28,9 +30,9 @@ func TestRecordWithRetiredSignersDoesNotKeepItsSenderFromHoldingOtherFeeds(t *te
 	n.run(10 * time.Second)
 	// The provider is down, so the retired record stays the latest.
 	n.rotateOracle(oracle, n.tabs)
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		if descriptor == oracle {
-			return FetchResult{Outcome: OutcomeFailed}
+			return driver.FetchResult{Outcome: driver.OutcomeFailed}
 		}
 		return n.buildResponse(descriptor)
 	}
@@ -46,7 +48,7 @@ func TestRecordWithRetiredSignersDoesNotKeepItsSenderFromHoldingOtherFeeds(t *te
 }
 
 func TestOracleIsSavedAtItsUsualCostAlthoughItsClosestRoutersLackTheSigners(t *testing.T) {
-	n := newTestNetwork(t, 4+HolderCount)
+	n := newTestNetwork(t, 4+driver.HolderCount)
 	descriptor := n.serveOracle(0)
 	id, _, watchers := n.startWatchers(descriptor, 4)
 	n.rotateOracle(descriptor, watchers)
@@ -64,9 +66,11 @@ func TestMajorityWithOutdatedSignersDoesNotKeepABatchedOracleStale(t *testing.T)
 			n := newSeededTestNetwork(t, seed, 10)
 			descriptor := n.serveOracle(0)
 			descriptor.Batch.Limit = 10
-			n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(descriptor)}} }
+			n.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+				return driver.FetchResult{Items: []driver.FetchResult{n.respond(descriptor)}}
+			}
 			for _, tab := range n.tabs {
-				tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+				tab.subscribe(descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
 			}
 			n.run(30 * time.Second)
 			id := descriptor.ComputeID("test")
@@ -76,7 +80,9 @@ func TestMajorityWithOutdatedSignersDoesNotKeepABatchedOracleStale(t *testing.T)
 			n.rotateOracle(descriptor, tabs[:4])
 			for _, tab := range tabs[4:] {
 				// The drivers report unknown signers as a failure of the request.
-				tab.alterResponse = func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, 0 }
+				tab.alterResponse = func(driver.FetchResult) (driver.FetchResult, time.Duration) {
+					return driver.FetchResult{Outcome: driver.OutcomeFailed}, 0
+				}
 			}
 			n.run(time.Minute)
 			const duration = 4 * time.Minute
@@ -92,9 +98,11 @@ func measureLiveTimeAfterRotation(t *testing.T, seed uint64, batchLimit int) tim
 	n := newSeededTestNetwork(t, seed, 10)
 	descriptor := n.serveOracle(0)
 	descriptor.Batch.Limit = batchLimit
-	n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(descriptor)}} }
+	n.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+		return driver.FetchResult{Items: []driver.FetchResult{n.respond(descriptor)}}
+	}
 	for _, tab := range n.tabs {
-		tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+		tab.subscribe(descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
 	}
 	n.run(30 * time.Second)
 	id := descriptor.ComputeID("test")
@@ -102,8 +110,8 @@ func measureLiveTimeAfterRotation(t *testing.T, seed uint64, batchLimit int) tim
 	n.rotateOracle(descriptor, tabs[6:])
 	for _, tab := range tabs[:6] {
 		// This is the result of provider.BatchResult.FailIfUnsigned, which both drivers call.
-		tab.alterResponse = func(FetchResult) (FetchResult, time.Duration) {
-			return FetchResult{Outcome: OutcomeFailed, HasUnknownSigners: batchLimit > 0}, 0
+		tab.alterResponse = func(driver.FetchResult) (driver.FetchResult, time.Duration) {
+			return driver.FetchResult{Outcome: driver.OutcomeFailed, HasUnknownSigners: batchLimit > 0}, 0
 		}
 	}
 	n.run(20 * time.Second)
@@ -136,13 +144,15 @@ func TestRotationThatEveryTabLacksCostsNoMoreThanAnOutage(t *testing.T) {
 				n := newTestNetwork(t, tabCount)
 				descriptor := n.serveOracle(0)
 				descriptor.Batch.Limit = 10
-				n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(descriptor)}} }
+				n.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+					return driver.FetchResult{Items: []driver.FetchResult{n.respond(descriptor)}}
+				}
 				for _, tab := range n.tabs {
-					tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+					tab.subscribe(descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
 				}
 				n.run(30 * time.Second)
-				n.respondToBatch = func([]FetchItem) FetchResult {
-					return FetchResult{Outcome: OutcomeFailed, HasUnknownSigners: hasUnknownSigners}
+				n.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+					return driver.FetchResult{Outcome: driver.OutcomeFailed, HasUnknownSigners: hasUnknownSigners}
 				}
 				return n.countRequests(10 * time.Minute)
 			}
@@ -158,9 +168,11 @@ func TestRemovedSignersTimeInTheFutureDoesNotStopTheFeed(t *testing.T) {
 		n := newTestNetwork(t, 5)
 		descriptor := n.serveOracle(0)
 		descriptor.Batch.Limit = batchLimit
-		n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(descriptor)}} }
+		n.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+			return driver.FetchResult{Items: []driver.FetchResult{n.respond(descriptor)}}
+		}
 		for _, tab := range n.tabs {
-			tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+			tab.subscribe(descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
 		}
 		id := descriptor.ComputeID("test")
 		n.allowsNewEpochs = true

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -14,13 +15,13 @@ func TestLagThatBeginsDuringASleepOfSeveralTabsIsNotLive(t *testing.T) {
 	n := newTestNetwork(t, 3)
 	n.run(time.Minute)
 	var offset time.Duration
-	n.respond = func(*Descriptor) FetchResult {
+	n.respond = func(*Descriptor) driver.FetchResult {
 		asOf := time.UnixMilli(testEpoch).Add(n.now + offset).UnixMilli()
-		return FetchResult{Version: uint64(asOf / 1000), Content: fmt.Append(nil, asOf/1000), AsOf: asOf}
+		return driver.FetchResult{Version: uint64(asOf / 1000), Content: fmt.Append(nil, asOf/1000), AsOf: asOf}
 	}
 	var id FeedID
 	for _, tab := range n.tabs {
-		id = tab.subscribe(&Descriptor{Source: "prices", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second}}, SubscribeOptions{})
+		id = tab.subscribe(&Descriptor{Source: "prices", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second}}, driver.SubscribeOptions{})
 	}
 	n.run(30 * time.Second)
 	offset = step - 20*time.Second

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -27,15 +28,15 @@ func TestLagThatBeginsDuringASleepIsNotLive(t *testing.T) {
 			n := newTestNetwork(t, 1)
 			n.run(time.Minute)
 			tab, offset := n.tabs[0], c.offsetBefore
-			n.respond = func(*Descriptor) FetchResult {
+			n.respond = func(*Descriptor) driver.FetchResult {
 				asOf := time.UnixMilli(testEpoch).Add(n.now + offset).UnixMilli()
-				result := FetchResult{Version: uint64(asOf / 1000), Content: fmt.Append(nil, asOf/1000), AsOf: asOf}
+				result := driver.FetchResult{Version: uint64(asOf / 1000), Content: fmt.Append(nil, asOf/1000), AsOf: asOf}
 				if c.hasDate {
 					result.Date = asOf / 1000 * 1000
 				}
 				return result
 			}
-			id := tab.subscribe(&Descriptor{Source: "prices", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second}}, SubscribeOptions{})
+			id := tab.subscribe(&Descriptor{Source: "prices", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second}}, driver.SubscribeOptions{})
 			n.run(30 * time.Second)
 			offset = c.offsetAfter
 			tab.call(func(now Time) { tab.peer.HandleSleep(now, time.UnixMilli(testEpoch).Add(n.now+step)) })

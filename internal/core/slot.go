@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
@@ -35,7 +36,7 @@ func (p *Peer) getLeaseTime(f *feed) Time {
 	}
 	if p.reliesOnOneRelay(f) {
 		// It could send old records at the pace of new ones, which only the device's calendar would show.
-		leaseAt = min(leaseAt, lease.GetCalendarLimit(&f.descriptor.Contract, f.proof, p.getWallClock(), p.now))
+		leaseAt = min(leaseAt, lease.GetCalendarLimit(&f.descriptor.Contract, f.proof, p.env.GetWallClock(), p.env.Now))
 	}
 	return leaseAt
 }
@@ -45,9 +46,9 @@ func (p *Peer) reliesOnOneRelay(f *feed) bool {
 	if f.proof.AsOf == 0 {
 		linkCount := 0
 		for _, l := range p.links.all {
-			linkCount += compareBools(l.isUsable(), false)
+			linkCount += driver.CompareBools(l.isUsable(), false)
 		}
-		return !f.isPrivate && (linkCount == 1 || (linkCount == 0 && p.options.IsReceiveOnly))
+		return !f.isPrivate && (linkCount == 1 || (linkCount == 0 && p.env.Options.IsReceiveOnly))
 	}
 	c := p.findClock(f.clock)
 	return c == nil || (!c.hasOwnSample && len(c.reports) < 2)
@@ -58,7 +59,7 @@ func (p *Peer) getReceiptTime(f *feed, current *Record) Time {
 	if f.displayed != nil && f.displayed.Compare(current) == 0 {
 		return f.displayedAt
 	}
-	return p.now
+	return p.env.Now
 }
 
 // getSharedLeaseTime is getLeaseTime by the notices of f and its siblings.
@@ -93,7 +94,7 @@ func (p *Peer) getSlotBound(f *feed, current *Record) (bound Time, isCorroborate
 	}
 	existedAt := p.getReceiptTime(f, current)
 	var maxBound Time
-	if calendarAt := p.now + time.Duration(current.PublishedAt-p.getWallClock())*time.Millisecond; !p.isCalendarSlow(f, current.PublishedAt, calendarAt) {
+	if calendarAt := p.env.Now + time.Duration(current.PublishedAt-p.env.GetWallClock())*time.Millisecond; !p.isCalendarSlow(f, current.PublishedAt, calendarAt) {
 		maxBound = calendarAt + contract.Period
 	}
 	var buffer [32]Time
@@ -127,6 +128,6 @@ func (p *Peer) isCalendarSlow(f *feed, publishedAt int64, calendarAt Time) bool 
 	if c == nil {
 		return false
 	}
-	existedAt := c.arrivals.GetExistenceTime(publishedAt, p.now)
+	existedAt := c.arrivals.GetExistenceTime(publishedAt, p.env.Now)
 	return existedAt != 0 && existedAt+leaseMargin < calendarAt
 }

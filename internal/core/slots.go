@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -43,7 +44,7 @@ const (
 
 // mayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
 func (p *Peer) mayServeChildren() bool {
-	return p.role == roleRouter || (!p.options.IsMobile && !p.options.IsReceiveOnly)
+	return p.role == roleRouter || (!p.env.Options.IsMobile && !p.env.Options.IsReceiveOnly)
 }
 
 // hasFewLeaves reports whether the mesh is so small that most tabs are routers.
@@ -56,10 +57,10 @@ func (p *Peer) hasTreeLinks(f *feed) bool {
 }
 
 // isHolding reports whether the peer is one of f's holders.
-func (p *Peer) isHolding(f *feed) bool { return f.root != nil || p.now < f.holdingUntil }
+func (p *Peer) isHolding(f *feed) bool { return f.root != nil || p.env.Now < f.holdingUntil }
 
 // isDirect reports whether the peer gets f's updates straight from the fetchers.
-func (p *Peer) isDirect(f *feed) bool { return f.root != nil || p.now < f.directUntil }
+func (p *Peer) isDirect(f *feed) bool { return f.root != nil || p.env.Now < f.directUntil }
 
 // getCopyTime returns how long one copy of f's update occupies an uplink of bytesPerSecond.
 func (f *feed) getCopyTime(bytesPerSecond float64) time.Duration {
@@ -80,8 +81,8 @@ func (p *Peer) isSlowFor(f *feed) bool {
 // getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
 func (p *Peer) getUplinkLoad(added *feed) float64 {
 	getLoad := func(f *feed) float64 { return float64(p.getCopyTime(f)) / float64(f.getUpdateInterval()) }
-	if p.now-p.uplinkLoadAt >= tickInterval {
-		p.uplinkLoad, p.uplinkLoadAt = 0, p.now
+	if p.env.Now-p.uplinkLoadAt >= driver.TickInterval {
+		p.uplinkLoad, p.uplinkLoadAt = 0, p.env.Now
 		for _, entry := range p.feeds.entries {
 			if count := len(entry.feed.node.ListChildren()); count > 0 {
 				p.uplinkLoad += float64(count) * getLoad(entry.feed)
@@ -92,7 +93,7 @@ func (p *Peer) getUplinkLoad(added *feed) float64 {
 	if p.saturatesUplink(added) {
 		// The children on the route leave only for a slot, so a holder that they fill must still offer one.
 		for _, c := range added.node.ListChildren() {
-			addedCount -= compareBools(!c.IsPlaced, false)
+			addedCount -= driver.CompareBools(!c.IsPlaced, false)
 		}
 	}
 	return p.uplinkLoad + float64(addedCount)*getLoad(added)
@@ -108,12 +109,12 @@ func (f *feed) getUpdateInterval() time.Duration {
 
 func (p *Peer) getCosts(f *feed) tree.Costs {
 	hopTime := p.transport.GetTypicalRoundTrip() / 2
-	youth := 1 - min(float64(p.now-p.startedAt)/float64(settledAge), 1)
+	youth := 1 - min(float64(p.env.Now-p.env.StartedAt)/float64(settledAge), 1)
 	costs := tree.Costs{HopTime: hopTime, CopyTime: p.getCopyTime(f)}
 	switch {
 	case !p.isHolding(f):
 		costs.Penalty = time.Duration(youth * float64(youthPenalty) / 100 * float64(hopTime))
-	case f.node.CountTops(p.now) > 1 || (f.root == nil && p.computeTopCount(f) > 1):
+	case f.node.CountTops(p.env.Now) > 1 || (f.root == nil && p.computeTopCount(f) > 1):
 		// A holder's subtree loses a hop when a closer router joins.
 		costs.Penalty = hopTime * time.Duration(holderPenalty) / 100
 	}
@@ -126,7 +127,7 @@ func (p *Peer) getCosts(f *feed) tree.Costs {
 func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration {
 	reserve := reserveChild
 	switch {
-	case (!p.hasTreeLinks(f) || p.isHolding(f)) && !isLinked && (f.root == nil || f.node.CountPlaced(p.now) >= max(maxRootChildCount, f.node.CountTops(p.now))):
+	case (!p.hasTreeLinks(f) || p.isHolding(f)) && !isLinked && (f.root == nil || f.node.CountPlaced(p.env.Now) >= max(maxRootChildCount, f.node.CountTops(p.env.Now))):
 		// A router's links are for the overlay.
 		return tree.NoSlot
 	case f.isTop:
@@ -135,10 +136,10 @@ func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration 
 	}
 	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced() && p.hasTreeLinks(f))
 	if !isServing || f.proof == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
-		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.now)) && p.selectDisplacedChild(f, weight) == nil) || p.getUplinkLoad(f) > maxUplinkLoad {
+		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.env.Now)) && p.selectDisplacedChild(f, weight) == nil) || p.getUplinkLoad(f) > maxUplinkLoad {
 		return tree.NoSlot
 	}
-	return f.node.ComputeSlot(weight, p.getCosts(f), p.now)
+	return f.node.ComputeSlot(weight, p.getCosts(f), p.env.Now)
 }
 
 // selectDisplacedChild returns the link of a light child that should give way to a subtree of weight, or nil.
@@ -147,7 +148,7 @@ func (p *Peer) selectDisplacedChild(f *feed, weight uint32) *link {
 		return nil
 	}
 	for _, c := range slices.Backward(f.node.ListChildren()) {
-		if l := c.Link; c.Weight*displacementRatio <= weight && l.isForSlot && !l.isOfferer && p.now >= l.pinnedUntil &&
+		if l := c.Link; c.Weight*displacementRatio <= weight && l.isForSlot && !l.isOfferer && p.env.Now >= l.pinnedUntil &&
 			!slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
 				other := entry.feed.node.FindChild(l)
 				return entry.feed.placed == l || (other != nil && other.Weight*displacementRatio > weight)
@@ -177,7 +178,7 @@ func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
 		switch {
 		case slot < tree.NoSlot && ((takesAnySlot && unplacedCount > 0) || slot <= addPercent(f.frontier, reuseSlack)):
 			slot, hasSlot = slot-p.getCosts(f).Penalty, true
-		case unplacedCount > 0 && f.isPlaced() && p.mayServeChildren() && p.drawFraction()*p.estimateWatchedFraction(f) < entryFraction:
+		case unplacedCount > 0 && f.isPlaced() && p.mayServeChildren() && p.env.DrawFraction()*p.estimateWatchedFraction(f) < entryFraction:
 			slot = tree.NoSlot
 		default:
 			continue
@@ -196,7 +197,7 @@ func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
 // isDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
 // The side that dialed a link for a tree decides when to close it, unless the overlay can use it.
 func (p *Peer) isDataLink(l *link) bool {
-	return p.now < l.usedUntil || (l.isForSlot && !l.isOfferer && (p.role == roleLeaf || l.declaredRole == roleLeaf))
+	return p.env.Now < l.usedUntil || (l.isForSlot && !l.isOfferer && (p.role == roleLeaf || l.declaredRole == roleLeaf))
 }
 
 // noteSubscription counts one placed subscription on l, which keeps it open.
@@ -212,11 +213,11 @@ func (p *Peer) releaseIdleLinks() {
 	for _, entry := range p.feeds.entries {
 		f := entry.feed
 		if f.placed != nil {
-			f.placed.noteSubscription(p.now)
+			f.placed.noteSubscription(p.env.Now)
 		}
 		for _, c := range f.node.ListChildren() {
 			if c.IsPlaced {
-				c.Link.noteSubscription(p.now)
+				c.Link.noteSubscription(p.env.Now)
 			}
 		}
 	}

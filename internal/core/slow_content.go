@@ -1,6 +1,8 @@
 package core
 
-import "time"
+import (
+	"time"
+)
 
 // One copy of the largest content takes 2 s at 1 Mbit/s, so an uplink carries only a few per update.
 // The usual remedies for a late update, a backup parent or a spare replica, are further copies and make it later.
@@ -15,7 +17,7 @@ func (p *Peer) saturatesUplink(f *feed) bool { return p.getCopyTime(f) >= minSat
 
 // mayAwaitSlowUpdate reports whether the update after the one of receivedAt may still be queued on its way.
 func (p *Peer) mayAwaitSlowUpdate(f *feed, receivedAt Time) bool {
-	return p.saturatesUplink(f) && p.now < receivedAt+f.getUpdateInterval()+2*p.getTransferTime(f)
+	return p.saturatesUplink(f) && p.env.Now < receivedAt+f.getUpdateInterval()+2*p.getTransferTime(f)
 }
 
 // delaysSpares reports whether f's root lacks the uplink for a spare, and not the storage of a holder.
@@ -30,8 +32,8 @@ func (p *Peer) lacksHolder(f *feed) bool {
 
 // hearFetcher is hearMember for a result. One that has waited for its content, here or at the root, does not show that its fetcher is slow.
 func (p *Peer) hearFetcher(f *feed, m *routed, received *result) bool {
-	if received.contentBytes > maxBodyBytes && p.now-m.stamp <= p.getDeliveryTimeout(received.contentBytes) {
-		return f.election.shortlist.Hear(m.origin, m.stamp, p.now)
+	if received.contentBytes > maxBodyBytes && p.env.Now-m.stamp <= p.getDeliveryTimeout(received.contentBytes) {
+		return f.election.shortlist.Hear(m.origin, m.stamp, p.env.Now)
 	}
 	return p.hearMember(f, m)
 }

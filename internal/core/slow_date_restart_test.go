@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -28,7 +29,7 @@ func checkVersionsAfterRestart(n *testNetwork, downtime time.Duration) {
 	const dateLag, tolerance = 13 * time.Second, 250 * time.Millisecond
 	s := newStoppableSource(n, Contract{Timing: record.TimingDeclared, Period: 4 * time.Second, IsUnversioned: true}, 4*time.Second)
 	id, respond, disks := s.descriptor.ComputeID("test"), n.respond, newTestDisks(4)
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		result := respond(descriptor)
 		result.AsOf, result.Date = 0, testEpoch+(n.now-dateLag).Truncate(time.Second).Milliseconds()
 		return result
@@ -41,8 +42,8 @@ func checkVersionsAfterRestart(n *testNetwork, downtime time.Duration) {
 	}
 	n.run(downtime)
 	for _, disk := range disks {
-		options := SubscribeOptions{Restored: disk.tab.values[id].Record.Encode(), RestoredAge: downtime, IsRestoredIntact: true}
-		disk.start(n, Options{})
+		options := driver.SubscribeOptions{Restored: disk.tab.values[id].Record.Encode(), RestoredAge: downtime, IsRestoredIntact: true}
+		disk.start(n, driver.Options{})
 		disk.tab.subscribe(s.descriptor, options)
 		n.run(200 * time.Millisecond)
 	}
@@ -88,7 +89,7 @@ func checkVersionsAboveRestoredValue(n *testNetwork, contract Contract) {
 	const period, dateLag, downtime, tolerance = 20 * time.Second, 70 * time.Second, 15 * time.Second, 250 * time.Millisecond
 	s := newStoppableSource(n, contract, period)
 	respond := n.respond
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		result := respond(descriptor)
 		result.AsOf, result.Date = 0, testEpoch+(n.now-dateLag).Truncate(time.Second).Milliseconds()
 		return result
@@ -102,7 +103,7 @@ func checkVersionsAboveRestoredValue(n *testNetwork, contract Contract) {
 	}
 	n.run(downtime)
 	for _, tab := range previous {
-		n.addTab(Options{}).subscribe(s.descriptor, SubscribeOptions{Restored: tab.values[id].Record.Encode(), RestoredAge: downtime, IsRestoredIntact: true})
+		n.addTab(driver.Options{}).subscribe(s.descriptor, driver.SubscribeOptions{Restored: tab.values[id].Record.Encode(), RestoredAge: downtime, IsRestoredIntact: true})
 		n.run(200 * time.Millisecond)
 	}
 	n.run(intactWaitTime)
@@ -129,20 +130,20 @@ func TestRestoredCopyNumbersItsOwnResponseAfterItsStart(t *testing.T) {
 		n := newTestNetwork(t, 1)
 		s := newStoppableSource(n, Contract{Timing: record.TimingSampled, Period: 2 * time.Second, IsUnversioned: true}, 20*time.Second)
 		respond := n.respond
-		n.respond = func(descriptor *Descriptor) FetchResult {
+		n.respond = func(descriptor *Descriptor) driver.FetchResult {
 			result := respond(descriptor)
 			result.AsOf, result.PublishedAt, result.Date = 0, 0, testEpoch+(n.now-dateLag).Truncate(time.Second).Milliseconds()
 			return result
 		}
 		lost := n.tabs[0]
-		id := lost.subscribe(s.descriptor, SubscribeOptions{IsPrivate: isPrivate})
+		id := lost.subscribe(s.descriptor, driver.SubscribeOptions{IsPrivate: isPrivate})
 		n.run(time.Minute)
 		backup := lost.values[id].Record
 		n.run(3*time.Minute + 2*time.Second)
 		lost.call(lost.peer.Close)
 		lost.isStopped, lost.isOnTracker = true, false
-		restored := n.addTab(Options{})
-		restored.subscribe(s.descriptor, SubscribeOptions{IsPrivate: isPrivate, Restored: backup.Encode(), RestoredAge: 3 * time.Minute, IsRestoredFromCopy: true})
+		restored := n.addTab(driver.Options{})
+		restored.subscribe(s.descriptor, driver.SubscribeOptions{IsPrivate: isPrivate, Restored: backup.Encode(), RestoredAge: 3 * time.Minute, IsRestoredFromCopy: true})
 		for range 600 {
 			n.run(100 * time.Millisecond)
 			if shown := restored.values[id].Record; shown != nil && (shown.Version < lost.values[id].Record.Version || shown.Version > uint64(testEpoch+n.now.Milliseconds()+250)) {

@@ -5,18 +5,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // makeBatched turns the feed of s into the only one of a batched source.
 func (s *stoppableSource) makeBatched() {
 	s.descriptor.Batch.Limit = 100
-	s.network.respondToBatch = func([]FetchItem) FetchResult {
-		return FetchResult{Items: []FetchResult{s.network.respond(s.descriptor)}}
+	s.network.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+		return driver.FetchResult{Items: []driver.FetchResult{s.network.respond(s.descriptor)}}
 	}
 }
 
-func buildSubscribeOptions(descriptor *Descriptor) (options SubscribeOptions) {
+func buildSubscribeOptions(descriptor *Descriptor) (options driver.SubscribeOptions) {
 	if descriptor.IsBatched() {
 		options.ResolveItem = func(string) *Descriptor { return descriptor }
 	}

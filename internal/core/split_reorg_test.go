@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -20,7 +21,7 @@ func checkReorgInASplit(t *testing.T, seed, depth uint64) {
 		return descriptor
 	}
 	requestedAt := map[string]Time{}
-	n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+	n.respondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
 		for _, item := range items {
 			// The feeds' phases differ, so a request for one is early for the next.
 			index, _ := strconv.Atoi(item.Parameter)
@@ -30,13 +31,13 @@ func checkReorgInASplit(t *testing.T, seed, depth uint64) {
 				version -= depth
 			}
 			requestedAt[item.Parameter] = n.now
-			result.Items = append(result.Items, FetchResult{Version: version, Content: fmt.Append(nil, slot)})
+			result.Items = append(result.Items, driver.FetchResult{Version: version, Content: fmt.Append(nil, slot)})
 		}
 		return result
 	}
 	for _, tab := range n.tabs {
 		for index := range 3 {
-			tab.subscribe(buildDescriptor(strconv.Itoa(index)), SubscribeOptions{ResolveItem: buildDescriptor})
+			tab.subscribe(buildDescriptor(strconv.Itoa(index)), driver.SubscribeOptions{ResolveItem: buildDescriptor})
 		}
 	}
 	n.run(reorgSlot*period - 3*time.Second - n.now)

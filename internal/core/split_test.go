@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -88,7 +89,7 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 			n.stopTracker()
 		}
 		group := []*testTab{n.tabs[19], n.tabs[39], n.tabs[59], n.tabs[79], n.tabs[99]}
-		n.partition(func(tab *testTab) int { return compareBools(slices.Contains(group, tab), false) })
+		n.partition(func(tab *testTab) int { return driver.CompareBools(slices.Contains(group, tab), false) })
 		countGroupRequests := func() (count uint64) {
 			for _, tab := range group {
 				count += tab.peer.GetStats().PaidRequestCount
@@ -125,9 +126,9 @@ func TestSideWhoseShareDoesNotPayForAFeedShowsIsolated(t *testing.T) {
 				n.requireLive(side, descriptor)
 			}
 			for _, tab := range side {
-				if status := tab.values[descriptor.ComputeID("test")].Status; status == StatusIsolated {
+				if status := tab.values[descriptor.ComputeID("test")].Status; status == driver.StatusIsolated {
 					isolatedCount++
-				} else if status != StatusLive {
+				} else if status != driver.StatusLive {
 					t.Fatalf("tab %d of %d is %v at %v, expected live or isolated", tab.index, sideCount, status, n.now)
 				}
 			}
@@ -156,12 +157,12 @@ func TestLinksThatAnswerAgainRestoreTheShareWithoutATracker(t *testing.T) {
 
 func TestNewcomersAndLeavesTakeTheShareOfTheirSide(t *testing.T) {
 	n := newTestNetwork(t, 40)
-	leaf := n.addTab(Options{IsMobile: true})
+	leaf := n.addTab(driver.Options{IsMobile: true})
 	n.subscribeAll(newTestDescriptor("eth"))
 	n.run(10 * time.Second)
 	n.partition(func(tab *testTab) int { return tab.index % 2 })
 	n.run(10 * time.Second)
-	late := []*testTab{leaf, n.addTab(Options{}), n.addTab(Options{IsMobile: true})}
+	late := []*testTab{leaf, n.addTab(driver.Options{}), n.addTab(driver.Options{IsMobile: true})}
 	n.run(40 * time.Second)
 	n.requireShare(late, 0.4, 0.6)
 }
@@ -205,14 +206,14 @@ func TestAtMostOneOfTheTabsThatCannotLinkPays(t *testing.T) {
 		n.partition(getTabIndex)
 		descriptor := newTestDescriptor("eth")
 		for range 12 {
-			n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+			n.addTab(driver.Options{}).subscribe(descriptor, driver.SubscribeOptions{})
 			n.run(time.Duration(seed%4) * 400 * time.Millisecond)
 		}
 		n.run(time.Minute)
 		for range 180 {
 			n.run(time.Second)
 			for _, tab := range n.tabs {
-				if status := tab.values[descriptor.ComputeID("test")].Status; tab.peer.GetStats().Share == 0 && status != StatusIsolated {
+				if status := tab.values[descriptor.ComputeID("test")].Status; tab.peer.GetStats().Share == 0 && status != driver.StatusIsolated {
 					t.Fatalf("seed %d: tab %d is %v at %v, expected isolated", seed, tab.index, status, n.now)
 				}
 			}
@@ -241,7 +242,7 @@ func newSleepingNetwork(t *testing.T, seed uint64, awakeCount, sleeperCount int)
 	n := newSeededTestNetwork(t, seed, awakeCount)
 	n.keepsStoppedTabs = true
 	for range sleeperCount {
-		sleeper := n.addTab(Options{})
+		sleeper := n.addTab(driver.Options{})
 		sleeper.isStopped, sleeper.isOnTracker = true, true
 	}
 	return n
@@ -252,7 +253,7 @@ func TestNewcomerGoesLiveAmongSleepingTabs(t *testing.T) {
 		for seed := range uint64(10) {
 			n := newSleepingNetwork(t, seed, 0, sleeperCount)
 			descriptor := newTestDescriptor("eth")
-			n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+			n.addTab(driver.Options{}).subscribe(descriptor, driver.SubscribeOptions{})
 			n.run(timeout)
 			n.requireLive(n.listRunning(), descriptor)
 		}
@@ -265,7 +266,7 @@ func TestNewcomerFindsTheOneAwakeTabAmongSleepingOnes(t *testing.T) {
 		if seed%2 == 0 {
 			n.partition(getTabIndex)
 		}
-		newcomer := n.addTab(Options{})
+		newcomer := n.addTab(driver.Options{})
 		for range 120 {
 			n.run(time.Second)
 			if stats := newcomer.peer.GetStats(); stats.Share > 0 && stats.LinkCount == 0 {
@@ -300,7 +301,9 @@ func TestFeedThatStalledOnASmallSideResumesWithTheShare(t *testing.T) {
 	n.partition(func(tab *testTab) int { return tab.index % 3 })
 	n.run(15 * time.Second)
 	version, publishedAt := n.getVersion(descriptor), n.now.Truncate(descriptor.Contract.Period)
-	n.respond = func(descriptor *Descriptor) FetchResult { return n.signResponse(descriptor, version, publishedAt) }
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
+		return n.signResponse(descriptor, version, publishedAt)
+	}
 	n.run(15 * time.Second)
 	n.respond, n.isCut = n.buildResponse, nil
 	n.run(45 * time.Second)
@@ -316,15 +319,15 @@ func TestRoundThatIsRebuiltFromAnOldNoticeIsDueAtOnce(t *testing.T) {
 	f := p.feeds.get(descriptor.ComputeID("test"))
 	// A minute ago, a fetcher with a small share postponed the next request by 10 minutes.
 	p.openElection(f)
-	f.notice.checkedAt, f.notice.leaseAt, f.notice.dueAt = p.now-time.Minute, p.now-time.Minute, p.now+9*time.Minute
-	if rebuilt := p.rebuildRound(f); rebuilt.getDueTime() > p.now {
-		t.Errorf("the round is due in %v, expected it to be overdue", rebuilt.getDueTime()-p.now)
+	f.notice.checkedAt, f.notice.leaseAt, f.notice.dueAt = p.env.Now-time.Minute, p.env.Now-time.Minute, p.env.Now+9*time.Minute
+	if rebuilt := p.rebuildRound(f); rebuilt.getDueTime() > p.env.Now {
+		t.Errorf("the round is due in %v, expected it to be overdue", rebuilt.getDueTime()-p.env.Now)
 	}
 }
 
 func TestNewcomerThatASplitLeavesAloneHasNoShare(t *testing.T) {
 	n := newTestNetwork(t, 60)
-	tab := n.addTab(Options{})
+	tab := n.addTab(driver.Options{})
 	for !tab.peer.table.hasFoundSelf {
 		n.run(10 * time.Millisecond)
 	}
@@ -365,21 +368,21 @@ func TestRouterWhoseLinksAreAllSilentAdvertisesOnlyItself(t *testing.T) {
 
 func TestLeafWithAnUplinkIsJoinedOnlyWhileItsComponentHasAShare(t *testing.T) {
 	n := newTestNetwork(t, 60)
-	leaf, neighbor := n.addTab(Options{IsMobile: true}), n.addTab(Options{IsMobile: true})
+	leaf, neighbor := n.addTab(driver.Options{IsMobile: true}), n.addTab(driver.Options{IsMobile: true})
 	n.run(10 * time.Second)
 	n.subscribeAll(newTestDescriptor("eth"))
 	// Both start as phones so that they stay leaves, but only a desktop tab accepts a leaf's link.
-	neighbor.peer.options.IsMobile = false
+	neighbor.peer.env.Options.IsMobile = false
 	leaf.call(func(now Time) {
 		p := leaf.peer
 		p.beginCall(now)
 		offer := p.newRouted(wire.MsgOffer, 0, nil).addressTo(neighbor.peer.getAddress(0))
-		p.dial(neighbor.peer.id, offer, offerTerms{reserve: 1, purpose: purposeSlot}).pinnedUntil = never
+		p.dial(neighbor.peer.env.ID, offer, offerTerms{reserve: 1, purpose: purposeSlot}).pinnedUntil = never
 		p.finishCall()
 	})
 	n.run(3 * time.Second)
 	// A phone would become a router on a side that has few.
-	neighbor.peer.options.IsMobile, neighbor.peer.options.IsReceiveOnly = true, true
+	neighbor.peer.env.Options.IsMobile, neighbor.peer.env.Options.IsReceiveOnly = true, true
 	n.stopTracker()
 	isLeafCut := func(from, to *testTab) bool {
 		return (from == leaf || to == leaf) && from != neighbor && to != neighbor
@@ -409,7 +412,7 @@ func TestShareReturnsWhileRoutersKeepCrashing(t *testing.T) {
 		running := n.listRunning()
 		for _, tab := range running[:len(running)/6] {
 			tab.isStopped = true
-			n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+			n.addTab(driver.Options{}).subscribe(descriptor, driver.SubscribeOptions{})
 		}
 		n.run(10 * time.Second)
 		n.requireShare(running[len(running)/6:], 0.25, 1)

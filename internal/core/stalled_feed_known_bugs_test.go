@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -34,7 +35,7 @@ func TestBatchContinuesAfterAnyLaggingAnswersWithAPartialShare(t *testing.T) {
 					const lagStart, pauseDuration = time.Minute, 18 * time.Second
 					pauseStart := lagStart + test.lagDuration - pauseDuration
 					s.hasClock = true
-					n.respondToBatch = func(items []FetchItem) FetchResult {
+					n.respondToBatch = func(items []driver.FetchItem) driver.FetchResult {
 						result := s.buildResponse(items)
 						result.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
 						for index := range result.Items {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -13,7 +14,7 @@ func TestPeersThatStartBeforeTheTrackerAreLiveWithinTwentySeconds(t *testing.T) 
 		n, descriptor := newTestNetwork(t, 0), newTestDescriptor("eth")
 		n.stopTracker()
 		for range 3 {
-			n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+			n.addTab(driver.Options{}).subscribe(descriptor, driver.SubscribeOptions{})
 		}
 		n.run(12 * time.Second)
 		n.isTrackerDown = false

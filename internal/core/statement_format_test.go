@@ -6,11 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // signInFormat1 returns result with the signature that a provider made for release 0.3.0.
-func signInFormat1(descriptor *Descriptor, result FetchResult) FetchResult {
+func signInFormat1(descriptor *Descriptor, result driver.FetchResult) driver.FetchResult {
 	statement := record.AppendFormat1Statement(nil, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
 	result.Signature = ed25519.Sign(testProviderKey, statement)
 	return result
@@ -19,7 +20,7 @@ func signInFormat1(descriptor *Descriptor, result FetchResult) FetchResult {
 func TestFormat1StatementIsNeverLive(t *testing.T) {
 	t.Parallel()
 	n, descriptor := newTestNetwork(t, 4), newTestDescriptor("eth")
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		return signInFormat1(descriptor, n.buildResponse(descriptor))
 	}
 	id := n.subscribeAll(descriptor)

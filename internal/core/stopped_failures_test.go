@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -15,10 +16,10 @@ func TestFailuresCountTowardAVersionThatIsKnownToHaveStopped(t *testing.T) {
 	n.run(time.Minute + 2*time.Second)
 	respond := n.respond
 	s.stoppedAt = n.now
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		result := respond(descriptor)
 		if elapsed := n.now - s.stoppedAt; elapsed > 40*time.Second && elapsed < 3*time.Minute {
-			return FetchResult{Outcome: OutcomeFailed}
+			return driver.FetchResult{Outcome: driver.OutcomeFailed}
 		}
 		return result
 	}
@@ -37,10 +38,10 @@ func TestFailuresCountTowardAVersionThatWasOverdueBeforeThem(t *testing.T) {
 			n := newTestNetwork(t, 6)
 			s := newStoppableSource(n, Contract{Timing: record.TimingHint, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}, period)
 			respond := n.respond
-			n.respond = func(descriptor *Descriptor) FetchResult {
+			n.respond = func(descriptor *Descriptor) driver.FetchResult {
 				result := respond(descriptor)
 				if elapsed := n.now - s.stoppedAt - outageDelay; s.stoppedAt != never && elapsed > 0 && elapsed < 40*time.Second {
-					return FetchResult{Outcome: OutcomeFailed}
+					return driver.FetchResult{Outcome: driver.OutcomeFailed}
 				}
 				result.PublishedAt = testEpoch + min(n.now, s.stoppedAt).Truncate(period).Milliseconds()
 				result.NextAt = result.PublishedAt + period.Milliseconds()

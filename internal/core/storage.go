@@ -3,27 +3,20 @@ package core
 import (
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
-// Storage keeps the versions that a peer holds for the mesh, and its counts of requests, across restarts. Keys and values are opaque.
-// It is never given anything of a private feed.
-type Storage interface {
-	// WriteHeld applies batch atomically, without blocking. The driver calls HandleWriteResult once the batch
-	// would survive a power loss, or has failed. The Peer starts no other write until then, and does not modify batch.
-	WriteHeld(batch *store.Batch)
-}
-
 // handleWriteResult acknowledges the versions of the write that has ended, if it has succeeded.
 func (p *Peer) handleWriteResult(isSuccess bool) {
-	for _, written := range p.store.FinishWrite(p.now, isSuccess) {
+	for _, written := range p.store.FinishWrite(p.env.Now, isSuccess) {
 		p.noteDurable(p.feeds.getPublic(written.History.Feed()), written.Records...)
 	}
 }
 
 // restoreHeld opens a holding for each feed that has versions among entries.
 func (p *Peer) restoreHeld(entries []store.Entry) {
-	p.store.Restore(p.now, slices.DeleteFunc(slices.Clone(entries), p.restoreLedger), func(id FeedID, descriptor []byte) *store.History {
+	p.store.Restore(p.env.Now, slices.DeleteFunc(slices.Clone(entries), p.restoreLedger), func(id FeedID, descriptor []byte) *store.History {
 		f := p.openFeed(id, descriptor, true)
 		if f == nil {
 			return nil
@@ -40,7 +33,7 @@ func (p *Peer) reportRestored(f *feed) {
 		h.hasUnreportedRestore = false
 		for _, v := range h.history.Versions() {
 			if v.IsRestored {
-				p.host.ReportEvent(Event{Kind: EventHeld, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash})
+				p.env.Host.ReportEvent(driver.Event{Kind: driver.EventHeld, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash})
 			}
 		}
 	}
@@ -48,7 +41,7 @@ func (p *Peer) reportRestored(f *feed) {
 
 // startDueWrite runs after a call's packets have left, so that storage never delays them.
 func (p *Peer) startDueWrite() {
-	if batch := p.store.StartWrite(p.now); batch != nil {
-		p.options.Storage.WriteHeld(batch)
+	if batch := p.store.StartWrite(p.env.Now); batch != nil {
+		p.env.Options.Storage.WriteHeld(batch)
 	}
 }

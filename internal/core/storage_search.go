@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
@@ -23,9 +24,10 @@ type storageSearch struct {
 	storageResponder PeerID
 }
 
+// countVolatileRouters returns the number of neighboring routers without storage.
 func (p *Peer) countVolatileRouters() (count int) {
 	for _, r := range p.table.ListRouters() {
-		count += compareBools(r.Link.isVolatile, false)
+		count += driver.CompareBools(r.Link.isVolatile, false)
 	}
 	return count
 }
@@ -33,11 +35,11 @@ func (p *Peer) countVolatileRouters() (count int) {
 // findStorage asks the next neighbor for the routers with storage that are closest to f.
 func (p *Peer) findStorage(f *feed) {
 	s, routers := &p.table.storageSearch, p.table.ListRouters()
-	if p.now < s.storageSearchAt || len(routers) == 0 || !p.hasLinkCapacity(reserveSlot) || !p.takeDialTokens(transport.UrgencyIdle) {
+	if p.env.Now < s.storageSearchAt || len(routers) == 0 || !p.hasLinkCapacity(reserveSlot) || !p.takeDialTokens(transport.UrgencyIdle) {
 		return
 	}
 	responder := routers[s.storageSearchCount%len(routers)]
-	s.storageSearchAt, s.storageSearchCount, s.storageResponder = p.now+storageSearchInterval, s.storageSearchCount+1, responder.Peer
+	s.storageSearchAt, s.storageSearchCount, s.storageResponder = p.env.Now+storageSearchInterval, s.storageSearchCount+1, responder.Peer
 	p.sendFind(responder.Link, uint64(f.id), prefixStorage, 0)
 }
 
@@ -59,6 +61,6 @@ func (p *Peer) dialStorage(path, peers []PeerID) {
 	p.table.storageResponder = 0
 	index := slices.IndexFunc(peers, func(peer PeerID) bool { return p.links.getByPeer(peer) == nil && p.findUnreachable(peer) == nil })
 	if index >= 0 && p.hasLinkCapacity(reserveSlot) {
-		p.dialAlongPath(peers[index], append(path, peers[index]), reserveSlot).pinnedUntil = p.now + storagePinInterval
+		p.dialAlongPath(peers[index], append(path, peers[index]), reserveSlot).pinnedUntil = p.env.Now + storagePinInterval
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -40,7 +41,7 @@ func (d *testDisk) hasVersion(descriptor *Descriptor, version uint64) bool {
 }
 
 // start opens a new tab with the disk.
-func (d *testDisk) start(n *testNetwork, options Options) {
+func (d *testDisk) start(n *testNetwork, options driver.Options) {
 	options.Storage = d
 	d.tab = n.addTab(options)
 	var entries []store.Entry
@@ -50,13 +51,13 @@ func (d *testDisk) start(n *testNetwork, options Options) {
 	d.tab.call(func(now Time) { d.tab.peer.RestoreHeld(now, entries) })
 }
 
-func getDisk(tab *testTab) *testDisk { return tab.peer.options.Storage.(*testDisk) }
+func getDisk(tab *testTab) *testDisk { return tab.peer.env.Options.Storage.(*testDisk) }
 
 // newDiskNetwork returns tabs with disks that have watched one feed for 20 s.
 func newDiskNetwork(t *testing.T, seed uint64, tabCount int) (*testNetwork, *Descriptor, FeedID) {
 	n := newSeededTestNetwork(t, seed, 0)
 	for range tabCount {
-		(&testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}).start(n, Options{})
+		(&testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}).start(n, driver.Options{})
 		n.run(time.Second)
 	}
 	n.run(15 * time.Second)
@@ -67,16 +68,16 @@ func newDiskNetwork(t *testing.T, seed uint64, tabCount int) (*testNetwork, *Des
 }
 
 // listSaved returns the first EventSaved of each version, in the order of the versions.
-func (n *testNetwork) listSaved() []Event {
-	saved := map[uint64]Event{}
+func (n *testNetwork) listSaved() []driver.Event {
+	saved := map[uint64]driver.Event{}
 	for _, tab := range n.tabs {
 		for _, event := range tab.events {
-			if event.Kind == EventSaved && saved[event.Version].Kind != EventSaved {
+			if event.Kind == driver.EventSaved && saved[event.Version].Kind != driver.EventSaved {
 				saved[event.Version] = event
 			}
 		}
 	}
-	var events []Event
+	var events []driver.Event
 	for _, version := range slices.Sorted(maps.Keys(saved)) {
 		events = append(events, saved[version])
 	}
@@ -89,7 +90,7 @@ func (n *testNetwork) startGets(requester *testTab, descriptor *Descriptor) (che
 	if len(saved) < 5 {
 		n.t.Fatalf("%d versions are saved, expected at least 5", len(saved))
 	}
-	requests := make([]RequestID, len(saved))
+	requests := make([]driver.RequestID, len(saved))
 	for index, event := range saved {
 		requester.call(func(now Time) { requests[index], _ = requester.peer.Get(now, descriptor, event.Version) })
 	}
@@ -121,22 +122,24 @@ func TestSavedVersionsSurviveARollingRestart(t *testing.T) {
 	for seed := range uint64(5) {
 		n, descriptor, id := newDiskNetwork(t, seed, 6)
 		tabs := slices.Clone(n.tabs)
-		requester := n.addTab(Options{IsReceiveOnly: true})
+		requester := n.addTab(driver.Options{IsReceiveOnly: true})
 		n.run(10 * time.Second)
 		for _, tab := range tabs {
 			tab.isStopped = true
 			disk := getDisk(tab)
-			disk.start(n, Options{})
-			disk.tab.subscribe(descriptor, SubscribeOptions{})
+			disk.start(n, driver.Options{})
+			disk.tab.subscribe(descriptor, driver.SubscribeOptions{})
 			n.after(10*time.Second, n.startGets(requester, descriptor))
-			n.runUntil("the restarted tab is live", func() bool { return disk.tab.values[id].Record != nil && disk.tab.values[id].Status == StatusLive })
+			n.runUntil("the restarted tab is live", func() bool {
+				return disk.tab.values[id].Record != nil && disk.tab.values[id].Status == driver.StatusLive
+			})
 		}
 		n.requireAllSaved(requester, descriptor)
 	}
 }
 
 func TestOneRestartedHolderServesEverySavedVersion(t *testing.T) {
-	for name, options := range map[string]Options{"router": {}, "leaf": {IsReceiveOnly: true}} {
+	for name, options := range map[string]driver.Options{"router": {}, "leaf": {IsReceiveOnly: true}} {
 		t.Run(name, func(t *testing.T) {
 			n, descriptor, id := newDiskNetwork(t, 1, 20)
 			closest := n.listClosestTabs(id)
@@ -163,12 +166,12 @@ func TestRestoredVersionsAreServedButNeverDisplayed(t *testing.T) {
 		tab.isStopped = true
 	}
 	n.run(time.Minute)
-	n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+	n.respond = func(*Descriptor) driver.FetchResult { return driver.FetchResult{Outcome: driver.OutcomeFailed} }
 	for _, tab := range tabs {
-		getDisk(tab).start(n, Options{})
+		getDisk(tab).start(n, driver.Options{})
 		n.run(time.Second)
 	}
-	n.addTab(Options{})
+	n.addTab(driver.Options{})
 	n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	n.requireAllSaved(n.tabs[len(n.tabs)-1], descriptor)
@@ -192,7 +195,7 @@ func TestHolderWithAnOldOrEmptyDiskGetsTheMissingVersions(t *testing.T) {
 		}
 		saved := n.listSaved()
 		disk.tab.isStopped, disk.entries = true, backup
-		disk.start(n, Options{})
+		disk.start(n, driver.Options{})
 		n.run(30 * time.Second)
 		for _, event := range saved {
 			if !disk.hasVersion(descriptor, event.Version) {
@@ -233,7 +236,7 @@ func TestSpareTakesThePartOfAHolderWhoseDiskFails(t *testing.T) {
 		}
 		first := n.getVersion(descriptor) + 1
 		n.run(30 * time.Second)
-		saved := slices.DeleteFunc(n.listSaved(), func(event Event) bool { return event.Version < first })
+		saved := slices.DeleteFunc(n.listSaved(), func(event driver.Event) bool { return event.Version < first })
 		if len(saved) < int(n.getVersion(descriptor)-first)-1 {
 			t.Errorf("broken holders %v: %d versions of %d to %d are saved", ranks, len(saved), first, n.getVersion(descriptor))
 		}
@@ -253,10 +256,10 @@ func TestPrivateFeedNeverReachesStorage(t *testing.T) {
 	// The application has made the source private since the disk was written.
 	disk := getDisk(n.tabs[0])
 	expected := maps.Clone(disk.entries)
-	disk.start(n, Options{})
-	disk.tab.subscribe(descriptor, SubscribeOptions{IsPrivate: true})
+	disk.start(n, driver.Options{})
+	disk.tab.subscribe(descriptor, driver.SubscribeOptions{IsPrivate: true})
 	n.run(30 * time.Second)
-	if status := disk.tab.values[id].Status; status != StatusLive {
+	if status := disk.tab.values[id].Status; status != driver.StatusLive {
 		t.Errorf("the feed is %v, expected live", status)
 	}
 	delete(expected, buildLedgerKey(id))
@@ -273,10 +276,10 @@ func TestRestoredVersionIsReportedHeldBeforeItIsAcknowledged(t *testing.T) {
 	n, _, id := newDiskNetwork(t, 1, 6)
 	disk := getDisk(n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.feeds.get(id).holding != nil })])
 	disk.tab.isStopped = true
-	disk.start(n, Options{})
+	disk.start(n, driver.Options{})
 	f := disk.tab.peer.feeds.get(id)
 	disk.tab.peer.acknowledgeStored(f)
-	if version := f.holding.getLatest().Version; !slices.Contains(disk.tab.events, Event{Kind: EventHeld, Feed: id, Version: version}) {
+	if version := f.holding.getLatest().Version; !slices.Contains(disk.tab.events, driver.Event{Kind: driver.EventHeld, Feed: id, Version: version}) {
 		t.Errorf("got the events %v, expected EventHeld for version %d", disk.tab.events, version)
 	}
 }

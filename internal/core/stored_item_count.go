@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -24,7 +25,7 @@ func (p *Peer) getRestoredCount(f *feed) batch.RestoredCount {
 	if f.proof != nil || !f.descriptor.IsBatched() {
 		return batch.RestoredCount{}
 	}
-	if own := p.findRestoredLedger(f.id).buildCount(p.now, &f.descriptor.Contract); own.Supersedes(f.restoredCount) {
+	if own := p.findRestoredLedger(f.id).buildCount(p.env.Now, &f.descriptor.Contract); own.Supersedes(f.restoredCount) {
 		return own
 	}
 	return f.restoredCount
@@ -54,7 +55,7 @@ func (p *Peer) noteRestoredCount(f *feed, count batch.RestoredCount) {
 // postponeRestoredItem applies the requests of this peer's earlier runs to an item that has had no answer.
 func (p *Peer) postponeRestoredItem(group *feed, item *batch.Item) {
 	stored := p.findRestoredItem(group, item)
-	if item.Restore(stored.buildCount(p.now, &item.Contract)); stored != nil && group.election.ledger.HasExcess() {
+	if item.Restore(stored.buildCount(p.env.Now, &item.Contract)); stored != nil && group.election.ledger.HasExcess() {
 		// Each run would start the search for the phase again.
 		item.Postpone(min(max(stored.dueAt, stored.restored.GetReplacedTime(&item.Contract)), stored.expiresAt))
 	}
@@ -88,14 +89,14 @@ func (p *Peer) findRestoredItem(group *feed, item *batch.Item) *storedLedger {
 func (p *Peer) reportRestoredCount(f *feed, stored *storedLedger) int {
 	count := int(f.notice.requestCount)
 	if stored.restored != nil {
-		earlierCount := stored.restored.CountAnswers(p.now)
+		earlierCount := stored.restored.CountAnswers(p.env.Now)
 		// The counts of a table that has run on differ from this estimate by a few expired requests.
 		isLost := count <= min(earlierCount, maxFirstRequestCount) || count+maxFirstRequestCount < earlierCount
-		if isLost && f.notice.checkedAt >= stored.expiresAt-electionLifetime+tickInterval {
-			stored.report = countReport{earlierCount, p.now + mergeSettleTime}
+		if isLost && f.notice.checkedAt >= stored.expiresAt-electionLifetime+driver.TickInterval {
+			stored.report = countReport{earlierCount, p.env.Now + mergeSettleTime}
 		}
 	}
-	if count > stored.report.earlierCount || p.now >= stored.report.until || f.notice.group.level == 0 {
+	if count > stored.report.earlierCount || p.env.Now >= stored.report.until || f.notice.group.level == 0 {
 		return count
 	}
 	count = min(count+stored.report.earlierCount, schedule.MaxRequestsPerVersion)
@@ -103,7 +104,7 @@ func (p *Peer) reportRestoredCount(f *feed, stored *storedLedger) int {
 	var w wire.Writer
 	w.PutUint64(0)
 	w.PutByte(0)
-	batch.RestoredCount{}.Encode(&w, p.now)
+	batch.RestoredCount{}.Encode(&w, p.env.Now)
 	n := f.notice
 	n.requestCount = uint8(count)
 	p.putEnrolledVersion(&w, f.record, &n)

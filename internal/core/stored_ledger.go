@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -83,17 +84,17 @@ func computeLedgerChecksum(key store.Key, body []byte) []byte {
 }
 
 func (p *Peer) writeLedger(f *feed, ledger *schedule.Ledger, stored *storedLedger) {
-	stored.expiresAt, stored.requestCount, stored.answerTimes = p.now+electionLifetime, ledger.CountAnswers(p.now), ledger.ListAnswerTimes()
+	stored.expiresAt, stored.requestCount, stored.answerTimes = p.env.Now+electionLifetime, ledger.CountAnswers(p.env.Now), ledger.ListAnswerTimes()
 	p.storedLedgers.put(f.id, stored)
 	var w wire.Writer
-	w.PutVarint(p.getWallClock())
-	stored.encode(&w, ledger, p.now)
+	w.PutVarint(p.env.GetWallClock())
+	stored.encode(&w, ledger, p.env.Now)
 	key := buildLedgerKey(f.id)
 	p.store.PutEntry(store.Entry{Key: key, Value: slices.Concat(computeLedgerChecksum(key, w.Bytes), w.Bytes)})
 }
 
 func (p *Peer) canStoreLedger(f *feed) bool {
-	return p.options.Storage != nil && !p.options.IsReceiveOnly && !f.isPrivate && !f.isLocalGroup()
+	return p.env.Options.Storage != nil && !p.env.Options.IsReceiveOnly && !f.isPrivate && !f.isLocalGroup()
 }
 
 // storeLedger follows the start and the end of this peer's own request.
@@ -103,7 +104,7 @@ func (p *Peer) storeLedger(f *feed) {
 	}
 	e := f.election
 	if stored := p.getRestoredLedger(f); stored != nil {
-		stored.restored.Merge(&e.ledger, p.now)
+		stored.restored.Merge(&e.ledger, p.env.Now)
 		p.writeLedger(f, stored.restored, stored)
 		return
 	}
@@ -133,14 +134,14 @@ func (p *Peer) storeRequestCount(f *feed) {
 			// The feed has resumed, so that count must not delay a later run.
 			p.removeStoredLedger(f.id)
 		}
-	case f.descriptor.IsBatched() && (stored.restored != nil || p.now < stored.report.until):
+	case f.descriptor.IsBatched() && (stored.restored != nil || p.env.Now < stored.report.until):
 		count = p.reportRestoredCount(f, stored)
 		report = stored.report
-	case stored.restored != nil && count+maxFirstRequestCount < stored.restored.CountAnswers(p.now):
+	case stored.restored != nil && count+maxFirstRequestCount < stored.restored.CountAnswers(p.env.Now):
 		// The mesh lacks the requests of the earlier run.
 		return
 	// A count that does not rise can have new requests in place of expired ones.
-	case count <= stored.requestCount && f.notice.dueAt <= stored.dueAt+2*FreshnessBound && (len(earlierTimes) == 0 || len(earlierTimes) < len(stored.answerTimes)):
+	case count <= stored.requestCount && f.notice.dueAt <= stored.dueAt+2*driver.FreshnessBound && (len(earlierTimes) == 0 || len(earlierTimes) < len(stored.answerTimes)):
 		return
 	}
 	if key == 0 || !p.isCountWorthStoring(f, count) {
@@ -148,7 +149,7 @@ func (p *Peer) storeRequestCount(f *feed) {
 	}
 	answeredAt := p.estimateAnswerTime(f)
 	ledger := schedule.EstimateLedger(count, min(f.displayedAt, answeredAt), answeredAt, earlierTimes)
-	if e := f.election; e != nil && e.record.Compare(f.record) == 0 && e.ledger.CountAnswers(p.now) >= count {
+	if e := f.election; e != nil && e.record.Compare(f.record) == 0 && e.ledger.CountAnswers(p.env.Now) >= count {
 		ledger = e.ledger
 	}
 	p.writeLedger(f, &ledger, &storedLedger{versionKey: key, dueAt: f.notice.dueAt, report: report})
@@ -160,7 +161,7 @@ func (p *Peer) estimateAnswerTime(f *feed) Time {
 	if f.notice.checkSpan < minSlowCheckSpan || f.descriptor.IsBatched() || f.descriptor.Contract.Timing == record.TimingLongPoll {
 		return f.notice.checkedAt
 	}
-	return min(f.notice.checkedAt+f.notice.checkSpan, p.now)
+	return min(f.notice.checkedAt+f.notice.checkSpan, p.env.Now)
 }
 
 // listTimesBefore returns the stored requests for the version with versionKey that precede that of f's notice. s may be nil.
@@ -196,9 +197,9 @@ func (p *Peer) restoreLedger(entry store.Entry) bool {
 	checksum := r.GetRaw(ledgerChecksumBytes)
 	isIntact := bytes.Equal(checksum, computeLedgerChecksum(entry.Key, r.Bytes))
 	// Only the wall clock spans two runs. If it has gone back, no time counts.
-	age := time.Duration(min(max(p.getWallClock()-r.GetVarint(), 0), electionLifetime.Milliseconds())) * time.Millisecond
-	stored := &storedLedger{expiresAt: p.now - age + electionLifetime}
-	stored.decode(&r, p.now-age, p.now)
+	age := time.Duration(min(max(p.env.GetWallClock()-r.GetVarint(), 0), electionLifetime.Milliseconds())) * time.Millisecond
+	stored := &storedLedger{expiresAt: p.env.Now - age + electionLifetime}
+	stored.decode(&r, p.env.Now-age, p.env.Now)
 	if !isIntact || r.HasFailed {
 		stored = &storedLedger{}
 	}
@@ -208,10 +209,11 @@ func (p *Peer) restoreLedger(entry store.Entry) bool {
 	return true
 }
 
+// removeStoredLedger deletes the request count that storage has for the feed with id.
 func (p *Peer) removeStoredLedger(id FeedID) {
 	if p.storedLedgers.byFeed[id] != nil {
 		delete(p.storedLedgers.byFeed, id)
-		if p.options.Storage != nil {
+		if p.env.Options.Storage != nil {
 			p.store.DeleteEntry(buildLedgerKey(id))
 		}
 	}
@@ -220,12 +222,12 @@ func (p *Peer) removeStoredLedger(id FeedID) {
 // removeExpiredLedgers deletes the entries that no longer count any request.
 func (p *Peer) removeExpiredLedgers() {
 	s := &p.storedLedgers
-	if p.now < s.sweepAt {
+	if p.env.Now < s.sweepAt {
 		return
 	}
-	s.sweepAt = p.now + time.Minute
+	s.sweepAt = p.env.Now + time.Minute
 	for id, stored := range s.byFeed {
-		if p.now >= stored.expiresAt {
+		if p.env.Now >= stored.expiresAt {
 			p.removeStoredLedger(id)
 		}
 	}
@@ -243,7 +245,7 @@ func (p *Peer) getRestoredLedger(f *feed) *storedLedger {
 }
 
 func (p *Peer) findRestoredLedger(id FeedID) *storedLedger {
-	if stored := p.storedLedgers.byFeed[id]; stored != nil && stored.restored != nil && p.now < stored.expiresAt {
+	if stored := p.storedLedgers.byFeed[id]; stored != nil && stored.restored != nil && p.env.Now < stored.expiresAt {
 		return stored
 	}
 	return nil
@@ -252,9 +254,9 @@ func (p *Peer) findRestoredLedger(id FeedID) *storedLedger {
 // getRestoredAllowedTime returns the time from which the requests of earlier runs allow one for f.
 func (p *Peer) getRestoredAllowedTime(f *feed) Time {
 	if stored := p.getRestoredLedger(f); stored != nil {
-		return stored.getAllowedTime(p.now, &f.descriptor.Contract, p.getElectionShare(f))
+		return stored.getAllowedTime(p.env.Now, &f.descriptor.Contract, p.getElectionShare(f))
 	}
-	return p.now
+	return p.env.Now
 }
 
 func (s *storedLedger) getAllowedTime(now Time, contract *Contract, share float64) Time {
@@ -288,7 +290,7 @@ func (p *Peer) adoptRestoredLedger(f *feed, current *Record) {
 	if stored == nil || current == nil {
 		return
 	}
-	stored.restored.Merge(&e.ledger, p.now)
+	stored.restored.Merge(&e.ledger, p.env.Now)
 	e.ledger = *stored.restored
 	if stored.requestCount >= resumedRequestCount && p.isRestoredVersion(f, current) {
 		e.plan.Resume(&f.descriptor.Contract, &e.ledger)

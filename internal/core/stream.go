@@ -28,14 +28,14 @@ func (p *Peer) streamPublication(from *link, a *transport.Assembly) {
 			f.root.reachedTops = r.GetPeers(maxListedTops)
 		}
 		f.node.InitArrival()
-		p.startStream(f, from, a, m.record, n, p.now+p.transport.EstimateSlowStart(a.GetSizeLimit())-f.node.GetArrival())
+		p.startStream(f, from, a, m.record, n, p.env.Now+p.transport.EstimateSlowStart(a.GetSizeLimit())-f.node.GetArrival())
 	}
 }
 
 // streamAnswer passes the answer to a Get on as its fragments arrive. Only the requester verifies it.
 func (p *Peer) streamAnswer(from *link, a *transport.Assembly) {
 	m := p.decodeRouted(wire.MsgGot, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
-	if m == nil || m.hopCount >= maxHops || p.faults.RewriteRecord != nil {
+	if m == nil || m.hopCount >= maxHops || p.env.Faults.RewriteRecord != nil {
 		return
 	}
 	p.redirectAnswer(m)
@@ -48,10 +48,10 @@ func (p *Peer) streamAnswer(from *link, a *transport.Assembly) {
 
 // startStream verifies the announcement in the first fragment of a record. forwardUpdate releases the last fragment.
 func (p *Peer) startStream(f *feed, from *link, a *transport.Assembly, start []byte, n notice, originAt Time) {
-	if !f.hasChildren() || p.faults.RewriteRecord != nil {
+	if !f.hasChildren() || p.env.Faults.RewriteRecord != nil {
 		return
 	}
-	announcement, err := p.options.VerifyRecord(f.id, f.descriptor, record.CutAnnouncement(start))
+	announcement, err := p.env.Options.VerifyRecord(f.id, f.descriptor, record.CutAnnouncement(start))
 	if err != nil || announcement.Compare(f.record) <= 0 {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
@@ -16,6 +17,7 @@ const (
 	maintenanceDelay = 60 * time.Millisecond
 )
 
+// router is a neighbor in the routing table.
 type router = overlay.Router[*link]
 
 type table struct {
@@ -31,18 +33,19 @@ type table struct {
 	discovery
 }
 
-func (p *Peer) distanceTo(peer PeerID) uint64 { return uint64(p.id ^ peer) }
+func (p *Peer) distanceTo(peer PeerID) uint64 { return uint64(p.env.ID ^ peer) }
 
 func (p *Peer) getSlot(peer PeerID) int { return overlay.GetSlot(p.distanceTo(peer)) }
 
+// rebuildRouters recomputes the routing table from the usable links.
 func (p *Peer) rebuildRouters() {
 	t := &p.table
 	hadRouters := len(t.ListRouters()) > 0
-	t.Rebuild(p.id, p.links.all, func(l *link) (router, bool) {
-		return router{Peer: l.peer, Link: l, IsAvoided: l.isAvoided(p.now)}, l.isUsable() && l.role == roleRouter
+	t.Rebuild(p.env.ID, p.links.all, func(l *link) (router, bool) {
+		return router{Peer: l.peer, Link: l, IsAvoided: l.isAvoided(p.env.Now)}, l.isUsable() && l.role == roleRouter
 	})
 	if hadRouters && len(t.ListRouters()) == 0 {
-		t.attachAt, t.attachAttempts = p.now, 0
+		t.attachAt, t.attachAttempts = p.env.Now, 0
 	}
 	t.uplink = p.selectUplink()
 	if p.role != roleRouter {
@@ -52,15 +55,16 @@ func (p *Peer) rebuildRouters() {
 	p.invalidateTable()
 }
 
+// invalidateTable schedules the maintenance of the routing table.
 func (p *Peer) invalidateTable() {
-	p.table.maintainAt = min(p.table.maintainAt, p.now+maintenanceDelay)
+	p.table.maintainAt = min(p.table.maintainAt, p.env.Now+maintenanceDelay)
 }
 
 // getProgressLimit returns the distance to key that a next hop must be under.
 // Nothing is routed through a leaf or a slow peer, so any router makes progress for it.
 func (p *Peer) getProgressLimit(key uint64) uint64 {
 	if p.role == roleRouter && !p.transport.IsSlow() {
-		return uint64(p.id) ^ key
+		return uint64(p.env.ID) ^ key
 	}
 	return overlay.MaxDistance
 }
@@ -87,7 +91,7 @@ func (p *Peer) isInLargeBucket(peer PeerID) bool {
 // a bucket so much larger than its neighborhood that it is unlikely to be empty.
 // Lookups overrule that guess, except in a mesh that grows faster than they are repeated.
 func (p *Peer) lacksRouteTo(key uint64) bool {
-	return p.role == roleRouter && p.table.ExpectsRouterNear(key) && (p.isMeshGrowing() || !p.table.emptyBuckets.Contains(uint64(p.id)^key))
+	return p.role == roleRouter && p.table.ExpectsRouterNear(key) && (p.isMeshGrowing() || !p.table.emptyBuckets.Contains(uint64(p.env.ID)^key))
 }
 
 // selectRandomCloser returns one of the three best next hops, or nil.
@@ -99,7 +103,7 @@ func (p *Peer) selectRandomCloser(key uint64, excluded PeerID) *link {
 	if len(closer) == 0 {
 		return p.selectNextHop(key, excluded)
 	}
-	return closer[p.drawIndex(len(closer))].Link
+	return closer[p.env.DrawIndex(len(closer))].Link
 }
 
 // selectRandomRouter returns a random neighbor among the farther half. Without routers it returns the uplink, which may be nil.
@@ -108,7 +112,7 @@ func (p *Peer) selectRandomRouter() *link {
 	if len(routers) == 0 {
 		return p.table.uplink
 	}
-	return routers[len(routers)-1-p.drawIndex((len(routers)+1)/2)].Link
+	return routers[len(routers)-1-p.env.DrawIndex((len(routers)+1)/2)].Link
 }
 
 // fillsSlot reports whether l is, or is about to be, a working link to a router.
@@ -132,10 +136,11 @@ const (
 
 // hasLowLinkTarget reports whether the peer keeps to one link per bucket, because links are scarce or may become so.
 func (p *Peer) hasLowLinkTarget() bool {
-	return p.role != roleRouter || p.isMeshGrowing() || p.now-p.roles.changedAt < establishedAge || !p.hasLinkCapacity(reserveSecondSlot)
+	return p.role != roleRouter || p.isMeshGrowing() || p.env.Now-p.roles.changedAt < establishedAge || !p.hasLinkCapacity(reserveSecondSlot)
 }
 
-func (p *Peer) isMeshGrowing() bool { return p.now < p.table.growingUntil }
+// isMeshGrowing reports whether the number of routers has lately been rising fast.
+func (p *Peer) isMeshGrowing() bool { return p.env.Now < p.table.growingUntil }
 
 // rateNeed returns the need for a link to peer, and the number of other links in its slot.
 func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
@@ -164,7 +169,7 @@ func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
 		}
 	}
 	switch {
-	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < HolderCount || (nearerCount < overlay.NearCount && p.role == roleRouter)):
+	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < driver.HolderCount || (nearerCount < overlay.NearCount && p.role == roleRouter)):
 		return needEssential, slotLinkCount
 	case slotLinkCount == 0 && !p.hasLowLinkTarget():
 		return needSlot, 0

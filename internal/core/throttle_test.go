@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestRetryAfterStopsAnotherEndpointOnlyForADeclaredProvider(t *testing.T) {
@@ -15,9 +17,9 @@ func TestRetryAfterStopsAnotherEndpointOnlyForADeclaredProvider(t *testing.T) {
 		}
 		n.run(20 * time.Second)
 		healthyCount := 0
-		n.respond = func(descriptor *Descriptor) FetchResult {
+		n.respond = func(descriptor *Descriptor) driver.FetchResult {
 			if descriptor.Name == throttled.Name {
-				return FetchResult{Outcome: OutcomeThrottled, RetryAfter: time.Minute}
+				return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: time.Minute}
 			}
 			healthyCount++
 			return n.buildResponse(descriptor)
@@ -33,12 +35,12 @@ func TestRetryAfterStopsAnotherEndpointOnlyForADeclaredProvider(t *testing.T) {
 func TestSourcesWithOneKeyHaveTheCapOfTheirCapKey(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	counts := map[string]int{}
-	n.respond = func(descriptor *Descriptor) FetchResult {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		counts[descriptor.Name]++
 		return n.buildResponse(descriptor)
 	}
 	for name, perMinute := range map[string]float64{"low": 3, "high": 10} {
-		n.tabs[0].subscribe(newTestDescriptor(name), SubscribeOptions{MaxRequestsPerMinute: perMinute, CapKey: name})
+		n.tabs[0].subscribe(newTestDescriptor(name), driver.SubscribeOptions{MaxRequestsPerMinute: perMinute, CapKey: name})
 	}
 	// Each cap leaves one token to the application.
 	if n.run(55 * time.Second); counts["low"] != 2 || counts["high"] != 9 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
@@ -55,11 +56,11 @@ func (p *Peer) hasTopVacancy(f *feed, wasTop bool) bool {
 	switch {
 	case wasTop:
 		count = min(max(2*count, 2), maxTopCount)
-	case p.now-f.root.startedAt < f.getUpdateInterval()+searchTimeout && f.node.HasChildOnRoute():
+	case p.env.Now-f.root.startedAt < f.getUpdateInterval()+searchTimeout && f.node.HasChildOnRoute():
 		// The former tops learn of this root with the next update. New ones would push the whole tree down.
 		return false
 	}
-	return f.node.CountTops(p.now) < count
+	return f.node.CountTops(p.env.Now) < count
 }
 
 // mayBeTop reports whether this peer has the links and the uplink to serve many children.
@@ -73,6 +74,7 @@ func (p *Peer) mayFillTopVacancy(f *feed) bool {
 	return f.hasTopVacancy && f.isPlaced() && !f.isTop && p.mayBeTop(f)
 }
 
+// listTops returns the usable children that are tops.
 func (f *feed) listTops() (peers []PeerID) {
 	for _, c := range f.node.ListChildren() {
 		if c.IsTop && c.Link.isUsable() && len(peers) < maxTopCount {
@@ -90,10 +92,10 @@ func (p *Peer) setHolderView(f *feed, view holderView) {
 		return
 	}
 	e.knownTops = slices.DeleteFunc(e.knownTops, func(t top) bool {
-		return slices.Contains(view.tops, t.Peer) || p.now-t.listedAt > formerTopTimeout+f.getUpdateInterval()
+		return slices.Contains(view.tops, t.Peer) || p.env.Now-t.listedAt > formerTopTimeout+f.getUpdateInterval()
 	})
 	for _, peer := range view.tops {
-		e.knownTops = appendBounded(e.knownTops, top{address{Peer: peer, Gateway: view.holders[0]}, p.now}, maxListedTops)
+		e.knownTops = driver.AppendBounded(e.knownTops, top{address{Peer: peer, Gateway: view.holders[0]}, p.env.Now}, maxListedTops)
 	}
 }
 
@@ -110,7 +112,7 @@ func (p *Peer) linkToTops(f *feed) {
 // sendToTops sends a publication to each top that this fetcher has a link to, and returns those.
 func (p *Peer) sendToTops(f *feed, m *routed) (reached []PeerID) {
 	for _, t := range f.election.knownTops {
-		if l := p.links.getUsable(t.Peer); l != nil && l.via == nil && !l.isAvoided(p.now) {
+		if l := p.links.getUsable(t.Peer); l != nil && l.via == nil && !l.isAvoided(p.env.Now) {
 			copied := *m
 			p.sendRoutedOver(l, copied.addressTo(t.address))
 			reached = append(reached, t.Peer)

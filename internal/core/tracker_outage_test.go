@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -50,8 +51,8 @@ func requireOneBudgetAfterSplit(t *testing.T, test trackerSplit) {
 	n.requireOneBudget(getSide, 2*time.Minute)
 	n.requireLive(n.tabs[test.cutCount:], descriptor)
 	for _, tab := range cut {
-		if status := tab.values[id].Status; status != StatusTrackerUnreachable {
-			t.Fatalf("tab %d is %v, expected %v", tab.index, status, StatusTrackerUnreachable)
+		if status := tab.values[id].Status; status != driver.StatusTrackerUnreachable {
+			t.Fatalf("tab %d is %v, expected %v", tab.index, status, driver.StatusTrackerUnreachable)
 		}
 		tab.isCutFromTracker = false
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -32,7 +33,7 @@ type trackerOffer struct {
 func (p *Peer) encodeSignal(answerer PeerID, description []byte) []byte {
 	w := newWriter()
 	w.PutUvarint(uint64(answerer))
-	if w.PutFlags(p.role == roleRouter, p.options.IsReceiveOnly, p.join.tracker.IsRecovering(p.now)); p.role == roleRouter {
+	if w.PutFlags(p.role == roleRouter, p.env.Options.IsReceiveOnly, p.join.tracker.IsRecovering(p.env.Now)); p.role == roleRouter {
 		p.share.account.Advertise(p.getComponentSize()).Encode(&w)
 	}
 	w.PutRaw(description)
@@ -40,43 +41,43 @@ func (p *Peer) encodeSignal(answerer PeerID, description []byte) []byte {
 }
 
 // decodeSignal returns a zero header and no description if the signal is invalid.
-func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []byte) {
+func (p *Peer) decodeSignal(signal driver.Signal) (header signalHeader, description []byte) {
 	r := &wire.Reader{Bytes: signal.Payload}
 	header.answerer = PeerID(r.GetUvarint())
 	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly, &header.hasSeenOutage); header.isFromRouter {
 		header.component = share.DecodeAdvertisement(r)
 	}
-	if !p.join.tracker.IsConnected() || signal.Peer == 0 || signal.Peer == p.id || header.answerer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
+	if !p.join.tracker.IsConnected() || signal.Peer == 0 || signal.Peer == p.env.ID || header.answerer == p.env.ID || r.HasFailed || len(r.Bytes) > driver.MaxDescriptionBytes {
 		return signalHeader{}, nil
 	}
 	return header, r.Bytes
 }
 
 func (p *Peer) observeComponent(header signalHeader) {
-	if header.isFromRouter && header.component.Share >= minBuyingShare && header.component.Size > HolderCount-1 {
-		p.join.routerSeenAt = p.now
+	if header.isFromRouter && header.component.Share >= minBuyingShare && header.component.Size > driver.HolderCount-1 {
+		p.join.routerSeenAt = p.env.Now
 	}
 	if header.hasSeenOutage {
 		// A founder that opened after the outage cannot know by itself that an older mesh may return.
-		p.share.account.NoteDisruption(p.now)
+		p.share.account.NoteDisruption(p.env.Now)
 	}
 	previous := p.share.account.GetState()
-	if p.share.account.Observe(p.now, header.component, p.getComponentSize()); p.share.account.GetState() != previous {
+	if p.share.account.Observe(p.env.Now, header.component, p.getComponentSize()); p.share.account.GetState() != previous {
 		p.spreadShare()
 	}
 }
 
 func (p *Peer) sendTrackerDescription(l *link, description []byte) {
-	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: p.encodeSignal(0, description)}
+	signal := driver.Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: p.encodeSignal(0, description)}
 	switch {
 	case p.join.tracker.IsDisconnected():
 		p.closeLink(l)
 	case l.isOfferer:
-		l.setup.expiresAt = p.now + heldOfferTimeout + 2*time.Second
+		l.setup.expiresAt = p.env.Now + heldOfferTimeout + 2*time.Second
 		p.join.offers = append(p.join.offers, signal)
 		p.flushOffers(false)
 	default:
-		p.host.AnswerThroughTracker(signal)
+		p.env.Host.AnswerThroughTracker(signal)
 	}
 }
 
@@ -92,23 +93,23 @@ func (p *Peer) flushOffers(isOverdue bool) {
 	}
 }
 
-func (p *Peer) sendAnnounce(offers []Signal) {
-	p.join.tracker.NoteAnnounce(p.now)
-	p.host.AnnounceToTracker(offers)
+func (p *Peer) sendAnnounce(offers []driver.Signal) {
+	p.join.tracker.NoteAnnounce(p.env.Now)
+	p.env.Host.AnnounceToTracker(offers)
 }
 
 // handleTrackerOffer answers or forwards an offer from a tracker.
-func (p *Peer) handleTrackerOffer(offer Signal) {
+func (p *Peer) handleTrackerOffer(offer driver.Signal) {
 	if header, description := p.decodeSignal(offer); len(description) > 0 {
 		p.observeComponent(header)
-		p.acceptTrackerOffer(trackerOffer{offer.Peer, offer.OfferID, header, description, p.now})
+		p.acceptTrackerOffer(trackerOffer{offer.Peer, offer.OfferID, header, description, p.env.Now})
 	}
 }
 
 // acceptTrackerOffer answers an offer, passes it on to a router with room, or holds it until this peer knows one.
 func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
 	if j := &p.join; !offer.isFromRouter {
-		j.newcomerOfferAt = [2]Time{p.now, j.newcomerOfferAt[0]}
+		j.newcomerOfferAt = [2]Time{p.env.Now, j.newcomerOfferAt[0]}
 	}
 	if !offer.isFromReceiveOnly {
 		p.join.attempts.NoteCandidateOffer()
@@ -117,12 +118,12 @@ func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
 		p.answerTrackerOffer(offer)
 		return
 	}
-	if j := &p.join; p.options.IsReceiveOnly && !offer.isFromReceiveOnly && len(j.heldOffers) < maxHeldOffers && j.tracker.GetMemberCount() <= bootstrap.MaxOfferCount {
+	if j := &p.join; p.env.Options.IsReceiveOnly && !offer.isFromReceiveOnly && len(j.heldOffers) < maxHeldOffers && j.tracker.GetMemberCount() <= bootstrap.MaxOfferCount {
 		// The other tab would take this one for a tab that may found the mesh, and wait for it.
-		p.host.AnswerThroughTracker(Signal{Peer: offer.peer, OfferID: offer.id, Payload: p.encodeSignal(0, nil)})
+		p.env.Host.AnswerThroughTracker(driver.Signal{Peer: offer.peer, OfferID: offer.id, Payload: p.encodeSignal(0, nil)})
 	}
 	offer.description = slices.Clone(offer.description)
-	p.join.heldOffers = appendBounded(p.join.heldOffers, offer, maxHeldOffers)
+	p.join.heldOffers = driver.AppendBounded(p.join.heldOffers, offer, maxHeldOffers)
 }
 
 func (p *Peer) answerTrackerOffer(offer trackerOffer) {
@@ -136,11 +137,11 @@ func (p *Peer) answerTrackerOffer(offer trackerOffer) {
 		p.noteAdmission()
 		l := p.addLink(offer.peer, nil)
 		l.isFromTracker, l.setup.offerID, l.setup.isAttachment = true, offer.id, !offer.isFromRouter
-		p.host.AcceptOffer(l.id, offer.description)
+		p.env.Host.AcceptOffer(l.id, offer.description)
 	case offer.isFromRouter && p.role == roleRouter:
 		if offer.component.Component != p.share.account.GetState().Component {
 			// The other component would take silence for a sleeping tab.
-			p.host.AnswerThroughTracker(Signal{Peer: offer.peer, OfferID: offer.id, Payload: p.encodeSignal(0, nil)})
+			p.env.Host.AnswerThroughTracker(driver.Signal{Peer: offer.peer, OfferID: offer.id, Payload: p.encodeSignal(0, nil)})
 		}
 	case next != nil:
 		p.forwardTrackerOffer(next, offer)
@@ -155,12 +156,12 @@ func (p *Peer) forwardTrackerOffer(next *link, offer trackerOffer) {
 	}
 	m := p.newOpenOffer()
 	m.payload = append(offerTerms{id: offer.id, newcomer: offer.peer, purpose: purposeAttachment, isUrgent: true, waitingCount: p.countWaitingTabs()}.encode(), offer.description...)
-	j.forwardedOffers = append(j.forwardedOffers, trackerOffer{peer: offer.peer, id: offer.id, receivedAt: p.now})
+	j.forwardedOffers = append(j.forwardedOffers, trackerOffer{peer: offer.peer, id: offer.id, receivedAt: p.env.Now})
 	p.sendRoutedOver(next, m)
 }
 
 func (p *Peer) expireForwardedOffers() {
-	p.join.forwardedOffers = slices.DeleteFunc(p.join.forwardedOffers, func(o trackerOffer) bool { return p.now-o.receivedAt > p.getFindTimeout() })
+	p.join.forwardedOffers = slices.DeleteFunc(p.join.forwardedOffers, func(o trackerOffer) bool { return p.env.Now-o.receivedAt > p.getFindTimeout() })
 }
 
 // returnTrackerAnswer passes on a router's answer to a forwarded offer.
@@ -171,7 +172,7 @@ func (p *Peer) returnTrackerAnswer(newcomer PeerID, offerID uint64, answerer Pee
 		return
 	}
 	if j.forwardedOffers = slices.Delete(j.forwardedOffers, index, index+1); len(description) > 0 {
-		p.host.AnswerThroughTracker(Signal{Peer: newcomer, OfferID: offerID, Payload: p.encodeSignal(answerer, description)})
+		p.env.Host.AnswerThroughTracker(driver.Signal{Peer: newcomer, OfferID: offerID, Payload: p.encodeSignal(answerer, description)})
 	}
 }
 
@@ -180,7 +181,7 @@ func (p *Peer) answerHeldOffers() {
 		return
 	}
 	for _, held := range p.join.heldOffers {
-		if p.now-held.receivedAt < heldOfferTimeout {
+		if p.env.Now-held.receivedAt < heldOfferTimeout {
 			p.answerTrackerOffer(held)
 		}
 	}
@@ -188,8 +189,8 @@ func (p *Peer) answerHeldOffers() {
 }
 
 // handleTrackerAnswer completes the link whose offer answer names.
-func (p *Peer) handleTrackerAnswer(answer Signal) {
-	l := p.links.getByID(LinkID(answer.OfferID))
+func (p *Peer) handleTrackerAnswer(answer driver.Signal) {
+	l := p.links.getByID(driver.LinkID(answer.OfferID))
 	header, description := p.decodeSignal(answer)
 	p.observeComponent(header)
 	switch {

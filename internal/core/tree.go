@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -60,8 +61,10 @@ type subscription struct {
 // childFlags are the flags of a tree.Child.
 type childFlags struct{ isPlaced, isDirect, isTop, needsRoute bool }
 
+// hasChildren reports whether any neighbor has subscribed to f at this peer.
 func (f *feed) hasChildren() bool { return len(f.node.ListChildren()) > 0 }
 
+// isCarried reports whether this peer needs f's updates, for itself or a child.
 func (f *feed) isCarried() bool { return f.isWatched || f.hasChildren() }
 
 // isLarge reports whether f's content takes several packets.
@@ -83,7 +86,7 @@ func (p *Peer) reviewFeed(f *feed) {
 		route = p.selectNextHop(uint64(f.id), 0)
 	}
 	isCarried := f.hasChildren() || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
-	if p.now < f.holdingUntil && !isCarried && f.countWatchers() >= minReplicaWeight && p.computeTopCount(f) == 0 {
+	if p.env.Now < f.holdingUntil && !isCarried && f.countWatchers() >= minReplicaWeight && p.computeTopCount(f) == 0 {
 		isCarried = true
 		p.scheduleReview(f, f.holdingUntil)
 	}
@@ -94,7 +97,7 @@ func (p *Peer) reviewFeed(f *feed) {
 		best, f.repairAt, f.placement, p.feeds.hasIdle = nil, 0, placement{}, true
 		p.setBackup(f, nil, 0)
 	}
-	if f.backup != nil && (f.backup.state == linkClosed || p.now >= f.backupUntil) {
+	if f.backup != nil && (f.backup.state == linkClosed || p.env.Now >= f.backupUntil) {
 		p.setBackup(f, nil, 0)
 	}
 	if best != f.parent {
@@ -107,7 +110,7 @@ func (p *Peer) reviewFeed(f *feed) {
 		f.node.InitArrival()
 		f.frontier, f.popularity = f.node.ComputeFrontier(p.computeSlot(f, 1, false)), uint8(bits.Len32(f.sumWeights()))
 	}
-	if f.backup != nil && p.now < f.backupUntil {
+	if f.backup != nil && p.env.Now < f.backupUntil {
 		p.scheduleReview(f, f.backupUntil)
 	}
 }
@@ -118,10 +121,10 @@ func (p *Peer) selectParent(f *feed, route *link) *link {
 	case l == nil || l.state < linkReady && l.state != linkClosed:
 	case !p.mayLeaveRoute(f) || (route == nil && p.role == roleRouter):
 		p.dropPlacement(f, false)
-	case !l.isUsable() && route != nil || l.state == linkClosed || l.IsSlow() || p.now < l.distrustedUntil:
+	case !l.isUsable() && route != nil || l.state == linkClosed || l.IsSlow() || p.env.Now < l.distrustedUntil:
 		p.dropPlacement(f, l.state != linkClosed || l != f.parent)
 	case p.role != roleLeaf && f.node.HasChildOnRoute() && !f.isTop:
-	case !l.isAvoided(p.now) || route == nil:
+	case !l.isAvoided(p.env.Now) || route == nil:
 		return l
 	}
 	if route == f.parent || route == nil || f.parent == nil {
@@ -131,7 +134,7 @@ func (p *Peer) selectParent(f *feed, route *link) *link {
 		return f.parent
 	}
 	if !f.reportedFlags.isPlaced && !p.takeParentChangeToken(f) {
-		p.scheduleReview(f, p.now+p.addJitter(tickInterval/2))
+		p.scheduleReview(f, p.env.Now+p.env.AddJitter(driver.TickInterval/2))
 		return f.parent
 	}
 	return route
@@ -141,7 +144,7 @@ func (p *Peer) selectParent(f *feed, route *link) *link {
 // better one exists: a growing table offers a better one every few milliseconds.
 func (p *Peer) mayKeepParent(f *feed) bool {
 	l := f.parent
-	if l == nil || l.state != linkReady || l.role != roleRouter || l.isAvoided(p.now) ||
+	if l == nil || l.state != linkReady || l.role != roleRouter || l.isAvoided(p.env.Now) ||
 		uint64(l.peer)^uint64(f.id) >= p.getProgressLimit(uint64(f.id)) {
 		return false
 	}
@@ -150,12 +153,12 @@ func (p *Peer) mayKeepParent(f *feed) bool {
 	}
 	changeAt := max(f.parentSince+parentHoldInterval, p.roles.changedAt+time.Duration(uint64(f.id)%uint64(parentHoldInterval)))
 	if p.isCongested() {
-		changeAt = p.now + tickInterval
+		changeAt = p.env.Now + driver.TickInterval
 	}
-	if p.now < changeAt {
+	if p.env.Now < changeAt {
 		p.scheduleReview(f, changeAt)
 	}
-	return p.now < changeAt
+	return p.env.Now < changeAt
 }
 
 func (p *Peer) scheduleReview(f *feed, at Time) {
@@ -166,7 +169,7 @@ func (p *Peer) scheduleReview(f *feed, at Time) {
 
 func (p *Peer) changeParent(f *feed, parent *link) {
 	former := f.parent
-	f.parent, f.parentSince, f.backupWinCount = parent, p.now, 0
+	f.parent, f.parentSince, f.backupWinCount = parent, p.env.Now, 0
 	if f.isParentRoot = f.isTop && f.isPlaced(); f.isPlaced() {
 		f.depth = f.placedDepth
 		f.node.SetArrival(f.placedSlot)
@@ -181,7 +184,7 @@ func (p *Peer) changeParent(f *feed, parent *link) {
 			p.sendEntry(f)
 		}
 		if f.repairAt == 0 {
-			f.repairAt = p.now + 2*p.getBackupDelay() + p.getTransferTime(f)
+			f.repairAt = p.env.Now + 2*p.getBackupDelay() + p.getTransferTime(f)
 		}
 	}
 	if former == nil || former.state == linkClosed {
@@ -189,12 +192,13 @@ func (p *Peer) changeParent(f *feed, parent *link) {
 	}
 	if parent != nil && f.backup == nil && (!f.isLarge() || !f.isPlaced()) {
 		// The former parent stays while the new one starts to deliver.
-		f.backup, f.backupUntil = former, p.now+2*p.getBackupDelay()
+		f.backup, f.backupUntil = former, p.env.Now+2*p.getBackupDelay()
 	} else {
 		p.sendUnsubscribe(f.id, former)
 	}
 }
 
+// setBackup replaces f's second parent with backup, which may be nil, until the time until.
 func (p *Peer) setBackup(f *feed, backup *link, until Time) {
 	if f.backup != nil && f.backup != backup && f.backup.state != linkClosed {
 		p.sendUnsubscribe(f.id, f.backup)
@@ -248,6 +252,7 @@ func (p *Peer) sendReport(f *feed) {
 	}
 }
 
+// handleReport takes in a child's report on its subtree.
 func (p *Peer) handleReport(l *link, r *wire.Reader) {
 	id, child := decodeChild(l, r)
 	if f := p.feeds.getPublic(id); f != nil && !r.HasFailed && f.node.FindChild(l) != nil {
@@ -271,14 +276,14 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 	}
 	restored := p.getRestoredCount(f)
 	if w.PutFlags(f.record != nil, f.proof != nil, bypassed != 0, restored.RequestCount > 0); restored.RequestCount > 0 {
-		restored.Encode(&w, p.now)
+		restored.Encode(&w, p.env.Now)
 	}
 	if bypassed != 0 {
 		w.PutUint64(uint64(bypassed))
 	}
 	if f.record != nil {
 		f.record.GetPosition().Encode(&w)
-		w.PutUint32(toStamp(p.limitStampAge(f.notice.checkedAt)))
+		w.PutUint32(driver.ToStamp(p.env.LimitStampAge(f.notice.checkedAt)))
 	}
 	if putDescriptor(&w, f.descriptor); f.notice.group.level != 0 {
 		// A new root must enroll the feed in the group that it already has.
@@ -292,6 +297,7 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 	}
 }
 
+// handleSubscribe makes the sender a child, and sends it the latest version if it is behind.
 func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 	id, child := decodeChild(l, r)
 	var hasRecord, hasProof, isBypass, hasRestoredCount bool
@@ -301,14 +307,14 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 	var bypassed PeerID
 	if r.GetFlags(&hasRecord, &hasProof, &isBypass, &hasRestoredCount); hasRestoredCount {
 		// The time in transit makes its requests seem later, so they do not expire early.
-		restored = batch.DecodeRestoredCount(r, p.now)
+		restored = batch.DecodeRestoredCount(r, p.env.Now)
 	}
 	if isBypass {
 		bypassed = PeerID(r.GetUint64())
 	}
 	if hasRecord {
 		known = record.DecodePosition(r)
-		checkedAt = p.fromStamp(r.GetUint32(), l.GetClockOffset())
+		checkedAt = p.env.FromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
 	if r.HasFailed || (child.IsPlaced && !p.mayServeChildren()) || (!child.IsPlaced && !p.mayRelayFor(l)) || ((child.Weight == 0 || p.feeds.getPublic(id) == nil) && !child.IsDirect && p.isCongested()) {
@@ -322,7 +328,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		f.notice.group.level = min(r.GetByte(), batch.MaxLevel)
 	}
 	f.node.SetChild(child)
-	if child.IsPlaced && f.placed == l && p.id > l.peer {
+	if child.IsPlaced && f.placed == l && p.env.ID > l.peer {
 		// The two have chosen each other.
 		p.dropPlacement(f, true)
 	}
@@ -347,7 +353,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 	p.noteChildChange(f)
 	if f.parent != nil && f.parent.peer == bypassed && f.backup == nil {
 		if next := p.selectNextHop(uint64(id), bypassed); next != nil {
-			p.setBackup(f, next, p.now+backupInterval)
+			p.setBackup(f, next, p.env.Now+backupInterval)
 			p.scheduleFeed(f)
 		}
 	}
@@ -357,7 +363,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 func (p *Peer) reviewChild(l *link) {
 	for _, entry := range p.feeds.entries {
 		if f := entry.feed; f.node.SuspendChild(l, !l.isUsable()) {
-			p.scheduleReview(f, p.now+reportDelay)
+			p.scheduleReview(f, p.env.Now+reportDelay)
 			p.scheduleFeed(f)
 		}
 	}
@@ -375,7 +381,7 @@ func (p *Peer) noteChildChange(f *feed) {
 	if f.parent == nil || f.reported.Weight == 0 || !f.isCarried() || (!f.reportedFlags.needsRoute && f.node.HasChildOnRoute()) {
 		p.reviewFeed(f)
 	} else {
-		p.scheduleReview(f, p.now+reportDelay)
+		p.scheduleReview(f, p.env.Now+reportDelay)
 		p.scheduleFeed(f)
 	}
 }
@@ -386,6 +392,7 @@ func (p *Peer) sendUnsubscribe(id FeedID, l *link) {
 	p.send(l, message{kind: wire.MsgUnsubscribe, head: w.Bytes})
 }
 
+// handleUnsubscribe removes the sender from a feed's children.
 func (p *Peer) handleUnsubscribe(l *link, r *wire.Reader) {
 	if f := p.feeds.getPublic(FeedID(r.GetUint64())); f != nil {
 		f.node.RemoveChild(l)

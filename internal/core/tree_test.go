@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -21,7 +22,7 @@ func newLeafNetwork(t *testing.T, watcherCount, contentBytes int) (*testNetwork,
 		t.Fatalf("the mesh has %d leaves, expected at least %d", len(leaves), watcherCount)
 	}
 	for _, tab := range leaves[:watcherCount] {
-		tab.subscribe(descriptor, SubscribeOptions{})
+		tab.subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(20 * time.Millisecond)
 	}
 	return n, descriptor, leaves[:watcherCount]
@@ -37,7 +38,7 @@ func (n *testNetwork) listTabsWithFeed(id FeedID, isMatch func(*feed) bool) []*t
 func (n *testNetwork) countDataLinks() (count int) {
 	for _, tab := range n.listRunning() {
 		for _, l := range tab.peer.links.all {
-			if tab.peer.now < l.usedUntil {
+			if tab.peer.env.Now < l.usedUntil {
 				count++
 			}
 		}
@@ -56,7 +57,7 @@ func TestLeavesBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
 	n.run(time.Second)
 	initialCount := len(n.listTabsWithFeed(id, (*feed).isCarried))
 	n.run(30 * time.Second)
-	if count := len(n.listTabsWithFeed(id, (*feed).isCarried)); count >= initialCount || count > len(watchers)+HolderCount || n.countDataLinks() == 0 {
+	if count := len(n.listTabsWithFeed(id, (*feed).isCarried)); count >= initialCount || count > len(watchers)+driver.HolderCount || n.countDataLinks() == 0 {
 		t.Fatalf("%d tabs carry the feed after %d at first, with %d data links, expected only watchers and holders", count, initialCount, n.countDataLinks())
 	}
 	n.listRoots(id)[0].isStopped = true
@@ -89,7 +90,7 @@ func TestWatchersStayLiveWhenAllTopsCrash(t *testing.T) {
 	for range 30 {
 		n.run(time.Second)
 		for _, tab := range omitStopped(watchers) {
-			if value := tab.values[id]; value.Status != StatusLive {
+			if value := tab.values[id]; value.Status != driver.StatusLive {
 				t.Fatalf("tab %d has status %v at %v, expected live", tab.index, value.Status, n.now)
 			}
 		}
@@ -113,7 +114,7 @@ func TestLargeContentIsSentAboutOncePerWatcher(t *testing.T) {
 	}
 	n.run(updateCount * descriptor.Contract.Period)
 	n.requireLive(watchers, descriptor)
-	if ratio := float64(sentBytes) / float64(contentBytes*updateCount*(len(watchers)+HolderCount)); ratio < 0.9 || ratio > 1.25 {
+	if ratio := float64(sentBytes) / float64(contentBytes*updateCount*(len(watchers)+driver.HolderCount)); ratio < 0.9 || ratio > 1.25 {
 		t.Errorf("each watcher and holder was sent %.2f copies of an update, expected 0.9 to 1.25", ratio)
 	}
 }
@@ -126,7 +127,7 @@ func TestLeafMembersDoNotDependOnTheRootToHearEachOther(t *testing.T) {
 	root, rootGatewayCount := n.listRoots(id)[0], 0
 	members := root.peer.feeds.get(id).election.shortlist.ListMembers()
 	for _, m := range members {
-		rootGatewayCount += compareBools(m.Gateway == root.peer.id, false)
+		rootGatewayCount += driver.CompareBools(m.Gateway == root.peer.env.ID, false)
 	}
 	if len(members) < 3 || rootGatewayCount > 1 {
 		t.Errorf("%d of %d members have the root as their gateway, expected at most 1 of at least 3", rootGatewayCount, len(members))
@@ -169,7 +170,7 @@ func TestSubtreesReplaceACrashedParentBeforeTheNextUpdate(t *testing.T) {
 	descriptor.Contract.Period = 30 * time.Second
 	var id FeedID
 	for _, tab := range watchers {
-		id = tab.subscribe(descriptor, SubscribeOptions{})
+		id = tab.subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(20 * time.Millisecond)
 	}
 	period := descriptor.Contract.Period
@@ -178,7 +179,7 @@ func TestSubtreesReplaceACrashedParentBeforeTheNextUpdate(t *testing.T) {
 	var orphans []*testTab
 	for _, parent := range n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop && f.membership == nil }) {
 		parent.isStopped = true
-		orphans = append(orphans, n.listTabsWithFeed(id, func(f *feed) bool { return f.isPlaced() && f.parent.peer == parent.peer.id })...)
+		orphans = append(orphans, n.listTabsWithFeed(id, func(f *feed) bool { return f.isPlaced() && f.parent.peer == parent.peer.env.ID })...)
 	}
 	if len(orphans) < 10 {
 		t.Fatalf("%d tabs have lost their parent, expected at least 10", len(orphans))
@@ -198,7 +199,7 @@ func TestFeedsWithTheSameWatchersComeToShareLinks(t *testing.T) {
 	for _, name := range []string{"btc", "sol", "ada", "dot", "xrp"} {
 		descriptors = append(descriptors, newTestDescriptor(name))
 		for _, index := range n.random.Perm(len(watchers)) {
-			watchers[index].subscribe(descriptors[len(descriptors)-1], SubscribeOptions{})
+			watchers[index].subscribe(descriptors[len(descriptors)-1], driver.SubscribeOptions{})
 		}
 	}
 	n.run(80 * time.Second)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -28,13 +29,13 @@ func TestFirstLateTimerMarksInTime(t *testing.T) {
 		id := n.subscribeAll(descriptor)
 		n.run(20 * time.Second)
 		tab := n.tabs[0]
-		deadline := Time(tab.values[id].Record.Version)*descriptor.Contract.Period + FreshnessBound
+		deadline := Time(tab.values[id].Record.Version)*descriptor.Contract.Period + driver.FreshnessBound
 		n.isCut = func(_, _ *testTab) bool { return true }
-		n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+		n.respond = func(*Descriptor) driver.FetchResult { return driver.FetchResult{Outcome: driver.OutcomeFailed} }
 		n.run(deadline - 500*time.Millisecond - n.now)
 		// The tab gets no CPU time for 800 ms.
 		tab.isStopped = true
-		if n.run(800 * time.Millisecond); tab.values[id].Status == StatusLive {
+		if n.run(800 * time.Millisecond); tab.values[id].Status == driver.StatusLive {
 			t.Errorf("the pushed status is still live %v after the deadline", n.now-deadline)
 		}
 	})
@@ -43,7 +44,7 @@ func TestFirstLateTimerMarksInTime(t *testing.T) {
 func TestProviderWhoseTimesAreBehindItsDateIsLive(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K24", "the final live fraction is 0.00", func(t *testing.T) {
-		advanceDate := func(_ time.Duration, result *FetchResult) { result.Date += 20_000 }
+		advanceDate := func(_ time.Duration, result *driver.FetchResult) { result.Date += 20_000 }
 		timesCase{contract: declaredContract, interval: declaredContract.Period, fields: "pad", getClockError: returnAlways(-20 * time.Second), editResult: advanceDate, minFinalLive: 0.9}.run(t, "unsigned")
 	})
 }

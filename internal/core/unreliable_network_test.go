@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
@@ -61,7 +62,7 @@ type unreliableClient struct {
 }
 
 type storedValue struct {
-	Value
+	driver.Value
 	storedAt Time
 }
 
@@ -86,11 +87,11 @@ func newUnreliableNetwork(t testing.TB, seed uint64, source unreliableSource) *u
 		n.loss, n.extraDelay = 0, 10*time.Millisecond-testLatency
 	}
 	random := rand.New(rand.NewPCG(seed, 3))
-	for index := range 2 + 6*compareBools(source.isBatched, false) {
+	for index := range 2 + 6*driver.CompareBools(source.isBatched, false) {
 		n.feeds = append(n.feeds, n.drawFeed(random, index))
 	}
-	n.respond = func(descriptor *Descriptor) FetchResult { return n.buildItem(descriptor.Name, n.drawDataTime()) }
-	n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+	n.respond = func(descriptor *Descriptor) driver.FetchResult { return n.buildItem(descriptor.Name, n.drawDataTime()) }
+	n.respondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
 		dataAt := n.drawDataTime()
 		for _, item := range items {
 			result.Items = append(result.Items, n.buildItem(item.Parameter, dataAt))
@@ -123,7 +124,7 @@ func (n *unreliableNetwork) drawFeed(random *rand.Rand, index int) *unreliableFe
 	} else {
 		contract.Jitter = 50 * time.Millisecond
 	}
-	contract.MaxVersionsPerSecond, f.descriptor.Batch.Limit = uint64(compareBools(s.hasGlitches, false)), 6*compareBools(s.isBatched, false)
+	contract.MaxVersionsPerSecond, f.descriptor.Batch.Limit = uint64(driver.CompareBools(s.hasGlitches, false)), 6*driver.CompareBools(s.isBatched, false)
 	drawDuration := func(limit time.Duration) time.Duration {
 		return time.Duration(random.Int64N(int64(limit) + 1)).Truncate(time.Millisecond)
 	}
@@ -154,11 +155,11 @@ func (n *unreliableNetwork) drawDataTime() Time {
 }
 
 // buildItem returns a feed as of dataAt. Its content is the index of the publication.
-func (n *unreliableNetwork) buildItem(name string, dataAt Time) FetchResult {
+func (n *unreliableNetwork) buildItem(name string, dataAt Time) driver.FetchResult {
 	f := n.getFeed(name)
 	count, _ := slices.BinarySearch(f.publishTimes, max(dataAt, f.publishTimes[0])+1)
 	f.requestCounts[count-1]++
-	result := FetchResult{
+	result := driver.FetchResult{
 		Version: uint64(count), Content: fmt.Append(nil, count-1), PublishedAt: testEpoch + f.publishTimes[count-1].Milliseconds(),
 		Date: testEpoch + max(n.now, n.stalledUntil).Truncate(time.Second).Milliseconds(),
 	}
@@ -191,9 +192,9 @@ func (n *unreliableNetwork) verifyRecord(id FeedID, descriptor *Descriptor, enco
 }
 
 func (n *unreliableNetwork) startClient(c *unreliableClient) {
-	c.disk.start(n.testNetwork, Options{VerifyRecord: n.verifyRecord})
+	c.disk.start(n.testNetwork, driver.Options{VerifyRecord: n.verifyRecord})
 	tab := c.disk.tab
-	tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+	tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 		delay := time.Duration(40+n.random.IntN(1000)) * time.Millisecond
 		if n.random.IntN(30) == 0 {
 			delay = 3 * time.Second
@@ -204,7 +205,7 @@ func (n *unreliableNetwork) startClient(c *unreliableClient) {
 		return result, delay
 	}
 	for _, f := range c.feeds {
-		options := SubscribeOptions{ResolveItem: func(name string) *Descriptor { return n.getFeed(name).descriptor }}
+		options := driver.SubscribeOptions{ResolveItem: func(name string) *Descriptor { return n.getFeed(name).descriptor }}
 		if stored := c.restored[f.id]; stored.Record != nil {
 			options.Restored, options.RestoredEpoch, options.RestoredAge = stored.Record.Encoded, stored.Epoch, n.now-stored.storedAt
 		}
@@ -279,7 +280,7 @@ func (n *unreliableNetwork) sampleValue(c *unreliableClient, f *unreliableFeed) 
 	}
 	if staleAt := c.disk.tab.peer.GetStaleTime(f.id); staleAt != 0 {
 		f.liveAt = n.now
-		f.maxLeaseExcess = max(f.maxLeaseExcess, staleAt+c.disk.tab.origin-f.publishTimes[c.shownIndexes[f.id]+1]-FreshnessBound)
+		f.maxLeaseExcess = max(f.maxLeaseExcess, staleAt+c.disk.tab.origin-f.publishTimes[c.shownIndexes[f.id]+1]-driver.FreshnessBound)
 	}
 	if delay := n.now - max(f.publishTimes[c.shownIndexes[f.id]+1], c.connectedAt, n.startedAt); delay > f.maxDelay {
 		f.maxDelay, f.maxDelayAt = delay, n.now

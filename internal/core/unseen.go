@@ -29,12 +29,12 @@ func (e *electionState) noteHolderReply(reply *roundReply, stamp Time) {
 
 // countRemainingRequests returns what the ledger and the share leave of the limit of f's version.
 func (p *Peer) countRemainingRequests(f *feed) int {
-	return f.election.ledger.CountRemainingRequests(p.now, &f.descriptor.Contract, p.getElectionShare(f))
+	return f.election.ledger.CountRemainingRequests(p.env.Now, &f.descriptor.Contract, p.getElectionShare(f))
 }
 
 // countRequests returns the number of requests that count toward the limit of f's version.
 func (p *Peer) countRequests(f *feed) int {
-	return f.election.ledger.CountRequests(p.now, &f.descriptor.Contract)
+	return f.election.ledger.CountRequests(p.env.Now, &f.descriptor.Contract)
 }
 
 // needsConfirmation reports whether this member has used its part of the version's limit while it may be cut off.
@@ -50,7 +50,7 @@ func (p *Peer) needsConfirmation(f *feed) bool {
 // awaitConfirmation reads the holders once the confirmation is late, and returns when to do so again.
 func (p *Peer) awaitConfirmation(f *feed) Time {
 	e, step := f.election, p.getStep()
-	if p.now >= e.askedAt+step {
+	if p.env.Now >= e.askedAt+step {
 		var excluded PeerID
 		// Every second read avoids the root, which may be the peer that does not answer.
 		if f.membership.hasRead = !f.membership.hasRead; !f.membership.hasRead && len(e.holders) > 1 {
@@ -65,15 +65,15 @@ func (p *Peer) awaitConfirmation(f *feed) Time {
 // attemptAt is this member's time by the ranking.
 func (p *Peer) mayFollowUnseenRequests(f *feed, attemptAt Time) bool {
 	e := f.election
-	return !f.isGroup() && e.holderStateAt < attemptAt-p.getStep()/2 && e.shortlist.CountSilentAhead(p.id) >= max(p.countRemainingRequests(f), 1)
+	return !f.isGroup() && e.holderStateAt < attemptAt-p.getStep()/2 && e.shortlist.CountSilentAhead(p.env.ID) >= max(p.countRemainingRequests(f), 1)
 }
 
 // mergeLedger takes in another peer's ledger for the version of f's round.
 func (p *Peer) mergeLedger(f *feed, other *schedule.Ledger) {
 	ledger := &f.election.ledger
 	// The ledger of a group or of a sampled feed may be about an earlier answer.
-	if ledger.Merge(other, p.now); !f.isGroup() && f.descriptor.Contract.Timing != record.TimingSampled {
-		if ledger.AddAnswers(other, p.now); f.election.record != nil {
+	if ledger.Merge(other, p.env.Now); !f.isGroup() && f.descriptor.Contract.Timing != record.TimingSampled {
+		if ledger.AddAnswers(other, p.env.Now); f.election.record != nil {
 			ledger.RemoveStandIns(f.computeStandInID(f.election.record))
 		}
 	} else {

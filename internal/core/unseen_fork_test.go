@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -14,7 +15,7 @@ func (s *orderedSource) requireRetrievedContent(version uint64, expected string)
 	n := s.network
 	n.t.Helper()
 	for _, tab := range n.listRunning() {
-		var request RequestID
+		var request driver.RequestID
 		tab.call(func(now Time) { request, _ = tab.peer.Get(now, s.descriptor, version) })
 		if n.run(GetTimeout); tab.gets[request] == nil {
 			n.t.Fatalf("Get of version %d returned no record on tab %d", version, tab.index)
@@ -58,7 +59,7 @@ func TestGetFollowsAnUnseenReorgWithoutTimes(t *testing.T) {
 // setAsOf adds the result of getAsOf to every response.
 func (s *orderedSource) setAsOf(getAsOf func() int64) {
 	respond := s.network.respond
-	s.network.respond = func(descriptor *Descriptor) FetchResult {
+	s.network.respond = func(descriptor *Descriptor) driver.FetchResult {
 		result := respond(descriptor)
 		result.AsOf = getAsOf()
 		return result
@@ -148,11 +149,11 @@ func TestNextResponseUndoesALaggingForkWithoutTimes(t *testing.T) {
 // startReorg has four fetchers and a receive-only watcher see two forks of version 100. It returns the second, and the watcher.
 // No fetcher is among the three holders.
 func startReorg(t *testing.T, batchLimit int, publishedAt int64) (s *orderedSource, successor string, fetchers []*testTab, watcher *testTab) {
-	n := newTestNetwork(t, 4+HolderCount)
+	n := newTestNetwork(t, 4+driver.HolderCount)
 	n.skewWallClocks()
 	s = newOrderedSource(n, Contract{HasReorgs: true}, batchLimit)
 	s.publishedAt = publishedAt
-	fetchers, watcher = n.listClosestTabs(s.id)[HolderCount:], n.addTab(Options{IsReceiveOnly: true})
+	fetchers, watcher = n.listClosestTabs(s.id)[driver.HolderCount:], n.addTab(driver.Options{IsReceiveOnly: true})
 	s.subscribe(append([]*testTab{watcher}, fetchers...))
 	n.run(20 * time.Second)
 	s.rank++

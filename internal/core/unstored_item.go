@@ -36,7 +36,7 @@ type unstoredItems struct {
 
 func (p *Peer) awaitStoredItem(view *feed, fetched *Record) {
 	if u := &p.unstoredItems; len(u.items) < maxUnstoredCount && u.size < maxUnstoredBytes {
-		u.items, u.size = append(u.items, unstoredItem{feed: view.id, descriptor: view.descriptor, record: fetched, sentAt: p.now}), u.size+len(fetched.Encoded)
+		u.items, u.size = append(u.items, unstoredItem{feed: view.id, descriptor: view.descriptor, record: fetched, sentAt: p.env.Now}), u.size+len(fetched.Encoded)
 	}
 }
 
@@ -69,7 +69,7 @@ func (p *Peer) confirmStoredContent(id FeedID, version, digest uint64) {
 // holdUnstoredItems makes this peer a holder of the versions whose confirmation is overdue.
 func (p *Peer) holdUnstoredItems() {
 	p.unstoredItems.removeItems(func(item *unstoredItem) bool {
-		age := p.now - item.sentAt
+		age := p.env.Now - item.sentAt
 		if !item.isUnverified && (age < unstoredTimeout+estimateTransferTime(item.record) || (age < maxUnstoredDelay && p.isCongested())) {
 			return false
 		}
@@ -78,7 +78,7 @@ func (p *Peer) holdUnstoredItems() {
 		if f := p.openFeed(item.feed, descriptor.Bytes, false); f != nil {
 			p.openHolding(f)
 			if p.storeRecord(f, item.record, item.sentAt) {
-				f.holding.requestInventory(p.now)
+				f.holding.requestInventory(p.env.Now)
 			}
 			if item.isUnverified {
 				p.startOwnSave(f, item.record)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestBatchedVersionIsSavedAlthoughItsRootCrashesDuringTheRequest(t *testing.T) {
@@ -20,7 +22,7 @@ func TestBatchedVersionIsSavedAlthoughItsRootCrashesDuringTheRequest(t *testing.
 	}
 	// The provider serves one more version, and then only later ones.
 	var version uint64
-	n.respondToItem = func(string) FetchResult {
+	n.respondToItem = func(string) driver.FetchResult {
 		if version == 0 {
 			version, closest[0].isStopped = n.getVersion(descriptor), true
 			return n.buildResponse(descriptor)
@@ -28,7 +30,7 @@ func TestBatchedVersionIsSavedAlthoughItsRootCrashesDuringTheRequest(t *testing.
 		return n.signResponse(descriptor, max(n.getVersion(descriptor), version+1), n.now)
 	}
 	n.run(20 * time.Second)
-	if !slices.ContainsFunc(n.listSaved(), func(event Event) bool { return event.Version == version }) {
+	if !slices.ContainsFunc(n.listSaved(), func(event driver.Event) bool { return event.Version == version }) {
 		t.Errorf("version %d is not saved", version)
 	}
 	buyer.isStopped = true

@@ -27,7 +27,7 @@ func TestLateConfirmationOfWithdrawnContentDoesNotLoseItsReplacement(t *testing.
 			n.nextVersion = version
 			index := len(n.publications)
 			// The tab's links work, but they carry no record from the replacement's publication until the next version's.
-			fetcher.peer.faults.RewriteRecord = func(_ FeedID, encoded []byte) []byte {
+			fetcher.peer.env.Faults.RewriteRecord = func(_ FeedID, encoded []byte) []byte {
 				if len(n.publications) == index+1 {
 					return nil
 				}

@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // requireFetchedHeld fails unless HolderCount tabs have held each version that a running tab has fetched up to lastVersion.
@@ -19,16 +21,16 @@ func (n *testNetwork) requireFetchedHeld(lastVersion uint64) {
 			if holders[key] == nil {
 				holders[key] = map[*testTab]bool{}
 			}
-			if event.Kind == EventHeld {
+			if event.Kind == driver.EventHeld {
 				holders[key][tab] = true
-			} else if event.Kind == EventFetched && !tab.isStopped && event.Version <= lastVersion {
+			} else if event.Kind == driver.EventFetched && !tab.isStopped && event.Version <= lastVersion {
 				fetchers[key] = tab
 			}
 		}
 	}
 	for key, fetcher := range fetchers {
-		if len(holders[key]) < HolderCount {
-			n.t.Errorf("version %d of tab %d has had %d holders, expected %d", key.version, fetcher.index, len(holders[key]), HolderCount)
+		if len(holders[key]) < driver.HolderCount {
+			n.t.Errorf("version %d of tab %d has had %d holders, expected %d", key.version, fetcher.index, len(holders[key]), driver.HolderCount)
 		}
 	}
 }
@@ -37,12 +39,12 @@ func TestVersionWhosePublicationIsLostGetsThreeHolders(t *testing.T) {
 	t.Parallel()
 	n, descriptor := newTestNetwork(t, 8), newTestDescriptor("eth")
 	watcher := n.listClosestTabs(descriptor.ComputeID("test"))[7]
-	watcher.subscribe(descriptor, SubscribeOptions{})
+	watcher.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(20 * time.Second)
 	// The watcher's links work, but its publications reach no holder.
-	watcher.peer.faults.RewriteRecord = func(FeedID, []byte) []byte { return nil }
+	watcher.peer.env.Faults.RewriteRecord = func(FeedID, []byte) []byte { return nil }
 	n.run(10 * time.Second)
-	watcher.peer.faults.RewriteRecord = nil
+	watcher.peer.env.Faults.RewriteRecord = nil
 	n.run(10 * time.Second)
 	lastVersion := n.getVersion(descriptor)
 	n.run(time.Minute)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -21,7 +22,7 @@ func restoreBehindStuckReplica(t *testing.T, age time.Duration) *replicaBatch {
 	b.run(time.Minute)
 	for index, version := range []uint64{100, 101, 101, 100, 100, 100, 100, 100} {
 		b.versions = append(b.versions, 100)
-		options := SubscribeOptions{Restored: encodeItemRecord(version), RestoredAge: age, ResolveItem: buildSampledItem}
+		options := driver.SubscribeOptions{Restored: encodeItemRecord(version), RestoredAge: age, ResolveItem: buildSampledItem}
 		b.ids = append(b.ids, b.tabs[0].subscribe(buildSampledItem(fmt.Sprint(index)), options))
 	}
 	b.run(3 * time.Second)
@@ -48,7 +49,7 @@ func TestUnsubscribedRestoredItemsRefuteTheirBatch(t *testing.T) {
 		"until they have caught up in a new subscription": func(b *replicaBatch) {
 			b.versions[1], b.versions[2] = 101, 101
 			for _, name := range []string{"1", "2"} {
-				b.tabs[0].subscribe(buildSampledItem(name), SubscribeOptions{Restored: encodeItemRecord(101), ResolveItem: buildSampledItem})
+				b.tabs[0].subscribe(buildSampledItem(name), driver.SubscribeOptions{Restored: encodeItemRecord(101), ResolveItem: buildSampledItem})
 			}
 		},
 	} {
@@ -120,7 +121,7 @@ func TestItemStoredFromALaggingReplicaDoesNotEndTheRefutation(t *testing.T) {
 	t.Parallel()
 	b := restoreBehindStuckReplica(t, 3*time.Second)
 	b.versions = append(b.versions, 100)
-	options := SubscribeOptions{Restored: encodeItemRecord(100), RestoredAge: 3 * time.Second, ResolveItem: buildSampledItem}
+	options := driver.SubscribeOptions{Restored: encodeItemRecord(100), RestoredAge: 3 * time.Second, ResolveItem: buildSampledItem}
 	b.ids = append(b.ids, b.tabs[0].subscribe(buildSampledItem("8"), options))
 	b.run(3 * time.Second)
 	for range 8 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -35,7 +36,7 @@ type notice struct {
 	// dueAt is when the provider is expected to answer the next request, or zero if unknown.
 	dueAt Time
 	// failure is the status after the last request: StatusLive unless it failed.
-	failure Status
+	failure driver.Status
 	// callLevel encodes the ticket threshold for volunteers; zero means no vacancy.
 	callLevel election.CallLevel
 	// requestCount is the number of requests that may have returned the version. It outlasts the loss of all ledgers, as on a side of a split.
@@ -43,8 +44,9 @@ type notice struct {
 	group        groupNotice
 }
 
+// putNotice appends n to w.
 func putNotice(w *wire.Writer, n *notice) {
-	w.PutUint32(toStamp(n.checkedAt))
+	w.PutUint32(driver.ToStamp(n.checkedAt))
 	w.PutDuration(n.checkSpan)
 	w.PutDuration(n.leaseAt - n.checkedAt)
 	w.PutDuration(max(n.dueAt-n.checkedAt, 0))
@@ -59,9 +61,10 @@ func putNotice(w *wire.Writer, n *notice) {
 	w.PutByte(byte(n.callLevel))
 }
 
+// getNotice reads what PutNotice has written on a clock that is clockOffset ahead of this peer's.
 func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
-	n := notice{checkedAt: min(p.fromStamp(r.GetUint32(), clockOffset), p.now)}
-	n.checkSpan = min(max(r.GetDuration(), 0), p.now-n.checkedAt)
+	n := notice{checkedAt: min(p.env.FromStamp(r.GetUint32(), clockOffset), p.env.Now)}
+	n.checkSpan = min(max(r.GetDuration(), 0), p.env.Now-n.checkedAt)
 	n.leaseAt = n.checkedAt + r.GetDuration()
 	if delay := r.GetDuration(); delay > 0 {
 		n.dueAt = n.checkedAt + delay
@@ -77,11 +80,12 @@ func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
 	return n
 }
 
-func getFailure(r *wire.Reader) Status {
-	status := Status(r.GetByte())
-	if status != StatusLive && (status < StatusProviderThrottled || status > StatusProviderRejected) {
+// getFailure reads the status after a request, and fails r if no request can have it.
+func getFailure(r *wire.Reader) driver.Status {
+	status := driver.Status(r.GetByte())
+	if status != driver.StatusLive && (status < driver.StatusProviderThrottled || status > driver.StatusProviderRejected) {
 		r.Fail()
-		return StatusLive
+		return driver.StatusLive
 	}
 	return status
 }
@@ -111,7 +115,7 @@ type hop struct {
 func (p *Peer) putUpdateHead(w *wire.Writer, f *feed, n *notice, originAt Time) {
 	w.PutUint64(uint64(f.id))
 	sent := *n
-	sent.checkedAt = p.limitStampAge(n.checkedAt)
+	sent.checkedAt = p.env.LimitStampAge(n.checkedAt)
 	putNotice(w, &sent)
 	w.PutDuration(originAt - sent.checkedAt)
 	tree.PutTime(w, f.frontier)
@@ -128,7 +132,7 @@ func (p *Peer) getUpdateHead(l *link, r *wire.Reader) (FeedID, notice, hop) {
 
 // buildCatchUp is buildUpdate for one child that asks for the latest version.
 func (p *Peer) buildCatchUp(f *feed, hasContent bool) message {
-	return p.buildUpdate(f, hasContent, p.now-f.node.GetArrival()-time.Duration(len(f.node.ListChildren()))*p.getCopyTime(f))
+	return p.buildUpdate(f, hasContent, p.env.Now-f.node.GetArrival()-time.Duration(len(f.node.ListChildren()))*p.getCopyTime(f))
 }
 
 // buildUpdate returns f's latest announcement. Its record is nil if a fault withholds it.
@@ -188,6 +192,7 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool, originAt 
 	}
 }
 
+// handleUpdate verifies an update from a neighbor, and forwards and displays it if it is new.
 func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 	id, n, last := p.getUpdateHead(l, r)
 	if r.HasFailed {
@@ -209,23 +214,23 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		p.noteHop(f, last, record.HasContent || !f.isLarge())
 	}
 	if isFirst := order > 0 || (order == 0 && f.proof != nil && record.AsOf > f.proof.AsOf); !f.isParentUnderTest(l, record) &&
-		(isFirst || (order == 0 && p.now-f.acceptedAt < p.getBackupDelay())) {
+		(isFirst || (order == 0 && p.env.Now-f.acceptedAt < p.getBackupDelay())) {
 		p.noteDelivery(f, l, isFirst)
 	}
 	if order > 0 && !record.HasContent {
-		if !p.isDirect(f) || p.isLiteral() || f.isStarved(p.now) {
+		if !p.isDirect(f) || p.isLiteral() || f.isStarved(p.env.Now) {
 			p.sendPull(f, l, record)
 		}
-		f.repairAt = p.now + 2*p.getBackupDelay()
+		f.repairAt = p.env.Now + 2*p.getBackupDelay()
 		p.scheduleFeed(f)
 		return
 	}
 	p.sampleUpdateClock(f, record, n)
 	if p.isDirect(f) || f.isTop {
 		// The direct copy is missing this time, which says nothing about the slots below.
-		last.originAt = p.now
+		last.originAt = p.env.Now
 	}
-	p.acceptUpdate(f, record, n, l, OriginPeer, last.originAt)
+	p.acceptUpdate(f, record, n, l, driver.OriginPeer, last.originAt)
 }
 
 // noteHop takes in the parent's description of the tree. isSample is false for an announcement that is much faster than its content.
@@ -234,10 +239,10 @@ func (p *Peer) noteHop(f *feed, last hop, isSample bool) {
 	if f.frontier, f.popularity, f.isParentRoot = last.frontier, last.popularity, last.isFromRoot; p.isDirect(f) || f.isTop {
 		return
 	}
-	if f.depth = last.depth + 1; isSample && p.now-last.originAt < tree.NoSlot {
-		f.node.AddArrivalSample(p.now - last.originAt)
+	if f.depth = last.depth + 1; isSample && p.env.Now-last.originAt < tree.NoSlot {
+		f.node.AddArrivalSample(p.env.Now - last.originAt)
 	}
-	p.scheduleReview(f, p.now+reportDelay)
+	p.scheduleReview(f, p.env.Now+reportDelay)
 }
 
 func (p *Peer) sendPull(f *feed, l *link, announced *Record) {
@@ -261,7 +266,7 @@ func (p *Peer) handlePull(l *link, r *wire.Reader) {
 
 // acceptUpdate takes in a verified record: a newer version with its content, a
 // later confirmation, or news of the next request. It forwards and displays what is new.
-func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, origin Origin, originAt Time) {
+func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, origin driver.Origin, originAt Time) {
 	order := record.Compare(f.record)
 	isLater := f.proof == nil || record.AsOf > f.proof.AsOf || (record.AsOf == 0 && n.checkedAt > f.notice.checkedAt+confirmationSpacing)
 	previousDueAt := f.notice.dueAt
@@ -278,10 +283,10 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 		}
 	case record.AsOf == f.proof.AsOf && n.dueAt > f.notice.dueAt+2*confirmationSpacing && (source == f.parent || source == nil || f.notice.dueAt == 0) &&
 		// Without a failure, a later due time needs a later statement; otherwise a replay would postpone the repair forever.
-		(source == nil || f.notice.dueAt == 0 || record.AsOf == 0 || n.failure != StatusLive || p.now < f.notice.dueAt):
+		(source == nil || f.notice.dueAt == 0 || record.AsOf == 0 || n.failure != driver.StatusLive || p.env.Now < f.notice.dueAt):
 		f.notice.leaseAt, f.notice.requestCount = max(f.notice.leaseAt, n.leaseAt), n.requestCount
 		f.notice.dueAt, f.notice.failure, f.notice.callLevel, f.notice.group = n.dueAt, n.failure, n.callLevel, n.group
-	case n.requestCount > f.notice.requestCount && p.now > f.notice.dueAt:
+	case n.requestCount > f.notice.requestCount && p.env.Now > f.notice.dueAt:
 		// A provider that is stuck repeats its statement.
 		f.notice.requestCount = n.requestCount
 	default:
@@ -290,10 +295,10 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 	if p.rebaseOnRestored(f) {
 		order = 1
 	}
-	if origin == OriginPeer || p.options.Config.Delivery == DeliveryStandingPull {
+	if origin == driver.OriginPeer || p.env.Options.Config.Delivery == driver.DeliveryStandingPull {
 		p.forwardUpdate(f, source, order > 0, originAt)
 	}
-	f.acceptedAt = p.now
+	f.acceptedAt = p.env.Now
 	p.updateDisplay(f, origin)
 	p.noteProviderStatus(f)
 	p.storeRequestCount(f)

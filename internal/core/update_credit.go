@@ -54,10 +54,10 @@ func (p *Peer) limitReportedUpdate(f *feed, before *roundSnapshot) {
 	}
 	spacing := getUpdateSpacing(&f.descriptor.Contract)
 	// The updates that this peer has found itself have had their income.
-	count := maxUpdateCredit - credit.usedCount + float64(max(p.now-max(credit.at, before.ledger.GetFoundTime()-spacing), 0))/float64(spacing)
+	count := maxUpdateCredit - credit.usedCount + float64(max(p.env.Now-max(credit.at, before.ledger.GetFoundTime()-spacing), 0))/float64(spacing)
 	if count >= 1 || (f.descriptor.IsSigned() && e.record.Version != before.record.Version) {
-		count -= max(e.ledger.LimitGain(&before.ledger, p.now, max(count, 1), spacing), 1)
-		*credit = updateCredit{maxUpdateCredit - min(max(count, 0), maxUpdateCredit), p.now}
+		count -= max(e.ledger.LimitGain(&before.ledger, p.env.Now, max(count, 1), spacing), 1)
+		*credit = updateCredit{maxUpdateCredit - min(max(count, 0), maxUpdateCredit), p.env.Now}
 		return
 	}
 	if e.ledger = before.ledger; e.getDueTime() < before.dueAt {

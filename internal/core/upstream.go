@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -40,11 +41,12 @@ func (p *Peer) noteChildPosition(f *feed, child PeerID, position *record.Positio
 	}
 	if pull.at == 0 && f.needsChildPull() {
 		// The record may be on its way from the parent or the holders.
-		pull.at = p.now + p.getBackupDelay() + p.getTransferTime(f)
+		pull.at = p.env.Now + p.getBackupDelay() + p.getTransferTime(f)
 		p.scheduleFeed(f)
 	}
 }
 
+// pullFromChild requests the record of a child that is ahead of this peer.
 func (p *Peer) pullFromChild(f *feed) {
 	if f.childPull.at = 0; !f.needsChildPull() {
 		return
@@ -63,6 +65,7 @@ func (p *Peer) sendToParent(f *feed, l *link) {
 	}
 }
 
+// handleChildUpdate takes in a record from a child that is ahead of this peer.
 func (p *Peer) handleChildUpdate(l *link, r *wire.Reader) {
 	id, n, _ := p.getUpdateHead(l, r)
 	f := p.feeds.getPublic(id)
@@ -74,7 +77,7 @@ func (p *Peer) handleChildUpdate(l *link, r *wire.Reader) {
 		return
 	}
 	n.callLevel = 0
-	if p.acceptUpdate(f, received, n, l, OriginPeer, p.now-f.node.GetArrival()); f.parent != nil {
+	if p.acceptUpdate(f, received, n, l, driver.OriginPeer, p.env.Now-f.node.GetArrival()); f.parent != nil {
 		// The subscription names the new position.
 		p.sendSubscribe(f, f.parent)
 	}

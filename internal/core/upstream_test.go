@@ -5,14 +5,18 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // subscribeTabs subscribes tabs to the feed of s, which is batched unless batchLimit is zero.
 func (s *testSource) subscribeTabs(batchLimit int, tabs ...*testTab) (id FeedID) {
 	s.descriptor.Batch.Limit = batchLimit
-	s.network.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{s.build()}} }
+	s.network.respondToBatch = func([]driver.FetchItem) driver.FetchResult {
+		return driver.FetchResult{Items: []driver.FetchResult{s.build()}}
+	}
 	for _, tab := range tabs {
-		id = tab.subscribe(s.descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return s.descriptor }})
+		id = tab.subscribe(s.descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return s.descriptor }})
 	}
 	return id
 }
@@ -23,7 +27,7 @@ func TestWatcherWithAHigherEpochGetsLaterVersions(t *testing.T) {
 	for _, batchLimit := range []int{0, 6} {
 		n := newTestNetwork(t, 30)
 		s := newTestSource(n, 3*time.Second, "times")
-		tab := n.addTab(Options{IsReceiveOnly: true})
+		tab := n.addTab(driver.Options{IsReceiveOnly: true})
 		id := s.subscribeTabs(batchLimit, n.tabs...)
 		n.run(time.Minute)
 		p, f := tab.peer, tab.peer.feeds.get(id)
@@ -31,7 +35,7 @@ func TestWatcherWithAHigherEpochGetsLaterVersions(t *testing.T) {
 		p.signRecord(f, higher)
 		tab.call(func(now Time) {
 			p.HandleTimer(now)
-			p.acceptUpdate(f, p.verifyRecord(f, higher.Encode(), p.id), f.notice, nil, OriginPeer, p.now)
+			p.acceptUpdate(f, p.verifyRecord(f, higher.Encode(), p.env.ID), f.notice, nil, driver.OriginPeer, p.env.Now)
 		})
 		n.run(2 * time.Second)
 		s.requireRecovery(deliveryLimit)
@@ -44,13 +48,13 @@ func TestNewcomerGetsTheVersionThatOnlyWatchersHave(t *testing.T) {
 	s := newTestSource(n, 2*time.Minute, "times")
 	id := s.subscribeTabs(6, n.tabs[:3]...)
 	n.run(20 * time.Second)
-	n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+	n.respondToBatch = func([]driver.FetchItem) driver.FetchResult { return driver.FetchResult{Outcome: driver.OutcomeFailed} }
 	for _, tab := range n.tabs[3:] {
 		tab.isStopped = tab.peer.feeds.get(id) != nil
 	}
 	n.run(25 * time.Second)
-	tab := n.addTab(Options{IsReceiveOnly: true})
-	tab.subscribe(s.descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return s.descriptor }})
+	tab := n.addTab(driver.Options{IsReceiveOnly: true})
+	tab.subscribe(s.descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return s.descriptor }})
 	if n.run(catchUpTimeout); tab.values[id].Record == nil {
 		t.Errorf("the newcomer has no value after %v", catchUpTimeout)
 	}
@@ -67,10 +71,10 @@ func TestFirstValueIsNotFromBeforeARequestThatPrecededTheStart(t *testing.T) {
 			n.run(time.Minute - n.now%period - period/4)
 			previous := n.tabs[0].values[id].Record
 			n.run(period/4 + time.Second)
-			tab := n.addTab(Options{})
-			tab.subscribe(s.descriptor, SubscribeOptions{})
-			p, dueAt := tab.peer, tab.peer.now-time.Second
-			p.acceptUpdate(p.feeds.get(id), previous, notice{checkedAt: dueAt - period, leaseAt: dueAt, dueAt: dueAt}, nil, OriginPeer, p.now)
+			tab := n.addTab(driver.Options{})
+			tab.subscribe(s.descriptor, driver.SubscribeOptions{})
+			p, dueAt := tab.peer, tab.peer.env.Now-time.Second
+			p.acceptUpdate(p.feeds.get(id), previous, notice{checkedAt: dueAt - period, leaseAt: dueAt, dueAt: dueAt}, nil, driver.OriginPeer, p.env.Now)
 			if first := tab.values[id].Record; first != nil {
 				t.Errorf("the first value is version %d, expected %d", first.Version, s.getVersion())
 			}
@@ -86,7 +90,7 @@ func TestCountOfAPausedVersionOutlastsItsMembersAndHolders(t *testing.T) {
 	id := n.subscribeAll(s.descriptor)
 	n.run(time.Minute - n.now%(2*time.Second))
 	paused, previousCount := s.build(), len(n.requestTimes)
-	n.respond = func(*Descriptor) FetchResult { return paused }
+	n.respond = func(*Descriptor) driver.FetchResult { return paused }
 	n.run(40 * time.Second)
 	for _, tab := range n.tabs {
 		tab.isStopped = tab.peer.feeds.get(id).election.hasRound()

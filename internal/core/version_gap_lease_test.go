@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -19,16 +20,16 @@ func TestGapsInVersionNumbersMakeNoMarkLateAfterShortOutages(t *testing.T) {
 		for seed := range uint64(20) {
 			n := newSeededTestNetwork(t, seed, 3)
 			descriptor := &Descriptor{Source: "gaps", Name: "a", Contract: Contract{Timing: record.TimingDeclared, Period: period, Jitter: jitter}}
-			n.respond = func(*Descriptor) FetchResult {
+			n.respond = func(*Descriptor) driver.FetchResult {
 				if n.now%(23*time.Second+time.Duration(seed)*100*time.Millisecond) < 4*time.Second {
-					return FetchResult{Outcome: OutcomeFailed}
+					return driver.FetchResult{Outcome: driver.OutcomeFailed}
 				}
 				slot := n.now / period
 				if n.now < getPublishTime(slot) {
 					slot--
 				}
 				version := versionStep * uint64(slot+1)
-				return FetchResult{Version: version, Content: fmt.Append(nil, version)}
+				return driver.FetchResult{Version: version, Content: fmt.Append(nil, version)}
 			}
 			n.requireNoOutdatedLiveValue(n.subscribeAll(descriptor), 10*time.Minute, func(version uint64) Time { return getPublishTime(Time(version / versionStep)) })
 		}

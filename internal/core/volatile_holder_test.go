@@ -6,12 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
 func TestPeersWithoutStorageDeliverAndServeButSaveNothing(t *testing.T) {
 	t.Parallel()
-	for _, delivery := range []Delivery{DeliveryAnnouncePull, DeliveryStandingPull} {
+	for _, delivery := range []driver.Delivery{driver.DeliveryAnnouncePull, driver.DeliveryStandingPull} {
 		n, descriptor := newTestNetwork(t, 0), newTestDescriptor("eth")
 		n.hasVolatileTabs, n.config.Delivery = true, delivery
 		n.grow(6)
@@ -35,9 +36,9 @@ func TestVersionsSavedAmongPeersWithoutStorageSurviveTheirRestart(t *testing.T) 
 			n.hasVolatileTabs = true
 			n.grow(8)
 			var disks []*testDisk
-			for index := range HolderCount {
+			for index := range driver.HolderCount {
 				disks = append(disks, &testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond})
-				disks[index].start(n, Options{})
+				disks[index].start(n, driver.Options{})
 			}
 			n.run(20 * time.Second)
 			n.subscribeAll(descriptor)
@@ -47,14 +48,14 @@ func TestVersionsSavedAmongPeersWithoutStorageSurviveTheirRestart(t *testing.T) 
 			}
 			for _, event := range n.listSaved() {
 				if slices.ContainsFunc(disks, func(disk *testDisk) bool { return !disk.hasVersion(descriptor, event.Version) }) {
-					t.Fatalf("version %d was reported saved, but is not on all %d disks", event.Version, HolderCount)
+					t.Fatalf("version %d was reported saved, but is not on all %d disks", event.Version, driver.HolderCount)
 				}
 			}
 			for _, tab := range n.tabs {
 				tab.isStopped = true
 			}
 			n.grow(3)
-			disks[0].start(n, Options{})
+			disks[0].start(n, driver.Options{})
 			n.run(10 * time.Second)
 			n.requireAllSaved(n.listRunning()[0], descriptor)
 		})
@@ -67,13 +68,13 @@ func TestRootDialsPeersWithStorageThatAreNotItsNeighbors(t *testing.T) {
 			t.Parallel()
 			n := newSeededTestNetwork(t, seed, 0)
 			n.hasVolatileTabs = true
-			for range HolderCount {
-				(&testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}).start(n, Options{})
+			for range driver.HolderCount {
+				(&testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}).start(n, driver.Options{})
 			}
 			n.grow(9 + 4*int(seed))
 			var ids []FeedID
 			for index := range 12 {
-				ids = append(ids, n.tabs[HolderCount].subscribe(newTestDescriptor(fmt.Sprint("coin", index)), SubscribeOptions{}))
+				ids = append(ids, n.tabs[driver.HolderCount].subscribe(newTestDescriptor(fmt.Sprint("coin", index)), driver.SubscribeOptions{}))
 			}
 			n.run(time.Minute)
 			for _, tab := range n.tabs {
@@ -83,7 +84,7 @@ func TestRootDialsPeersWithStorageThatAreNotItsNeighbors(t *testing.T) {
 			savedCounts := map[FeedID]int{}
 			for _, tab := range n.tabs {
 				for _, event := range tab.events {
-					savedCounts[event.Feed] += compareBools(event.Kind == EventSaved, false)
+					savedCounts[event.Feed] += driver.CompareBools(event.Kind == driver.EventSaved, false)
 				}
 			}
 			for index, id := range ids {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -36,15 +37,15 @@ type registration struct {
 
 // considerVolunteering draws the watcher's ticket against the threshold that came with an update or a call.
 func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
-	if level == 0 || !watched.isWatched || p.options.IsReceiveOnly || p.isBuyingAlone(watched) {
+	if level == 0 || !watched.isWatched || p.env.Options.IsReceiveOnly || p.isBuyingAlone(watched) {
 		return
 	}
 	f := p.openElectionFeed(watched)
 	if f == nil || f.membership != nil {
 		return
 	}
-	ticket, threshold := election.NewSeed(watched.id, watched.record).DrawTicket(p.id), level.GetThreshold()
-	if p.areTimersThrottled || p.options.IsMobile || p.isPoorFetcher(f) {
+	ticket, threshold := election.NewSeed(watched.id, watched.record).DrawTicket(p.env.ID), level.GetThreshold()
+	if p.env.AreTimersThrottled || p.env.Options.IsMobile || p.isPoorFetcher(f) {
 		ticket *= ticketPenalty
 	}
 	if p.isSlowFor(f) {
@@ -54,25 +55,25 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 		ticket = p.penalizeGroupTicket(ticket, level)
 	}
 	// A tab that has failed, was refused or is overloaded stays out, unless nobody else volunteers.
-	isWaiting := (p.now < f.volunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !watched.isOverdue(p.now))
-	isWaiting = isWaiting || (p.now < f.spareUntil && watched.isBeingFetched(p.now))
+	isWaiting := (p.env.Now < f.volunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !watched.isOverdue(p.env.Now))
+	isWaiting = isWaiting || (p.env.Now < f.spareUntil && watched.isBeingFetched(p.env.Now))
 	// A tab with outdated signers finds the feed overdue while others fetch it.
-	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.now-watched.rejectedAt < outdatedSignersInterval)
-	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
+	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.env.Now-watched.rejectedAt < outdatedSignersInterval)
+	if (ticket >= threshold && !p.env.Faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.env.Now {
 		return
 	}
 	if f.isGroup() {
 		// It would otherwise resign at once beside any other member, also one that cannot pay.
-		f.volunteerAt = min(f.volunteerAt, p.now)
+		f.volunteerAt = min(f.volunteerAt, p.env.Now)
 	}
 	e := p.openElection(f)
-	if e.askedAt = 0; e.isHolder && watched.isOverdue(p.now) && !f.isGroup() {
+	if e.askedAt = 0; e.isHolder && watched.isOverdue(p.env.Now) && !f.isGroup() {
 		// A holder keeps its list when it volunteers, and would resign at once behind five members that have crashed.
 		p.removeFailedMembers(f)
 	}
 	// The lowest tickets register first, and so get the places.
-	askAt := p.now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
-	f.membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.now + p.addJitter(memberTerm)}
+	askAt := p.env.Now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
+	f.membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.env.Now + p.env.AddJitter(memberTerm)}
 	if p.preconnect(f); f != watched {
 		p.scheduleFeed(f)
 	}
@@ -86,7 +87,7 @@ func (p *Peer) isPoorFetcher(f *feed) bool {
 
 // isBeingFetched reports whether the tree shows that some peer fetches f on time.
 func (f *feed) isBeingFetched(now Time) bool {
-	return f.status == StatusLive && now < f.notice.dueAt+callInterval
+	return f.status == driver.StatusLive && now < f.notice.dueAt+callInterval
 }
 
 func (f *feed) isOverdue(now Time) bool { return now > f.notice.dueAt+maxCallInterval }
@@ -95,8 +96,8 @@ func (f *feed) isOverdue(now Time) bool { return now > f.notice.dueAt+maxCallInt
 func (p *Peer) runRegistration(f *feed) {
 	own := f.membership
 	switch {
-	case p.now < own.askAt:
-	case own.askCount >= 2 && len(own.listedBy) > 0 && len(own.unlistedBy) == 0 && !f.isBeingFetched(p.now):
+	case p.env.Now < own.askAt:
+	case own.askCount >= 2 && len(own.listedBy) > 0 && len(own.unlistedBy) == 0 && !f.isBeingFetched(p.env.Now):
 		// No second holder answers, on either of two routes. It may only be busy, so that counts only if nobody else fetches.
 		p.confirmRegistration(f)
 		return
@@ -110,7 +111,7 @@ func (p *Peer) runRegistration(f *feed) {
 		}
 		p.askHolders(f, claimRegister, excluded)
 		own.askCount++
-		own.askAt = p.now + registrationSteps*p.getStep()
+		own.askAt = p.env.Now + registrationSteps*p.getStep()
 	}
 	own.actAt = min(own.actAt, own.askAt)
 }
@@ -126,7 +127,7 @@ func (p *Peer) noteListing(f *feed, holder PeerID, isListed bool) {
 	} else {
 		own.unlistedBy = append(own.unlistedBy, holder)
 	}
-	routerCount := len(p.table.ListRouters()) + compareBools(p.role == roleRouter, false)
+	routerCount := len(p.table.ListRouters()) + driver.CompareBools(p.role == roleRouter, false)
 	switch {
 	case len(own.listedBy) >= min(confirmingHolderCount, max(routerCount, 1)):
 		p.confirmRegistration(f)
@@ -139,15 +140,15 @@ func (p *Peer) noteListing(f *feed, holder PeerID, isListed bool) {
 // It does only while that is new and another peer fetches, so one holder cannot stop a feed.
 func (p *Peer) isRefutedBy(f *feed, holder PeerID) bool {
 	own := f.membership
-	isNew := !own.isConfirmed || (own.request == nil && p.now-own.confirmedAt < maxTransitSteps*p.getStep())
-	return isNew && f.isBeingFetched(p.now) && slices.Contains(f.election.holders, holder)
+	isNew := !own.isConfirmed || (own.request == nil && p.env.Now-own.confirmedAt < maxTransitSteps*p.getStep())
+	return isNew && f.isBeingFetched(p.env.Now) && slices.Contains(f.election.holders, holder)
 }
 
 func (p *Peer) confirmRegistration(f *feed) {
 	own := f.membership
-	own.isConfirmed, own.confirmedAt, own.actAt = true, p.now, p.now
+	own.isConfirmed, own.confirmedAt, own.actAt = true, p.env.Now, p.env.Now
 	// The holders' replies may be several steps old, and the members ahead may have been confirmed only now.
-	f.election.shortlist.RestartSteps(p.id, p.now)
+	f.election.shortlist.RestartSteps(p.env.ID, p.env.Now)
 	p.broadcastClaim(f, claim{kind: claimJoin})
 	p.prepareToFetch(f)
 }
@@ -159,7 +160,7 @@ func (p *Peer) withdraw(f *feed) {
 	} else {
 		p.endMembership(f)
 	}
-	f.volunteerAt, f.spareUntil = max(f.volunteerAt, p.now+callInterval), p.now+p.addJitter(spareVolunteerDelay)
+	f.volunteerAt, f.spareUntil = max(f.volunteerAt, p.env.Now+callInterval), p.env.Now+p.env.AddJitter(spareVolunteerDelay)
 }
 
 // computeCallLevel returns the threshold for volunteers that fills f's shortlist.
@@ -168,8 +169,8 @@ func (p *Peer) computeCallLevel(f *feed) election.CallLevel {
 	if e == nil || p.isBuyingAlone(f) || f.descriptor.IsBatched() {
 		return 0
 	}
-	level := election.ComputeCallLevel(p.distortEstimate(float64(f.countWatchers())), e.shortlist.CountAvailable(p.now), e.unansweredCallCount)
-	if p.faults.IsOverspending {
+	level := election.ComputeCallLevel(p.distortEstimate(float64(f.countWatchers())), e.shortlist.CountAvailable(p.env.Now), e.unansweredCallCount)
+	if p.env.Faults.IsOverspending {
 		return election.CallEveryone
 	}
 	return level
@@ -183,29 +184,29 @@ func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
 		switch l := p.links.getByPeer(m.Peer); {
 		case l == nil || l.state != linkReady || f.membership != nil:
 		case !l.isUsable():
-			list.Remove(m.Peer, p.now, p.now)
-		case f.root != nil && p.now-l.GetHeardTime() > election.RenewalInterval/3:
+			list.Remove(m.Peer, p.env.Now, p.env.Now)
+		case f.root != nil && p.env.Now-l.GetHeardTime() > election.RenewalInterval/3:
 			// Between rare updates nothing else would show that a member has crashed.
 			p.probeLink(l)
 		}
 	}
-	if f.membership == nil && list.Contains(p.id) {
+	if f.membership == nil && list.Contains(p.env.ID) {
 		// A message sent just before this peer resigned has listed it again. No timeout removes a peer from its own list.
-		list.Remove(p.id, p.now, p.now)
+		list.Remove(p.env.ID, p.env.Now, p.env.Now)
 	}
-	list.RemoveSilent(p.id, p.now)
+	list.RemoveSilent(p.env.ID, p.env.Now)
 	timing := p.getTiming(f)
-	if !list.HasRenewedMember(p.now) {
+	if !list.HasRenewedMember(p.env.Now) {
 		// Members that wait for the ledger still renew. These names and the ledger may be from a former holder.
 		timing.StartAt = min(timing.StartAt, f.election.getDueTime())
 	}
-	if overdueAt = list.GetAttemptTime(0, timing); p.now < overdueAt {
+	if overdueAt = list.GetAttemptTime(0, timing); p.env.Now < overdueAt {
 		return overdueAt
 	}
 	if !p.isGroupIdle(f) {
-		list.RemoveAvailable(p.id, p.now)
+		list.RemoveAvailable(p.env.ID, p.env.Now)
 	}
-	return p.now + tickInterval
+	return p.env.Now + driver.TickInterval
 }
 
 // runCalls calls for volunteers down the tree while no member is left to fetch an update that would carry the call.
@@ -216,14 +217,14 @@ func (p *Peer) runCalls(f *feed) Time {
 	// The other holders, which the volunteers also ask, may count a longer step.
 	overdueAt := p.removeFailedMembers(f)
 	switch {
-	case e.shortlist.CountAvailable(p.now) > 0 && !p.lacksUploadingMember(f):
-		return min(overdueAt, p.now+maxCallInterval)
+	case e.shortlist.CountAvailable(p.env.Now) > 0 && !p.lacksUploadingMember(f):
+		return min(overdueAt, p.env.Now+maxCallInterval)
 	case !p.isConfirmedRoot(f):
-		return p.now + tickInterval
-	case p.now >= calls.callAt:
-		calls.callAt = p.now + min(max(callInterval, 2*p.getStep())*time.Duration(1+e.unansweredCallCount/4), maxCallInterval)
+		return p.env.Now + driver.TickInterval
+	case p.env.Now >= calls.callAt:
+		calls.callAt = p.env.Now + min(max(callInterval, 2*p.getStep())*time.Duration(1+e.unansweredCallCount/4), maxCallInterval)
 		// The members may be sending their results to a closer router that this peer has no link to.
-		calls.probeAt = min(calls.probeAt, max(calls.probedAt+maxCallInterval, p.now))
+		calls.probeAt = min(calls.probeAt, max(calls.probedAt+maxCallInterval, p.env.Now))
 		level := p.computeCallLevel(f)
 		e.unansweredCallCount++
 		p.spreadCall(f, level, e.failure)
@@ -235,11 +236,11 @@ func (p *Peer) runCalls(f *feed) Time {
 // No update then carries the call, and a member whose uplink is full stays listed by its short messages.
 func (p *Peer) lacksUploadingMember(f *feed) bool {
 	e := f.election
-	return e.pending != nil && e.isPendingLarge && e.ledger.CountUnsettled() > 1 && f.isOverdue(p.now) && e.shortlist.CountAvailable(p.now) < min(election.ShortlistSize, int(f.countWatchers()))
+	return e.pending != nil && e.isPendingLarge && e.ledger.CountUnsettled() > 1 && f.isOverdue(p.env.Now) && e.shortlist.CountAvailable(p.env.Now) < min(election.ShortlistSize, int(f.countWatchers()))
 }
 
 // spreadCall sends a call for volunteers down the tree, separately from any update.
-func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure Status) {
+func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure driver.Status) {
 	if f.isGroup() {
 		if level != 0 {
 			p.callThroughItems(f)
@@ -269,12 +270,13 @@ func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure Status) {
 
 // renewMembership answers a call, whose sender may not know of this member. f may be nil.
 func (p *Peer) renewMembership(f *feed) {
-	if f != nil && f.isConfirmedMember() && p.now-f.election.askedAt > 3*p.getStep() && p.getCooldownEnd(f) <= p.now {
-		f.membership.renewAt, f.membership.actAt = p.now, p.now
+	if f != nil && f.isConfirmedMember() && p.env.Now-f.election.askedAt > 3*p.getStep() && p.getCooldownEnd(f) <= p.env.Now {
+		f.membership.renewAt, f.membership.actAt = p.env.Now, p.env.Now
 		p.scheduleFeed(f)
 	}
 }
 
+// handleCall considers a call for volunteers, and passes it down the tree.
 func (p *Peer) handleCall(l *link, r *wire.Reader) {
 	f, level, failure := p.feeds.getPublic(FeedID(r.GetUint64())), election.CallLevel(r.GetByte()), getFailure(r)
 	if !r.HasFailed && f != nil && l == f.parent && (f.node.FindChild(l) == nil || f.node.FindChild(l).Weight == 0) {
@@ -284,14 +286,4 @@ func (p *Peer) handleCall(l *link, r *wire.Reader) {
 		p.spreadCall(f, level, failure)
 		p.scheduleFeed(f)
 	}
-}
-
-func compareBools(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return 1
-	}
-	return -1
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
 
@@ -24,11 +25,11 @@ type publications struct {
 func (p *Peer) notePublication(f *feed) {
 	const maxSampleCount = 16
 	seen, previousAt := &f.publications, f.publications.lastAt
-	if seen.lastAt = p.now; previousAt == 0 {
+	if seen.lastAt = p.env.Now; previousAt == 0 {
 		return
 	}
-	if schedule.IsPause(&f.descriptor.Contract, p.now-previousAt, seen.meanInterval) {
-		pause := schedule.Pause{StartedAt: previousAt, EndedAt: p.now}
+	if schedule.IsPause(&f.descriptor.Contract, p.env.Now-previousAt, seen.meanInterval) {
+		pause := schedule.Pause{StartedAt: previousAt, EndedAt: p.env.Now}
 		// A gap without unchanged answers can be this peer's own absence.
 		if schedule.HasStopped(&f.descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
 			p.changeClock(f.clock, func(c *providerClock) { c.pause = pause })
@@ -37,12 +38,12 @@ func (p *Peer) notePublication(f *feed) {
 		return
 	}
 	seen.sampleCount = min(seen.sampleCount+1, maxSampleCount)
-	seen.meanInterval += (p.now - previousAt - seen.meanInterval) / time.Duration(seen.sampleCount)
+	seen.meanInterval += (p.env.Now - previousAt - seen.meanInterval) / time.Duration(seen.sampleCount)
 }
 
 // mergePause takes in a pause that a neighbor has seen or heard of. Few members watch a second feed that has paused.
 func (p *Peer) mergePause(c *providerClock, pause schedule.Pause) {
-	if !pause.IsRecent(p.now) || !pause.Follows(c.pause) {
+	if !pause.IsRecent(p.env.Now) || !pause.Follows(c.pause) {
 		return
 	}
 	c.pause = pause
@@ -55,12 +56,12 @@ func (p *Peer) wakeAfterPause(provider providerKey, pause schedule.Pause) {
 	for _, entry := range p.feeds.entries {
 		// The members learn of the pause at different times, and only the first may use a request for it.
 		if f, e := entry.feed, entry.feed.election; f.provider == provider && f.membership != nil && !e.ledger.HasWokenRequest() &&
-			e.plan.Wake(pause, e.ledger.GetWakeTime(&f.descriptor.Contract, pause, p.now)) {
+			e.plan.Wake(pause, e.ledger.GetWakeTime(&f.descriptor.Contract, pause, p.env.Now)) {
 			p.restartWokenRound(f)
 		}
 	}
 	for _, entry := range p.feeds.entries {
-		if group := entry.feed; group.provider == provider && group.membership != nil && group.getTable() != nil && group.getTable().Wake(pause, p.now) {
+		if group := entry.feed; group.provider == provider && group.membership != nil && group.getTable() != nil && group.getTable().Wake(pause, p.env.Now) {
 			p.reviewGroup(group)
 		}
 	}
@@ -71,19 +72,19 @@ func (p *Peer) wakeAfterPause(provider providerKey, pause schedule.Pause) {
 func (p *Peer) noteProviderStatus(f *feed) {
 	f.publications.checkedAt = f.notice.checkedAt
 	switch c := p.getConnection(f); {
-	case f.notice.failure == StatusProviderFailed:
-		c.failedAt, c.missingSuccessCount = p.now, successCountAfterError
-	case f.notice.failure == StatusProviderThrottled:
-		c.failedAt, c.missingSuccessCount = p.now, successCountAfterThrottle
-	case f.notice.failure == StatusLive && c.missingSuccessCount > 0 && f.notice.checkedAt > c.failedAt-p.getStep():
+	case f.notice.failure == driver.StatusProviderFailed:
+		c.failedAt, c.missingSuccessCount = p.env.Now, successCountAfterError
+	case f.notice.failure == driver.StatusProviderThrottled:
+		c.failedAt, c.missingSuccessCount = p.env.Now, successCountAfterThrottle
+	case f.notice.failure == driver.StatusLive && c.missingSuccessCount > 0 && f.notice.checkedAt > c.failedAt-p.getStep():
 		if c.missingSuccessCount--; c.missingSuccessCount == 0 {
-			p.wakeFeeds(f.provider, func(e *electionState) bool { return e.plan.WakeAfterFailure(p.now) })
+			p.wakeFeeds(f.provider, func(e *electionState) bool { return e.plan.WakeAfterFailure(p.env.Now) })
 		}
 	}
 }
 
 // isProviderFailing reports whether f's provider has not recovered since another of its feeds failed with status.
-func (p *Peer) isProviderFailing(f *feed, status Status) bool {
+func (p *Peer) isProviderFailing(f *feed, status driver.Status) bool {
 	return p.getConnection(f).missingSuccessCount > 0 && slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
 		return entry.feed != f && entry.feed.provider == f.provider && entry.feed.notice.failure == status
 	})

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -42,8 +43,8 @@ func TestGetDoesNotWaitForANewRootToCatchUp(t *testing.T) {
 func (n *savedNetwork) addCloserTab(other *testTab) *testTab {
 	for {
 		disk := &testDisk{entries: map[store.Key][]byte{}}
-		if disk.start(n.testNetwork, Options{}); disk.tab.peer.id^PeerID(n.id) < other.peer.id^PeerID(n.id) {
-			disk.tab.peer.host = savedHost{disk.tab, n}
+		if disk.start(n.testNetwork, driver.Options{}); disk.tab.peer.env.ID^PeerID(n.id) < other.peer.env.ID^PeerID(n.id) {
+			disk.tab.peer.env.Host = savedHost{disk.tab, n}
 			return disk.tab
 		}
 		disk.tab.isStopped = true
@@ -62,7 +63,7 @@ func TestReplicaThatMissedAReplacementIsNoWitness(t *testing.T) {
 			replica := closest[1]
 			if replica.isStopped = isPaused; !isPaused {
 				n.isCut = func(from, to *testTab) bool { return from == replica || to == replica }
-				replica.alterResponse = func(result FetchResult) (FetchResult, time.Duration) { return result, time.Hour }
+				replica.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) { return result, time.Hour }
 			}
 			n.nextVersion = version
 			n.run(n.descriptor.Contract.Period)
@@ -94,7 +95,7 @@ func TestWitnessDoesNotConfirmThroughPeersThatWereNoSpares(t *testing.T) {
 			closest := n.listClosestTabs(n.id)
 			for _, tab := range closest[3:9] {
 				tab.runAction(func(p *Peer) {
-					p.isVolatile = true
+					p.env.IsVolatile = true
 					for _, r := range p.table.ListRouters() {
 						p.sendHello(r.Link)
 					}
@@ -142,7 +143,7 @@ func TestRootThatHasRelayedAReplacementDoesNotReportTheWithdrawnContentSaved(t *
 	replacement.Hash[0]++
 	f.record = &replacement
 	n.runUntil("three holders have written it", func() bool { return f.holding.history.Get(f.holding.newest).IsSaved })
-	if slices.ContainsFunc(root.events, func(event Event) bool { return event.Kind == EventSaved && event.Version == version }) {
+	if slices.ContainsFunc(root.events, func(event driver.Event) bool { return event.Kind == driver.EventSaved && event.Version == version }) {
 		t.Errorf("version %d was reported saved for its withdrawn content", version)
 	}
 }
@@ -158,17 +159,17 @@ func TestSavedContentIsStillOnEveryHolderThatAcknowledgedIt(t *testing.T) {
 		getDisk(closest[2]).writeDelay = 800 * time.Millisecond
 		n.runUntil("a replica has acknowledged the next version", func() bool {
 			held := f.holding.history.Find(version)
-			return held != nil && slices.Contains(f.holding.history.Get(store.GetID(held)).Holders, fast.peer.id)
+			return held != nil && slices.Contains(f.holding.history.Get(store.GetID(held)).Holders, fast.peer.env.ID)
 		})
 		n.isHalted, n.isCut = true, func(from, _ *testTab) bool { return from == fast }
 		replacement := *f.holding.history.Find(version)
 		replacement.Revision, replacement.AsOf, replacement.PublishedAt = replacement.Revision+1, replacement.AsOf+1, replacement.PublishedAt+1
 		replacement.Hash[0]++
-		fast.call(func(Time) { fast.peer.storeRecord(fast.peer.feeds.get(n.id), &replacement, fast.peer.now) })
+		fast.call(func(Time) { fast.peer.storeRecord(fast.peer.feeds.get(n.id), &replacement, fast.peer.env.Now) })
 		n.run(time.Second)
 		isReplaced := fast.peer.feeds.get(n.id).holding.history.Find(version) == &replacement
-		if isReplaced && slices.ContainsFunc(root.events, func(event Event) bool {
-			return event.Kind == EventSaved && event.Version == version && slices.Contains(event.Holders[:], fast.peer.id)
+		if isReplaced && slices.ContainsFunc(root.events, func(event driver.Event) bool {
+			return event.Kind == driver.EventSaved && event.Version == version && slices.Contains(event.Holders[:], fast.peer.env.ID)
 		}) {
 			t.Errorf("version %d was reported saved, and a replica has only its replacement", version)
 		}

@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
@@ -32,7 +32,7 @@ func removeForbiddenHeaders(header http.Header, isPageOrigin bool) {
 }
 
 func (c *check) checkForbiddenHeaders(feed *provider.Feed) {
-	for _, field := range feed.BuildRequest(core.FetchRequest{}).Headers {
+	for _, field := range feed.BuildRequest(driver.FetchRequest{}).Headers {
 		if forbiddenHeaderPattern.MatchString(field.Name) {
 			c.add(LevelWarn, "headers has %s, which a page cannot set, so a tab does not send that value", field.Name)
 		}
@@ -41,7 +41,7 @@ func (c *check) checkForbiddenHeaders(feed *provider.Feed) {
 
 // getProviderOrigin returns the scheme and the host of the feed's URL, or "" if that is invalid.
 func getProviderOrigin(feed *provider.Feed) string {
-	address, err := url.Parse(feed.BuildRequest(core.FetchRequest{}).URL)
+	address, err := url.Parse(feed.BuildRequest(driver.FetchRequest{}).URL)
 	if err != nil {
 		return ""
 	}

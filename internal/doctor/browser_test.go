@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
@@ -18,36 +19,36 @@ import (
 func TestSourceWhoseResponsesAreAllTooOldIsReported(t *testing.T) {
 	declared := core.Contract{Timing: record.TimingDeclared, Period: 2 * time.Second}
 	sampled := core.Contract{Timing: record.TimingSampled, Period: 2 * time.Second}
-	delayPublication := func(r *core.FetchResult, _ int) { r.PublishedAt -= 20_000 }
-	stallPublication := func(r *core.FetchResult, _ int) { r.PublishedAt = 1_700_000_000_000 }
-	setAge := func(r *core.FetchResult, _ int) { r.Age = 20 * time.Second }
+	delayPublication := func(r *driver.FetchResult, _ int) { r.PublishedAt -= 20_000 }
+	stallPublication := func(r *driver.FetchResult, _ int) { r.PublishedAt = 1_700_000_000_000 }
+	setAge := func(r *driver.FetchResult, _ int) { r.Age = 20 * time.Second }
 	for name, test := range map[string]struct {
 		contract    core.Contract
 		sampleCount int
-		modify      func(result *core.FetchResult, index int)
+		modify      func(result *driver.FetchResult, index int)
 		expected    string
 	}{
-		"healthy":                 {declared, 16, func(*core.FetchResult, int) {}, ""},
+		"healthy":                 {declared, 16, func(*driver.FetchResult, int) {}, ""},
 		"delayed":                 {declared, 16, delayPublication, "fail: response.publishedAt is 21s behind"},
 		"delayed and sampled":     {sampled, 16, delayPublication, "fail: response.publishedAt"},
-		"delayed with a hint":     {core.Contract{Timing: record.TimingHint}, 16, func(r *core.FetchResult, _ int) { r.PublishedAt -= 20_000; r.NextAt = r.PublishedAt + 2000 }, "fail: response.publishedAt"},
+		"delayed with a hint":     {core.Contract{Timing: record.TimingHint}, 16, func(r *driver.FetchResult, _ int) { r.PublishedAt -= 20_000; r.NextAt = r.PublishedAt + 2000 }, "fail: response.publishedAt"},
 		"delayed in one sample":   {declared, 1, delayPublication, "warn: response.publishedAt"},
 		"stalled":                 {declared, 16, stallPublication, "fail: response.publishedAt"},
 		"resting and sampled":     {sampled, 16, stallPublication, ""},
 		"resting without timing":  {core.Contract{}, 16, stallPublication, ""},
-		"within a long period":    {core.Contract{Timing: record.TimingDeclared, Period: time.Minute}, 16, func(r *core.FetchResult, _ int) { r.PublishedAt -= 20_000; r.Age = 20 * time.Second }, ""},
-		"finalized blocks":        {sampled, 16, func(r *core.FetchResult, _ int) { r.PublishedAt -= 20_000; r.IsDelayed = true }, ""},
-		"current asOf":            {declared, 16, func(r *core.FetchResult, _ int) { r.PublishedAt -= 20_000; r.AsOf = r.Date }, ""},
-		"no Date":                 {declared, 16, func(r *core.FetchResult, _ int) { r.Date = 0 }, ""},
+		"within a long period":    {core.Contract{Timing: record.TimingDeclared, Period: time.Minute}, 16, func(r *driver.FetchResult, _ int) { r.PublishedAt -= 20_000; r.Age = 20 * time.Second }, ""},
+		"finalized blocks":        {sampled, 16, func(r *driver.FetchResult, _ int) { r.PublishedAt -= 20_000; r.IsDelayed = true }, ""},
+		"current asOf":            {declared, 16, func(r *driver.FetchResult, _ int) { r.PublishedAt -= 20_000; r.AsOf = r.Date }, ""},
+		"no Date":                 {declared, 16, func(r *driver.FetchResult, _ int) { r.Date = 0 }, ""},
 		"constant Age":            {declared, 16, setAge, "fail: the Age header is 20s"},
-		"one cached copy":         {sampled, 16, func(r *core.FetchResult, index int) { r.Age = time.Duration(20+index) * time.Second }, "warn: the Age header is 35s"},
-		"cache that is refreshed": {sampled, 16, func(r *core.FetchResult, index int) { r.Age = time.Duration((10+index)%20) * time.Second }, ""},
+		"one cached copy":         {sampled, 16, func(r *driver.FetchResult, index int) { r.Age = time.Duration(20+index) * time.Second }, "warn: the Age header is 35s"},
+		"cache that is refreshed": {sampled, 16, func(r *driver.FetchResult, index int) { r.Age = time.Duration((10+index)%20) * time.Second }, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var samples []sample
 			for index := range test.sampleCount {
 				sentAt := time.Unix(1_800_000_000+int64(index), 0)
-				result := core.FetchResult{Date: sentAt.UnixMilli(), PublishedAt: sentAt.UnixMilli() / 2000 * 2000}
+				result := driver.FetchResult{Date: sentAt.UnixMilli(), PublishedAt: sentAt.UnixMilli() / 2000 * 2000}
 				test.modify(&result, index)
 				samples = append(samples, newSample(sentAt, &result))
 			}

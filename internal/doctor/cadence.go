@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // maxLivePeriod is the longest sampling period that leaves time to deliver the next sample within a lease.
-const maxLivePeriod = core.FreshnessBound - time.Second
+const maxLivePeriod = driver.FreshnessBound - time.Second
 
 // change is a new version, which was published between earliest and latest.
 type change struct{ earliest, latest time.Time }
@@ -69,8 +70,8 @@ func (c *check) checkCadence(samples []sample, contract core.Contract) time.Dura
 	if h.regressedCount > 0 {
 		c.add(LevelWarn, "%d of %d responses had an older version than an earlier one: the provider has lagging replicas", h.regressedCount, len(samples))
 	}
-	if !slices.ContainsFunc(samples, func(s sample) bool { return s.delay <= core.FreshnessBound }) {
-		c.add(LevelFail, "response.asOf is over %v behind the Date header in every response, so the feed would never be live", core.FreshnessBound)
+	if !slices.ContainsFunc(samples, func(s sample) bool { return s.delay <= driver.FreshnessBound }) {
+		c.add(LevelFail, "response.asOf is over %v behind the Date header in every response, so the feed would never be live", driver.FreshnessBound)
 	}
 	if h.earlyCount > 0 {
 		c.add(LevelFail, "%d versions were published before the time in response.nextAt, so stale values would show as live", h.earlyCount)
@@ -81,7 +82,7 @@ func (c *check) checkCadence(samples []sample, contract core.Contract) time.Dura
 	if contract.Timing == record.TimingSampled {
 		c.add(LevelOK, "sampled every %v; it changed in %d of %d requests", contract.Period, h.changedCount, len(samples)-1)
 		if contract.Period > maxLivePeriod {
-			c.add(LevelWarn, "timing.periodMs is %d, but a sample is live for only %v: use at most %d to stay live", contract.Period.Milliseconds(), core.FreshnessBound, maxLivePeriod.Milliseconds())
+			c.add(LevelWarn, "timing.periodMs is %d, but a sample is live for only %v: use at most %d to stay live", contract.Period.Milliseconds(), driver.FreshnessBound, maxLivePeriod.Milliseconds())
 		}
 		return contract.Period
 	}

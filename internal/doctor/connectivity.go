@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/sdp"
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
 	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
@@ -90,9 +91,9 @@ func exchangeSignals(ctx context.Context, address, origin string) error {
 	}
 	answering := connect(1)
 	if ctx.Err() == nil {
-		connect(2).Announce([]core.Signal{{OfferID: 1, Payload: payload}})
+		connect(2).Announce([]driver.Signal{{OfferID: 1, Payload: payload}})
 		expectMessage(wire.KindOffer)
-		answering.Answer(core.Signal{Peer: 2, OfferID: 1, Payload: payload})
+		answering.Answer(driver.Signal{Peer: 2, OfferID: 1, Payload: payload})
 		expectMessage(wire.KindAnswer)
 	}
 	return context.Cause(ctx)

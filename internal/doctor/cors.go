@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
@@ -41,7 +41,7 @@ func isExposed(header http.Header, name string) bool {
 }
 
 func isSameOrigin(feed *provider.Feed, origin string) bool {
-	return strings.HasPrefix(feed.BuildRequest(core.FetchRequest{}).URL, origin+"/")
+	return strings.HasPrefix(feed.BuildRequest(driver.FetchRequest{}).URL, origin+"/")
 }
 
 // checkHiddenHeaders checks the headers that a provider sends only at times: Age on a cache hit, and Retry-After on a failure.
@@ -83,7 +83,7 @@ func (c *check) checkRedirects(feed *provider.Feed, headers []http.Header, origi
 
 // checkCORS checks the header of a successful response, and sends the preflight that a browser would.
 func (c *check) checkCORS(ctx context.Context, client *http.Client, feed *provider.Feed, header http.Header, origin string) {
-	request := feed.BuildRequest(core.FetchRequest{})
+	request := feed.BuildRequest(driver.FetchRequest{})
 	if isMixedContent(origin, request.URL) {
 		c.add(LevelFail, "a page of %s cannot fetch http://, expected https://", origin)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -15,7 +16,7 @@ func checkDelayedSource(period, delay time.Duration) Report {
 	for index := range int64(30) {
 		sentAt := time.Unix(1_800_000_000+index, 0)
 		publishedAt := sentAt.Add(-delay).UnixMilli() / period.Milliseconds() * period.Milliseconds()
-		samples = append(samples, newSample(sentAt, &core.FetchResult{Date: sentAt.UnixMilli(), PublishedAt: publishedAt}))
+		samples = append(samples, newSample(sentAt, &driver.FetchResult{Date: sentAt.UnixMilli(), PublishedAt: publishedAt}))
 	}
 	var c check
 	c.checkStaleness(samples, &core.Contract{Timing: record.TimingDeclared, Period: period, Jitter: 200 * time.Millisecond})

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
@@ -26,11 +26,11 @@ type sample struct {
 	// date and age are the Date and Age headers, or 0.
 	date int64
 	age  time.Duration
-	// isDelayed is core.FetchResult.IsDelayed.
+	// isDelayed is driver.FetchResult.IsDelayed.
 	hasAsOf, isDelayed bool
 }
 
-func newSample(sentAt time.Time, result *core.FetchResult) sample {
+func newSample(sentAt time.Time, result *driver.FetchResult) sample {
 	s := sample{sentAt: sentAt, receivedAt: time.Now(), version: result.Version, hash: sha256.Sum256(result.Content), publishedAt: result.PublishedAt, nextAt: result.NextAt}
 	s.date, s.age, s.hasAsOf, s.isDelayed = result.Date, result.Age, result.AsOf != 0, result.IsDelayed
 	if providerTime := max(result.Date, result.AsOf); providerTime != 0 {
@@ -50,7 +50,7 @@ func (c *check) checkSource(ctx context.Context, groups [][]*provider.Feed, opti
 	}
 	c.checkForbiddenHeaders(feed)
 	var meanGap time.Duration
-	if strings.HasPrefix(feed.BuildRequest(core.FetchRequest{}).URL, "/") {
+	if strings.HasPrefix(feed.BuildRequest(driver.FetchRequest{}).URL, "/") {
 		c.add(LevelWarn, "url is relative, so only a browser can use it and it is not checked")
 	} else if samples := c.collectSamples(ctx, groups[0], options); len(samples) > 0 {
 		meanGap = c.checkCadence(samples, feed.Descriptor.Contract)
@@ -70,12 +70,12 @@ func (c *check) checkBatch(ctx context.Context, probe node.Feed, group []*provid
 		return true
 	}
 	c.PaidRequestCount++
-	request := core.FetchRequest{Items: []core.FetchItem{{Parameter: group[0].Descriptor.GetParameter()}, {Parameter: group[1].Descriptor.GetParameter()}}}
+	request := driver.FetchRequest{Items: []driver.FetchItem{{Parameter: group[0].Descriptor.GetParameter()}, {Parameter: group[1].Descriptor.GetParameter()}}}
 	result, err := probe.Request(ctx, request, nil)
 	// The first feed has succeeded alone. The second may have an error of its own.
-	if err == nil && result.Items[0].Outcome == core.OutcomeContent {
+	if err == nil && result.Items[0].Outcome == driver.OutcomeContent {
 		c.add(LevelOK, "a request for two feeds succeeds")
-	} else if err == nil || result.Outcome == core.OutcomeRejected {
+	} else if err == nil || result.Outcome == driver.OutcomeRejected {
 		c.add(LevelFail, "feed %q fails in a request with feed %q: check batch.separator and that feed", group[0].Descriptor.Name, group[1].Descriptor.Name)
 	} else {
 		c.add(LevelWarn, "observation ended at the request for two feeds: %v", err)
@@ -136,14 +136,14 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		}
 		sentAt := time.Now()
 		c.PaidRequestCount++
-		result, err := probe.Request(ctx, core.FetchRequest{}, nil)
+		result, err := probe.Request(ctx, driver.FetchRequest{}, nil)
 		if errors.Is(err, node.ErrRateLimited) {
 			c.add(LevelWarn, "observation ended after the check of chainId: maxRequestsPerMinute allows no request for a block")
 			break
 		}
 		if err != nil {
 			// A throttle, an outage or a lost connection may pass. A refusal or an invalid response is a fault of the deployment.
-			isInvalid := result.Outcome == core.OutcomeRejected || result.Outcome == core.OutcomeFailed && lastStatus/100 == 2
+			isInvalid := result.Outcome == driver.OutcomeRejected || result.Outcome == driver.OutcomeFailed && lastStatus/100 == 2
 			if len(samples) == 0 {
 				c.add(LevelFail, "%v", err)
 			} else if isInvalid && ctx.Err() == nil {

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // minContinuousChangeCount is the number of fast versions from which a sampled feed is taken to change continuously.
 const minContinuousChangeCount = 3
 
-// getContinuousGap returns the longest time between the publish times of samples, or 0 unless each version lasted at most core.FreshnessBound.
+// getContinuousGap returns the longest time between the publish times of samples, or 0 unless each version lasted at most driver.FreshnessBound.
 func getContinuousGap(samples []sample) time.Duration {
 	var longest time.Duration
 	changeCount, newest := 0, samples[0].publishedAt
@@ -21,7 +22,7 @@ func getContinuousGap(samples []sample) time.Duration {
 			changeCount, newest = changeCount+1, s.publishedAt
 		}
 	}
-	if changeCount < minContinuousChangeCount || longest > core.FreshnessBound {
+	if changeCount < minContinuousChangeCount || longest > driver.FreshnessBound {
 		return 0
 	}
 	return longest
@@ -58,7 +59,7 @@ func (c *check) checkStaleness(samples []sample, contract *core.Contract) {
 			longest = continuousGap
 		}
 		// A publish time may be truncated to whole seconds.
-		limit := longest + contract.Jitter + core.FreshnessBound + time.Second
+		limit := longest + contract.Jitter + driver.FreshnessBound + time.Second
 		return s.hasAsOf || s.isDelayed || s.publishedAt == 0 || longest == 0 || s.date-s.publishedAt <= limit.Milliseconds()
 	}
 	// Date has whole seconds, so a feed near this limit can be live. It therefore gives only a warning.
@@ -68,18 +69,18 @@ func (c *check) checkStaleness(samples []sample, contract *core.Contract) {
 	}
 	isRecentCopy := func(s sample) bool {
 		shortest, _ := getLifetimes(s, contract)
-		return s.age <= shortest+core.FreshnessBound
+		return s.age <= shortest+driver.FreshnessBound
 	}
 	first, last := samples[0], samples[len(samples)-1]
 	span := last.sentAt.Sub(first.sentAt)
 	// A short observation can coincide with one late version.
 	level := LevelWarn
-	if span > core.FreshnessBound {
+	if span > driver.FreshnessBound {
 		level = LevelFail
 	}
 	if !slices.ContainsFunc(samples, mayBeCurrent) {
 		c.add(level, "response.publishedAt is %v behind the Date header, and the next version is over %v overdue in every response, so the feed is stale: the provider is delayed or has stalled",
-			time.Duration(last.date-last.publishedAt)*time.Millisecond, core.FreshnessBound)
+			time.Duration(last.date-last.publishedAt)*time.Millisecond, driver.FreshnessBound)
 	} else if !slices.ContainsFunc(samples, mayBeWithinInterval) {
 		c.add(LevelWarn, "response.publishedAt is %v behind the Date header, and the next version is overdue in every response, so the feed may never be live: the provider is delayed or has stalled",
 			time.Duration(last.date-last.publishedAt)*time.Millisecond)

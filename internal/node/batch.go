@@ -4,20 +4,21 @@ import (
 	"context"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
 // requestBatch is Request for fetch.Items. It calls no CheckContent, because that belongs to one feed.
-func (f Feed) requestBatch(ctx context.Context, fetch core.FetchRequest) (provider.BatchResult, error) {
+func (f Feed) requestBatch(ctx context.Context, fetch driver.FetchRequest) (provider.BatchResult, error) {
 	feeds := f.ResolveItems(fetch)
 	var result provider.BatchResult
 	var err error
-	result.FetchResult, err = f.sendRequest(ctx, provider.BuildBatchRequest(feeds, fetch), nil, func(response provider.Response) (core.FetchResult, error) {
+	result.FetchResult, err = f.sendRequest(ctx, provider.BuildBatchRequest(feeds, fetch), nil, func(response provider.Response) (driver.FetchResult, error) {
 		result, err = provider.ParseBatchResponse(feeds, response)
 		return result.GetCoreResult(), err
 	})
 	for index, item := range result.Items {
-		if item.Outcome == core.OutcomeContent {
+		if item.Outcome == driver.OutcomeContent {
 			// The core checks the signature too, but cannot explain a failure to the application.
 			result.FailItem(index, feeds[index].VerifySignature(item, f.Proofs))
 		}
@@ -29,7 +30,7 @@ func (f Feed) requestBatch(ctx context.Context, fetch core.FetchRequest) (provid
 }
 
 // fetchBatch is Fetch for a request with items. The application's functions check only the feeds that it watches.
-func (h host) fetchBatch(ctx context.Context, feed Feed, request core.FetchRequest) {
+func (h host) fetchBatch(ctx context.Context, feed Feed, request driver.FetchRequest) {
 	watches := make([]*watch, len(request.Items))
 	checks := make([]func([]byte) error, len(request.Items))
 	for index, item := range request.Items {
@@ -41,7 +42,7 @@ func (h host) fetchBatch(ctx context.Context, feed Feed, request core.FetchReque
 	go func() {
 		result, err := feed.requestBatch(ctx, request)
 		for index, item := range result.Items {
-			if checks[index] != nil && item.Outcome == core.OutcomeContent {
+			if checks[index] != nil && item.Outcome == driver.OutcomeContent {
 				result.FailItem(index, checks[index](item.Content))
 			}
 		}

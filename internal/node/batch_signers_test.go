@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
@@ -26,13 +26,13 @@ func TestUnknownSignersFailTheRequestAndNotItsItems(t *testing.T) {
 	requireSuccess(t, err)
 	parsed, err := source.NewFeed(map[string]string{"id": "1"})
 	requireSuccess(t, err)
-	feed, request := Feed{Feed: parsed, Fetch: http.DefaultClient.Do, Proofs: proof.NewVerifier(nil)}, core.FetchRequest{Items: []core.FetchItem{{Parameter: "1"}, {Parameter: "2"}}}
-	if result, err := feed.requestBatch(t.Context(), request); err != nil || len(result.Items) != 2 || result.Items[1].Outcome != core.OutcomeContent {
+	feed, request := Feed{Feed: parsed, Fetch: http.DefaultClient.Do, Proofs: proof.NewVerifier(nil)}, driver.FetchRequest{Items: []driver.FetchItem{{Parameter: "1"}, {Parameter: "2"}}}
+	if result, err := feed.requestBatch(t.Context(), request); err != nil || len(result.Items) != 2 || result.Items[1].Outcome != driver.OutcomeContent {
 		t.Fatalf("with the current signers got %+v and %v, expected two items", result, err)
 	}
 	oracle.SetGeneration(1)
 	result, err := feed.requestBatch(t.Context(), request)
-	if !errors.Is(err, proof.ErrNotSigned) || result.Outcome != core.OutcomeFailed || !result.HasUnknownSigners || result.Items != nil || result.ItemError != core.ItemErrorNone {
+	if !errors.Is(err, proof.ErrNotSigned) || result.Outcome != driver.OutcomeFailed || !result.HasUnknownSigners || result.Items != nil || result.ItemError != driver.ItemErrorNone {
 		t.Errorf("after a rotation got %+v and %v, expected a failure of the whole request", result, err)
 	}
 }

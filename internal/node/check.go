@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // checkedValue is a pending value that the subscribers' functions have judged.
 type checkedValue struct {
-	value *core.Value
+	value *driver.Value
 	// rejection is set if each of subscriptions has rejected the value. It is then neither stored nor shown.
 	rejection     error
 	subscriptions []*Subscription
@@ -21,12 +22,12 @@ type checkedValue struct {
 
 // decodeStoredValue returns a value without a Record unless stored has intact content. The core
 // withholds an old one until the mesh has answered, and never displays it if that answer is newer.
-func decodeStoredValue(stored storedValue) core.Value {
+func decodeStoredValue(stored storedValue) driver.Value {
 	decoded, err := record.Decode(stored.record)
 	if err != nil || !decoded.HasContent || sha256.Sum256(decoded.Content) != decoded.Hash {
-		return core.Value{}
+		return driver.Value{}
 	}
-	return core.Value{Record: decoded, Epoch: stored.epoch, Origin: core.OriginStorage}
+	return driver.Value{Record: decoded, Epoch: stored.epoch, Origin: driver.OriginStorage}
 }
 
 // setSubscriptions makes the oldest subscription supply the credentials of the requests, and all of them check a response before it is shared.
@@ -70,7 +71,7 @@ func (n *Node) checkPending(id core.FeedID, w *watch) {
 		}
 	}
 	subscriptions := w.subscriptions
-	if checked.value.Origin == core.OriginProvider || slices.ContainsFunc(subscriptions, func(s *Subscription) bool { return s.feed.CheckContent == nil }) {
+	if checked.value.Origin == driver.OriginProvider || slices.ContainsFunc(subscriptions, func(s *Subscription) bool { return s.feed.CheckContent == nil }) {
 		finish(n.now)
 		return
 	}

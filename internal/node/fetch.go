@@ -17,6 +17,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
@@ -84,13 +85,13 @@ func RemoveURL(err error) error {
 
 // Request sends one paid request with f.Fetch, which must be set, after a check of the chain if one is due. It passes each heartbeat
 // to handleHeartbeat. The error explains an unsuccessful Outcome of the final result.
-func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartbeat func(core.FetchResult)) (core.FetchResult, error) {
+func (f Feed) Request(ctx context.Context, fetch driver.FetchRequest, handleHeartbeat func(driver.FetchResult)) (driver.FetchResult, error) {
 	if len(fetch.Items) > 0 {
 		result, err := f.requestBatch(ctx, fetch)
 		return result.FetchResult, err
 	}
 	for check, isNeeded := f.BuildChainRequest(); isNeeded; check, isNeeded = f.BuildChainRequest() {
-		parse := func(response provider.Response) (core.FetchResult, error) {
+		parse := func(response provider.Response) (driver.FetchResult, error) {
 			return f.ParseChainResponse(check, response)
 		}
 		if result, err := f.sendRequest(ctx, check, nil, parse); err != nil {
@@ -98,11 +99,11 @@ func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartb
 			return result, err
 		}
 		if f.AdmitExtraRequest != nil && !f.AdmitExtraRequest() {
-			return core.FetchResult{Outcome: core.OutcomeFailed}, ErrRateLimited
+			return driver.FetchResult{Outcome: driver.OutcomeFailed}, ErrRateLimited
 		}
 	}
 	result, err := f.sendRequest(ctx, f.BuildRequest(fetch), handleHeartbeat, f.ParseResponse)
-	if result.Outcome != core.OutcomeContent {
+	if result.Outcome != driver.OutcomeContent {
 		return result, err
 	}
 	receivedAt := time.Now()
@@ -111,7 +112,7 @@ func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartb
 		err = f.CheckContent(result.Content)
 	}
 	if err != nil {
-		return core.FetchResult{Outcome: core.OutcomeFailed}, err
+		return driver.FetchResult{Outcome: driver.OutcomeFailed}, err
 	}
 	result.ValidationTime = time.Since(receivedAt)
 	return result, nil
@@ -119,12 +120,12 @@ func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartb
 
 // sendRequest passes a complete response to parse, and each heartbeat of a stream to handleHeartbeat.
 func (f Feed) sendRequest(
-	ctx context.Context, request provider.Request, handleHeartbeat func(core.FetchResult), parse func(provider.Response) (core.FetchResult, error),
-) (core.FetchResult, error) {
-	failed := core.FetchResult{Outcome: core.OutcomeFailed}
+	ctx context.Context, request provider.Request, handleHeartbeat func(driver.FetchResult), parse func(provider.Response) (driver.FetchResult, error),
+) (driver.FetchResult, error) {
+	failed := driver.FetchResult{Outcome: driver.OutcomeFailed}
 	httpRequest, err := NewHTTPRequest(ctx, request)
 	if err != nil {
-		return core.FetchResult{Outcome: core.OutcomeRejected}, err
+		return driver.FetchResult{Outcome: driver.OutcomeRejected}, err
 	}
 	httpResponse, err := f.Fetch(httpRequest)
 	if err != nil {
@@ -162,7 +163,7 @@ func (f Feed) redactError(err error) error {
 	return err
 }
 
-func readStream(stream *provider.Stream, body io.Reader, handleHeartbeat func(core.FetchResult)) (core.FetchResult, error) {
+func readStream(stream *provider.Stream, body io.Reader, handleHeartbeat func(driver.FetchResult)) (driver.FetchResult, error) {
 	lines := bufio.NewScanner(body)
 	lines.Buffer(nil, provider.MaxResponseBytes)
 	for lines.Scan() {
@@ -176,13 +177,13 @@ func readStream(stream *provider.Stream, body io.Reader, handleHeartbeat func(co
 		handleHeartbeat(result)
 	}
 	if err := lines.Err(); err != nil {
-		return core.FetchResult{Outcome: core.OutcomeFailed}, fmt.Errorf("read long poll: %w", err)
+		return driver.FetchResult{Outcome: driver.OutcomeFailed}, fmt.Errorf("read long poll: %w", err)
 	}
 	return stream.Finish()
 }
 
 // applyDefaultFetch prepares feed for the core's request id or, if that is zero, for a FetchDirect.
-func (n *Node) applyDefaultFetch(feed Feed, id core.RequestID) Feed {
+func (n *Node) applyDefaultFetch(feed Feed, id driver.RequestID) Feed {
 	source := feed.Source
 	if feed.Fetch == nil {
 		feed.Fetch = func(request *http.Request) (*http.Response, error) {
@@ -194,7 +195,7 @@ func (n *Node) applyDefaultFetch(feed Feed, id core.RequestID) Feed {
 }
 
 // countRedirect charges a hop of the request id, which the client sends whatever the caps allow.
-func (n *Node) countRedirect(source *provider.Source, id core.RequestID) {
+func (n *Node) countRedirect(source *provider.Source, id driver.RequestID) {
 	n.call(func(now core.Time) {
 		n.countRequest(source, false)
 		n.directCount++
@@ -217,7 +218,7 @@ func (n *Node) admitDirectRequest(source *provider.Source) error {
 }
 
 // admitExtraRequest is Feed.AdmitExtraRequest for the request id.
-func (n *Node) admitExtraRequest(source *provider.Source, id core.RequestID) (isAllowed bool) {
+func (n *Node) admitExtraRequest(source *provider.Source, id driver.RequestID) (isAllowed bool) {
 	if id == 0 {
 		return n.admitDirectRequest(source) == nil
 	}
@@ -249,15 +250,15 @@ func (n *Node) countRequest(source *provider.Source, isOptional bool) bool {
 }
 
 // FetchDirect sends one paid request, bypassing the mesh. The result has verified content.
-func (n *Node) FetchDirect(ctx context.Context, feed Feed) (core.FetchResult, error) {
+func (n *Node) FetchDirect(ctx context.Context, feed Feed) (driver.FetchResult, error) {
 	if err := n.admitDirectRequest(feed.Source); err != nil {
-		return core.FetchResult{}, err
+		return driver.FetchResult{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, directTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
-	result, err := n.applyDefaultFetch(feed, 0).Request(ctx, core.FetchRequest{}, nil)
-	if err == nil && result.Outcome != core.OutcomeContent {
+	result, err := n.applyDefaultFetch(feed, 0).Request(ctx, driver.FetchRequest{}, nil)
+	if err == nil && result.Outcome != driver.OutcomeContent {
 		err = errors.New("response has no content")
 	}
 	return result, err
@@ -265,11 +266,11 @@ func (n *Node) FetchDirect(ctx context.Context, feed Feed) (core.FetchResult, er
 
 func (h host) Preconnect(id core.FeedID) {
 	if w := h.watches[id]; w != nil && w.feed.Fetch == nil {
-		h.transport.preconnect(w.feed.BuildRequest(core.FetchRequest{}).URL)
+		h.transport.preconnect(w.feed.BuildRequest(driver.FetchRequest{}).URL)
 	}
 }
 
-func (h host) Fetch(request core.FetchRequest) {
+func (h host) Fetch(request driver.FetchRequest) {
 	w := h.watches[request.Feed]
 	ctx, cancel := context.WithCancel(h.ctx)
 	h.fetches[request.ID] = cancel
@@ -279,7 +280,7 @@ func (h host) Fetch(request core.FetchRequest) {
 		h.fetchBatch(ctx, feed, request)
 		return
 	}
-	deliver := func(result core.FetchResult, err error) {
+	deliver := func(result driver.FetchResult, err error) {
 		h.call(func(now core.Time) {
 			if ctx.Err() != nil {
 				return
@@ -293,7 +294,7 @@ func (h host) Fetch(request core.FetchRequest) {
 	}
 	// Close does not wait for this goroutine, because it runs the application's functions.
 	go func() {
-		result, err := feed.Request(ctx, request, func(heartbeat core.FetchResult) { deliver(heartbeat, nil) })
+		result, err := feed.Request(ctx, request, func(heartbeat driver.FetchResult) { deliver(heartbeat, nil) })
 		isCanceled := ctx.Err() != nil
 		deliver(result, err)
 		if err != nil && !isCanceled {
@@ -302,7 +303,7 @@ func (h host) Fetch(request core.FetchRequest) {
 	}()
 }
 
-func (h host) CancelFetch(request core.RequestID) {
+func (h host) CancelFetch(request driver.RequestID) {
 	if cancel := h.fetches[request]; cancel != nil {
 		delete(h.fetches, request)
 		cancel()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
@@ -44,7 +45,7 @@ func TestIntactValueShowsWhileItsSuccessorCannotBeWritten(t *testing.T) {
 			second, _ := subscribeDocument(t, n, document)
 			meshtest.WaitUntil(t, "the failure is reported", func() bool { return second.GetState().Err != nil })
 			state := second.GetState()
-			if hasValue := state.Record != nil; hasValue != isIntact || state.Status == core.StatusLive || (hasValue && state.Record.Version != 7) {
+			if hasValue := state.Record != nil; hasValue != isIntact || state.Status == driver.StatusLive || (hasValue && state.Record.Version != 7) {
 				t.Errorf("got a value: %t, with status %v, expected only an intact version 7, not live", hasValue, state.Status)
 			}
 			disk.isFailing.Store(false)

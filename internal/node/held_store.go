@@ -28,7 +28,7 @@ var errFileDeleted = errors.New("the file was deleted or replaced while it was o
 // rereadInterval is the time between two attempts to read a file that was not read whole at the start, unless a write comes first.
 const rereadInterval = 10 * time.Second
 
-// heldStore implements core.Storage in the state directory.
+// heldStore implements driver.Storage in the state directory.
 type heldStore struct {
 	// database is nil while the file in directory is unreadable, or is damaged and could not be rebuilt.
 	database  *database
@@ -220,7 +220,7 @@ func (s *heldStore) close() error {
 	return s.database.Close()
 }
 
-// WriteHeld implements core.Storage.
+// WriteHeld implements driver.Storage.
 func (s *heldStore) WriteHeld(batch *held.Batch) { s.batches <- batch }
 
 // apply returns when batch is synchronized to the disk.

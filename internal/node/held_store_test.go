@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	held "github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
@@ -216,8 +217,8 @@ func TestVersionsThatWereUnreadableAtTheStartAreRestoredLater(t *testing.T) {
 	}
 	isFailing.Store(true)
 	var heldCount atomic.Int64
-	startNode(t, meshtest.StartTracker(t), Options{StateDirectory: directory, Logger: slog.New(slog.DiscardHandler), ObserveEvent: func(event core.Event, _ *provider.Feed) {
-		if event.Kind == core.EventHeld {
+	startNode(t, meshtest.StartTracker(t), Options{StateDirectory: directory, Logger: slog.New(slog.DiscardHandler), ObserveEvent: func(event driver.Event, _ *provider.Feed) {
+		if event.Kind == driver.EventHeld {
 			heldCount.Add(1)
 		}
 	}})

@@ -2,13 +2,14 @@ package node
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
 	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
 	"github.com/fetchmesh/fetchmesh/internal/webrtc"
 )
 
-// host implements core.Host. Its methods run with the node locked. Those for
+// host implements driver.Host. Its methods run with the node locked. Those for
 // requests are in fetch.go, and those for values in watch.go.
 type host struct{ *Node }
 
@@ -18,33 +19,33 @@ func (h host) observeSent(data []byte) {
 	}
 }
 
-func (h host) Send(id core.LinkID, packet []byte) {
+func (h host) Send(id driver.LinkID, packet []byte) {
 	h.observeSent(packet)
 	if link := h.links[id]; link != nil {
 		link.Send(packet)
 	}
 }
 
-func (h host) CreateOffer(id core.LinkID) { h.links[id] = h.network.Offer(h.newLinkHandler(id)) }
+func (h host) CreateOffer(id driver.LinkID) { h.links[id] = h.network.Offer(h.newLinkHandler(id)) }
 
-func (h host) AcceptOffer(id core.LinkID, offer []byte) {
+func (h host) AcceptOffer(id driver.LinkID, offer []byte) {
 	h.links[id] = h.network.Answer(offer, h.newLinkHandler(id))
 }
 
-func (h host) AcceptAnswer(id core.LinkID, answer []byte) {
+func (h host) AcceptAnswer(id driver.LinkID, answer []byte) {
 	if link := h.links[id]; link != nil {
 		link.AcceptAnswer(answer)
 	}
 }
 
-func (h host) CloseLink(id core.LinkID) {
+func (h host) CloseLink(id driver.LinkID) {
 	if link := h.links[id]; link != nil {
 		delete(h.links, id)
 		link.Close()
 	}
 }
 
-func (h host) newLinkHandler(id core.LinkID) webrtc.Handler {
+func (h host) newLinkHandler(id driver.LinkID) webrtc.Handler {
 	return webrtc.Handler{
 		HandleDescription: func(description []byte) {
 			h.call(func(now core.Time) { h.peer.HandleDescription(now, id, description) })
@@ -94,7 +95,7 @@ func (h host) DisconnectTracker() {
 	}
 }
 
-func (h host) AnnounceToTracker(offers []core.Signal) {
+func (h host) AnnounceToTracker(offers []driver.Signal) {
 	for _, offer := range offers {
 		h.observeSent(offer.Payload)
 	}
@@ -103,21 +104,21 @@ func (h host) AnnounceToTracker(offers []core.Signal) {
 	}
 }
 
-func (h host) AnswerThroughTracker(answer core.Signal) {
+func (h host) AnswerThroughTracker(answer driver.Signal) {
 	h.observeSent(answer.Payload)
 	if h.tracker != nil {
 		h.tracker.Answer(answer)
 	}
 }
 
-func (h host) CompleteGet(request core.RequestID, record *core.Record) {
+func (h host) CompleteGet(request driver.RequestID, record *core.Record) {
 	if result := h.gets[request]; result != nil {
 		delete(h.gets, request)
 		result <- record
 	}
 }
 
-func (h host) ReportEvent(event core.Event) {
+func (h host) ReportEvent(event driver.Event) {
 	if h.options.ObserveEvent == nil {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -73,8 +74,8 @@ func TestRecordOfRelease010IsMovedAndCountsAsOld(t *testing.T) {
 	f := migrationFixture{t, t.TempDir()}
 	f.putEntry(recordsBucket, testFormat1ID, encodeVersion(122))
 	for range 2 {
-		if age := f.requireVersion(testFeedID, 122).age; age <= core.FreshnessBound {
-			t.Errorf("the age is %v, expected over %v", age, core.FreshnessBound)
+		if age := f.requireVersion(testFeedID, 122).age; age <= driver.FreshnessBound {
+			t.Errorf("the age is %v, expected over %v", age, driver.FreshnessBound)
 		}
 	}
 	f.requireVersion(otherFeedID, 0)
@@ -130,7 +131,7 @@ func TestRecordOfARollbackWithoutTimesThatMayPrecedeAnEpochIsHidden(t *testing.T
 		for _, o := range []*owner{nil, {isAnonymous: true}} {
 			stored := f.requireVersion(testFeedID, 1110)
 			floor := separateForeignValue(o, &stored)
-			state := State{Record: &core.Record{}, Origin: core.OriginStorage, Status: core.StatusUnconfirmed}
+			state := State{Record: &core.Record{}, Origin: driver.OriginStorage, Status: driver.StatusUnconfirmed}
 			if floor.hideRestored(&state, false); (state.Record == nil) != (epoch > 0 || o != nil) || stored.record == nil {
 				t.Errorf("epoch %d, owner %+v: got the shown record %v and the floor %q", epoch, o, state.Record, stored.record)
 			}

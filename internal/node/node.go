@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/proof/secp256k1"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
@@ -41,7 +42,7 @@ var (
 // Options configures a Node.
 type Options struct {
 	// Peer is passed to the core. New sets its WallClock, and its Seed and Proofs if they are zero.
-	Peer     core.Options
+	Peer     driver.Options
 	Trackers []string
 	// Network's Logger is set by New.
 	Network webrtc.Options
@@ -61,7 +62,7 @@ type Options struct {
 	GetClockOffset func() time.Duration
 	// ObserveEvent is called with the node locked, so it must not block or call the node.
 	// feed is nil unless the node subscribes to the event's feed.
-	ObserveEvent func(event core.Event, feed *provider.Feed)
+	ObserveEvent func(event driver.Event, feed *provider.Feed)
 	// ObserveSent is called like ObserveEvent, with every packet and signal that the peer sends.
 	ObserveSent func(data []byte)
 }
@@ -99,9 +100,9 @@ type Node struct {
 	now          core.Time
 	wallClock    time.Time
 	tracker      *tracker.Client
-	links        map[core.LinkID]*webrtc.Link
-	fetches      map[core.RequestID]context.CancelFunc
-	gets         map[core.RequestID]chan *core.Record
+	links        map[driver.LinkID]*webrtc.Link
+	fetches      map[driver.RequestID]context.CancelFunc
+	gets         map[driver.RequestID]chan *core.Record
 	watches      map[core.FeedID]*watch
 	requestTimes map[string][]core.Time
 	directCount  uint64
@@ -149,9 +150,9 @@ func New(options Options) (*Node, error) {
 		startedAt:       startedAt,
 		hasPendingWrite: make(chan struct{}, 1),
 		wallClock:       options.Peer.WallClock,
-		links:           map[core.LinkID]*webrtc.Link{},
-		fetches:         map[core.RequestID]context.CancelFunc{},
-		gets:            map[core.RequestID]chan *core.Record{},
+		links:           map[driver.LinkID]*webrtc.Link{},
+		fetches:         map[driver.RequestID]context.CancelFunc{},
+		gets:            map[driver.RequestID]chan *core.Record{},
 		watches:         map[core.FeedID]*watch{},
 		requestTimes:    map[string][]core.Time{},
 	}
@@ -220,7 +221,7 @@ func (n *Node) GetID() core.PeerID {
 }
 
 // GetStats returns the core's counters. PaidRequestCount includes FetchDirect.
-func (n *Node) GetStats() core.Stats {
+func (n *Node) GetStats() driver.Stats {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	stats := n.peer.GetStats()
@@ -229,7 +230,7 @@ func (n *Node) GetStats() core.Stats {
 }
 
 // SetFaults replaces the injected faults.
-func (n *Node) SetFaults(faults core.Faults) {
+func (n *Node) SetFaults(faults driver.Faults) {
 	n.call(func(core.Time) { n.peer.SetFaults(faults) })
 }
 
@@ -246,7 +247,7 @@ func (n *Node) Get(ctx context.Context, feed *provider.Feed, version uint64) (*c
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	var request core.RequestID
+	var request driver.RequestID
 	result, err := make(chan *core.Record, 1), ErrClosed
 	n.call(func(now core.Time) {
 		if request, err = n.peer.Get(now, feed.Descriptor, version); err == nil {

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
@@ -26,7 +27,7 @@ import (
 
 func startNode(t *testing.T, tracker string, options Options) *Node {
 	t.Helper()
-	options.Peer.Config, options.Peer.Namespace = core.DefaultConfig(), "test"
+	options.Peer.Config, options.Peer.Namespace = driver.DefaultConfig(), "test"
 	options.Trackers, options.Network.BindAddress = []string{tracker}, meshtest.Loopback
 	n, err := New(options)
 	if err != nil {
@@ -57,7 +58,7 @@ func waitUntilLive(t *testing.T, subscription *Subscription, minimumVersion uint
 	t.Helper()
 	meshtest.WaitUntil(t, fmt.Sprintf("version %d is live", minimumVersion), func() bool {
 		state = subscription.GetState()
-		return state.Status == core.StatusLive && state.Record.Version >= minimumVersion
+		return state.Status == driver.StatusLive && state.Record.Version >= minimumVersion
 	})
 	return state
 }
@@ -151,19 +152,19 @@ func TestDiskFaultsWithholdValuesWithoutStoppingTheProtocol(t *testing.T) {
 	}
 	displayCount := n.GetStats().DisplayCount
 	// The next version is published a period after this one, late by up to the jitter.
-	staleAt := time.UnixMilli(record.PublishedAt).Add(2*time.Second + 50*time.Millisecond + core.FreshnessBound)
+	staleAt := time.UnixMilli(record.PublishedAt).Add(2*time.Second + 50*time.Millisecond + driver.FreshnessBound)
 	meshtest.WaitUntil(t, "the feed is stale and the core has two newer versions", func() bool {
 		readAt, state := time.Now(), subscription.GetState()
-		if state.Record.Version > record.Version || state.Status == core.StatusLive && readAt.After(staleAt) {
+		if state.Record.Version > record.Version || state.Status == driver.StatusLive && readAt.After(staleAt) {
 			t.Fatalf("got version %d with status %v while the disk has version %d", state.Record.Version, state.Status, record.Version)
 		}
-		return state.Status == core.StatusExpired && n.GetStats().DisplayCount >= displayCount+2
+		return state.Status == driver.StatusExpired && n.GetStats().DisplayCount >= displayCount+2
 	})
 
 	disk.isFailing.Store(true)
 	unblock()
 	meshtest.WaitUntil(t, "the failure is reported", func() bool { return subscription.GetState().Err != nil })
-	if state := subscription.GetState(); state.Record.Version != record.Version || state.Status == core.StatusLive {
+	if state := subscription.GetState(); state.Record.Version != record.Version || state.Status == driver.StatusLive {
 		t.Errorf("got %+v", state)
 	}
 	disk.isFailing.Store(false)
@@ -180,7 +181,7 @@ func TestSleepMakesFeedsStaleAtTheNextRead(t *testing.T) {
 	subscription, _ := subscribeDocument(t, n, mock.BuildSource(meshtest.DeclaredFeed))
 	before := waitUntilLive(t, subscription, 1)
 	offset.Store(int64(time.Hour))
-	if state := subscription.GetState(); state.Status == core.StatusLive && state.Record == before.Record {
+	if state := subscription.GetState(); state.Status == driver.StatusLive && state.Record == before.Record {
 		t.Errorf("got %+v after a sleep", state)
 	}
 	waitUntilLive(t, subscription, before.Record.Version+1)

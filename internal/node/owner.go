@@ -12,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -93,7 +94,7 @@ type foreignFloor struct {
 	// isLowerWithheld is set until the first value if the position is of the other scope, which may have the same numbering.
 	isLowerWithheld bool
 	// withheld is the core's latest value while isLowerWithheld, or nil.
-	withheld *core.Value
+	withheld *driver.Value
 	// isRestoredHidden is set while the core has a restored value of an unknown owner, which no response has confirmed.
 	isRestoredHidden bool
 	// lastChecked is the core's latest record when limitHiddenValue last ran.
@@ -141,7 +142,7 @@ func buildForeignFloor(stored storedValue) foreignFloor {
 }
 
 // withholdValue keeps value, which may be a lagging replica's, from starting an epoch until hiddenValueTimeout after the first such value.
-func (n *Node) withholdValue(w *watch, value core.Value) {
+func (n *Node) withholdValue(w *watch, value driver.Value) {
 	if w.foreignFloor.withheld == nil {
 		n.reviewWithheldValue(w, value.Record, 0)
 	}
@@ -155,7 +156,7 @@ func (n *Node) reviewWithheldValue(w *watch, first *core.Record, elapsed time.Du
 		n.call(func(core.Time) {
 			switch withheld := w.foreignFloor.withheld; {
 			case withheld == nil || n.watches[withheld.Feed] != w:
-			case w.fetchErr == nil && (withheld.Record.Version != first.Version || w.status == core.StatusLive || elapsed >= maxCatchUpTime):
+			case w.fetchErr == nil && (withheld.Record.Version != first.Version || w.status == driver.StatusLive || elapsed >= maxCatchUpTime):
 				w.acceptValue(*withheld)
 			default:
 				n.reviewWithheldValue(w, first, elapsed+delay)
@@ -176,7 +177,7 @@ func (n *Node) limitHiddenValue(id core.FeedID, w *watch, stored storedValue, ti
 				return
 			}
 			n.peer.Unsubscribe(now, id)
-			w.shown, w.foreignFloor = core.Value{}, buildForeignFloor(stored)
+			w.shown, w.foreignFloor = driver.Value{}, buildForeignFloor(stored)
 			options := w.feed.BuildSubscribeOptions(nil)
 			options.CredentialsID, options.IsRestoredFromCopy = w.credentialsID, stored.isFromCopy
 			_, w.storeErr = n.peer.Subscribe(now, w.feed.Descriptor, options)
@@ -239,14 +240,14 @@ func (f *foreignFloor) confirmRestored(restored, response *core.Record) {
 // hideRestored removes a restored value of an unknown owner from state, until the provider has returned the same.
 func (f *foreignFloor) hideRestored(state *State, isPending bool) {
 	if f.isRestoredHidden && state.Record != nil {
-		if f.isRestoredHidden = state.Origin == core.OriginStorage && (isPending || state.Status != core.StatusLive); f.isRestoredHidden {
+		if f.isRestoredHidden = state.Origin == driver.OriginStorage && (isPending || state.Status != driver.StatusLive); f.isRestoredHidden {
 			state.Record = nil
 		}
 	}
 }
 
 // raise keeps (epoch, version) from decreasing: another user's versions are another numbering, so a lower first one starts an epoch.
-func (f *foreignFloor) raise(value *core.Value) {
+func (f *foreignFloor) raise(value *driver.Value) {
 	if !f.isPassed && value.Record.Version < f.version {
 		f.epoch++
 	}

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -26,10 +27,10 @@ func TestValueOfAnotherProcessWithFetchIsTheFloorAndHiddenUntilConfirmed(t *test
 		t.Fatal("the core does not get the stored record")
 	}
 	for index, step := range []struct {
-		status             core.Status
+		status             driver.Status
 		isPending, isShown bool
-	}{{core.StatusUnconfirmed, false, false}, {core.StatusLive, true, false}, {core.StatusLive, false, true}, {core.StatusExpired, false, true}} {
-		state := State{Record: &core.Record{}, Origin: core.OriginStorage, Status: step.status}
+	}{{driver.StatusUnconfirmed, false, false}, {driver.StatusLive, true, false}, {driver.StatusLive, false, true}, {driver.StatusExpired, false, true}} {
+		state := State{Record: &core.Record{}, Origin: driver.OriginStorage, Status: step.status}
 		if floor.hideRestored(&state, step.isPending); (state.Record != nil) != step.isShown {
 			t.Errorf("step %d, %+v: got record %v", index, step, state.Record)
 		}
@@ -145,7 +146,7 @@ func TestLowerVersionWaitsAfterAChangeOfScope(t *testing.T) {
 				return hasRecord
 			})
 			time.Sleep(5 * time.Second)
-			if state := second.GetState(); state.Record != nil || state.Status == core.StatusLive {
+			if state := second.GetState(); state.Record != nil || state.Status == driver.StatusLive {
 				t.Errorf("got a value in epoch %d with status %v, expected none below version 7", state.Epoch, state.Status)
 			}
 			version.Store(8)
@@ -293,7 +294,7 @@ func TestResponseThatIsNotLiveConfirmsAHiddenValue(t *testing.T) {
 	}))
 	second, _ := subscribeDocument(t, n, document)
 	meshtest.WaitUntil(t, "the confirmed value shows", func() bool { return second.GetState().Record != nil })
-	if state := second.GetState(); state.Record.Version != 7 || state.Epoch != 0 || state.Status == core.StatusLive {
+	if state := second.GetState(); state.Record.Version != 7 || state.Epoch != 0 || state.Status == driver.StatusLive {
 		t.Errorf("got %+v, expected version 7 in epoch 0, not live", state)
 	}
 }

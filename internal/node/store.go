@@ -23,8 +23,8 @@ import (
 )
 
 // A state directory has one bbolt database. Its bucket "meta" has the keys "format" and
-// "device", which is the big-endian core.Options.Device, and "records" maps each big-endian FeedID to core.Record.Encoded.
-// "epochs" maps a FeedID to its big-endian core.Value.Epoch, if that is not zero. "successors"
+// "device", which is the big-endian driver.Options.Device, and "records" maps each big-endian FeedID to core.Record.Encoded.
+// "epochs" maps a FeedID to its big-endian driver.Value.Epoch, if that is not zero. "successors"
 // maps an id of release 0.1.0 to the FeedID to which an earlier release has copied its record. "saved" maps
 // a FeedID to the big-endian Unix milliseconds of its last write. These three may be absent, and so may checksumsBucket and ownersBucket.
 const (
@@ -70,7 +70,7 @@ type store interface {
 	load(feed, format1ID core.FeedID) (storedValue, error)
 	// save returns when all records are durable.
 	save(records map[core.FeedID]storedValue) error
-	// getDevice returns core.Options.Device.
+	// getDevice returns driver.Options.Device.
 	getDevice() uint32
 	close() error
 }

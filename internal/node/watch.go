@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
@@ -19,12 +20,12 @@ type State struct {
 	// Record is nil until the feed has a value.
 	Record *core.Record
 	Epoch  uint64
-	Origin core.Origin
+	Origin driver.Origin
 	// Stored is the value in the store, if it has a Record. It precedes Record if every subscriber has rejected that.
-	Stored core.Value
+	Stored driver.Value
 	// Rejection is set if the subscribers' functions have rejected Record. It is not stored, so it must not be shown.
 	Rejection error
-	Status    core.Status
+	Status    driver.Status
 	// LiveUntil is when a live value turns stale if nothing more arrives.
 	LiveUntil time.Time
 	// Err is ErrClosed, a failure to store a newer version or, if IsProviderErr,
@@ -52,12 +53,12 @@ type watch struct {
 	published  checkedValue
 	isChecking bool
 	// status is the core's status of the newest value, which is pending if there is one.
-	status  core.Status
-	pending *core.Value
-	shown   core.Value
-	stored  core.Value
+	status  driver.Status
+	pending *driver.Value
+	shown   driver.Value
+	stored  driver.Value
 	// intact is the restored value if no run has shown a later one and it is not hidden. It shows if the first write fails.
-	intact core.Value
+	intact driver.Value
 	// liveUntil is the end of the lease of shown.
 	liveUntil          core.Time
 	fetchErr, storeErr error
@@ -67,7 +68,7 @@ type watch struct {
 	hasChanged chan struct{}
 }
 
-func (h host) Display(value core.Value) {
+func (h host) Display(value driver.Value) {
 	w := h.watches[value.Feed]
 	w.status = value.Status
 	if w.foreignFloor.isLowerWithheld && value.Record.Version < w.foreignFloor.version {
@@ -77,7 +78,7 @@ func (h host) Display(value core.Value) {
 	w.acceptValue(value)
 }
 
-func (w *watch) acceptValue(value core.Value) {
+func (w *watch) acceptValue(value driver.Value) {
 	w.foreignFloor.isLowerWithheld, w.foreignFloor.withheld = false, nil
 	w.foreignFloor.raise(&value)
 	if value.Epoch < w.minEpoch {
@@ -85,14 +86,14 @@ func (w *watch) acceptValue(value core.Value) {
 		w.foreignFloor.epoch += w.minEpoch - value.Epoch
 		value.Epoch = w.minEpoch
 	}
-	if value.Origin == core.OriginStorage {
+	if value.Origin == driver.OriginStorage {
 		w.shown = value
 		return
 	}
 	w.pending = &value
 }
 
-func (h host) SetStatus(id core.FeedID, status core.Status) {
+func (h host) SetStatus(id core.FeedID, status driver.Status) {
 	if w := h.watches[id]; w != nil {
 		w.status = status
 	}
@@ -113,22 +114,22 @@ func (n *Node) refreshWatches() core.Time {
 		}
 		w.foreignFloor.hideRestored(&state, w.pending != nil)
 		switch {
-		case w.status >= core.StatusProviderThrottled && state.Err == nil:
+		case w.status >= driver.StatusProviderThrottled && state.Err == nil:
 			if state.Err = provider.DescribeItemError(n.peer.GetItemError(id)); state.Err == nil {
 				state.Err = w.fetchErr
 			} else if w.fetchErr != nil {
 				state.Err = fmt.Errorf("%w; this peer's last request: %w", state.Err, w.fetchErr)
 			}
 			state.IsProviderErr = state.Err != nil
-		case w.status != core.StatusLive:
+		case w.status != driver.StatusLive:
 		case state.Record == nil:
-			state.Status = core.StatusUnconfirmed
+			state.Status = driver.StatusUnconfirmed
 		case w.liveUntil > n.now:
 			state.LiveUntil = n.readAt.Add(w.liveUntil - n.now)
-		case w.state.Status != core.StatusLive:
+		case w.state.Status != driver.StatusLive:
 			state.Status = w.state.Status
 		default:
-			state.Status = core.StatusExpired
+			state.Status = driver.StatusExpired
 		}
 		if state.Record != w.state.Record || state.Status != w.state.Status || (state.Err == nil) != (w.state.Err == nil) || (state.Rejection == nil) != (w.state.Rejection == nil) {
 			state.sequence++
@@ -229,7 +230,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 	n.call(func(now core.Time) {
 		w := n.watches[id]
 		if w == nil {
-			w = &watch{feed: feed, status: core.StatusUnconfirmed, state: State{Status: core.StatusUnconfirmed}, hasChanged: make(chan struct{})}
+			w = &watch{feed: feed, status: driver.StatusUnconfirmed, state: State{Status: driver.StatusUnconfirmed}, hasChanged: make(chan struct{})}
 			w.credentialsID, w.owner, w.minEpoch = n.selectCredentialsID(&feed), selectOwner(id, &feed), restored.minEpoch
 			w.foreignFloor = separateForeignValue(w.owner, &restored)
 			if w.owner == nil && !w.foreignFloor.isRestoredHidden && !restored.isFromCopy {
@@ -277,7 +278,7 @@ func (s *Subscription) GetState() State {
 func (s *Subscription) getStateLocked() State {
 	state := s.watch.state
 	if s.ctx.Err() != nil {
-		state = State{Record: state.Record, Epoch: state.Epoch, Origin: state.Origin, Stored: state.Stored, Rejection: state.Rejection, Status: core.StatusIsolated, Err: ErrClosed}
+		state = State{Record: state.Record, Epoch: state.Epoch, Origin: state.Origin, Stored: state.Stored, Rejection: state.Rejection, Status: driver.StatusIsolated, Err: ErrClosed}
 	}
 	return state
 }

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -29,11 +29,11 @@ type batchRules struct {
 // itemError is a failure that one feed has caused or, as the error of a whole request, may have caused.
 type itemError struct {
 	error
-	code core.ItemError
+	code driver.ItemError
 }
 
 // getItemError returns the code of an itemError, and otherwise fallback.
-func getItemError(err error, fallback core.ItemError) core.ItemError {
+func getItemError(err error, fallback driver.ItemError) driver.ItemError {
 	if typed, ok := err.(itemError); ok { //nolint:errorlint // Nothing wraps it, and errors.As needs reflection.
 		return typed.code
 	}
@@ -41,24 +41,24 @@ func getItemError(err error, fallback core.ItemError) core.ItemError {
 }
 
 // InvalidItem is the result of an item whose signature or content has failed a check.
-var InvalidItem = core.FetchResult{Outcome: core.OutcomeFailed, ItemError: core.ItemErrorInvalid}
+var InvalidItem = driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}
 
 // itemReader returns the result of the feed at index in a request. With an error, only the result's Outcome counts.
-type itemReader func(index int) (core.FetchResult, error)
+type itemReader func(index int) (driver.FetchResult, error)
 
 // BatchResult is the parsed response to a request for several feeds.
 type BatchResult struct {
 	// FetchResult has Items if the request has succeeded. Otherwise an ItemError means that a smaller batch can succeed.
-	core.FetchResult
+	driver.FetchResult
 	// ItemErrors explains each unsuccessful element of Items.
 	ItemErrors []error
 }
 
-// GetCoreResult returns the result for a core.FetchRequest with items, in which only OutcomeRejected starts a bisection.
-func (r *BatchResult) GetCoreResult() core.FetchResult {
+// GetCoreResult returns the result for a driver.FetchRequest with items, in which only OutcomeRejected starts a bisection.
+func (r *BatchResult) GetCoreResult() driver.FetchResult {
 	result := r.FetchResult
-	if result.ItemError != core.ItemErrorNone {
-		result.Outcome = core.OutcomeRejected
+	if result.ItemError != driver.ItemErrorNone {
+		result.Outcome = driver.OutcomeRejected
 	}
 	return result
 }
@@ -94,7 +94,7 @@ func (r *batchRules) addIdentity(texts ...string) {
 }
 
 // BuildBatchRequest returns one HTTP request for feeds. If there are several, they differ only in the batched parameter or calls.
-func BuildBatchRequest(feeds []*Feed, fetch core.FetchRequest) Request {
+func BuildBatchRequest(feeds []*Feed, fetch driver.FetchRequest) Request {
 	source := feeds[0].Source
 	request := Request{URL: source.url.expand(feeds[0].parameters, true), Headers: slices.Clone(source.headers)}
 	source.format.completeRequest(&request, feeds, fetch)
@@ -112,13 +112,13 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 		result.Outcome, err = ClassifyErrorStatus(status), errors.New("provider returned HTTP "+strconv.Itoa(status))
 		// Pyth refuses a whole request with "403 Not entitled" for one feed outside the key's plan.
 		if slices.Contains(divisibleStatuses, status) || status == 403 && containsAny(string(response.Body), "entitle") {
-			result.ItemError = core.ItemErrorUnknown
+			result.ItemError = driver.ItemErrorUnknown
 		}
 	case len(response.Body) > MaxResponseBytes:
-		result.Outcome, result.ItemError, err = core.OutcomeFailed, core.ItemErrorOversized, errors.New("response has more than 2097152 bytes")
+		result.Outcome, result.ItemError, err = driver.OutcomeFailed, driver.ItemErrorOversized, errors.New("response has more than 2097152 bytes")
 	default:
 		readItem, result.Outcome, err = feeds[0].Source.format.parseBody(response, feeds)
-		result.ItemError = getItemError(err, core.ItemErrorNone)
+		result.ItemError = getItemError(err, driver.ItemErrorNone)
 	}
 	if err != nil {
 		result.RetryAfter = parseRetryAfter(response.Headers)
@@ -128,14 +128,14 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 	for index := range feeds {
 		item, err := readItem(index)
 		if err == nil && len(item.Content) > record.MaxContentBytes {
-			item.Outcome, err = core.OutcomeRejected, itemError{errors.New("content has " + strconv.Itoa(len(item.Content)) + " bytes, expected at most 262144"), core.ItemErrorOversized}
+			item.Outcome, err = driver.OutcomeRejected, itemError{errors.New("content has " + strconv.Itoa(len(item.Content)) + " bytes, expected at most 262144"), driver.ItemErrorOversized}
 		}
 		if err == nil {
 			item.Age, item.HasAge, item.MaxAge, item.AgeBound, item.Date = result.Age, result.HasAge, result.MaxAge, result.AgeBound, result.Date
-		} else if item.Outcome == core.OutcomeRejected {
-			item = core.FetchResult{Outcome: core.OutcomeRejected, ItemError: getItemError(err, core.ItemErrorInvalid)}
+		} else if item.Outcome == driver.OutcomeRejected {
+			item = driver.FetchResult{Outcome: driver.OutcomeRejected, ItemError: getItemError(err, driver.ItemErrorInvalid)}
 		} else {
-			item = core.FetchResult{Outcome: core.OutcomeFailed, ItemError: getItemError(err, core.ItemErrorInvalid)}
+			item = driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: getItemError(err, driver.ItemErrorInvalid)}
 		}
 		result.Items, result.ItemErrors = append(result.Items, item), append(result.ItemErrors, err)
 	}

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // buildChainIDRequest refuses the eth_call of a due check, and returns the request that follows.
@@ -28,7 +28,7 @@ func TestChecksOfTheChainByCall(t *testing.T) {
 			for _, step := range fetch.Responses {
 				request, isCheck := feed.BuildChainRequest()
 				if !isCheck {
-					request = feed.BuildRequest(core.FetchRequest{})
+					request = feed.BuildRequest(driver.FetchRequest{})
 				}
 				if body := string(request.Body); err != nil || !strings.Contains(body, step.Method) || step.Method == "eth_call" && body != cases.ChainCallBody {
 					t.Fatalf("%s, fetch %d: got error %v and the request %s, expected %s", test.Name, index, err, body, step.Method)
@@ -40,7 +40,7 @@ func TestChecksOfTheChainByCall(t *testing.T) {
 					"eth_getBlockByNumber": fmt.Sprintf(`{"number":"0x%x","timestamp":"0x%x","hash":"0x%s","parentHash":"0x%[3]s"}`, step.Number, timestamp, joinWords("ab")),
 				}[step.Method]
 				response := Response{Status: cmp.Or(step.Status, 200), Body: []byte(cmp.Or(step.Body, `{"result":`+result+`}`))}
-				var parsed core.FetchResult
+				var parsed driver.FetchResult
 				if !isCheck {
 					_, err = feed.ParseResponse(response)
 					isAccepted = err == nil
@@ -84,7 +84,7 @@ func TestBlockThatCannotFollowTheLastCallsForAnotherCheck(t *testing.T) {
 	// The second block is from a lagging replica, and the third from another chain.
 	for index, position := range []string{`"0x1000","timestamp":"0x6b49d200"`, `"0x800","timestamp":"0x6b49d000"`, `"0x10","timestamp":"0x6b49d00c"`} {
 		result, _ := parseRPCResult(feed, `{"number":`+position+`,"hash":"0x`+joinWords("ab")+`","parentHash":"0x`+joinWords("cd")+`"}`)
-		if _, isNeeded := feed.BuildChainRequest(); isNeeded != (index == 2) || isNeeded != (result.Outcome == core.OutcomeFailed) {
+		if _, isNeeded := feed.BuildChainRequest(); isNeeded != (index == 2) || isNeeded != (result.Outcome == driver.OutcomeFailed) {
 			t.Errorf("block %s: got the outcome %v, and the need for a check is %v", position, result.Outcome, isNeeded)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 type caseSource map[string]json.RawMessage
@@ -147,7 +148,7 @@ func TestResponsesGiveTheExpectedReadings(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", test.Name, err)
 		}
-		checkRequest(t, test.Name, feed.BuildRequest(core.FetchRequest{}), test.Request)
+		checkRequest(t, test.Name, feed.BuildRequest(driver.FetchRequest{}), test.Request)
 
 		response := Response{Status: cmp.Or(test.Status, 200), Body: []byte(test.Body)}
 		for name, value := range test.Headers {
@@ -158,12 +159,12 @@ func TestResponsesGiveTheExpectedReadings(t *testing.T) {
 	}
 }
 
-func checkOutcome(t *testing.T, name string, feed *Feed, result core.FetchResult, err error, expected caseOutcome) {
+func checkOutcome(t *testing.T, name string, feed *Feed, result driver.FetchResult, err error, expected caseOutcome) {
 	t.Helper()
 	got := caseOutcome{
 		Content: string(result.Content), PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt,
 		MaxAgeMs: result.MaxAge.Milliseconds(), Date: result.Date, RetryAfterMs: result.RetryAfter.Milliseconds(),
-		Failure: map[core.Outcome]string{core.OutcomeThrottled: "throttled", core.OutcomeFailed: "failed", core.OutcomeRejected: "rejected"}[result.Outcome],
+		Failure: map[driver.Outcome]string{driver.OutcomeThrottled: "throttled", driver.OutcomeFailed: "failed", driver.OutcomeRejected: "rejected"}[result.Outcome],
 	}
 	if result.HasAge {
 		got.AgeMs = new(result.Age.Milliseconds())
@@ -203,12 +204,12 @@ func TestBatchesGiveEachFeedItsOwnReading(t *testing.T) {
 			}
 			feeds = append(feeds, feed)
 		}
-		checkRequest(t, test.Name, BuildBatchRequest(feeds, core.FetchRequest{}), test.Request)
+		checkRequest(t, test.Name, BuildBatchRequest(feeds, driver.FetchRequest{}), test.Request)
 		result, err := ParseBatchResponse(feeds, Response{Status: cmp.Or(test.Status, 200), Body: []byte(test.Body)})
 		if err != nil || test.Expected.Failure != "" {
 			checkOutcome(t, test.Name, feeds[0], result.FetchResult, err, test.Expected)
 		}
-		if (result.ItemError != core.ItemErrorNone) != test.IsDivisible {
+		if (result.ItemError != driver.ItemErrorNone) != test.IsDivisible {
 			t.Errorf("%s: got ItemError %q, expected isDivisible %v", test.Name, result.ItemError, test.IsDivisible)
 		}
 		for index, item := range result.Items {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -134,7 +134,7 @@ func (f *Feed) BuildChainRequest() (Request, bool) {
 	if !isDue {
 		return Request{}, false
 	}
-	request := f.BuildRequest(core.FetchRequest{})
+	request := f.BuildRequest(driver.FetchRequest{})
 	if request.Body = []byte(chainIDRequestBody); isCall {
 		request.Body = []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_call","params":[` + new(callBatch).encodeTransaction() + `,"latest"]}`)
 	}
@@ -142,7 +142,7 @@ func (f *Feed) BuildChainRequest() (Request, bool) {
 }
 
 // ParseChainResponse takes in the response to a request of BuildChainRequest. With an error, the result is that of the whole fetch.
-func (f *Feed) ParseChainResponse(request Request, response Response) (core.FetchResult, error) {
+func (f *Feed) ParseChainResponse(request Request, response Response) (driver.FetchResult, error) {
 	if string(request.Body) == chainIDRequestBody {
 		return f.parseChainID(response)
 	}
@@ -150,14 +150,14 @@ func (f *Feed) ParseChainResponse(request Request, response Response) (core.Fetc
 }
 
 // HandleChainFailure takes in that a request of BuildChainRequest has failed with outcome, with or without a response.
-func (f *Feed) HandleChainFailure(request Request, outcome core.Outcome) {
+func (f *Feed) HandleChainFailure(request Request, outcome driver.Outcome) {
 	c := f.getEthereumFormat().chain
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case string(request.Body) == chainIDRequestBody:
 		c.resetCallSupport()
-	case outcome != core.OutcomeFailed:
+	case outcome != driver.OutcomeFailed:
 	case c.call == callUnknown:
 		c.call = callFailed
 	case c.call == callRetried:
@@ -165,7 +165,7 @@ func (f *Feed) HandleChainFailure(request Request, outcome core.Outcome) {
 	}
 }
 
-func (f *Feed) parseChainCall(response Response) (core.FetchResult, error) {
+func (f *Feed) parseChainCall(response Response) (driver.FetchResult, error) {
 	format := f.getEthereumFormat()
 	document, _ := parseResponseJSON(response.Body) // ParseBatchResponse reports invalid JSON.
 	failure, isSuccess := document.find("error"), response.Status/100 == 2
@@ -175,26 +175,26 @@ func (f *Feed) parseChainCall(response Response) (core.FetchResult, error) {
 	if !isSuccess || !failure.isAbsent() || !isValid {
 		// Nodes have no common code for a creation or an opcode that they lack. -32603 is an internal error.
 		isRefused := isUnsupportedMethod(failure, response.Status) || response.Status/100 == 4 && !isTransientStatus(response.Status) || isSuccess && !document.find("result").isAbsent() ||
-			isSuccess && !failure.isAbsent() && failure.findText("code") != "-32603" && classifyRPCError(failure) != core.OutcomeThrottled
+			isSuccess && !failure.isAbsent() && failure.findText("code") != "-32603" && classifyRPCError(failure) != driver.OutcomeThrottled
 		if isRefused && c.refuseCall() {
-			return core.FetchResult{}, nil
+			return driver.FetchResult{}, nil
 		} else if result, err := ParseBatchResponse([]*Feed{f}, response); err != nil {
 			return result.FetchResult, err
 		}
-		return core.FetchResult{Outcome: core.OutcomeFailed}, errors.New("eth_call result is malformed")
+		return driver.FetchResult{Outcome: driver.OutcomeFailed}, errors.New("eth_call result is malformed")
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if output.chainID != format.chainID {
 		c.revokeConfirmation()
-		return core.FetchResult{Outcome: core.OutcomeRejected}, format.buildChainError(output.chainID)
+		return driver.FetchResult{Outcome: driver.OutcomeRejected}, format.buildChainError(output.chainID)
 	}
 	c.confirm(f.Source, false)
 	c.call, c.last, c.pendingRoundCount = callSupported, &blockPosition{output.blockNumber, output.timestamp}, 0
-	return core.FetchResult{}, nil
+	return driver.FetchResult{}, nil
 }
 
-func (f *Feed) parseChainID(response Response) (core.FetchResult, error) {
+func (f *Feed) parseChainID(response Response) (driver.FetchResult, error) {
 	format := f.getEthereumFormat()
 	document, _ := parseResponseJSON(response.Body) // ParseResponse reports invalid JSON.
 	failure := document.find("error")
@@ -210,7 +210,7 @@ func (f *Feed) parseChainID(response Response) (core.FetchResult, error) {
 	defer c.mutex.Unlock()
 	if chainID, err := formatHex.parse(document.findText("result")); isChecked && err == nil && chainID != format.chainID {
 		c.revokeConfirmation()
-		return core.FetchResult{Outcome: core.OutcomeRejected}, format.buildChainError(chainID)
+		return driver.FetchResult{Outcome: driver.OutcomeRejected}, format.buildChainError(chainID)
 	}
 	switch c.call {
 	case callFailed:
@@ -218,7 +218,7 @@ func (f *Feed) parseChainID(response Response) (core.FetchResult, error) {
 	case callRefused:
 		c.confirm(f.Source, isDenied)
 	}
-	return core.FetchResult{}, nil
+	return driver.FetchResult{}, nil
 }
 
 // confirm admits requests for blocks. The caller holds the mutex.
@@ -235,7 +235,7 @@ func isUnsupportedMethod(failure *node, status int) bool {
 	}
 	isDescribed := containsAny("method", "eth_chainid") && containsAny("allow", "support", "whitelist", "permit", "found", "exist") &&
 		containsAny("not ", "n't", "only", "unsupported", "disallowed", "whitelist")
-	isTransient := isTransientStatus(status) || code == "-32603" || classifyRPCError(failure) == core.OutcomeThrottled
+	isTransient := isTransientStatus(status) || code == "-32603" || classifyRPCError(failure) == driver.OutcomeThrottled
 	return code == "-32601" || code == "-32004" || isDescribed && !isTransient
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/buger/jsonparser"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -118,7 +118,7 @@ func (s *Source) readBlockTiming(root section, chainID uint64) time.Duration {
 }
 
 // describeTimestamp adds to result what the age of its block says about the node.
-func (f *ethereumFormat) describeTimestamp(result core.FetchResult, err error) (core.FetchResult, error) {
+func (f *ethereumFormat) describeTimestamp(result driver.FetchResult, err error) (driver.FetchResult, error) {
 	if result.IsDelayed = f.blockTag != "latest"; !result.IsDelayed {
 		result.BlockTime = f.blockTime
 	}
@@ -212,59 +212,59 @@ func (f *ethereumFormat) appendIdentity(buffer []byte) []byte {
 	return buffer
 }
 
-func (f *ethereumFormat) completeRequest(request *Request, feeds []*Feed, _ core.FetchRequest) {
+func (f *ethereumFormat) completeRequest(request *Request, feeds []*Feed, _ driver.FetchRequest) {
 	request.Method, request.Body = "POST", []byte(`{"jsonrpc":"2.0","id":1,"method":`+f.encodeCall(feeds)+`}`)
 }
 
-func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error) {
+func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader, driver.Outcome, error) {
 	document, err := parseResponseJSON(response.Body)
 	if err != nil {
-		return nil, core.OutcomeFailed, errors.New("response: " + err.Error())
+		return nil, driver.OutcomeFailed, errors.New("response: " + err.Error())
 	}
 	if failure := document.find("error"); !failure.isAbsent() {
 		outcome, text := classifyRPCError(failure), string(failure.appendJSON(nil, nil))
 		switch err = errors.New("node returned the error " + quote(feeds[0].Source.Redact(text))); {
-		case outcome == core.OutcomeThrottled:
+		case outcome == driver.OutcomeThrottled:
 		case containsAny(text, "size length"):
-			err = itemError{err, core.ItemErrorOversized}
+			err = itemError{err, driver.ItemErrorOversized}
 		case containsAny(text, "gas revert"):
-			err = itemError{err, core.ItemErrorReverted}
-		case f.joinCalls(feeds).hasIsolatedCalls() && f.lacksOverrides.Load() && outcome == core.OutcomeRejected: // A single feed needs no creation either.
-			err = itemError{err, core.ItemErrorInvalid}
+			err = itemError{err, driver.ItemErrorReverted}
+		case f.joinCalls(feeds).hasIsolatedCalls() && f.lacksOverrides.Load() && outcome == driver.OutcomeRejected: // A single feed needs no creation either.
+			err = itemError{err, driver.ItemErrorInvalid}
 		case f.joinCalls(feeds).hasIsolatedCalls() && containsAny(text, "override argument param"):
 			f.lacksOverrides.Store(true)
-			outcome = core.OutcomeFailed
+			outcome = driver.OutcomeFailed
 		}
 		return nil, outcome, err
 	}
 	value := document.find("result")
 	if value.isAbsent() {
-		return nil, core.OutcomeFailed, errors.New("response has no JSON-RPC result")
+		return nil, driver.OutcomeFailed, errors.New("response has no JSON-RPC result")
 	}
 	if f.query == queryBlock {
-		return func(int) (core.FetchResult, error) { return f.describeTimestamp(f.parseBlock(value)) }, core.OutcomeContent, nil
+		return func(int) (driver.FetchResult, error) { return f.describeTimestamp(f.parseBlock(value)) }, driver.OutcomeContent, nil
 	}
 	return f.parseCallOutput(value, feeds)
 }
 
 // classifyRPCError follows JSON-RPC 2.0, EIP-1474, QuickNode's limits (-32007, -32008 and -32012),
 // and providers that put an HTTP status in the code. Nodes have no common code for a revert.
-func classifyRPCError(failure *node) core.Outcome {
+func classifyRPCError(failure *node) driver.Outcome {
 	message := strings.ToLower(failure.findText("message") + " " + failure.findText("data"))
 	switch code := failure.findText("code"); {
 	case code == "3" || strings.Contains(message, "revert"):
-		return core.OutcomeRejected
+		return driver.OutcomeRejected
 	case slices.Contains([]string{"-32005", "-32007", "-32008", "-32012", "429"}, code) || strings.Contains(message, "rate limit"):
-		return core.OutcomeThrottled
+		return driver.OutcomeThrottled
 	case slices.Contains([]string{"-32600", "-32601", "-32602", "-32004", "401", "403"}, code):
-		return core.OutcomeRejected
+		return driver.OutcomeRejected
 	}
-	return core.OutcomeFailed
+	return driver.OutcomeFailed
 }
 
 // buildBlockResult returns a result whose content has the block number under numberKey, then the timestamp and members.
-func buildBlockResult(numberKey string, number, timestamp uint64, members string) core.FetchResult {
-	result := core.FetchResult{Version: number, Content: []byte(`{"` + numberKey + `":` + strconv.FormatUint(number, 10) +
+func buildBlockResult(numberKey string, number, timestamp uint64, members string) driver.FetchResult {
+	result := driver.FetchResult{Version: number, Content: []byte(`{"` + numberKey + `":` + strconv.FormatUint(number, 10) +
 		`,"timestamp":` + strconv.FormatUint(timestamp, 10) + members + `}`)}
 	if timestamp <= maxUnixMilliseconds/1000 {
 		// Zero is a time, and PublishedAt would take it for none.
@@ -274,11 +274,11 @@ func buildBlockResult(numberKey string, number, timestamp uint64, members string
 }
 
 // parseBlock keeps a fixed set of fields, so that every node implementation gives the same content.
-func (f *ethereumFormat) parseBlock(block *node) (core.FetchResult, error) {
+func (f *ethereumFormat) parseBlock(block *node) (driver.FetchResult, error) {
 	number, numberErr := formatHex.parse(block.findText("number"))
 	timestamp, timestampErr := formatHex.parse(block.findText("timestamp"))
 	if numberErr != nil || timestampErr != nil {
-		return core.FetchResult{}, errors.New("block has no valid number and timestamp")
+		return driver.FetchResult{}, errors.New("block has no valid number and timestamp")
 	}
 	members := ""
 	for index, key := range [...]string{"hash", "parentHash", "gasUsed", "gasLimit", "baseFeePerGas"} {
@@ -288,7 +288,7 @@ func (f *ethereumFormat) parseBlock(block *node) (core.FetchResult, error) {
 		}
 		data, ok := wire.DecodeHex(strings.Repeat("0", len(digits)%2) + digits)
 		if !ok || len(data) > wordBytes || isHash && len(data) != wordBytes {
-			return core.FetchResult{}, errors.New("block has no valid " + key)
+			return driver.FetchResult{}, errors.New("block has no valid " + key)
 		}
 		text := formatHexData(data)
 		if !isHash {
@@ -299,39 +299,39 @@ func (f *ethereumFormat) parseBlock(block *node) (core.FetchResult, error) {
 	return buildBlockResult("number", number, timestamp, members), f.chain.acceptBlock(number, timestamp)
 }
 
-var errBatchLacksGas error = itemError{errors.New("a call of the batch may have run out of gas"), core.ItemErrorReverted}
+var errBatchLacksGas error = itemError{errors.New("a call of the batch may have run out of gas"), driver.ItemErrorReverted}
 
-func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader, core.Outcome, error) {
+func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader, driver.Outcome, error) {
 	if value.text == "0x" && f.batch.contract != nil {
-		return nil, core.OutcomeRejected, errors.New("chain has no Multicall3 contract at " + formatHexData(f.batch.contract) + `: set multicall to its address or to "deployless"`)
+		return nil, driver.OutcomeRejected, errors.New("chain has no Multicall3 contract at " + formatHexData(f.batch.contract) + `: set multicall to its address or to "deployless"`)
 	}
 	encoded, isHex := wire.DecodeHex(value.text)
 	joined := f.joinCalls(feeds)
 	output, ok := joined.decodeOutput(encoded)
 	if output.lacksIsolator {
 		f.lacksOverrides.Store(true)
-		return nil, core.OutcomeFailed, errors.New("node ignores state overrides, so the next request is deployless")
+		return nil, driver.OutcomeFailed, errors.New("node ignores state overrides, so the next request is deployless")
 	} else if isHex && !ok && joined.hasIsolatedCalls() {
-		return nil, core.OutcomeFailed, errBatchLacksGas
+		return nil, driver.OutcomeFailed, errBatchLacksGas
 	}
 	if value.kind != jsonparser.String || !isHex || !ok {
-		return nil, core.OutcomeFailed, errors.New("eth_call result is malformed")
+		return nil, driver.OutcomeFailed, errors.New("eth_call result is malformed")
 	}
 	if output.chainID != f.chainID {
-		return nil, core.OutcomeRejected, f.buildChainError(output.chainID)
+		return nil, driver.OutcomeRejected, f.buildChainError(output.chainID)
 	}
 	outputs := splitOutput(output, feeds)
 	if mayLackGas(feeds, outputs) {
-		return nil, core.OutcomeFailed, errBatchLacksGas
+		return nil, driver.OutcomeFailed, errBatchLacksGas
 	}
-	return func(index int) (core.FetchResult, error) {
+	return func(index int) (driver.FetchResult, error) {
 		return f.describeTimestamp(feeds[index].getEthereumFormat().readOutput(outputs[index]))
-	}, core.OutcomeContent, nil
+	}, driver.OutcomeContent, nil
 }
 
 // readOutput needs an output with only the results of f's calls.
-func (f *ethereumFormat) readOutput(output batchOutput) (core.FetchResult, error) {
-	rejected := core.FetchResult{Outcome: core.OutcomeRejected}
+func (f *ethereumFormat) readOutput(output batchOutput) (driver.FetchResult, error) {
+	rejected := driver.FetchResult{Outcome: driver.OutcomeRejected}
 	if f.query == queryCalls {
 		results := make([]string, len(output.results))
 		for index, result := range output.results {
@@ -341,7 +341,7 @@ func (f *ethereumFormat) readOutput(output batchOutput) (core.FetchResult, error
 	}
 	for index, result := range output.results {
 		if !result.isSuccess {
-			return rejected, itemError{errors.New("call to " + formatHexData(f.batch.calls[index].to) + " reverted" + describeRevert(result.data)), core.ItemErrorReverted}
+			return rejected, itemError{errors.New("call to " + formatHexData(f.batch.calls[index].to) + " reverted" + describeRevert(result.data)), driver.ItemErrorReverted}
 		}
 	}
 	members := `,"result":"` + formatHexData(output.results[0].data) + `"`

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -27,7 +27,7 @@ func joinWords(words ...string) (text string) {
 var aggregateOutput = "0x" + joinWords("20", "5", "a0", "120", "1a0", "220", "2a0",
 	"1", "40", "20", "10", "1", "40", "20", "6b49d200", "1", "40", "20", "1", "1", "40", "20", "10000000000000001", "1", "40", "0")
 
-func parseRPCResult(feed *Feed, result string) (core.FetchResult, error) {
+func parseRPCResult(feed *Feed, result string) (driver.FetchResult, error) {
 	return feed.ParseResponse(Response{Status: 200, Body: []byte(`{"jsonrpc":"2.0","id":1,"result":` + result + `}`)})
 }
 
@@ -38,7 +38,7 @@ func TestEveryTruncationOfACallOutputFails(t *testing.T) {
 		t.Errorf("got %+v with content %s, error %v", result, result.Content, err)
 	}
 	for length := 4; length < len(aggregateOutput); length += 2 {
-		if result, _ := parseRPCResult(feed, `"`+aggregateOutput[:length]+`"`); result.Outcome != core.OutcomeFailed {
+		if result, _ := parseRPCResult(feed, `"`+aggregateOutput[:length]+`"`); result.Outcome != driver.OutcomeFailed {
 			t.Fatalf("got %+v for the first %d characters", result, length)
 		}
 	}

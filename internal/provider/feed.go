@@ -12,7 +12,7 @@ import (
 
 	"github.com/buger/jsonparser"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
@@ -30,7 +30,7 @@ const (
 type Feed struct {
 	Source *Source
 	// Descriptor is all that other peers learn about the feed. It has a hash of the URL and the body, and no header.
-	Descriptor *core.Descriptor
+	Descriptor *record.Descriptor
 
 	// parameters also has the source's secrets.
 	parameters map[string]string
@@ -120,10 +120,10 @@ func hashName(name string) string {
 }
 
 // BuildSubscribeOptions returns the options for core.Peer.Subscribe.
-func (f *Feed) BuildSubscribeOptions(restored []byte) core.SubscribeOptions {
-	options := core.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: f.Source.MaxRequestsPerMinute, CapKey: f.Source.GetCapKey()}
+func (f *Feed) BuildSubscribeOptions(restored []byte) driver.SubscribeOptions {
+	options := driver.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: f.Source.MaxRequestsPerMinute, CapKey: f.Source.GetCapKey()}
 	if f.Descriptor.IsBatched() {
-		options.ResolveItem = func(parameter string) *core.Descriptor {
+		options.ResolveItem = func(parameter string) *record.Descriptor {
 			if resolved := f.ResolveItem(parameter); resolved != nil {
 				return resolved.Descriptor
 			}
@@ -134,24 +134,24 @@ func (f *Feed) BuildSubscribeOptions(restored []byte) core.SubscribeOptions {
 }
 
 // BuildRequest returns the HTTP request for fetch. The zero fetch asks for the current version.
-func (f *Feed) BuildRequest(fetch core.FetchRequest) Request {
+func (f *Feed) BuildRequest(fetch driver.FetchRequest) Request {
 	return BuildBatchRequest([]*Feed{f}, fetch)
 }
 
 // ClassifyErrorStatus returns the outcome of a response whose HTTP status is not 2xx.
-func ClassifyErrorStatus(status int) core.Outcome {
+func ClassifyErrorStatus(status int) driver.Outcome {
 	switch {
 	case status == 429 || status == 418: // Binance answers 418 to clients that ignore 429.
-		return core.OutcomeThrottled
+		return driver.OutcomeThrottled
 	case status >= 400 && status < 500 && status != 408 && status != 425:
-		return core.OutcomeRejected
+		return driver.OutcomeRejected
 	}
-	return core.OutcomeFailed
+	return driver.OutcomeFailed
 }
 
 // ParseResponse classifies a complete response. The result is always valid for
 // core.Peer.HandleFetchResult; the error explains an unsuccessful Outcome.
-func (f *Feed) ParseResponse(response Response) (core.FetchResult, error) {
+func (f *Feed) ParseResponse(response Response) (driver.FetchResult, error) {
 	result, err := ParseBatchResponse([]*Feed{f}, response)
 	if format := f.getEthereumFormat(); format != nil && format.query == queryBlock && (err != nil || result.ItemErrors[0] != nil) {
 		format.chain.handleFailure()
@@ -164,7 +164,7 @@ func (f *Feed) ParseResponse(response Response) (core.FetchResult, error) {
 
 // VerifySignature checks a result with content that does not pass through a
 // core.Peer. It succeeds if the source has no public key and is no oracle. Only an oracle needs proofs.
-func (f *Feed) VerifySignature(result core.FetchResult, proofs *proof.Verifier) error {
+func (f *Feed) VerifySignature(result driver.FetchResult, proofs *proof.Verifier) error {
 	if d := f.Descriptor; d.Proof != nil {
 		_, err := proofs.Verify(d.Proof, d.Source, d.Name, result.Signature)
 		return err
@@ -186,25 +186,25 @@ type Stream struct {
 	feed    *Feed
 	headers []Header
 	// heartbeat is the last result, if it was a heartbeat.
-	heartbeat core.FetchResult
+	heartbeat driver.FetchResult
 }
 
 // NewStream returns the parser for a response with the given headers.
 func (f *Feed) NewStream(headers []Header) *Stream { return &Stream{feed: f, headers: headers} }
 
 // ParseLine is ParseResponse for one line that is not blank. A result without IsHeartbeat ends the request.
-func (s *Stream) ParseLine(line []byte) (core.FetchResult, error) {
+func (s *Stream) ParseLine(line []byte) (driver.FetchResult, error) {
 	result, err := s.feed.ParseResponse(Response{Status: 200, Headers: s.headers, Body: bytes.TrimSpace(line)})
-	result.IsHeartbeat = result.Outcome == core.OutcomeUnchanged
+	result.IsHeartbeat = result.Outcome == driver.OutcomeUnchanged
 	s.heartbeat = result
 	return result, err
 }
 
 // Finish returns the final result of a body that ended without an error after
 // heartbeats only: the long poll timed out, and its last heartbeat stands.
-func (s *Stream) Finish() (core.FetchResult, error) {
+func (s *Stream) Finish() (driver.FetchResult, error) {
 	if !s.heartbeat.IsHeartbeat {
-		return core.FetchResult{Outcome: core.OutcomeFailed}, errors.New("long poll ended with an empty body")
+		return driver.FetchResult{Outcome: driver.OutcomeFailed}, errors.New("long poll ended with an empty body")
 	}
 	s.heartbeat.IsHeartbeat = false
 	return s.heartbeat, nil

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 const (
@@ -48,7 +48,7 @@ func parseRetryAfter(headers []Header) time.Duration {
 }
 
 // readCacheHeaders sets the fields of result that Age, Cache-Control and Date give (RFC 9111).
-func readCacheHeaders(result *core.FetchResult, headers []Header) {
+func readCacheHeaders(result *driver.FetchResult, headers []Header) {
 	result.Age, result.HasAge = ParseAge(findHeader(headers, "Age"))
 	if date, ok := parseHTTPDate(findHeader(headers, "Date")); ok && date <= maxUnixMilliseconds {
 		result.Date = int64(date)

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // js/test/cache-headers.test.ts runs the same table.
@@ -27,7 +27,7 @@ func TestAgeBoundFollowsAgeOrElseCacheControl(t *testing.T) {
 		for name, value := range test.Headers {
 			headers = append(headers, Header{name, value})
 		}
-		var result core.FetchResult
+		var result driver.FetchResult
 		if readCacheHeaders(&result, headers); result.AgeBound.Milliseconds() != test.AgeBoundMs {
 			t.Errorf("%s: got AgeBound %v, expected %d ms", test.Name, result.AgeBound, test.AgeBoundMs)
 		}

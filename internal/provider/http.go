@@ -10,7 +10,7 @@ import (
 
 	"github.com/buger/jsonparser"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -203,7 +203,7 @@ func (f *httpFormat) appendIdentity(buffer []byte) []byte {
 	return buffer
 }
 
-func (f *httpFormat) completeRequest(request *Request, feeds []*Feed, fetch core.FetchRequest) {
+func (f *httpFormat) completeRequest(request *Request, feeds []*Feed, fetch driver.FetchRequest) {
 	request.Method = f.method
 	f.expandLists(request, feeds)
 	if request.IsStream = f.afterParameter != "" && fetch.HasKnownVersion; request.IsStream {
@@ -215,26 +215,26 @@ func (f *httpFormat) completeRequest(request *Request, feeds []*Feed, fetch core
 	}
 }
 
-func (f *httpFormat) parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error) {
+func (f *httpFormat) parseBody(response Response, feeds []*Feed) (itemReader, driver.Outcome, error) {
 	document, err := parseResponseJSON(response.Body)
 	if f.encoding == encodingText && len(f.content) == 0 && err != nil {
 		document, err = nil, nil
 	}
 	if err == errDeepJSON && feeds[0].Source.batch.limit > 0 { //nolint:errorlint // Nothing wraps it.
-		return nil, core.OutcomeFailed, itemError{errors.New("response: " + err.Error()), core.ItemErrorInvalid}
+		return nil, driver.OutcomeFailed, itemError{errors.New("response: " + err.Error()), driver.ItemErrorInvalid}
 	} else if err != nil {
-		return nil, core.OutcomeFailed, errors.New("response: " + err.Error())
+		return nil, driver.OutcomeFailed, errors.New("response: " + err.Error())
 	}
 	parameter := feeds[0].Source.batch.parameter
 	if text := f.findFailure(response, document, feeds[0].parameters); text != "" && !f.hasErrorPerItem(parameter) {
 		if err = describeFailure(feeds[0].Source, text); mayBlameAValue(text, feeds) {
-			err = itemError{err, core.ItemErrorUnknown}
+			err = itemError{err, driver.ItemErrorUnknown}
 		}
-		return nil, core.OutcomeFailed, err
+		return nil, driver.OutcomeFailed, err
 	}
-	return func(index int) (core.FetchResult, error) {
+	return func(index int) (driver.FetchResult, error) {
 		return f.parseItem(response, document, feeds[index])
-	}, core.OutcomeContent, nil
+	}, driver.OutcomeContent, nil
 }
 
 // mayBlameAValue reports whether the provider's error text may be about one of the values that feeds have named.
@@ -282,14 +282,14 @@ func describeFailure(source *Source, text string) error {
 }
 
 // parseItem returns one feed's result.
-func (f *httpFormat) parseItem(response Response, whole *node, feed *Feed) (result core.FetchResult, err error) {
+func (f *httpFormat) parseItem(response Response, whole *node, feed *Feed) (result driver.FetchResult, err error) {
 	parameters, value := feed.parameters, feed.parameters[feed.Source.batch.parameter]
 	document := whole
 	if f.batch.hasItems {
 		document = f.batch.selectItem(whole, f.batch.items, value)
 	}
 	if text := f.findFailure(response, document, parameters); text != "" {
-		return core.FetchResult{Outcome: core.OutcomeFailed}, describeFailure(feed.Source, text)
+		return driver.FetchResult{Outcome: driver.OutcomeFailed}, describeFailure(feed.Source, text)
 	}
 	if f.batch.hasItems && document == nil {
 		err = errors.New("response has no element for " + quote(value) + " at batch.items")
@@ -298,9 +298,9 @@ func (f *httpFormat) parseItem(response Response, whole *node, feed *Feed) (resu
 	}
 	if err != nil {
 		// The provider reports success, so the mapping does not fit it, and a retry does not help.
-		result.Outcome, err = core.OutcomeRejected, errors.New(err.Error()+describeMembers(whole))
+		result.Outcome, err = driver.OutcomeRejected, errors.New(err.Error()+describeMembers(whole))
 		if document.find(f.content.expand(parameters)...).isAbsent() {
-			err = itemError{err, core.ItemErrorUnknown}
+			err = itemError{err, driver.ItemErrorUnknown}
 		}
 	}
 	return result, err
@@ -328,7 +328,7 @@ func (f *field) find(response Response, document *node, parameters map[string]st
 	return nil
 }
 
-func (f *httpFormat) mapResponse(response Response, document *node, parameters map[string]string) (result core.FetchResult, err error) {
+func (f *httpFormat) mapResponse(response Response, document *node, parameters map[string]string) (result driver.FetchResult, err error) {
 	findValue := func(location *field) *node { return location.find(response, document, parameters) }
 	if f.version != nil {
 		version := findValue(f.version)
@@ -355,7 +355,7 @@ func (f *httpFormat) mapResponse(response Response, document *node, parameters m
 		}
 	}
 	if findValue(f.unchanged).findText() == "true" {
-		result.Outcome = core.OutcomeUnchanged
+		result.Outcome = driver.OutcomeUnchanged
 	} else if f.encoding == encodingText && len(f.content) == 0 {
 		result.Content = response.Body
 	} else {

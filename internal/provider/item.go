@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -51,7 +51,7 @@ func (f *Feed) ResolveItem(parameter string) *Feed {
 }
 
 // ResolveItems returns the feeds of fetch.Items, which ResolveItem has allowed.
-func (f *Feed) ResolveItems(fetch core.FetchRequest) []*Feed {
+func (f *Feed) ResolveItems(fetch driver.FetchRequest) []*Feed {
 	feeds := make([]*Feed, len(fetch.Items))
 	for index, requested := range fetch.Items {
 		feeds[index] = f.ResolveItem(requested.Parameter)
@@ -59,16 +59,16 @@ func (f *Feed) ResolveItems(fetch core.FetchRequest) []*Feed {
 	return feeds
 }
 
-// DescribeItemError returns the error that a watcher shows for code, or nil for core.ItemErrorNone.
-func DescribeItemError(code core.ItemError) error {
-	if code == core.ItemErrorNone {
+// DescribeItemError returns the error that a watcher shows for code, or nil for driver.ItemErrorNone.
+func DescribeItemError(code driver.ItemError) error {
+	if code == driver.ItemErrorNone {
 		return nil
 	}
-	return errors.New(code.String() + ": " + map[core.ItemError]string{
-		core.ItemErrorUnknown:   "the provider has no value for the feed's parameter",
-		core.ItemErrorReverted:  "the call reverted or ran out of gas",
-		core.ItemErrorOversized: "the content exceeds a size limit",
-		core.ItemErrorInvalid:   "the provider's value for the feed is invalid",
+	return errors.New(code.String() + ": " + map[driver.ItemError]string{
+		driver.ItemErrorUnknown:   "the provider has no value for the feed's parameter",
+		driver.ItemErrorReverted:  "the call reverted or ran out of gas",
+		driver.ItemErrorOversized: "the content exceeds a size limit",
+		driver.ItemErrorInvalid:   "the provider's value for the feed is invalid",
 	}[code])
 }
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 const (
@@ -47,7 +47,7 @@ func TestAPeerRebuildsAnotherPeersFeedFromItsParameter(t *testing.T) {
 		own, other := pair[0], pair[1]
 		resolved := own.ResolveItem(other.Descriptor.GetParameter())
 		if resolved == nil || !other.Descriptor.IsBatched() || !batch.IsSameSource(own.Descriptor, other.Descriptor) || !reflect.DeepEqual(resolved.Descriptor, other.Descriptor) ||
-			!reflect.DeepEqual(resolved.BuildRequest(core.FetchRequest{}), other.BuildRequest(core.FetchRequest{})) {
+			!reflect.DeepEqual(resolved.BuildRequest(driver.FetchRequest{}), other.BuildRequest(driver.FetchRequest{})) {
 			t.Errorf("%s: got %+v, expected %+v", name, resolved, other.Descriptor)
 		}
 	}

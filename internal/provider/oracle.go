@@ -9,7 +9,7 @@ import (
 
 	"github.com/buger/jsonparser"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
@@ -130,7 +130,7 @@ func (f *oracleFormat) readBatch(root section, s *Source) {
 	s.batch.setAllowedValues(names)
 }
 
-func (f *oracleFormat) completeRequest(request *Request, feeds []*Feed, _ core.FetchRequest) {
+func (f *oracleFormat) completeRequest(request *Request, feeds []*Feed, _ driver.FetchRequest) {
 	var names []string
 	for _, feed := range feeds {
 		names = append(names, feed.Descriptor.Name)
@@ -148,21 +148,21 @@ func (f *oracleFormat) completeRequest(request *Request, feeds []*Feed, _ core.F
 	}
 }
 
-func (f *oracleFormat) parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error) {
+func (f *oracleFormat) parseBody(response Response, feeds []*Feed) (itemReader, driver.Outcome, error) {
 	items, outcome, err := f.cutResponse(response.Body)
-	return func(index int) (core.FetchResult, error) { return f.parseItem(items, feeds[index].Descriptor.Name) }, outcome, err
+	return func(index int) (driver.FetchResult, error) { return f.parseItem(items, feeds[index].Descriptor.Name) }, outcome, err
 }
 
 // cutResponse returns the proof of each feed in a response to a request for any number of feeds. outcome classifies an error.
-func (f *oracleFormat) cutResponse(body []byte) (items []proof.Item, outcome core.Outcome, err error) {
+func (f *oracleFormat) cutResponse(body []byte) (items []proof.Item, outcome driver.Outcome, err error) {
 	document, err := parseJSON(body)
 	if err != nil {
-		return nil, core.OutcomeFailed, errors.New("response: " + err.Error())
+		return nil, driver.OutcomeFailed, errors.New("response: " + err.Error())
 	}
 	member := f.scheme.ResponseMember
 	data := document.find(member, "data")
 	if data.isAbsent() {
-		return nil, core.OutcomeRejected, errors.New("response has no value at " + member + ".data" + describeMembers(document))
+		return nil, driver.OutcomeRejected, errors.New("response has no value at " + member + ".data" + describeMembers(document))
 	}
 	updates, decode := []*node{data}, decodeBase64
 	if data.kind == jsonparser.Array {
@@ -175,25 +175,25 @@ func (f *oracleFormat) cutResponse(body []byte) (items []proof.Item, outcome cor
 		update, ok := decode(element.text)
 		cut, err := f.scheme.Cut(update)
 		if !ok || err != nil {
-			return nil, core.OutcomeRejected, errors.New("value at " + member + ".data is not an update in the scheme " + f.scheme.Name)
+			return nil, driver.OutcomeRejected, errors.New("value at " + member + ".data is not an update in the scheme " + f.scheme.Name)
 		}
 		items = append(items, cut...)
 	}
-	return items, core.OutcomeContent, nil
+	return items, driver.OutcomeContent, nil
 }
 
 // parseItem returns the result for the feed name, which core.Peer or Feed.VerifySignature has yet to verify.
-func (f *oracleFormat) parseItem(items []proof.Item, name string) (core.FetchResult, error) {
+func (f *oracleFormat) parseItem(items []proof.Item, name string) (driver.FetchResult, error) {
 	for _, item := range items {
 		if item.Name == name {
 			statement, err := f.scheme.Parse(item.Proof, name)
 			if err != nil {
-				return core.FetchResult{Outcome: core.OutcomeFailed}, err
+				return driver.FetchResult{Outcome: driver.OutcomeFailed}, err
 			}
-			return core.FetchResult{
+			return driver.FetchResult{
 				Version: statement.Version, PublishedAt: statement.SignedAt, AsOf: statement.SignedAt, Content: statement.Content, Signature: item.Proof,
 			}, nil
 		}
 	}
-	return core.FetchResult{Outcome: core.OutcomeRejected}, itemError{errors.New("response has no proof for the feed " + name), core.ItemErrorUnknown}
+	return driver.FetchResult{Outcome: driver.OutcomeRejected}, itemError{errors.New("response has no proof for the feed " + name), driver.ItemErrorUnknown}
 }

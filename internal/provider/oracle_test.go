@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
 )
 
@@ -27,7 +27,7 @@ func TestOracleRequestKeepsTheSourcesPathAndQuery(t *testing.T) {
 			t.Fatal(err)
 		}
 		feed, err := source.NewFeed(map[string]string{"id": "0x" + strings.ToUpper(id)})
-		if err != nil || feed.Descriptor.Name != id || feed.BuildRequest(core.FetchRequest{}).URL != expected {
+		if err != nil || feed.Descriptor.Name != id || feed.BuildRequest(driver.FetchRequest{}).URL != expected {
 			t.Errorf("%s: got error %v, or another URL than %s", url, err, expected)
 		}
 	}
@@ -62,7 +62,7 @@ func TestBatchedResponseFailsOnlyTheFeedThatItLacks(t *testing.T) {
 	for id := 1; id <= 4; id++ {
 		feed, _ := source.NewFeed(map[string]string{"id": fmt.Sprintf("%064x", id)})
 		result, err := feed.ParseResponse(Response{Status: 200, Body: body})
-		if isPresent := id < 4; isPresent != strings.HasPrefix(string(result.Content), fmt.Sprintf(`{"price":"%d00000000"`, id)) || isPresent == (result.Outcome == core.OutcomeRejected) {
+		if isPresent := id < 4; isPresent != strings.HasPrefix(string(result.Content), fmt.Sprintf(`{"price":"%d00000000"`, id)) || isPresent == (result.Outcome == driver.OutcomeRejected) {
 			t.Errorf("feed %d: got outcome %d with %s and error %v", id, result.Outcome, result.Content, err)
 		}
 	}

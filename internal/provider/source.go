@@ -11,7 +11,7 @@ import (
 
 	"github.com/buger/jsonparser"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
@@ -29,8 +29,8 @@ type Source struct {
 	IsPrivate bool
 	// MaxRequestsPerMinute may be a fraction. Zero means no cap; a declared zero is the smallest positive number.
 	MaxRequestsPerMinute float64
-	Contract             core.Contract
-	// Endpoint is the core.Descriptor.Endpoint of every unbatched feed of the source.
+	Contract             record.Contract
+	// Endpoint is the record.Descriptor.Endpoint of every unbatched feed of the source.
 	Endpoint [record.EndpointBytes]byte
 	// ParameterNames lists the placeholders of the source's templates, sorted.
 	ParameterNames []string
@@ -65,9 +65,9 @@ type format interface {
 	// appendIdentity appends everything that decides the result, besides the URL and the feed's name.
 	appendIdentity(buffer []byte) []byte
 	// completeRequest sets everything but the URL and the headers of the source.
-	completeRequest(request *Request, feeds []*Feed, fetch core.FetchRequest)
+	completeRequest(request *Request, feeds []*Feed, fetch driver.FetchRequest)
 	// parseBody parses a successful response. The outcome classifies an error of the request as a whole.
-	parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error)
+	parseBody(response Response, feeds []*Feed) (itemReader, driver.Outcome, error)
 	// readBatch reads the key "batch".
 	readBatch(root section, s *Source)
 	// describeItem returns an item with no limit for a feed that the declaration does not allow in a batch.
@@ -142,8 +142,8 @@ func ParseSource(document []byte) (*Source, error) {
 	return source, nil
 }
 
-func (s *Source) buildDescriptor(name string) *core.Descriptor {
-	return &core.Descriptor{Source: s.Key, Name: name, Provider: s.provider, PublicKey: s.publicKey, Proof: s.policy, Contract: s.Contract, Endpoint: s.Endpoint}
+func (s *Source) buildDescriptor(name string) *record.Descriptor {
+	return &record.Descriptor{Source: s.Key, Name: name, Provider: s.provider, PublicKey: s.publicKey, Proof: s.policy, Contract: s.Contract, Endpoint: s.Endpoint}
 }
 
 // addTemplate parses text and records its placeholders as parameters of s.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -72,7 +73,7 @@ func TestParametersStayText(t *testing.T) {
 		Method: "POST", URL: "https://api.test/" + escaped + "?q=" + escaped, Headers: []Header{{"Content-Type", "application/json"}},
 		Body: []byte(`{"query":"{ price }","id":["a/../b?c=d&e#\"\\{x}é"],"n":12345678901234567890}`),
 	}
-	if got := feed.BuildRequest(core.FetchRequest{}); !reflect.DeepEqual(got, expected) || feed.Descriptor.Name != "id="+escaped {
+	if got := feed.BuildRequest(driver.FetchRequest{}); !reflect.DeepEqual(got, expected) || feed.Descriptor.Name != "id="+escaped {
 		t.Errorf("got %+v with body %s and name %s", got, got.Body, feed.Descriptor.Name)
 	}
 	for expected, parameters := range map[string]map[string]string{

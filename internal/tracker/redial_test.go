@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
 )
 
@@ -36,11 +36,11 @@ func TestClientReturnsToARestartedTracker(t *testing.T) {
 func TestOfferThatGrowsBeyondTheLimitDoesNotDisconnectItsRecipient(t *testing.T) {
 	_, url := startServer(t, DefaultServerOptions())
 	member := connectClient(t, "a", 1, url).join(1)
-	announce := string(wire.NewCodec("a", 2).EncodeAnnounce([]core.Signal{{OfferID: 1, Payload: []byte("abc")}}))
+	announce := string(wire.NewCodec("a", 2).EncodeAnnounce([]driver.Signal{{OfferID: 1, Payload: []byte("abc")}}))
 	socket := dialSocket(t, url)
 	exchangeMessage(t, socket, strings.Replace(announce, "YWJj", strings.Repeat("<", 12_000), 1))
 	exchangeMessage(t, socket, announce)
-	member.expectEvent(wire.Message{Kind: wire.KindOffer, Signal: core.Signal{Peer: 2, OfferID: 1, Payload: []byte("abc")}})
+	member.expectEvent(wire.Message{Kind: wire.KindOffer, Signal: driver.Signal{Peer: 2, OfferID: 1, Payload: []byte("abc")}})
 }
 
 // operator-13.

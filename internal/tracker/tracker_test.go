@@ -15,6 +15,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
 )
 
@@ -74,7 +75,7 @@ func (c testClient) expectEvent(expected any) {
 	}
 }
 
-func (c testClient) join(expectedCount int, offers ...core.Signal) testClient {
+func (c testClient) join(expectedCount int, offers ...driver.Signal) testClient {
 	c.t.Helper()
 	c.expectEvent("open")
 	c.Announce(offers)
@@ -87,7 +88,7 @@ func TestOffersReachDistinctPeersAndAnswersReturn(t *testing.T) {
 	waiting := []testClient{connectClient(t, "a", 1, url).join(1), connectClient(t, "a", 2, url).join(2)}
 	connectClient(t, "other", 9, url).join(1)
 	newcomer := connectClient(t, "a", 3, url).join(3,
-		core.Signal{OfferID: 10, Payload: []byte{10}}, core.Signal{OfferID: 11, Payload: []byte{11}}, core.Signal{OfferID: 12, Payload: []byte{12}})
+		driver.Signal{OfferID: 10, Payload: []byte{10}}, driver.Signal{OfferID: 11, Payload: []byte{11}}, driver.Signal{OfferID: 12, Payload: []byte{12}})
 	var offerIDSum uint64
 	for index, client := range waiting {
 		offer := client.receiveEvent().(wire.Message)
@@ -95,9 +96,9 @@ func TestOffersReachDistinctPeersAndAnswersReturn(t *testing.T) {
 			t.Fatalf("got %+v", offer)
 		}
 		offerIDSum += offer.Signal.OfferID
-		client.Answer(core.Signal{Peer: 3, OfferID: offer.Signal.OfferID, Payload: []byte("answer")})
+		client.Answer(driver.Signal{Peer: 3, OfferID: offer.Signal.OfferID, Payload: []byte("answer")})
 		client.Close() // The queued answer is still sent.
-		newcomer.expectEvent(wire.Message{Kind: wire.KindAnswer, Signal: core.Signal{Peer: core.PeerID(index + 1), OfferID: offer.Signal.OfferID, Payload: []byte("answer")}})
+		newcomer.expectEvent(wire.Message{Kind: wire.KindAnswer, Signal: driver.Signal{Peer: core.PeerID(index + 1), OfferID: offer.Signal.OfferID, Payload: []byte("answer")}})
 	}
 	if offerIDSum != 21 {
 		t.Errorf("the sum of the delivered offer ids is %d, expected 10 + 11", offerIDSum)
@@ -218,7 +219,7 @@ func BenchmarkAnnounce(b *testing.B) {
 	if url == "" {
 		_, url = startServer(b, ServerOptions{MaxConnectionCount: *benchmarkConnectionCount, MessagesPerSecond: 1e6, PingInterval: time.Minute})
 	}
-	offers := make([]core.Signal, 5)
+	offers := make([]driver.Signal, 5)
 	for index := range offers {
 		offers[index].Payload = make([]byte, 200)
 	}

@@ -11,7 +11,7 @@ import (
 
 	pion "github.com/pion/webrtc/v4"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/sdp"
 )
 
@@ -155,9 +155,9 @@ func setRemoteDescription(connection *pion.PeerConnection, kind pion.SDPType, de
 	return connection.SetRemoteDescription(pion.SessionDescription{Type: kind, SDP: text})
 }
 
-// readPackets returns when the link ends. A message over core.MaxPacketBytes ends it.
+// readPackets returns when the link ends. A message over driver.MaxPacketBytes ends it.
 func (l *Link) readPackets() error {
-	stream, buffer := l.channel.Load().stream, make([]byte, core.MaxPacketBytes)
+	stream, buffer := l.channel.Load().stream, make([]byte, driver.MaxPacketBytes)
 	for {
 		size, err := stream.Read(buffer)
 		if err != nil {

@@ -12,7 +12,7 @@ import (
 
 	pion "github.com/pion/webrtc/v4"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/sdp"
 )
 
@@ -98,7 +98,7 @@ func connect(t testing.TB, offering, answering *Network) (first, second *endpoin
 
 func TestLinkCarriesPacketsAndFlushesOnClose(t *testing.T) {
 	first, second := connect(t, startNetwork(t, tuneSCTP, nil), startNetwork(t, tuneSCTP, nil))
-	largest := bytes.Repeat([]byte{7}, core.MaxPacketBytes)
+	largest := bytes.Repeat([]byte{7}, driver.MaxPacketBytes)
 	first.Send(largest)
 	if packet := receive(t, second.packets, "the largest packet"); !bytes.Equal(packet, largest) {
 		t.Errorf("got %d bytes, expected the %d sent", len(packet), len(largest))
@@ -165,7 +165,7 @@ func TestInvalidInputFromThePeerClosesTheLink(t *testing.T) {
 		receive(t, offering.isClosed, "a link with a malformed answer to close")
 	}
 	first, second := connect(t, network, network)
-	first.Send(make([]byte, core.MaxPacketBytes+1))
+	first.Send(make([]byte, driver.MaxPacketBytes+1))
 	receive(t, second.isClosed, "a link with an oversized message to close")
 }
 

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func toTime(seconds float64) time.Duration {
@@ -25,7 +25,7 @@ func newEvent(seconds float64, kind Kind, tab int, version uint64) Event {
 	return Event{Time: toTime(seconds), Kind: kind, Tab: tab, Version: version, Hash: computeHash(version), HTTPStatus: 200, Class: "default"}
 }
 
-func newStatus(seconds float64, tab int, status core.Status) Event {
+func newStatus(seconds float64, tab int, status driver.Status) Event {
 	return Event{Time: toTime(seconds), Kind: KindStatus, Tab: tab, Status: status}
 }
 
@@ -81,7 +81,7 @@ func TestViolations(t *testing.T) {
 	failedProbe := newEvent(33, KindRetrieve, 1, 1)
 	reload := editEvent(newEvent(4, KindOpen, 2, 0), func(e *Event) { e.IsReload, e.PreviousTab = true, 1 })
 	staleDisplay := func(seconds float64, tab int) Event {
-		return editEvent(newEvent(seconds, KindDisplay, tab, 1), func(e *Event) { e.Status = core.StatusUnconfirmed })
+		return editEvent(newEvent(seconds, KindDisplay, tab, 1), func(e *Event) { e.Status = driver.StatusUnconfirmed })
 	}
 	for name, test := range map[string]struct {
 		events   []Event
@@ -104,12 +104,12 @@ func TestViolations(t *testing.T) {
 		"regression after reload": {
 			[]Event{publish, newEvent(3, KindDisplay, 1, 2), newEvent(4, KindClose, 1, 0), reload, staleDisplay(5, 2)}, Violations{VersionRegression: 1},
 		},
-		"marked at the bound":         {[]Event{publish, newStatus(7, 1, core.StatusExpired)}, Violations{}},
-		"marked after the bound":      {[]Event{publish, newStatus(7.001, 1, core.StatusExpired)}, Violations{UnmarkedStale: 1}},
+		"marked at the bound":         {[]Event{publish, newStatus(7, 1, driver.StatusExpired)}, Violations{}},
+		"marked after the bound":      {[]Event{publish, newStatus(7.001, 1, driver.StatusExpired)}, Violations{UnmarkedStale: 1}},
 		"never marked":                {[]Event{publish}, Violations{UnmarkedStale: 1}},
-		"live again":                  {[]Event{publish, newStatus(6, 1, core.StatusExpired), newStatus(9, 1, core.StatusLive), newStatus(9, 1, core.StatusExpired)}, Violations{UnmarkedStale: 1}},
-		"marked on resume":            {[]Event{publish, newEvent(3, KindPause, 1, 0), newEvent(20, KindResume, 1, 0), newStatus(20, 1, core.StatusExpired)}, Violations{}},
-		"marked after resume":         {[]Event{publish, newEvent(3, KindPause, 1, 0), newEvent(20, KindResume, 1, 0), newStatus(20.001, 1, core.StatusExpired)}, Violations{UnmarkedStale: 1}},
+		"live again":                  {[]Event{publish, newStatus(6, 1, driver.StatusExpired), newStatus(9, 1, driver.StatusLive), newStatus(9, 1, driver.StatusExpired)}, Violations{UnmarkedStale: 1}},
+		"marked on resume":            {[]Event{publish, newEvent(3, KindPause, 1, 0), newEvent(20, KindResume, 1, 0), newStatus(20, 1, driver.StatusExpired)}, Violations{}},
+		"marked after resume":         {[]Event{publish, newEvent(3, KindPause, 1, 0), newEvent(20, KindResume, 1, 0), newStatus(20.001, 1, driver.StatusExpired)}, Violations{UnmarkedStale: 1}},
 		"two distinct holders":        {[]Event{saved[0], saved[1], saved[1], saved[3]}, Violations{FalseSaved: 1}},
 		"probe in time":               {afterSave(retrieveOK(13)), Violations{}},
 		"slow probe":                  {afterSave(retrieveOK(13.001)), Violations{SavedUnretrievable: 1}},
@@ -315,9 +315,9 @@ func TestOnlySavesOfMeasuredVersionsCountAfterTheEnd(t *testing.T) {
 func TestDisplayKeys(t *testing.T) {
 	report, _ := runEvents(41,
 		newEvent(2, KindPublish, 0, 2), newEvent(2.5, KindDisplay, 1, 2), // 500 ms
-		newEvent(4, KindPublish, 0, 3), newEvent(8, KindPublish, 0, 4), newStatus(9, 1, core.StatusExpired),
-		newEvent(10, KindDisplay, 1, 4),                                        // 6000 ms and skipped; 2000 ms
-		newEvent(30, KindPublish, 0, 5), newStatus(35, 1, core.StatusIsolated), // never displayed: 11000 ms
+		newEvent(4, KindPublish, 0, 3), newEvent(8, KindPublish, 0, 4), newStatus(9, 1, driver.StatusExpired),
+		newEvent(10, KindDisplay, 1, 4),                                          // 6000 ms and skipped; 2000 ms
+		newEvent(30, KindPublish, 0, 5), newStatus(35, 1, driver.StatusIsolated), // never displayed: 11000 ms
 		newEvent(40, KindPublish, 0, 6), // an update, but not yet a pair
 		editEvent(newEvent(0, KindOpen, 2, 0), func(e *Event) { e.NAT = "blocked" }), newEvent(0, KindSubscribe, 2, 0),
 	)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // Time limits of a retrieval probe.
@@ -100,7 +100,7 @@ func (d *durability) observeReload(now int64, event *Event) {
 	switch {
 	case event.Kind == KindOpen && event.IsReload && d.lives[event.Tab] == nil && event.PreviousTab != event.Tab:
 		d.getLife(event.PreviousTab).successor = d.getLife(event.Tab)
-	case (event.Kind == KindDisplay || event.Kind == KindStatus) && event.Status == core.StatusLive:
+	case (event.Kind == KindDisplay || event.Kind == KindStatus) && event.Status == driver.StatusLive:
 		l := d.getLife(event.Tab)
 		l.connectedAt = min(l.connectedAt, now)
 	}

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // Kind identifies an event.
@@ -46,12 +46,12 @@ const (
 	KindMeasureStart
 	// KindMeasureEnd ends the run. Without it, the last event does.
 	KindMeasureEnd
-	// KindHeld is core.EventHeld: Tab, Feed, Version.
+	// KindHeld is driver.EventHeld: Tab, Feed, Version.
 	KindHeld
 	// KindProbe is the start of a probe: Tab, Feed, Version.
 	KindProbe
 
-	// KindFetched is core.EventFetched: Tab, Feed, Version.
+	// KindFetched is driver.EventFetched: Tab, Feed, Version.
 	KindFetched
 	// KindPartition is the start or the end of a partition.
 	KindPartition
@@ -80,8 +80,8 @@ type Event struct {
 	// Time is on the observer's clock. It is truncated to microseconds.
 	Time time.Duration
 	Kind Kind
-	// Status is stale unless it is core.StatusLive.
-	Status   core.Status
+	// Status is stale unless it is driver.StatusLive.
+	Status   driver.Status
 	IsOK     bool
 	IsReload bool
 	// ReportsHeld means that the tab has a KindHeld event for every version that it stores.
@@ -130,16 +130,16 @@ const (
 	never          = int64(1) << 62
 )
 
-// statusCount is the number of core.Status values, plus statusUnknown and statusLoading.
+// statusCount is the number of driver.Status values, plus statusUnknown and statusLoading.
 const (
 	// statusUnknown is stale with no reason given, as in a trace of another tool.
-	statusUnknown = core.StatusProviderRejected + 1
+	statusUnknown = driver.StatusProviderRejected + 1
 	// statusLoading is any status of a feed that has no value yet.
 	statusLoading = statusUnknown + 1
 	statusCount   = int(statusLoading) + 1
 )
 
-func getStatusName(status core.Status) string {
+func getStatusName(status driver.Status) string {
 	switch status {
 	case statusUnknown:
 		return "unknown"

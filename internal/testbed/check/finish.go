@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -183,10 +183,10 @@ func (t *displayTotals) summarize() Display {
 	for _, duration := range t.watchedTime {
 		watchedTime += duration
 	}
-	display.StaleTimeFraction = divide(watchedTime-t.watchedTime[core.StatusLive], watchedTime, 0)
+	display.StaleTimeFraction = divide(watchedTime-t.watchedTime[driver.StatusLive], watchedTime, 0)
 	for status, duration := range t.watchedTime {
-		if duration > 0 && core.Status(status) != core.StatusLive {
-			display.StaleTimeByStatus[getStatusName(core.Status(status))] = divide(duration, watchedTime, 0)
+		if duration > 0 && driver.Status(status) != driver.StatusLive {
+			display.StaleTimeByStatus[getStatusName(driver.Status(status))] = divide(duration, watchedTime, 0)
 		}
 	}
 	return display

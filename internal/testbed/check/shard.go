@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/prefetch"
 )
 
@@ -49,7 +49,7 @@ type watch struct {
 	// newerIndex is the first of the feed's versions that is newer than the one on display.
 	newerIndex int32
 	// status is statusLoading until the first display.
-	status core.Status
+	status driver.Status
 
 	isSubscribed, isInitial, isAwaitingValue, isAwaitingLive, hasStaleViolation bool
 }
@@ -207,7 +207,7 @@ func (s *Shard) setStatus(tab *Tab, w *watch, now int64, event *Event) {
 		s.addWatchedTime(tab, w, now, event.Feed)
 	}
 	w.status, w.shownSince = event.Status, now
-	if w.status != core.StatusLive {
+	if w.status != driver.StatusLive {
 		return
 	}
 	tab.isConnected = true
@@ -221,7 +221,7 @@ func (s *Shard) setStatus(tab *Tab, w *watch, now int64, event *Event) {
 // checkFreshness reports an unmarked_stale violation between w.shownSince and now, once per
 // displayed version. An empty interval counts only if the tab has just declared the value live.
 func (s *Shard) checkFreshness(tab *Tab, w *watch, now int64, feed int, isDeclared bool) {
-	if w.status != core.StatusLive || w.hasStaleViolation || tab.isPaused || tab.isMisbehaving || (now == w.shownSince && !isDeclared) {
+	if w.status != driver.StatusLive || w.hasStaleViolation || tab.isPaused || tab.isMisbehaving || (now == w.shownSince && !isDeclared) {
 		return
 	}
 	versions := s.observer.getFeed(feed).versions

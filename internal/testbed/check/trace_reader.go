@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // Limits of a trace.
@@ -268,8 +268,8 @@ func (n *traceNames) parseEvent(text []byte) (Event, error) {
 	return event, nil
 }
 
-func parseReason(reason string) core.Status {
-	for status := core.StatusLive + 1; status < statusUnknown; status++ {
+func parseReason(reason string) driver.Status {
+	for status := driver.StatusLive + 1; status < statusUnknown; status++ {
 		if status.String() == reason {
 			return status
 		}

@@ -7,7 +7,7 @@ import (
 	"io"
 	"strconv"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // TraceWriter writes events as JSON Lines. It appends the keys itself because
@@ -48,8 +48,8 @@ func (w *TraceWriter) Write(event *Event) {
 		w.line = strconv.AppendUint(w.line, event.Version, 10)
 	}
 	if required&keyStale != 0 {
-		w.addBoolean("stale", event.Status != core.StatusLive)
-		if event.Status != core.StatusLive {
+		w.addBoolean("stale", event.Status != driver.StatusLive)
+		if event.Status != driver.StatusLive {
 			w.addName("reason", getStatusName(event.Status))
 		}
 	}

@@ -3,7 +3,7 @@ package check
 import (
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // burstSecondCount is the length of the interval of upload_burst_kbps, and the
@@ -82,7 +82,7 @@ func (s *Shard) AddQueueDelay(tab *Tab, now, delay time.Duration) {
 
 // AddMessages adds a peer's counters by message type, times sign. The driver calls
 // it with -1 when the measurement starts, and with 1 when the tab or the run ends.
-func (s *Shard) AddMessages(stats *core.Stats, sign int64) {
+func (s *Shard) AddMessages(stats *driver.Stats, sign int64) {
 	for index, bytes := range stats.SentBytesByMessage {
 		totals := getElement(&s.totals.messages, index)
 		totals.bytes += sign * int64(bytes)

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func newTransferObserver() *Observer {
@@ -40,9 +40,9 @@ func TestPartialsAndClosePreviewGiveTheReportOfOneProcess(t *testing.T) {
 			shard.Observe(tabs[side][id], &Event{Kind: KindSubscribe, Tab: id, Feed: id % 3})
 		}
 		for now := time.Duration(0); now < end; now += 37 * time.Millisecond {
-			id, stats := random.IntN(8), core.Stats{}
+			id, stats := random.IntN(8), driver.Stats{}
 			shard.Observe(tabs[side][id], &Event{
-				Kind: KindDisplay, Time: now, Tab: id, Feed: random.IntN(3), Version: uint64(now/(2*time.Second)) + uint64(random.IntN(2)), Status: core.Status(random.IntN(3)),
+				Kind: KindDisplay, Time: now, Tab: id, Feed: random.IntN(3), Version: uint64(now/(2*time.Second)) + uint64(random.IntN(2)), Status: driver.Status(random.IntN(3)),
 			})
 			shard.AddTraffic(tabs[side][id], now, Traffic{random.Int64N(9000), 10, time.Second, random.IntN(60), 1, 2, id%2 == 0})
 			shard.AddQueueDelay(tabs[side][id], now, time.Duration(random.IntN(3))*time.Second)

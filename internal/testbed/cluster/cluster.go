@@ -17,7 +17,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
@@ -30,7 +30,7 @@ const MaxTabsPerHost = 1000
 // Options configures one host of a run.
 type Options struct {
 	Workload *workload.Workload
-	Config   core.Config
+	Config   driver.Config
 	// TabCommand is the program and the arguments of a process that calls RunTab.
 	TabCommand []string
 	// Hosts has the address of each host. Host 0 also runs the provider and the

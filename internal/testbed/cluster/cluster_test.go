@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
@@ -60,7 +60,7 @@ func buildOptions(t *testing.T, text string) Options {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Options{Workload: buildWorkload(t, text), Config: core.DefaultConfig(), TabCommand: []string{executable, tabArgument}, Hosts: []netip.Addr{loopback}}
+	return Options{Workload: buildWorkload(t, text), Config: driver.DefaultConfig(), TabCommand: []string{executable, tabArgument}, Hosts: []netip.Addr{loopback}}
 }
 
 func assertSafety(t *testing.T, report *check.Report) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
@@ -16,7 +17,7 @@ import (
 // tabConfig describes one tab. The tab draws everything else from Scenario.
 type tabConfig struct {
 	Scenario                *scenario.Scenario
-	Config                  core.Config
+	Config                  driver.Config
 	Slot, Generation        int
 	Feeds                   []int
 	EpochMilliseconds       int64
@@ -63,7 +64,7 @@ type sample struct {
 	Traffic     check.Traffic
 	// QueueDelays has the time for which each packet waited for the uplink.
 	QueueDelays []time.Duration
-	Stats       core.Stats
+	Stats       driver.Stats
 	// TimerDelay is how late the timer of this sample ran.
 	TimerDelay time.Duration
 }

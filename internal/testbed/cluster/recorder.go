@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
@@ -107,7 +107,7 @@ func (r *recorder) convertEvent(event check.Event) observation {
 }
 
 // addSample records a sample of a tab whose previous sample had previousStats.
-func (r *recorder) addSample(tab, classIndex int, previousStats core.Stats, next *sample) {
+func (r *recorder) addSample(tab, classIndex int, previousStats driver.Stats, next *sample) {
 	if r.observer == nil || next.From < r.workload.MeasureStart {
 		return
 	}

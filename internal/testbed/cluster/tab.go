@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
@@ -50,8 +51,8 @@ type tab struct {
 	faults      faultState
 }
 
-func buildPeerOptions(config core.Config, drawn workload.Tab) core.Options {
-	return core.Options{Config: config, Namespace: workload.Namespace, Seed: drawn.Seed, IsMobile: drawn.Class.IsMobile}
+func buildPeerOptions(config driver.Config, drawn workload.Tab) driver.Options {
+	return driver.Options{Config: config, Namespace: workload.Namespace, Seed: drawn.Seed, IsMobile: drawn.Class.IsMobile}
 }
 
 // RunTab is the body of a tab process, whose standard input and output belong to
@@ -151,16 +152,16 @@ func (t *tab) readCommands(commands *gob.Decoder) {
 }
 
 // observeEvent is node.Options.ObserveEvent.
-func (t *tab) observeEvent(event core.Event, _ *provider.Feed) {
+func (t *tab) observeEvent(event driver.Event, _ *provider.Feed) {
 	observed := &check.Event{Time: t.clock.getTime(), Tab: t.id, Feed: t.feedIndexes[event.Feed], Version: event.Version}
 	switch event.Kind {
-	case core.EventFetched:
+	case driver.EventFetched:
 		observed.Kind = check.KindFetched
 		t.sendMessage(message{Event: observed})
-	case core.EventHeld:
+	case driver.EventHeld:
 		observed.Kind = check.KindHeld
 		t.sendMessage(message{Event: observed})
-	case core.EventSaved:
+	case driver.EventSaved:
 		observed.Kind = check.KindSaved
 		t.sendMessage(message{Event: observed, Holders: event.Holders[:]})
 	}

@@ -6,13 +6,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/harness"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
 // crashPhases maps the core's events to the phases of crash_winners that they mark.
-var crashPhases = map[core.EventKind]scenario.Phase{core.EventFetched: scenario.PhaseAfterFetch, core.EventStored: scenario.PhaseAfterStore}
+var crashPhases = map[driver.EventKind]scenario.Phase{driver.EventFetched: scenario.PhaseAfterFetch, driver.EventStored: scenario.PhaseAfterStore}
 
 // faultState is what a tab needs to inject faults into its own peer.
 type faultState struct {

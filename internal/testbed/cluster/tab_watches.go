@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
@@ -29,7 +30,7 @@ type watch struct {
 	feed         int
 	subscription *node.Subscription
 	record       *core.Record
-	status       core.Status
+	status       driver.Status
 }
 
 func (t *tab) declareFeed(feed int) (*provider.Feed, error) {

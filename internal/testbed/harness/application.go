@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/prefetch"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
@@ -21,7 +22,7 @@ type subscription struct {
 }
 
 type pendingProbe struct {
-	request core.RequestID
+	request driver.RequestID
 	feed    int
 	version uint64
 }
@@ -61,7 +62,7 @@ func (s *Slot) subscribe(index int) {
 	feed := &s.harness.Workload.Feeds[index]
 	entry := s.getSubscription(feed.ID)
 	entry.isWatched = true
-	var options core.SubscribeOptions
+	var options driver.SubscribeOptions
 	if entry.stored != nil {
 		options.Restored, options.RestoredEpoch = entry.stored.Encoded, entry.epoch
 	}
@@ -110,8 +111,8 @@ func (s *Slot) Probe(feed int, version uint64) {
 	s.FinishCall()
 }
 
-// Display implements core.Host.
-func (s *Slot) Display(value core.Value) {
+// Display implements driver.Host.
+func (s *Slot) Display(value driver.Value) {
 	if !s.IsAlive() {
 		return
 	}
@@ -124,19 +125,19 @@ func (s *Slot) Display(value core.Value) {
 	hash := s.Recorder.hashContent(int(entry.feed), record)
 	s.observe(check.Event{
 		Kind: check.KindDisplay, Feed: int(entry.feed), Epoch: value.Epoch, Version: record.Version, Status: value.Status,
-		Hash: hash, HasWrongAnnouncement: hash != record.Hash, IsOwnFetch: value.Origin == core.OriginProvider,
+		Hash: hash, HasWrongAnnouncement: hash != record.Hash, IsOwnFetch: value.Origin == driver.OriginProvider,
 	})
 }
 
-// SetStatus implements core.Host.
-func (s *Slot) SetStatus(feed core.FeedID, status core.Status) {
+// SetStatus implements driver.Host.
+func (s *Slot) SetStatus(feed core.FeedID, status driver.Status) {
 	if s.IsAlive() {
 		s.observe(check.Event{Kind: check.KindStatus, Feed: int(s.getSubscription(feed).feed), Status: status})
 	}
 }
 
-// CompleteGet implements core.Host.
-func (s *Slot) CompleteGet(request core.RequestID, record *core.Record) {
+// CompleteGet implements driver.Host.
+func (s *Slot) CompleteGet(request driver.RequestID, record *core.Record) {
 	index := slices.IndexFunc(s.probes, func(probe pendingProbe) bool { return probe.request == request })
 	if index < 0 || !s.IsAlive() {
 		return
@@ -150,20 +151,20 @@ func (s *Slot) CompleteGet(request core.RequestID, record *core.Record) {
 	s.observe(event)
 }
 
-// ReportEvent implements core.Host.
-func (s *Slot) ReportEvent(event core.Event) {
+// ReportEvent implements driver.Host.
+func (s *Slot) ReportEvent(event driver.Event) {
 	if !s.IsAlive() {
 		return
 	}
 	var kind check.Kind
 	switch event.Kind {
-	case core.EventFetched:
+	case driver.EventFetched:
 		kind = check.KindFetched
-	case core.EventHeld:
+	case driver.EventHeld:
 		kind = check.KindHeld
-	case core.EventSaved:
+	case driver.EventSaved:
 		kind = check.KindSaved
-	case core.EventStored:
+	case driver.EventStored:
 		s.CrashWinner(scenario.PhaseAfterStore)
 		return
 	default:

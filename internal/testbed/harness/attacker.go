@@ -27,7 +27,7 @@ type attackedFeed struct {
 	input, output []byte
 }
 
-// NewRecordRewriter returns the core.Faults.RewriteRecord of one misbehaving tab, whose core.Options.Seed is tabSeed:
+// NewRecordRewriter returns the driver.Faults.RewriteRecord of one misbehaving tab, whose driver.Options.Seed is tabSeed:
 //
 //   - corrupt inverts the content and keeps the hash;
 //   - forge invents the next version, with a matching hash and the attacker's signature;

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
@@ -75,7 +76,7 @@ func (s *Slot) findSide() (side int) {
 
 // BuildFaults returns the faults of tab from the estimate_error and misbehave events that are active
 // at now. stored is as for NewRecordRewriter. The delay behavior belongs to package linkmodel.
-func BuildFaults(source *workload.Workload, tab *workload.Tab, now time.Duration, stored map[core.FeedID]*core.Record) (faults core.Faults) {
+func BuildFaults(source *workload.Workload, tab *workload.Tab, now time.Duration, stored map[core.FeedID]*core.Record) (faults driver.Faults) {
 	for index := range source.Events {
 		if event := &source.Events[index]; event.Type == scenario.EventEstimateError && event.IsActive(now) {
 			faults.EstimateFactor = event.Factor

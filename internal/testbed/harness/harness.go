@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/recordcache"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
@@ -20,7 +21,7 @@ import (
 
 // Options configures a Harness.
 type Options struct {
-	Config core.Config
+	Config driver.Config
 	// Epoch is the true wall clock at time zero.
 	Epoch time.Time
 	// IsTracing makes every Recorder log all events, not only the global ones.
@@ -108,7 +109,7 @@ func (h *Harness) GetFeedIndex(id core.FeedID) (index int, isFound bool) {
 }
 
 // ListFetchedFeeds returns the index of each feed that request names. It panics if the provider would not accept them.
-func (h *Harness) ListFetchedFeeds(request *core.FetchRequest) (indexes []int) {
+func (h *Harness) ListFetchedFeeds(request *driver.FetchRequest) (indexes []int) {
 	source, isFound := h.GetFeedIndex(request.Feed)
 	if !isFound {
 		panic(fmt.Errorf("the peer fetched feed %x, which the workload does not have", request.Feed))

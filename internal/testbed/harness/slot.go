@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
@@ -14,9 +15,9 @@ import (
 const minTimerInterval = time.Millisecond
 
 // Driver is the network of one Slot. It embeds the Slot, which implements the
-// application's part of core.Host, and drops every effect unless Slot.IsAlive.
+// application's part of driver.Host, and drops every effect unless Slot.IsAlive.
 type Driver interface {
-	core.Host
+	driver.Host
 	// StartTab is called before a tab's Peer is created.
 	StartTab()
 	// EndTab is called after the last call into a tab's Peer.
@@ -195,7 +196,7 @@ func (s *Slot) openTab() {
 	}
 
 	s.driver.StartTab()
-	peer, err := core.NewPeer(s.GetPeerTime(), core.Options{
+	peer, err := core.NewPeer(s.GetPeerTime(), driver.Options{
 		Config: s.harness.options.Config, Namespace: workload.Namespace, Seed: s.tab.Seed,
 		WallClock: s.readWallClock(),
 		IsMobile:  s.tab.Class.IsMobile, VerifyRecord: s.harness.verifyRecord, Storage: s,

@@ -1,4 +1,4 @@
-// Package linkhost implements the link methods of core.Host over package linkmodel.
+// Package linkhost implements the link methods of driver.Host over package linkmodel.
 // The simulator and the swarm share it, and differ in how they deliver its events.
 package linkhost
 
@@ -165,7 +165,7 @@ func (h *Host) UseProviderConnection() time.Duration {
 	return h.providerConnection.Use(h.slot.Now, roundTripCount, &h.Uplink, &path, &h.Random)
 }
 
-// Preconnect implements core.Host.
+// Preconnect implements driver.Host.
 func (h *Host) Preconnect(core.FeedID) {
 	if h.slot.IsAlive() {
 		h.UseProviderConnection()

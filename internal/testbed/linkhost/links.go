@@ -6,12 +6,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
-type packetBuffer = [core.MaxPacketBytes]byte
+type packetBuffer = [driver.MaxPacketBytes]byte
 
 // packetBuffers hold the packets that wait for the congestion window.
 var packetBuffers = sync.Pool{New: func() any { return new(packetBuffer) }}
@@ -51,7 +51,7 @@ func (h *Host) passDescription(l *link) {
 	for index, field := range d.listFields() {
 		binary.LittleEndian.PutUint32(encoded[4*index:], *field)
 	}
-	h.slot.Peer.HandleDescription(h.slot.GetPeerTime(), core.LinkID(l.id), encoded)
+	h.slot.Peer.HandleDescription(h.slot.GetPeerTime(), driver.LinkID(l.id), encoded)
 }
 
 func (h *Host) addLink(l link) {
@@ -64,16 +64,16 @@ func (h *Host) addLink(l link) {
 	h.scheduler.ScheduleLinkEvent(Event{Time: gatheredAt, Kind: KindDescription, LinkID: l.id})
 }
 
-// CreateOffer implements core.Host.
-func (h *Host) CreateOffer(id core.LinkID) {
+// CreateOffer implements driver.Host.
+func (h *Host) CreateOffer(id driver.LinkID) {
 	if h.slot.IsAlive() {
 		h.Traffic.LinkAttemptCount++
 		h.addLink(link{id: uint32(id)})
 	}
 }
 
-// AcceptOffer implements core.Host.
-func (h *Host) AcceptOffer(id core.LinkID, encoded []byte) {
+// AcceptOffer implements driver.Host.
+func (h *Host) AcceptOffer(id driver.LinkID, encoded []byte) {
 	if !h.slot.IsAlive() {
 		return
 	}
@@ -85,8 +85,8 @@ func (h *Host) AcceptOffer(id core.LinkID, encoded []byte) {
 	h.scheduler.ScheduleLinkEvent(Event{Time: h.slot.Now + linkmodel.FailureTimeout, Kind: KindSetupTimeout, LinkID: uint32(id)})
 }
 
-// AcceptAnswer implements core.Host. A pair that cannot link learns so only by timeout.
-func (h *Host) AcceptAnswer(id core.LinkID, encoded []byte) {
+// AcceptAnswer implements driver.Host. A pair that cannot link learns so only by timeout.
+func (h *Host) AcceptAnswer(id driver.LinkID, encoded []byte) {
 	l := h.links.get(uint32(id))
 	if l == nil || l.remoteID != 0 || !h.slot.IsAlive() {
 		return
@@ -111,8 +111,8 @@ func (h *Host) AcceptAnswer(id core.LinkID, encoded []byte) {
 	h.scheduler.SendLinkEvent(l.remote, Event{Time: arrival, Kind: KindHandshake, LinkID: l.remoteID})
 }
 
-// CloseLink implements core.Host. The notice is one packet, which follows the earlier ones and may be lost.
-func (h *Host) CloseLink(id core.LinkID) {
+// CloseLink implements driver.Host. The notice is one packet, which follows the earlier ones and may be lost.
+func (h *Host) CloseLink(id driver.LinkID) {
 	l := h.links.get(uint32(id))
 	if l == nil || !h.slot.IsAlive() {
 		return
@@ -136,10 +136,10 @@ func (h *Host) removeLink(l *link) {
 	h.links.remove(l.id)
 }
 
-// Send implements core.Host.
-func (h *Host) Send(id core.LinkID, packet []byte) {
-	if len(packet) > core.MaxPacketBytes {
-		panic(fmt.Errorf("the peer sent a packet of %d bytes, expected at most %d", len(packet), core.MaxPacketBytes))
+// Send implements driver.Host.
+func (h *Host) Send(id driver.LinkID, packet []byte) {
+	if len(packet) > driver.MaxPacketBytes {
+		panic(fmt.Errorf("the peer sent a packet of %d bytes, expected at most %d", len(packet), driver.MaxPacketBytes))
 	}
 	l := h.links.get(uint32(id))
 	if l == nil || !l.isOpen || !h.slot.IsAlive() {
@@ -173,7 +173,7 @@ func (h *Host) receivePacket(l *link, e *Event) {
 	}
 	if l != nil && h.slot.IsAlive() {
 		l.model.Acknowledge(h.slot.Now, &h.Uplink)
-		h.slot.Peer.HandlePacket(h.slot.GetPeerTime(), core.LinkID(e.LinkID), e.Payload)
+		h.slot.Peer.HandlePacket(h.slot.GetPeerTime(), driver.LinkID(e.LinkID), e.Payload)
 	}
 }
 
@@ -181,11 +181,11 @@ func (h *Host) openLink(l *link) {
 	l.isOpen = true
 	h.scheduler.CancelSetupTimeout(l.id)
 	h.Traffic.MaxLinkCount = max(h.Traffic.MaxLinkCount, h.Uplink.AddLinks(h.slot.Now, 1))
-	h.slot.Peer.HandleLinkOpen(h.slot.GetPeerTime(), core.LinkID(l.id))
+	h.slot.Peer.HandleLinkOpen(h.slot.GetPeerTime(), driver.LinkID(l.id))
 }
 
 func (h *Host) failLink(l *link) {
-	id := core.LinkID(l.id)
+	id := driver.LinkID(l.id)
 	h.removeLink(l)
 	h.slot.Peer.HandleLinkClosed(h.slot.GetPeerTime(), id)
 }
@@ -201,7 +201,7 @@ func (h *Host) HandleLinkEvent(e *Event) {
 	case e.Kind == KindRelease:
 		path := h.getPath(l.remote)
 		h.transmit(l, e.Payload, e.IsLost, &path)
-		packetBuffers.Put((*packetBuffer)(e.Payload[:core.MaxPacketBytes]))
+		packetBuffers.Put((*packetBuffer)(e.Payload[:driver.MaxPacketBytes]))
 	case e.Kind == KindClose:
 		h.failLink(l)
 	case l.isOpen:

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
@@ -20,8 +20,8 @@ func TestWindowMatchesMeasuredRoundTrips(t *testing.T) {
 	for index, test := range []struct{ bytes, expectedWaits int }{{600, 0}, {64 << 10, 4}, {16 << 10, 2}} {
 		now, uplink := time.Duration(index+1)*time.Minute, NewUplink(0, 1e6)
 		var releaseAt time.Duration
-		for remaining := test.bytes; remaining > 0; remaining -= core.MaxPacketBytes {
-			releaseAt, _ = link.Admit(now, min(remaining, core.MaxPacketBytes), &uplink, &path, rand.NewPCG(1, 1))
+		for remaining := test.bytes; remaining > 0; remaining -= driver.MaxPacketBytes {
+			releaseAt, _ = link.Admit(now, min(remaining, driver.MaxPacketBytes), &uplink, &path, rand.NewPCG(1, 1))
 		}
 		if expected := time.Duration(test.expectedWaits) * 2 * latency; releaseAt-now != expected {
 			t.Errorf("the last packet of %d bytes waits %v, expected %v", test.bytes, releaseAt-now, expected)

@@ -13,7 +13,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
@@ -84,20 +84,20 @@ func (m *Model) ComputeHash(feed int, version uint64) [sha256.Size]byte {
 
 // BuildResult returns reply as a driver passes it to the core. It builds the
 // content and signs, so it is the expensive step of a request.
-func (m *Model) BuildResult(reply Reply) core.FetchResult {
+func (m *Model) BuildResult(reply Reply) driver.FetchResult {
 	if reply.Status != http.StatusOK && reply.Status != http.StatusNotModified {
-		return core.FetchResult{Outcome: provider.ClassifyErrorStatus(reply.Status), RetryAfter: reply.RetryAfter}
+		return driver.FetchResult{Outcome: provider.ClassifyErrorStatus(reply.Status), RetryAfter: reply.RetryAfter}
 	}
 	if reply.Items != nil {
-		result := core.FetchResult{Outcome: core.OutcomeContent}
+		result := driver.FetchResult{Outcome: driver.OutcomeContent}
 		for _, item := range reply.Items {
 			result.Items = append(result.Items, m.BuildResult(item))
 		}
 		return result
 	}
 	feed, current := &m.workload.Feeds[reply.Feed], m.timelines[reply.Feed].getStateAt(reply.readAt)
-	result := core.FetchResult{
-		Outcome:     core.OutcomeUnchanged,
+	result := driver.FetchResult{
+		Outcome:     driver.OutcomeUnchanged,
 		IsHeartbeat: reply.IsHeartbeat,
 		Version:     current.version,
 		PublishedAt: m.convertToUnixMilliseconds(current.reportedAt - feed.Group.TimestampLag),
@@ -110,7 +110,7 @@ func (m *Model) BuildResult(reply Reply) core.FetchResult {
 	}
 	content := m.BuildContent(reply.Feed, current.version)
 	if reply.Status == http.StatusOK {
-		result.Outcome, result.Content = core.OutcomeContent, content
+		result.Outcome, result.Content = driver.OutcomeContent, content
 	}
 	if key := m.workload.ProviderKey; key != nil {
 		statement := record.AppendStatement(nil, feed.Descriptor.Source, feed.Descriptor.Name, result.Version, sha256.Sum256(content), result.PublishedAt, result.AsOf, result.NextAt)

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
@@ -49,11 +49,11 @@ func buildModel(t testing.TB, text string, options Options) *Model {
 	return NewModel(workload.New(parsed), options)
 }
 
-func fetchResult(m *Model, feed int, now time.Duration) core.FetchResult {
+func fetchResult(m *Model, feed int, now time.Duration) driver.FetchResult {
 	return m.BuildResult(m.Respond(Request{Feed: feed, ArrivedAt: now}, http.StatusOK)[0])
 }
 
-func isSignatureValid(m *Model, feed int, result core.FetchResult) bool {
+func isSignatureValid(m *Model, feed int, result driver.FetchResult) bool {
 	descriptor := m.workload.Feeds[feed].Descriptor
 	statement := record.AppendStatement(nil, descriptor.Source, descriptor.Name, result.Version, m.ComputeHash(feed, result.Version), result.PublishedAt, result.AsOf, result.NextAt)
 	return ed25519.Verify(descriptor.PublicKey, statement, result.Signature)
@@ -174,7 +174,7 @@ func TestErrorsAndLaggingReplicas(t *testing.T) {
 	for index := range time.Duration(requestCount) {
 		now := time.Minute + index*time.Second
 		result, current := fetchResult(m, blindFeed, now), m.GetVersion(blindFeed, now)
-		if result.Outcome == core.OutcomeFailed {
+		if result.Outcome == driver.OutcomeFailed {
 			failedCount++
 		} else if result.Version != current {
 			laggingCount++
@@ -246,10 +246,10 @@ func TestPublishDelayAndMissedPeriods(t *testing.T) {
 
 func TestClassStatusAnswersEveryRequest(t *testing.T) {
 	m := buildModel(t, testScenario, Options{})
-	for status, expected := range map[int]core.FetchResult{
-		http.StatusTooManyRequests: {Outcome: core.OutcomeThrottled, RetryAfter: time.Minute},
-		http.StatusUnauthorized:    {Outcome: core.OutcomeRejected},
-		http.StatusBadGateway:      {Outcome: core.OutcomeFailed},
+	for status, expected := range map[int]driver.FetchResult{
+		http.StatusTooManyRequests: {Outcome: driver.OutcomeThrottled, RetryAfter: time.Minute},
+		http.StatusUnauthorized:    {Outcome: driver.OutcomeRejected},
+		http.StatusBadGateway:      {Outcome: driver.OutcomeFailed},
 	} {
 		reply := m.Respond(Request{ClassStatus: status}, http.StatusOK)[0]
 		if actual := m.BuildResult(reply); reply.Status != status || !reflect.DeepEqual(actual, expected) {

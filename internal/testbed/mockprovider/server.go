@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
@@ -67,7 +67,7 @@ type Server struct {
 	controls *controls
 }
 
-// response is the wire form of a core.FetchResult.
+// response is the wire form of a driver.FetchResult.
 type response struct {
 	IsUnchanged bool   `json:"unchanged,omitempty"`
 	Version     uint64 `json:"version"`
@@ -257,9 +257,9 @@ func (s *Server) recordRequest(request *Request, tab string, final Reply) {
 	}
 }
 
-func buildResponse(result *core.FetchResult) response {
+func buildResponse(result *driver.FetchResult) response {
 	return response{
-		IsUnchanged: result.Outcome == core.OutcomeUnchanged,
+		IsUnchanged: result.Outcome == driver.OutcomeUnchanged,
 		Version:     result.Version,
 		PublishedAt: result.PublishedAt,
 		AsOf:        result.AsOf,
@@ -269,7 +269,7 @@ func buildResponse(result *core.FetchResult) response {
 	}
 }
 
-func (s *Server) writeResult(writer http.ResponseWriter, request Request, result core.FetchResult) {
+func (s *Server) writeResult(writer http.ResponseWriter, request Request, result driver.FetchResult) {
 	if request.Batch != nil {
 		items := map[string]response{}
 		for index, feed := range request.Batch {

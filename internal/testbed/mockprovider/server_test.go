@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // slowScenario has one long_poll feed that stays at version 1 during a test.
@@ -60,7 +60,7 @@ func TestServerSignsAndCountsEveryRequest(t *testing.T) {
 	var body response
 	server.getJSON("/feeds/0?tab=first", &body)
 	server.getJSON("/feeds/0?tab=second", &body)
-	result := core.FetchResult{Version: body.Version, PublishedAt: body.PublishedAt, AsOf: body.AsOf, NextAt: body.NextAt, Signature: body.Signature}
+	result := driver.FetchResult{Version: body.Version, PublishedAt: body.PublishedAt, AsOf: body.AsOf, NextAt: body.NextAt, Signature: body.Signature}
 	if !bytes.Equal(body.Content, server.model.BuildContent(0, 1)) || !isSignatureValid(server.model, 0, result) {
 		t.Errorf("got %+v", body)
 	}

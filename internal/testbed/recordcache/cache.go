@@ -33,7 +33,7 @@ type Cache struct {
 // New returns an empty cache.
 func New() *Cache { return &Cache{seed: maphash.MakeSeed()} }
 
-// VerifyRecord is a value for core.Options.VerifyRecord.
+// VerifyRecord is a value for driver.Options.VerifyRecord.
 func (c *Cache) VerifyRecord(feed core.FeedID, descriptor *core.Descriptor, encoded []byte) (*core.Record, error) {
 	hash := maphash.Bytes(c.seed, encoded) ^ uint64(feed)
 	set := &c.sets[hash%setCount]

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkhost"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
 )
@@ -15,7 +16,7 @@ type eventKind uint8
 const (
 	// eventLink carries the fields of a linkhost.Event.
 	eventLink eventKind = iota
-	// eventReply and the provider's events have a core.RequestID.
+	// eventReply and the provider's events have a driver.RequestID.
 	eventReply
 	// The tracker's events, in both directions, have the number of the tab's tracker connection.
 	eventTrackerOpen
@@ -62,7 +63,7 @@ type event struct {
 // detail holds the fields of infrequent events. It is immutable once sent.
 type detail struct {
 	source  address
-	signals []core.Signal
+	signals []driver.Signal
 	peer    core.PeerID
 	count   int
 	feed    int

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/prefetch"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkhost"
 )
@@ -55,7 +56,7 @@ func (t *tab) startPrefetching(peer *core.Prefetcher, inbox []*event, w *worker)
 	for _, e := range inbox {
 		if e.kind == eventLink && e.linkKind == linkhost.KindPacket {
 			t.PrefetchLink(e.id)
-			peer.AddPacket(core.LinkID(e.id), e.payload)
+			peer.AddPacket(driver.LinkID(e.id), e.payload)
 		}
 	}
 }

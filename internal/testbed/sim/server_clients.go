@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
@@ -18,7 +18,7 @@ const trackerPingTimeout = 20 * time.Second
 // providerClient is a tab's connection to the provider.
 type providerClient struct {
 	stream   linkmodel.Stream
-	requests []core.RequestID
+	requests []driver.RequestID
 }
 
 // trackerClient is a tab's connection to the tracker.
@@ -35,8 +35,8 @@ func (t *tab) sendToServer(server *service, stream *linkmodel.Stream, readyAt ti
 	t.post(e)
 }
 
-// Fetch implements core.Host.
-func (t *tab) Fetch(request core.FetchRequest) {
+// Fetch implements driver.Host.
+func (t *tab) Fetch(request driver.FetchRequest) {
 	if !t.IsAlive() || t.CrashWinner(scenario.PhaseBeforeFetch) {
 		return
 	}
@@ -53,8 +53,8 @@ func (t *tab) Fetch(request core.FetchRequest) {
 		event{kind: eventRequest, id: uint32(request.ID), detail: fields})
 }
 
-// CancelFetch implements core.Host.
-func (t *tab) CancelFetch(request core.RequestID) {
+// CancelFetch implements driver.Host.
+func (t *tab) CancelFetch(request driver.RequestID) {
 	if index := slices.Index(t.provider.requests, request); index >= 0 && t.IsAlive() {
 		t.provider.requests = slices.Delete(t.provider.requests, index, index+1)
 		t.sendToServer(&t.worker.simulation.provider.service, &t.provider.stream, t.Now, 0, event{kind: eventCancel, id: uint32(request), detail: &detail{}})
@@ -63,7 +63,7 @@ func (t *tab) CancelFetch(request core.RequestID) {
 
 func (t *tab) receiveReply(e *event) {
 	s, reply := t.worker.simulation, e.detail.reply
-	index := slices.Index(t.provider.requests, core.RequestID(e.id))
+	index := slices.Index(t.provider.requests, driver.RequestID(e.id))
 	if index < 0 {
 		return
 	}
@@ -73,11 +73,11 @@ func (t *tab) receiveReply(e *event) {
 	t.Uplink.AcknowledgeSegments(t.Now, s.provider.getReplyBytes(reply))
 	t.UseProviderConnection()
 	if reply.Status != http.StatusOK || !t.CrashWinner(scenario.PhaseAfterFetch) {
-		t.Peer.HandleFetchResult(t.GetPeerTime(), core.RequestID(e.id), s.provider.model.BuildResult(reply))
+		t.Peer.HandleFetchResult(t.GetPeerTime(), driver.RequestID(e.id), s.provider.model.BuildResult(reply))
 	}
 }
 
-// ConnectTracker implements core.Host. The upgrade request reaches the tracker one flight before the connection opens.
+// ConnectTracker implements driver.Host. The upgrade request reaches the tracker one flight before the connection opens.
 func (t *tab) ConnectTracker() {
 	if !t.IsAlive() {
 		return
@@ -88,7 +88,7 @@ func (t *tab) ConnectTracker() {
 	t.sendToTracker(readyAt, eventConnect, nil)
 }
 
-// DisconnectTracker implements core.Host.
+// DisconnectTracker implements driver.Host.
 func (t *tab) DisconnectTracker() {
 	if t.IsAlive() {
 		t.leaveTracker(t.Now)
@@ -102,23 +102,23 @@ func (t *tab) leaveTracker(at time.Duration) {
 	}
 }
 
-// AnnounceToTracker implements core.Host.
-func (t *tab) AnnounceToTracker(offers []core.Signal) {
+// AnnounceToTracker implements driver.Host.
+func (t *tab) AnnounceToTracker(offers []driver.Signal) {
 	if t.IsAlive() && t.tracker.isOpen {
 		t.Traffic.SignalingCount++
 		t.sendToTracker(t.Now, eventAnnounce, offers)
 	}
 }
 
-// AnswerThroughTracker implements core.Host.
-func (t *tab) AnswerThroughTracker(answer core.Signal) {
+// AnswerThroughTracker implements driver.Host.
+func (t *tab) AnswerThroughTracker(answer driver.Signal) {
 	if t.IsAlive() && t.tracker.isOpen {
 		t.Traffic.SignalingCount++
-		t.sendToTracker(t.Now, eventAnswer, []core.Signal{answer})
+		t.sendToTracker(t.Now, eventAnswer, []driver.Signal{answer})
 	}
 }
 
-func (t *tab) sendToTracker(readyAt time.Duration, kind eventKind, signals []core.Signal) {
+func (t *tab) sendToTracker(readyAt time.Duration, kind eventKind, signals []driver.Signal) {
 	fields := &detail{signals: slices.Clone(signals)}
 	for index, signal := range signals {
 		fields.signals[index].Payload = bytes.Clone(signal.Payload)

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/harness"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
@@ -32,9 +33,9 @@ var epoch = time.Unix(1_893_456_000, 0)
 // peerCountInterval is the interval of the report's timeline.
 const peerCountInterval = 10 * time.Second
 
-// Options configures a run. Its zero value runs core.DefaultConfig on all processors.
+// Options configures a run. Its zero value runs driver.DefaultConfig on all processors.
 type Options struct {
-	Config core.Config
+	Config driver.Config
 	// WorkerCount is the number of goroutines. It does not change the results.
 	WorkerCount int
 	// Trace receives the trace, unless it is nil.
@@ -104,7 +105,7 @@ type simulation struct {
 // Run simulates source and returns its report. It fails on an invalid
 // Options.Config, a cancelled ctx, an error of Options.Trace, a panic in a tab, or a violated invariant.
 func Run(ctx context.Context, source *scenario.Scenario, options Options) (*check.Report, error) {
-	options.Config = cmp.Or(options.Config, core.DefaultConfig())
+	options.Config = cmp.Or(options.Config, driver.DefaultConfig())
 	if err := options.Config.Validate(); err != nil {
 		return nil, err
 	}

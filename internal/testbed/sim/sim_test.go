@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
@@ -105,7 +106,7 @@ func TestRunWithAllEvents(t *testing.T) {
 			}
 		}
 		// The crash events last 25 s, with at most 275 tabs.
-		if count := report.EventCounts["crash_winners"] + report.EventCounts["crash_holders"]; count > 25*275*5/1000+core.HolderCount {
+		if count := report.EventCounts["crash_winners"] + report.EventCounts["crash_holders"]; count > 25*275*5/1000+driver.HolderCount {
 			t.Errorf("%d tabs crashed, expected at most 0.5%% per second", count)
 		}
 	})
@@ -227,7 +228,7 @@ func TestClassStatusIsPaidAndDeliversNothing(t *testing.T) {
 func TestDelayBehaviorHoldsBackEveryPacket(t *testing.T) {
 	const template = "{warmup: 0s, duration: 1m, network: {loss: 0, jitter: 0s}, tabs: {count: 1, session: {median: 1000h, p99: 1000h}}, events: [%s]}"
 	source := workload.New(parseScenario(t, fmt.Sprintf(template, "{at: 10s, type: misbehave, fraction: 1, behavior: delay, for: 20s}")))
-	s := newSimulation(source, Options{Config: core.DefaultConfig(), checkPeer: (*core.Peer).CheckInvariants})
+	s := newSimulation(source, Options{Config: driver.DefaultConfig(), checkPeer: (*core.Peer).CheckInvariants})
 	for index, expected := range []time.Duration{0, 3 * time.Second, 0} {
 		for s.now < time.Duration(5+15*index)*time.Second {
 			if err := s.runWindow(); err != nil {

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/harness"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkhost"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
@@ -164,4 +164,4 @@ func (t *tab) schedule(e event) {
 	t.local.push(e)
 }
 
-var _ core.Host = (*tab)(nil)
+var _ driver.Host = (*tab)(nil)

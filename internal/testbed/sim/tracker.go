@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
@@ -18,7 +19,7 @@ const (
 )
 
 // getSignalingBytes returns the size of a message with signals, whose payloads are in Base64.
-func getSignalingBytes(signals []core.Signal) int {
+func getSignalingBytes(signals []driver.Signal) int {
 	size := signalingMessageBytes
 	for _, signal := range signals {
 		size += signalBytes + len(signal.Payload)*4/3
@@ -137,9 +138,9 @@ func (k *tracker) handleAnnounce(connection *trackerConnection, announce *detail
 	}
 }
 
-func (k *tracker) forwardSignal(recipient *trackerConnection, kind eventKind, signal core.Signal, sender core.PeerID) {
+func (k *tracker) forwardSignal(recipient *trackerConnection, kind eventKind, signal driver.Signal, sender core.PeerID) {
 	signal.Peer = sender
-	k.sendToTab(recipient, kind, &detail{signals: []core.Signal{signal}})
+	k.sendToTab(recipient, kind, &detail{signals: []driver.Signal{signal}})
 }
 
 func (k *tracker) sendToTab(connection *trackerConnection, kind eventKind, fields *detail) {

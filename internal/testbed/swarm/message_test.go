@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 func TestLargestMessageFitsTheSmallestDatagramAndParses(t *testing.T) {
-	expected := message{kind: messageLinkClose, time: 48 * time.Hour, target: math.MaxInt32, id: math.MaxUint32, payload: make([]byte, core.MaxPacketBytes)}
+	expected := message{kind: messageLinkClose, time: 48 * time.Hour, target: math.MaxInt32, id: math.MaxUint32, payload: make([]byte, driver.MaxPacketBytes)}
 	encoded := expected.appendTo(nil)
 	if size := datagramHeaderBytes + len(encoded); size > MinDatagramBytes {
 		t.Errorf("the datagram has %d bytes, expected at most %d", size, MinDatagramBytes)

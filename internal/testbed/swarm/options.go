@@ -10,7 +10,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
@@ -19,13 +19,13 @@ import (
 const (
 	MaxHostCount     = 1000
 	MaxWorkerCount   = 1024
-	MinDatagramBytes = datagramHeaderBytes + maxMessageHeaderBytes + core.MaxPacketBytes
+	MinDatagramBytes = datagramHeaderBytes + maxMessageHeaderBytes + driver.MaxPacketBytes
 	MaxDatagramBytes = 65507
 )
 
 // Options configures one host. DefaultOptions gives a valid value for a single host.
 type Options struct {
-	Config core.Config
+	Config driver.Config
 	// Hosts has the UDP address of each host. The first is also the TCP address of the
 	// provider, the tracker and the collector. A single host may have port 0.
 	Hosts     []netip.AddrPort
@@ -51,7 +51,7 @@ type Options struct {
 // DefaultOptions returns the options of a single host with one worker, on a free loopback port.
 func DefaultOptions() Options {
 	return Options{
-		Config: core.DefaultConfig(), Hosts: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:0")}, WorkerCount: 1,
+		Config: driver.DefaultConfig(), Hosts: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:0")}, WorkerCount: 1,
 		DatagramBytes: 1400, BatchInterval: 10 * time.Millisecond, MaxArrivalRate: 1000, ResultTimeout: 20 * time.Second,
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
@@ -24,7 +24,7 @@ const requestTimeout = 2 * mockprovider.LongPollTimeout
 type providerClient struct {
 	upstream, downstream linkmodel.Stream
 	// requests has, for each open request, the function that aborts it.
-	requests map[core.RequestID]func()
+	requests map[driver.RequestID]func()
 }
 
 // declareFeeds returns the request builder and response parser of each feed.
@@ -56,15 +56,15 @@ func (t *tab) receiveFromServer(id int, stream *linkmodel.Stream, payloadBytes i
 	})
 }
 
-// Fetch implements core.Host.
-func (t *tab) Fetch(request core.FetchRequest) {
+// Fetch implements driver.Host.
+func (t *tab) Fetch(request driver.FetchRequest) {
 	if !t.IsAlive() || t.CrashWinner(scenario.PhaseBeforeFetch) {
 		return
 	}
 	h, id, class := t.worker.host, t.id, t.GetClass().Name
 	index := h.harness.ListFetchedFeeds(&request)[0]
 	if t.provider.requests == nil {
-		t.provider.requests = map[core.RequestID]func(){}
+		t.provider.requests = map[driver.RequestID]func(){}
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, requestTimeout)
 	t.provider.requests[request.ID] = func() {
@@ -82,7 +82,7 @@ func (t *tab) Fetch(request core.FetchRequest) {
 }
 
 // performRequest runs on its own goroutine.
-func (t *tab) performRequest(ctx context.Context, id int, class string, feed *provider.Feed, request core.FetchRequest) {
+func (t *tab) performRequest(ctx context.Context, id int, class string, feed *provider.Feed, request driver.FetchRequest) {
 	sendRequest := func(httpRequest *http.Request) (*http.Response, error) {
 		query := httpRequest.URL.Query()
 		query.Set("tab", strconv.Itoa(id))
@@ -90,7 +90,7 @@ func (t *tab) performRequest(ctx context.Context, id int, class string, feed *pr
 		httpRequest.URL.RawQuery = query.Encode()
 		return t.worker.host.httpClient.Do(httpRequest)
 	}
-	passResult := func(result core.FetchResult) {
+	passResult := func(result driver.FetchResult) {
 		size := linkmodel.HTTPHeaderBytes + len(result.Content) + max(len(result.Items)-1, 0)*linkmodel.BatchItemBytes
 		for _, item := range result.Items {
 			size += len(item.Content)
@@ -101,7 +101,7 @@ func (t *tab) performRequest(ctx context.Context, id int, class string, feed *pr
 	passResult(result)
 }
 
-func (t *tab) receiveResult(request core.RequestID, result core.FetchResult, size int) {
+func (t *tab) receiveResult(request driver.RequestID, result driver.FetchResult, size int) {
 	if t.provider.requests[request] == nil {
 		return
 	}
@@ -110,13 +110,13 @@ func (t *tab) receiveResult(request core.RequestID, result core.FetchResult, siz
 	}
 	t.Uplink.AcknowledgeSegments(t.Now, size)
 	t.UseProviderConnection()
-	if result.Outcome != core.OutcomeContent || !t.CrashWinner(scenario.PhaseAfterFetch) {
+	if result.Outcome != driver.OutcomeContent || !t.CrashWinner(scenario.PhaseAfterFetch) {
 		t.Peer.HandleFetchResult(t.GetPeerTime(), request, result)
 	}
 }
 
-// CancelFetch implements core.Host.
-func (t *tab) CancelFetch(request core.RequestID) {
+// CancelFetch implements driver.Host.
+func (t *tab) CancelFetch(request driver.RequestID) {
 	if abort := t.provider.requests[request]; abort != nil && t.IsAlive() {
 		delete(t.provider.requests, request)
 		t.sendToServer(&t.provider.upstream, t.Now, 0, abort)

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 )
 
@@ -48,7 +48,7 @@ func (c *collector) buildReport() (*check.Report, error) {
 		if e.Kind == check.KindSaved && c.observer.IsSaved(e.Feed, e.Version) {
 			continue
 		}
-		if e.Kind == check.KindSaved && len(c.observer.ListHolders(e.Feed, e.Version)) < core.HolderCount &&
+		if e.Kind == check.KindSaved && len(c.observer.ListHolders(e.Feed, e.Version)) < driver.HolderCount &&
 			slices.ContainsFunc(lossTimes, func(at time.Duration) bool { return e.Time > at && e.Time <= at+unverifiedSaveWindow }) {
 			hosts.UnverifiedSaves++
 			continue

@@ -5,13 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/harness"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkhost"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
-// sampleInterval is the interval of the report's timeline, at which each tab's core.Stats are read.
+// sampleInterval is the interval of the report's timeline, at which each tab's driver.Stats are read.
 const sampleInterval = 10 * time.Second
 
 // estimateSampleCount is about the number of peer-count estimates per interval, over all hosts.
@@ -31,7 +31,7 @@ type tab struct {
 	harness.Slot
 
 	// reportedStats has the message counters that the Shard has or must not count.
-	reportedStats core.Stats
+	reportedStats driver.Stats
 	// deferred has the events that wait for the end of a pause.
 	deferred []event
 	provider providerClient
@@ -110,7 +110,7 @@ func (t *tab) EndTab(isCrash bool) {
 	t.finishMeasurement()
 	t.DropLinks()
 	t.id, t.flushAt, t.deferred = -1, workload.Never, nil
-	t.reportedStats, t.provider = core.Stats{}, providerClient{}
+	t.reportedStats, t.provider = driver.Stats{}, providerClient{}
 }
 
 // ResumeTab implements harness.Driver.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
@@ -30,7 +30,7 @@ type trackerClient struct {
 	stopCleanup func() bool
 }
 
-// ConnectTracker implements core.Host. The upgrade request reaches the tracker one flight before the connection opens.
+// ConnectTracker implements driver.Host. The upgrade request reaches the tracker one flight before the connection opens.
 func (t *tab) ConnectTracker() {
 	if !t.IsAlive() {
 		return
@@ -82,7 +82,7 @@ func (c *trackerClient) close() {
 	c.client.Close()
 }
 
-// DisconnectTracker implements core.Host.
+// DisconnectTracker implements driver.Host.
 func (t *tab) DisconnectTracker() {
 	if t.IsAlive() {
 		t.leaveTracker(t.Now)
@@ -96,8 +96,8 @@ func (t *tab) leaveTracker(at time.Duration) {
 	}
 }
 
-// AnnounceToTracker implements core.Host.
-func (t *tab) AnnounceToTracker(offers []core.Signal) {
+// AnnounceToTracker implements driver.Host.
+func (t *tab) AnnounceToTracker(offers []driver.Signal) {
 	if c := t.tracker; c != nil && c.isOpen && t.IsAlive() {
 		t.Traffic.SignalingCount++
 		offers = slices.Clone(offers)
@@ -108,8 +108,8 @@ func (t *tab) AnnounceToTracker(offers []core.Signal) {
 	}
 }
 
-// AnswerThroughTracker implements core.Host.
-func (t *tab) AnswerThroughTracker(answer core.Signal) {
+// AnswerThroughTracker implements driver.Host.
+func (t *tab) AnswerThroughTracker(answer driver.Signal) {
 	if c := t.tracker; c != nil && c.isOpen && t.IsAlive() {
 		t.Traffic.SignalingCount++
 		answer.Payload = bytes.Clone(answer.Payload)

@@ -1,4 +1,4 @@
-// Package wire maps core.Signal to and from the JSON messages of the WebTorrent
+// Package wire maps driver.Signal to and from the JSON messages of the WebTorrent
 // tracker protocol. It is part of the WebAssembly build.
 //
 // The protocol's 20-byte identifiers are ASCII here, so that no tracker's
@@ -16,6 +16,7 @@ import (
 	"github.com/buger/jsonparser"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
 // MaxMessageBytes is the size limit of a message, in either direction.
@@ -36,8 +37,8 @@ func NewCodec(namespace string, peer core.PeerID) Codec {
 	return Codec{infoHash: formatID(binary.BigEndian.Uint64(sum[:])), peer: peer}
 }
 
-// EncodeAnnounce returns the text message for core.Host.AnnounceToTracker.
-func (c Codec) EncodeAnnounce(offers []core.Signal) []byte {
+// EncodeAnnounce returns the text message for driver.Host.AnnounceToTracker.
+func (c Codec) EncodeAnnounce(offers []driver.Signal) []byte {
 	encoded := make([]string, len(offers))
 	for index, offer := range offers {
 		encoded[index] = "{" + encodeSignal("offer", offer) + "}"
@@ -47,8 +48,8 @@ func (c Codec) EncodeAnnounce(offers []core.Signal) []byte {
 		`,"offers":[` + strings.Join(encoded, ",") + `]`)
 }
 
-// EncodeAnswer returns the text message for core.Host.AnswerThroughTracker.
-func (c Codec) EncodeAnswer(answer core.Signal) []byte {
+// EncodeAnswer returns the text message for driver.Host.AnswerThroughTracker.
+func (c Codec) EncodeAnswer(answer driver.Signal) []byte {
 	return c.encodeMessage(`"to_peer_id":"` + formatID(uint64(answer.Peer)) + `",` + encodeSignal("answer", answer))
 }
 
@@ -56,7 +57,7 @@ func (c Codec) encodeMessage(members string) []byte {
 	return []byte(`{"action":"announce","info_hash":"` + c.infoHash + `","peer_id":"` + formatID(uint64(c.peer)) + `",` + members + `}`)
 }
 
-func encodeSignal(kind string, signal core.Signal) string {
+func encodeSignal(kind string, signal driver.Signal) string {
 	return `"offer_id":"` + formatID(signal.OfferID) + `","` + kind + `":{"type":"` + kind + `","sdp":"` +
 		base64.StdEncoding.EncodeToString(signal.Payload) + `"}`
 }
@@ -82,7 +83,7 @@ const (
 type Message struct {
 	Kind      Kind
 	PeerCount int
-	Signal    core.Signal
+	Signal    driver.Signal
 	Reason    string
 }
 
@@ -123,10 +124,10 @@ func (c Codec) Decode(encoded []byte) Message {
 	peer, hasPeer := parseID(getString("peer_id"))
 	offerID, hasOfferID := parseID(getString("offer_id"))
 	payload, err := base64.StdEncoding.DecodeString(text)
-	if !hasPeer || !hasOfferID || err != nil || peer == 0 || core.PeerID(peer) == c.peer || len(payload) == 0 || len(payload) > 1+core.MaxDescriptionBytes {
+	if !hasPeer || !hasOfferID || err != nil || peer == 0 || core.PeerID(peer) == c.peer || len(payload) == 0 || len(payload) > 1+driver.MaxDescriptionBytes {
 		return Message{}
 	}
-	return Message{Kind: kind, Signal: core.Signal{Peer: core.PeerID(peer), OfferID: offerID, Payload: payload}}
+	return Message{Kind: kind, Signal: driver.Signal{Peer: core.PeerID(peer), OfferID: offerID, Payload: payload}}
 }
 
 // Deliver passes a count, an offer or an answer to peer, and ignores other kinds.

@@ -1,10 +1,20 @@
-package core
+package driver
 
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
+
+// Storage keeps the versions that a peer holds for the mesh, and its counts of requests, across restarts. Keys and values are opaque.
+// It is never given anything of a private feed.
+type Storage interface {
+	// WriteHeld applies batch atomically, without blocking. The driver calls HandleWriteResult once the batch
+	// would survive a power loss, or has failed. The Peer starts no other write until then, and does not modify batch.
+	WriteHeld(batch *store.Batch)
+}
 
 // LinkID names one connection of one Peer. The Peer allocates it, starting at
 // 1, and never reuses it.
@@ -51,7 +61,7 @@ type Host interface {
 	AnswerThroughTracker(answer Signal)
 
 	// Preconnect opens a connection to the feed's provider without a request.
-	Preconnect(feed FeedID)
+	Preconnect(feed wire.FeedID)
 	// Fetch sends one paid request. The driver calls HandleFetchResult.
 	Fetch(request FetchRequest)
 	// CancelFetch abandons a request whose final result has not been passed in.
@@ -61,9 +71,9 @@ type Host interface {
 	// driver first stores value.Record.Encoded and value.Epoch durably, for SubscribeOptions.
 	Display(value Value)
 	// SetStatus reports a change of status with no change of version.
-	SetStatus(feed FeedID, status Status)
+	SetStatus(feed wire.FeedID, status Status)
 	// CompleteGet ends a Get. record is nil if the version was not found in time.
-	CompleteGet(request RequestID, record *Record)
+	CompleteGet(request RequestID, record *record.Record)
 	// ReportEvent passes telemetry to the application.
 	ReportEvent(event Event)
 }
@@ -72,7 +82,7 @@ type Host interface {
 type Signal struct {
 	// Peer is the sender of a received signal and the recipient of an answer.
 	// It is zero in an outgoing offer: the tracker chooses the recipient.
-	Peer PeerID
+	Peer wire.PeerID
 	// OfferID is chosen by the offering peer and repeated in the answer.
 	OfferID uint64
 	// Payload is a header of the Peer followed by the driver's description.
@@ -82,7 +92,7 @@ type Signal struct {
 // FetchRequest asks the driver for a feed's current version.
 type FetchRequest struct {
 	ID   RequestID
-	Feed FeedID
+	Feed wire.FeedID
 	// KnownVersion is the newest version whose content the peer has, if
 	// HasKnownVersion. A long poll waits for a later one; with none it returns at once.
 	KnownVersion    uint64
@@ -96,7 +106,7 @@ type FetchRequest struct {
 
 // FetchItem is one feed of a batched request.
 type FetchItem struct {
-	Feed FeedID
+	Feed wire.FeedID
 	// Parameter is one that SubscribeOptions.ResolveItem has allowed.
 	Parameter string
 }
@@ -173,8 +183,8 @@ type FetchResult struct {
 	IsDelayed bool
 	// ValidationTime is how long the application has taken to check the content since it arrived.
 	ValidationTime time.Duration
-	// isOutdated is the result of batch.Table.ObserveVersions for the batch that the result is or belongs to.
-	isOutdated bool
+	// IsOutdated is the result of batch.Table.ObserveVersions for the batch that the result is or belongs to.
+	IsOutdated bool
 
 	// Items answers FetchRequest.Items, in the same order, with an Outcome of OutcomeContent for the request.
 	// Each is OutcomeContent with its content, or OutcomeRejected or OutcomeFailed with an ItemError.
@@ -187,8 +197,8 @@ type FetchResult struct {
 
 // Value is one version of a feed, as displayed.
 type Value struct {
-	Feed   FeedID
-	Record *Record
+	Feed   wire.FeedID
+	Record *record.Record
 	// Epoch counts the times that this peer abandoned the provider's numbering. (Epoch, Record.Version) never decreases.
 	Epoch  uint64
 	Status Status

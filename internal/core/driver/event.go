@@ -1,4 +1,4 @@
-package core
+package driver
 
 import (
 	"crypto/sha256"
@@ -39,11 +39,11 @@ func (k EventKind) HasHash() bool { return k == EventHeld || k == EventSaved }
 // Event is one item of telemetry.
 type Event struct {
 	Kind    EventKind
-	Feed    FeedID
+	Feed    wire.FeedID
 	Version uint64
 	Hash    [sha256.Size]byte
-	Peer    PeerID
-	Holders [HolderCount]PeerID
+	Peer    wire.PeerID
+	Holders [HolderCount]wire.PeerID
 }
 
 // Stats is a snapshot of a peer's counters and gauges.

@@ -1,4 +1,4 @@
-package core
+package driver
 
 import (
 	"errors"
@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
@@ -93,7 +95,7 @@ type Options struct {
 	Storage Storage
 	// VerifyRecord replaces the function of that name, so that peers in one
 	// process can share the results of identical checks. It may be nil.
-	VerifyRecord func(feed FeedID, descriptor *Descriptor, encoded []byte) (*Record, error)
+	VerifyRecord func(feed wire.FeedID, descriptor *record.Descriptor, encoded []byte) (*record.Record, error)
 	// Proofs verifies the feeds that have a Descriptor.Proof. If it is nil, the peer drops the records that need secp256k1.
 	Proofs *proof.Verifier
 }
@@ -123,7 +125,7 @@ type SubscribeOptions struct {
 	// ResolveItem is required if Descriptor.Batch is set. It returns the descriptor that the source's own declaration
 	// gives the feed with parameter, or nil if the declaration does not allow it. Other peers choose parameter, which
 	// may be any bytes. It is called during calls into the Peer, must not call the Peer, and must be deterministic.
-	ResolveItem func(parameter string) *Descriptor
+	ResolveItem func(parameter string) *record.Descriptor
 }
 
 // Faults makes a peer deviate from the protocol, for fault injection.
@@ -133,7 +135,7 @@ type Faults struct {
 	// RewriteRecord replaces every encoded record that the peer sends or
 	// forwards, and withholds the message by returning nil. It must not modify
 	// encoded. It may be nil.
-	RewriteRecord func(feed FeedID, encoded []byte) []byte
+	RewriteRecord func(feed wire.FeedID, encoded []byte) []byte
 	// IsOverspending makes the peer send whatever its roles allow to make other peers pay as often as possible.
 	IsOverspending bool
 }
