@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -47,7 +48,7 @@ type batchObservation struct {
 }
 
 // selectBatch returns what this member would request for group now, or nil if nothing.
-func (p *Peer) selectBatch(group *feed) *batchRequest {
+func (p *Peer) selectBatch(group *feedState) *batchRequest {
 	e, source := group.election, p.findSourceFeed(group)
 	if source == nil {
 		return nil
@@ -67,9 +68,9 @@ func (p *Peer) selectBatch(group *feed) *batchRequest {
 			table.Withdraw(item.Feed, p.env.Now)
 		}
 	}
-	selected := &batchRequest{source: source.id, share: p.getElectionShare(group)}
+	selected := &batchRequest{source: source.ID, share: p.getElectionShare(group)}
 	selected.items = table.Select(&batch.Request{
-		SentAt: p.env.Now, ArrivesAt: p.env.Now + p.getLead(group), Share: selected.share, Limit: group.descriptor.Batch.Limit,
+		SentAt: p.env.Now, ArrivesAt: p.env.Now + p.getLead(group), Share: selected.share, Limit: group.Descriptor.Batch.Limit,
 		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group), IsInDebt: p.isGroupInDebt(group),
 	})
 	for _, item := range selected.items {
@@ -82,14 +83,14 @@ func (p *Peer) selectBatch(group *feed) *batchRequest {
 }
 
 // resolveItem returns the descriptor of item if the declaration of the watched feed source allows its parameter, and otherwise nil.
-func (p *Peer) resolveItem(source *feed, item *batch.Item) *Descriptor {
+func (p *Peer) resolveItem(source *feedState, item *batch.Item) *Descriptor {
 	resolved := source.resolveItem(item.Parameter)
 	if resolved == nil || item.Contract.AreSlotTimesImplied != resolved.Contract.AreSlotTimesImplied {
 		return nil
 	}
 	// The feed's watchers may declare other intervals. They are part of its id.
 	descriptor := *resolved
-	if descriptor.Contract = item.Contract; !batch.IsSameSource(&descriptor, source.descriptor) || descriptor.ComputeID(p.env.Options.Namespace) != item.Feed {
+	if descriptor.Contract = item.Contract; !batch.IsSameSource(&descriptor, source.Descriptor) || descriptor.ComputeID(p.env.Options.Namespace) != item.Feed {
 		return nil
 	}
 	return &descriptor
@@ -97,7 +98,7 @@ func (p *Peer) resolveItem(source *feed, item *batch.Item) *Descriptor {
 
 // countUnseenRequests returns how many requests other members may be making: one for each member that ranks before this one, less one for
 // each silenceSteps that this one has waited, and all that a new version has to spare if no peer has been heard from since this one's last result.
-func (p *Peer) countUnseenRequests(group *feed) int {
+func (p *Peer) countUnseenRequests(group *feedState) int {
 	e, own := group.election, group.membership
 	if !own.isAlone && e.repliedAt < e.group.resultAt && e.answeredAt <= e.group.resultAt {
 		own.renewAt = min(own.renewAt, p.env.Now+driver.TickInterval)
@@ -108,7 +109,7 @@ func (p *Peer) countUnseenRequests(group *feed) int {
 }
 
 // isRoundIrregular is batch.Request.IsIrregular for this member's next request.
-func (p *Peer) isRoundIrregular(group *feed) bool {
+func (p *Peer) isRoundIrregular(group *feedState) bool {
 	e := group.election
 	return !group.membership.isAlone && (!e.shortlist.IsFirst(p.env.ID) || group.lacksTable() || e.isUnconfirmed() || p.env.Now > e.getDueTime()+p.getStep())
 }
@@ -152,7 +153,7 @@ func (p *Peer) startBatch(q *request) driver.FetchRequest {
 type itemOutcome struct {
 	item *batch.Item
 	// view is set if the response had the feed's latest record, which is then view.election.record.
-	view           *feed
+	view           *feedState
 	isNew, isFirst bool
 	failure        driver.Status
 	itemError      driver.ItemError
@@ -164,9 +165,9 @@ func (p *Peer) completeBatch(q *request, result *driver.FetchResult) {
 	o := p.buildObservation(q, result)
 	p.endRequest(q)
 	answer := &batch.Answer{
-		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: max(q.batch.share, p.getElectionShare(group)), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
+		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: max(q.batch.share, p.getElectionShare(group)), Spacing: batch.GetSpacing(group.Descriptor), WatchedCount: e.group.table.CountWatched(),
 	}
-	answer.Date, answer.MayHaveDuplicates = result.Date, !group.isLocalGroup() && p.env.Now-p.share.reducedAt < mergeSettleTime
+	answer.Date, answer.MayHaveDuplicates = result.Date, !group.IsLocalGroup() && p.env.Now-p.share.reducedAt < mergeSettleTime
 	var outcomes []itemOutcome
 	ownUpdateCount := 0
 	switch {
@@ -183,7 +184,7 @@ func (p *Peer) completeBatch(q *request, result *driver.FetchResult) {
 			if outcome.view != nil && item.NoteOwnResponse(outcome.view.election.record, p.env.Now) {
 				ownUpdateCount++
 			}
-			if outcome.itemError == driver.ItemErrorInvalid && item.Plan.GetFailureCount() <= election.ShortlistSize && !group.isLocalGroup() {
+			if outcome.itemError == driver.ItemErrorInvalid && item.Plan.GetFailureCount() <= election.ShortlistSize && !group.IsLocalGroup() {
 				o.batch.hasRefusedItem = true
 			}
 			outcomes = append(outcomes, outcome)
@@ -197,7 +198,7 @@ func (p *Peer) completeBatch(q *request, result *driver.FetchResult) {
 		batch.FailRequest(q.batch.items, answer, o.hasTimedOut)
 	}
 	e.group.table.CountUnseenRequests(answer)
-	e.group.ownLedger.SettleBatch(q.ledgerID, o.servedAt, ownUpdateCount, group.descriptor.Contract.MinInterval)
+	e.group.ownLedger.SettleBatch(q.ledgerID, o.servedAt, ownUpdateCount, group.Descriptor.Contract.MinInterval)
 	e.group.resultAt, o.batch.digest = p.env.Now, e.group.table.ComputeDigest()|1
 	p.updateCooldown(q, &o)
 	volunteerAt := group.volunteerAt
@@ -208,26 +209,28 @@ func (p *Peer) completeBatch(q *request, result *driver.FetchResult) {
 	}
 	p.publishItems(group, outcomes)
 	p.storeLedger(group)
-	if !group.isLocalGroup() {
+	if !group.IsLocalGroup() {
 		p.moveSurplusItems(group, outcomes)
 		p.sendTable(group)
 	}
-	if o.hasFailed() && (e.failure != driver.StatusLive || group.isLocalGroup()) {
+	if o.hasFailed() && (e.failure != driver.StatusLive || group.IsLocalGroup()) {
 		for _, item := range q.batch.items {
 			p.sendItemMessage(group, item.Feed, itemMessage{failure: o.getFailureStatus(), retryDelay: e.getDueTime() - p.env.Now})
 		}
 	}
 }
 
-// buildItemView returns a feed that is in no feedSet, through which the functions for unbatched feeds read an item's state.
-func (p *Peer) buildItemView(group *feed, item *batch.Item, descriptor *Descriptor, content []byte) *feed {
+// buildItemView returns a feed that is in no Table, through which the functions for unbatched feeds read an item's state.
+func (p *Peer) buildItemView(group *feedState, item *batch.Item, descriptor *Descriptor, content []byte) *feedState {
 	e := group.election
-	view := &feed{id: item.Feed, descriptor: descriptor, provider: group.provider, clock: group.clock, isPrivate: group.isPrivate}
+	view := &feedState{}
+	view.Owner = view
+	view.ID, view.Descriptor, view.Provider, view.Clock, view.IsPrivate = item.Feed, descriptor, group.Provider, group.Clock, group.IsPrivate
 	view.election = &electionState{shortlist: e.shortlist, round: round{
 		record: item.GetKnown(content, descriptor.IsSigned()), plan: item.Plan, evidence: item.Evidence, responseTime: e.responseTime,
 	}}
-	if watched := p.feeds.find(item.Feed, group.isPrivate); watched != nil {
-		view.record, view.acceptedAt, view.displayed, view.displayedAt = watched.record, watched.acceptedAt, watched.displayed, watched.displayedAt
+	if watched := feedOf(p.feeds.Find(item.Feed, group.IsPrivate)); watched != nil {
+		view.Record, view.acceptedAt, view.displayed, view.displayedAt = watched.Record, watched.acceptedAt, watched.displayed, watched.displayedAt
 	}
 	return view
 }
@@ -271,7 +274,7 @@ func (p *Peer) observeItem(q *request, index int, result *driver.FetchResult, wh
 	if item.Succeed(answer, o.verdict); o.verdict == record.VerdictHeld {
 		whole.verdict = o.verdict
 	}
-	if c := p.findClock(group.clock); c != nil && c.replicas.HasLag(p.env.Now) {
+	if c := p.findClock(group.Clock); c != nil && c.replicas.HasLag(p.env.Now) {
 		item.PostponeOverdueRequest(answer, o.verdict)
 	}
 	if overdueAt := item.Plan.GetOverdueTime(); hasEarlierRun && overdueAt != never && o.verdict.IsAccepted() && group.election.ledger.HasExcess() {
@@ -294,7 +297,7 @@ func (p *Peer) observeItem(q *request, index int, result *driver.FetchResult, wh
 	return outcome
 }
 
-func (p *Peer) failItem(group *feed, item *batch.Item, part *driver.FetchResult, answer *batch.Answer) itemOutcome {
+func (p *Peer) failItem(group *feedState, item *batch.Item, part *driver.FetchResult, answer *batch.Answer) itemOutcome {
 	outcome := itemOutcome{item: item, failure: driver.StatusProviderFailed, itemError: min(max(part.ItemError, driver.ItemErrorUnknown), driver.ItemErrorInvalid)}
 	if part.Outcome == driver.OutcomeRejected {
 		outcome.failure = driver.StatusProviderRejected
@@ -305,7 +308,7 @@ func (p *Peer) failItem(group *feed, item *batch.Item, part *driver.FetchResult,
 }
 
 // publishItems sends each feed's outcome to its root: new versions first, and of those the ones with the most watchers per byte.
-func (p *Peer) publishItems(group *feed, outcomes []itemOutcome) {
+func (p *Peer) publishItems(group *feedState, outcomes []itemOutcome) {
 	getRank := func(outcome *itemOutcome) int {
 		if outcome.isNew || outcome.isFirst {
 			// Twice the watchers make up for twice the bytes.
@@ -314,44 +317,44 @@ func (p *Peer) publishItems(group *feed, outcomes []itemOutcome) {
 		return math.MaxUint8
 	}
 	slices.SortStableFunc(outcomes, func(a, b itemOutcome) int { return getRank(&a) - getRank(&b) })
-	share, spacing := p.getElectionShare(group), batch.GetSpacing(group.descriptor)
+	share, spacing := p.getElectionShare(group), batch.GetSpacing(group.Descriptor)
 	groupDueAt := max(p.getTableDueTime(group, share), p.env.Now)
 	for _, outcome := range outcomes {
 		dueAt := outcome.item.PredictRequestTime(groupDueAt, share, spacing)
 		if outcome.view != nil {
 			p.publishItem(group, &outcome, dueAt)
 		} else if outcome.failure != driver.StatusLive {
-			p.sendItemMessage(group, outcome.item.Feed, itemMessage{groupNotice: groupNotice{itemError: outcome.itemError}, failure: outcome.failure, retryDelay: dueAt - p.env.Now})
+			p.sendItemMessage(group, outcome.item.Feed, itemMessage{GroupNotice: feed.GroupNotice{ItemError: outcome.itemError}, failure: outcome.failure, retryDelay: dueAt - p.env.Now})
 		}
 	}
 }
 
 // publishItem sends a feed's record to its root and, if this peer is in its tree, down its own subtree.
-func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
+func (p *Peer) publishItem(group *feedState, outcome *itemOutcome, dueAt Time) {
 	view, current := outcome.view, outcome.view.election.record
 	if outcome.isNew {
-		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: view.id, Version: current.Version})
+		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: view.ID, Version: current.Version})
 	}
-	n, _ := view.election.buildNotice(&view.descriptor.Contract)
-	if n.dueAt = dueAt; !group.isLocalGroup() {
+	n, _ := view.election.buildNotice(&view.Descriptor.Contract)
+	if n.DueAt = dueAt; !group.IsLocalGroup() {
 		item := outcome.item
-		n.requestCount = item.CountLastingRequests(p.env.Now)
-		n.group = groupNotice{level: group.descriptor.Batch.GroupLevel, rootTag: uint8(item.Tree.Root), popularity: item.Tree.Popularity}
+		n.RequestCount = item.CountLastingRequests(p.env.Now)
+		n.Group = feed.GroupNotice{Level: group.Descriptor.Batch.GroupLevel, RootTag: uint8(item.Tree.Root), Popularity: item.Tree.Popularity}
 		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
 		if outcome.isNew {
 			p.awaitStoredItem(view, current)
 		}
 	}
 	// A private item that its table no longer lists was requested for an earlier subscription.
-	if f := p.feeds.find(view.id, group.isPrivate); f != nil && f.isCarried() && (!f.isPrivate || group.getTable().Find(f.id) == outcome.item) {
+	if f := feedOf(p.feeds.Find(view.ID, group.IsPrivate)); f != nil && f.isCarried() && (!f.IsPrivate || group.getTable().Find(f.ID) == outcome.item) {
 		p.acceptAnnouncement(f, current, n, driver.OriginProvider)
 	}
 }
 
 // moveSurplusItems sends feeds on to the next level if the group is too large, as after two tables have merged or its feeds have gained watchers.
 // It takes the least popular of those with a new version, whose leases leave time for the move.
-func (p *Peer) moveSurplusItems(group *feed, outcomes []itemOutcome) {
-	table, capacity := group.getTable(), batch.GetCapacity(group.descriptor)
+func (p *Peer) moveSurplusItems(group *feedState, outcomes []itemOutcome) {
+	table, capacity := group.getTable(), batch.GetCapacity(group.Descriptor)
 	if !table.Exceeds(capacity, 1) {
 		return
 	}
@@ -364,8 +367,8 @@ func (p *Peer) moveSurplusItems(group *feed, outcomes []itemOutcome) {
 
 // isOwnItem reports whether this peer is a member of a group that lists the feed with id.
 func (p *Peer) isOwnItem(id FeedID) bool {
-	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
-		group := entry.feed
+	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		group := feedOf(entry.Feed)
 		return group.membership != nil && !group.membership.isAlone && group.getTable() != nil && group.getTable().Find(id) != nil
 	})
 }

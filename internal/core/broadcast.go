@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // listRecipients returns the peers that get a member's messages besides the router closest to the feed.
-func (p *Peer) listRecipients(f *feed) (replicas, members []address) {
+func (p *Peer) listRecipients(f *feedState) (replicas, members []address) {
 	e := f.election
 	for _, holder := range e.holders[min(1, len(e.holders)):] {
 		replicas = append(replicas, address{Peer: holder, Gateway: holder})
@@ -22,7 +23,7 @@ func (p *Peer) listRecipients(f *feed) (replicas, members []address) {
 }
 
 // broadcast sends a message to the three holders and the other members, each on its own route.
-func (p *Peer) broadcast(f *feed, kind wire.MessageType, body, announcement []byte) {
+func (p *Peer) broadcast(f *feedState, kind wire.MessageType, body, announcement []byte) {
 	if f.membership.isAlone {
 		return
 	}
@@ -31,10 +32,10 @@ func (p *Peer) broadcast(f *feed, kind wire.MessageType, body, announcement []by
 	replicas, members := p.listRecipients(f)
 	p.sendToRoot(f, kind, forHolder, announcement)
 	for _, replica := range replicas {
-		p.sendToPeer(replica, kind, f.id, forHolder, announcement)
+		p.sendToPeer(replica, kind, f.ID, forHolder, announcement)
 	}
 	for _, member := range members {
-		p.sendToPeer(member, kind, f.id, forMember, announcement)
+		p.sendToPeer(member, kind, f.ID, forMember, announcement)
 	}
 }
 
@@ -48,11 +49,11 @@ type envelope struct {
 }
 
 // buildEnvelope returns the payload of an election message: header and what its recipient needs, followed by body.
-func (p *Peer) buildEnvelope(f *feed, header envelope, body []byte) []byte {
+func (p *Peer) buildEnvelope(f *feedState, header envelope, body []byte) []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, 160+len(body))}
 	w.PutFlags(header.isForHolder, header.isRelayed)
 	if header.isForHolder {
-		putDescriptor(&w, f.descriptor)
+		feed.PutDescriptor(&w, f.Descriptor)
 	}
 	if header.isForHolder || header.isRelayed {
 		view := *p.getHolderView(f)
@@ -65,7 +66,7 @@ func (p *Peer) buildEnvelope(f *feed, header envelope, body []byte) []byte {
 }
 
 // openEnvelope returns the feed of a claim or a result, or nil if this peer has no part in its election.
-func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feed, envelope) {
+func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feedState, envelope) {
 	var header envelope
 	if r.GetFlags(&header.isForHolder, &header.isRelayed); header.isForHolder {
 		header.descriptor = r.GetBytes()
@@ -76,11 +77,11 @@ func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feed, envelope) {
 	if r.HasFailed {
 		return nil, header
 	}
-	f := p.feeds.getPublic(m.feed)
+	f := feedOf(p.feeds.GetPublic(m.feed))
 	if header.isForHolder = header.isForHolder && p.role == roleRouter; header.isForHolder {
-		f = p.openFeed(m.feed, header.descriptor, false)
+		f = feedOf(p.feeds.Open(m.feed, header.descriptor, false))
 	}
-	if f == nil || p.isBuyingAlone(f) || (!header.isForHolder && f.membership == nil && (f.election == nil || !f.election.isHolder)) {
+	if f == nil || p.feeds.IsFetchedLocally(f.AsFeed()) || (!header.isForHolder && f.membership == nil && (f.election == nil || !f.election.isHolder)) {
 		return nil, header
 	}
 	e := p.openElection(f)
@@ -96,7 +97,7 @@ func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feed, envelope) {
 }
 
 // getHolderView returns the holders and the watcher count, which the router closest to the feed knows first-hand.
-func (p *Peer) getHolderView(f *feed) *holderView {
+func (p *Peer) getHolderView(f *feedState) *holderView {
 	e := f.election
 	if f.root != nil {
 		p.setHolderView(f, holderView{append([]PeerID{p.env.ID}, p.listOtherHolders(f)...), f.sumWeights(), f.listTops(), e.unansweredCallCount})
@@ -105,20 +106,20 @@ func (p *Peer) getHolderView(f *feed) *holderView {
 }
 
 // listOtherHolders returns the root's replicas or, if all its neighbors share its device, the closest one.
-func (p *Peer) listOtherHolders(f *feed) (peers []PeerID) {
+func (p *Peer) listOtherHolders(f *feedState) (peers []PeerID) {
 	for _, r := range f.root.replicas {
 		if r.link != nil {
 			peers = append(peers, r.link.peer)
 		}
 	}
-	if closest := p.table.ListClosest(uint64(f.id), 1); len(peers) == 0 && len(closest) > 0 {
+	if closest := p.table.ListClosest(uint64(f.ID), 1); len(peers) == 0 && len(closest) > 0 {
 		peers = append(peers, closest[0].Peer)
 	}
 	return peers
 }
 
 // relayToMembers passes a member's message on to the others that isRecipient selects, as a second route.
-func (p *Peer) relayToMembers(f *feed, m *routed, body []byte, isRecipient func(PeerID) bool) {
+func (p *Peer) relayToMembers(f *feedState, m *routed, body []byte, isRecipient func(PeerID) bool) {
 	payload := p.buildEnvelope(f, envelope{isRelayed: true}, body)
 	for _, member := range f.election.shortlist.ListMembers() {
 		if member.Peer != p.env.ID && member.Peer != m.origin.Peer && isRecipient(member.Peer) {
@@ -128,7 +129,7 @@ func (p *Peer) relayToMembers(f *feed, m *routed, body []byte, isRecipient func(
 }
 
 // relayToHolders passes a member's message on to the other holders, except those in reached.
-func (p *Peer) relayToHolders(f *feed, m *routed, body []byte, reached []PeerID) {
+func (p *Peer) relayToHolders(f *feedState, m *routed, body []byte, reached []PeerID) {
 	for _, holder := range p.listOtherHolders(f) {
 		if !slices.Contains(reached, holder) {
 			p.relay(m, address{Peer: holder, Gateway: holder}, p.buildEnvelope(f, envelope{isForHolder: true, isRelayed: true}, body))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -23,7 +24,7 @@ const (
 // budget is this peer's part of one provider's pool. Routers pass half of theirs to a neighbor in each
 // round of gossip, so the ratio in every part approaches that of the mesh. Other peers copy a router's.
 type budget struct {
-	provider  providerKey
+	provider  feed.ProviderKey
 	updatedAt Time
 	pool      schedule.Pool
 	// unsent is from this peer's own requests. All of it goes to the next
@@ -36,7 +37,7 @@ func (p *Peer) getRequestBudget() float64 {
 }
 
 // getBudget returns the provider's budget, decayed to the present. At the limit it replaces the smallest one.
-func (p *Peer) getBudget(provider providerKey) *budget {
+func (p *Peer) getBudget(provider feed.ProviderKey) *budget {
 	index := slices.IndexFunc(p.budgets, func(b budget) bool { return b.provider == provider })
 	if index < 0 {
 		if len(p.budgets) == maxBudgetCount {
@@ -53,8 +54,8 @@ func (p *Peer) getBudget(provider providerKey) *budget {
 }
 
 // addToPool counts what one of this peer's own requests offers to the provider's other feeds, or demands.
-func (p *Peer) addToPool(f *feed, pooled schedule.Pool) {
-	if b := p.getBudget(f.provider); p.isBuyingAlone(f) || (p.role == roleRouter && len(p.table.ListRouters()) < overlay.NearCount) {
+func (p *Peer) addToPool(f *feedState, pooled schedule.Pool) {
+	if b := p.getBudget(f.Provider); p.feeds.IsFetchedLocally(f.AsFeed()) || (p.role == roleRouter && len(p.table.ListRouters()) < overlay.NearCount) {
 		b.pool.Add(pooled, 1)
 	} else {
 		b.unsent.Add(pooled, 1)
@@ -63,14 +64,14 @@ func (p *Peer) addToPool(f *feed, pooled schedule.Pool) {
 
 // getTerms returns what f may exchange with its provider's other feeds. Gossip
 // cannot grant it more than the feeds that this peer watches itself are seen to save.
-func (p *Peer) getTerms(f *feed) schedule.Terms {
+func (p *Peer) getTerms(f *feedState) schedule.Terms {
 	savingRate, freshGap := 0.0, p.getFreshGap(f)
-	for _, entry := range p.feeds.entries {
-		if other, seen := entry.feed, &entry.feed.publications; other != f && other.isWatched && other.provider == f.provider && seen.sampleCount >= minIntervalSamples {
-			savingRate += schedule.EstimateSavingRate(&other.descriptor.Contract, max(seen.meanInterval, (p.env.Now-seen.lastAt)/4), freshGap, p.getRequestBudget())
+	for _, entry := range p.feeds.Entries {
+		if other, seen := feedOf(entry.Feed), &feedOf(entry.Feed).publications; other != f && other.IsWatched && other.Provider == f.Provider && seen.sampleCount >= minIntervalSamples {
+			savingRate += schedule.EstimateSavingRate(&other.Descriptor.Contract, max(seen.meanInterval, (p.env.Now-seen.lastAt)/4), freshGap, p.getRequestBudget())
 		}
 	}
-	return p.getBudget(f.provider).pool.GetTerms(savingRate)
+	return p.getBudget(f.Provider).pool.GetTerms(savingRate)
 }
 
 // encodeBudgets writes the next budgets in rotation for the neighbor on l.
@@ -82,7 +83,7 @@ func (p *Peer) encodeBudgets(w *wire.Writer, l *link) {
 	for range min(len(p.budgets), budgetsPerMessage) {
 		p.budgetIndex = (p.budgetIndex + 1) % len(p.budgets)
 		b := p.getBudget(p.budgets[p.budgetIndex].provider)
-		if b.provider.isPrivate() {
+		if b.provider.IsPrivate() {
 			continue
 		}
 		sent := b.pool
@@ -107,9 +108,9 @@ func (p *Peer) mergeBudgets(r *wire.Reader) {
 	var isCopy bool
 	r.GetFlags(&isCopy)
 	for count := 0; len(r.Bytes) > 0 && count < budgetsPerMessage; count++ {
-		provider, received := providerKey(r.GetUint32()), schedule.DecodePool(r)
+		provider, received := feed.ProviderKey(r.GetUint32()), schedule.DecodePool(r)
 		switch {
-		case r.HasFailed || provider.isPrivate():
+		case r.HasFailed || provider.IsPrivate():
 			return
 		case isCopy == (p.role == roleRouter):
 			// The neighbor has not heard of this peer's change of role.
@@ -123,5 +124,5 @@ func (p *Peer) mergeBudgets(r *wire.Reader) {
 
 // hasUnsentBudget reports whether this peer has made requests for a public provider that no neighbor has heard of.
 func (p *Peer) hasUnsentBudget() bool {
-	return slices.ContainsFunc(p.budgets, func(b budget) bool { return b.unsent.GetSize() > 0 && !b.provider.isPrivate() })
+	return slices.ContainsFunc(p.budgets, func(b budget) bool { return b.unsent.GetSize() > 0 && !b.provider.IsPrivate() })
 }

@@ -28,9 +28,9 @@ type bypass struct {
 
 // bypassStaleParents runs on each tick.
 func (p *Peer) bypassStaleParents() {
-	for _, entry := range p.feeds.entries {
-		f, b := entry.feed, &entry.feed.bypass
-		if !f.isWatched || f.parent == nil || !f.descriptor.IsSigned() || p.mayAwaitSlowUpdate(f, f.displayedAt) {
+	for _, entry := range p.feeds.Entries {
+		f, b := feedOf(entry.Feed), &feedOf(entry.Feed).bypass
+		if !f.IsWatched || f.parent == nil || !f.Descriptor.IsSigned() || p.mayAwaitSlowUpdate(f, f.displayedAt) {
 			continue
 		}
 		if b.isActive = b.isActive && f.backup != nil; (b.isActive && f.backupWinCount > 0) || p.env.Now-b.staleSeenAt > bypassResetTime {
@@ -40,27 +40,27 @@ func (p *Peer) bypassStaleParents() {
 			b.staleSeenAt = p.env.Now
 		}
 		// From its second step on, the repair takes backups itself.
-		if f.status == driver.StatusLive || f.proof == nil || f.repairCount > 1 || b.liveAt == 0 {
+		if f.status == driver.StatusLive || f.Announcement == nil || f.repairCount > 1 || b.liveAt == 0 {
 			b.liveAt = p.env.Now
 		} else if p.env.Now-b.liveAt >= minBypassDelay<<b.doublingCount && !p.isCongested() && p.takeRepairToken() {
 			b.liveAt, b.doublingCount, b.isActive = p.env.Now, min(b.doublingCount+1, maxBypassDoublingCount), true
 			p.setBackup(f, p.selectBackup(f), p.env.Now+backupInterval)
-			p.scheduleFeed(f)
+			p.feeds.Schedule(f.AsFeed())
 		}
 	}
 }
 
 // isParentUnderTest reports whether an update with received from l must leave f's backup in place.
-func (f *feed) isParentUnderTest(l *link, received *Record) bool {
-	return l == f.parent && f.bypass.isActive && (f.status != driver.StatusLive || !received.HasContent || received.Compare(f.record) <= 0)
+func (f *feedState) isParentUnderTest(l *link, received *Record) bool {
+	return l == f.parent && f.bypass.isActive && (f.status != driver.StatusLive || !received.HasContent || received.Compare(f.Record) <= 0)
 }
 
 // getMaxLeaseTime returns the latest time at which the contract lets the lease of a version that exists now start.
-func (p *Peer) getMaxLeaseTime(f *feed) Time {
-	contract := &f.descriptor.Contract
+func (p *Peer) getMaxLeaseTime(f *feedState) Time {
+	contract := &f.Descriptor.Contract
 	interval := max(contract.Period, contract.MinInterval)
 	if contract.Timing == record.TimingHint {
-		interval = max(interval, f.proof.GetHintDelay(p.env.GetWallClock()))
+		interval = max(interval, f.Announcement.GetHintDelay(p.env.GetWallClock()))
 	}
 	return p.env.Now + interval
 }

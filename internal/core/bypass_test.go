@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -15,8 +16,8 @@ func (n *testNetwork) findRelayedLeaf(descriptor *Descriptor) (child, parent *te
 		child = n.addTab(driver.Options{IsReceiveOnly: true})
 		id := child.subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(15 * time.Second)
-		l := child.peer.feeds.get(id).parent
-		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.env.ID == l.peer })]; parent.peer.feeds.get(id).root == nil {
+		l := feedOf(child.peer.feeds.Get(id)).parent
+		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.env.ID == l.peer })]; feedOf(parent.peer.feeds.Get(id)).root == nil {
 			return child, parent
 		}
 	}
@@ -26,21 +27,21 @@ func (n *testNetwork) findRelayedLeaf(descriptor *Descriptor) (child, parent *te
 
 func TestParentThatWithholdsBehindItsNoticesIsBypassed(t *testing.T) {
 	// Each returns what the parent sends every 100 ms, from the signed records of the start, of now, and of a quarter of the time since the start.
-	for name, choose := range map[string]func(first, current, delayed *Record, elapsed time.Duration) ([]byte, notice){
-		"one far due time": func(first, _, _ *Record, elapsed time.Duration) ([]byte, notice) {
+	for name, choose := range map[string]func(first, current, delayed *Record, elapsed time.Duration) ([]byte, feed.Notice){
+		"one far due time": func(first, _, _ *Record, elapsed time.Duration) ([]byte, feed.Notice) {
 			if elapsed > 0 {
-				return nil, notice{}
+				return nil, feed.Notice{}
 			}
-			return first.Encoded, notice{leaseAt: 24 * time.Hour, dueAt: 24 * time.Hour}
+			return first.Encoded, feed.Notice{LeaseAt: 24 * time.Hour, DueAt: 24 * time.Hour}
 		},
-		"repeated failures": func(first, _, _ *Record, elapsed time.Duration) ([]byte, notice) {
-			return first.Encoded, notice{dueAt: time.Second + 4*elapsed, failure: driver.StatusProviderFailed}
+		"repeated failures": func(first, _, _ *Record, elapsed time.Duration) ([]byte, feed.Notice) {
+			return first.Encoded, feed.Notice{DueAt: time.Second + 4*elapsed, Failure: driver.StatusProviderFailed}
 		},
-		"no content": func(_, current, _ *Record, _ time.Duration) ([]byte, notice) {
-			return current.Announcement, notice{dueAt: time.Second}
+		"no content": func(_, current, _ *Record, _ time.Duration) ([]byte, feed.Notice) {
+			return current.Announcement, feed.Notice{DueAt: time.Second}
 		},
-		"old records": func(_, _, delayed *Record, _ time.Duration) ([]byte, notice) {
-			return delayed.Encoded, notice{dueAt: 4 * time.Second}
+		"old records": func(_, _, delayed *Record, _ time.Duration) ([]byte, feed.Notice) {
+			return delayed.Encoded, feed.Notice{DueAt: 4 * time.Second}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,12 +53,12 @@ func TestParentThatWithholdsBehindItsNoticesIsBypassed(t *testing.T) {
 			var records []*Record
 			for start := n.now; n.now < start+21*time.Second; n.run(100 * time.Millisecond) {
 				response := n.buildResponse(descriptor)
-				records = append(records, parent.peer.parseResult(parent.peer.feeds.get(id), &response))
+				records = append(records, parent.peer.parseResult(feedOf(parent.peer.feeds.Get(id)), &response))
 				encoded, sent := choose(records[0], records[len(records)-1], records[len(records)/4], n.now-start)
 				parent.runAction(func(p *Peer) {
 					var w wire.Writer
-					sent.checkedAt, sent.leaseAt, sent.dueAt = p.env.Now, p.env.Now+sent.leaseAt, p.env.Now+sent.dueAt
-					p.putUpdateHead(&w, p.feeds.get(id), &sent, p.env.Now)
+					sent.CheckedAt, sent.LeaseAt, sent.DueAt = p.env.Now, p.env.Now+sent.LeaseAt, p.env.Now+sent.DueAt
+					p.putUpdateHead(&w, feedOf(p.feeds.Get(id)), &sent, p.env.Now)
 					if l := p.links.getByPeer(child.peer.env.ID); l != nil && encoded != nil {
 						p.send(l, message{kind: wire.MsgUpdate, head: w.Bytes, record: encoded})
 					}

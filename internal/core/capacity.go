@@ -4,46 +4,27 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
 
-// The feeds that the application watches, the held versions and the state that other peers have asked for each have their own limit,
-// so none of them can keep out another. The last is soft state: a child subscribes again, and a member repeats its round.
 const (
-	// maxFeedCount bounds the feeds that the application watches.
-	maxFeedCount = 8192
 	// maxRelayBytes bounds the state for other peers. A feed without a held version counts relayEntryBytes, so there are at most 8,192.
 	maxRelayBytes   = 64 << 20
 	relayEntryBytes = 8 << 10
 	// tableItemBytes is about the memory of one batch.Item.
 	tableItemBytes = 2 << 10
-	// maxOpenedPerTick bounds the feeds that messages add between two checks of maxRelayBytes.
-	maxOpenedPerTick = 4096
+)
+
+const (
 	// minCheckedFeedCount feeds can exceed maxRelayBytes.
 	minCheckedFeedCount = 32
 	// maxConnectionCount is the number of providers from which those that this peer has never used are forgotten.
 	maxConnectionCount = 256
 )
 
-// isAtFeedLimit reports whether the application watches maxFeedCount feeds.
-func (s *feedSet) isAtFeedLimit() bool {
-	if len(s.entries) < maxFeedCount {
-		return false
-	}
-	count := 0
-	for _, entry := range s.entries {
-		count += driver.CompareBools(entry.feed.isWatched, false)
-	}
-	return count >= maxFeedCount
-}
-
-// mayOpenFeed reports whether a message may add a feed.
-func (s *feedSet) mayOpenFeed() bool { return s.openedCount < maxOpenedPerTick }
-
 // mayRequestCopies reports whether the store has room for versions of f, which may be nil, from a history of which isIdle is store.History.IsIdle.
-func (p *Peer) mayRequestCopies(f *feed, isIdle bool) bool {
+func (p *Peer) mayRequestCopies(f *feedState, isIdle bool) bool {
 	var history *store.History
 	if f != nil && f.holding != nil {
 		history = f.holding.history
@@ -52,14 +33,14 @@ func (p *Peer) mayRequestCopies(f *feed, isIdle bool) bool {
 }
 
 // computeRelayBytes estimates the memory that f takes only for other peers, outside the store.
-func (f *feed) computeRelayBytes() (size int) {
-	if f.isWatched || f.isLocalGroup() || f.membership != nil {
+func computeRelayBytes(f *feedState) (size int) {
+	if f.IsWatched || f.IsLocalGroup() || f.membership != nil {
 		return 0
 	}
 	if f.holding.getLatest() == nil {
 		size = relayEntryBytes
 	}
-	records := [4]*Record{f.record, f.proof}
+	records := [4]*Record{f.Record, f.Announcement}
 	if e := f.election; e != nil {
 		if records[2] = e.record; e.pending != nil {
 			size += len(e.pending.payload) + len(e.pending.record)
@@ -80,24 +61,24 @@ func (f *feed) computeRelayBytes() (size int) {
 }
 
 // getUseTime returns when f last had an update. A root keeps the election of a feed with watchers active by itself.
-func (f *feed) getUseTime() Time {
+func getUseTime(f *feedState) Time {
 	if f.election != nil && !f.hasChildren() {
-		return max(f.openedAt, f.acceptedAt, f.election.activeAt)
+		return max(f.OpenedAt, f.acceptedAt, f.election.activeAt)
 	}
-	return max(f.openedAt, f.acceptedAt)
+	return max(f.OpenedAt, f.acceptedAt)
 }
 
 // relayUsage is the state that one neighbor's subscriptions keep or, if child is nil, the state without a subscriber.
 type relayUsage struct {
 	child *link
 	size  int
-	feeds []*feed
+	feeds []*feedState
 }
 
 // listRelayUsage divides each feed's bytes among its children.
 func (p *Peer) listRelayUsage() (usages []*relayUsage) {
-	for _, entry := range p.feeds.entries {
-		size, children := entry.feed.computeRelayBytes(), entry.feed.node.ListChildren()
+	for _, entry := range p.feeds.Entries {
+		size, children := computeRelayBytes(feedOf(entry.Feed)), feedOf(entry.Feed).node.ListChildren()
 		if len(children) == 0 {
 			children = []tree.Child[*link]{{}}
 		}
@@ -106,15 +87,15 @@ func (p *Peer) listRelayUsage() (usages []*relayUsage) {
 			if index < 0 {
 				index, usages = len(usages), append(usages, &relayUsage{child: c.Link})
 			}
-			usages[index].size, usages[index].feeds = usages[index].size+size/len(children), append(usages[index].feeds, entry.feed)
+			usages[index].size, usages[index].feeds = usages[index].size+size/len(children), append(usages[index].feeds, feedOf(entry.Feed))
 		}
 	}
 	return usages
 }
 
-func (s *feedSet) sumRelayBytes() (size int) {
-	for _, entry := range s.entries {
-		size += entry.feed.computeRelayBytes()
+func (p *Peer) sumRelayBytes() (size int) {
+	for _, entry := range p.feeds.Entries {
+		size += computeRelayBytes(feedOf(entry.Feed))
 	}
 	return size
 }
@@ -123,17 +104,17 @@ func (s *feedSet) sumRelayBytes() (size int) {
 func (p *Peer) limitRelayState() {
 	p.store.WriteRunAges(p.env.Now)
 	p.limitConnections()
-	if p.feeds.openedCount = 0; len(p.feeds.entries) < minCheckedFeedCount {
+	if p.feeds.OpenedCount = 0; len(p.feeds.Entries) < minCheckedFeedCount {
 		return
 	}
-	for excess := p.feeds.sumRelayBytes() - maxRelayBytes; excess > 0; excess = p.feeds.sumRelayBytes() - maxRelayBytes {
+	for excess := p.sumRelayBytes() - maxRelayBytes; excess > 0; excess = p.sumRelayBytes() - maxRelayBytes {
 		largest := slices.MaxFunc(p.listRelayUsage(), func(a, b *relayUsage) int { return cmp.Compare(a.size, b.size) })
-		slices.SortStableFunc(largest.feeds, func(a, b *feed) int { return cmp.Compare(a.getUseTime(), b.getUseTime()) })
+		slices.SortStableFunc(largest.feeds, func(a, b *feedState) int { return cmp.Compare(getUseTime(a), getUseTime(b)) })
 		// Another neighbor may use the most after that.
 		excess = min(excess, largest.size/2+1)
 		for index := 0; excess > 0 && index < len(largest.feeds); index++ {
 			f := largest.feeds[index]
-			excess -= f.computeRelayBytes() / max(len(f.node.ListChildren()), 1)
+			excess -= computeRelayBytes(f) / max(len(f.node.ListChildren()), 1)
 			p.releaseRelayState(f, largest.child)
 		}
 		p.removeIdleFeeds()
@@ -141,9 +122,9 @@ func (p *Peer) limitRelayState() {
 }
 
 // releaseRelayState ends the subscription of child, which may be nil. Without another, f keeps only its held versions.
-func (p *Peer) releaseRelayState(f *feed, child *link) {
+func (p *Peer) releaseRelayState(f *feedState, child *link) {
 	if f.node.RemoveChild(child); !f.hasChildren() {
-		if f.record, f.holdingUntil = nil, 0; f.holding.getLatest() == nil {
+		if f.Record, f.holdingUntil = nil, 0; f.holding.getLatest() == nil {
 			p.dropHolding(f)
 		}
 		p.forgetTimes(f)

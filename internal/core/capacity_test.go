@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -48,7 +49,7 @@ func floodTab(sender, target *testTab, count int, build func(index int) message)
 func buildStore(descriptor *Descriptor, encoded []byte) message {
 	var w wire.Writer
 	w.PutUint64(uint64(descriptor.ComputeID("test")))
-	putDescriptor(&w, descriptor)
+	feed.PutDescriptor(&w, descriptor)
 	w.PutDuration(0)
 	return message{kind: wire.MsgStore, head: w.Bytes, record: encoded}
 }
@@ -92,7 +93,7 @@ func TestInventedFeedsNeitherBlockNorEvictRealOnes(t *testing.T) {
 	floodTab(routers[1], target, store.MaxFeedCount+100, func(index int) message { return buildStore(describeInvented(index), encoded) })
 	n.requireNewFeedsSaved(routers)
 	for _, event := range saved {
-		if target.peer.feeds.getPublic(id).holding.history.Find(event.Version) == nil {
+		if feedOf(target.peer.feeds.GetPublic(id)).holding.history.Find(event.Version) == nil {
 			t.Errorf("saved version %d was evicted", event.Version)
 		}
 	}
@@ -127,13 +128,13 @@ func TestFullStorageOpensWholeAndWorks(t *testing.T) {
 func TestOnlyWatchedFeedsCountTowardTheLimitOfSubscriptions(t *testing.T) {
 	t.Parallel()
 	tab := newTestNetwork(t, 0).addTab(driver.Options{})
-	for index := range maxFeedCount + 1 {
-		if _, err := tab.peer.Subscribe(0, describeInvented(index), driver.SubscribeOptions{}); (err != nil) != (index == maxFeedCount) {
+	for index := range feed.MaxFeedCount + 1 {
+		if _, err := tab.peer.Subscribe(0, describeInvented(index), driver.SubscribeOptions{}); (err != nil) != (index == feed.MaxFeedCount) {
 			t.Fatalf("subscription %d returned %v", index, err)
 		}
 	}
 	tab.peer.Unsubscribe(0, describeInvented(0).ComputeID("test"))
-	if _, err := tab.peer.Subscribe(0, describeInvented(maxFeedCount), driver.SubscribeOptions{}); err != nil {
+	if _, err := tab.peer.Subscribe(0, describeInvented(feed.MaxFeedCount), driver.SubscribeOptions{}); err != nil {
 		t.Error(err)
 	}
 }
@@ -147,7 +148,7 @@ func TestFullHoldersAreSilentAndSaveWatchedFeeds(t *testing.T) {
 		tab.runAction(func(p *Peer) {
 			for index := range 2 * store.MaxBytes / record.MaxContentBytes {
 				descriptor := describeInvented(tab.index*1000 + index)
-				p.holdRecord(p.addFeed(descriptor.ComputeID("test"), descriptor, false), large, address{})
+				p.holdRecord(feedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), large, address{})
 			}
 		})
 	}
@@ -172,18 +173,18 @@ func TestRecordsOfInventedFeedsTakeBoundedMemory(t *testing.T) {
 	floodTab(visitor, target, 900, func(index int) message {
 		var w wire.Writer
 		w.PutUint32(driver.ToStamp(visitor.peer.env.Now))
-		putNotice(&w, &notice{checkedAt: visitor.peer.env.Now})
+		feed.PutNotice(&w, &feed.Notice{CheckedAt: visitor.peer.env.Now})
 		w.PutPeers(nil)
-		putDescriptor(&w, describeInvented(index))
+		feed.PutDescriptor(&w, describeInvented(index))
 		m := visitor.peer.newRouted(wire.MsgPublish, describeInvented(index).ComputeID("test"), w.Bytes)
 		m.record = encoded
 		return m.encode()
 	})
 	n.run(time.Second)
 	size := 0
-	for _, entry := range target.peer.feeds.entries {
-		if entry.feed.record != nil {
-			size += len(entry.feed.record.Encoded)
+	for _, entry := range target.peer.feeds.Entries {
+		if entry.Feed.Record != nil {
+			size += len(entry.Feed.Record.Encoded)
 		}
 	}
 	if count := len(target.peer.fetcher.connections); size == 0 || size > store.MaxBytes+maxRelayBytes || count > maxConnectionCount {
@@ -197,12 +198,12 @@ func TestInventedSubscriptionsGiveWayToOtherNeighbors(t *testing.T) {
 	target, watcher, visitor := n.tabs[0], n.addTab(driver.Options{IsMobile: true}), n.addVisitor()
 	id := watcher.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(10 * time.Second)
-	relayed := target.peer.feeds.getPublic(id)
+	relayed := feedOf(target.peer.feeds.GetPublic(id))
 	floodTab(visitor, target, maxRelayBytes/relayEntryBytes+2000, func(index int) message {
 		var w wire.Writer
-		visitor.peer.encodeChild(&w, &feed{id: describeInvented(index).ComputeID("test")}, visitor.peer.links.all[0])
+		visitor.peer.encodeChild(&w, newTestFeed(func(f *feedState) { f.ID = describeInvented(index).ComputeID("test") }), visitor.peer.links.all[0])
 		w.PutFlags()
-		putDescriptor(&w, describeInvented(index))
+		feed.PutDescriptor(&w, describeInvented(index))
 		return message{kind: wire.MsgSubscribe, head: w.Bytes}
 	})
 	late := newTestDescriptor("btc")
@@ -211,7 +212,7 @@ func TestInventedSubscriptionsGiveWayToOtherNeighbors(t *testing.T) {
 	n.run(7 * time.Second)
 	n.requireLive([]*testTab{watcher}, descriptor)
 	n.requireLive([]*testTab{watcher, target}, late)
-	if count := len(target.peer.feeds.entries); count < 8000 || count > 8200 || target.peer.feeds.getPublic(id) != relayed {
+	if count := len(target.peer.feeds.Entries); count < 8000 || count > 8200 || feedOf(target.peer.feeds.GetPublic(id)) != relayed {
 		t.Errorf("the peer has %d feeds, expected about 8,192 with the real one unchanged", count)
 	}
 }

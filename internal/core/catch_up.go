@@ -48,23 +48,23 @@ func (p *Peer) mayBeOnSmallSide() bool {
 }
 
 // mayBeCutOff reports whether another router may be the root of f now. A side with under a quarter of the share buys nothing.
-func (p *Peer) mayBeCutOff(f *feed) bool {
+func (p *Peer) mayBeCutOff(f *feedState) bool {
 	return p.mayBeOnSmallSide() || slices.ContainsFunc(f.root.replicas[:], func(r replica) bool {
 		return r.link != nil && (r.link.IsSilent() || p.env.Now-r.link.GetHeardTime() > maxReplicaSilence)
 	})
 }
 
 // reviewSettlement runs on a root with a holding.
-func (p *Peer) reviewSettlement(f *feed) {
+func (p *Peer) reviewSettlement(f *feedState) {
 	if p.mayBeCutOff(f) {
 		f.holding.unsettledAt = p.env.Now
 	}
 }
 
 // isCaughtUp reports whether the peer is a root that has the latest saved content of the version numbers from first to last.
-func (p *Peer) isCaughtUp(f *feed, first, last uint64) bool {
+func (p *Peer) isCaughtUp(f *feedState, first, last uint64) bool {
 	h := f.holding
-	if f.root == nil || h == nil || p.selectNextHop(uint64(f.id), 0) != nil {
+	if f.root == nil || h == nil || p.selectNextHop(uint64(f.ID), 0) != nil {
 		return false
 	}
 	p.reviewSettlement(f)
@@ -91,8 +91,8 @@ func (r *rootState) findReplica(holder PeerID) *replica {
 // mayAskWitness reports whether a root that is not caught up can leave the confirmation of version to a witness.
 // The confirmation passes through the replicas, so only what other holders have listed is in doubt.
 // A save without the witness involves the next router only if that has storage, because no volatile peer is a spare.
-func (p *Peer) mayAskWitness(f *feed, version uint64) bool {
-	if f == nil || f.root == nil || f.root.replicas[replicaCount-1].link == nil || p.selectNextHop(uint64(f.id), 0) != nil || p.mayBeOnSmallSide() ||
+func (p *Peer) mayAskWitness(f *feedState, version uint64) bool {
+	if f == nil || f.root == nil || f.root.replicas[replicaCount-1].link == nil || p.selectNextHop(uint64(f.ID), 0) != nil || p.mayBeOnSmallSide() ||
 		p.countVolatileHolders(f) > 0 {
 		return false
 	}
@@ -102,18 +102,18 @@ func (p *Peer) mayAskWitness(f *feed, version uint64) bool {
 }
 
 // isReplicaCaughtUp reports whether this root is caught up, and holder is a replica that has all it has.
-func (p *Peer) isReplicaCaughtUp(f *feed, holder PeerID) bool {
+func (p *Peer) isReplicaCaughtUp(f *feedState, holder PeerID) bool {
 	r := f.root.findReplica(holder)
 	return r != nil && p.isCaughtUp(f, 0, math.MaxUint64) &&
 		len(p.listOverdue(f.holding, func(v *store.Version) bool { return !r.hasAcknowledged(v) })) == 0
 }
 
 // reviewWitness reports whether the peer is a witness of f, which may be nil. It must run at least once per holderWatchInterval.
-func (p *Peer) reviewWitness(f *feed) bool {
+func (p *Peer) reviewWitness(f *feedState) bool {
 	if f == nil || f.holding == nil || p.env.Now >= f.holding.witnessUntil {
 		return false
 	}
-	closest, key := p.table.ListClosest(uint64(f.id), driver.HolderCount), uint64(f.id)
+	closest, key := p.table.ListClosest(uint64(f.ID), driver.HolderCount), uint64(f.ID)
 	if p.role != roleRouter || p.mayBeOnSmallSide() || len(closest) < replicaCount ||
 		(len(closest) == driver.HolderCount && uint64(closest[driver.HolderCount-1].Peer)^key < uint64(p.env.ID)^key) {
 		f.holding.witnessUntil = 0
@@ -123,7 +123,7 @@ func (p *Peer) reviewWitness(f *feed) bool {
 
 // noteInventory records which versions the root awaits from holder: the requested ones, or any if the inventory is
 // of no use to it. It reports whether holder is a replica.
-func (p *Peer) noteInventory(f *feed, holder PeerID, received *inventory, requested []store.ID, isUsable bool) (isReplica bool) {
+func (p *Peer) noteInventory(f *feedState, holder PeerID, received *inventory, requested []store.ID, isUsable bool) (isReplica bool) {
 	h := f.holding
 	h.awaited = slices.DeleteFunc(h.awaited, func(a awaitedRange) bool { return a.holder == holder || p.env.Now >= a.expiresAt })
 	awaited := awaitedRange{holder, received.MinVersion, received.MaxVersion, p.env.Now + awaitedLifetime}

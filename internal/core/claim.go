@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
@@ -82,13 +83,13 @@ func decodeClaim(r *wire.Reader) claim {
 	return c
 }
 
-func (p *Peer) broadcastClaim(f *feed, c claim) {
+func (p *Peer) broadcastClaim(f *feedState, c claim) {
 	c.share, c.listDigest = p.getElectionShare(f), f.election.shortlist.ComputeDigest()
 	p.broadcast(f, wire.MsgClaim, c.encode(), nil)
 }
 
 // askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
-func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
+func (p *Peer) askHolders(f *feedState, kind claimKind, excluded PeerID) {
 	e := f.election
 	if e.askedAt = p.env.Now; kind == claimRegister {
 		p.reportRestoredLedger(f, resumedRequestCount)
@@ -102,27 +103,27 @@ func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 	m := p.newFeedMessage(wire.MsgClaim, f, p.buildEnvelope(f, envelope{isForHolder: true}, w.Bytes))
 	own := f.membership
 	m.excluded, m.isScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
-	if closest := p.table.ListClosest(uint64(f.id), 1); excluded == p.env.ID && len(closest) > 0 {
+	if closest := p.table.ListClosest(uint64(f.ID), 1); excluded == p.env.ID && len(closest) > 0 {
 		m.addressTo(address{Peer: closest[0].Peer, Gateway: closest[0].Peer})
 	}
 	p.forwardRouted(m)
 }
 
 // readFromOtherHolders gets the round for a new root. The holders before it are most likely its neighbors.
-func (p *Peer) readFromOtherHolders(f *feed) {
-	if f.descriptor.IsBatched() {
+func (p *Peer) readFromOtherHolders(f *feedState) {
+	if f.Descriptor.IsBatched() {
 		return
 	}
-	if e := p.openElection(f); !e.hasRound() || f.proof == nil || p.env.Now >= e.getDueTime() {
-		for _, r := range p.table.ListClosest(uint64(f.id), driver.HolderCount) {
+	if e := p.openElection(f); !e.hasRound() || f.Announcement == nil || p.env.Now >= e.getDueTime() {
+		for _, r := range p.table.ListClosest(uint64(f.ID), driver.HolderCount) {
 			p.readFrom(f, address{Peer: r.Peer, Gateway: r.Peer})
 		}
 	}
 }
 
-func (p *Peer) readFrom(f *feed, peer address) {
+func (p *Peer) readFrom(f *feedState, peer address) {
 	f.election.askedAt, f.election.isHolder = p.env.Now, true
-	p.sendToPeer(peer, wire.MsgClaim, f.id, p.buildEnvelope(f, envelope{}, claim{kind: claimRead, needsContent: f.proof == nil}.encode()), nil)
+	p.sendToPeer(peer, wire.MsgClaim, f.ID, p.buildEnvelope(f, envelope{}, claim{kind: claimRead, needsContent: f.Announcement == nil}.encode()), nil)
 }
 
 // handleClaim handles a member's registration, read or announced request.
@@ -136,14 +137,14 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	defer p.reviewElection(f)
 	e, sender := f.election, m.origin.Peer
 	isFirstHolder := m.mode == routeToKey && f.root != nil
-	if isFirstHolder && c.hasRound && (!e.hasRound() || (f.proof == nil && (!f.isGroup() || f.lacksTable()))) && sender != p.env.ID {
+	if isFirstHolder && c.hasRound && (!e.hasRound() || (f.Announcement == nil && (!f.IsGroup() || f.lacksTable()))) && sender != p.env.ID {
 		p.readFrom(f, m.origin)
 	}
 	hasMoved := slices.ContainsFunc(e.shortlist.ListMembers(), func(member election.Member) bool { return member.Peer == sender && member.Address != m.origin })
 	switch c.kind {
 	case claimRestored:
 		if sender == p.env.ID {
-			p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
+			p.addRestoredAnswers(f, p.findRestoredLedger(f.ID))
 		} else if !p.handleLedgerReport(f, m, r) {
 			return
 		}
@@ -214,12 +215,12 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 }
 
 // mergeReaderLedger takes in the ledger that may follow a read, if it is for the round's version.
-func (p *Peer) mergeReaderLedger(f *feed, m *routed, r *wire.Reader) {
+func (p *Peer) mergeReaderLedger(f *feedState, m *routed, r *wire.Reader) {
 	e := f.election
 	if len(r.Bytes) == 0 || e.record == nil || m.origin.Peer == p.env.ID {
 		return
 	}
-	if position := record.DecodePosition(r); position.Compare(e.record.GetPosition()) != 0 && !isRenumbered(&f.descriptor.Contract, e.record, position) {
+	if position := record.DecodePosition(r); position.Compare(e.record.GetPosition()) != 0 && !isRenumbered(&f.Descriptor.Contract, e.record, position) {
 		return
 	}
 	var ledger schedule.Ledger
@@ -229,7 +230,7 @@ func (p *Peer) mergeReaderLedger(f *feed, m *routed, r *wire.Reader) {
 }
 
 // register adds a volunteer to the shortlist, and reports whether it is on it. A holder stores no more than a full list.
-func (p *Peer) register(f *feed, m *routed) bool {
+func (p *Peer) register(f *feedState, m *routed) bool {
 	e := f.election
 	if !e.shortlist.Contains(m.origin.Peer) {
 		if !f.isConfirmedMember() {
@@ -250,7 +251,7 @@ func (p *Peer) register(f *feed, m *routed) bool {
 }
 
 // hearMember notes a message from a member. A slow peer keeps no place that another could fill.
-func (p *Peer) hearMember(f *feed, m *routed) bool {
+func (p *Peer) hearMember(f *feedState, m *routed) bool {
 	list := &f.election.shortlist
 	if p.env.Now-m.stamp > maxTransitSteps*p.getStep() && list.CountAvailable(p.env.Now) > driver.CompareBools(list.Contains(m.origin.Peer), false) {
 		list.Remove(m.origin.Peer, m.stamp, p.env.Now)
@@ -260,7 +261,7 @@ func (p *Peer) hearMember(f *feed, m *routed) bool {
 }
 
 // noteRequest enters an announced request in the ledger, and makes the other members wait for it.
-func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) {
+func (p *Peer) noteRequest(f *feedState, fetcher PeerID, c *claim, announcedAt Time) {
 	e := f.election
 	if e.observationIDs.contains(c.requestID) {
 		// The result overtook the announcement.
@@ -268,7 +269,7 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 	}
 	deadline := announcedAt + min(c.duration, driver.RequestTimeout)
 	e.shortlist.Announce(fetcher, p.env.ID, deadline, p.env.Now, p.getTiming(f))
-	if c.kind == claimRequest && f.descriptor.Contract.Timing == record.TimingLongPoll {
+	if c.kind == claimRequest && f.Descriptor.Contract.Timing == record.TimingLongPoll {
 		e.lastPoll = announcedPoll{fetcher, c.requestID, announcedAt - c.elapsed, deadline}
 	}
 	if !e.isAnnouncedBy(fetcher, c.requestID) {
@@ -281,7 +282,7 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 			p.steps.AddSample(p.env.Now-announcedAt, p.transport.GetTypicalRoundTrip())
 		}
 	}
-	if f.descriptor.Contract.Timing == record.TimingLongPoll {
+	if f.Descriptor.Contract.Timing == record.TimingLongPoll {
 		e.ledger.NoteOpenPoll(c.requestID, min(announcedAt, p.env.Now))
 	} else if c.kind == claimRequest && c.elapsed > 0 {
 		if e.ledger.MarkSlow(c.requestID); e.group != nil {
@@ -291,8 +292,8 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 }
 
 // noteIntent makes a member wait for another's request, unless it has declared its own with a lower ticket.
-func (p *Peer) noteIntent(f *feed, sender PeerID) {
-	own, seed := f.membership, election.NewSeed(f.id, f.election.record)
+func (p *Peer) noteIntent(f *feedState, sender PeerID) {
+	own, seed := f.membership, election.NewSeed(f.ID, f.election.record)
 	if own != nil && own.request == nil && (own.intentAt == 0 || seed.DrawTicket(sender) < seed.DrawTicket(p.env.ID)) {
 		own.intentAt, f.election.blockedUntil = 0, p.env.Now+2*intentSteps*p.getStep()
 	}
@@ -315,7 +316,7 @@ type roundReply struct {
 	table    *batch.Table
 }
 
-func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool) {
+func (p *Peer) sendRound(f *feedState, to address, reply roundReply, hasContent bool) {
 	e := f.election
 	reply.hasRound = reply.hasState && reply.confirmedID == 0 && e.hasRound()
 	state, list, ledger := p.getSentState(f, to)
@@ -335,16 +336,16 @@ func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool)
 	if e.group != nil && reply.hasState && (reply.hasTable || !e.hasRound()) {
 		e.group.table.Encode(&w, p.env.Now)
 	}
-	p.sendToPeer(to, wire.MsgRound, f.id, w.Bytes, encoded)
+	p.sendToPeer(to, wire.MsgRound, f.ID, w.Bytes, encoded)
 }
 
 // encodeRecord returns announced, with its content if that is asked for and known. It is nil if announced is.
-func (f *feed) encodeRecord(announced *Record, hasContent bool) []byte {
+func (f *feedState) encodeRecord(announced *Record, hasContent bool) []byte {
 	if announced == nil {
 		return nil
 	}
 	if content := f.findContent(announced); hasContent && content != nil {
-		return encodeWithContent(announced, content)
+		return feed.EncodeWithContent(announced, content)
 	}
 	return announced.Announcement
 }
@@ -367,12 +368,12 @@ func decodeRoundReply(r *wire.Reader, stamp Time, uncertainty time.Duration) rou
 
 // handleRound takes in a holder's reply. A reply that was not asked for is ignored.
 func (p *Peer) handleRound(m *routed, r *wire.Reader) {
-	reply, f := decodeRoundReply(r, m.getUnbiasedStamp(), m.stampUncertainty), p.feeds.getPublic(m.feed)
+	reply, f := decodeRoundReply(r, m.getUnbiasedStamp(), m.stampUncertainty), feedOf(p.feeds.GetPublic(m.feed))
 	if r.HasFailed || f == nil || f.election == nil || p.env.Now-f.election.askedAt > 3*maxTransitSteps*p.getStep() {
 		return
 	}
 	if reply.hasRound && len(m.record) > 0 {
-		if reply.round.record = p.verifyRecord(f, m.record, m.origin.Peer); reply.round.record == nil {
+		if reply.round.record = p.feeds.VerifyRecord(f.AsFeed(), m.record, m.origin.Peer); reply.round.record == nil {
 			// Its signers may have been retired. The holder's shortlist still counts, or nobody would fetch the version that replaces it.
 			reply.hasRound, reply.round = false, round{}
 		} else {
@@ -405,18 +406,18 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 		p.noteListing(f, m.origin.Peer, isListed(reply.members, p.env.ID))
 	case own.outbox != nil && own.outbox.id == reply.confirmedID:
 		if confirmed := own.outbox.round.record; confirmed != nil {
-			p.confirmStoredItem(f.id, confirmed.Version)
+			p.confirmStoredItem(f.ID, confirmed.Version)
 		}
 		own.outbox = nil
 	}
 }
 
 // mergeReply catches up with a holder. For a version that this peer knows, a reply can only postpone the next request.
-func (p *Peer) mergeReply(f *feed, reply *roundReply) {
+func (p *Peer) mergeReply(f *feedState, reply *roundReply) {
 	e := f.election
 	defer p.limitReportedUpdate(f, e.takeSnapshot())
 	order := reply.round.record.Compare(e.record)
-	if order > 0 && !isUpdate(&f.descriptor.Contract, e.record, reply.round.record) {
+	if order > 0 && !isUpdate(&f.Descriptor.Contract, e.record, reply.round.record) {
 		// Other content has the ledger and the due time of its version.
 		amended := e.round
 		amended.record, order = reply.round.record, 0
@@ -433,7 +434,7 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 		}
 		return
 	}
-	if isSameLedger := hasSameLedger(&f.descriptor.Contract, e.record, reply.round.record); order >= 0 || isSameLedger {
+	if isSameLedger := hasSameLedger(&f.Descriptor.Contract, e.record, reply.round.record); order >= 0 || isSameLedger {
 		if order > 0 && !isSameLedger {
 			// The entries of this peer's ledger are about an older version.
 			e.ledger, reply.ledger = reply.ledger, schedule.Ledger{}

@@ -1,13 +1,12 @@
 package core
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -28,39 +27,6 @@ const (
 	calendarUnit = 8 * time.Second
 )
 
-// providerKey is a hash of Descriptor.Provider. The lowest bit marks the
-// private feeds of that provider, whose state is never gossiped.
-type providerKey uint64
-
-func computeProviderKey(descriptor *Descriptor, isPrivate bool) providerKey {
-	// The gossip on budgets has room for 32 bits.
-	return hashProviderKey(isPrivate, descriptor, nil) & math.MaxUint32
-}
-
-// computeClockKey separates the clocks of a provider's endpoints, so that a fixture or a local node moves
-// no other feed's clock, and those of its public keys, so that no unsigned feed moves a signed feed's.
-// Its 63 bits keep a peer from searching for a descriptor with the key of another.
-func computeClockKey(descriptor *Descriptor, isPrivate bool) providerKey {
-	return hashProviderKey(isPrivate, descriptor, descriptor.Endpoint[:])
-}
-
-func hashProviderKey(isPrivate bool, descriptor *Descriptor, endpoint []byte) providerKey {
-	var w wire.Writer
-	w.PutString(descriptor.Provider)
-	w.PutFlags(descriptor.Proof != nil)
-	w.PutBytes(descriptor.EncodeTrust())
-	w.PutBytes(endpoint)
-	sum := sha256.Sum256(w.Bytes)
-	key := providerKey(binary.BigEndian.Uint64(sum[:]) << 1)
-	if isPrivate {
-		key++
-	}
-	return key
-}
-
-// isPrivate reports whether k belongs to private feeds.
-func (k providerKey) isPrivate() bool { return k&1 != 0 }
-
 // clockReport is a neighbor's lower bound on the offset of a provider's clock.
 type clockReport struct {
 	source     PeerID
@@ -70,7 +36,7 @@ type clockReport struct {
 
 // providerClock is what all feeds of one provider have shown of its clock, its replicas and its pauses.
 type providerClock struct {
-	provider providerKey
+	provider feed.ProviderKey
 	// bounds ends leases.
 	bounds lease.Clock
 	// arrivals stands in for it where records have no AsOf.
@@ -87,7 +53,7 @@ type providerClock struct {
 }
 
 // findClock returns the state of provider, or nil.
-func (p *Peer) findClock(provider providerKey) *providerClock {
+func (p *Peer) findClock(provider feed.ProviderKey) *providerClock {
 	for index := range p.clocks {
 		if p.clocks[index].provider == provider {
 			return &p.clocks[index]
@@ -97,7 +63,7 @@ func (p *Peer) findClock(provider providerKey) *providerClock {
 }
 
 // changeClock applies change to a provider's clock, and evaluates the statuses again if their leases may have moved.
-func (p *Peer) changeClock(provider providerKey, change func(*providerClock)) {
+func (p *Peer) changeClock(provider feed.ProviderKey, change func(*providerClock)) {
 	c := p.findClock(provider)
 	if c == nil {
 		p.evictClock()
@@ -134,11 +100,11 @@ func (p *Peer) evictClock() {
 	}
 }
 
-func (p *Peer) listWatchedClocks() map[providerKey]bool {
-	watched := map[providerKey]bool{}
-	for _, entry := range p.feeds.entries {
-		if entry.feed.isWatched {
-			watched[entry.feed.clock] = true
+func (p *Peer) listWatchedClocks() map[feed.ProviderKey]bool {
+	watched := map[feed.ProviderKey]bool{}
+	for _, entry := range p.feeds.Entries {
+		if entry.Feed.IsWatched {
+			watched[entry.Feed.Clock] = true
 		}
 	}
 	return watched
@@ -165,18 +131,18 @@ func (p *Peer) measureCalendarLead() time.Duration {
 }
 
 // sampleUpdateClock takes a sample from a record that another peer fetched, and that came with n.
-func (p *Peer) sampleUpdateClock(f *feed, received *Record, n notice) {
-	order := received.Compare(f.record)
-	isRepeated := order == 0 && f.proof != nil && received.AsOf <= f.proof.AsOf
+func (p *Peer) sampleUpdateClock(f *feedState, received *Record, n feed.Notice) {
+	order := received.Compare(f.Record)
+	isRepeated := order == 0 && f.Announcement != nil && received.AsOf <= f.Announcement.AsOf
 	if max(received.AsOf, received.PublishedAt) == 0 || order < 0 || (isRepeated && received.AsOf != 0) {
 		return
 	}
-	p.changeClock(f.clock, func(c *providerClock) {
-		switch c.replicas.AddAnswer(&f.descriptor.Contract, received, n.checkedAt, p.env.Now); {
+	p.changeClock(f.Clock, func(c *providerClock) {
+		switch c.replicas.AddAnswer(&f.Descriptor.Contract, received, n.CheckedAt, p.env.Now); {
 		case received.AsOf != 0:
-			c.bounds.Observe(&f.descriptor.Contract, f.proof, received, &lease.Sample{CheckedAt: n.checkedAt, ReceivedAt: p.env.Now, WallClock: p.env.GetWallClock(), RelayedLeaseAt: n.leaseAt})
+			c.bounds.Observe(&f.Descriptor.Contract, f.Announcement, received, &lease.Sample{CheckedAt: n.CheckedAt, ReceivedAt: p.env.Now, WallClock: p.env.GetWallClock(), RelayedLeaseAt: n.LeaseAt})
 		case !isRepeated:
-			c.arrivals.Add(f.id, received.PublishedAt, p.env.Now)
+			c.arrivals.Add(f.ID, received.PublishedAt, p.env.Now)
 		}
 	})
 }
@@ -194,8 +160,8 @@ func (c *providerClock) addTimingSample(asOf int64, readAt, now Time) {
 }
 
 // estimateClockOffset returns the most likely reading of a provider's clock minus the local time, for timing requests.
-func (p *Peer) estimateClockOffset(f *feed) (offset time.Duration, isKnown bool) {
-	c := p.findClock(f.clock)
+func (p *Peer) estimateClockOffset(f *feedState) (offset time.Duration, isKnown bool) {
+	c := p.findClock(f.Clock)
 	if c == nil || len(c.timingSamples) == 0 {
 		return 0, false
 	}
@@ -204,7 +170,7 @@ func (p *Peer) estimateClockOffset(f *feed) (offset time.Duration, isKnown bool)
 	slices.Sort(sorted)
 	low, _ := c.bounds.GetSampledLow(p.env.Now)
 	// A request that lost a packet gives a sample that is too high, and a group's new member may have only one other.
-	return max(sorted[(len(sorted)-driver.CompareBools(f.descriptor.Batch.Limit != 0, false))/2], low), true
+	return max(sorted[(len(sorted)-driver.CompareBools(f.Descriptor.Batch.Limit != 0, false))/2], low), true
 }
 
 // addReport replaces source's report, or else the oldest. The median counts, so that one false report changes nothing.
@@ -226,7 +192,7 @@ func (c *providerClock) addReport(report clockReport) {
 func (p *Peer) encodeClocks(w *wire.Writer) {
 	var entries wire.Writer
 	var count byte
-	var watched map[providerKey]bool
+	var watched map[feed.ProviderKey]bool
 	if len(p.clocks) > maxSharedClockCount {
 		watched = p.listWatchedClocks()
 	}
@@ -238,7 +204,7 @@ func (p *Peer) encodeClocks(w *wire.Writer) {
 		}
 		low, isConfirmed := c.bounds.GetSampledLow(p.env.Now)
 		hasReplicas, hasPause := !c.replicas.IsEmpty(p.env.Now), c.pause.IsRecent(p.env.Now)
-		if c.provider.isPrivate() || (!isConfirmed && !hasReplicas && !hasPause) {
+		if c.provider.IsPrivate() || (!isConfirmed && !hasReplicas && !hasPause) {
 			continue
 		}
 		count++
@@ -266,7 +232,7 @@ func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
 		l.calendarOffset = reading*calendarUnit - readAt
 	}
 	for range min(int(r.GetByte()), maxSharedClockCount) {
-		provider := providerKey(r.GetUint64())
+		provider := feed.ProviderKey(r.GetUint64())
 		var hasReading, hasReplicas, hasPause bool
 		var reading uint64
 		var replicas lease.Replicas
@@ -280,7 +246,7 @@ func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
 		if hasPause {
 			pause = schedule.DecodePause(r, min(readAt, p.env.Now))
 		}
-		if r.HasFailed || provider.isPrivate() || reading > record.MaxUnixMilliseconds {
+		if r.HasFailed || provider.IsPrivate() || reading > record.MaxUnixMilliseconds {
 			return
 		}
 		p.changeClock(provider, func(c *providerClock) {

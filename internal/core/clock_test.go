@@ -9,6 +9,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -20,9 +21,9 @@ func TestInventedProvidersDoNotEvictTheClockOfAWatchedFeed(t *testing.T) {
 	n.run(10 * time.Second)
 	peer := n.tabs[0].peer
 	for index := range 2 * maxClockCount {
-		peer.changeClock(providerKey(2*index), func(c *providerClock) { c.addReport(clockReport{source: 1, low: time.Hour, receivedAt: peer.env.Now}) })
+		peer.changeClock(feed.ProviderKey(2*index), func(c *providerClock) { c.addReport(clockReport{source: 1, low: time.Hour, receivedAt: peer.env.Now}) })
 	}
-	if c := peer.findClock(peer.feeds.get(id).clock); c == nil || len(peer.clocks) > maxClockCount {
+	if c := peer.findClock(peer.feeds.Get(id).Clock); c == nil || len(peer.clocks) > maxClockCount {
 		t.Errorf("the feed's clock is %v among %d, expected it among at most %d", c, len(peer.clocks), maxClockCount)
 	}
 }
@@ -31,7 +32,7 @@ func TestUnsignedDescriptorCannotNameTheClockOfASignedFeed(t *testing.T) {
 	t.Parallel()
 	signed := newTestDescriptor("eth")
 	unsigned := &Descriptor{Provider: signed.Provider + string(signed.PublicKey), Endpoint: signed.Endpoint}
-	if key := computeClockKey(signed, false); key == computeClockKey(unsigned, false) || key>>32 == 0 {
+	if key := feed.ComputeClockKey(signed, false); key == feed.ComputeClockKey(unsigned, false) || key>>32 == 0 {
 		t.Errorf("the signed feed has the clock key %x, expected one of 64 bits that the unsigned feed lacks", key)
 	}
 }
@@ -49,10 +50,10 @@ func TestRelayCannotExtendASignedLeaseWithoutAsOfBeyondThePeriod(t *testing.T) {
 	n.run(30 * time.Second)
 	n.requireLive(n.tabs, descriptor)
 	peer := n.tabs[0].peer
-	f := peer.feeds.get(id)
-	forged := f.notice
-	forged.checkedAt, forged.leaseAt = peer.env.Now+time.Second, peer.env.Now+time.Hour
-	peer.acceptUpdate(f, f.proof, forged, nil, driver.OriginPeer, peer.env.Now)
+	f := feedOf(peer.feeds.Get(id))
+	forged := f.Notice
+	forged.CheckedAt, forged.LeaseAt = peer.env.Now+time.Second, peer.env.Now+time.Hour
+	peer.acceptUpdate(f, f.Announcement, forged, nil, driver.OriginPeer, peer.env.Now)
 	if remaining := f.staleAt - peer.env.Now; remaining > descriptor.Contract.Period+driver.FreshnessBound {
 		t.Errorf("the feed is live for another %v, expected at most the period and 5 s", remaining)
 	}
@@ -72,8 +73,8 @@ func TestTableThatASlowLinkDatedEarlyKeepsItsUpperBounds(t *testing.T) {
 	}
 	n.run(5 * time.Second)
 	peer := n.tabs[0].peer
-	index := slices.IndexFunc(peer.feeds.entries, func(entry feedEntry) bool { return entry.feed.getTable() != nil })
-	group := peer.feeds.entries[index].feed
+	index := slices.IndexFunc(peer.feeds.Entries, func(entry feed.Entry) bool { return feedOf(entry.Feed).getTable() != nil })
+	group := feedOf(peer.feeds.Entries[index].Feed)
 	getUpperBound := func() Time {
 		return group.getTable().ListItems()[0].Evidence.GetPhase(&Record{PublishedAt: testEpoch}).FoundAt
 	}
@@ -81,7 +82,7 @@ func TestTableThatASlowLinkDatedEarlyKeepsItsUpperBounds(t *testing.T) {
 	var w wire.Writer
 	group.getTable().Encode(&w, peer.env.Now)
 	*group.getTable() = batch.Table{}
-	peer.handleTable(&routed{feed: group.id, stamp: peer.env.Now - dateError}, &wire.Reader{Bytes: w.Bytes})
+	peer.handleTable(&routed{feed: group.ID, stamp: peer.env.Now - dateError}, &wire.Reader{Bytes: w.Bytes})
 	if excess := getUpperBound() - expected; expected == 0 || excess < -time.Millisecond {
 		t.Errorf("the upper bound on the publication moved by %v, expected no earlier one", excess)
 	}

@@ -37,7 +37,7 @@ func decodeConfirmation(r *wire.Reader) *confirmation {
 
 // startConfirmation reports whether the peer is a root that has q's version and is caught up. Another root may still find a witness.
 func (p *Peer) startConfirmation(m *routed, q getQuery) (isCaughtUp bool) {
-	f := p.feeds.getPublic(m.feed)
+	f := feedOf(p.feeds.GetPublic(m.feed))
 	own := f.findVersion(q.version)
 	if isCaughtUp = own != nil && p.isCaughtUp(f, q.version, q.version); !isCaughtUp && (m.mode != routeToKey || !p.mayAskWitness(f, q.version)) {
 		return false
@@ -49,11 +49,11 @@ func (p *Peer) startConfirmation(m *routed, q getQuery) (isCaughtUp bool) {
 	var maxDistance uint64
 	for _, r := range f.root.replicas {
 		if r.link != nil {
-			c.replicas, maxDistance = append(c.replicas, r.link.peer), max(maxDistance, uint64(r.link.peer)^uint64(f.id))
+			c.replicas, maxDistance = append(c.replicas, r.link.peer), max(maxDistance, uint64(r.link.peer)^uint64(f.ID))
 		}
 	}
-	for _, r := range p.table.ListClosest(uint64(f.id), maxReplicaCandidates) {
-		if uint64(r.Peer)^uint64(f.id) <= maxDistance {
+	for _, r := range p.table.ListClosest(uint64(f.ID), maxReplicaCandidates) {
+		if uint64(r.Peer)^uint64(f.ID) <= maxDistance {
 			c.closest = append(c.closest, r.Peer)
 		}
 	}
@@ -69,7 +69,7 @@ func (p *Peer) reviewConfirmation(m *routed, q getQuery) {
 	if len(c.replicas) == 0 || c.replicas[0] != p.env.ID {
 		return
 	}
-	f := p.feeds.getPublic(m.feed)
+	f := feedOf(p.feeds.GetPublic(m.feed))
 	if own := f.findVersion(q.version); own != nil {
 		if c.digest = cmp.Or(c.digest, store.GetID(own).GetDigest()); store.GetID(own).GetDigest() != c.digest {
 			q.confirmation = nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 )
 
 const (
@@ -52,13 +53,13 @@ func (p *Peer) updateCooldown(q *request, o *observation) {
 		o.failure.MayLackSigners = true
 		// The failure shows little about the provider, and the member resigns as after a second one.
 		o.failure.IsProven, o.failure.IsProviderWide, own.failureCount = false, false, max(own.failureCount, 2)
-	} else if o.hasUnknownSigners && !p.isBuyingAlone(q.feed) {
+	} else if o.hasUnknownSigners && !p.feeds.IsFetchedLocally(q.feed.AsFeed()) {
 		// A repeat would fail too, so the member leaves its attempts to tabs that may have the signers.
 		own.failureCount = max(own.failureCount, 2)
 	}
 	if o.outcome == driver.OutcomeThrottled {
 		if p.caps.throttledUntil == nil {
-			p.caps.throttledUntil = map[providerKey]Time{}
+			p.caps.throttledUntil = map[feed.ProviderKey]Time{}
 		}
 		key := getThrottleKey(q.feed)
 		p.caps.throttledUntil[key] = max(p.caps.throttledUntil[key], p.env.Now+o.retryAfter)
@@ -67,15 +68,15 @@ func (p *Peer) updateCooldown(q *request, o *observation) {
 
 // getThrottleKey is equal for the feeds that one Retry-After stops. A provider name that is only the
 // default, the source's key, does not declare one account for all endpoints: every Ethereum chain has the same.
-func getThrottleKey(f *feed) providerKey {
-	if f.descriptor.Provider == f.descriptor.Source {
-		return f.clock
+func getThrottleKey(f *feedState) feed.ProviderKey {
+	if f.Descriptor.Provider == f.Descriptor.Source {
+		return f.Clock
 	}
-	return f.provider
+	return f.Provider
 }
 
 // getCooldownEnd returns the time before which this peer's own failures and caps allow no request for f.
-func (p *Peer) getCooldownEnd(f *feed) Time {
+func (p *Peer) getCooldownEnd(f *feedState) Time {
 	end := max(f.cooldown.until, p.caps.throttledUntil[getThrottleKey(f)])
 	if end <= p.env.Now && !p.hasRequestToken(f) {
 		return p.env.Now + capCooldown
@@ -84,12 +85,12 @@ func (p *Peer) getCooldownEnd(f *feed) Time {
 }
 
 // getOwnFailure returns the failure that keeps this peer from fetching f, or StatusLive.
-func (p *Peer) getOwnFailure(f *feed) driver.Status {
+func (p *Peer) getOwnFailure(f *feedState) driver.Status {
 	switch {
-	case f.cooldown.failedAt > f.notice.checkedAt:
+	case f.cooldown.failedAt > f.Notice.CheckedAt:
 		// No other tab has had an answer since this one's request failed.
 		return f.cooldown.status
-	case p.env.Now < p.caps.throttledUntil[getThrottleKey(f)] && p.env.Now >= f.notice.dueAt:
+	case p.env.Now < p.caps.throttledUntil[getThrottleKey(f)] && p.env.Now >= f.Notice.DueAt:
 		// Another feed's Retry-After keeps this peer from making the request that is due.
 		return driver.StatusProviderThrottled
 	}

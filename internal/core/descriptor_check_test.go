@@ -17,7 +17,7 @@ func (tab *testTab) sendGroupResult(target *testTab, descriptor *Descriptor) {
 		for id := range uint32(3) {
 			sent.ledger.SettleBatch(id+1, p.env.Now-time.Duration(3-id)*time.Second, 1, time.Second)
 		}
-		group := &feed{descriptor: descriptor, election: &electionState{}}
+		group := newTestFeed(func(f *feedState) { f.Descriptor, f.election = descriptor, &electionState{} })
 		payload := p.buildEnvelope(group, envelope{isForHolder: true}, encodeResult(&sent, &election.Shortlist{}, p.env.Now))
 		p.sendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, nil)
 	})
@@ -31,7 +31,7 @@ func TestOnlyDerivedGroupDescriptorsAreOpened(t *testing.T) {
 	isOpened := func(group *Descriptor) bool {
 		visitor.sendGroupResult(target, group)
 		n.run(time.Second)
-		return target.peer.feeds.getPublic(group.ComputeID("test")) != nil
+		return feedOf(target.peer.feeds.GetPublic(group.ComputeID("test"))) != nil
 	}
 	for name, change := range map[string]func(group *Descriptor){
 		"MinInterval 0":        func(group *Descriptor) { group.Contract.MinInterval = 0 },

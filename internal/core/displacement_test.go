@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
 
@@ -20,9 +22,10 @@ func TestHeavySubtreeDisplacesOnlyALightChildWhoseLinkHasNoOtherUse(t *testing.T
 		"pinned link":            {weight: 32, childWeight: 1, isPinned: true},
 		"router":                 {weight: 32, childWeight: 1, isRouter: true},
 	} {
-		p, l, f, other := &Peer{}, &link{}, &feed{}, &feed{}
-		p.role, l.isForSlot, p.feeds.entries = roleLeaf, true, []feedEntry{{feed: f}, {feed: other}}
-		for target, weight := range map[*feed]uint32{f: test.childWeight, other: test.otherFeedWeight} {
+		p, _ := NewPeer(0, driver.Options{Config: driver.DefaultConfig()}, nil)
+		l, f, other := &link{}, p.allocateFeed(), p.allocateFeed()
+		p.role, l.isForSlot, p.feeds.Entries = roleLeaf, true, []feed.Entry{{Feed: f.AsFeed()}, {Feed: other.AsFeed()}}
+		for target, weight := range map[*feedState]uint32{f: test.childWeight, other: test.otherFeedWeight} {
 			target.node.SetChild(tree.Child[*link]{Link: l, Report: tree.Report{Weight: weight}})
 		}
 		switch {

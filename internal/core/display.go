@@ -63,10 +63,10 @@ type floor struct {
 }
 
 // startDisplay begins with the restored value. A fetcher's signature is not checked: an earlier release signed it for another feed id.
-func (p *Peer) startDisplay(f *feed, options *driver.SubscribeOptions) {
+func (p *Peer) startDisplay(f *feedState, options *driver.SubscribeOptions) {
 	f.display = display{epoch: options.RestoredEpoch, status: driver.StatusUnconfirmed, displayedAt: p.env.Now, catchUpUntil: p.env.Now + catchUpTimeout}
 	if restored, err := record.Decode(options.Restored); err == nil && (!restored.HasContent || sha256.Sum256(restored.Content) == restored.Hash) {
-		isOld := options.IsRestoredFromCopy || options.RestoredAge > driver.FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.env.GetWallClock())
+		isOld := options.IsRestoredFromCopy || options.RestoredAge > driver.FreshnessBound || lease.IsExpiredAt(&f.Descriptor.Contract, restored, p.env.GetWallClock())
 		f.displayed, f.floor = restored, &floor{restoredAt: p.env.Now, isOld: isOld, releaseAt: never, isFromCopy: options.IsRestoredFromCopy}
 		f.floor.copyEvidence.storedDelay = p.measureDelay(restored, options.RestoredAge)
 		if options.IsRestoredIntact {
@@ -76,8 +76,8 @@ func (p *Peer) startDisplay(f *feed, options *driver.SubscribeOptions) {
 		if options.RestoredAge > 0 {
 			f.servedBefore = max(p.env.Now-options.RestoredAge, 0)
 		}
-		if f.descriptor.IsSigned() {
-			_, err := p.env.Options.VerifyStoredRecord(f.id, f.descriptor, options.Restored)
+		if f.Descriptor.IsSigned() {
+			_, err := p.env.Options.VerifyStoredRecord(f.ID, f.Descriptor, options.Restored)
 			f.floor.isSigned = err == nil
 		}
 	} else if options.IsRestoredFromCopy {
@@ -87,19 +87,19 @@ func (p *Peer) startDisplay(f *feed, options *driver.SubscribeOptions) {
 }
 
 // updateStatus evaluates f's lease again, and reports a change to the application.
-func (p *Peer) updateStatus(f *feed) { p.updateDisplay(f, driver.OriginPeer) }
+func (p *Peer) updateStatus(f *feedState) { p.updateDisplay(f, driver.OriginPeer) }
 
 // updateAllStatuses evaluates the lease of every watched feed again.
 func (p *Peer) updateAllStatuses() {
-	for _, entry := range p.feeds.entries {
-		p.updateStatus(entry.feed)
-		p.scheduleFeed(entry.feed)
+	for _, entry := range p.feeds.Entries {
+		p.updateStatus(feedOf(entry.Feed))
+		p.feeds.Schedule(entry.Feed)
 	}
 }
 
 // updateDisplay shows f.record if it may replace the displayed one, and otherwise updates the status.
-func (p *Peer) updateDisplay(f *feed, origin driver.Origin) {
-	if !f.isWatched {
+func (p *Peer) updateDisplay(f *feedState, origin driver.Origin) {
+	if !f.IsWatched {
 		return
 	}
 	previous, wasRestored := f.displayed, f.floor != nil
@@ -107,7 +107,7 @@ func (p *Peer) updateDisplay(f *feed, origin driver.Origin) {
 	p.reviewRestoredBatch(f, previous != nil && !wasRestored && f.displayed.Version > previous.Version)
 }
 
-func (p *Peer) showRecordOrStatus(f *feed, origin driver.Origin) {
+func (p *Peer) showRecordOrStatus(f *feedState, origin driver.Origin) {
 	previousStatus := f.status
 	p.compareWithRestored(f)
 	p.updateCopyEvidence(f)
@@ -124,7 +124,7 @@ func (p *Peer) showRecordOrStatus(f *feed, origin driver.Origin) {
 	if isLive && previousStatus == driver.StatusLive && p.env.Now < f.staleAt && f.hasOverlappingRecord() {
 		// The displayed record's own lease still holds.
 		changeAt = min(changeAt, f.staleAt)
-	} else if f.displayed.Compare(f.record) != 0 {
+	} else if f.displayed.Compare(f.Record) != 0 {
 		if status, changeAt = driver.StatusUnconfirmed, 0; isLive {
 			changeAt = p.env.Now + floorReviewInterval
 		}
@@ -135,7 +135,7 @@ func (p *Peer) showRecordOrStatus(f *feed, origin driver.Origin) {
 	}
 	if !isShown {
 		if f.status != previousStatus {
-			p.env.Host.SetStatus(f.id, f.status)
+			p.env.Host.SetStatus(f.ID, f.status)
 		}
 		return
 	}
@@ -144,29 +144,31 @@ func (p *Peer) showRecordOrStatus(f *feed, origin driver.Origin) {
 	if origin == driver.OriginPeer {
 		p.env.Stats.SharedDisplayCount++
 	}
-	p.env.Host.Display(driver.Value{Feed: f.id, Record: f.displayed, Epoch: f.epoch, Status: f.status, Origin: origin})
+	p.env.Host.Display(driver.Value{Feed: f.ID, Record: f.displayed, Epoch: f.epoch, Status: f.status, Origin: origin})
 }
 
 // mayMissResults reports whether f can have fetchers that this peer does not hear from, because it has not joined or the mesh is split.
-func (p *Peer) mayMissResults(f *feed) bool { return !p.isBuyingAlone(f) && p.getShare() < 1 }
+func (p *Peer) mayMissResults(f *feedState) bool {
+	return !p.feeds.IsFetchedLocally(f.AsFeed()) && p.getShare() < 1
+}
 
 // isOutdated reports whether f.record is missing, or is from a peer that has missed the requests since its lease ended.
 // It is also true if the next request was due before this peer started, because an earlier run may have displayed that result.
-func (p *Peer) isOutdated(f *feed) bool {
-	dueAt := max(f.notice.dueAt, f.notice.checkedAt)
-	if p.mayMissResults(f) && max(f.notice.leaseAt, f.notice.checkedAt) < p.env.StartedAt {
+func (p *Peer) isOutdated(f *feedState) bool {
+	dueAt := max(f.Notice.DueAt, f.Notice.CheckedAt)
+	if p.mayMissResults(f) && max(f.Notice.LeaseAt, f.Notice.CheckedAt) < p.env.StartedAt {
 		// The due time is only that of this side.
 		return true
 	}
-	return f.proof == nil || p.mayPrecedeLostRun(f) || dueAt < p.env.StartedAt || p.env.Now > max(f.notice.leaseAt, dueAt)+driver.FreshnessBound
+	return f.Announcement == nil || p.mayPrecedeLostRun(f) || dueAt < p.env.StartedAt || p.env.Now > max(f.Notice.LeaseAt, dueAt)+driver.FreshnessBound
 }
 
 // isRestoredFromCopy reports whether the restored value may be below one that this peer has shown. Nothing is shown before a current record then.
-func (f *feed) isRestoredFromCopy() bool { return f.floor != nil && f.floor.isFromCopy }
+func (f *feedState) isRestoredFromCopy() bool { return f.floor != nil && f.floor.isFromCopy }
 
 // releaseRestored reports whether to show the restored value now. An old disk may be behind what this peer
 // has shown, so an old value waits until the mesh has proved to be behind it or is unreachable.
-func (p *Peer) releaseRestored(f *feed) bool {
+func (p *Peer) releaseRestored(f *feedState) bool {
 	// Only a failure to join proves that. f.status does not: a peer that has links is isolated while its share is low.
 	isUnreachable := !f.isRestoredFromCopy() && p.join.joinedAt == 0 && (p.join.tracker.IsUnreachable() || p.join.joinFailureCount > 0)
 	// A current record that has not replaced the restored one may yet prove a restarted numbering, unless it was published earlier. A copy waits for any.
@@ -184,15 +186,15 @@ func (p *Peer) releaseRestored(f *feed) bool {
 }
 
 // advanceDisplay makes f.record the displayed record if it may be, and reports whether it did.
-func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
-	next, previous := f.record, f.displayed
+func (p *Peer) advanceDisplay(f *feedState, isLive bool) bool {
+	next, previous := f.Record, f.displayed
 	order, withdrawalCount := next.Compare(previous), uint64(0)
 	switch {
 	case next == nil:
 		return false
 	case order == 0:
 		if f.floor = nil; f.forks != nil {
-			f.forks.timer, f.forks.isSettled = forkTimer{}, f.forks.isSettled || f.notice.checkedAt-f.displayedAt >= record.ContradictionTime
+			f.forks.timer, f.forks.isSettled = forkTimer{}, f.forks.isSettled || f.Notice.CheckedAt-f.displayedAt >= record.ContradictionTime
 		}
 		if f.catchUpUntil == 0 {
 			return false
@@ -216,35 +218,35 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	}
 	f.epoch += max(withdrawalCount, f.countMissedEpochs())
 	f.noteReplacedFork(next)
-	f.displayed, f.displayedAt, f.servedBefore, f.floor = next, p.env.Now, f.notice.checkedAt+f.notice.checkSpan, nil
+	f.displayed, f.displayedAt, f.servedBefore, f.floor = next, p.env.Now, f.Notice.CheckedAt+f.Notice.CheckSpan, nil
 	return true
 }
 
 // countMissedEpochs returns the number of numberings that the mesh has abandoned since a copy's record. The lost run may have counted each of them.
 // The mesh also raises the epoch of an unversioned feed, or one with reorgs, when no version falls.
-func (f *feed) countMissedEpochs() uint64 {
-	contract := &f.descriptor.Contract
-	if !f.isRestoredFromCopy() || contract.IsUnversioned || contract.HasReorgs || f.record.Epoch <= f.displayed.Epoch {
+func (f *feedState) countMissedEpochs() uint64 {
+	contract := &f.Descriptor.Contract
+	if !f.isRestoredFromCopy() || contract.IsUnversioned || contract.HasReorgs || f.Record.Epoch <= f.displayed.Epoch {
 		return 0
 	}
 	// The bound keeps a forged epoch from overflowing the count.
-	return min(f.record.Epoch-f.displayed.Epoch, math.MaxUint32)
+	return min(f.Record.Epoch-f.displayed.Epoch, math.MaxUint32)
 }
 
 // hasOverlappingRecord reports whether only its request could order f.record, and that began before the displayed record's ended.
 // The provider may have answered the two in either order, so the display waits for the next request.
-func (f *feed) hasOverlappingRecord() bool {
-	return f.displayed != nil && f.record != nil && f.notice.checkedAt < f.servedBefore-overlapMargin && record.IsUnordered(&f.descriptor.Contract, f.displayed, f.record)
+func (f *feedState) hasOverlappingRecord() bool {
+	return f.displayed != nil && f.Record != nil && f.Notice.CheckedAt < f.servedBefore-overlapMargin && record.IsUnordered(&f.Descriptor.Contract, f.displayed, f.Record)
 }
 
 // isPublishedBeforeDisplayed is false if the displayed record's publish time is in the future.
-func (p *Peer) isPublishedBeforeDisplayed(f *feed) bool {
-	return f.record.PublishedAt != 0 && f.record.PublishedAt < f.displayed.PublishedAt && !p.isDisplayedInFuture(f)
+func (p *Peer) isPublishedBeforeDisplayed(f *feedState) bool {
+	return f.Record.PublishedAt != 0 && f.Record.PublishedAt < f.displayed.PublishedAt && !p.isDisplayedInFuture(f)
 }
 
 // isWithdrawnFork reports whether the provider's times show that the displayed content has replaced that of f.record, although no version orders them.
-func (p *Peer) isWithdrawnFork(f *feed) bool {
-	contract, next, previous := &f.descriptor.Contract, cmp.Or(f.proof, f.record), f.displayed
+func (p *Peer) isWithdrawnFork(f *feedState) bool {
+	contract, next, previous := &f.Descriptor.Contract, cmp.Or(f.Announcement, f.Record), f.displayed
 	isSameVersion := contract.IsUnversioned || next.Version == previous.Version
 	if !isSameVersion || next.Hash == previous.Hash || next.IsPublishedAfter(previous) || (!contract.IsUnversioned && next.IsServedAfter(previous)) {
 		return false
@@ -253,59 +255,59 @@ func (p *Peer) isWithdrawnFork(f *feed) bool {
 	return hasEarlierAsOf || (contract.HasReorgs && !contract.IsUnversioned && p.isPublishedBeforeDisplayed(f))
 }
 
-func (p *Peer) isDisplayedInFuture(f *feed) bool {
+func (p *Peer) isDisplayedInFuture(f *feedState) bool {
 	return f.displayed.PublishedAt > p.env.GetWallClock()+record.WallClockTolerance.Milliseconds()
 }
 
 // mayPrecedeDisplayed reports whether f.record can be older than the displayed record, whatever their order. Each side of a partition
 // counts its own epochs, so only a later publish time, or a lease that starts after displayedAt, shows that one of another epoch is not.
 // The margins exceed the error of a lease from a lagging replica. They are finite, so that no wrong publish time is permanent.
-func (p *Peer) mayPrecedeDisplayed(f *feed) bool {
-	if f.descriptor.Contract.HasReorgs && f.record.Version == f.displayed.Version {
+func (p *Peer) mayPrecedeDisplayed(f *feedState) bool {
+	if f.Descriptor.Contract.HasReorgs && f.Record.Version == f.displayed.Version {
 		// A reorg can lead to an earlier publish time, so isWithdrawnFork decides.
 		return false
 	}
-	if !f.descriptor.Contract.IsUnversioned && f.record.Version < f.displayed.Version && f.notice.checkedAt < f.servedBefore-overlapMargin {
+	if !f.Descriptor.Contract.IsUnversioned && f.Record.Version < f.displayed.Version && f.Notice.CheckedAt < f.servedBefore-overlapMargin {
 		// It was requested first. Its publish time can still be the later one, if the provider has set its clock back since.
 		return true
 	}
-	if f.record.Epoch == f.displayed.Epoch {
+	if f.Record.Epoch == f.displayed.Epoch {
 		// A slow response is judged without the record that another member has fetched meanwhile.
-		return p.isPublishedBeforeDisplayed(f) && f.notice.leaseAt <= f.displayedAt
+		return p.isPublishedBeforeDisplayed(f) && f.Notice.LeaseAt <= f.displayedAt
 	}
 	if p.isPublishedBeforeDisplayed(f) {
-		return f.notice.leaseAt <= f.displayedAt+record.WallClockTolerance
+		return f.Notice.LeaseAt <= f.displayedAt+record.WallClockTolerance
 	}
-	return f.record.Version < f.displayed.Version && !f.record.IsPublishedAfter(f.displayed) && f.notice.leaseAt <= f.displayedAt+record.ContradictionTime
+	return f.Record.Version < f.displayed.Version && !f.Record.IsPublishedAfter(f.displayed) && f.Notice.LeaseAt <= f.displayedAt+record.ContradictionTime
 }
 
 // overrulesFloor reports whether the live or later f.record replaces a restored record that may be newer. It must have been current after
 // the restore or, unless its version is lower, have a later publish time. A lower one that has none must also pass the test that fetchers apply to responses, which a lagging replica fails.
-func (p *Peer) overrulesFloor(f *feed) bool {
-	contract, s := &f.descriptor.Contract, f.floor
+func (p *Peer) overrulesFloor(f *feedState) bool {
+	contract, s := &f.Descriptor.Contract, f.floor
 	switch {
-	case f.notice.leaseAt <= s.restoredAt && (!f.record.IsPublishedAfter(f.displayed) || (!contract.IsUnversioned && f.record.Version < f.displayed.Version)):
+	case f.Notice.LeaseAt <= s.restoredAt && (!f.Record.IsPublishedAfter(f.displayed) || (!contract.IsUnversioned && f.Record.Version < f.displayed.Version)):
 		// The lease leaves room for a newer version that the mesh is about to deliver.
 		return false
-	case contract.IsUnversioned && f.record.Epoch <= f.displayed.Epoch && p.isPublishedBeforeDisplayed(f):
+	case contract.IsUnversioned && f.Record.Epoch <= f.displayed.Epoch && p.isPublishedBeforeDisplayed(f):
 		// The version is only the time of the request, which a lagging replica has answered.
 		return false
 	case p.isRestoredAhead(f):
 		// The next update is renumbered.
 		return false
-	case f.record.Version > f.displayed.Version:
+	case f.Record.Version > f.displayed.Version:
 		// A higher version with an earlier time is left over from a numbering that the provider has withdrawn.
 		return contract.IsUnversioned || !p.isPublishedBeforeDisplayed(f) || p.continuesRestoredNumbering(f)
-	case f.record.Compare(f.displayed) > 0 && (contract.IsUnversioned || f.record.Version == f.displayed.Version || f.record.IsPublishedAfter(f.displayed)):
+	case f.Record.Compare(f.displayed) > 0 && (contract.IsUnversioned || f.Record.Version == f.displayed.Version || f.Record.IsPublishedAfter(f.displayed)):
 		// A higher epoch alone lowers no version, because the restored record may be from another round.
 		return true
 	case p.env.Now-s.reviewedAt < floorReviewInterval:
 		return false
-	case contract.IsUnversioned || f.record.Version == f.displayed.Version:
-		return f.proof.PublishedAt >= f.displayed.PublishedAt || f.displayed.PublishedAt > p.env.GetWallClock()
+	case contract.IsUnversioned || f.Record.Version == f.displayed.Version:
+		return f.Announcement.PublishedAt >= f.displayed.PublishedAt || f.displayed.PublishedAt > p.env.GetWallClock()
 	}
 	s.reviewedAt = p.env.Now
-	candidate := Record{Version: f.record.Version, Hash: f.record.Hash, PublishedAt: f.record.PublishedAt}
+	candidate := Record{Version: f.Record.Version, Hash: f.Record.Hash, PublishedAt: f.Record.PublishedAt}
 	response := record.Response{ReceivedAt: p.env.Now, WallClock: p.env.GetWallClock(), MaxTime: record.MaxUnixMilliseconds}
 	return s.history.Judge(contract, f.displayed, &candidate, &response) == record.VerdictNewEpoch
 }

@@ -8,10 +8,10 @@ import (
 )
 
 func TestStaleReasonOfAJoinedPeerDoesNotReleaseAnOldValue(t *testing.T) {
-	for name, setStaleReason := range map[string]func(*Peer, *feed){
-		"no share":        func(p *Peer, _ *feed) { p.share.isJoined, p.share.wasJoined = false, true },
-		"small share":     func(p *Peer, _ *feed) { p.share.isJoined, p.share.isSmallSide = true, true },
-		"provider failed": func(_ *Peer, f *feed) { f.notice.failure = driver.StatusProviderFailed },
+	for name, setStaleReason := range map[string]func(*Peer, *feedState){
+		"no share":        func(p *Peer, _ *feedState) { p.share.isJoined, p.share.wasJoined = false, true },
+		"small share":     func(p *Peer, _ *feedState) { p.share.isJoined, p.share.isSmallSide = true, true },
+		"provider failed": func(_ *Peer, f *feedState) { f.Notice.Failure = driver.StatusProviderFailed },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNetwork(t, 8)
@@ -26,7 +26,7 @@ func TestStaleReasonOfAJoinedPeerDoesNotReleaseAnOldValue(t *testing.T) {
 			for tab.peer.join.joinedAt == 0 && n.now < deadline {
 				n.run(time.Millisecond)
 			}
-			setStaleReason(tab.peer, tab.peer.feeds.get(id))
+			setStaleReason(tab.peer, feedOf(tab.peer.feeds.Get(id)))
 			tab.peer.updateAllStatuses()
 			for tab.values[id].Record == nil && n.now < deadline {
 				n.run(time.Millisecond)

@@ -45,7 +45,7 @@ func (i *planInput) decode(r *wire.Reader) {
 	i.terms = schedule.DecodeTerms(r)
 }
 
-func (p *Peer) buildPlanInput(f *feed, result *driver.FetchResult, current *Record, readAt Time) planInput {
+func (p *Peer) buildPlanInput(f *feedState, result *driver.FetchResult, current *Record, readAt Time) planInput {
 	input := planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge, terms: p.getTerms(f)}
 	if bound, isCorroborated := p.getSlotBound(f, current); isCorroborated {
 		input.slotDelay = bound - readAt
@@ -54,7 +54,7 @@ func (p *Peer) buildPlanInput(f *feed, result *driver.FetchResult, current *Reco
 }
 
 // getFreshGap returns how far into a lease a request can be made if its result is to reach all watchers before the end.
-func (p *Peer) getFreshGap(f *feed) time.Duration {
+func (p *Peer) getFreshGap(f *feedState) time.Duration {
 	return max(driver.FreshnessBound-deliveryMargin-f.election.responseTime-deliveryRoundTrips*p.transport.GetTypicalRoundTrip(), minFreshGap)
 }
 
@@ -83,16 +83,16 @@ func getVerdict(contract *Contract, previous, current *Record, o *observation) r
 
 // planRequest settles the request of o in ledger, and returns the plan that follows previous and
 // what the request adds to the provider's pool. current is the next round's record.
-func (p *Peer) planRequest(f *feed, ledger *schedule.Ledger, previous *round, current *Record, o *observation) (schedule.Plan, schedule.Pool) {
+func (p *Peer) planRequest(f *feedState, ledger *schedule.Ledger, previous *round, current *Record, o *observation) (schedule.Plan, schedule.Pool) {
 	next, observed := previous.plan, p.buildPlanObservation(f, previous, current, o)
 	ledger.AddRequest(o.requestID, o.sentAt, observed.Share)
-	ledger.PaceExtraRequests(&f.descriptor.Contract, o.requestID, o.extraCount)
-	pooled := next.Observe(&f.descriptor.Contract, ledger, o.requestID, &observed)
+	ledger.PaceExtraRequests(&f.Descriptor.Contract, o.requestID, o.extraCount)
+	pooled := next.Observe(&f.Descriptor.Contract, ledger, o.requestID, &observed)
 	return next, pooled
 }
 
-func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o *observation) schedule.Observation {
-	contract := &f.descriptor.Contract
+func (p *Peer) buildPlanObservation(f *feedState, previous *round, current *Record, o *observation) schedule.Observation {
+	contract := &f.Descriptor.Contract
 	observed := schedule.Observation{
 		Verdict: getVerdict(contract, previous.record, current, o), IsHeartbeat: o.isHeartbeat, Lateness: o.evidence.GetLateness(),
 		Previous: previous.evidence.GetCredibleRecord(contract, previous.record), Current: o.evidence.GetCredibleRecord(contract, current),
@@ -106,7 +106,7 @@ func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o
 		// A provider that has stalled may have read the version long after the request arrived.
 		observed.ServedAt = o.servedAt
 	}
-	if o.verdict == record.VerdictHeld && current != nil && !f.descriptor.Contract.IsUnversioned {
+	if o.verdict == record.VerdictHeld && current != nil && !f.Descriptor.Contract.IsUnversioned {
 		observed.HeldTag = schedule.ComputeVersionTag(o.evidence.History.GetHeldVersion())
 	}
 	if current != nil && current.AsOf != 0 {
@@ -118,13 +118,13 @@ func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o
 }
 
 // planAfterResponse is planRequest without a change of state.
-func (p *Peer) planAfterResponse(f *feed, previous *round, current *Record, o *observation) (schedule.Plan, schedule.Pool) {
+func (p *Peer) planAfterResponse(f *feedState, previous *round, current *Record, o *observation) (schedule.Plan, schedule.Pool) {
 	ledger := f.election.ledger
 	return p.planRequest(f, &ledger, previous, current, o)
 }
 
 // planAfterFailure returns the plan that follows previous and a failure that is the feed's. It changes no state.
-func (p *Peer) planAfterFailure(f *feed, previous *round, o *observation) schedule.Plan {
+func (p *Peer) planAfterFailure(f *feedState, previous *round, o *observation) schedule.Plan {
 	next, failures := previous.plan, previous.failures
 	failures.Add(o.failure)
 	next.ObserveFailure(&f.election.ledger, schedule.Failure{
@@ -134,31 +134,31 @@ func (p *Peer) planAfterFailure(f *feed, previous *round, o *observation) schedu
 	if o.retryAfter == 0 && !o.failure.MayLackSigners {
 		next.DelayRetryOfOutage(o.servedAt)
 	}
-	if !f.isPrivate {
-		next.DelayRetryOfStoppedFeed(&f.descriptor.Contract, &f.election.ledger, o.servedAt)
+	if !f.IsPrivate {
+		next.DelayRetryOfStoppedFeed(&f.Descriptor.Contract, &f.election.ledger, o.servedAt)
 	}
 	return next
 }
 
 // settleRequest enters a result in the ledger. previous is the round before it.
-func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *observation) {
+func (p *Peer) settleRequest(f *feedState, previous *round, current *Record, o *observation) {
 	switch ledger := &f.election.ledger; {
 	case o.hasTimedOut:
 		ledger.AddExtraRequests(o.requestID, o.extraCount)
 	case o.hasFailed():
 		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
 		ledger.AddExtraRequests(o.requestID, o.extraCount)
-		if f.isGroup() || f.isPrivate {
+		if f.IsGroup() || f.IsPrivate {
 			ledger.Settle(o.requestID, o.servedAt, schedule.Answer{Kind: schedule.AnswerFailed})
 		} else {
-			ledger.SettleFailure(&f.descriptor.Contract, o.requestID, o.servedAt)
+			ledger.SettleFailure(&f.Descriptor.Contract, o.requestID, o.servedAt)
 		}
-	case f.isGroup():
+	case f.IsGroup():
 		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
 		if o.extraCount > 0 {
 			ledger.AddGroupExtraRequests(f.listWatchedContracts(), o.requestID, o.extraCount, o.batch.updateCount)
 		}
-		if ledger.SettleBatch(o.requestID, o.servedAt, o.batch.updateCount, f.descriptor.Contract.MinInterval); o.verdict == record.VerdictHeld {
+		if ledger.SettleBatch(o.requestID, o.servedAt, o.batch.updateCount, f.Descriptor.Contract.MinInterval); o.verdict == record.VerdictHeld {
 			ledger.ExpectConfirmation()
 		}
 	default:
@@ -167,7 +167,7 @@ func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *obser
 }
 
 // listWatchedContracts requires f to be a group. It omits the feeds that have stopped, unless all have: they have no updates to pay with.
-func (f *feed) listWatchedContracts() (contracts []*Contract) {
+func (f *feedState) listWatchedContracts() (contracts []*Contract) {
 	items := f.getTable().ListItems()
 	hasUpdates := slices.ContainsFunc(items, (*batch.Item).IsPublishing)
 	for _, item := range items {

@@ -15,7 +15,7 @@ import (
 
 // listMembers returns the shortlist that observer knows, in rank order.
 func (n *testNetwork) listMembers(observer *testTab, id FeedID) (tabs []*testTab) {
-	for _, m := range observer.peer.feeds.get(id).election.shortlist.ListMembers() {
+	for _, m := range feedOf(observer.peer.feeds.Get(id)).election.shortlist.ListMembers() {
 		tabs = append(tabs, n.findTab(m.Peer))
 	}
 	return tabs
@@ -255,7 +255,7 @@ func TestRepeatedForgedResultsAndRepliesDoNotStopAFeed(t *testing.T) {
 	for range 400 {
 		root.call(func(now Time) {
 			root.peer.HandleTimer(now)
-			root.peer.overspend(root.peer.feeds.get(id))
+			root.peer.overspend(feedOf(root.peer.feeds.Get(id)))
 			root.peer.HandleTimer(now)
 		})
 		n.run(50 * time.Millisecond)
@@ -274,7 +274,7 @@ func TestResultsForInventedRequestsNeitherStopAFeedNorRaiseItsCost(t *testing.T)
 		holders[0].call(func(now Time) {
 			p.HandleTimer(now)
 			for _, watcher := range watchers {
-				f, recipient, requestID := p.feeds.get(id), watcher.peer.getAddress(0), uint32(p.env.Random.Uint64())
+				f, recipient, requestID := feedOf(p.feeds.Get(id)), watcher.peer.getAddress(0), uint32(p.env.Random.Uint64())
 				state, list, _ := p.getSentState(f, recipient)
 				forged := result{observation: observation{id: requestID | 1, requestID: requestID, sentAt: p.env.Now, servedAt: p.env.Now, readAt: p.env.Now}, round: *state}
 				payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.env.Now))

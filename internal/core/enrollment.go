@@ -9,6 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -22,30 +23,6 @@ const (
 	maxEnrollmentInterval = 2 * driver.FreshnessBound
 )
 
-// groupNotice is the part of a notice that only batched feeds have.
-type groupNotice struct {
-	// level is that of the feed's group, or zero if unknown.
-	level     uint8
-	itemError driver.ItemError
-	// rootTag and popularity stand for the batch.Tree that the fetcher knew.
-	rootTag, popularity uint8
-}
-
-// encode appends the notice to w.
-func (n *groupNotice) encode(w *wire.Writer) {
-	w.PutRaw([]byte{n.level, byte(n.itemError), n.rootTag, n.popularity})
-}
-
-// decodeGroupNotice reads what Encode has written.
-func decodeGroupNotice(r *wire.Reader) groupNotice {
-	n := groupNotice{r.GetByte(), driver.ItemError(r.GetByte()), r.GetByte(), r.GetByte()}
-	if n.level > batch.MaxLevel || n.itemError > driver.ItemErrorInvalid {
-		r.Fail()
-		return groupNotice{}
-	}
-	return n
-}
-
 // enrollment is the part of rootCalls that only batched feeds have.
 type enrollment struct {
 	// level is that of the group which requests the feed, or zero if unknown.
@@ -58,15 +35,15 @@ type enrollment struct {
 	unwatchedAt Time
 	// stored and storedNotice wait for the fetcher's announcement, in the literal order.
 	stored       *Record
-	storedNotice notice
+	storedNotice feed.Notice
 }
 
 // runEnrollment enrolls a watched feed if that is due, and returns when to look again.
-func (p *Peer) runEnrollment(f *feed) Time {
+func (p *Peer) runEnrollment(f *feedState) Time {
 	own := &f.calls.enrollment
 	own.unwatchedAt = 0
 	isNew := p.isNewRoot(f)
-	if own.enrollAt == 0 && f.notice.group.level == 0 && (isNew || f.root.wasHolder) {
+	if own.enrollAt == 0 && f.Notice.Group.Level == 0 && (isNew || f.root.wasHolder) {
 		// The next watchers to subscribe will tell the level. An enrollment without it gives the feed a second group.
 		own.enrollAt = p.env.Now + p.getBackupDelay()
 	}
@@ -81,13 +58,13 @@ func (p *Peer) runEnrollment(f *feed) Time {
 		}
 		own.enrollAt = p.env.Now + min(p.env.AddJitter(2*p.getBackupDelay())<<min(own.enrollCount/2, 4), maxEnrollmentInterval)
 		own.enrollCount = min(own.enrollCount+1, 100)
-		p.enroll(f, f.record, &f.notice)
+		p.enroll(f, f.Record, &f.Notice)
 	}
 	return own.enrollAt
 }
 
 // isNewRoot reports whether the peer became f's root as a new router or among new routers, so that another one may have been, or still is.
-func (p *Peer) isNewRoot(f *feed) bool {
+func (p *Peer) isNewRoot(f *feedState) bool {
 	return len(p.table.ListRouters()) > 0 && (f.root.startedAt-p.roles.changedAt < establishedAge || p.isMeshGrowing())
 }
 
@@ -96,7 +73,7 @@ func (p *Peer) computeGroupID(descriptor *Descriptor, id FeedID, level uint8) Fe
 }
 
 // enroll sends f's group an enrollment with its batch.Tree, with latest, which may be nil, and the count of its requests in n.
-func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
+func (p *Peer) enroll(f *feedState, latest *Record, n *feed.Notice) {
 	var w wire.Writer
 	w.PutUint64(uint64(p.env.ID))
 	w.PutByte(uint8(bits.Len32(f.sumWeights())))
@@ -104,13 +81,13 @@ func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
 	if p.getRestoredCount(f).Encode(&w, p.env.Now); latest != nil {
 		p.putEnrolledVersion(&w, latest, n)
 	}
-	p.sendEnrollment(f.descriptor, f.id, cmp.Or(f.calls.level, f.notice.group.level, batch.TopLevel), w.Bytes)
+	p.sendEnrollment(f.Descriptor, f.ID, cmp.Or(f.calls.level, f.Notice.Group.Level, batch.TopLevel), w.Bytes)
 }
 
-func (p *Peer) putEnrolledVersion(w *wire.Writer, latest *Record, n *notice) {
-	w.PutRaw([]byte{n.group.level, n.requestCount})
-	w.PutDuration(p.env.Now - n.checkedAt)
-	w.PutDuration(n.recordAge)
+func (p *Peer) putEnrolledVersion(w *wire.Writer, latest *Record, n *feed.Notice) {
+	w.PutRaw([]byte{n.Group.Level, n.RequestCount})
+	w.PutDuration(p.env.Now - n.CheckedAt)
+	w.PutDuration(n.RecordAge)
 	w.PutRaw(latest.Announcement)
 }
 
@@ -119,7 +96,7 @@ func (p *Peer) sendEnrollment(descriptor *Descriptor, id FeedID, level uint8, tr
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	w.PutUint64(uint64(id))
 	w.PutByte(level)
-	putDescriptor(&w, descriptor)
+	feed.PutDescriptor(&w, descriptor)
 	w.PutBytes(treeState)
 	p.forwardRouted(p.newRouted(wire.MsgEnroll, p.computeGroupID(descriptor, id, level), w.Bytes))
 }
@@ -133,11 +110,11 @@ func (p *Peer) sendWithdrawal(group, id FeedID) {
 
 // handleEnroll changes a group's table. The router closest to the group passes the change on to the members and the other holders.
 func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
-	id, group := FeedID(r.GetUint64()), p.feeds.getPublic(m.feed)
+	id, group := FeedID(r.GetUint64()), feedOf(p.feeds.GetPublic(m.feed))
 	isEnrollment, isNews := len(r.Bytes) > 0, false
 	if isEnrollment {
 		group, isNews = p.enrollItem(m, id, r)
-	} else if isNews = group != nil && group.getTable() != nil && !group.isLocalGroup(); isNews {
+	} else if isNews = group != nil && group.getTable() != nil && !group.IsLocalGroup(); isNews {
 		// A withdrawal answers a request, so some member lists the feed even if this peer does not.
 		group.getTable().Withdraw(id, p.env.Now)
 	}
@@ -146,7 +123,7 @@ func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
 	}
 	if p.reviewGroup(group); isEnrollment && group.lacksTable() {
 		// The members that have the table go first.
-		p.advanceDueTime(group, p.env.Now+batch.GetSpacing(group.descriptor))
+		p.advanceDueTime(group, p.env.Now+batch.GetSpacing(group.Descriptor))
 	}
 	if m.mode == routeToKey && group.root != nil {
 		p.getHolderView(group)
@@ -159,7 +136,7 @@ func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
 
 // enrollItem adds a feed to the group that m is for, or sends it on to the next level if the group is full.
 // It reports whether the members must hear of it.
-func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, hasChanged bool) {
+func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feedState, hasChanged bool) {
 	level, descriptor, treeState := r.GetByte(), record.DecodeDescriptor(r.GetBytes()), r.GetBytes()
 	if r.HasFailed || level < batch.TopLevel || level > batch.MaxLevel || descriptor == nil || !descriptor.IsBatched() ||
 		descriptor.ComputeID(p.env.Options.Namespace) != id || p.computeGroupID(descriptor, id, level) != m.feed {
@@ -169,7 +146,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 	tree := batch.Tree{Root: PeerID(state.GetUint64()), Popularity: state.GetByte(), At: m.stamp}
 	restored := batch.DecodeRestoredCount(&state, m.stamp)
 	isFirstHolder, capacity := m.mode == routeToKey, batch.Capacity{FeedCount: batch.MaxItemCount / 2, Load: math.MaxInt}
-	if group = p.feeds.getPublic(m.feed); isFirstHolder && p.feeds.mayOpenFeed() {
+	if group = feedOf(p.feeds.GetPublic(m.feed)); isFirstHolder && p.feeds.MayOpenFeed() {
 		group = p.openGroup(batch.DescribeGroup(descriptor, id, level), false)
 	}
 	if group == nil || (!isFirstHolder && group.election == nil) {
@@ -177,7 +154,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 	}
 	e := p.openElection(group)
 	if isFirstHolder {
-		e.isHolder, capacity = true, batch.GetCapacity(group.descriptor)
+		e.isHolder, capacity = true, batch.GetCapacity(group.Descriptor)
 		p.reviewFeed(group)
 	}
 	item := e.group.table.Find(id)
@@ -221,7 +198,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 }
 
 // noteGroup takes in that the group at level lists f, and reports whether it should. Otherwise it withdraws f from that group.
-func (p *Peer) noteGroup(f *feed, level uint8) bool {
+func (p *Peer) noteGroup(f *feedState, level uint8) bool {
 	own := &f.calls.enrollment
 	if f.sumWeights() > 0 {
 		own.unwatchedAt = 0
@@ -233,7 +210,7 @@ func (p *Peer) noteGroup(f *feed, level uint8) bool {
 		own.level = level
 	}
 	if level != own.level || (own.unwatchedAt != 0 && p.env.Now-own.unwatchedAt > withdrawalDelay) {
-		p.sendWithdrawal(p.computeGroupID(f.descriptor, f.id, level), f.id)
+		p.sendWithdrawal(p.computeGroupID(f.Descriptor, f.ID, level), f.ID)
 		if level == own.level {
 			own.enrollAt = p.env.Now
 		}
@@ -243,44 +220,44 @@ func (p *Peer) noteGroup(f *feed, level uint8) bool {
 }
 
 // noteGroupAnswer postpones the next enrollment until the request that is due at dueAt is overdue.
-func (p *Peer) noteGroupAnswer(f *feed, dueAt Time) {
+func (p *Peer) noteGroupAnswer(f *feedState, dueAt Time) {
 	own := &f.calls.enrollment
-	own.enrollAt, own.enrollCount = min(max(dueAt, p.env.Now), p.env.Now+maxRepairInterval+f.descriptor.Contract.Period)+3*p.getBackupDelay(), 0
+	own.enrollAt, own.enrollCount = min(max(dueAt, p.env.Now), p.env.Now+maxRepairInterval+f.Descriptor.Contract.Period)+3*p.getBackupDelay(), 0
 	f.calls.actAt = min(f.calls.actAt, own.enrollAt)
 }
 
 // noteItemPublication follows a fetcher's publication of a batched feed.
-func (p *Peer) noteItemPublication(f *feed, published *Record, n notice) {
-	if f.root == nil || n.group.level == 0 || !f.descriptor.IsBatched() {
+func (p *Peer) noteItemPublication(f *feedState, published *Record, n feed.Notice) {
+	if f.root == nil || n.Group.Level == 0 || !f.Descriptor.IsBatched() {
 		return
 	}
 	if p.isLiteral() && published.HasContent {
 		f.calls.stored, f.calls.storedNotice = published, n
 	}
 	// The next enrollment asks for content that is missing, and tells the group of a later record.
-	if p.noteGroup(f, n.group.level) && f.findContent(published) != nil && published.Compare(f.record) >= 0 {
-		p.noteGroupAnswer(f, n.dueAt)
+	if p.noteGroup(f, n.Group.Level) && f.findContent(published) != nil && published.Compare(f.Record) >= 0 {
+		p.noteGroupAnswer(f, n.DueAt)
 	}
 	// The request of a withdrawn group counts toward the version's limit in the other. A popularity may be off by one, so that it does not flap.
-	excess := bits.Len32(f.sumWeights()) - int(n.group.popularity)
-	if f.sumWeights() > 0 && (n.group.level != f.calls.level || n.group.rootTag != uint8(p.env.ID) || excess*excess > 1) {
+	excess := bits.Len32(f.sumWeights()) - int(n.Group.Popularity)
+	if f.sumWeights() > 0 && (n.Group.Level != f.calls.level || n.Group.RootTag != uint8(p.env.ID) || excess*excess > 1) {
 		p.enroll(f, published, &n)
 	}
 }
 
 // announceStoredItem announces the last publication of a batched feed, in the literal order.
-func (p *Peer) announceStoredItem(f *feed) {
+func (p *Peer) announceStoredItem(f *feedState) {
 	stored := f.calls.stored
-	if f.calls.stored = nil; stored.Compare(f.record) == 0 {
+	if f.calls.stored = nil; stored.Compare(f.Record) == 0 {
 		// The root may have fetched the version itself, and has then not forwarded it.
-		f.proof = nil
+		f.Announcement = nil
 	}
 	p.acceptAnnouncement(f, stored, f.calls.storedNotice, driver.OriginPeer)
 }
 
 // itemMessage is what a group tells the root of one of its feeds besides versions. The zero value confirms an enrollment.
 type itemMessage struct {
-	groupNotice
+	feed.GroupNotice
 	// isCall asks for a call for volunteers, to a shortlist of memberCount.
 	isCall                           bool
 	memberCount, unansweredCallCount int
@@ -291,17 +268,17 @@ type itemMessage struct {
 	retryDelay time.Duration
 }
 
-func (p *Peer) sendItemMessage(group *feed, id FeedID, sent itemMessage) {
-	if group.isLocalGroup() {
-		if f := p.feeds.find(id, group.isPrivate); f != nil {
+func (p *Peer) sendItemMessage(group *feedState, id FeedID, sent itemMessage) {
+	if group.IsLocalGroup() {
+		if f := feedOf(p.feeds.Find(id, group.IsPrivate)); f != nil {
 			p.spreadItemFailure(f, &sent)
 		}
 		return
 	}
-	sent.level = group.descriptor.Batch.GroupLevel
+	sent.Level = group.Descriptor.Batch.GroupLevel
 	w := newWriter()
-	w.PutUint64(uint64(group.id))
-	sent.encode(&w)
+	w.PutUint64(uint64(group.ID))
+	sent.Encode(&w)
 	w.PutFlags(sent.isCall, sent.isMoved)
 	w.PutRaw([]byte{byte(sent.memberCount), byte(min(sent.unansweredCallCount, 100)), byte(sent.failure)})
 	w.PutDuration(sent.retryDelay)
@@ -310,46 +287,46 @@ func (p *Peer) sendItemMessage(group *feed, id FeedID, sent itemMessage) {
 
 // handleItem handles a group's message about one of its items at that item's root.
 func (p *Peer) handleItem(m *routed, r *wire.Reader) {
-	group, received := FeedID(r.GetUint64()), itemMessage{groupNotice: decodeGroupNotice(r)}
+	group, received := FeedID(r.GetUint64()), itemMessage{GroupNotice: feed.DecodeGroupNotice(r)}
 	r.GetFlags(&received.isCall, &received.isMoved)
-	received.memberCount, received.unansweredCallCount, received.failure = int(r.GetByte()), int(r.GetByte()), getFailure(r)
+	received.memberCount, received.unansweredCallCount, received.failure = int(r.GetByte()), int(r.GetByte()), feed.GetFailure(r)
 	received.retryDelay = min(max(r.GetDuration(), 0), batch.IdleInterval)
-	f := p.feeds.getPublic(m.feed)
+	f := feedOf(p.feeds.GetPublic(m.feed))
 	switch {
-	case r.HasFailed || received.level == 0 || m.mode != routeToKey:
+	case r.HasFailed || received.Level == 0 || m.mode != routeToKey:
 		return
-	case f == nil || f.root == nil || !f.descriptor.IsBatched():
+	case f == nil || f.root == nil || !f.Descriptor.IsBatched():
 		p.sendWithdrawal(group, m.feed)
 		return
-	case !p.noteGroup(f, received.level):
+	case !p.noteGroup(f, received.Level):
 		return
 	}
-	f.notice.group.level = received.level
+	f.Notice.Group.Level = received.Level
 	switch {
 	case received.isMoved:
-		f.calls.level, f.calls.enrollAt, f.calls.actAt = min(received.level+1, batch.MaxLevel), p.env.Now, p.env.Now
+		f.calls.level, f.calls.enrollAt, f.calls.actAt = min(received.Level+1, batch.MaxLevel), p.env.Now, p.env.Now
 	case received.isCall:
 		// Only a shortlist that is nearly empty takes any watcher of a small tree.
 		watcherCount := p.distortEstimate(float64(f.sumWeights()))
 		if received.memberCount >= minGroupMemberCount {
 			watcherCount = max(watcherCount, election.ShortlistSize+1)
 		}
-		p.spreadCall(f, election.ComputeCallLevel(watcherCount, received.memberCount, received.unansweredCallCount), f.notice.failure)
+		p.spreadCall(f, election.ComputeCallLevel(watcherCount, received.memberCount, received.unansweredCallCount), f.Notice.Failure)
 	case received.failure != driver.StatusLive:
 		p.noteGroupAnswer(f, p.env.Now+received.retryDelay)
 		p.spreadItemFailure(f, &received)
 	}
-	p.scheduleFeed(f)
+	p.feeds.Schedule(f.AsFeed())
 }
 
 // spreadItemFailure tells f's watchers why it has no new version, and when the next request is due.
-func (p *Peer) spreadItemFailure(f *feed, received *itemMessage) {
-	f.notice.group.itemError = received.itemError
-	if f.proof == nil {
+func (p *Peer) spreadItemFailure(f *feedState, received *itemMessage) {
+	f.Notice.Group.ItemError = received.ItemError
+	if f.Announcement == nil {
 		p.spreadCall(f, 0, received.failure)
 		return
 	}
-	n := f.notice
-	n.failure, n.dueAt = received.failure, max(p.env.Now+received.retryDelay, n.dueAt+3*confirmationSpacing)
-	p.acceptAnnouncement(f, f.proof, n, driver.OriginPeer)
+	n := f.Notice
+	n.Failure, n.DueAt = received.failure, max(p.env.Now+received.retryDelay, n.DueAt+3*feed.ConfirmationSpacing)
+	p.acceptAnnouncement(f, f.Announcement, n, driver.OriginPeer)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -225,7 +226,7 @@ func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 			n.run(2*time.Minute - n.now%period - time.Second)
 			// Until two requests have come just too early, a lease without times may end right after the next result is due.
 			watcher := n.tabs[0].peer
-			for end := n.now + 5*time.Minute; n.now < end && watcher.feeds.get(id).notice.leaseAt < watcher.env.Now-time.Second; {
+			for end := n.now + 5*time.Minute; n.now < end && watcher.feeds.Get(id).Notice.LeaseAt < watcher.env.Now-time.Second; {
 				n.run(period)
 			}
 			for _, other := range n.tabs {
@@ -243,8 +244,8 @@ func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 			}
 			tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode()})
 			n.run(time.Second)
-			f := tab.peer.feeds.get(id)
-			if status, _ := tab.peer.evaluateLease(f); status != driver.StatusLive || f.record.Epoch != test.meshEpoch || f.record.Hash == restored.Hash {
+			f := feedOf(tab.peer.feeds.Get(id))
+			if status, _ := tab.peer.evaluateLease(f); status != driver.StatusLive || f.Record.Epoch != test.meshEpoch || f.Record.Hash == restored.Hash {
 				t.Fatalf("the mesh's record is %v, expected an older live one of epoch %d", status, test.meshEpoch)
 			}
 			if value := tab.values[id]; value.Record.Hash != restored.Hash || value.Status == driver.StatusLive {
@@ -407,16 +408,16 @@ func TestOlderRecordOfAHigherOrderIsNotDisplayed(t *testing.T) {
 				HasContent: true, Content: result.Content, Hash: sha256.Sum256(result.Content),
 			}
 			signer := n.tabs[0].peer
-			signer.signRecord(signer.feeds.get(id), older)
+			signer.feeds.SignRecord(signer.feeds.Get(id), older)
 			for _, tab := range n.tabs {
-				p, f := tab.peer, tab.peer.feeds.get(id)
+				p, f := tab.peer, feedOf(tab.peer.feeds.Get(id))
 				tab.call(func(now Time) {
 					p.HandleTimer(now)
-					received := notice{checkedAt: p.env.Now - period, leaseAt: p.env.Now - period/2 + test.leaseExcess, dueAt: p.env.Now}
-					p.acceptUpdate(f, p.verifyRecord(f, older.Encode(), signer.env.ID), received, nil, driver.OriginPeer, p.env.Now)
+					received := feed.Notice{CheckedAt: p.env.Now - period, LeaseAt: p.env.Now - period/2 + test.leaseExcess, DueAt: p.env.Now}
+					p.acceptUpdate(f, p.feeds.VerifyRecord(f.AsFeed(), older.Encode(), signer.env.ID), received, nil, driver.OriginPeer, p.env.Now)
 				})
-				if status, _ := p.evaluateLease(f); status != driver.StatusLive || f.record.Compare(older) != 0 {
-					t.Fatalf("tab %d has the record %+v as %v, expected %+v as live", tab.index, f.record.GetPosition(), status, older.GetPosition())
+				if status, _ := p.evaluateLease(f); status != driver.StatusLive || f.Record.Compare(older) != 0 {
+					t.Fatalf("tab %d has the record %+v as %v, expected %+v as live", tab.index, f.Record.GetPosition(), status, older.GetPosition())
 				}
 				if value := tab.values[id]; value.Record.Version != s.getVersion() {
 					t.Fatalf("tab %d shows version %d as %v, expected version %d", tab.index, value.Record.Version, value.Status, s.getVersion())

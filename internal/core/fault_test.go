@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -115,7 +116,7 @@ func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
 	version := n.getVersion(descriptor) - 3
 	n.tabs[0].isStopped = true
 	listHolders := func() []*testTab {
-		return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.feeds.get(id).findVersion(version) == nil })
+		return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).findVersion(version) == nil })
 	}
 	for range 3 {
 		holders := listHolders()
@@ -187,7 +188,7 @@ func TestLargePayloadKeepsQueuesBoundedWhenANeighborStopsReading(t *testing.T) {
 	descriptor.Contract.Period = 10 * time.Second
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
-	stopped := slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.feeds.get(id).root == nil })
+	stopped := slices.IndexFunc(n.tabs, func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).root == nil })
 	n.tabs[stopped].isStopped = true
 	n.run(59*time.Second - n.now%descriptor.Contract.Period)
 	n.requireLive(n.listRunning(), descriptor)
@@ -205,7 +206,7 @@ func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
 	descriptor.Contract.Period = 10 * time.Second
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
-	relay := n.findTab(n.listRoots(id)[0].peer.feeds.get(id).node.ListChildren()[0].Peer)
+	relay := n.findTab(feedOf(n.listRoots(id)[0].peer.feeds.Get(id)).node.ListChildren()[0].Peer)
 	relay.peer.SetFaults(driver.Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
 		return append(slices.Clone(encoded[:len(encoded)-1]), encoded[len(encoded)-1]^1)
 	}})
@@ -240,15 +241,15 @@ func publishForgery(tab *testTab, id FeedID, version uint64) {
 	tab.call(func(now Time) {
 		p := tab.peer
 		p.beginCall(now)
-		f := p.feeds.get(id)
-		record := *f.record
+		f := feedOf(p.feeds.Get(id))
+		record := *f.Record
 		record.Version, record.Content, record.Hash = version, []byte("forged"), sha256.Sum256([]byte("forged"))
-		p.signRecord(f, &record)
+		p.feeds.SignRecord(f.AsFeed(), &record)
 		w := wire.Writer{}
 		w.PutUint32(driver.ToStamp(p.env.Now))
-		putNotice(&w, &f.notice)
+		feed.PutNotice(&w, &f.Notice)
 		w.PutPeers(nil)
-		putDescriptor(&w, f.descriptor)
+		feed.PutDescriptor(&w, f.Descriptor)
 		p.sendToRoot(f, wire.MsgPublish, w.Bytes, record.Encode())
 		p.finishCall()
 	})
@@ -323,8 +324,8 @@ func TestReplayingMemberIsDismissed(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	root := n.listRoots(id)[0]
-	f := root.peer.feeds.get(id)
-	replayed := f.record.Encoded
+	f := feedOf(root.peer.feeds.Get(id))
+	replayed := f.Record.Encoded
 	n.run(4 * time.Second)
 	attacker := slices.DeleteFunc(n.listMembers(root, id), func(tab *testTab) bool { return tab == root })[0]
 	attacker.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
@@ -388,7 +389,7 @@ func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
 			t.Errorf("version %d was requested %d times, expected at most 8", version, count)
 		}
 	}
-	if held := root.peer.feeds.get(id).holding.getLatest().Version; held+1 < n.getVersion(descriptor) {
+	if held := feedOf(root.peer.feeds.Get(id)).holding.getLatest().Version; held+1 < n.getVersion(descriptor) {
 		t.Errorf("the root holds version %d, expected %d", held, n.getVersion(descriptor))
 	}
 }

@@ -6,23 +6,13 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 )
 
-// feed is what a peer knows about one feed that it watches, relays or holds.
-type feed struct {
-	id              FeedID
-	descriptor      *Descriptor
-	provider, clock providerKey
-	isWatched       bool
-	isPrivate       bool
-	openedAt        Time
-	// record is the newest version with content; proof is its latest announcement.
-	record, proof *Record
-	notice        notice
+// feedState is a feed with the state of the protocols in this package.
+type feedState struct {
+	feed.Feed
 	subscription
 	display
 	publications publications
@@ -36,139 +26,33 @@ type feed struct {
 	volunteerAt Time
 	// passedOnAt is the time of the last passOnUnverified that sent anything.
 	passedOnAt Time
-	// rejectedAt is when another peer last sent an oracle's record that this one could not verify, or zero.
-	rejectedAt Time
 	// spareUntil follows a refused registration.
-	spareUntil           Time
-	cooldown             cooldown
-	updateCredit         updateCredit
-	maxRequestsPerMinute float64
-	capKey               string
+	spareUntil   Time
+	cooldown     cooldown
+	updateCredit updateCredit
+	capKey       string
 	// resolveItem is set on a watched, batched feed, and localGroup while the peer buys that feed alone.
 	resolveItem func(parameter string) *Descriptor
-	localGroup  *feed
+	localGroup  *feedState
 	// wasRequested means that this peer has made a request for a group that listed the feed.
 	wasRequested bool
 	// credentialsID is SubscribeOptions.CredentialsID, of a private feed and of its group.
 	credentialsID uint32
 }
 
-// feedEntry is one feed with the earliest of its timers.
-type feedEntry struct {
-	id       FeedID
-	deadline Time
-	feed     *feed
-}
-
-// feedSet holds the feeds sorted by id, each with the earliest of its timers. One id can have a public and a private entry.
-type feedSet struct {
-	entries  []feedEntry
-	deadline Time // Zero when it must be recomputed.
-	// hasIdle means that some feed may have lost its last reason to exist.
-	hasIdle bool
-	// openedCount is the number of feeds that were added since the last tick.
-	openedCount int
-	// isFallback means that the peer cannot reach the mesh, and fetches the feeds that have a cap for itself.
-	isFallback bool
-}
-
-func (s *feedSet) search(id FeedID, isPrivate bool) (int, bool) {
-	low, high := 0, len(s.entries)
-	for low < high {
-		if middle := (low + high) / 2; s.entries[middle].id < id {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	for ; low < len(s.entries) && s.entries[low].id == id; low++ {
-		if s.entries[low].feed.isPrivate == isPrivate {
-			return low, true
-		}
-	}
-	return low, false
-}
-
-// find returns the private or the public feed with id, or nil.
-func (s *feedSet) find(id FeedID, isPrivate bool) *feed {
-	if index, isFound := s.search(id, isPrivate); isFound {
-		return s.entries[index].feed
-	}
-	return nil
-}
-
-// get returns the feed that the driver means by id, which is the private one if there are two. No message handler may call it.
-func (s *feedSet) get(id FeedID) *feed { return cmp.Or(s.find(id, true), s.find(id, false)) }
-
-// getPublic returns a feed that other peers may know about.
-func (s *feedSet) getPublic(id FeedID) *feed { return s.find(id, false) }
-
-// getDeadline returns the earliest timer of all feeds.
-func (s *feedSet) getDeadline() Time {
-	if s.deadline == 0 {
-		s.deadline = never
-		for index := range s.entries {
-			s.deadline = min(s.deadline, s.entries[index].deadline)
-		}
-	}
-	return s.deadline
-}
-
-// addFeed creates a feed that is not in the table yet.
-func (p *Peer) addFeed(id FeedID, descriptor *Descriptor, isPrivate bool) *feed {
-	index, _ := p.feeds.search(id, isPrivate)
-	f := p.allocateFeed()
-	f.id, f.descriptor, f.isPrivate, f.openedAt = id, descriptor, isPrivate, p.env.Now
-	f.provider, f.clock = computeProviderKey(descriptor, isPrivate), computeClockKey(descriptor, isPrivate)
-	p.feeds.entries = slices.Insert(p.feeds.entries, index, feedEntry{id, never, f})
-	p.feeds.hasIdle, p.feeds.openedCount = true, p.feeds.openedCount+1
-	p.prepareVerifier(f)
-	return f
-}
-
-// openFeed returns the public feed that another peer named, creating it if the descriptor hashes to id.
-// isLocal means that this peer's own storage named it.
-func (p *Peer) openFeed(id FeedID, encodedDescriptor []byte, isLocal bool) *feed {
-	if f := p.feeds.getPublic(id); f != nil {
-		if f.isLocalGroup() {
-			return nil
-		}
-		return f
-	}
-	descriptor := record.DecodeDescriptor(encodedDescriptor)
-	if descriptor == nil || (descriptor.Batch.GroupLevel != 0 && !batch.IsMeshGroup(descriptor)) || (!isLocal && !p.feeds.mayOpenFeed()) || descriptor.ComputeID(p.env.Options.Namespace) != id {
+func feedOf(f *feed.Feed) *feedState {
+	if f == nil {
 		return nil
 	}
-	return p.addFeed(id, descriptor, false)
-}
-
-// putDescriptor appends descriptor to w, with its length.
-func putDescriptor(w *wire.Writer, descriptor *Descriptor) {
-	inner := wire.Writer{Bytes: make([]byte, 0, 96)}
-	descriptor.Encode(&inner)
-	w.PutBytes(inner.Bytes)
-}
-
-// scheduleFeed recomputes the earliest of f's timers. It follows every change to one.
-func (p *Peer) scheduleFeed(f *feed) {
-	deadline := p.computeDeadline(f)
-	s := &p.feeds
-	if index, isFound := s.search(f.id, f.isPrivate); isFound && s.entries[index].feed == f {
-		if entry := &s.entries[index]; entry.deadline != deadline {
-			if entry.deadline == s.deadline {
-				s.deadline = 0
-			}
-			entry.deadline, s.deadline = deadline, min(s.deadline, deadline)
-		}
-	}
+	return f.Owner.(*feedState)
 }
 
 func (p *Peer) runFeedTimers() {
-	for _, entry := range p.feeds.entries {
-		if p.env.Now < entry.deadline {
+	for _, entry := range p.feeds.Entries {
+		if p.env.Now < entry.Deadline {
 			continue
 		}
-		f := entry.feed
+		f := feedOf(entry.Feed)
 		if f.staleAt != 0 && p.env.Now >= f.staleAt {
 			p.updateStatus(f)
 		}
@@ -197,25 +81,25 @@ func (p *Peer) runFeedTimers() {
 		if f.root != nil && p.env.Now >= f.calls.actAt {
 			p.runRootTimer(f)
 		}
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
 func (p *Peer) reviewAllFeeds() {
 	// A review can add a group.
-	for index := 0; index < len(p.feeds.entries); index++ {
-		p.reviewFeed(p.feeds.entries[index].feed)
+	for index := 0; index < len(p.feeds.Entries); index++ {
+		p.reviewFeed(feedOf(p.feeds.Entries[index].Feed))
 	}
 }
 
 func (p *Peer) removeIdleFeeds() {
-	if s := &p.feeds; s.hasIdle {
-		s.hasIdle = false
-		s.entries = slices.DeleteFunc(s.entries, func(entry feedEntry) bool {
-			f := entry.feed
-			return !f.isCarried() && f.parent == nil && f.holding == nil && (f.election == nil || (!f.election.isHolder && !f.isGroup()))
+	if s := &p.feeds; s.HasIdle {
+		s.HasIdle = false
+		s.Entries = slices.DeleteFunc(s.Entries, func(entry feed.Entry) bool {
+			f := feedOf(entry.Feed)
+			return !f.isCarried() && f.parent == nil && f.holding == nil && (f.election == nil || (!f.election.isHolder && !f.IsGroup()))
 		})
-		s.deadline = 0
+		s.Deadline = 0
 	}
 }
 
@@ -233,25 +117,25 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options driver.Subscr
 	}
 	defer p.finishCall()
 	id := descriptor.ComputeID(p.env.Options.Namespace)
-	f, other := p.feeds.find(id, options.IsPrivate), p.feeds.find(id, !options.IsPrivate)
+	f, other := feedOf(p.feeds.Find(id, options.IsPrivate)), feedOf(p.feeds.Find(id, !options.IsPrivate))
 	switch {
-	case other != nil && other.isWatched:
+	case other != nil && other.IsWatched:
 		return 0, errors.New("source " + strconv.Quote(descriptor.Source) + " is used as both public and private")
-	case (f == nil || !f.isWatched) && p.feeds.isAtFeedLimit():
-		return 0, errors.New("the peer already watches its limit of " + strconv.Itoa(maxFeedCount) + " feeds")
+	case (f == nil || !f.IsWatched) && p.feeds.IsAtFeedLimit():
+		return 0, errors.New("the peer already watches its limit of " + strconv.Itoa(feed.MaxFeedCount) + " feeds")
 	case f == nil:
 		if options.IsPrivate {
 			p.removeStoredLedger(id)
 		}
-		if f = p.addFeed(id, descriptor, options.IsPrivate); f.isPrivate {
+		if f = feedOf(p.feeds.Add(id, descriptor, options.IsPrivate)); f.IsPrivate {
 			f.credentialsID = options.CredentialsID
 		}
-	case f.isWatched:
+	case f.IsWatched:
 		return id, nil
 	}
-	f.isWatched, f.maxRequestsPerMinute, f.status = true, options.MaxRequestsPerMinute, driver.StatusUnconfirmed
+	f.IsWatched, f.MaxRequestsPerMinute, f.status = true, options.MaxRequestsPerMinute, driver.StatusUnconfirmed
 	// A descriptor from another peer or from storage can differ in the fields that the id does not cover.
-	f.descriptor, f.resolveItem, f.capKey = descriptor, options.ResolveItem, options.CapKey
+	f.Descriptor, f.resolveItem, f.capKey = descriptor, options.ResolveItem, options.CapKey
 	p.startDisplay(f, &options)
 	p.reviewFeed(f)
 	return id, nil
@@ -262,44 +146,30 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 	if !p.beginCall(now) {
 		return
 	}
-	if f := p.feeds.get(id); f != nil && f.isWatched {
+	if f := feedOf(p.feeds.Get(id)); f != nil && f.IsWatched {
 		group := f.localGroup
 		p.noteUnsubscribedItem(f)
 		p.resign(f)
-		f.isWatched, f.display, f.resolveItem = false, display{}, nil
+		f.IsWatched, f.display, f.resolveItem = false, display{}, nil
 		p.reviewFeed(f)
-		if p.leaveGroups(); f.isPrivate {
+		if p.leaveGroups(); f.IsPrivate {
 			p.removePrivateFeed(f, group)
 		}
 	}
 	p.finishCall()
 }
 
-// isBuyingAlone reports whether the peer fetches f for itself, outside the election.
-func (p *Peer) isBuyingAlone(f *feed) bool {
-	if f.isGroup() {
-		return f.isLocalGroup()
-	}
-	return f.isPrivate || (p.feeds.isFallback && f.maxRequestsPerMinute > 0)
-}
-
 // forgetTimes discards every time of f, after the clock stopped for an unknown duration.
-func (p *Peer) forgetTimes(f *feed) {
-	f.resetTimes()
+func (p *Peer) forgetTimes(f *feedState) {
+	f.ResetTimes()
 	f.root, f.calls = nil, nil
-	f.election, f.membership, f.localGroup, p.feeds.hasIdle = nil, nil, nil, true
+	f.election, f.membership, f.localGroup, p.feeds.HasIdle = nil, nil, nil, true
 	p.updateStatus(f)
-	p.scheduleFeed(f)
+	p.feeds.Schedule(f.AsFeed())
 }
-
-// resetTimes discards the announcement and its notice, so that the record has no lease.
-func (f *feed) resetTimes() { f.notice, f.proof = notice{}, nil }
-
-// setFallback starts or ends the direct fallback.
-func (p *Peer) setFallback(isFallback bool) { p.feeds.isFallback = isFallback }
 
 // computeDeadline returns the earliest of f's timers.
-func (p *Peer) computeDeadline(f *feed) Time {
+func (p *Peer) computeDeadline(f *feedState) Time {
 	deadline := min(cmp.Or(f.staleAt, never), cmp.Or(f.probeAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never), cmp.Or(f.childPull.at, never))
 	if f.membership != nil {
 		deadline = min(deadline, f.membership.actAt)
@@ -317,8 +187,9 @@ func (p *Peer) computeDeadline(f *feed) Time {
 }
 
 // allocateFeed returns a feed with the initial state of every protocol.
-func (p *Peer) allocateFeed() *feed {
-	f := &feed{}
+func (p *Peer) allocateFeed() *feedState {
+	f := &feedState{}
+	f.Owner = f
 	f.status, f.deliveryDelay = driver.StatusUnconfirmed, p.getBackupDelay()
 	return f
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -23,7 +24,7 @@ type request struct {
 	id driver.RequestID
 	// ledgerID names the request in the ledgers of all peers.
 	ledgerID    uint32
-	feed        *feed
+	feed        *feedState
 	sentAt      Time
 	heartbeatAt Time
 	isWarm      bool
@@ -40,7 +41,7 @@ type request struct {
 
 // connection is what the peer knows about its connection to one provider.
 type connection struct {
-	provider         providerKey
+	provider         feed.ProviderKey
 	openedAt, usedAt Time
 	roundTrip        time.Duration // The fastest recent one, or zero.
 	// batchTime is the duration of the last batch that gave a sample, or zero.
@@ -58,12 +59,12 @@ type fetcherState struct {
 }
 
 // getConnection returns the state of the connection to f's provider, and creates it if necessary.
-func (p *Peer) getConnection(f *feed) *connection {
+func (p *Peer) getConnection(f *feedState) *connection {
 	s := &p.fetcher
-	index := slices.IndexFunc(s.connections, func(c connection) bool { return c.provider == f.provider })
+	index := slices.IndexFunc(s.connections, func(c connection) bool { return c.provider == f.Provider })
 	if index < 0 {
 		index = len(s.connections)
-		s.connections = append(s.connections, connection{provider: f.provider})
+		s.connections = append(s.connections, connection{provider: f.Provider})
 	}
 	return &s.connections[index]
 }
@@ -99,29 +100,29 @@ func (p *Peer) useConnection(c *connection) (wasClosed bool) {
 	return wasClosed
 }
 
-func (p *Peer) preconnect(f *feed) {
+func (p *Peer) preconnect(f *feedState) {
 	if c := p.getConnection(f); p.env.Now-c.usedAt > connectionLifetime/2 {
 		p.useConnection(c)
-		if f.isGroup() {
+		if f.IsGroup() {
 			f = p.findSourceFeed(f)
 		}
-		p.env.Host.Preconnect(f.id)
+		p.env.Host.Preconnect(f.ID)
 	}
 }
 
 // startFetch announces a request and then sends it, so that it is counted even if this peer crashes.
 // rankedAt is the earliest time for it by the ranking. selected is nil unless f is a group.
-func (p *Peer) startFetch(f *feed, rankedAt Time, selected *batchRequest) {
+func (p *Peer) startFetch(f *feedState, rankedAt Time, selected *batchRequest) {
 	e, c := f.election, p.getConnection(f)
 	p.useConnection(c)
 	p.env.LastRequestID++
-	hasKnownVersion := f.record != nil && f.record.Compare(e.record) == 0 && !e.evidence.History.IsKnownInDoubt() && !e.evidence.NeedsCurrentVersion(p.env.Now)
+	hasKnownVersion := f.Record != nil && f.Record.Compare(e.record) == 0 && !e.evidence.History.IsKnownInDoubt() && !e.evidence.NeedsCurrentVersion(p.env.Now)
 	q := &request{
 		id: p.env.LastRequestID, ledgerID: uint32(p.env.Random.Uint64()), feed: f, sentAt: p.env.Now, isWarm: p.env.Now-c.openedAt >= connectionSetupTime,
-		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == record.TimingLongPoll, batch: selected,
+		isLongPoll: hasKnownVersion && f.Descriptor.Contract.Timing == record.TimingLongPoll, batch: selected,
 	}
 	if q.permittedAt = rankedAt - p.getLead(f); !selected.hasFirstRequest() {
-		q.permittedAt = max(q.permittedAt, e.ledger.GetNextRequestTime(p.env.Now, &f.descriptor.Contract, p.getElectionShare(f)))
+		q.permittedAt = max(q.permittedAt, e.ledger.GetNextRequestTime(p.env.Now, &f.Descriptor.Contract, p.getElectionShare(f)))
 	}
 	f.membership.request = q
 	p.fetcher.requests = append(p.fetcher.requests, q)
@@ -130,12 +131,12 @@ func (p *Peer) startFetch(f *feed, rankedAt Time, selected *batchRequest) {
 	// The announcement must leave before the request does.
 	p.transport.Flush()
 	p.storeLedger(f)
-	fetch := driver.FetchRequest{ID: q.id, Feed: f.id, HasKnownVersion: hasKnownVersion}
+	fetch := driver.FetchRequest{ID: q.id, Feed: f.ID, HasKnownVersion: hasKnownVersion}
 	if hasKnownVersion {
-		fetch.KnownVersion = f.record.Version
+		fetch.KnownVersion = f.Record.Version
 	}
-	if f.record != nil {
-		fetch.KnownContent = f.record.Content
+	if f.Record != nil {
+		fetch.KnownContent = f.Record.Content
 	}
 	if selected != nil {
 		fetch = p.startBatch(q)
@@ -149,7 +150,7 @@ func (p *Peer) endRequest(q *request) {
 	own.request, own.actAt = nil, p.env.Now
 }
 
-func (p *Peer) cancelFetch(f *feed) {
+func (p *Peer) cancelFetch(f *feedState) {
 	if q := f.membership.request; q != nil {
 		p.endRequest(q)
 		p.env.Host.CancelFetch(q.id)
@@ -202,7 +203,7 @@ func (p *Peer) handleFetchResult(id driver.RequestID, result driver.FetchResult)
 // completeFetch displays a response, and sends it with the next round to the holders and the other members.
 func (p *Peer) completeFetch(q *request, result *driver.FetchResult) {
 	f := q.feed
-	defer p.scheduleFeed(f)
+	defer p.feeds.Schedule(f.AsFeed())
 	if q.batch != nil {
 		p.completeBatch(q, result)
 		return
@@ -217,8 +218,8 @@ func (p *Peer) completeFetch(q *request, result *driver.FetchResult) {
 		}
 	}
 	p.updateCooldown(q, &o)
-	if current.Compare(f.record) > 0 && current.HasContent {
-		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: f.id, Version: current.Version})
+	if current.Compare(f.Record) > 0 && current.HasContent {
+		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: f.ID, Version: current.Version})
 	}
 	if p.publishResult(f, &o, current, q.isOvertaken); !o.isHeartbeat {
 		p.storeLedger(f)

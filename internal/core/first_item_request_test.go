@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 )
 
 // newIndebtedSource returns a source of feedCount feeds. The retries of the first 5, which the provider
@@ -35,9 +36,9 @@ func (n *testNetwork) countRequestsInDebt(duration time.Duration) (count int) {
 	p := n.tabs[0].peer
 	for range duration / testLatency {
 		requestCount := p.env.Stats.PaidRequestCount
-		isInDebt := slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
-			f := entry.feed
-			return f.isGroup() && f.membership != nil && f.election.ledger.GetNextRequestTime(p.env.Now, &f.descriptor.Contract, 1) > p.env.Now+2*driver.TickInterval
+		isInDebt := slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+			f := feedOf(entry.Feed)
+			return f.IsGroup() && f.membership != nil && f.election.ledger.GetNextRequestTime(p.env.Now, &f.Descriptor.Contract, 1) > p.env.Now+2*driver.TickInterval
 		})
 		if n.run(testLatency); isInDebt && p.env.Stats.PaidRequestCount > requestCount {
 			count++

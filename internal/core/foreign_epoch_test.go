@@ -95,7 +95,7 @@ func TestRecordFromBeforeAClockCorrectionDoesNotLowerTheVersion(t *testing.T) {
 			id := n.subscribeAll(descriptor)
 			n.run(30 * time.Second)
 			watcher := n.tabs[0]
-			earlier, earlierNotice := *watcher.values[id].Record, watcher.peer.feeds.get(id).notice
+			earlier, earlierNotice := *watcher.values[id].Record, watcher.peer.feeds.Get(id).Notice
 			n.run(10 * time.Second)
 			shown := watcher.values[id].Record
 			if isRestarted {
@@ -105,7 +105,7 @@ func TestRecordFromBeforeAClockCorrectionDoesNotLowerTheVersion(t *testing.T) {
 			// The other side of a split has the last record from before the provider set its clock back by 55 s.
 			earlier.PublishedAt, earlier.AsOf = earlier.PublishedAt+55_000, earlier.AsOf+55_000
 			watcher.runAction(func(p *Peer) {
-				p.acceptUpdate(p.feeds.get(id), &earlier, earlierNotice, nil, driver.OriginPeer, p.env.Now)
+				p.acceptUpdate(feedOf(p.feeds.Get(id)), &earlier, earlierNotice, nil, driver.OriginPeer, p.env.Now)
 			})
 			if version := watcher.values[id].Record.Version; version < shown.Version {
 				t.Errorf("the watcher shows version %d after %d", version, shown.Version)

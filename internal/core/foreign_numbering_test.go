@@ -22,7 +22,7 @@ func (s *orderedSource) writeDiskEntries(run uint64, last Record, interval time.
 		held.Version, held.HasContent, held.Content = last.Version-distance, true, fmt.Append(nil, "run ", run)
 		held.Revision -= min(held.Revision, distance)
 		held.Hash = sha256.Sum256(held.Content)
-		signer.signRecord(&feed{id: s.id}, &held)
+		signer.feeds.SignRecord(newTestFeed(func(f *feedState) { f.ID = s.id }).AsFeed(), &held)
 		verified, err := signer.env.Options.VerifyRecord(s.id, s.descriptor, held.Encode())
 		if err != nil {
 			s.network.t.Fatal(err)
@@ -64,7 +64,7 @@ func requireLatestBesideOldDisk(t *testing.T, batchLimit int, layout string, old
 	n.tabs[0].call(func(now Time) { n.tabs[0].peer.Unsubscribe(now, s.id) })
 	n.run(n.config.Retention + 2*retentionSlack)
 	for _, tab := range n.tabs {
-		if f := tab.peer.feeds.getPublic(s.id); f.findVersion(latest.Version) != nil || f.findVersion(old.Version) != nil {
+		if f := feedOf(tab.peer.feeds.GetPublic(s.id)); f.findVersion(latest.Version) != nil || f.findVersion(old.Version) != nil {
 			t.Errorf("layout %s: tab %d holds version %d or %d after its retention", layout, tab.index, latest.Version, old.Version)
 		}
 	}
@@ -189,11 +189,11 @@ func TestRootKeepsNoExpiredVersionOfAReturningHolder(t *testing.T) {
 	getDisk(tabs[driver.HolderCount]).restoreEntries(s.writeDiskEntries(1, Record{Version: 100, Revision: uint64(earlierMeshTime), PublishedAt: earlierMeshTime}, time.Second))
 	n.run(30 * time.Second)
 	for _, tab := range tabs[:driver.HolderCount] {
-		if first := tab.peer.feeds.getPublic(s.id).holding.history.Versions()[0].Record; first.Version <= 100 {
+		if first := feedOf(tab.peer.feeds.GetPublic(s.id)).holding.history.Versions()[0].Record; first.Version <= 100 {
 			t.Errorf("tab %d holds the expired version %d", tab.index, first.Version)
 		}
 	}
-	if h := tabs[driver.HolderCount].peer.feeds.getPublic(s.id).holding; !h.history.IsSuperseded() || h.confirmedRoot == 0 {
+	if h := feedOf(tabs[driver.HolderCount].peer.feeds.GetPublic(s.id)).holding; !h.history.IsSuperseded() || h.confirmedRoot == 0 {
 		t.Error("the returning holder has no confirmed inventory, or is not superseded")
 	}
 }

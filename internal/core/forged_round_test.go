@@ -37,7 +37,7 @@ func (tab *testTab) sendForgedResult(target *testTab, descriptor *Descriptor, en
 		at := p.env.Now - time.Minute
 		sent := result{observation: observation{id: requestID, requestID: requestID, sentAt: at, servedAt: p.env.Now, readAt: at}, round: buildOverdueRound(p.env.Now)}
 		sent.ledger = buildRichLedger(requestID, p.env.Now)
-		payload := p.buildEnvelope(&feed{descriptor: descriptor}, envelope{}, encodeResult(&sent, &election.Shortlist{}, p.env.Now))
+		payload := p.buildEnvelope(newTestFeed(func(f *feedState) { f.Descriptor = descriptor }), envelope{}, encodeResult(&sent, &election.Shortlist{}, p.env.Now))
 		p.sendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, encoded)
 	})
 }
@@ -107,7 +107,7 @@ func TestForgedRoundsDoNotRaiseTheBill(t *testing.T) {
 func (n *testNetwork) forgeCurrentRecord(visitor *testTab, descriptor *Descriptor, change func(*Record)) []byte {
 	response := n.buildResponse(descriptor)
 	if descriptor.IsSigned() {
-		return visitor.peer.parseResult(&feed{id: descriptor.ComputeID("test"), descriptor: descriptor}, &response).Encoded
+		return visitor.peer.parseResult(newTestFeed(func(f *feedState) { f.ID, f.Descriptor = descriptor.ComputeID("test"), descriptor }), &response).Encoded
 	}
 	forged := Record{Version: response.Version, PublishedAt: response.PublishedAt, AsOf: response.AsOf, Content: response.Content}
 	change(&forged)

@@ -89,7 +89,7 @@ func checkForgedTable(t *testing.T, forge func(item *batch.Item, known *Record, 
 				descriptor := newBatchedDescriptor(name)
 				item, _ := table.Enroll(descriptor.ComputeID("test"), descriptor, batch.Tree{}, batch.GetCapacity(descriptor), p.env.Now)
 				response := n.buildResponse(descriptor)
-				known := p.parseResult(&feed{descriptor: descriptor}, &response)
+				known := p.parseResult(newTestFeed(func(f *feedState) { f.Descriptor = descriptor }), &response)
 				forge(item, known, p.env.Now)
 				item.SetKnown(known)
 				item.Succeed(&batch.Answer{RequestID: 1, At: p.env.Now, ServedAt: p.env.Now, Share: 1}, 0)

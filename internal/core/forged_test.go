@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -32,7 +33,7 @@ func (n *testNetwork) addVisitor() *testTab {
 // signForged returns the encoding of forged with its content, signed by the tab's peer for a feed that trusts peers.
 func (tab *testTab) signForged(descriptor *Descriptor, forged Record) []byte {
 	forged.HasContent, forged.Hash = true, sha256.Sum256(forged.Content)
-	tab.peer.signRecord(&feed{id: descriptor.ComputeID("test"), descriptor: descriptor}, &forged)
+	tab.peer.feeds.SignRecord(newTestFeed(func(f *feedState) { f.ID, f.Descriptor = descriptor.ComputeID("test"), descriptor }).AsFeed(), &forged)
 	return forged.Encode()
 }
 
@@ -41,9 +42,9 @@ func (tab *testTab) publishForged(target *testTab, descriptor *Descriptor, encod
 	tab.runAction(func(p *Peer) {
 		var w wire.Writer
 		w.PutUint32(driver.ToStamp(p.env.Now))
-		putNotice(&w, &notice{checkedAt: p.env.Now, leaseAt: p.env.Now + delay, dueAt: p.env.Now + delay})
+		feed.PutNotice(&w, &feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now + delay, DueAt: p.env.Now + delay})
 		w.PutPeers(nil)
-		putDescriptor(&w, descriptor)
+		feed.PutDescriptor(&w, descriptor)
 		p.sendToPeer(target.getAddress(), wire.MsgPublish, descriptor.ComputeID("test"), w.Bytes, encoded)
 	})
 }

@@ -31,7 +31,7 @@ func TestWatcherJoinsAMemberWhoseContentDoesNotArrive(t *testing.T) {
 		watcher, id := addWatcherOfMemberWithFullUplink(t, seed)
 		n, hasJoined := watcher.network, false
 		for end := n.now + 20*time.Second; n.now < end && !hasJoined; n.run(100 * time.Millisecond) {
-			hasJoined = watcher.peer.feeds.getPublic(id).isConfirmedMember()
+			hasJoined = feedOf(watcher.peer.feeds.GetPublic(id)).isConfirmedMember()
 		}
 		if !hasJoined {
 			t.Errorf("seed %d: the watcher is no member after 20s", seed)

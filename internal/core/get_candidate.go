@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -75,7 +76,7 @@ func (p *Peer) extendSettleTime(get *pendingGet, delay time.Duration) {
 }
 
 func (p *Peer) addOwnCandidate(get *pendingGet) {
-	f := p.feeds.getPublic(get.feed)
+	f := feedOf(p.feeds.GetPublic(get.feed))
 	own := f.findVersion(get.version)
 	if own != nil && get.descriptor.Proof != nil {
 		// Its signers may have been removed since it was stored.
@@ -103,7 +104,7 @@ func (p *Peer) completeGet(get *pendingGet) bool {
 	case get.latest.Compare(get.content) == 0:
 		found = get.content
 	default:
-		found, _ = p.env.Options.VerifyRecord(get.feed, get.descriptor, encodeWithContent(get.latest, get.content))
+		found, _ = p.env.Options.VerifyRecord(get.feed, get.descriptor, feed.EncodeWithContent(get.latest, get.content))
 	}
 	p.env.Host.CompleteGet(get.id, found)
 	return true

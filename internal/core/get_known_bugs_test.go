@@ -30,7 +30,7 @@ func TestBusyCallerReturnsAVersionThatItHoldsIfNoRootAnswers(t *testing.T) {
 	knownbug.ExpectFailure(t, "soak-3", "returned no record", func(t *testing.T) {
 		n := newSavedNetwork(t, 1, 12, false, 300)
 		version, caller := n.waitUntilSaved(), n.listClosestTabs(n.id)[1]
-		if n.run(20 * time.Second); caller.peer.feeds.get(n.id).findVersion(version) == nil {
+		if n.run(20 * time.Second); feedOf(caller.peer.feeds.Get(n.id)).findVersion(version) == nil {
 			t.Fatal("the caller is no holder")
 		}
 		// The test network drops only whole packets, so each query is changed to one for another version.
@@ -61,7 +61,7 @@ func TestLostHolderIsReplacedAlthoughTheRootLacksTheSigners(t *testing.T) {
 		n.run(2 * time.Minute)
 		holderCount := 0
 		for _, tab := range watchers {
-			if h := tab.peer.feeds.get(id).holding; !tab.isStopped && h != nil && h.history.Find(saved.Version) != nil {
+			if h := feedOf(tab.peer.feeds.Get(id)).holding; !tab.isStopped && h != nil && h.history.Find(saved.Version) != nil {
 				holderCount++
 			}
 		}

@@ -51,9 +51,9 @@ func (p *Peer) awaitsConfirmedContent(get *pendingGet) bool {
 // After a mass failure the root may be gone, and the first attempts have reached all remaining neighbors without tokens.
 func (p *Peer) awaitsReceipt(get *pendingGet) bool {
 	hasRootContent := get.hasReceipt && (get.rootDigest == 0 || slices.Contains(get.seenDigests, get.rootDigest))
-	f := p.feeds.get(get.feed)
+	f := feedOf(p.feeds.Get(get.feed))
 	return ((get.needsReceipt && !hasRootContent) || p.awaitsConfirmedContent(get)) &&
-		p.hasWorkingLink() && (f == nil || !f.isPrivate) && len(p.listRemainingLinks()) == 0
+		p.hasWorkingLink() && (f == nil || !f.IsPrivate) && len(p.listRemainingLinks()) == 0
 }
 
 // getTokenRank is lowest for the oldest call that has a record and would fail for lack of a receipt, because a steady rate of newer calls
@@ -68,7 +68,7 @@ func (p *Peer) getTokenRank(get *pendingGet) Time {
 // sendReceipt answers with a confirmation that has no witness.
 func (p *Peer) sendReceipt(m *routed, q getQuery) {
 	q.confirmation = &confirmation{}
-	if found := p.feeds.getPublic(m.feed).findVersion(q.version); found != nil {
+	if found := feedOf(p.feeds.GetPublic(m.feed)).findVersion(q.version); found != nil {
 		q.confirmation.digest = store.GetID(found).GetDigest()
 	}
 	p.sendAnswer(m, q, nil, false)

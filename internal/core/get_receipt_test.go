@@ -15,12 +15,12 @@ import (
 func startOutdatedHolder(t *testing.T, seed uint64) (n *savedNetwork, holder *testTab, version uint64) {
 	n = newSavedNetwork(t, seed, 8, false, 300)
 	version, holder = n.waitUntilSaved(), n.listClosestTabs(n.id)[7]
-	withdrawn := n.listRoots(n.id)[0].peer.feeds.get(n.id).findVersion(version)
+	withdrawn := feedOf(n.listRoots(n.id)[0].peer.feeds.Get(n.id)).findVersion(version)
 	n.nextVersion = version
 	n.waitUntilSaved()
 	n.run(20 * time.Second)
 	holder.runAction(func(p *Peer) {
-		f := p.feeds.get(n.id)
+		f := feedOf(p.feeds.Get(n.id))
 		p.dropHolding(f)
 		p.openHolding(f).history.Add(withdrawn, p.env.Now)
 		f.holding.maintainAt = never
@@ -99,7 +99,7 @@ func TestCallThatLacksOnlyAReceiptGetsTokensBesideNewerCalls(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		n, holder, version := startOutdatedHolder(t, seed)
-		caller, withdrawn := n.listClosestTabs(n.id)[6], holder.peer.feeds.get(n.id).findVersion(version)
+		caller, withdrawn := n.listClosestTabs(n.id)[6], feedOf(holder.peer.feeds.Get(n.id)).findVersion(version)
 		// The first retries of these calls need more than all tokens.
 		for index := range uint64(1000) {
 			n.after(time.Duration(index)*time.Second/20, func() {
@@ -125,7 +125,7 @@ func TestLateGetDoesNotReturnItsFirstAnswerAtOnce(t *testing.T) {
 	n.run(getTimeLimit + time.Second)
 	holder.runAction(func(p *Peer) {
 		answer := getQuery{requester: caller.peer.env.ID, version: version}
-		p.sendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.encode(), p.feeds.get(n.id).findVersion(version).Encoded)
+		p.sendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.encode(), feedOf(p.feeds.Get(n.id)).findVersion(version).Encoded)
 	})
 	n.run(GetTimeout)
 }

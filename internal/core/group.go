@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -38,21 +39,17 @@ type groupState struct {
 	foreignRequestsPaidAt Time
 }
 
-// isGroup reports whether f stands for a group of batched feeds, and so has an election but no versions.
-func (f *feed) isGroup() bool { return f.descriptor.Batch.GroupLevel != 0 }
-
-// isLocalGroup reports whether f is a group whose items this peer fetches for itself.
-func (f *feed) isLocalGroup() bool { return f.descriptor.Batch.GroupLevel == batch.LocalLevel }
-
 // getTable returns the table of a group that has an election, and otherwise nil.
-func (f *feed) getTable() *batch.Table {
+func (f *feedState) getTable() *batch.Table {
 	if f.election == nil || f.election.group == nil {
 		return nil
 	}
 	return &f.election.group.table
 }
 
-func (f *feed) hasWatchedItems() bool { return f.getTable() != nil && f.getTable().CountWatched() > 0 }
+func (f *feedState) hasWatchedItems() bool {
+	return f.getTable() != nil && f.getTable().CountWatched() > 0
+}
 
 // validateBatch checks the part of a subscription that declares its batches.
 func (p *Peer) validateBatch(descriptor *Descriptor, options *driver.SubscribeOptions) error {
@@ -71,9 +68,9 @@ func (p *Peer) validateBatch(descriptor *Descriptor, options *driver.SubscribeOp
 }
 
 // findSourceFeed returns a watched feed whose declaration lets this peer request the feeds of group, or nil.
-func (p *Peer) findSourceFeed(group *feed) *feed {
-	for _, entry := range p.feeds.entries {
-		if f := entry.feed; f.isWatched && f.isPrivate == group.isPrivate && f.credentialsID == group.credentialsID && batch.IsSameSource(f.descriptor, group.descriptor) {
+func (p *Peer) findSourceFeed(group *feedState) *feedState {
+	for _, entry := range p.feeds.Entries {
+		if f := feedOf(entry.Feed); f.IsWatched && f.IsPrivate == group.IsPrivate && f.credentialsID == group.credentialsID && batch.IsSameSource(f.Descriptor, group.Descriptor) {
 			return f
 		}
 	}
@@ -82,46 +79,46 @@ func (p *Peer) findSourceFeed(group *feed) *feed {
 
 // leaveGroups resigns from the groups of every source that the application no longer watches.
 func (p *Peer) leaveGroups() {
-	for _, entry := range p.feeds.entries {
-		if group := entry.feed; group.isGroup() && group.membership != nil && p.findSourceFeed(group) == nil {
+	for _, entry := range p.feeds.Entries {
+		if group := feedOf(entry.Feed); group.IsGroup() && group.membership != nil && p.findSourceFeed(group) == nil {
 			p.resign(group)
-			p.scheduleFeed(group)
+			p.feeds.Schedule(group.AsFeed())
 		}
 	}
 }
 
 // openGroup returns the group with descriptor, which it creates if needed.
-func (p *Peer) openGroup(descriptor *Descriptor, isPrivate bool) *feed {
+func (p *Peer) openGroup(descriptor *Descriptor, isPrivate bool) *feedState {
 	id := descriptor.ComputeID(p.env.Options.Namespace)
-	if group := p.feeds.find(id, isPrivate); group != nil {
+	if group := feedOf(p.feeds.Find(id, isPrivate)); group != nil {
 		return group
 	}
-	return p.addFeed(id, descriptor, isPrivate)
+	return feedOf(p.feeds.Add(id, descriptor, isPrivate))
 }
 
 // openElectionFeed returns the feed whose election pays for the watched feed f: f itself, its group, or nil if that is unknown.
-func (p *Peer) openElectionFeed(f *feed) *feed {
-	if !f.descriptor.IsBatched() {
+func (p *Peer) openElectionFeed(f *feedState) *feedState {
+	if !f.Descriptor.IsBatched() {
 		return f
 	}
-	if f.notice.group.level == 0 {
+	if f.Notice.Group.Level == 0 {
 		return nil
 	}
-	group := p.openGroup(batch.DescribeGroup(f.descriptor, f.id, f.notice.group.level), false)
-	group.maxRequestsPerMinute = f.maxRequestsPerMinute
+	group := p.openGroup(batch.DescribeGroup(f.Descriptor, f.ID, f.Notice.Group.Level), false)
+	group.MaxRequestsPerMinute = f.MaxRequestsPerMinute
 	return group
 }
 
 // reviewLocalGroup keeps a batched feed in one of the tab's own groups exactly while the tab buys it alone.
-func (p *Peer) reviewLocalGroup(f *feed) {
+func (p *Peer) reviewLocalGroup(f *feedState) {
 	group := f.localGroup
-	switch isAlone := f.isWatched && p.isBuyingAlone(f); {
+	switch isAlone := f.IsWatched && p.feeds.IsFetchedLocally(f.AsFeed()); {
 	case isAlone && group == nil:
 		group = p.enrollLocally(f)
 		f.localGroup = group
 	case !isAlone && group != nil:
 		if f.localGroup = nil; group.election != nil {
-			group.getTable().Withdraw(f.id, p.env.Now)
+			group.getTable().Withdraw(f.ID, p.env.Now)
 		}
 	default:
 		return
@@ -133,29 +130,29 @@ func (p *Peer) reviewLocalGroup(f *feed) {
 }
 
 // enrollLocally returns the first of the tab's own groups that lists f or has a vacancy.
-func (p *Peer) enrollLocally(f *feed) *feed {
-	for index := int(f.credentialsID) * maxFeedCount; ; index++ {
-		group := p.openGroup(batch.DescribeLocalGroup(f.descriptor, index), f.isPrivate)
-		group.maxRequestsPerMinute, group.credentialsID = f.maxRequestsPerMinute, f.credentialsID
-		if item, _ := p.openElection(group).group.table.Enroll(f.id, f.descriptor, batch.Tree{}, batch.GetCapacity(group.descriptor), p.env.Now); item != nil {
-			item.Adopt(f.record, f.descriptor.IsSigned(), f.notice.checkedAt, p.env.Now)
+func (p *Peer) enrollLocally(f *feedState) *feedState {
+	for index := int(f.credentialsID) * feed.MaxFeedCount; ; index++ {
+		group := p.openGroup(batch.DescribeLocalGroup(f.Descriptor, index), f.IsPrivate)
+		group.MaxRequestsPerMinute, group.credentialsID = f.MaxRequestsPerMinute, f.credentialsID
+		if item, _ := p.openElection(group).group.table.Enroll(f.ID, f.Descriptor, batch.Tree{}, batch.GetCapacity(group.Descriptor), p.env.Now); item != nil {
+			item.Adopt(f.Record, f.Descriptor.IsSigned(), f.Notice.CheckedAt, p.env.Now)
 			return group
 		}
 	}
 }
 
 // getTableDueTime returns when a group's table calls for a request, if the peer has share.
-func (p *Peer) getTableDueTime(group *feed, share float64) Time {
-	return group.getTable().GetDueTime(p.env.Now, share, batch.GetSpacing(group.descriptor))
+func (p *Peer) getTableDueTime(group *feedState, share float64) Time {
+	return group.getTable().GetDueTime(p.env.Now, share, batch.GetSpacing(group.Descriptor))
 }
 
 // lacksTable reports whether f is a group whose table lacks the outcome of the round's request.
-func (f *feed) lacksTable() bool {
-	return f.getTable() != nil && f.getTable().GetLastAnswerTime() < f.election.answeredAt-confirmationSpacing
+func (f *feedState) lacksTable() bool {
+	return f.getTable() != nil && f.getTable().GetLastAnswerTime() < f.election.answeredAt-feed.ConfirmationSpacing
 }
 
 // isGroupIdle reports whether f is a group whose table has nothing that a late member may request. Silent members have then not failed.
-func (p *Peer) isGroupIdle(f *feed) bool {
+func (p *Peer) isGroupIdle(f *feedState) bool {
 	request := batch.Request{SentAt: p.env.Now, ArrivesAt: p.env.Now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true}
 	if e := f.election; p.env.Now < max(e.getDueTime(), e.blockedUntil)+election.ShortlistSize*silenceSteps*p.getStep() {
 		// The members are silenceSteps apart for a version's last request. One that is dropped meanwhile would miss its announcement.
@@ -165,14 +162,14 @@ func (p *Peer) isGroupIdle(f *feed) bool {
 }
 
 // reviewGroup moves the round's due time forward if the table calls for an earlier request.
-func (p *Peer) reviewGroup(group *feed) {
+func (p *Peer) reviewGroup(group *feedState) {
 	if !group.lacksTable() {
 		p.advanceDueTime(group, p.getTableDueTime(group, 1))
 	}
 }
 
 // advanceDueTime makes a group's round due at dueAt, unless it is due earlier or the group is backing off.
-func (p *Peer) advanceDueTime(group *feed, dueAt Time) {
+func (p *Peer) advanceDueTime(group *feedState, dueAt Time) {
 	if e := group.election; e.hasRound() && e.failure == driver.StatusLive && max(dueAt, p.env.Now) < e.getDueTime()-p.getStep()/2 {
 		e.plan.SetDueTime(max(dueAt, p.env.Now))
 		e.blockedUntil = min(e.blockedUntil, p.env.Now)
@@ -182,8 +179,8 @@ func (p *Peer) advanceDueTime(group *feed, dueAt Time) {
 }
 
 // getAllowedTime returns when the ledger allows the next request. For a group, this peer's own table and its own ledger must allow it too.
-func (p *Peer) getAllowedTime(f *feed) Time {
-	e, contract, share := f.election, &f.descriptor.Contract, p.getElectionShare(f)
+func (p *Peer) getAllowedTime(f *feedState) Time {
+	e, contract, share := f.election, &f.Descriptor.Contract, p.getElectionShare(f)
 	allowedAt := e.ledger.GetNextRequestTime(p.env.Now, contract, share)
 	if e.group == nil {
 		if allowedAt <= p.env.Now && e.answeredAt > e.plan.GetOverdueTime() && e.ledger.CountAnswers(p.env.Now) >= p.getVersionLimit(f) {
@@ -207,13 +204,13 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 }
 
 // sendTable sends a group's table to the members, in the order of the next round, and to its holders. After a split any of them may be the only one on its side.
-func (p *Peer) sendTable(group *feed) {
+func (p *Peer) sendTable(group *feedState) {
 	w := wire.Writer{Bytes: make([]byte, 0, 4096)}
 	group.getTable().Encode(&w, p.env.Now)
 	list := &group.election.shortlist
 	for _, m := range list.ListMembers() {
 		if m.Peer != p.env.ID {
-			p.sendToPeer(m.Address, wire.MsgTable, group.id, w.Bytes, nil)
+			p.sendToPeer(m.Address, wire.MsgTable, group.ID, w.Bytes, nil)
 		}
 	}
 	p.sendToRoot(group, wire.MsgTable, w.Bytes, nil)
@@ -221,15 +218,15 @@ func (p *Peer) sendTable(group *feed) {
 	replicas, _ := p.listRecipients(group)
 	for _, replica := range replicas {
 		if replica.Peer != p.env.ID && !list.Contains(replica.Peer) {
-			p.sendToPeer(replica, wire.MsgTable, group.id, w.Bytes, nil)
+			p.sendToPeer(replica, wire.MsgTable, group.ID, w.Bytes, nil)
 		}
 	}
 }
 
 // handleTable merges a group's table of items from another member or holder.
 func (p *Peer) handleTable(m *routed, r *wire.Reader) {
-	group, stamp := p.feeds.getPublic(m.feed), m.getUnbiasedStamp()
-	if group == nil || group.getTable() == nil || group.isLocalGroup() || m.isLocal {
+	group, stamp := feedOf(p.feeds.GetPublic(m.feed)), m.getUnbiasedStamp()
+	if group == nil || group.getTable() == nil || group.IsLocalGroup() || m.isLocal {
 		return
 	}
 	if received := batch.DecodeTable(r, stamp, m.stampUncertainty); !r.HasFailed {
@@ -239,7 +236,7 @@ func (p *Peer) handleTable(m *routed, r *wire.Reader) {
 }
 
 // mergeTable takes in another peer's table. received may be nil.
-func (p *Peer) mergeTable(group *feed, received *batch.Table) {
+func (p *Peer) mergeTable(group *feedState, received *batch.Table) {
 	if group.getTable() == nil || received == nil {
 		return
 	}
@@ -257,8 +254,8 @@ func (p *Peer) mergeTable(group *feed, received *batch.Table) {
 
 // linkToGroup keeps a member's links to the other members, one of which needs the table before the next request, and to the roots
 // of the group's feeds, the most popular first. Those save a route through the overlay, and spread the records over many congestion windows.
-func (p *Peer) linkToGroup(group *feed) {
-	if !group.isGroup() || !group.isConfirmedMember() || group.membership.isAlone {
+func (p *Peer) linkToGroup(group *feedState) {
+	if !group.IsGroup() || !group.isConfirmedMember() || group.membership.isAlone {
 		return
 	}
 	for _, m := range group.election.shortlist.ListMembers() {
@@ -279,8 +276,8 @@ func (p *Peer) linkToGroup(group *feed) {
 
 // computeGroupLoad returns the number of groups of the mesh that this peer is a member of. A congested tab counts more.
 func (p *Peer) computeGroupLoad() (load int) {
-	for _, entry := range p.feeds.entries {
-		if f := entry.feed; f.isGroup() && f.membership != nil && !f.membership.isAlone {
+	for _, entry := range p.feeds.Entries {
+		if f := feedOf(entry.Feed); f.IsGroup() && f.membership != nil && !f.membership.isAlone {
 			load++
 		}
 	}
@@ -300,7 +297,7 @@ func (p *Peer) penalizeGroupTicket(ticket float64, level election.CallLevel) flo
 }
 
 // shouldLeaveGroup reports whether the group has no use for this member, or can spare it while the tab has too much load.
-func (p *Peer) shouldLeaveGroup(group *feed) bool {
+func (p *Peer) shouldLeaveGroup(group *feedState) bool {
 	if !group.hasWatchedItems() && !group.lacksTable() {
 		return p.env.Now >= group.membership.termEnd
 	}
@@ -311,7 +308,7 @@ func (p *Peer) shouldLeaveGroup(group *feed) bool {
 
 // runGroupCalls calls for volunteers while a group's shortlist has a vacancy, because no update of the group could carry the call.
 // It returns when to look again.
-func (p *Peer) runGroupCalls(group *feed) Time {
+func (p *Peer) runGroupCalls(group *feedState) Time {
 	actAt, e, calls := p.runCalls(group), group.election, group.calls
 	if count := e.shortlist.CountAvailable(p.env.Now); count == 0 || count >= election.ShortlistSize {
 		return actAt
@@ -325,7 +322,7 @@ func (p *Peer) runGroupCalls(group *feed) Time {
 }
 
 // callThroughItems asks the roots of random feeds of group to call for volunteers among their watchers.
-func (p *Peer) callThroughItems(group *feed) {
+func (p *Peer) callThroughItems(group *feedState) {
 	e := group.election
 	items := slices.DeleteFunc(slices.Clone(e.group.table.ListItems()), func(i *batch.Item) bool { return !i.IsWatched() })
 	for range min(calledItemCount, len(items)) {

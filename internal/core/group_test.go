@@ -263,7 +263,7 @@ func TestGroupOutlivesItsMembersAndRoot(t *testing.T) {
 	n.run(30 * time.Second)
 	id := batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel).ComputeID("test")
 	for _, tab := range n.tabs {
-		if group := tab.peer.feeds.get(id); group != nil && (group.membership != nil || group.root != nil) {
+		if group := feedOf(tab.peer.feeds.Get(id)); group != nil && (group.membership != nil || group.root != nil) {
 			tab.isStopped = true
 		}
 	}
@@ -283,7 +283,7 @@ func TestForgedTablesCannotRaiseATabsBill(t *testing.T) {
 		// The victim's shared state is replaced outright, which is more than any message can do.
 		victim.call(func(now Time) {
 			victim.peer.HandleTimer(now)
-			if group := victim.peer.feeds.get(groupID); group.membership != nil && group.membership.request == nil {
+			if group := feedOf(victim.peer.feeds.Get(groupID)); group.membership != nil && group.membership.request == nil {
 				item, e := group.getTable().Find(id), group.election
 				item.State = batch.State{}
 				e.ledger.SettleBatch(uint32(step), victim.peer.env.Now, 100, time.Millisecond)
@@ -334,7 +334,7 @@ func checkCountAfterLossOfTable(t *testing.T, n *batchNetwork) {
 	for _, tab := range n.tabs {
 		tab.call(func(Time) {
 			// A crash of exactly these tabs could pass for a split, which lowers the limit anyway.
-			if group := tab.peer.feeds.get(groupID); group != nil && group.election != nil {
+			if group := feedOf(tab.peer.feeds.Get(groupID)); group != nil && group.election != nil {
 				group.election.group.table = batch.Table{}
 			}
 		})
@@ -364,8 +364,8 @@ func TestPopularFeedsGetSmallGroupsAndDirectLinks(t *testing.T) {
 	n.run(2*batchPeriod + batchPeriod/4)
 	n.requireListsLive()
 	for _, tab := range n.tabs {
-		for _, entry := range tab.peer.feeds.entries {
-			if group := entry.feed; group.isGroup() && group.isConfirmedMember() && group.election.shortlist.IsFirst(tab.peer.env.ID) {
+		for _, entry := range tab.peer.feeds.Entries {
+			if group := feedOf(entry.Feed); group.IsGroup() && group.isConfirmedMember() && group.election.shortlist.IsFirst(tab.peer.env.ID) {
 				for _, item := range group.getTable().ListItems() {
 					if root := n.listRoots(item.Feed)[0]; item.IsWatched() && root != tab && tab.peer.links.getUsable(root.peer.env.ID) == nil {
 						t.Errorf("the next fetcher, tab %d, has no link to the root of %s", tab.index, item.Parameter)

@@ -46,9 +46,9 @@ func (h *holding) getLatest() *Record {
 func (p *Peer) isCurrentHolder(h *holding) bool { return p.env.Now-h.activeAt < currentHolderInterval }
 
 // openHolding returns f's holding, and creates it if necessary.
-func (p *Peer) openHolding(f *feed) *holding {
+func (p *Peer) openHolding(f *feedState) *holding {
 	if f.holding == nil {
-		f.holding = &holding{history: p.store.Open(f.id, f.descriptor), openedAt: p.env.Now, maintainAt: p.env.Now + p.env.AddJitter(holderWatchInterval/4)}
+		f.holding = &holding{history: p.store.Open(f.ID, f.Descriptor), openedAt: p.env.Now, maintainAt: p.env.Now + p.env.AddJitter(holderWatchInterval/4)}
 		f.holding.token, f.holding.unsettledAt = uint64(p.env.ID)^uint64(p.env.Now), p.env.Now
 		f.holding.history.SetOpenWallClock(p.env.GetWallClock())
 	}
@@ -56,17 +56,17 @@ func (p *Peer) openHolding(f *feed) *holding {
 }
 
 // dropHolding deletes f's held versions.
-func (p *Peer) dropHolding(f *feed) {
+func (p *Peer) dropHolding(f *feedState) {
 	if f.holding != nil {
 		f.holding.history.Close()
-		f.holding, p.feeds.hasIdle = nil, true
+		f.holding, p.feeds.HasIdle = nil, true
 	}
 }
 
 // holdRecord makes the peer a holder of a verified record with content. Once three
 // holders have it in storage, the root reports it saved and tells publisher, unless that is zero.
-func (p *Peer) holdRecord(f *feed, held *Record, publisher address) {
-	if f.isPrivate {
+func (p *Peer) holdRecord(f *feedState, held *Record, publisher address) {
+	if f.IsPrivate {
 		return
 	}
 	h := p.activateHolding(f)
@@ -78,11 +78,11 @@ func (p *Peer) holdRecord(f *feed, held *Record, publisher address) {
 	if p.storeRecord(f, held, p.env.Now) {
 		p.replicate(f)
 	}
-	p.scheduleFeed(f)
+	p.feeds.Schedule(f.AsFeed())
 }
 
 // activateHolding notes that the peer is one of f's three holders.
-func (p *Peer) activateHolding(f *feed) *holding {
+func (p *Peer) activateHolding(f *feedState) *holding {
 	h := p.openHolding(f)
 	if !p.isCurrentHolder(h) {
 		// The root is not caught up before it has a new replica's inventory.
@@ -93,7 +93,7 @@ func (p *Peer) activateHolding(f *feed) *holding {
 }
 
 // storeRecord adds a verified record with content to the history of a public feed, and reports whether it is new.
-func (p *Peer) storeRecord(f *feed, held *Record, storedAt Time) bool {
+func (p *Peer) storeRecord(f *feedState, held *Record, storedAt Time) bool {
 	h := f.holding
 	h.history.SetStoredWallClock(p.env.GetWallClock() - (p.env.Now - storedAt).Milliseconds())
 	if !h.history.Admit(held, storedAt, p.env.Now) || !h.history.Add(held, storedAt) {
@@ -110,9 +110,9 @@ func (p *Peer) storeRecord(f *feed, held *Record, storedAt Time) bool {
 }
 
 // noteDurable counts this peer as a holder of the versions in records.
-func (p *Peer) noteDurable(f *feed, records ...*Record) {
+func (p *Peer) noteDurable(f *feedState, records ...*Record) {
 	for _, held := range records {
-		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventHeld, Feed: f.id, Version: held.Version, Hash: held.Hash})
+		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventHeld, Feed: f.ID, Version: held.Version, Hash: held.Hash})
 	}
 	if f.root != nil {
 		p.reportSaved(f)
@@ -123,7 +123,7 @@ func (p *Peer) noteDurable(f *feed, records ...*Record) {
 }
 
 // maintainHolding expires old versions, watches the other holders and reports to the root.
-func (p *Peer) maintainHolding(f *feed) {
+func (p *Peer) maintainHolding(f *feedState) {
 	h := f.holding
 	if f.root != nil {
 		// No other root can tell this one that the later version is lost.
@@ -149,7 +149,7 @@ func (p *Peer) maintainHolding(f *feed) {
 		h.witnessUntil = p.env.Now + witnessLifetime
 	}
 	p.reviewWitness(f)
-	if p.isBuyingAlone(f) || h.getLatest() == nil || p.join.joinedAt == 0 {
+	if p.feeds.IsFetchedLocally(f.AsFeed()) || h.getLatest() == nil || p.join.joinedAt == 0 {
 		return
 	}
 	p.reportRestored(f)

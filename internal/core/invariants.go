@@ -37,16 +37,16 @@ func (p *Peer) checkCallInvariants() error {
 // checkElectionInvariants checks that every shortlist is ranked by its tickets, and that each
 // open request belongs to a member of a watched feed that announced it.
 func (p *Peer) checkElectionInvariants() error {
-	for _, entry := range p.feeds.entries {
-		if e := entry.feed.election; e != nil {
-			if err := e.shortlist.CheckInvariants(e.getSeed(entry.id)); err != nil {
-				return fmt.Errorf("feed %x: %w", entry.id, err)
+	for _, entry := range p.feeds.Entries {
+		if e := feedOf(entry.Feed).election; e != nil {
+			if err := e.shortlist.CheckInvariants(e.getSeed(entry.ID)); err != nil {
+				return fmt.Errorf("feed %x: %w", entry.ID, err)
 			}
 		}
 	}
 	for _, q := range p.fetcher.requests {
-		if f := q.feed; (!f.isWatched && (!f.isGroup() || p.findSourceFeed(f) == nil)) || f.membership == nil || f.membership.request != q || q.sentAt < q.permittedAt {
-			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.id, q.sentAt, q.permittedAt)
+		if f := q.feed; (!f.IsWatched && (!f.IsGroup() || p.findSourceFeed(f) == nil)) || f.membership == nil || f.membership.request != q || q.sentAt < q.permittedAt {
+			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.ID, q.sentAt, q.permittedAt)
 		}
 	}
 	return nil
@@ -54,11 +54,11 @@ func (p *Peer) checkElectionInvariants() error {
 
 // checkPrivateFeeds checks that no private feed knows another peer or is held.
 func (p *Peer) checkPrivateFeeds() error {
-	for _, entry := range p.feeds.entries {
-		f, e := entry.feed, entry.feed.election
-		if f.isPrivate && (f.parent != nil || f.backup != nil || f.placed != nil || f.hasChildren() || f.root != nil || f.holding != nil ||
+	for _, entry := range p.feeds.Entries {
+		f, e := feedOf(entry.Feed), feedOf(entry.Feed).election
+		if f.IsPrivate && (f.parent != nil || f.backup != nil || f.placed != nil || f.hasChildren() || f.root != nil || f.holding != nil ||
 			(f.membership != nil && !f.membership.isAlone) || (e != nil && (e.isHolder || len(e.holders) > 0 || len(e.shortlist.ListMembers()) > 1))) {
-			return fmt.Errorf("private feed %x has a link, a holder or another member, expected none", f.id)
+			return fmt.Errorf("private feed %x has a link, a holder or another member, expected none", f.ID)
 		}
 	}
 	return nil

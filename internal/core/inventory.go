@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -63,16 +64,16 @@ func (h *holding) requestInventory(now Time) {
 
 // resendInventories makes every inventory due, because those of an isolated peer reached nobody.
 func (p *Peer) resendInventories() {
-	for _, entry := range p.feeds.entries {
-		entry.feed.holding.requestInventory(p.env.Now)
-		p.scheduleFeed(entry.feed)
+	for _, entry := range p.feeds.Entries {
+		feedOf(entry.Feed).holding.requestInventory(p.env.Now)
+		p.feeds.Schedule(entry.Feed)
 	}
 }
 
 // sendDueInventory also runs on a root to which no holder reports, with a route around itself: a router
 // that cannot link to the closer ones takes itself for the root, and may be a version's last holder.
-func (p *Peer) sendDueInventory(f *feed) {
-	h, next := f.holding, p.selectNextHop(uint64(f.id), 0)
+func (p *Peer) sendDueInventory(f *feedState) {
+	h, next := f.holding, p.selectNextHop(uint64(f.ID), 0)
 	if next == nil && f.root == nil {
 		p.reviewFeed(f)
 	}
@@ -100,7 +101,7 @@ func (p *Peer) sendDueInventory(f *feed) {
 		return
 	}
 	w := wire.Writer{Bytes: make([]byte, 0, 160)}
-	putDescriptor(&w, f.descriptor)
+	feed.PutDescriptor(&w, f.Descriptor)
 	w.PutUint64(h.rootToken)
 	w.PutFlags(h.history.IsSuperseded(), h.confirmedRoot == 0, h.confirmedSequence == 0, h.history.IsIdle(p.env.Now))
 	for _, value := range [...]uint64{sent.Sequence, sent.MinVersion, sent.MaxVersion - sent.MinVersion, sent.MaxRevision} {
@@ -108,7 +109,7 @@ func (p *Peer) sendDueInventory(f *feed) {
 	}
 	store.PutID(&w, sent.Last)
 	store.PutIDs(&w, sent.Added)
-	if m := p.newRouted(wire.MsgInventory, f.id, w.Bytes); next != nil {
+	if m := p.newRouted(wire.MsgInventory, f.ID, w.Bytes); next != nil {
 		p.forwardRouted(m)
 	} else {
 		p.routeAroundSelf(*m)
@@ -157,10 +158,10 @@ func (p *Peer) handleInventory(m *routed) {
 	if received == nil || p.selectNextHop(uint64(m.feed), 0) != nil {
 		return
 	}
-	if f := p.feeds.getPublic(m.feed); (f == nil || f.holding == nil) && !p.mayRequestCopies(f, received.isIdle) {
+	if f := feedOf(p.feeds.GetPublic(m.feed)); (f == nil || f.holding == nil) && !p.mayRequestCopies(f, received.isIdle) {
 		return
 	}
-	f := p.openFeed(m.feed, received.descriptor, false)
+	f := feedOf(p.feeds.Open(m.feed, received.descriptor, false))
 	if f == nil {
 		return
 	}
@@ -207,13 +208,13 @@ func (p *Peer) handleInventory(m *routed) {
 }
 
 // isHolderBehind reports whether the sender of received may let its last version expire.
-func (p *Peer) isHolderBehind(f *feed, received *inventory) bool {
+func (p *Peer) isHolderBehind(f *feedState, received *inventory) bool {
 	history := f.holding.history
 	if !history.Supersedes(&received.Inventory) {
 		// A new root may not have the later version yet.
 		return received.isSuperseded && p.env.Now-f.root.startedAt < knownHolderLifetime
 	}
-	if f.descriptor.Proof == nil {
+	if f.Descriptor.Proof == nil {
 		return true
 	}
 	isChecked, last := p.reviewLastVerified(f), history.GetLastServed()
@@ -226,7 +227,7 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	r.GetFlags(&isBehind, &isUsable, &isCaughtUp)
 	token, sequence := r.GetUint64(), r.GetUvarint()
 	requested := store.ReadIDs(r, maxCopyCount)
-	f := p.feeds.getPublic(m.feed)
+	f := feedOf(p.feeds.GetPublic(m.feed))
 	if r.HasFailed || f == nil || f.holding == nil || sequence > p.store.GetSequence() {
 		return
 	}
@@ -250,7 +251,7 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	switch {
 	case !isUsable:
 		h.requestInventory(p.env.Now)
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	case len(requested) > 0:
 		h.confirmedRoot = 0
 	default:
@@ -260,7 +261,7 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 }
 
 // sendCopies sends the newest of the ascending ids, unless earlier copies are still queued.
-func (p *Peer) sendCopies(f *feed, to address, ids []store.ID) {
+func (p *Peer) sendCopies(f *feedState, to address, ids []store.ID) {
 	if len(ids) == 0 || !p.transport.HasBackgroundRoom() {
 		return
 	}
@@ -269,7 +270,7 @@ func (p *Peer) sendCopies(f *feed, to address, ids []store.ID) {
 		if v := f.holding.history.Get(id); v != nil && size < maxCopyBytes {
 			w := wire.Writer{}
 			w.PutDuration(p.env.Now - v.StoredAt)
-			p.sendToPeer(to, wire.MsgCopy, f.id, w.Bytes, v.Record.Encoded)
+			p.sendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, v.Record.Encoded)
 			size += len(v.Record.Encoded)
 		}
 	}
@@ -278,11 +279,11 @@ func (p *Peer) sendCopies(f *feed, to address, ids []store.ID) {
 // handleCopy stores a version that this peer has requested from another holder.
 func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
 	age := min(max(r.GetDuration(), 0), p.env.Options.Config.Retention+retentionSlack)
-	f := p.feeds.getPublic(m.feed)
+	f := feedOf(p.feeds.GetPublic(m.feed))
 	if r.HasFailed || f == nil || f.holding == nil {
 		return
 	}
-	received := p.verifyRecord(f, m.record, m.origin.Peer)
+	received := p.feeds.VerifyRecord(f.AsFeed(), m.record, m.origin.Peer)
 	if received == nil {
 		p.reportUnverified(f, m)
 	} else if f.holding.history.HasExpired(store.GetID(received), p.env.Now) {
@@ -293,5 +294,5 @@ func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
 		return
 	}
 	p.replicate(f)
-	p.scheduleFeed(f)
+	p.feeds.Schedule(f.AsFeed())
 }

@@ -67,7 +67,7 @@ func (p *Peer) runJoin() {
 	}
 	if isFallback := p.env.Options.HasDirectFallback && j.joinedAt == 0 && p.env.Now-max(j.isolatedAt, p.env.StartedAt) > fallbackDelay; isFallback != j.isFallback {
 		j.isFallback, p.table.hasChanged = isFallback, true
-		p.setFallback(isFallback)
+		p.feeds.SetFallback(isFallback)
 	}
 	p.reviewBootstrapRole()
 	p.expireForwardedOffers()

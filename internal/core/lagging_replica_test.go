@@ -123,7 +123,7 @@ func TestEvidenceOnReplicasReachesOtherFeedsAndNewTabs(t *testing.T) {
 		descriptor.PublicKey = nil
 		id = s.addFeed(descriptor, drawGaps(uint64(index), 2*time.Second, 12*time.Second))
 	}
-	clock := n.tabs[0].peer.feeds.get(id).clock
+	clock := n.tabs[0].peer.feeds.Get(id).Clock
 	requireVerified := func(expected bool) {
 		t.Helper()
 		for _, tab := range n.tabs {

@@ -43,7 +43,7 @@ func checkVersionLimitWithLateMembers(t *testing.T, seed uint64, delay time.Dura
 	}
 	if isNewFeed {
 		n.runUntil("a volunteer", func() bool {
-			return len(n.listTabsWithFeed(id, func(f *feed) bool { return f.membership != nil })) > 0
+			return len(n.listTabsWithFeed(id, func(f *feedState) bool { return f.membership != nil })) > 0
 		})
 	} else {
 		n.run(5*descriptor.Contract.Period*8 - n.now%(5*descriptor.Contract.Period) + descriptor.Contract.Period/2)
@@ -72,7 +72,7 @@ func TestRouterThatIsNoConfirmedRootStartsNoShortlist(t *testing.T) {
 		p.beginCall(now)
 		m := p.newRouted(wire.MsgClaim, id, nil)
 		m.origin = address{Peer: volunteer.peer.env.ID, Gateway: volunteer.peer.env.ID}
-		f := p.addFeed(newTestDescriptor("btc").ComputeID("test"), newTestDescriptor("btc"), false)
+		f := feedOf(p.feeds.Add(newTestDescriptor("btc").ComputeID("test"), newTestDescriptor("btc"), false))
 		if p.openElection(f); p.register(f, m) {
 			t.Error("register returned true for a feed without a shortlist or a confirmed root, expected false")
 		}

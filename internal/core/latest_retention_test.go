@@ -59,12 +59,12 @@ func TestInventoryThatCrossesTheLatestVersionDoesNotExpireIt(t *testing.T) {
 	spare.sendDelay = 700 * time.Millisecond
 	spare.call(func(now Time) {
 		spare.peer.resendInventories()
-		spare.peer.feeds.getPublic(id).holding.inventoryAt = 0
+		feedOf(spare.peer.feeds.GetPublic(id)).holding.inventoryAt = 0
 		spare.peer.HandleTimer(now)
 	})
 	n.run(5 * time.Second)
 	spare.sendDelay = 0
-	if saved := n.listSaved(); saved[len(saved)-1].Version != last || spare.peer.feeds.getPublic(id).holding.history.IsSuperseded() {
+	if saved := n.listSaved(); saved[len(saved)-1].Version != last || feedOf(spare.peer.feeds.GetPublic(id)).holding.history.IsSuperseded() {
 		t.Errorf("version %d is the last saved, expected %d and not superseded on the spare", saved[len(saved)-1].Version, last)
 	}
 	requireOnDisksAfterRetention(n, descriptor, disks, last)
@@ -78,7 +78,7 @@ func TestSparesKeepTheLatestSavedVersionWhenItsSuccessorIsLost(t *testing.T) {
 	n.run(5 * time.Second)
 	// The root has answered that a later version exists, and crashes with its replicas before it has copied that.
 	for _, disk := range disks {
-		disk.tab.call(func(now Time) { disk.tab.peer.feeds.getPublic(id).holding.history.MarkSuperseded(now) })
+		disk.tab.call(func(now Time) { feedOf(disk.tab.peer.feeds.GetPublic(id)).holding.history.MarkSuperseded(now) })
 	}
 	for _, tab := range n.tabs {
 		tab.isStopped = tab.peer.env.IsVolatile
@@ -106,7 +106,7 @@ func TestRecordOfRemovedSignersDoesNotExpireTheLatestVersion(t *testing.T) {
 	}
 	n.run(n.config.Retention + 2*retentionSlack)
 	for _, tab := range n.tabs {
-		history := tab.peer.feeds.getPublic(id).holding.history
+		history := feedOf(tab.peer.feeds.GetPublic(id)).holding.history
 		if history.Get(store.GetID(latest)) == nil || len(history.Versions()) > 3 {
 			t.Errorf("tab %d holds %d versions, expected version %d among at most 3", tab.index, len(history.Versions()), latest.Version)
 		}

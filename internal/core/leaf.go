@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
@@ -140,8 +141,8 @@ func (p *Peer) maintainAttachments() {
 
 // isRouteInUse reports whether other members may address this peer through l, or a subscription still has time to leave it.
 func (p *Peer) isRouteInUse(l *link) bool {
-	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
-		f := entry.feed
+	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		f := feedOf(entry.Feed)
 		return (f.membership != nil && f.membership.gateway == l.peer) ||
 			((f.parent == l || f.backup == l) && (!l.isSpare || p.env.Now-l.spareSince < handoverTimeout))
 	})

@@ -53,7 +53,7 @@ func TestLateRouterIsRoutedAroundUntilItRecovers(t *testing.T) {
 			t.Fatalf("the feed has %d roots at %v, expected only the second closest router", len(roots), n.now)
 		}
 		for _, tab := range others {
-			f := tab.peer.feeds.get(id)
+			f := feedOf(tab.peer.feeds.Get(id))
 			if f.parent != nil && f.parent.peer == late.peer.env.ID {
 				t.Fatalf("tab %d has the late router as its parent at %v", tab.index, n.now)
 			}

@@ -51,11 +51,11 @@ func (h *splitHistory) update(now Time, share float64) {
 }
 
 // getLastSplitEnd returns the time from which the possible requests of the other sides of the last long split allow one for f.
-func (p *Peer) getLastSplitEnd(f *feed) Time {
-	if f.isGroup() || p.share.splits.last.Share == 0 || p.isBuyingAlone(f) {
+func (p *Peer) getLastSplitEnd(f *feedState) Time {
+	if f.IsGroup() || p.share.splits.last.Share == 0 || p.feeds.IsFetchedLocally(f.AsFeed()) {
 		return p.env.Now
 	}
-	return f.election.ledger.GetSplitLimitEnd(&f.descriptor.Contract, p.share.splits.last)
+	return f.election.ledger.GetSplitLimitEnd(&f.Descriptor.Contract, p.share.splits.last)
 }
 
 // computeSplitChecksum differs from the checksum of a ledger with the same body.

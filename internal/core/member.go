@@ -60,24 +60,24 @@ type membership struct {
 }
 
 // isConfirmedMember reports whether a holder has listed this peer on f's shortlist.
-func (f *feed) isConfirmedMember() bool { return f.membership != nil && f.membership.isConfirmed }
+func (f *feedState) isConfirmedMember() bool { return f.membership != nil && f.membership.isConfirmed }
 
 // getMemberAddress returns the address under which the other members reach this one. A leaf's gateway is its router
 // farthest from the feed: the closest would be the root for all members, and its failure would cut them off from each other.
-func (p *Peer) getMemberAddress(f *feed) address {
+func (p *Peer) getMemberAddress(f *feedState) address {
 	if own := f.membership; own != nil && own.gateway != 0 && !p.isAddressOutdated(own.gateway) {
 		return address{Peer: p.env.ID, Gateway: own.gateway}
 	}
-	return p.getAddress(^uint64(f.id))
+	return p.getAddress(^uint64(f.ID))
 }
 
 // reviewMembership starts or ends the membership of a feed that the peer buys alone.
-func (p *Peer) reviewMembership(f *feed) {
-	if f.descriptor.IsBatched() {
+func (p *Peer) reviewMembership(f *feedState) {
+	if f.Descriptor.IsBatched() {
 		p.reviewLocalGroup(f)
 		return
 	}
-	isAlone := (f.isWatched || f.hasWatchedItems()) && p.isBuyingAlone(f)
+	isAlone := (f.IsWatched || f.hasWatchedItems()) && p.feeds.IsFetchedLocally(f.AsFeed())
 	if f.membership != nil && f.membership.isAlone != isAlone {
 		p.endMembership(f)
 	}
@@ -94,7 +94,7 @@ func (p *Peer) reviewMembership(f *feed) {
 }
 
 // resign leaves the shortlist, and tells the members and the holders.
-func (p *Peer) resign(f *feed) {
+func (p *Peer) resign(f *feedState) {
 	if f.membership == nil {
 		return
 	}
@@ -108,7 +108,7 @@ func (p *Peer) resign(f *feed) {
 	p.endMembership(f)
 }
 
-func (p *Peer) endMembership(f *feed) {
+func (p *Peer) endMembership(f *feedState) {
 	p.cancelFetch(f)
 	e := f.election
 	f.membership = nil
@@ -122,14 +122,14 @@ func (p *Peer) endMembership(f *feed) {
 }
 
 // suspendMembership makes a member that may have missed rounds catch up with the holders before it pays.
-func (p *Peer) suspendMembership(f *feed) {
+func (p *Peer) suspendMembership(f *feedState) {
 	if own := f.membership; own != nil && !own.isAlone {
 		own.registration, own.outbox, own.actAt = registration{askAt: p.env.Now}, nil, p.env.Now
 	}
 }
 
 // runMember does what is due, and sets the time at which that can next change.
-func (p *Peer) runMember(f *feed) {
+func (p *Peer) runMember(f *feedState) {
 	own := f.membership
 	own.actAt = p.resendResult(f)
 	// A wait that was counted in steps ends early if the step has shrunk since, as after a time of high latency.
@@ -164,7 +164,7 @@ func (p *Peer) runMember(f *feed) {
 }
 
 // noteMissingShare makes a member whose version is overdue during a split watch for the return of its share.
-func (p *Peer) noteMissingShare(f *feed) {
+func (p *Peer) noteMissingShare(f *feedState) {
 	own, e := f.membership, f.election
 	if p.env.Now < e.blockedUntil || e.ledger.HasRepeatedRequest() {
 		own.missingShare = max(own.missingShare, 1-p.getElectionShare(f))
@@ -175,7 +175,7 @@ func (p *Peer) noteMissingShare(f *feed) {
 }
 
 // shouldResign reports whether the member should leave its place to another watcher.
-func (p *Peer) shouldResign(f *feed) bool {
+func (p *Peer) shouldResign(f *feedState) bool {
 	own, list := f.membership, &f.election.shortlist
 	members := list.ListMembers()
 	switch {
@@ -186,9 +186,9 @@ func (p *Peer) shouldResign(f *feed) bool {
 	case p.isOverloaded() && !list.IsFirst(p.env.ID) && list.CountAvailable(p.env.Now) > 1:
 		f.volunteerAt = max(f.volunteerAt, p.env.Now+reregistrationDelay)
 		return true
-	case f.isGroup() && p.shouldLeaveGroup(f):
+	case f.IsGroup() && p.shouldLeaveGroup(f):
 		return true
-	case int(f.countWatchers()) <= len(members) && !f.isGroup():
+	case int(f.countWatchers()) <= len(members) && !f.IsGroup():
 		return false
 	case p.env.Now < f.volunteerAt:
 		return len(members) > 1
@@ -204,8 +204,8 @@ func (p *Peer) isOverloaded() bool {
 		return false
 	}
 	count := 0
-	for _, entry := range p.feeds.entries {
-		if own := entry.feed.membership; own != nil && !own.isAlone {
+	for _, entry := range p.feeds.Entries {
+		if own := feedOf(entry.Feed).membership; own != nil && !own.isAlone {
 			count++
 		}
 	}
@@ -213,22 +213,22 @@ func (p *Peer) isOverloaded() bool {
 }
 
 // runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
-func (p *Peer) runAttempt(f *feed) Time {
+func (p *Peer) runAttempt(f *feedState) Time {
 	own, e := f.membership, f.election
 	if !e.shortlist.Hear(p.getMemberAddress(f), p.env.Now, p.env.Now) {
 		return p.env.Now + driver.TickInterval
 	}
-	if f.isGroup() {
+	if f.IsGroup() {
 		p.adoptGroupLedger(f)
 		p.deferWhileInDebt(f)
 	}
-	p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
+	p.addRestoredAnswers(f, p.findRestoredLedger(f.ID))
 	timing := p.getTiming(f)
 	rankedAttemptAt := e.shortlist.GetAttemptTime(p.env.ID, timing)
 	attemptAt := max(rankedAttemptAt, own.notBefore)
-	if !own.isAlone && !e.shortlist.IsRanked(p.env.ID) && f.status == driver.StatusLive && f.notice.dueAt != 0 {
+	if !own.isAlone && !e.shortlist.IsRanked(p.env.ID) && f.status == driver.StatusLive && f.Notice.DueAt != 0 {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
-		attemptAt = max(attemptAt, min(f.notice.dueAt+election.UnrankedStepCount*timing.Step, f.notice.leaseAt+driver.FreshnessBound))
+		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))
 	}
 	isLate := own.attemptAt == attemptAt && p.env.Now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
@@ -258,7 +258,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 		// The wait is not a late timer.
 		own.attemptAt = 0
 		return p.awaitConfirmation(f)
-	case f.descriptor.Contract.Timing == record.TimingLongPoll && f.record.Compare(e.record) < 0 && p.env.Now < attemptAt+timing.Step/2:
+	case f.Descriptor.Contract.Timing == record.TimingLongPoll && f.Record.Compare(e.record) < 0 && p.env.Now < attemptAt+timing.Step/2:
 		// The round's version is still on its way down the tree. A poll that does not name it would return it again.
 		return p.env.Now + gatherDelay
 	case isLate && !own.wasLate && !own.isAlone:
@@ -276,12 +276,12 @@ func (p *Peer) runAttempt(f *feed) Time {
 		return own.notBefore
 	case p.isBehindTree(f):
 		// The other members rank by the round that they have, so this one keeps its attempt if the next request is already due.
-		if p.restartFromTree(f); p.getTiming(f).StartAt > p.env.Now || e.ledger.IsNearVersionLimit(p.env.Now, &f.descriptor.Contract) {
+		if p.restartFromTree(f); p.getTiming(f).StartAt > p.env.Now || e.ledger.IsNearVersionLimit(p.env.Now, &f.Descriptor.Contract) {
 			return p.env.Now + time.Millisecond
 		}
 	}
 	var selected *batchRequest
-	if f.isGroup() {
+	if f.IsGroup() {
 		if selected = p.selectBatch(f); selected == nil {
 			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), true
 			return p.env.Now + max(timing.Step/2, gatherDelay)
@@ -292,10 +292,10 @@ func (p *Peer) runAttempt(f *feed) Time {
 			return p.env.Now + time.Millisecond
 		}
 	}
-	isNearLimit := e.ledger.IsNearVersionLimit(p.env.Now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.env.Now, selected.share))
+	isNearLimit := e.ledger.IsNearVersionLimit(p.env.Now, &f.Descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.env.Now, selected.share))
 	// A split's side has a lower limit. A version's second request is exempt, because it is expected to find the next one.
 	isNearLimit = isNearLimit || (selected == nil && e.ledger.CountAnswers(p.env.Now) >= max(p.getVersionLimit(f)-1, 2))
-	isNearLimit = isNearLimit || p.isNearRestoredLimit(f, selected) || (selected == nil && e.ledger.IsNearLostRequestLimit(p.env.Now, &f.descriptor.Contract))
+	isNearLimit = isNearLimit || p.isNearRestoredLimit(f, selected) || (selected == nil && e.ledger.IsNearLostRequestLimit(p.env.Now, &f.Descriptor.Contract))
 	if !own.isAlone && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
 		// Members with different lists, as after a split, can each rank first.
 		own.intentAt, own.notBefore = p.env.Now, p.env.Now+intentSteps*timing.Step
@@ -322,7 +322,7 @@ func (p *Peer) getUnheardGateway(own *membership, timing election.Timing) *link 
 }
 
 // isBehind reports whether there are signs of a later round than the member's.
-func (p *Peer) isBehind(f *feed) bool {
+func (p *Peer) isBehind(f *feedState) bool {
 	e, step := f.election, p.getStep()
 	if e.failure != driver.StatusLive && !e.shortlist.IsFirst(p.env.ID) {
 		// A failure sends no version down the tree, so a missed Retry-After has no other sign.
@@ -332,42 +332,42 @@ func (p *Peer) isBehind(f *feed) bool {
 		// The fetchers may not know of this member.
 		return true
 	}
-	return e.pending != nil || f.lacksTable() || p.isBehindTree(f) || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.env.Now+step)
+	return e.pending != nil || f.lacksTable() || p.isBehindTree(f) || (f.Notice.CheckedAt > e.answeredAt+step && f.Notice.DueAt > p.env.Now+step)
 }
 
 // isBehindTree reports whether the tree has delivered a version, or answers with the same one, that the member's ledger lacks.
-func (p *Peer) isBehindTree(f *feed) bool {
+func (p *Peer) isBehindTree(f *feedState) bool {
 	e := f.election
-	order := f.record.Compare(e.record)
-	return order > 0 || (order == 0 && f.notice.checkedAt > e.answeredAt+p.getStep() && int(f.notice.requestCount) > p.countRequests(f))
+	order := f.Record.Compare(e.record)
+	return order > 0 || (order == 0 && f.Notice.CheckedAt > e.answeredAt+p.getStep() && int(f.Notice.RequestCount) > p.countRequests(f))
 }
 
 // restartFromTree continues from the displayed version when no holder has its round.
-func (p *Peer) restartFromTree(f *feed) {
+func (p *Peer) restartFromTree(f *feedState) {
 	defer p.limitReportedUpdate(f, f.election.takeSnapshot())
 	previous, rebuilt := f.election.round, p.rebuildRound(f)
-	if f.notice.requestCount == schedule.MaxRequestsPerVersion-1 {
+	if f.Notice.RequestCount == schedule.MaxRequestsPerVersion-1 {
 		// The ledger lacks the times of those requests, so only the notice shows whether the last one is kept for a pause.
-		rebuilt.plan.SetDueTime(f.notice.dueAt)
+		rebuilt.plan.SetDueTime(f.Notice.DueAt)
 	}
 	p.startRound(f, rebuilt)
 	// Somebody has paid for that version.
-	id := f.computeStandInID(f.record)
-	p.settleRequest(f, &previous, f.record, &observation{requestID: id, sentAt: f.election.answeredAt, servedAt: f.election.answeredAt, readAt: f.election.answeredAt})
-	f.election.ledger.AddStandIns(id, int(f.notice.requestCount)-p.countRequests(f))
+	id := f.computeStandInID(f.Record)
+	p.settleRequest(f, &previous, f.Record, &observation{requestID: id, sentAt: f.election.answeredAt, servedAt: f.election.answeredAt, readAt: f.election.answeredAt})
+	f.election.ledger.AddStandIns(id, int(f.Notice.RequestCount)-p.countRequests(f))
 	if !f.membership.isAlone {
-		p.sendVersion(f, f.notice, true, true)
+		p.sendVersion(f, f.Notice, true, true)
 	}
 }
 
 // computeStandInID returns the id under which all peers count an unknown request that found version.
-func (f *feed) computeStandInID(version *Record) uint32 {
-	return uint32(version.Version) ^ uint32(f.id)
+func (f *feedState) computeStandInID(version *Record) uint32 {
+	return uint32(version.Version) ^ uint32(f.ID)
 }
 
 // announceRequest tells the members and the holders that a request is open, and for how long they should wait.
 // It repeats that until the request is far slower than usual. The next member then goes ahead.
-func (p *Peer) announceRequest(f *feed) {
+func (p *Peer) announceRequest(f *feedState) {
 	own, e, q := f.membership, f.election, f.membership.request
 	usual := e.responseTime
 	if usual == 0 {
@@ -392,7 +392,7 @@ func (p *Peer) announceRequest(f *feed) {
 }
 
 // prepareToFetch opens the provider connection and, within the link budget, direct links to the holders.
-func (p *Peer) prepareToFetch(f *feed) {
+func (p *Peer) prepareToFetch(f *feedState) {
 	e := f.election
 	p.preconnect(f)
 	holders := e.holders
@@ -407,9 +407,9 @@ func (p *Peer) prepareToFetch(f *feed) {
 }
 
 // pinLink opens or keeps a link until after f's next request.
-func (p *Peer) pinLink(f *feed, to address, mayBeLeaf bool) {
+func (p *Peer) pinLink(f *feedState, to address, mayBeLeaf bool) {
 	l, limit := p.links.getByPeer(to.Peer), maxPinnedLinks
-	if f.isGroup() {
+	if f.IsGroup() {
 		limit = batch.GroupSize
 	}
 	if l == nil && to.Peer != p.env.ID && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < limit &&
@@ -432,7 +432,7 @@ func (p *Peer) countPinnedLinks() (count int) {
 
 // setMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.
 func (p *Peer) setMemberOrigin(m *routed) {
-	if f := p.feeds.getPublic(m.feed); f != nil && f.isConfirmedMember() {
+	if f := feedOf(p.feeds.GetPublic(m.feed)); f != nil && f.isConfirmedMember() {
 		m.origin = p.getMemberAddress(f)
 	}
 }

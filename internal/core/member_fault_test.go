@@ -114,7 +114,7 @@ func TestOftenInvalidItemLeavesItsGroupSeveralMembers(t *testing.T) {
 			for range 120 {
 				memberCount := 0
 				for _, tab := range n.tabs {
-					if f := tab.peer.feeds.getPublic(group); f != nil && f.isConfirmedMember() {
+					if f := feedOf(tab.peer.feeds.GetPublic(group)); f != nil && f.isConfirmedMember() {
 						memberCount++
 					}
 				}

@@ -17,7 +17,7 @@ func (n *testNetwork) countRequests(duration time.Duration) int {
 
 func (n *testNetwork) listRoots(id FeedID) []*testTab {
 	return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool {
-		f := tab.peer.feeds.get(id)
+		f := feedOf(tab.peer.feeds.Get(id))
 		return f == nil || f.root == nil
 	})
 }

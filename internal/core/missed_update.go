@@ -9,10 +9,10 @@ import (
 
 // settleMissedUpdate enters the request that found the record of done, if done has a later version than f's round without
 // having returned it. It returns the round against which the request of done must be settled.
-func (p *Peer) settleMissedUpdate(f *feed, done *result) *round {
-	e, contract, current := f.election, &f.descriptor.Contract, done.round.record
+func (p *Peer) settleMissedUpdate(f *feedState, done *result) *round {
+	e, contract, current := f.election, &f.Descriptor.Contract, done.round.record
 	hasReturnedRecord := !done.isHeartbeat && !done.hasFailed() && done.verdict.IsAccepted()
-	if hasReturnedRecord || f.isGroup() || contract.Timing == record.TimingSampled ||
+	if hasReturnedRecord || f.IsGroup() || contract.Timing == record.TimingSampled ||
 		current.Compare(e.record) <= 0 || hasSameLedger(contract, e.record, current) || !isUpdate(contract, e.record, current) {
 		return &e.round
 	}

@@ -37,7 +37,7 @@ func (s *stoppableSource) runWithCountCheck(t *testing.T, duration time.Duration
 	for range duration / step {
 		n.run(step)
 		for _, tab := range n.listRunning() {
-			f := tab.peer.feeds.get(id)
+			f := feedOf(tab.peer.feeds.Get(id))
 			if f == nil || f.election == nil || f.election.record == nil {
 				continue
 			}
@@ -84,7 +84,7 @@ func TestHolderThatMissedAnUpdateDoesNotAddItsRequestsToTheNextVersion(t *testin
 			n.run(2 * time.Minute)
 			paused := map[*electionState]electionState{}
 			for _, tab := range n.tabs[1:] {
-				if f := tab.peer.feeds.get(id); f != nil && f.election.hasRound() {
+				if f := feedOf(tab.peer.feeds.Get(id)); f != nil && f.election.hasRound() {
 					paused[f.election] = *f.election
 				}
 			}

@@ -159,7 +159,7 @@ func FuzzTable(f *testing.F) {
 	n.run(20 * time.Second)
 	var w wire.Writer
 	group, now := batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel), n.tabs[0].peer.env.Now
-	n.tabs[0].peer.feeds.getPublic(group.ComputeID("test")).getTable().Encode(&w, now)
+	feedOf(n.tabs[0].peer.feeds.GetPublic(group.ComputeID("test"))).getTable().Encode(&w, now)
 	for seed := range uint64(300) {
 		f.Add(mutateBytes(rand.New(rand.NewPCG(seed, 4)), w.Bytes))
 	}

@@ -366,3 +366,11 @@ func (tab *testTab) SetStatus(feed FeedID, status driver.Status) {
 func (tab *testTab) CompleteGet(request driver.RequestID, record *Record) { tab.gets[request] = record }
 
 func (tab *testTab) ReportEvent(event driver.Event) { tab.events = append(tab.events, event) }
+
+// newTestFeed returns a feed that is in no table.
+func newTestFeed(initialize func(f *feedState)) *feedState {
+	f := &feedState{}
+	f.Owner = f
+	initialize(f)
+	return f
+}

@@ -19,7 +19,7 @@ func TestWaitOfNewRootsCountsFromEachSplit(t *testing.T) {
 		t.Helper()
 		for _, tab := range n.tabs {
 			p := tab.peer
-			if isWaiting := p.mayHaveCompetingRoot(&feed{id: FeedID(p.env.ID), root: &rootState{startedAt: p.env.Now}}); isWaiting != expected {
+			if isWaiting := p.mayHaveCompetingRoot(newTestFeed(func(f *feedState) { f.ID, f.root = FeedID(p.env.ID), &rootState{startedAt: p.env.Now} })); isWaiting != expected {
 				t.Fatalf("mayHaveCompetingRoot is %t for tab %d with a share of %.2f at %v, expected %t", isWaiting, tab.index, p.getShare(), n.now, expected)
 			}
 		}
@@ -46,18 +46,18 @@ func TestExhaustedLedgerOfAReplacedVersionDoesNotStopAFeed(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	root := n.listRoots(id)[0]
-	outdated := root.peer.feeds.get(id).election.record
+	outdated := feedOf(root.peer.feeds.Get(id)).election.record
 	n.run(20*time.Second - n.now%descriptor.Contract.Period + descriptor.Contract.Period*3/4)
 	var names []election.Member
-	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.membership != nil }) {
+	for _, tab := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.membership != nil }) {
 		tab.isStopped = true
 		// No holder has a link to these ids, so only a timeout removes them.
 		names = append(names, election.Member{Address: address{Peer: tab.peer.env.ID + 2, Gateway: tab.peer.env.ID}, IsRanked: true})
 	}
-	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.election != nil }) {
-		p, e := tab.peer, tab.peer.feeds.get(id).election
+	for _, tab := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.election != nil }) {
+		p, e := tab.peer, feedOf(tab.peer.feeds.Get(id)).election
 		e.record, e.ledger, e.shortlist = outdated, schedule.Ledger{}, election.Shortlist{}
-		p.startRound(p.feeds.get(id), e.round)
+		p.startRound(feedOf(p.feeds.Get(id)), e.round)
 		e.shortlist.Merge(names, false, p.env.Now)
 		for index := range uint32(schedule.MaxRequestsPerVersion) {
 			e.ledger.Settle(index+1, p.env.Now-20*time.Second, schedule.Answer{Kind: min(schedule.AnswerNew+schedule.AnswerKind(index), schedule.AnswerSame), UpdateCount: 1})
@@ -95,7 +95,7 @@ func TestReplyPostponesADueRequestOnceForMissedFailures(t *testing.T) {
 	id := n.subscribeAll(newTestDescriptor("eth"))
 	n.run(20 * time.Second)
 	p := n.listRoots(id)[0].peer
-	f := p.feeds.get(id)
+	f := feedOf(p.feeds.Get(id))
 	e := f.election
 	e.failures.Add(election.Failure{Device: 1, IsProven: true})
 	e.answeredAt = p.env.Now
@@ -122,7 +122,7 @@ func TestCountOfAQuietVersionOutlastsAllItsLedgers(t *testing.T) {
 		return n.signResponse(descriptor, version, publishedAt)
 	}
 	n.run(30 * time.Second)
-	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.election != nil && f.election.record.Compare(f.record) == 0 }) {
+	for _, tab := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.election != nil && f.election.record.Compare(f.Record) == 0 }) {
 		tab.isStopped = true
 	}
 	earlierCount := requestCount

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -149,7 +150,7 @@ func (r *round) decode(source *wire.Reader, stamp Time, uncertainty time.Duratio
 	r.responseTime = min(max(source.GetDuration(), 0), driver.RequestTimeout)
 	r.lead = min(max(source.GetDuration(), 0), time.Second)
 	r.failures.Decode(source)
-	r.failure = getFailure(source)
+	r.failure = feed.GetFailure(source)
 	var hasDigest bool
 	if source.GetFlags(&r.isPolling, &hasDigest); hasDigest {
 		r.digest = source.GetUint64()
@@ -157,32 +158,32 @@ func (r *round) decode(source *wire.Reader, stamp Time, uncertainty time.Duratio
 }
 
 // buildNotice returns what the watchers are told with the round's record, and false if there is nothing to tell.
-func (r *round) buildNotice(contract *Contract) (notice, bool) {
-	n := notice{checkedAt: r.evidence.CheckedAt, leaseAt: r.evidence.LeaseAt, isEarly: r.evidence.IsEarly(), dueAt: r.getDueTime(), failure: r.failure}
+func (r *round) buildNotice(contract *Contract) (feed.Notice, bool) {
+	n := feed.Notice{CheckedAt: r.evidence.CheckedAt, LeaseAt: r.evidence.LeaseAt, IsEarly: r.evidence.IsEarly(), DueAt: r.getDueTime(), Failure: r.failure}
 	if r.record == nil || r.evidence.CheckedAt == 0 {
 		return n, false
 	}
-	n.checkSpan = max(r.evidence.History.GetGeneratedBefore()-n.checkedAt, 0)
-	n.recordAge = r.evidence.History.GetRecordAge(contract, r.record, n.checkedAt)
+	n.CheckSpan = max(r.evidence.History.GetGeneratedBefore()-n.CheckedAt, 0)
+	n.RecordAge = r.evidence.History.GetRecordAge(contract, r.record, n.CheckedAt)
 	if contract.Timing == record.TimingLongPoll && !r.isPolling && r.failure == driver.StatusLive {
 		// The next request is held until its first heartbeat.
-		n.dueAt += schedule.HeartbeatInterval
+		n.DueAt += schedule.HeartbeatInterval
 	}
 	return n, true
 }
 
 // rebuildRound returns a round for a version that reached this peer only through the tree.
-func (p *Peer) rebuildRound(f *feed) round {
+func (p *Peer) rebuildRound(f *feedState) round {
 	rebuilt := f.election.round
-	rebuilt.record, rebuilt.answeredAt = cmp.Or(f.proof, f.record), cmp.Or(f.notice.checkedAt, p.env.Now)
-	rebuilt.evidence.Adopt(&f.descriptor.Contract, f.election.record, rebuilt.record, rebuilt.answeredAt, f.notice.leaseAt, p.env.Now)
-	rebuilt.evidence.History.SyncClock(&f.descriptor.Contract, rebuilt.record, f.notice.checkedAt, f.notice.recordAge)
+	rebuilt.record, rebuilt.answeredAt = cmp.Or(f.Announcement, f.Record), cmp.Or(f.Notice.CheckedAt, p.env.Now)
+	rebuilt.evidence.Adopt(&f.Descriptor.Contract, f.election.record, rebuilt.record, rebuilt.answeredAt, f.Notice.LeaseAt, p.env.Now)
+	rebuilt.evidence.History.SyncClock(&f.Descriptor.Contract, rebuilt.record, f.Notice.CheckedAt, f.Notice.RecordAge)
 	rebuilt.plan, rebuilt.failure, rebuilt.isPolling = schedule.Plan{}, driver.StatusLive, false
-	dueAt := f.notice.dueAt
-	if f.notice.failure == driver.StatusLive {
+	dueAt := f.Notice.DueAt
+	if f.Notice.Failure == driver.StatusLive {
 		// The notice's time includes the wait for its fetcher's ledger, whose share may have returned since.
 		// The bound must not depend on when a member rebuilds the round, or each would lose its step by waiting for it.
-		dueAt = min(dueAt, max(f.notice.leaseAt, rebuilt.answeredAt)+driver.FreshnessBound)
+		dueAt = min(dueAt, max(f.Notice.LeaseAt, rebuilt.answeredAt)+driver.FreshnessBound)
 	}
 	rebuilt.plan.SetDueTime(dueAt)
 	return rebuilt
@@ -190,14 +191,14 @@ func (p *Peer) rebuildRound(f *feed) round {
 
 // getEarliestUsefulTime returns when the contract allows a newer version than the
 // round's, by this peer's own clock estimate. No due time from another peer overrides it.
-func (p *Peer) getEarliestUsefulTime(f *feed) Time {
+func (p *Peer) getEarliestUsefulTime(f *feedState) Time {
 	current := f.election.record
 	offset, isKnown := p.estimateClockOffset(f)
-	if current == nil || current.AsOf == 0 || !isKnown || f.descriptor.Contract.Timing == record.TimingLongPoll {
+	if current == nil || current.AsOf == 0 || !isKnown || f.Descriptor.Contract.Timing == record.TimingLongPoll {
 		return 0
 	}
 	// The bound limits the effect of a wrong estimate.
-	return min(lease.GetContractStart(&f.descriptor.Contract, current)-offset, max(f.election.getDueTime(), f.updateCredit.at)+driver.FreshnessBound)
+	return min(lease.GetContractStart(&f.Descriptor.Contract, current)-offset, max(f.election.getDueTime(), f.updateCredit.at)+driver.FreshnessBound)
 }
 
 // observeResponse turns a response into an observation and the record of the next round, which is nil before the first version.
@@ -220,7 +221,7 @@ func (p *Peer) observeResponse(q *request, result *driver.FetchResult) (o observ
 }
 
 // advanceRound returns the round that follows previous and one observation. It changes no state.
-func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observation) round {
+func (p *Peer) advanceRound(f *feedState, previous *round, current *Record, o *observation) round {
 	next := *previous
 	next.record, next.evidence, next.answeredAt, next.isPolling = current, o.evidence, o.servedAt, o.isHeartbeat
 	if o.hasFailed() {
@@ -229,7 +230,7 @@ func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observ
 		}
 		return next
 	}
-	if f.isGroup() {
+	if f.IsGroup() {
 		next.plan, next.digest = schedule.Plan{}, o.batch.digest
 		next.plan.SetDueTime(max(p.getTableDueTime(f, 1), o.servedAt))
 	} else {
@@ -249,9 +250,9 @@ func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observ
 }
 
 // getLead returns how long before the due time a request must be sent.
-func (p *Peer) getLead(f *feed) time.Duration {
+func (p *Peer) getLead(f *feedState) time.Duration {
 	lead := f.election.lead
-	if lead == 0 && (f.isGroup() || f.isLarge()) {
+	if lead == 0 && (f.IsGroup() || f.isLarge()) {
 		// All its responses may be too long to measure it.
 		lead = defaultLead
 	}

@@ -125,9 +125,9 @@ func TestRelayWithoutTheCurveBlamesNoSender(t *testing.T) {
 	n := newTestNetwork(t, 2)
 	descriptor, p := n.serveOracle(0), n.tabs[0].peer
 	descriptor.Proof = &proof.Policy{Scheme: proof.FindScheme("pyth-hermes")}
-	f, sender := p.addFeed(descriptor.ComputeID("test"), descriptor, false), &link{}
+	f, sender := feedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), &link{}
 	eventCount := len(n.tabs[0].events)
-	received := p.verifyRecord(f, (&Record{Signature: []byte{1}}).Encode(), n.tabs[1].peer.env.ID)
+	received := p.feeds.VerifyRecord(f.AsFeed(), (&Record{Signature: []byte{1}}).Encode(), n.tabs[1].peer.env.ID)
 	if p.distrustLink(f, sender); received != nil || sender.distrustedUntil != 0 || len(n.tabs[0].events) > eventCount {
 		t.Errorf("got the record %v, distrust until %v and the events %v", received, sender.distrustedUntil, n.tabs[0].events[eventCount:])
 	}

@@ -14,7 +14,7 @@ func TestOnlyWatcherFetchesAlthoughItsListAsAHolderIsFullOfCrashedMembers(t *tes
 		watcher := n.listClosestTabs(descriptor.ComputeID("test"))[1+seed%2]
 		id := watcher.subscribe(descriptor, driver.SubscribeOptions{})
 		watcher.runAction(func(p *Peer) {
-			e := p.openElection(p.feeds.get(id))
+			e := p.openElection(feedOf(p.feeds.Get(id)))
 			e.isHolder = true
 			for peer := PeerID(1); peer <= 5; peer++ {
 				e.shortlist.Hear(address{Peer: peer, Gateway: peer}, p.env.Now, p.env.Now)

@@ -15,7 +15,7 @@ import (
 
 // getSentState returns the state that this peer shows to recipient. An overspending peer
 // tells each that it is the only member, that a request is due, and that none has been made.
-func (p *Peer) getSentState(f *feed, recipient address) (*round, *election.Shortlist, *schedule.Ledger) {
+func (p *Peer) getSentState(f *feedState, recipient address) (*round, *election.Shortlist, *schedule.Ledger) {
 	e := f.election
 	if !p.env.Faults.IsOverspending {
 		return &e.round, &e.shortlist, &e.ledger
@@ -28,9 +28,9 @@ func (p *Peer) getSentState(f *feed, recipient address) (*round, *election.Short
 
 // overspend sends a forged result, and a forged reply, to every member and every neighbor in the feed's tree.
 // It names the last real request, because one of its own would count in their ledgers and make them pay less.
-func (p *Peer) overspend(f *feed) {
+func (p *Peer) overspend(f *feedState) {
 	e := f.election
-	if !p.env.Faults.IsOverspending || p.isBuyingAlone(f) {
+	if !p.env.Faults.IsOverspending || p.feeds.IsFetchedLocally(f.AsFeed()) {
 		return
 	}
 	var recipients []address
@@ -45,7 +45,7 @@ func (p *Peer) overspend(f *feed) {
 		forged := result{observation: observation{id: uint32(p.env.Random.Uint64()) | 1, requestID: e.observationIDs[0], sentAt: p.env.Now, servedAt: p.env.Now, readAt: p.env.Now}, round: *state}
 		forged.ledger.AddRequest(forged.requestID, p.env.Now, 1)
 		payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.env.Now))
-		p.sendToPeer(recipient, wire.MsgResult, f.id, payload, f.encodeRecord(e.record, false))
+		p.sendToPeer(recipient, wire.MsgResult, f.ID, payload, f.encodeRecord(e.record, false))
 		p.sendRound(f, recipient, roundReply{hasState: true}, false)
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 // The WebAssembly build has no fault injection; see overspend.go.
 
-func (p *Peer) getSentState(f *feed, _ address) (*round, *election.Shortlist, *schedule.Ledger) {
+func (p *Peer) getSentState(f *feedState, _ address) (*round, *election.Shortlist, *schedule.Ledger) {
 	return &f.election.round, &f.election.shortlist, &f.election.ledger
 }
 
-func (p *Peer) overspend(*feed) {}
+func (p *Peer) overspend(*feedState) {}

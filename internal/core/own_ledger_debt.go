@@ -7,8 +7,8 @@ import (
 
 // deferWhileInDebt tells the others if only this member's own ledger keeps group from a request that is due.
 // They would otherwise count it as available, and call for no volunteer.
-func (p *Peer) deferWhileInDebt(group *feed) {
-	own, e, contract := group.membership, group.election, &group.descriptor.Contract
+func (p *Peer) deferWhileInDebt(group *feedState) {
+	own, e, contract := group.membership, group.election, &group.Descriptor.Contract
 	if own.isAlone || own.deferredUntil > p.env.Now || p.env.Now < e.getDueTime() || group.lacksTable() {
 		return
 	}

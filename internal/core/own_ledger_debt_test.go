@@ -23,7 +23,7 @@ func TestMemberWhoseOwnLedgerRefusesLeavesItsGroupToOthers(t *testing.T) {
 			descriptor := s.feeds[0].descriptor
 			groupID := batch.DescribeGroup(descriptor, descriptor.ComputeID("test"), batch.TopLevel).ComputeID("test")
 			for _, tab := range n.tabs {
-				p, group := tab.peer, tab.peer.feeds.getPublic(groupID)
+				p, group := tab.peer, feedOf(tab.peer.feeds.GetPublic(groupID))
 				if tab.index != index {
 					group.volunteerAt, group.election.unansweredCallCount = p.env.Now+reregistrationDelay, 8
 					p.reviewElection(group)

@@ -33,15 +33,15 @@ type ownSaveState struct {
 }
 
 // reportUnverified follows a publication or a copy m, whose record this peer has refused.
-func (p *Peer) reportUnverified(f *feed, m *routed) {
-	if f.descriptor.Proof != nil && (m.mode == routeToKey || m.kind == wire.MsgCopy) && p.prepareVerifier(f) && !p.isCongested() {
-		p.sendToPeer(m.origin, wire.MsgUnverified, f.id, nil, nil)
+func (p *Peer) reportUnverified(f *feedState, m *routed) {
+	if f.Descriptor.Proof != nil && (m.mode == routeToKey || m.kind == wire.MsgCopy) && p.feeds.PrepareVerifier(f.AsFeed()) && !p.isCongested() {
+		p.sendToPeer(m.origin, wire.MsgUnverified, f.ID, nil, nil)
 	}
 }
 
 // handleUnverified records that the sender of m could not verify a record of this peer.
 func (p *Peer) handleUnverified(m *routed) {
-	if f := p.feeds.getPublic(m.feed); f != nil && f.holding != nil && f.descriptor.Proof != nil {
+	if f := feedOf(p.feeds.GetPublic(m.feed)); f != nil && f.holding != nil && f.Descriptor.Proof != nil {
 		f.holding.unverifiedBy, f.holding.unverifiedAt = m.origin.Peer, p.env.Now
 	}
 }
@@ -56,12 +56,12 @@ func (p *Peer) limitCopies(h *holding, root PeerID, requested []store.ID) []stor
 }
 
 // startOwnSave makes this peer find holders for a version that it has fetched.
-func (p *Peer) startOwnSave(f *feed, fetched *Record) {
+func (p *Peer) startOwnSave(f *feedState, fetched *Record) {
 	f.holding.ownSaves = driver.AppendBounded(f.holding.ownSaves, ownSave{id: store.GetID(fetched)}, maxOwnSaveCount)
 	p.reviewOwnSaves(f)
 }
 
-func (p *Peer) countOwnSaveAcks(f *feed, from *link, stored []store.ID) {
+func (p *Peer) countOwnSaveAcks(f *feedState, from *link, stored []store.ID) {
 	if f.holding == nil || len(f.holding.ownSaves) == 0 {
 		return
 	}
@@ -74,7 +74,7 @@ func (p *Peer) countOwnSaveAcks(f *feed, from *link, stored []store.ID) {
 }
 
 // reviewOwnSaves reports the versions that have become saved, and sends the due copies of the others.
-func (p *Peer) reviewOwnSaves(f *feed) {
+func (p *Peer) reviewOwnSaves(f *feedState) {
 	h := f.holding
 	if len(h.ownSaves) == 0 {
 		return
@@ -98,7 +98,7 @@ func (p *Peer) reviewOwnSaves(f *feed) {
 			}
 		}
 		if v.IsSaved = len(holders) >= driver.HolderCount; v.IsSaved {
-			p.env.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]PeerID(holders)})
+			p.env.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.ID, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]PeerID(holders)})
 			continue
 		}
 		if p.env.Now >= save.retryAt && !p.isCongested() {

@@ -56,7 +56,7 @@ func TestVersionsOfAnOutdatedRootAreSavedOnThreeDisksAndRetrieved(t *testing.T) 
 			for _, event := range saved {
 				for _, holder := range event.Holders {
 					tab := n.findTab(holder)
-					held := tab.peer.feeds.get(id).holding.history.Find(event.Version)
+					held := feedOf(tab.peer.feeds.Get(id)).holding.history.Find(event.Version)
 					if held == nil || !slices.ContainsFunc(slices.Collect(maps.Values(getDisk(tab).entries)), func(value []byte) bool { return bytes.HasSuffix(value, held.Encoded) }) {
 						t.Errorf("version %d was reported saved, but is not on the disk of tab %d", event.Version, tab.index)
 					}
@@ -140,7 +140,7 @@ func TestRootThatGetsTheNewSignersCopiesWhatTheFetchersSaved(t *testing.T) {
 	n.rotateOracle(descriptor, n.tabs)
 	n.run(40 * time.Second)
 	for _, event := range saved {
-		if n.listRoots(id)[0].peer.feeds.get(id).holding.history.Find(event.Version) == nil {
+		if feedOf(n.listRoots(id)[0].peer.feeds.Get(id)).holding.history.Find(event.Version) == nil {
 			t.Errorf("the root lacks version %d", event.Version)
 		}
 	}

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -39,7 +39,6 @@ type Peer struct {
 	role          role
 	transport     transport.Transport
 	links         linkSet
-	feeds         feedSet
 	loopback      []*routed // Messages to this peer, delivered at the end of the call.
 	clocks        []providerClock
 	timerDelay    lease.TimerDelay
@@ -61,7 +60,7 @@ type Peer struct {
 	getAt         Time          // When retryGets is due.
 	knownHolders  []knownHolder // The most recently heard last.
 	// itemsBehindRestored holds the feeds for which isBehindRestored was true at their last update.
-	itemsBehindRestored []*feed
+	itemsBehindRestored []*feedState
 	unsubscribedItems   []unsubscribedItem
 	getStalledUntil     Time // See noteRetry.
 	getOverdraftAt      Time // See takeGetToken.
@@ -72,8 +71,8 @@ type Peer struct {
 	// signersRevision is the last proof.Verifier.GetRevision for which reviewSigners has run.
 	signersRevision uint32
 	recentAnswers   []recentAnswer
-	signingKey      ed25519.PrivateKey // Derived on first use.
 	env             driver.Env
+	feeds           feed.Table
 }
 
 // NewPeer returns a peer that starts to join the mesh at its first deadline. It calls no Host method.
@@ -85,6 +84,7 @@ func NewPeer(now Time, options driver.Options, host driver.Host) (*Peer, error) 
 	now += driver.ClockBase
 	p := &Peer{tickAt: now, deadline: now}
 	p.env.Host, p.env.Options, p.env.Now, p.env.StartedAt = host, options, now, now
+	p.feeds.Init(&p.env, (*feedHandler)(p))
 	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))
 	p.env.ID = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
 	p.env.Random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
@@ -92,7 +92,7 @@ func NewPeer(now Time, options driver.Options, host driver.Host) (*Peer, error) 
 	p.getAt, p.env.IsVolatile = never, options.Storage == nil
 	p.transport.Init((*transportHandler)(p), now)
 	p.table.maintainAt = never
-	p.feeds.deadline = never
+	p.feeds.Deadline = never
 	return p, nil
 }
 
@@ -123,8 +123,8 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	p.reference = lease.ReferenceClock{}
 	p.resetClocksAfterSleep(previousWallClock)
 	p.cancelFetches()
-	for _, entry := range p.feeds.entries {
-		p.forgetTimes(entry.feed)
+	for _, entry := range p.feeds.Entries {
+		p.forgetTimes(feedOf(entry.Feed))
 	}
 	p.transport.ForgetClocks()
 	p.recoverFromPause(longPause)
@@ -162,8 +162,8 @@ func (p *Peer) Close(now Time) {
 		return
 	}
 	p.cancelFetches()
-	for _, entry := range p.feeds.entries {
-		p.resign(entry.feed)
+	for _, entry := range p.feeds.Entries {
+		p.resign(feedOf(entry.Feed))
 	}
 	p.transport.Flush()
 	p.env.IsClosed = true
@@ -184,9 +184,9 @@ func (p *Peer) failGets() {
 func (p *Peer) GetStats() driver.Stats {
 	stats := p.env.Stats
 	p.addNetworkStats(&stats)
-	for _, entry := range p.feeds.entries {
-		f := entry.feed
-		if f.isWatched {
+	for _, entry := range p.feeds.Entries {
+		f := feedOf(entry.Feed)
+		if f.IsWatched {
 			stats.WatchedFeedCount++
 		} else if f.hasChildren() {
 			stats.RelayedFeedCount++
@@ -223,13 +223,13 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.cancelFetches()
 	p.updateAllStatuses()
 	p.discardLinksAfterPause(gap)
-	for _, entry := range p.feeds.entries {
-		f := entry.feed
+	for _, entry := range p.feeds.Entries {
+		f := feedOf(entry.Feed)
 		if f.root, f.calls = nil, nil; f.holding != nil {
 			f.holding.witnessUntil = 0
 		}
 		p.suspendMembership(f)
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
 	p.verifyLinksAfterPause(gap)
 }
@@ -282,7 +282,7 @@ func (p *Peer) finishCall() {
 			p.table.hasChanged = false
 			p.reviewAllFeeds()
 		}
-		if p.env.Now >= p.feeds.getDeadline() {
+		if p.env.Now >= p.feeds.GetDeadline() {
 			p.runFeedTimers()
 		}
 		if !p.deliverLoopback() {
@@ -293,7 +293,7 @@ func (p *Peer) finishCall() {
 	p.storeLastSplit()
 	p.removeExpiredLedgers()
 	p.startDueWrite()
-	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.transport.GetDeadline(), p.share.getDeadline(), p.table.maintainAt, p.feeds.getDeadline(), p.getAt, p.store.GetWriteTime()))
+	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.transport.GetDeadline(), p.share.getDeadline(), p.table.maintainAt, p.feeds.GetDeadline(), p.getAt, p.store.GetWriteTime()))
 }
 
 func (p *Peer) runTick() {

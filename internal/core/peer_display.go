@@ -7,16 +7,16 @@ import (
 // GetItemError returns why a watched, batched feed has StatusProviderRejected or StatusProviderFailed,
 // or ItemErrorNone if the whole request failed. A driver may call it from Host.SetStatus and Host.Display.
 func (p *Peer) GetItemError(id FeedID) driver.ItemError {
-	if f := p.feeds.get(id); f != nil && f.status >= driver.StatusProviderFailed {
-		return f.notice.group.itemError
+	if f := feedOf(p.feeds.Get(id)); f != nil && f.status >= driver.StatusProviderFailed {
+		return f.Notice.Group.ItemError
 	}
 	return driver.ItemErrorNone
 }
 
 // GetLatestRecord returns the latest record of a feed, which a restored value can keep from being displayed, or nil.
 func (p *Peer) GetLatestRecord(id FeedID) *Record {
-	if f := p.feeds.get(id); f != nil {
-		return f.record
+	if f := feedOf(p.feeds.Get(id)); f != nil {
+		return f.Record
 	}
 	return nil
 }
@@ -25,7 +25,7 @@ func (p *Peer) GetLatestRecord(id FeedID) *Record {
 // arrives, or zero if it is not live. It lets a driver mark the feed stale even
 // if it cannot run the Peer in time.
 func (p *Peer) GetStaleTime(id FeedID) Time {
-	if f := p.feeds.get(id); f != nil && f.isWatched && f.status == driver.StatusLive {
+	if f := feedOf(p.feeds.Get(id)); f != nil && f.IsWatched && f.status == driver.StatusLive {
 		return f.staleAt - driver.ClockBase
 	}
 	return 0

@@ -68,22 +68,22 @@ type placement struct {
 }
 
 // isPlaced reports whether f comes from the parent that the peer chose.
-func (f *feed) isPlaced() bool { return f.parent != nil && f.parent == f.placed }
+func (f *feedState) isPlaced() bool { return f.parent != nil && f.parent == f.placed }
 
 // isHub reports whether the peer has a lasting part in f's tree, unlike a relay on somebody's route.
-func (f *feed) isHub() bool { return f.isWatched || f.node.HasPlacedChild() }
+func (f *feedState) isHub() bool { return f.IsWatched || f.node.HasPlacedChild() }
 
 func addPercent(value time.Duration, percent int) time.Duration {
 	return value * time.Duration(100+percent) / 100
 }
 
 // mayLeaveRoute reports whether f can have a placed parent. A holder's parent is the root.
-func (p *Peer) mayLeaveRoute(f *feed) bool {
-	return f.isHub() && !p.isBuyingAlone(f) && (p.role == roleLeaf || (!p.isHolding(f) && (!f.isTop || p.hasTreeLinks(f))))
+func (p *Peer) mayLeaveRoute(f *feedState) bool {
+	return f.isHub() && !p.feeds.IsFetchedLocally(f.AsFeed()) && (p.role == roleLeaf || (!p.isHolding(f) && (!f.isTop || p.hasTreeLinks(f))))
 }
 
 // needsParent reports whether f should be taken off its route.
-func (p *Peer) needsParent(f *feed) bool {
+func (p *Peer) needsParent(f *feedState) bool {
 	return f.placed == nil && f.parent != nil && p.mayLeaveRoute(f) &&
 		(p.role == roleLeaf || (!f.node.HasChildOnRoute() && (!p.hasFewLeaves() || f.isLarge())))
 }
@@ -97,8 +97,8 @@ func (p *Peer) getParentReserve() int {
 }
 
 // isLate reports whether f's subtree gets its updates more than lateSlack after the frontier.
-func (f *feed) isLate() bool {
-	mean := f.node.BuildReport(f.isWatched, tree.NoSlot).MeanArrival
+func (f *feedState) isLate() bool {
+	mean := f.node.BuildReport(f.IsWatched, tree.NoSlot).MeanArrival
 	if f.hasChildren() {
 		mean = mean * 11 / 10
 	}
@@ -112,10 +112,10 @@ func (p *Peer) runPlacement() {
 		return
 	}
 	p.releaseParentLink()
-	var due, unqueried []*feed
+	var due, unqueried []*feedState
 	openCount := 0
-	for _, entry := range p.feeds.entries {
-		f := entry.feed
+	for _, entry := range p.feeds.Entries {
+		f := feedOf(entry.Feed)
 		if !f.isHub() || f.parent == nil {
 			continue
 		}
@@ -139,21 +139,21 @@ func (p *Peer) runPlacement() {
 			if p.env.Now >= f.searchAt {
 				due = append(due, f)
 			}
-		case needsParent && !f.hasQueried && f.proof != nil && p.isWorthQuery(f):
+		case needsParent && !f.hasQueried && f.Announcement != nil && p.isWorthQuery(f):
 			f.hasQueried, unqueried = true, append(unqueried, f)
 			if f.node.HasPlacedChild() {
 				due = append(due, f)
 			}
 		case needsParent && f.entry != nil && f.searchCount < maxEntrySearchCount:
 			due = append(due, f)
-		case (needsParent || isLate || p.mayFillTopVacancy(f)) && p.env.Now >= f.searchAt && f.proof != nil:
+		case (needsParent || isLate || p.mayFillTopVacancy(f)) && p.env.Now >= f.searchAt && f.Announcement != nil:
 			due = append(due, f)
 		}
 	}
 	for _, l := range p.links.all {
 		p.querySlots(l, unqueried)
 	}
-	slices.SortStableFunc(due, func(a, b *feed) int {
+	slices.SortStableFunc(due, func(a, b *feedState) int {
 		return cmp.Or(driver.CompareBools(b.isLarge(), a.isLarge()), cmp.Compare(b.sumWeights(), a.sumWeights()), cmp.Compare(a.popularity, b.popularity))
 	})
 	for _, f := range due[:max(0, min(len(due), max(minConcurrentSearches, (len(due)+openCount)/2)-openCount))] {
@@ -181,17 +181,17 @@ func (p *Peer) releaseParentLink() {
 }
 
 // estimateWatchedFraction returns the fraction of all tabs that watch f, or up to twice that.
-func (p *Peer) estimateWatchedFraction(f *feed) float64 {
+func (p *Peer) estimateWatchedFraction(f *feedState) float64 {
 	return float64(uint64(1)<<f.popularity) / p.estimateTabCount()
 }
 
 // isWorthQuery reports whether enough tabs watch f that a neighbor may have an early slot.
-func (p *Peer) isWorthQuery(f *feed) bool {
+func (p *Peer) isWorthQuery(f *feedState) bool {
 	return p.estimateWatchedFraction(f)*queryRatio >= 1 || !p.hasLinkCapacity(p.getParentReserve())
 }
 
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
-func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
+func (p *Peer) dropPlacement(f *feedState, hasFailed bool) {
 	if f.isTop = f.isTop && p.hasTreeLinks(f) && f.isHub(); hasFailed {
 		f.excluded = driver.AppendBounded(f.excluded, f.placed.peer, 3)
 	} else {
@@ -199,11 +199,11 @@ func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
 	}
 	f.placed, f.hasQueried, f.searchingUntil = nil, false, 0
 	p.scheduleReview(f, p.env.Now)
-	p.scheduleFeed(f)
+	p.feeds.Schedule(f.AsFeed())
 }
 
-func (p *Peer) searchParent(f *feed) {
-	report := f.node.BuildReport(f.isWatched, tree.NoSlot)
+func (p *Peer) searchParent(f *feedState) {
+	report := f.node.BuildReport(f.IsWatched, tree.NoSlot)
 	search := tree.Search{Weight: max(report.Weight, 1), HasChildren: f.node.HasPlacedChild(), Limit: tree.NoSlot, Excluded: f.excluded}
 	if !search.HasChildren {
 		search.Weight = 1
@@ -232,7 +232,7 @@ func (p *Peer) searchParent(f *feed) {
 	f.searchCount = min(f.searchCount+1, 100)
 	w := newWriter()
 	search.Encode(&w)
-	m := p.newRouted(wire.MsgSearch, f.id, w.Bytes)
+	m := p.newRouted(wire.MsgSearch, f.ID, w.Bytes)
 	if entry := f.takeSearchEntry(&search); entry != nil {
 		// The grant and the dial return along the search's path, so no router carries them.
 		m.addressTo(address{Peer: entry.peer}).path = []PeerID{p.env.ID}
@@ -243,7 +243,7 @@ func (p *Peer) searchParent(f *feed) {
 }
 
 // takeSearchEntry returns a neighbor that is in f's tree and not below this peer, or nil.
-func (f *feed) takeSearchEntry(search *tree.Search) *link {
+func (f *feedState) takeSearchEntry(search *tree.Search) *link {
 	entry := f.entry
 	switch f.entry = nil; {
 	case search.WasTop:
@@ -257,7 +257,7 @@ func (f *feed) takeSearchEntry(search *tree.Search) *link {
 
 // handleSlot links to the peer that granted a slot.
 func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
-	slot, f := tree.GetTime(r), p.feeds.getPublic(m.feed)
+	slot, f := tree.GetTime(r), feedOf(p.feeds.GetPublic(m.feed))
 	var isTop bool
 	r.GetFlags(&isTop)
 	depth := min(r.GetByte(), maxHops)
@@ -279,7 +279,7 @@ func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
 	p.place(f, l, slot, depth, isTop)
 }
 
-func (p *Peer) place(f *feed, l *link, slot time.Duration, parentDepth uint8, isTop bool) {
+func (p *Peer) place(f *feedState, l *link, slot time.Duration, parentDepth uint8, isTop bool) {
 	if f.isTop, f.isParentRoot = isTop, isTop; isTop {
 		f.searchAt, f.searchCount = 0, 0
 	}
@@ -294,9 +294,9 @@ func (p *Peer) place(f *feed, l *link, slot time.Duration, parentDepth uint8, is
 
 // greetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
 func (p *Peer) greetNeighbor(l *link) {
-	var feeds []*feed
-	for _, entry := range p.feeds.entries {
-		if f := entry.feed; f.placed == l {
+	var feeds []*feedState
+	for _, entry := range p.feeds.Entries {
+		if f := feedOf(entry.Feed); f.placed == l {
 			p.reviewFeed(f)
 		} else if f.hasQueried && p.needsParent(f) {
 			feeds = append(feeds, f)
@@ -306,7 +306,7 @@ func (p *Peer) greetNeighbor(l *link) {
 }
 
 // hasExclusiveLink reports whether the link to f's placed parent would close without f.
-func (p *Peer) hasExclusiveLink(f *feed) bool {
+func (p *Peer) hasExclusiveLink(f *feedState) bool {
 	l := f.parent
 	return f.isPlaced() && !f.isTop && l.subscriptionCount == 1 && p.env.Now >= l.pinnedUntil && !l.isKeptForOverlay()
 }
@@ -315,15 +315,15 @@ func (p *Peer) hasExclusiveLink(f *feed) bool {
 func (l *link) isKeptForOverlay() bool { return l.declaredRole != roleLeaf && !l.isSpare }
 
 // querySlots asks l for slots in the unplaced feeds and, at growing intervals, in those whose own link it could replace.
-func (p *Peer) querySlots(l *link, unplaced []*feed) {
+func (p *Peer) querySlots(l *link, unplaced []*feedState) {
 	if !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.env.Now) || (p.role != roleLeaf && !p.hasFewLeaves() && l.declaredRole != roleLeaf) {
 		return
 	}
 	feeds := slices.Clip(unplaced)
 	if p.env.Now >= l.requeryAt {
 		l.requeryAt = p.env.Now + p.env.AddJitter(min(max(requeryFactor*(p.env.Now-l.readyAt), minRequeryInterval), maxRequeryInterval))
-		for _, entry := range p.feeds.entries {
-			if f := entry.feed; f.parent != l && p.hasExclusiveLink(f) {
+		for _, entry := range p.feeds.Entries {
+			if f := feedOf(entry.Feed); f.parent != l && p.hasExclusiveLink(f) {
 				feeds = append(feeds, f)
 			}
 		}
@@ -336,7 +336,7 @@ func (p *Peer) querySlots(l *link, unplaced []*feed) {
 	w.PutFlags(!p.hasLinkCapacity(p.getParentReserve()))
 	w.PutByte(byte(min(len(unplaced), maxQueriedFeeds)))
 	for _, f := range feeds[:min(len(feeds), maxQueriedFeeds)] {
-		w.PutUint64(uint64(f.id))
+		w.PutUint64(uint64(f.ID))
 	}
 	p.transport.SendOnce(&l.Link, message{kind: wire.MsgSlotQuery, head: w.Bytes}.toTransport())
 }
@@ -344,7 +344,7 @@ func (p *Peer) querySlots(l *link, unplaced []*feed) {
 // handleSlotOffer takes a neighbor's slot, unless that neighbor may be in this peer's own subtree.
 func (p *Peer) handleSlotOffer(l *link, r *wire.Reader) {
 	for len(r.Bytes) > 0 {
-		f, slot, depth := p.feeds.getPublic(FeedID(r.GetUint64())), tree.GetTime(r), min(r.GetByte(), maxHops)
+		f, slot, depth := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))), tree.GetTime(r), min(r.GetByte(), maxHops)
 		if r.HasFailed || f == nil || f.parent == nil || f.isTop || f.node.FindChild(l) != nil || slices.Contains(f.excluded, l.peer) {
 			continue
 		}

@@ -23,7 +23,7 @@ type Prefetcher struct {
 	// scansAll means that a tick or a change of the table is likely to visit all links and feeds.
 	scansAll bool
 	// feeds are those that a packet names or whose timer is due.
-	feeds []*feed
+	feeds []*feedState
 }
 
 type comingPacket struct {
@@ -56,7 +56,7 @@ func (h *Prefetcher) LoadIndexes() {
 	if p.transport.Prefetch(!hasOnlyAcks); hasOnlyAcks {
 		return
 	}
-	prefetch.Slice(p.feeds.entries)
+	prefetch.Slice(p.feeds.Entries)
 	prefetch.Slice(p.table.ListRouters())
 	prefetch.Slice(p.clocks)
 	if p.role != roleLeaf {
@@ -77,7 +77,7 @@ func (h *Prefetcher) LoadOwners() {
 		case kind == wire.MsgHello || kind == wire.MsgGossip:
 			scansLinks = true
 		case len(body) >= 8 && startsWithFeedID(kind):
-			if f := p.feeds.get(FeedID(binary.BigEndian.Uint64(body))); f != nil {
+			if f := feedOf(p.feeds.Get(FeedID(binary.BigEndian.Uint64(body)))); f != nil {
 				h.addFeed(f)
 			}
 		}
@@ -87,12 +87,12 @@ func (h *Prefetcher) LoadOwners() {
 			prefetch.Value(l)
 		}
 	}
-	if h.scansAll || p.feeds.deadline < h.end {
-		for _, entry := range p.feeds.entries {
-			if entry.deadline < h.end {
-				h.addFeed(entry.feed)
+	if h.scansAll || p.feeds.Deadline < h.end {
+		for _, entry := range p.feeds.Entries {
+			if entry.Deadline < h.end {
+				h.addFeed(feedOf(entry.Feed))
 			} else if h.scansAll {
-				prefetch.Value(entry.feed)
+				prefetch.Value(feedOf(entry.Feed))
 			}
 		}
 	}
@@ -102,7 +102,7 @@ func startsWithFeedID(kind wire.MessageType) bool {
 	return kind == wire.MsgUpdate || kind == wire.MsgReport || kind == wire.MsgSubscribe || kind == wire.MsgUnsubscribe
 }
 
-func (h *Prefetcher) addFeed(f *feed) {
+func (h *Prefetcher) addFeed(f *feedState) {
 	h.feeds = append(h.feeds, f)
 	prefetch.Value(f)
 }
@@ -111,16 +111,16 @@ func (h *Prefetcher) addFeed(f *feed) {
 func (h *Prefetcher) LoadFeedReferences() {
 	for _, f := range h.feeds {
 		prefetch.Slice(f.node.ListChildren())
-		prefetch.Value(f.descriptor)
-		prefetch.Value(f.record)
+		prefetch.Value(f.Descriptor)
+		prefetch.Value(f.Record)
 		prefetch.Value(f.parent)
 	}
 	if h.scansAll {
-		for _, entry := range h.peer.feeds.entries {
-			if f := entry.feed; f.hasChildren() {
+		for _, entry := range h.peer.feeds.Entries {
+			if f := feedOf(entry.Feed); f.hasChildren() {
 				prefetch.Slice(f.node.ListChildren())
-				prefetch.Value(f.descriptor)
-				prefetch.Value(f.record)
+				prefetch.Value(f.Descriptor)
+				prefetch.Value(f.Record)
 			}
 		}
 	}

@@ -2,20 +2,22 @@ package core
 
 import (
 	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 )
 
-// A private feed is an entry of its own in the feedSet, beside any public feed with its id, which the peer relays and holds
+// A private feed is an entry of its own in the Table, beside any public feed with its id, which the peer relays and holds
 // as if it had no private one. Messages find only public entries. A private entry has no link, no holder and no other member,
 // so only a message that is routed by its id could leave the peer, and forwardRouted drops those of newFeedMessage.
 
 // removePrivateFeed follows the end of a private subscription to f, and its removal from group, which may be nil.
 // The next subscription may have other credentials, so it gets no record, response, version history or backoff of this one.
-func (p *Peer) removePrivateFeed(f, group *feed) {
+func (p *Peer) removePrivateFeed(f, group *feedState) {
 	if group != nil && group.getTable() != nil {
-		group.getTable().Remove(f.id)
+		group.getTable().Remove(f.ID)
 	}
-	p.feeds.entries = slices.DeleteFunc(p.feeds.entries, func(entry feedEntry) bool {
-		return entry.feed == f || (entry.feed == group && group.membership == nil)
+	p.feeds.Entries = slices.DeleteFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		return feedOf(entry.Feed) == f || (feedOf(entry.Feed) == group && group.membership == nil)
 	})
-	p.feeds.deadline = 0
+	p.feeds.Deadline = 0
 }

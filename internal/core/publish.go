@@ -5,6 +5,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -12,23 +13,23 @@ import (
 func (p *Peer) isLiteral() bool { return p.env.Options.Config.Delivery == driver.DeliveryAnnouncePull }
 
 // buildRoundNotice returns the notice for the record of f's round, and false if there is none.
-func (p *Peer) buildRoundNotice(f *feed) (notice, bool) {
-	n, isKnown := f.election.buildNotice(&f.descriptor.Contract)
-	n.requestCount = uint8(f.election.ledger.CountLastingRequests(p.env.Now, &f.descriptor.Contract))
+func (p *Peer) buildRoundNotice(f *feedState) (feed.Notice, bool) {
+	n, isKnown := f.election.buildNotice(&f.Descriptor.Contract)
+	n.RequestCount = uint8(f.election.ledger.CountLastingRequests(p.env.Now, &f.Descriptor.Contract))
 	// Watchers that expect an update which the ledger does not allow would repair a tree that works.
-	if allowedAt := f.election.ledger.GetNextRequestTime(p.env.Now, &f.descriptor.Contract, p.getElectionShare(f)); allowedAt > p.env.Now && allowedAt < never {
-		n.dueAt = max(n.dueAt, allowedAt)
+	if allowedAt := f.election.ledger.GetNextRequestTime(p.env.Now, &f.Descriptor.Contract, p.getElectionShare(f)); allowedAt > p.env.Now && allowedAt < never {
+		n.DueAt = max(n.DueAt, allowedAt)
 	}
 	return n, isKnown
 }
 
 // sendVersion sends the round's record to each holder, which stores it and starts its own subtree without waiting for the others.
-func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
+func (p *Peer) sendVersion(f *feedState, n feed.Notice, hasContent, isRetry bool) {
 	e := f.election
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
-	n.callLevel, n.checkedAt = p.computeCallLevel(f), p.env.LimitStampAge(n.checkedAt)
+	n.CallLevel, n.CheckedAt = p.computeCallLevel(f), p.env.LimitStampAge(n.CheckedAt)
 	w.PutUint32(driver.ToStamp(p.env.Now))
-	putNotice(&w, &n)
+	feed.PutNotice(&w, &n)
 	m := p.newFeedMessage(wire.MsgPublish, f, w.Bytes)
 	m.record, m.isScattered = f.encodeRecord(e.record, hasContent), isRetry
 	var reached []PeerID
@@ -37,13 +38,13 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	}
 	w.Bytes = slices.Clip(w.Bytes)
 	w.PutPeers(reached)
-	putDescriptor(&w, f.descriptor)
+	feed.PutDescriptor(&w, f.Descriptor)
 	m.payload = w.Bytes
 	isCopied := isRetry || f.isCopiedToReplicas(len(m.record), reached)
 	replicas, _ := p.listRecipients(f)
 	first := *m
 	// A group has few hot feeds, whose new versions go twice and ahead of the queue.
-	first.isInBurst = f.descriptor.IsBatched() && (!hasContent || n.group.popularity < batch.HotBits)
+	first.isInBurst = f.Descriptor.IsBatched() && (!hasContent || n.Group.Popularity < batch.HotBits)
 	p.forwardRouted(&first)
 	for _, replica := range replicas {
 		if copied := *m; isCopied {
@@ -55,13 +56,13 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 
 // isCopiedToReplicas reports whether a fetcher sends a record of size bytes to the replicas too.
 // Copies of large content would delay each other in the uplink, which only a large tree without tops makes up for.
-func (f *feed) isCopiedToReplicas(size int, reachedTops []PeerID) bool {
-	return (size <= maxBodyBytes || (f.countWatchers() >= popularWeight && len(reachedTops) == 0)) && !f.descriptor.IsBatched()
+func (f *feedState) isCopiedToReplicas(size int, reachedTops []PeerID) bool {
+	return (size <= maxBodyBytes || (f.countWatchers() >= popularWeight && len(reachedTops) == 0)) && !f.Descriptor.IsBatched()
 }
 
 // getPublishedNotice converts a notice from the fetcher's clock, whose reading is also in m.stamp.
-func (p *Peer) getPublishedNotice(m *routed, r *wire.Reader) notice {
-	return p.getNotice(r, r.GetUint32()-driver.ToStamp(m.stamp))
+func (p *Peer) getPublishedNotice(m *routed, r *wire.Reader) feed.Notice {
+	return p.feeds.GetNotice(r, r.GetUint32()-driver.ToStamp(m.stamp))
 }
 
 // handlePublish stores a fetcher's version and forwards it down this holder's subtree.
@@ -76,17 +77,17 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 	if r.HasFailed || p.role != roleRouter {
 		return
 	}
-	f := p.openFeed(m.feed, descriptor, false)
-	if f == nil || p.isBuyingAlone(f) {
+	f := feedOf(p.feeds.Open(m.feed, descriptor, false))
+	if f == nil || p.feeds.IsFetchedLocally(f.AsFeed()) {
 		return
 	}
-	received := p.verifyRecord(f, m.record, m.origin.Peer)
+	received := p.feeds.VerifyRecord(f.AsFeed(), m.record, m.origin.Peer)
 	if received == nil {
 		p.passOnUnverified(f, m, head)
 		p.reportUnverified(f, m)
 		return
 	}
-	defer p.scheduleFeed(f)
+	defer p.feeds.Schedule(f.AsFeed())
 	p.openElection(f).isHolder = true
 	if m.mode == routeToKey && f.root == nil {
 		p.openHolding(f)
@@ -100,27 +101,27 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 		// The tops have only the fetcher's copy.
 		received, f.root.reachedTops = rebased, nil
 	}
-	if !p.isLiteral() || rebased != nil || received.Compare(f.record) <= 0 {
-		n.callLevel = p.computeCallLevel(f)
+	if !p.isLiteral() || rebased != nil || received.Compare(f.Record) <= 0 {
+		n.CallLevel = p.computeCallLevel(f)
 		p.sampleFirstHop(f, m, received)
 		p.acceptAnnouncement(f, received, n, driver.OriginPeer)
 	}
 	if received.HasContent {
 		p.holdRecord(f, received, m.origin)
 	}
-	if p.noteItemPublication(f, received, n); rebased != nil && f.descriptor.IsBatched() {
+	if p.noteItemPublication(f, received, n); rebased != nil && f.Descriptor.IsBatched() {
 		p.enroll(f, rebased, &n)
 	}
 	p.adoptPendingResult(f)
 }
 
 // acceptAtTop forwards a version that a fetcher sent to this peer as a top.
-func (p *Peer) acceptAtTop(m *routed, n notice) {
-	f := p.feeds.getPublic(m.feed)
+func (p *Peer) acceptAtTop(m *routed, n feed.Notice) {
+	f := feedOf(p.feeds.GetPublic(m.feed))
 	if f == nil || !f.isCarried() {
 		return
 	}
-	if received := p.verifyRecord(f, m.record, m.origin.Peer); received != nil {
+	if received := p.feeds.VerifyRecord(f.AsFeed(), m.record, m.origin.Peer); received != nil {
 		if f.isTop {
 			p.sampleFirstHop(f, m, received)
 			p.markDirect(f, n)
@@ -133,41 +134,41 @@ func (p *Peer) acceptAtTop(m *routed, n notice) {
 }
 
 // sampleFirstHop takes in how much later than a fetcher's first copy of a new version this peer's has arrived.
-func (p *Peer) sampleFirstHop(f *feed, m *routed, received *Record) {
-	if received.HasContent && received.Compare(f.record) > 0 {
+func (p *Peer) sampleFirstHop(f *feedState, m *routed, received *Record) {
+	if received.HasContent && received.Compare(f.Record) > 0 {
 		firstCopyTime := p.transport.GetTypicalRoundTrip()/2 + p.transport.EstimateSlowStart(len(received.Encoded)) + p.getCopyTime(f)
 		f.node.AddArrivalSample(p.env.Now - m.getUnbiasedStamp() - firstCopyTime)
 	}
 }
 
-func (p *Peer) getNextUpdateDeadline(n notice) Time {
-	return max(n.dueAt, p.env.Now) + driver.FreshnessBound
+func (p *Peer) getNextUpdateDeadline(n feed.Notice) Time {
+	return max(n.DueAt, p.env.Now) + driver.FreshnessBound
 }
 
-func (p *Peer) markDirect(f *feed, n notice) {
+func (p *Peer) markDirect(f *feedState, n feed.Notice) {
 	f.depth, f.directUntil = 0, p.getNextUpdateDeadline(n)
 	f.node.InitArrival()
 	p.scheduleReview(f, p.env.Now+reportDelay)
 }
 
 // announceRound passes the round's record to this peer's own subtree and display.
-func (p *Peer) announceRound(f *feed, origin driver.Origin) {
+func (p *Peer) announceRound(f *feedState, origin driver.Origin) {
 	n, isKnown := p.buildRoundNotice(f)
 	if isKnown {
-		n.callLevel = p.computeCallLevel(f)
+		n.CallLevel = p.computeCallLevel(f)
 		p.acceptAnnouncement(f, f.election.record, n, origin)
-	} else if f.record == nil && f.notice.failure != n.failure {
-		p.spreadCall(f, 0, n.failure)
+	} else if f.Record == nil && f.Notice.Failure != n.Failure {
+		p.spreadCall(f, 0, n.Failure)
 	}
 }
 
 // acceptAnnouncement is acceptUpdate for a record whose content may be in the store.
-func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin driver.Origin) {
+func (p *Peer) acceptAnnouncement(f *feedState, announced *Record, n feed.Notice, origin driver.Origin) {
 	// A replica that gets fragmented content only from the root is an ordinary child, which is served in the order of its weight.
 	// The content of its own request says nothing about whether other fetchers send it a copy.
-	isDirect := f.root != nil || (announced.HasContent && announced != f.record) || !f.isLarge()
-	if content := f.findContent(announced); !announced.HasContent && content.Compare(f.record) > 0 {
-		if announced = p.verifyRecord(f, encodeWithContent(announced, content), p.env.ID); announced == nil {
+	isDirect := f.root != nil || (announced.HasContent && announced != f.Record) || !f.isLarge()
+	if content := f.findContent(announced); !announced.HasContent && content.Compare(f.Record) > 0 {
+		if announced = p.feeds.VerifyRecord(f.AsFeed(), feed.EncodeWithContent(announced, content), p.env.ID); announced == nil {
 			return
 		}
 	}
@@ -185,7 +186,7 @@ func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin d
 func (p *Peer) handleStored(m *routed, r *wire.Reader) {
 	version, digest := r.GetUvarint(), r.GetUint64()
 	p.confirmStoredContent(m.feed, version, digest)
-	if r.HasFailed || (p.feeds.getPublic(m.feed) == nil && !p.isOwnItem(m.feed)) {
+	if r.HasFailed || (feedOf(p.feeds.GetPublic(m.feed)) == nil && !p.isOwnItem(m.feed)) {
 		return
 	}
 	p.env.Host.ReportEvent(driver.Event{Kind: driver.EventStored, Feed: m.feed, Version: version})
@@ -196,21 +197,21 @@ func (p *Peer) handleStored(m *routed, r *wire.Reader) {
 
 // handleAnnounce makes a root announce the version that its fetcher has stored.
 func (p *Peer) handleAnnounce(m *routed) {
-	if f := p.feeds.getPublic(m.feed); f != nil && f.root != nil && f.calls.stored != nil {
+	if f := feedOf(p.feeds.GetPublic(m.feed)); f != nil && f.root != nil && f.calls.stored != nil {
 		p.announceStoredItem(f)
 	} else if f != nil && f.root != nil && f.election.hasRound() {
-		if f.record.Compare(f.election.record) == 0 {
+		if f.Record.Compare(f.election.record) == 0 {
 			// The root fetched the version itself and has not forwarded it.
-			f.proof = nil
+			f.Announcement = nil
 		}
 		p.announceRound(f, driver.OriginPeer)
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
 // announceOverdueVersion announces a stored version whose fetcher has not, because it crashed after storing it.
-func (p *Peer) announceOverdueVersion(f *feed) {
-	if e := f.election; e.record.Compare(f.record) > 0 && p.env.Now-e.answeredAt > p.getDeliveryTimeout(0) {
+func (p *Peer) announceOverdueVersion(f *feedState) {
+	if e := f.election; e.record.Compare(f.Record) > 0 && p.env.Now-e.answeredAt > p.getDeliveryTimeout(0) {
 		p.announceRound(f, driver.OriginPeer)
 	}
 }

@@ -31,7 +31,7 @@ func runOverlappingRequests(t *testing.T, isSlowRequestServedLast bool) {
 	}
 	var latest *Record
 	for _, tab := range n.tabs {
-		if f := tab.peer.feeds.get(s.id); f != nil && f.holding != nil && f.holding.history.Find(version).IsServedAfter(latest) {
+		if f := feedOf(tab.peer.feeds.Get(s.id)); f != nil && f.holding != nil && f.holding.history.Find(version).IsServedAfter(latest) {
 			latest = f.holding.history.Find(version)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -27,9 +28,9 @@ type rebaseState struct {
 
 // rebaseOnStorage returns published, which a fetcher has just sent with n, renumbered at or after the latest stored record.
 // It returns nil if that is not needed, or if published may be from a lagging replica.
-func (p *Peer) rebaseOnStorage(f *feed, s *rebaseState, published *Record, n *notice) *Record {
+func (p *Peer) rebaseOnStorage(f *feedState, s *rebaseState, published *Record, n *feed.Notice) *Record {
 	held, content := f.holding.getLatest(), f.findContent(published)
-	if f.root == nil || f.descriptor.IsSigned() || content == nil || held == nil {
+	if f.root == nil || f.Descriptor.IsSigned() || content == nil || held == nil {
 		return nil
 	}
 	if rebased, isWithdrawn := p.reviewFork(f, &s.fork, published, content, n); isWithdrawn {
@@ -40,46 +41,35 @@ func (p *Peer) rebaseOnStorage(f *feed, s *rebaseState, published *Record, n *no
 		return p.signRebased(f, f.advanceClock(published, n), content)
 	}
 	// The tree brings its own record to the fetchers, but not a later revision of a content that they have.
-	if held.Compare(f.record) <= 0 && (held.Epoch != published.Epoch || held.Version != published.Version) {
+	if held.Compare(f.Record) <= 0 && (held.Epoch != published.Epoch || held.Version != published.Version) {
 		return nil
 	}
 	versions := f.holding.history.Versions()
-	if n.checkedAt < versions[len(versions)-1].StoredAt || n.checkedAt < s.checkedAt+confirmationSpacing {
+	if n.CheckedAt < versions[len(versions)-1].StoredAt || n.CheckedAt < s.checkedAt+feed.ConfirmationSpacing {
 		return nil
 	}
-	if s.checkedAt = n.checkedAt; s.held != held.GetPosition() {
+	if s.checkedAt = n.CheckedAt; s.held != held.GetPosition() {
 		s.held, s.history = held.GetPosition(), record.History{}
 	}
-	response := record.Response{GeneratedAfter: n.checkedAt, ReceivedAt: p.env.Now, WallClock: p.env.GetWallClock(), MaxTime: record.MaxUnixMilliseconds}
-	rebased := s.history.Rebase(&f.descriptor.Contract, held, published, &response)
-	if rebased != nil && f.descriptor.Contract.IsUnversioned {
-		n.redateRebased(rebased, published, held)
+	response := record.Response{GeneratedAfter: n.CheckedAt, ReceivedAt: p.env.Now, WallClock: p.env.GetWallClock(), MaxTime: record.MaxUnixMilliseconds}
+	rebased := s.history.Rebase(&f.Descriptor.Contract, held, published, &response)
+	if rebased != nil && f.Descriptor.Contract.IsUnversioned {
+		n.RedateRebased(rebased, published, held)
 	}
 	return p.signRebased(f, rebased, content)
 }
 
-// redateRebased follows the renumbering of original, a record of an unversioned feed, at or above stored. It dates new content by the
-// request of n, and makes n.recordAge refer to rebased. The fetchers' clock would otherwise advance by the difference of the versions.
-func (n *notice) redateRebased(rebased, original, stored *Record) {
-	requestTime := min(original.Version, record.MaxClockReading) + uint64(max(n.recordAge.Milliseconds(), 0))
-	if rebased.Hash != stored.Hash {
-		rebased.Version = max(rebased.Version, requestTime)
-	}
-	age := requestTime - min(rebased.Version, requestTime)
-	n.recordAge = time.Duration(min(age, uint64(max(n.recordAge.Milliseconds(), 0)))) * time.Millisecond
-}
-
 // advanceClock returns an unsigned copy of published with a revision after all stored ones, or nil unless the fetchers' clock is behind
 // them. The copy has the next epoch, because a record that differs only in its revision is no news to the fetchers.
-func (f *feed) advanceClock(published *Record, n *notice) *Record {
+func (f *feedState) advanceClock(published *Record, n *feed.Notice) *Record {
 	last := f.holding.history.GetLastServed()
-	if last == nil || published.Revision == 0 || published.Compare(f.record) < 0 || n.checkedAt < last.StoredAt || last.Record.Revision >= record.MaxClockReading {
+	if last == nil || published.Revision == 0 || published.Compare(f.Record) < 0 || n.CheckedAt < last.StoredAt || last.Record.Revision >= record.MaxClockReading {
 		return nil
 	}
-	if published.Revision+uint64(max(n.recordAge+clockTolerance, 0).Milliseconds()) >= last.Record.Revision {
+	if published.Revision+uint64(max(n.RecordAge+clockTolerance, 0).Milliseconds()) >= last.Record.Revision {
 		return nil
 	}
-	n.recordAge = 0
+	n.RecordAge = 0
 	return &Record{
 		Epoch: published.Epoch + 1, Version: published.Version, Revision: last.Record.Revision + 1, Hash: published.Hash,
 		PublishedAt: published.PublishedAt, AsOf: published.AsOf, NextAt: published.NextAt,
@@ -87,26 +77,26 @@ func (f *feed) advanceClock(published *Record, n *notice) *Record {
 }
 
 // signRebased returns rebased with the content of original, or nil if rebased is.
-func (p *Peer) signRebased(f *feed, rebased, original *Record) *Record {
+func (p *Peer) signRebased(f *feedState, rebased, original *Record) *Record {
 	if rebased == nil {
 		return nil
 	}
 	rebased.HasContent, rebased.Content = true, original.Content
-	p.signRecord(f, rebased)
-	return p.verifyRecord(f, rebased.Encode(), p.env.ID)
+	p.feeds.SignRecord(f.AsFeed(), rebased)
+	return p.feeds.VerifyRecord(f.AsFeed(), rebased.Encode(), p.env.ID)
 }
 
 // isRestoredAhead reports whether the restored value of an unversioned feed has a version above f.record's, and that is a time which has passed.
 // The fetchers' clock is then behind the one that numbered it.
-func (p *Peer) isRestoredAhead(f *feed) bool {
-	return f.floor != nil && f.descriptor.Contract.IsUnversioned && f.record.Version < p.getRestoredVersion(f) &&
+func (p *Peer) isRestoredAhead(f *feedState) bool {
+	return f.floor != nil && f.Descriptor.Contract.IsUnversioned && f.Record.Version < p.getRestoredVersion(f) &&
 		f.displayed.Version <= uint64(max(p.env.GetWallClock()+record.WallClockTolerance.Milliseconds(), 0))
 }
 
 // getRestoredVersion returns the highest version of an unversioned feed that an earlier run may have shown. For a copy that is the
 // peer's start, once a response has shown its own record to be current after that.
-func (p *Peer) getRestoredVersion(f *feed) uint64 {
-	if !f.isRestoredFromCopy() || f.notice.leaseAt <= f.floor.restoredAt || p.signingKey == nil || !bytes.Equal(f.record.Signer, p.signingKey[ed25519.SeedSize:]) {
+func (p *Peer) getRestoredVersion(f *feedState) uint64 {
+	if !f.isRestoredFromCopy() || f.Notice.LeaseAt <= f.floor.restoredAt || p.feeds.SigningKey == nil || !bytes.Equal(f.Record.Signer, p.feeds.SigningKey[ed25519.SeedSize:]) {
 		return f.displayed.Version
 	}
 	return max(f.displayed.Version, uint64(max(p.env.GetWallClock()-(p.env.Now-p.env.StartedAt).Milliseconds(), 0)))
@@ -114,20 +104,20 @@ func (p *Peer) getRestoredVersion(f *feed) uint64 {
 
 // rebaseOnRestored renumbers f.record above the restored value if it was current after the restore, and reports whether it did.
 // No holder need have that value. The parent pulls the new record, as any in which a child is ahead.
-func (p *Peer) rebaseOnRestored(f *feed) bool {
-	if !p.isRestoredAhead(f) || (f.notice.leaseAt <= f.floor.restoredAt && !f.record.IsPublishedAfter(f.displayed)) || p.isPublishedBeforeDisplayed(f) {
+func (p *Peer) rebaseOnRestored(f *feedState) bool {
+	if !p.isRestoredAhead(f) || (f.Notice.LeaseAt <= f.floor.restoredAt && !f.Record.IsPublishedAfter(f.displayed)) || p.isPublishedBeforeDisplayed(f) {
 		return false
 	}
-	latest := f.proof
+	latest := f.Announcement
 	renumbered, n := &Record{
 		Epoch: latest.Epoch, Version: p.getRestoredVersion(f) + 1, Hash: latest.Hash, PublishedAt: latest.PublishedAt, AsOf: latest.AsOf, NextAt: latest.NextAt,
-	}, f.notice
-	n.redateRebased(renumbered, latest, f.displayed)
-	rebased := p.signRebased(f, renumbered, f.record)
+	}, f.Notice
+	n.RedateRebased(renumbered, latest, f.displayed)
+	rebased := p.signRebased(f, renumbered, f.Record)
 	if rebased == nil {
 		return false
 	}
-	if f.record, f.proof, f.notice = rebased, rebased, n; f.parent != nil {
+	if f.Record, f.Announcement, f.Notice = rebased, rebased, n; f.parent != nil {
 		p.sendSubscribe(f, f.parent)
 	}
 	return true

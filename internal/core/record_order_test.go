@@ -107,7 +107,7 @@ func (s *orderedSource) requireStoredContent(version uint64, expected string) {
 	n.t.Helper()
 	var latest *Record
 	for _, tab := range n.listRunning() {
-		if f := tab.peer.feeds.get(s.id); f != nil && f.holding != nil {
+		if f := feedOf(tab.peer.feeds.Get(s.id)); f != nil && f.holding != nil {
 			held := f.holding.history.Find(version)
 			if held != nil && string(held.Content) == expected {
 				holderCount++
@@ -205,13 +205,13 @@ func (s *orderedSource) storeOnAllTabs(stored Record) *Record {
 		tab.call(func(now Time) {
 			p := tab.peer
 			p.HandleTimer(now)
-			f := p.feeds.get(s.id)
+			f := feedOf(p.feeds.Get(s.id))
 			if f == nil {
-				f = p.addFeed(s.id, s.descriptor, false)
+				f = feedOf(p.feeds.Add(s.id, s.descriptor, false))
 			}
-			p.signRecord(f, &stored)
+			p.feeds.SignRecord(f.AsFeed(), &stored)
 			p.openHolding(f)
-			p.storeRecord(f, p.verifyRecord(f, stored.Encode(), p.env.ID), p.env.Now)
+			p.storeRecord(f, p.feeds.VerifyRecord(f.AsFeed(), stored.Encode(), p.env.ID), p.env.Now)
 			p.reviewFeed(f)
 		})
 	}

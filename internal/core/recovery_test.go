@@ -37,8 +37,8 @@ func TestFeedResumesWhenOnlyANoticeWithALateDueTimeSurvives(t *testing.T) {
 	n.run(20*time.Second + descriptor.Contract.Period/2 - n.now%descriptor.Contract.Period)
 	for _, tab := range n.tabs {
 		tab.call(func(Time) {
-			f := tab.peer.feeds.get(id)
-			f.election, f.membership, f.notice.dueAt = nil, nil, tab.peer.env.Now+9*time.Minute
+			f := feedOf(tab.peer.feeds.Get(id))
+			f.election, f.membership, f.Notice.DueAt = nil, nil, tab.peer.env.Now+9*time.Minute
 		})
 	}
 	n.run(20 * time.Second)
@@ -56,8 +56,8 @@ func TestCongestedMemberKeepsOnlyTheShortlistsThatNeedIt(t *testing.T) {
 		}
 	}
 	countMemberships := func() (count int) {
-		for _, entry := range slow.peer.feeds.entries {
-			count += driver.CompareBools(entry.feed.isConfirmedMember(), false)
+		for _, entry := range slow.peer.feeds.Entries {
+			count += driver.CompareBools(feedOf(entry.Feed).isConfirmedMember(), false)
 		}
 		return count
 	}
@@ -109,7 +109,7 @@ func TestOutdatedRoundTripToTheProviderCostsOneEarlyRequest(t *testing.T) {
 	tab := n.tabs[0]
 	tab.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(3*time.Minute + 10*time.Second - n.now%time.Minute)
-	tab.peer.getConnection(tab.peer.feeds.get(descriptor.ComputeID("test"))).roundTrip = 4 * time.Second
+	tab.peer.getConnection(feedOf(tab.peer.feeds.Get(descriptor.ComputeID("test")))).roundTrip = 4 * time.Second
 	if count := n.countRequests(time.Minute); count > 2 {
 		t.Errorf("one update cost %d requests, expected at most 2", count)
 	}

@@ -18,19 +18,19 @@ func (p *Peer) isInFuture(r *Record) bool {
 }
 
 // isRevoked reports whether r, which may be nil, has a time in the future and no accepted signers.
-func (p *Peer) isRevoked(f *feed, r *Record) bool {
+func (p *Peer) isRevoked(f *feedState, r *Record) bool {
 	if !p.isInFuture(r) {
 		return false
 	}
-	_, err := p.env.Options.VerifyRecord(f.id, f.descriptor, r.Encoded)
+	_, err := p.env.Options.VerifyRecord(f.ID, f.Descriptor, r.Encoded)
 	return err != nil
 }
 
 // dropUnprovenItem makes view forget the known record of a batched oracle feed if its time is in the future, and far after the response's
 // publishedAt. A table has no proofs, so any member that still accepts a removed set brings that record back. Trees keep it while it verifies.
-func (p *Peer) dropUnprovenItem(view *feed, publishedAt int64) {
+func (p *Peer) dropUnprovenItem(view *feedState, publishedAt int64) {
 	e := view.election
-	if view.descriptor.Proof != nil && p.isInFuture(e.record) && e.record.PublishedAt > publishedAt+record.WallClockTolerance.Milliseconds() && !p.isInFuture(view.record) {
+	if view.Descriptor.Proof != nil && p.isInFuture(e.record) && e.record.PublishedAt > publishedAt+record.WallClockTolerance.Milliseconds() && !p.isInFuture(view.Record) {
 		e.record, e.evidence = nil, lease.Evidence{}
 	}
 }
@@ -43,9 +43,9 @@ func (p *Peer) reviewSigners() {
 	}
 	p.signersRevision = revision
 	hasRevoked := false
-	for _, entry := range p.feeds.entries {
-		f := entry.feed
-		if f.descriptor.Proof == nil {
+	for _, entry := range p.feeds.Entries {
+		f := feedOf(entry.Feed)
+		if f.Descriptor.Proof == nil {
 			continue
 		}
 		if table := f.getTable(); table != nil {
@@ -53,8 +53,8 @@ func (p *Peer) reviewSigners() {
 			hasRevoked = hasRevoked || slices.ContainsFunc(table.ListItems(), func(item *batch.Item) bool { return p.isInFuture(item.GetKnown(nil, true)) })
 		}
 		hasRevoked = hasRevoked || (f.election != nil && p.isRevoked(f, f.election.record))
-		if p.isRevoked(f, f.record) {
-			f.record, hasRevoked = nil, true
+		if p.isRevoked(f, f.Record) {
+			f.Record, hasRevoked = nil, true
 		}
 		if p.isRevoked(f, f.displayed) {
 			// It becomes a restored value, which a current record can overrule.
@@ -68,9 +68,9 @@ func (p *Peer) reviewSigners() {
 	// The rounds and the provider's clock rest on the revoked times.
 	p.clocks = nil
 	p.cancelFetches()
-	for _, entry := range p.feeds.entries {
-		if entry.feed.descriptor.Proof != nil {
-			p.forgetTimes(entry.feed)
+	for _, entry := range p.feeds.Entries {
+		if entry.Feed.Descriptor.Proof != nil {
+			p.forgetTimes(feedOf(entry.Feed))
 		}
 	}
 	p.recoverFromPause(0)
@@ -88,8 +88,8 @@ type signerCheck struct {
 
 // reviewLastVerified makes a holder keep the last version that verifies as f's latest, and reports whether the search is complete.
 // It deletes none of the later ones, because their signers may be accepted again.
-func (p *Peer) reviewLastVerified(f *feed) bool {
-	if f.descriptor.Proof == nil {
+func (p *Peer) reviewLastVerified(f *feedState) bool {
+	if f.Descriptor.Proof == nil {
 		return true
 	}
 	h := f.holding
@@ -107,7 +107,7 @@ func (p *Peer) reviewLastVerified(f *feed) bool {
 			if checkCount++; checkCount > maxSignerCheckCount {
 				return false
 			}
-			if _, err := p.env.Options.VerifyRecord(f.id, f.descriptor, v.Record.Encoded); err != nil {
+			if _, err := p.env.Options.VerifyRecord(f.ID, f.Descriptor, v.Record.Encoded); err != nil {
 				h.refused = append(h.refused, id)
 				continue
 			}

@@ -56,15 +56,15 @@ func (p *Peer) getBackupDelay() time.Duration {
 }
 
 // getTransferTime returns what the size of f's content may add to its delivery.
-func (p *Peer) getTransferTime(f *feed) time.Duration {
+func (p *Peer) getTransferTime(f *feedState) time.Duration {
 	if !f.isLarge() {
 		return 0
 	}
-	return p.transport.EstimateSlowStart(len(f.record.Encoded)) + transferCopyCount*f.getCopyTime(transport.AssumedUplinkRate)
+	return p.transport.EstimateSlowStart(len(f.Record.Encoded)) + transferCopyCount*f.getCopyTime(transport.AssumedUplinkRate)
 }
 
 // scheduleRepair learns from the arrival of an update and sets the time at which the next is overdue.
-func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
+func (p *Peer) scheduleRepair(f *feedState, previousDueAt Time) {
 	if delay := p.env.Now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < max(minOutlierDelay, 2*p.getBackupDelay())+2*p.getTransferTime(f) {
 		if delay < f.deliveryDelay {
 			f.deliveryDelay += (delay - f.deliveryDelay) / 2
@@ -76,11 +76,11 @@ func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
 	if f.parent == nil {
 		return
 	}
-	dueAt := f.notice.dueAt
+	dueAt := f.Notice.DueAt
 	if dueAt == 0 {
 		dueAt = p.env.Now
 	}
-	dueAt = min(dueAt, min(max(f.notice.leaseAt, p.env.Now), p.getMaxLeaseTime(f))+2*maxRepairInterval)
+	dueAt = min(dueAt, min(max(f.Notice.LeaseAt, p.env.Now), p.getMaxLeaseTime(f))+2*maxRepairInterval)
 	f.repairAt = max(dueAt+f.deliveryDelay, p.env.Now) + p.getOverdueMargin()
 	if probeAt := dueAt + f.deliveryDelay - p.getBackupDelay(); probeAt > p.env.Now {
 		f.probeAt = probeAt
@@ -88,7 +88,7 @@ func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
 }
 
 // probeQuietParent pings f's parent if a crash since its last packet would delay enough watchers.
-func (p *Peer) probeQuietParent(f *feed) {
+func (p *Peer) probeQuietParent(f *feedState) {
 	if f.probeAt = 0; f.parent == nil || p.isDirect(f) {
 		return
 	}
@@ -104,7 +104,7 @@ func (p *Peer) probeQuietParent(f *feed) {
 
 // getRepairStagger returns how much longer a subtree waits for its backup, the smaller its part of the tree is.
 // A late request or a failure near the top would otherwise make every watcher subscribe a second time.
-func (f *feed) getRepairStagger() time.Duration {
+func (f *feedState) getRepairStagger() time.Duration {
 	stagger := time.Duration(max(int(f.popularity)-bits.Len32(f.sumWeights())-unstaggeredBits, 0)) * staggerPerBit
 	if arrival := f.node.GetArrival(); arrival < tree.NoSlot && !f.isPlaced() {
 		// A route that is slow has queues, which vary, and to which a backup would add.
@@ -114,7 +114,7 @@ func (f *feed) getRepairStagger() time.Duration {
 }
 
 // repairFeed runs when an update of f is overdue, and tries the parent and then another neighbor.
-func (p *Peer) repairFeed(f *feed) {
+func (p *Peer) repairFeed(f *feedState) {
 	f.repairAt = 0
 	if f.parent == nil {
 		return
@@ -125,7 +125,7 @@ func (p *Peer) repairFeed(f *feed) {
 		if margin := p.getOverdueMargin(); p.env.Now-l.GetAckTime() > margin && (p.env.Now-l.GetHeardTime() > margin || p.env.Now-l.GetAckTime() > driver.FreshnessBound) {
 			p.probeLink(l)
 		}
-	case f.isLarge() && l.IsReceivingFragments(p.env.Now) && p.env.Now < f.notice.dueAt+2*driver.FreshnessBound,
+	case f.isLarge() && l.IsReceivingFragments(p.env.Now) && p.env.Now < f.Notice.DueAt+2*driver.FreshnessBound,
 		l.isUsable() && !l.IsSilent() && p.mayAwaitSlowUpdate(f, f.acceptedAt):
 		// A backup would send the content a second time.
 		f.repairAt = p.env.Now + p.getBackupDelay()
@@ -133,7 +133,7 @@ func (p *Peer) repairFeed(f *feed) {
 	case (p.isCongested() && p.env.Now-max(f.acceptedAt, f.starvedAt, f.parentSince) < congestedRepairInterval) || !p.takeRepairToken():
 		f.repairAt = p.env.Now + p.env.AddJitter(p.getBackupDelay())
 		return
-	case f.record == nil && f.repairCount < firstValueRepairCount && l.needsDeferral && !l.isAvoided(p.env.Now):
+	case f.Record == nil && f.repairCount < firstValueRepairCount && l.needsDeferral && !l.isAvoided(p.env.Now):
 		// In a fast-growing mesh such a feed is probably waiting for its first fetcher, which more subscriptions would only delay.
 	default:
 		p.sendSubscribe(f, l)
@@ -150,7 +150,7 @@ func (p *Peer) repairFeed(f *feed) {
 }
 
 // takeParentChangeToken reports whether f may leave its parent now. Leaving one that still works can wait.
-func (p *Peer) takeParentChangeToken(f *feed) bool {
+func (p *Peer) takeParentChangeToken(f *feedState) bool {
 	if f.parent.isUsable() && !f.parent.isAvoided(p.env.Now) {
 		return p.transport.TakeRepairTokens(1, transport.UrgencyLow)
 	}
@@ -159,8 +159,8 @@ func (p *Peer) takeParentChangeToken(f *feed) bool {
 
 // selectBackup starts with the next closest neighbor, and later tries others. One that is
 // not closer than this peer helps too: it may be a holder, which the fetcher sends to directly.
-func (p *Peer) selectBackup(f *feed) *link {
-	candidates := slices.DeleteFunc(p.table.ListClosest(uint64(f.id), 4), func(r router) bool { return r.Link == f.parent || r.IsAvoided })
+func (p *Peer) selectBackup(f *feedState) *link {
+	candidates := slices.DeleteFunc(p.table.ListClosest(uint64(f.ID), 4), func(r router) bool { return r.Link == f.parent || r.IsAvoided })
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -168,10 +168,10 @@ func (p *Peer) selectBackup(f *feed) *link {
 }
 
 // isStarved reports whether f's parent has lately failed to deliver an update.
-func (f *feed) isStarved(now Time) bool { return now-f.starvedAt < distrustInterval }
+func (f *feedState) isStarved(now Time) bool { return now-f.starvedAt < distrustInterval }
 
 // noteDelivery keeps a backup for as long as it delivers and the parent does not.
-func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
+func (p *Peer) noteDelivery(f *feedState, l *link, isFirst bool) {
 	switch {
 	case f.backup == nil:
 	case l == f.parent:
@@ -186,25 +186,25 @@ func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
 		if f.backupWinCount++; f.backupWinCount > maxBackupWinCount {
 			p.dropPlacement(f, true)
 		}
-	case isFirst && (f.sumWeights() > 0 || uint64(l.peer)^uint64(f.id) < p.getProgressLimit(uint64(f.id))):
+	case isFirst && (f.sumWeights() > 0 || uint64(l.peer)^uint64(f.ID) < p.getProgressLimit(uint64(f.ID))):
 		f.backupUntil, f.backupWinCount = p.env.Now+backupInterval, f.backupWinCount+1
 		f.starvedAt = p.env.Now
 	}
 }
 
 // distrustLink routes around a neighbor that sent an invalid record.
-func (p *Peer) distrustLink(f *feed, l *link) {
-	if !p.prepareVerifier(f) {
+func (p *Peer) distrustLink(f *feedState, l *link) {
+	if !p.feeds.PrepareVerifier(f.AsFeed()) {
 		return
 	}
 	wasTrusted := p.env.Now >= l.distrustedUntil
 	l.distrustedUntil, f.starvedAt = p.env.Now+distrustInterval, p.env.Now
-	l.hasForged = f.descriptor.Proof == nil || (l.hasForged && !wasTrusted)
+	l.hasForged = f.Descriptor.Proof == nil || (l.hasForged && !wasTrusted)
 	if wasTrusted {
 		p.rebuildRouters()
 	}
-	if f.backup == nil && f.sumWeights() > 0 && p.selectNextHop(uint64(f.id), 0) == l {
+	if f.backup == nil && f.sumWeights() > 0 && p.selectNextHop(uint64(f.ID), 0) == l {
 		p.setBackup(f, p.selectBackup(f), p.env.Now+backupInterval)
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }

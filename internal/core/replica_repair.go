@@ -52,7 +52,7 @@ func (p *Peer) listOverdue(h *holding, isMatch func(v *store.Version) bool) (ids
 }
 
 // repairReplica sends r the versions that it lacks, or else a query if one is due. A spare gets only what lacks a holder.
-func (p *Peer) repairReplica(f *feed, r *replica, replicas []*replica, isSpare bool) {
+func (p *Peer) repairReplica(f *feedState, r *replica, replicas []*replica, isSpare bool) {
 	if len(r.missing) > 0 {
 		p.sendMissing(f, r, isSpare)
 		return
@@ -80,17 +80,17 @@ func (p *Peer) repairReplica(f *feed, r *replica, replicas []*replica, isSpare b
 	p.sendQuery(f, r, ids, needsInventory)
 }
 
-func (p *Peer) sendQuery(f *feed, r *replica, ids []store.ID, needsInventory bool) {
+func (p *Peer) sendQuery(f *feedState, r *replica, ids []store.ID, needsInventory bool) {
 	r.isQueried = true
 	w := newWriter()
-	w.PutUint64(uint64(f.id))
+	w.PutUint64(uint64(f.ID))
 	w.PutFlags(needsInventory, f.holding.history.IsIdle(p.env.Now))
 	store.PutIDs(&w, ids)
 	p.send(r.link, message{kind: wire.MsgStoreQuery, head: w.Bytes})
 }
 
 // sendMissing sends r.missing, newest first, while the background queue has room. A new version does not wait for that, if it cannot be saved without r.
-func (p *Peer) sendMissing(f *feed, r *replica, isSpare bool) {
+func (p *Peer) sendMissing(f *feedState, r *replica, isSpare bool) {
 	h := f.holding
 	for len(r.missing) > 0 {
 		last, class := len(r.missing)-1, transport.ClassBackground
@@ -126,8 +126,8 @@ func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
 		return
 	}
 	var stored, missing []store.ID
-	f := p.feeds.getPublic(id)
-	isDelivered := f != nil && f.record != nil && slices.ContainsFunc(queried, store.GetID(f.record).Covers)
+	f := feedOf(p.feeds.GetPublic(id))
+	isDelivered := f != nil && f.Record != nil && slices.ContainsFunc(queried, store.GetID(f.Record).Covers)
 	if !isDelivered && (f == nil || f.holding == nil) {
 		if p.mayRequestCopies(f, isIdle) {
 			p.sendStoreAck(l, id, nil, queried)
@@ -139,7 +139,7 @@ func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
 		h.requestInventory(p.env.Now)
 	}
 	if isDelivered {
-		p.storeRecord(f, f.record, p.env.Now)
+		p.storeRecord(f, f.Record, p.env.Now)
 	}
 	for _, queriedID := range queried {
 		if v := h.history.Get(queriedID); v == nil {
@@ -153,5 +153,5 @@ func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
 	}
 	p.reportRestored(f)
 	p.sendStoreAck(l, id, stored, missing)
-	p.scheduleFeed(f)
+	p.feeds.Schedule(f.AsFeed())
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -68,7 +69,7 @@ func (p *Peer) countDurableHolders(v *store.Version, replicas []*replica) int {
 }
 
 // countVolatileHolders counts among this root and its replicas. No spare is volatile.
-func (p *Peer) countVolatileHolders(f *feed) int {
+func (p *Peer) countVolatileHolders(f *feedState) int {
 	count := driver.CompareBools(p.env.IsVolatile, false)
 	for _, r := range f.root.replicas {
 		count += driver.CompareBools(r.link != nil && r.link.isVolatile, false)
@@ -97,19 +98,19 @@ func estimateTransferTime(held *Record) time.Duration {
 
 // isReplicaLink reports whether this peer, as a root, replicates a feed over l.
 func (p *Peer) isReplicaLink(l *link) bool {
-	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
-		root := entry.feed.root
+	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		root := feedOf(entry.Feed).root
 		if root == nil {
 			return false
 		}
-		needsSpares := entry.feed.holding != nil && p.lacksHolder(entry.feed)
+		needsSpares := feedOf(entry.Feed).holding != nil && p.lacksHolder(feedOf(entry.Feed))
 		return root.replicas[0].link == l || root.replicas[1].link == l ||
-			(needsSpares && slices.ContainsFunc(entry.feed.holding.spares, func(r replica) bool { return r.link == l }))
+			(needsSpares && slices.ContainsFunc(feedOf(entry.Feed).holding.spares, func(r replica) bool { return r.link == l }))
 	})
 }
 
 // listReplicas returns the replicas of a root that holds f, spares last.
-func (f *feed) listReplicas() []*replica {
+func (f *feedState) listReplicas() []*replica {
 	replicas := make([]*replica, 0, replicaCount+maxSpareCount)
 	for _, group := range [...][]replica{f.root.replicas[:], f.holding.spares} {
 		for index := range group {
@@ -122,14 +123,14 @@ func (f *feed) listReplicas() []*replica {
 }
 
 // listReplicaCandidates returns up to count neighbors, closest to the feed first, each on another device.
-func (p *Peer) listReplicaCandidates(f *feed, count int, allowsVolatile bool) (links []*link) {
+func (p *Peer) listReplicaCandidates(f *feedState, count int, allowsVolatile bool) (links []*link) {
 	devices := []uint32{p.env.Options.Device}
 	// Volatile neighbors do not use up the candidates for spares.
 	limit := maxReplicaCandidates
 	if !allowsVolatile {
 		limit += p.countVolatileRouters()
 	}
-	for _, r := range p.table.ListClosest(uint64(f.id), limit) {
+	for _, r := range p.table.ListClosest(uint64(f.ID), limit) {
 		if len(links) < count && (allowsVolatile || !r.Link.isVolatile) && (r.Link.device == 0 || !slices.Contains(devices, r.Link.device)) && (p.env.Now >= r.Link.distrustedUntil || !r.Link.hasForged) {
 			links, devices = append(links, r.Link), append(devices, r.Link.device)
 		}
@@ -138,9 +139,9 @@ func (p *Peer) listReplicaCandidates(f *feed, count int, allowsVolatile bool) (l
 }
 
 // selectReplicas chooses the root's replicas, and reports whether the choice changed.
-func (p *Peer) selectReplicas(f *feed) (hasChanged bool) {
+func (p *Peer) selectReplicas(f *feedState) (hasChanged bool) {
 	var links [replicaCount]*link
-	if !p.isBuyingAlone(f) {
+	if !p.feeds.IsFetchedLocally(f.AsFeed()) {
 		copy(links[:], p.listReplicaCandidates(f, replicaCount, true))
 	}
 	previous := f.root.replicas
@@ -163,7 +164,7 @@ func (p *Peer) selectReplicas(f *feed) (hasChanged bool) {
 }
 
 // newReplica returns a replica that has acknowledged nothing, because it may have dropped versions since it last was one. l may be nil.
-func (p *Peer) newReplica(f *feed, l *link) replica {
+func (p *Peer) newReplica(f *feedState, l *link) replica {
 	if f.holding != nil && l != nil {
 		versions := f.holding.history.Versions()
 		for index := range versions {
@@ -174,9 +175,9 @@ func (p *Peer) newReplica(f *feed, l *link) replica {
 }
 
 // replicate sends the root's versions to the replicas that lack them, and reports those that have become saved.
-func (p *Peer) replicate(f *feed) {
+func (p *Peer) replicate(f *feedState) {
 	h := f.holding
-	if f.root == nil || h == nil || h.getLatest() == nil || f.isPrivate {
+	if f.root == nil || h == nil || h.getLatest() == nil || f.IsPrivate {
 		return
 	}
 	p.reportSaved(f)
@@ -195,7 +196,7 @@ func (p *Peer) replicate(f *feed) {
 func isSlowToCopy(v *store.Version) bool { return estimateTransferTime(v.Record) >= saveTimeout }
 
 // sendNewest sends a new version to r once, or asks whether r has it.
-func (p *Peer) sendNewest(f *feed, r *replica) {
+func (p *Peer) sendNewest(f *feedState, r *replica) {
 	h := f.holding
 	v := h.history.Get(h.newest)
 	if v == nil || r.sent == v.Record || r.hasAcknowledged(v) || p.env.Now-v.StoredAt >= savedReportWindow {
@@ -203,7 +204,7 @@ func (p *Peer) sendNewest(f *feed, r *replica) {
 	}
 	if isSlowToCopy(v) && !p.isLiteral() && f.hasChild(r.link) {
 		// A child stores the content of its update.
-		if p.transport.IsUpdatePending(&r.link.Link, f.id) {
+		if p.transport.IsUpdatePending(&r.link.Link, f.ID) {
 			h.maintainAt = min(h.maintainAt, p.env.Now+copyPollInterval)
 			return
 		}
@@ -228,19 +229,19 @@ func (p *Peer) sendNewest(f *feed, r *replica) {
 	p.sendStore(f, r, v, transport.ClassControl)
 }
 
-func (p *Peer) sendStore(f *feed, r *replica, v *store.Version, class transport.Class) {
+func (p *Peer) sendStore(f *feedState, r *replica, v *store.Version, class transport.Class) {
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
-	w.PutUint64(uint64(f.id))
-	putDescriptor(&w, f.descriptor)
+	w.PutUint64(uint64(f.ID))
+	feed.PutDescriptor(&w, f.Descriptor)
 	w.PutDuration(p.env.Now - v.StoredAt)
-	if encoded := p.rewriteRecord(f.id, v.Record.Encoded); encoded != nil {
+	if encoded := p.rewriteRecord(f.ID, v.Record.Encoded); encoded != nil {
 		p.transport.Send(&r.link.Link, message{kind: wire.MsgStore, head: w.Bytes, record: encoded}.toTransport(), class)
 	}
 }
 
 // reviewSpares takes one more spare while an overdue version lacks a holder, and releases the spares once the replicas keep up.
 // An older version counts only if storage fails or is missing, or a replica makes no progress, because a new replica takes time to fill.
-func (p *Peer) reviewSpares(f *feed) {
+func (p *Peer) reviewSpares(f *feedState) {
 	h := f.holding
 	if p.env.Now < h.spareAt {
 		return
@@ -280,7 +281,7 @@ func (p *Peer) reviewSpares(f *feed) {
 }
 
 // countFailingHolders counts the storages that fail among this root, its replicas and its spares.
-func (p *Peer) countFailingHolders(f *feed) int {
+func (p *Peer) countFailingHolders(f *feedState) int {
 	count := driver.CompareBools(p.store.HasFailedWrite(), false)
 	for _, r := range f.listReplicas() {
 		count += driver.CompareBools(r.hasFailedWrite, false)
@@ -289,10 +290,10 @@ func (p *Peer) countFailingHolders(f *feed) int {
 }
 
 // countRefusingSpares counts the spares of an oracle's feed that store nothing although their storage works, as one without its signers does.
-func (p *Peer) countRefusingSpares(f *feed) (count int) {
+func (p *Peer) countRefusingSpares(f *feedState) (count int) {
 	for _, r := range f.holding.spares {
 		isSilent := !r.hasAnswered && p.env.Now-r.selectedAt >= saveTimeout
-		count += driver.CompareBools(f.descriptor.Proof != nil && !r.hasFailedWrite && (isSilent || r.queryDelay >= stalledQueryDelay), false)
+		count += driver.CompareBools(f.Descriptor.Proof != nil && !r.hasFailedWrite && (isSilent || r.queryDelay >= stalledQueryDelay), false)
 	}
 	return count
 }
@@ -303,23 +304,23 @@ func (p *Peer) handleStore(l *link, r *wire.Reader) {
 	if r.HasFailed || p.role != roleRouter {
 		return
 	}
-	f := p.openFeed(id, descriptor, false)
+	f := feedOf(p.feeds.Open(id, descriptor, false))
 	if f == nil {
 		return
 	}
-	if received := p.verifyRecord(f, r.Bytes, l.peer); received != nil && received.HasContent {
+	if received := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.peer); received != nil && received.HasContent {
 		p.activateHolding(f).source = l
 		if !p.storeRecord(f, received, p.env.Now-min(age, p.env.Options.Config.Retention+retentionSlack)) {
 			p.acknowledgeStored(f, received)
 		}
 		// This replica's subtree waits for the content.
 		p.adoptPendingResult(f)
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
 // acknowledgeStored lists the durable versions among records and the last ones, to the neighbor closest to the feed and to a root that sent one.
-func (p *Peer) acknowledgeStored(f *feed, records ...*Record) {
+func (p *Peer) acknowledgeStored(f *feedState, records ...*Record) {
 	h := f.holding
 	ids := h.history.ListDurable(repeatedAckCount)
 	for _, held := range records[:min(len(records), maxCopyCount-repeatedAckCount)] {
@@ -334,9 +335,9 @@ func (p *Peer) acknowledgeStored(f *feed, records ...*Record) {
 	p.reportRestored(f)
 	slices.SortFunc(ids, store.ID.Compare)
 	ids = slices.Compact(ids)
-	for _, l := range slices.Compact([]*link{h.source, p.selectNextHop(uint64(f.id), 0)}) {
+	for _, l := range slices.Compact([]*link{h.source, p.selectNextHop(uint64(f.ID), 0)}) {
 		if l != nil && l.state == linkReady {
-			p.sendStoreAck(l, f.id, ids, nil)
+			p.sendStoreAck(l, f.ID, ids, nil)
 		}
 	}
 	if !h.history.HasUnwritten() {
@@ -355,7 +356,7 @@ func (p *Peer) sendStoreAck(l *link, id FeedID, stored, missing []store.ID) {
 
 // handleStoreAck counts a replica's acknowledgements, and reports the versions that they make saved.
 func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
-	f, stored, missing := p.feeds.getPublic(FeedID(r.GetUint64())), store.ReadIDs(r, maxCopyCount), store.ReadIDs(r, maxCopyCount)
+	f, stored, missing := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))), store.ReadIDs(r, maxCopyCount), store.ReadIDs(r, maxCopyCount)
 	var hasFailedWrite bool
 	if r.GetFlags(&hasFailedWrite); r.HasFailed || f == nil {
 		return
@@ -382,7 +383,7 @@ func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
 		}
 	}
 	p.replicate(f)
-	p.scheduleFeed(f)
+	p.feeds.Schedule(f.AsFeed())
 }
 
 // countAck counts r as a holder of the root's record of id's version, if id has the same content.
@@ -399,7 +400,7 @@ func (r *replica) countAck(h *holding, id store.ID) {
 }
 
 // reportSaved reports each version that has reached HolderCount holders, unless it is older than this root or would expire too soon.
-func (p *Peer) reportSaved(f *feed) {
+func (p *Peer) reportSaved(f *feedState) {
 	h, replicas := f.holding, f.listReplicas()
 	for _, r := range replicas {
 		r.earlyAcks = slices.DeleteFunc(r.earlyAcks, func(id store.ID) bool {
@@ -427,7 +428,7 @@ func (p *Peer) reportSaved(f *feed) {
 				holders = append(holders, r.link.peer)
 			}
 		}
-		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]PeerID(holders)})
+		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.ID, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]PeerID(holders)})
 	}
 	if h.publisher.Peer == 0 {
 		return
@@ -437,7 +438,7 @@ func (p *Peer) reportSaved(f *feed) {
 		w := wire.Writer{}
 		w.PutUvarint(v.Record.Version)
 		w.PutUint64(h.published.GetDigest())
-		p.sendToPeer(h.publisher, wire.MsgStored, f.id, w.Bytes, nil)
+		p.sendToPeer(h.publisher, wire.MsgStored, f.ID, w.Bytes, nil)
 		h.publisher = address{}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 )
 
 // minCapFraction is the smallest fraction of a request per minute that earns a token. The period of a smaller one would overflow Time.
@@ -30,7 +32,7 @@ type requestCaps struct {
 	tabWide *requestCap // Nil without a cap.
 	sources []*sourceCap
 	// throttledUntil has the end of each Retry-After that this peer has received, by getThrottleKey.
-	throttledUntil map[providerKey]Time
+	throttledUntil map[feed.ProviderKey]Time
 }
 
 // getExtraPeriod returns the time between extra tokens, or zero if there are none.
@@ -90,20 +92,20 @@ func (s *requestCaps) findSource(source string) *requestCap {
 }
 
 // getRequestCaps returns the caps that apply to f. Each may be nil.
-func (p *Peer) getRequestCaps(f *feed) (source, tabWide *requestCap) {
-	if f.maxRequestsPerMinute > 0 {
+func (p *Peer) getRequestCaps(f *feedState) (source, tabWide *requestCap) {
+	if f.MaxRequestsPerMinute > 0 {
 		watched := f
-		if f.isGroup() {
+		if f.IsGroup() {
 			watched = cmp.Or(p.findSourceFeed(f), f)
 		}
-		key := cmp.Or(watched.capKey, f.descriptor.Source)
+		key := cmp.Or(watched.capKey, f.Descriptor.Source)
 		if source = p.caps.findSource(key); source == nil {
 			added := &sourceCap{source: key}
-			added.setLimit(p.env.Now, f.maxRequestsPerMinute, p.env.DrawFraction())
+			added.setLimit(p.env.Now, f.MaxRequestsPerMinute, p.env.DrawFraction())
 			p.caps.sources, source = append(p.caps.sources, added), &added.requestCap
 		}
 	}
-	if !f.isPrivate {
+	if !f.IsPrivate {
 		tabWide = p.caps.tabWide
 	}
 	return source, tabWide
@@ -111,7 +113,7 @@ func (p *Peer) getRequestCaps(f *feed) (source, tabWide *requestCap) {
 
 // hasRequestToken reports whether the caps allow a request for f now. A source's cap
 // keeps a tenth of its tokens, and at least one of two or more, for the application's own requests.
-func (p *Peer) hasRequestToken(f *feed) bool {
+func (p *Peer) hasRequestToken(f *feedState) bool {
 	source, tabWide := p.getRequestCaps(f)
 	reservedCount := 0
 	if source != nil && source.perMinute >= 2 {
@@ -121,7 +123,7 @@ func (p *Peer) hasRequestToken(f *feed) bool {
 }
 
 // takeRequestToken counts a request for f if the caps allow it, and reports whether they do.
-func (p *Peer) takeRequestToken(f *feed) bool {
+func (p *Peer) takeRequestToken(f *feedState) bool {
 	if !p.hasRequestToken(f) {
 		return false
 	}

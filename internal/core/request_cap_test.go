@@ -47,9 +47,9 @@ func TestIdlePeersDoNotCollectFractionalTokens(t *testing.T) {
 func TestCapsCountTheDriversRequestsAndSpareThePrivateFeeds(t *testing.T) {
 	tab := newTestNetwork(t, 1).tabs[0]
 	p := tab.peer
-	capped := &feed{descriptor: &Descriptor{Source: "capped"}, maxRequestsPerMinute: 5}
-	public, private := &feed{descriptor: &Descriptor{Source: "public"}}, &feed{descriptor: &Descriptor{Source: "private"}, isPrivate: true}
-	takeTokens := func(f *feed) (count int) {
+	capped := newTestFeed(func(f *feedState) { f.Descriptor, f.MaxRequestsPerMinute = &Descriptor{Source: "capped"}, 5 })
+	public, private := newTestFeed(func(f *feedState) { f.Descriptor = &Descriptor{Source: "public"} }), newTestFeed(func(f *feedState) { f.Descriptor, f.IsPrivate = &Descriptor{Source: "private"}, true })
+	takeTokens := func(f *feedState) (count int) {
 		for count < 100 && p.takeRequestToken(f) {
 			count++
 		}

@@ -46,7 +46,7 @@ func TestReportIsReroutedPastAReplayingRelay(t *testing.T) {
 	relay.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
 	for range 60 {
 		n.run(time.Second)
-		if held := root.peer.feeds.get(id).holding.getLatest().Version; held+10 < n.getVersion(descriptor) {
+		if held := feedOf(root.peer.feeds.Get(id)).holding.getLatest().Version; held+10 < n.getVersion(descriptor) {
 			t.Fatalf("the root holds version %d at %v, expected at least %d", held, n.now, n.getVersion(descriptor)-10)
 		}
 	}
@@ -84,7 +84,7 @@ func TestBackupBypassesAWithholdingParentTwoHopsAway(t *testing.T) {
 	root.subscribe(descriptor, driver.SubscribeOptions{})
 	for _, tab := range []*testTab{watcher, parent} {
 		// Only the root fetches.
-		tab.peer.feeds.get(tab.subscribe(descriptor, driver.SubscribeOptions{})).volunteerAt = never
+		feedOf(tab.peer.feeds.Get(tab.subscribe(descriptor, driver.SubscribeOptions{}))).volunteerAt = never
 	}
 	n.run(6 * time.Second)
 	parent.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})

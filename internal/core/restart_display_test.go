@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -65,15 +66,15 @@ func TestRequestThatOverlappedTheRestoredOneDoesNotReplaceIt(t *testing.T) {
 				if contract.IsUnversioned {
 					response.Version, response.Revision = fetchTime, 0
 				}
-				tab.peer.signRecord(&feed{id: s.id}, response)
+				tab.peer.feeds.SignRecord(newTestFeed(func(f *feedState) { f.ID = s.id }).AsFeed(), response)
 				return response.Encode()
 			}
 			overlapping := encodeResponse("overlapping", 2*time.Second)
 			deliver := func(age time.Duration) string {
 				tab.call(func(now Time) {
-					p, f := tab.peer, tab.peer.feeds.get(s.id)
+					p, f := tab.peer, feedOf(tab.peer.feeds.Get(s.id))
 					p.HandleTimer(now)
-					p.acceptUpdate(f, p.verifyRecord(f, overlapping, p.env.ID), notice{checkedAt: p.env.Now - age, leaseAt: p.env.Now - age, dueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
+					p.acceptUpdate(f, p.feeds.VerifyRecord(f.AsFeed(), overlapping, p.env.ID), feed.Notice{CheckedAt: p.env.Now - age, LeaseAt: p.env.Now - age, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 				})
 				return string(tab.values[s.id].Record.Content)
 			}

@@ -29,45 +29,45 @@ type unsubscribedItem struct {
 	storedAt, expiresAt Time
 }
 
-func (u *unsubscribedItem) isSiblingOf(f *feed) bool {
-	return u.isPrivate == f.isPrivate && batch.IsSameSource(u.descriptor, f.descriptor)
+func (u *unsubscribedItem) isSiblingOf(f *feedState) bool {
+	return u.isPrivate == f.IsPrivate && batch.IsSameSource(u.descriptor, f.Descriptor)
 }
 
 // noteUnsubscribedItem precedes the end of the subscription of f. A public feed stays in its group for a while, but a private one leaves at once.
-func (p *Peer) noteUnsubscribedItem(f *feed) {
+func (p *Peer) noteUnsubscribedItem(f *feedState) {
 	var storedAt Time
 	if f.isBehindRestored() {
 		storedAt = f.servedBefore
 	} else if !f.hasPrivateRegression() {
 		return
 	}
-	p.unsubscribedItems = slices.DeleteFunc(p.unsubscribedItems, func(u unsubscribedItem) bool { return u.id == f.id && u.isSiblingOf(f) })
-	p.unsubscribedItems = append(p.unsubscribedItems, unsubscribedItem{f.id, f.descriptor, f.isPrivate, f.displayed.Version, storedAt, p.env.Now + regressionMemoryTime})
+	p.unsubscribedItems = slices.DeleteFunc(p.unsubscribedItems, func(u unsubscribedItem) bool { return u.id == f.ID && u.isSiblingOf(f) })
+	p.unsubscribedItems = append(p.unsubscribedItems, unsubscribedItem{f.ID, f.Descriptor, f.IsPrivate, f.displayed.Version, storedAt, p.env.Now + regressionMemoryTime})
 }
 
 // hasPrivateRegression reports whether f is a private item whose last response had an older version, which no sibling has refuted.
-func (f *feed) hasPrivateRegression() bool {
-	if !f.isPrivate || f.displayed == nil || f.localGroup == nil || f.localGroup.getTable() == nil {
+func (f *feedState) hasPrivateRegression() bool {
+	if !f.IsPrivate || f.displayed == nil || f.localGroup == nil || f.localGroup.getTable() == nil {
 		return false
 	}
-	item := f.localGroup.getTable().Find(f.id)
+	item := f.localGroup.getTable().Find(f.ID)
 	return item != nil && item.Evidence.Regression == lease.RegressionSeen
 }
 
 // isBehindRestored reports whether a request since the restore has returned an older version of a batched feed, which no sibling has refuted.
-func (f *feed) isBehindRestored() bool {
+func (f *feedState) isBehindRestored() bool {
 	s := f.floor
-	return f.isWatched && s != nil && !s.isLagRefuted && f.record != nil && f.descriptor.IsBatched() && !f.descriptor.Contract.IsUnversioned &&
-		f.notice.checkedAt > s.restoredAt && f.record.Version < f.displayed.Version && f.record.PublishedAt <= f.displayed.PublishedAt
+	return f.IsWatched && s != nil && !s.isLagRefuted && f.Record != nil && f.Descriptor.IsBatched() && !f.Descriptor.Contract.IsUnversioned &&
+		f.Notice.CheckedAt > s.restoredAt && f.Record.Version < f.displayed.Version && f.Record.PublishedAt <= f.displayed.PublishedAt
 }
 
-func areBatchSiblings(a, b *feed) bool {
-	return a.isWatched && b.isWatched && a.isPrivate == b.isPrivate && a.descriptor.IsBatched() && batch.IsSameSource(a.descriptor, b.descriptor)
+func areBatchSiblings(a, b *feedState) bool {
+	return a.IsWatched && b.IsWatched && a.IsPrivate == b.IsPrivate && a.Descriptor.IsBatched() && batch.IsSameSource(a.Descriptor, b.Descriptor)
 }
 
 // reviewRestoredBatch follows an update of the display of f, and updates its siblings if the set of items that are behind has changed.
 // hasAdvanced means that f has replaced a version that the provider returned since the restore, so that the provider is not stuck.
-func (p *Peer) reviewRestoredBatch(f *feed, hasAdvanced bool) {
+func (p *Peer) reviewRestoredBatch(f *feedState, hasAdvanced bool) {
 	// A replica that lags advances too. It is behind no response whose stored version of f it has passed.
 	// A version of f that was stored after that response can be from the lagging replica itself.
 	lag := f.restoredLag
@@ -77,10 +77,10 @@ func (p *Peer) reviewRestoredBatch(f *feed, hasAdvanced bool) {
 	}
 	previousCount := len(p.itemsBehindRestored) + len(p.unsubscribedItems)
 	p.unsubscribedItems = slices.DeleteFunc(p.unsubscribedItems, func(u unsubscribedItem) bool {
-		isReplaced := u.id == f.id && (f.isBehindRestored() || (f.floor == nil && f.displayed != nil && f.displayed.Version >= u.version))
+		isReplaced := u.id == f.ID && (f.isBehindRestored() || (f.floor == nil && f.displayed != nil && f.displayed.Version >= u.version))
 		return p.env.Now >= u.expiresAt || ((isReplaced || isRefuted(u.storedAt)) && u.isSiblingOf(f))
 	})
-	p.itemsBehindRestored = slices.DeleteFunc(p.itemsBehindRestored, func(item *feed) bool {
+	p.itemsBehindRestored = slices.DeleteFunc(p.itemsBehindRestored, func(item *feedState) bool {
 		if isRefuted(item.servedBefore) && item.floor != nil && areBatchSiblings(item, f) {
 			item.floor.isLagRefuted = true
 		}
@@ -93,28 +93,28 @@ func (p *Peer) reviewRestoredBatch(f *feed, hasAdvanced bool) {
 	if !hasChanged {
 		return
 	}
-	for _, entry := range p.feeds.entries {
-		if areBatchSiblings(entry.feed, f) {
-			p.updateStatus(entry.feed)
-			p.scheduleFeed(entry.feed)
+	for _, entry := range p.feeds.Entries {
+		if areBatchSiblings(feedOf(entry.Feed), f) {
+			p.updateStatus(feedOf(entry.Feed))
+			p.feeds.Schedule(entry.Feed)
 		}
 	}
 }
 
 // isRefutedByRestoredItems reports whether several siblings of f, and an eighth of them all, are behind their restored values.
-func (p *Peer) isRefutedByRestoredItems(f *feed) bool {
-	if len(p.itemsBehindRestored)+len(p.unsubscribedItems) < 2 || f.proof.AsOf != 0 || f.descriptor.Contract.HasMaxLag {
+func (p *Peer) isRefutedByRestoredItems(f *feedState) bool {
+	if len(p.itemsBehindRestored)+len(p.unsubscribedItems) < 2 || f.Announcement.AsOf != 0 || f.Descriptor.Contract.HasMaxLag {
 		return false
 	}
 	olderCount, itemCount := 0, 0
 	for _, u := range p.unsubscribedItems {
-		if p.env.Now < u.expiresAt && f.descriptor.IsBatched() && u.isSiblingOf(f) {
+		if p.env.Now < u.expiresAt && f.Descriptor.IsBatched() && u.isSiblingOf(f) {
 			olderCount, itemCount = olderCount+1, itemCount+1
 		}
 	}
-	for _, entry := range p.feeds.entries {
-		if areBatchSiblings(entry.feed, f) {
-			if itemCount++; entry.feed.isBehindRestored() {
+	for _, entry := range p.feeds.Entries {
+		if areBatchSiblings(feedOf(entry.Feed), f) {
+			if itemCount++; feedOf(entry.Feed).isBehindRestored() {
 				olderCount++
 			}
 		}

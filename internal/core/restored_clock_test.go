@@ -29,7 +29,7 @@ func TestFullHolderThatRestartsWithAFastClockDropsNoVersion(t *testing.T) {
 	n.run(2 * time.Second)
 	disk.tab.runAction(func(p *Peer) {
 		descriptor := describeInvented(-1)
-		p.holdRecord(p.addFeed(descriptor.ComputeID("test"), descriptor, false), held, address{})
+		p.holdRecord(feedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), held, address{})
 	})
 	if count := disk.tab.peer.GetStats().HeldVersionCount; count != store.MaxIdleFeedCount+2 {
 		t.Errorf("the peer holds %d versions, expected the %d restored ones and a new one", count, store.MaxIdleFeedCount+1)

@@ -29,18 +29,18 @@ func (p *Peer) measureDelay(r *Record, age time.Duration) time.Duration {
 	return time.Duration(max(p.env.GetWallClock()-age.Milliseconds()-providerTime, 0)) * time.Millisecond
 }
 
-func (p *Peer) updateCopyEvidence(f *feed) {
-	if !f.isRestoredFromCopy() || f.proof == nil {
+func (p *Peer) updateCopyEvidence(f *feedState) {
+	if !f.isRestoredFromCopy() || f.Announcement == nil {
 		return
 	}
-	if e := &f.floor.copyEvidence; e.latest == nil || e.latest.Hash != f.proof.Hash || e.latest.PublishedAt != f.proof.PublishedAt {
-		e.latest, e.unchangedSince = f.proof, p.env.Now
+	if e := &f.floor.copyEvidence; e.latest == nil || e.latest.Hash != f.Announcement.Hash || e.latest.PublishedAt != f.Announcement.PublishedAt {
+		e.latest, e.unchangedSince = f.Announcement, p.env.Now
 	}
 }
 
 // mayPrecedeLostRun reports whether the storage is a copy, and f.proof, which must not be nil, may be behind what a run after the backup has shown.
-func (p *Peer) mayPrecedeLostRun(f *feed) bool {
-	if f.notice.leaseAt >= p.env.StartedAt {
+func (p *Peer) mayPrecedeLostRun(f *feedState) bool {
+	if f.Notice.LeaseAt >= p.env.StartedAt {
 		return false
 	}
 	if !f.isRestoredFromCopy() {
@@ -48,9 +48,9 @@ func (p *Peer) mayPrecedeLostRun(f *feed) bool {
 		return f.isCopyWithoutRecord && p.env.Now < p.env.StartedAt+lagDoubtTime
 	}
 	e := &f.floor.copyEvidence
-	hasUsualDelay := e.storedDelay > lagDoubtTime && f.notice.checkedAt >= p.env.StartedAt+delayTolerance &&
-		(p.measureDelay(f.proof, p.env.Now-f.notice.checkedAt)-e.storedDelay).Abs() <= delayTolerance
+	hasUsualDelay := e.storedDelay > lagDoubtTime && f.Notice.CheckedAt >= p.env.StartedAt+delayTolerance &&
+		(p.measureDelay(f.Announcement, p.env.Now-f.Notice.CheckedAt)-e.storedDelay).Abs() <= delayTolerance
 	// Only as_of tells a stuck replica from a feed that rests.
-	isResting := f.proof.AsOf == 0 && e.latest != nil && p.env.Now-e.unchangedSince >= lagDoubtTime
+	isResting := f.Announcement.AsOf == 0 && e.latest != nil && p.env.Now-e.unchangedSince >= lagDoubtTime
 	return !hasUsualDelay && !isResting
 }

@@ -32,57 +32,57 @@ type versionSample struct {
 }
 
 // compareWithRestored notes what f.record shows about the provider while the restored value is displayed.
-func (p *Peer) compareWithRestored(f *feed) {
+func (p *Peer) compareWithRestored(f *feedState) {
 	s := f.floor
 	if s != nil && f.restoredLag == nil && f.servedBefore != 0 {
 		f.restoredLag = &restoredLag{restored: &Record{Version: f.displayed.Version, Hash: f.displayed.Hash, PublishedAt: f.displayed.PublishedAt}, storedAt: f.servedBefore}
 	}
-	if lag := f.restoredLag; lag != nil && f.descriptor.Contract.IsUnversioned && f.displayed.Hash != lag.restored.Hash {
+	if lag := f.restoredLag; lag != nil && f.Descriptor.Contract.IsUnversioned && f.displayed.Hash != lag.restored.Hash {
 		// Content without versions can return to the stored one.
 		lag.storedAt = 0
 	}
-	if s == nil || f.record == nil || f.notice.checkedAt <= s.restoredAt {
+	if s == nil || f.Record == nil || f.Notice.CheckedAt <= s.restoredAt {
 		return
 	}
-	isBehind := f.record.Version < f.displayed.Version
-	if f.descriptor.Contract.IsUnversioned {
+	isBehind := f.Record.Version < f.displayed.Version
+	if f.Descriptor.Contract.IsUnversioned {
 		isBehind = p.isPublishedBeforeDisplayed(f)
 	}
-	if isBehind && f.notice.checkedAt-s.restoredAt >= driver.FreshnessBound {
-		f.restoredLag = &restoredLag{f.displayed, s.restoredAt, f.notice.checkedAt, f.servedBefore}
+	if isBehind && f.Notice.CheckedAt-s.restoredAt >= driver.FreshnessBound {
+		f.restoredLag = &restoredLag{f.displayed, s.restoredAt, f.Notice.CheckedAt, f.servedBefore}
 	}
-	if f.record.Version > f.displayed.Version && (s.firstHigher.checkedAt == 0 || f.record.Version < s.firstHigher.version) {
-		s.firstHigher = versionSample{f.record.Version, f.notice.checkedAt}
+	if f.Record.Version > f.displayed.Version && (s.firstHigher.checkedAt == 0 || f.Record.Version < s.firstHigher.version) {
+		s.firstHigher = versionSample{f.Record.Version, f.Notice.CheckedAt}
 	}
 }
 
 // limitRestoredLease returns leaseAt, or an earlier time if f.record is the restored content and a lagging replica has only just reached it,
 // or the contract has required a newer version since it was stored.
-func (f *feed) limitRestoredLease(leaseAt Time) Time {
+func (f *feedState) limitRestoredLease(leaseAt Time) Time {
 	lag := f.restoredLag
-	if lag == nil || f.proof.AsOf != 0 {
+	if lag == nil || f.Announcement.AsOf != 0 {
 		return leaseAt
 	}
-	if isUnversioned := f.descriptor.Contract.IsUnversioned; (isUnversioned && f.proof.Hash != lag.restored.Hash) || (!isUnversioned && f.proof.Version != lag.restored.Version) {
+	if isUnversioned := f.Descriptor.Contract.IsUnversioned; (isUnversioned && f.Announcement.Hash != lag.restored.Hash) || (!isUnversioned && f.Announcement.Version != lag.restored.Version) {
 		return leaseAt
 	}
-	if lag.storedAt != 0 && f.proof.Hash == lag.restored.Hash && (!f.descriptor.Contract.IsUnversioned || f.proof.PublishedAt == lag.restored.PublishedAt) {
-		leaseAt = min(leaseAt, lease.GetReceiptLimit(&f.descriptor.Contract, f.proof, lag.storedAt))
+	if lag.storedAt != 0 && f.Announcement.Hash == lag.restored.Hash && (!f.Descriptor.Contract.IsUnversioned || f.Announcement.PublishedAt == lag.restored.PublishedAt) {
+		leaseAt = min(leaseAt, lease.GetReceiptLimit(&f.Descriptor.Contract, f.Announcement, lag.storedAt))
 	}
-	if lag.checkedAt == 0 || f.notice.checkedAt-lag.checkedAt >= lagDoubtTime {
+	if lag.checkedAt == 0 || f.Notice.CheckedAt-lag.checkedAt >= lagDoubtTime {
 		return leaseAt
 	}
-	return min(leaseAt, f.notice.checkedAt-(lag.checkedAt-lag.restoredAt))
+	return min(leaseAt, f.Notice.CheckedAt-(lag.checkedAt-lag.restoredAt))
 }
 
 // continuesRestoredNumbering reports whether the higher versions have advanced at a rate that leads to them from the restored one, whose publish time
 // must then be wrong. As in record.History, an earlier epoch rules that out: a replica may still have its numbering.
-func (p *Peer) continuesRestoredNumbering(f *feed) bool {
+func (p *Peer) continuesRestoredNumbering(f *feedState) bool {
 	first := f.floor.firstHigher
-	if f.epoch != 0 || f.displayed.Epoch != 0 || f.floor.isSigned || first.checkedAt == 0 || f.record.Version <= first.version || f.notice.checkedAt <= first.checkedAt {
+	if f.epoch != 0 || f.displayed.Epoch != 0 || f.floor.isSigned || first.checkedAt == 0 || f.Record.Version <= first.version || f.Notice.CheckedAt <= first.checkedAt {
 		return false
 	}
-	rate := float64(f.record.Version-first.version) / (f.notice.checkedAt - first.checkedAt).Seconds()
+	rate := float64(f.Record.Version-first.version) / (f.Notice.CheckedAt - first.checkedAt).Seconds()
 	// The restored publish time is at most WallClockTolerance ahead, or isDisplayedInFuture would have decided.
 	seconds := float64(p.env.GetWallClock()-f.displayed.PublishedAt)/1000 + record.WallClockTolerance.Seconds() - (p.env.Now - first.checkedAt).Seconds()
 	return float64(first.version-f.displayed.Version) <= maxRateFactor*rate*max(seconds, driver.FreshnessBound.Seconds())

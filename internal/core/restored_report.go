@@ -16,17 +16,17 @@ const (
 )
 
 // findReportableLedger returns nil unless f has a restored ledger whose version is not known to be replaced.
-func (p *Peer) findReportableLedger(f *feed) *storedLedger {
-	stored := p.findRestoredLedger(f.id)
-	if stored == nil || stored.versionKey == 0 || f.isGroup() || f.descriptor.IsBatched() || p.isBuyingAlone(f) || f.hasReplaced(stored.versionKey) {
+func (p *Peer) findReportableLedger(f *feedState) *storedLedger {
+	stored := p.findRestoredLedger(f.ID)
+	if stored == nil || stored.versionKey == 0 || f.IsGroup() || f.Descriptor.IsBatched() || p.feeds.IsFetchedLocally(f.AsFeed()) || f.hasReplaced(stored.versionKey) {
 		return nil
 	}
 	return stored
 }
 
 // hasReplaced reports whether this peer has a record that may be later than the version with versionKey.
-func (f *feed) hasReplaced(versionKey uint64) bool {
-	contract := &f.descriptor.Contract
+func (f *feedState) hasReplaced(versionKey uint64) bool {
+	contract := &f.Descriptor.Contract
 	var isReplaced bool
 	for _, known := range [...]*Record{f.displayed, f.holding.getLatest()} {
 		key := schedule.ComputeVersionKey(contract, known)
@@ -47,7 +47,7 @@ func (p *Peer) encodeLedgerReport(stored *storedLedger) []byte {
 }
 
 // reportRestoredLedger sends f's restored ledger to the root if it has at least minRequestCount requests.
-func (p *Peer) reportRestoredLedger(f *feed, minRequestCount int) {
+func (p *Peer) reportRestoredLedger(f *feedState, minRequestCount int) {
 	if stored := p.findReportableLedger(f); stored != nil && stored.requestCount >= minRequestCount {
 		p.openElection(f)
 		p.sendToRoot(f, wire.MsgClaim, p.buildEnvelope(f, envelope{isForHolder: true}, p.encodeLedgerReport(stored)), nil)
@@ -55,26 +55,26 @@ func (p *Peer) reportRestoredLedger(f *feed, minRequestCount int) {
 }
 
 // reportLedgerAfterUpdate follows an update with the version of f's restored ledger, whose count may lack those requests.
-func (p *Peer) reportLedgerAfterUpdate(f *feed) {
+func (p *Peer) reportLedgerAfterUpdate(f *feedState) {
 	if f.popularity <= maxReporterBits || f.membership != nil || p.env.Random.Uint64()>>(64+maxReporterBits-f.popularity) == 0 {
 		p.reportRestoredLedger(f, 1)
 	}
 }
 
 // sendRestoredLedger precedes a holder's reply to a volunteer or a new root, while no round has a record.
-func (p *Peer) sendRestoredLedger(f *feed, to address) {
+func (p *Peer) sendRestoredLedger(f *feedState, to address) {
 	if stored := p.findReportableLedger(f); stored != nil && stored.requestCount >= resumedRequestCount && f.election.record == nil && to.Peer != p.env.ID {
-		p.sendToPeer(to, wire.MsgClaim, f.id, p.buildEnvelope(f, envelope{}, p.encodeLedgerReport(stored)), nil)
+		p.sendToPeer(to, wire.MsgClaim, f.ID, p.buildEnvelope(f, envelope{}, p.encodeLedgerReport(stored)), nil)
 	}
 }
 
 // handleLedgerReport takes in the rest of a claimRestored, and reports whether it had requests that this peer lacked.
-func (p *Peer) handleLedgerReport(f *feed, m *routed, r *wire.Reader) bool {
+func (p *Peer) handleLedgerReport(f *feedState, m *routed, r *wire.Reader) bool {
 	stamp := m.getUnbiasedStamp()
 	received := &storedLedger{expiresAt: stamp + min(r.GetDuration(), electionLifetime), isReported: true}
 	received.decode(r, stamp, p.env.Now)
-	switch known := p.findRestoredLedger(f.id); {
-	case r.HasFailed || received.requestCount == 0 || f.isGroup() || f.descriptor.IsBatched():
+	switch known := p.findRestoredLedger(f.ID); {
+	case r.HasFailed || received.requestCount == 0 || f.IsGroup() || f.Descriptor.IsBatched():
 		return false
 	case f.election.record != nil:
 		return p.addRestoredAnswers(f, received)
@@ -89,7 +89,7 @@ func (p *Peer) handleLedgerReport(f *feed, m *routed, r *wire.Reader) bool {
 	case known != nil && known.restored.GetLastAnswerTime() >= received.restored.GetLastAnswerTime():
 		return false
 	}
-	if p.storedLedgers.put(f.id, received); p.canStoreLedger(f) {
+	if p.storedLedgers.put(f.ID, received); p.canStoreLedger(f) {
 		// No update may come before the next restart, in which the sender can lose its disk.
 		p.writeLedger(f, received.restored, received)
 	}
@@ -97,23 +97,23 @@ func (p *Peer) handleLedgerReport(f *feed, m *routed, r *wire.Reader) bool {
 }
 
 // addRestoredAnswers adds the requests of stored, which may be nil, to the ledger of f's round if that has its version. It reports whether any was new.
-func (p *Peer) addRestoredAnswers(f *feed, stored *storedLedger) bool {
+func (p *Peer) addRestoredAnswers(f *feedState, stored *storedLedger) bool {
 	e := f.election
-	return stored != nil && stored.versionKey != 0 && !f.isPrivate && stored.versionKey == schedule.ComputeVersionKey(&f.descriptor.Contract, e.record) &&
+	return stored != nil && stored.versionKey != 0 && !f.IsPrivate && stored.versionKey == schedule.ComputeVersionKey(&f.Descriptor.Contract, e.record) &&
 		e.ledger.AddRestoredAnswers(stored.restored, p.env.Now)
 }
 
 // storeHeldLedger follows a result on a holder. The ledger of an overdue version then outlasts the disks of its few watchers.
-func (p *Peer) storeHeldLedger(f *feed) {
-	e, contract := f.election, &f.descriptor.Contract
-	if f.isWatched || f.isGroup() || !p.canStoreLedger(f) {
+func (p *Peer) storeHeldLedger(f *feedState) {
+	e, contract := f.election, &f.Descriptor.Contract
+	if f.IsWatched || f.IsGroup() || !p.canStoreLedger(f) {
 		return
 	}
 	key, count := schedule.ComputeVersionKey(contract, e.record), e.ledger.CountAnswers(p.env.Now)
-	if stored := p.storedLedgers.byFeed[f.id]; key != 0 && count >= minHeldRequestCount && e.ledger.GetLastAnswerTime() > e.ledger.GetReplacedTime(contract) {
-		p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
+	if stored := p.storedLedgers.byFeed[f.ID]; key != 0 && count >= minHeldRequestCount && e.ledger.GetLastAnswerTime() > e.ledger.GetReplacedTime(contract) {
+		p.addRestoredAnswers(f, p.findRestoredLedger(f.ID))
 		p.writeLedger(f, &e.ledger, &storedLedger{versionKey: key, dueAt: e.getDueTime()})
 	} else if stored != nil && key != 0 && stored.versionKey != key {
-		p.removeStoredLedger(f.id)
+		p.removeStoredLedger(f.ID)
 	}
 }

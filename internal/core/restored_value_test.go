@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -90,10 +91,10 @@ func TestReplayDoesNotReplaceARestoredSignedRecord(t *testing.T) {
 			for index := range uint64(15) {
 				n.run(2 * time.Second)
 				tab.call(func(now Time) {
-					p, f := tab.peer, tab.peer.feeds.get(id)
+					p, f := tab.peer, feedOf(tab.peer.feeds.Get(id))
 					p.HandleTimer(now)
-					replayed := p.verifyRecord(f, encodeSigned(test.firstReplayedVersion+index, test.replayedAt), p.env.ID)
-					p.acceptUpdate(f, replayed, notice{checkedAt: p.env.Now, leaseAt: p.env.Now, dueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
+					replayed := p.feeds.VerifyRecord(f.AsFeed(), encodeSigned(test.firstReplayedVersion+index, test.replayedAt), p.env.ID)
+					p.acceptUpdate(f, replayed, feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 				})
 			}
 			if value := tab.values[id]; value.Record.Version != 5000 || value.Status == driver.StatusLive {
@@ -200,14 +201,14 @@ func TestLaggingForkWithALaterRequestIsNotDisplayed(t *testing.T) {
 				buildFork := func(content string, revision uint64, age time.Duration) []byte {
 					fork := &Record{Version: 100, Revision: revision, HasContent: true, Content: []byte(content), Hash: sha256.Sum256([]byte(content))}
 					*map[string]*int64{"publishedAt": &fork.PublishedAt, "asOf": &fork.AsOf}[field] = testEpoch + (n.now - age).Milliseconds()
-					tab.peer.signRecord(&feed{id: s.id}, fork)
+					tab.peer.feeds.SignRecord(newTestFeed(func(f *feedState) { f.ID = s.id }).AsFeed(), fork)
 					return fork.Encode()
 				}
 				deliver := func(encoded []byte) {
 					tab.call(func(now Time) {
-						p, f := tab.peer, tab.peer.feeds.get(s.id)
+						p, f := tab.peer, feedOf(tab.peer.feeds.Get(s.id))
 						p.HandleTimer(now)
-						p.acceptUpdate(f, p.verifyRecord(f, encoded, p.env.ID), notice{checkedAt: p.env.Now, leaseAt: p.env.Now, dueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
+						p.acceptUpdate(f, p.feeds.VerifyRecord(f.AsFeed(), encoded, p.env.ID), feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 					})
 				}
 				if replacement := buildFork("replacement", 1, 0); isRestored {

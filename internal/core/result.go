@@ -80,7 +80,7 @@ func (p *Peer) getDeliveryTimeout(contentBytes int) time.Duration {
 }
 
 // publishResult computes the next round from this peer's own request, and sends it to the holders and the other members.
-func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertaken bool) {
+func (p *Peer) publishResult(f *feedState, o *observation, current *Record, isOvertaken bool) {
 	e, own := f.election, f.membership
 	isNew := current.Compare(e.record) > 0
 	sent := result{observation: *o, isOvertaken: isOvertaken && !isNew, deferral: max(f.cooldown.until-p.env.Now, 0), round: e.round}
@@ -111,7 +111,7 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 		e.unconfirmed = ownRequest{o.requestID, o.id}
 	}
 	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.isAlone && !sent.isOvertaken {
-		if p.sendVersion(f, n, isNew, false); isNew && current.HasContent && !f.isGroup() {
+		if p.sendVersion(f, n, isNew, false); isNew && current.HasContent && !f.IsGroup() {
 			p.awaitStoredItem(f, current)
 		}
 		// All watchers wait for these copies, so they precede the result and the copies for this peer's own children.
@@ -122,7 +122,7 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 		p.broadcast(f, wire.MsgResult, body, announcement)
 		for _, m := range former {
 			if !e.shortlist.Contains(m.Peer) {
-				p.sendToPeer(m.Address, wire.MsgResult, f.id, p.buildEnvelope(f, envelope{}, body), announcement)
+				p.sendToPeer(m.Address, wire.MsgResult, f.ID, p.buildEnvelope(f, envelope{}, body), announcement)
 			}
 		}
 	}
@@ -139,7 +139,7 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 }
 
 // resendResult repeats an unconfirmed result with its content, on a random route. It returns when that is next due.
-func (p *Peer) resendResult(f *feed) Time {
+func (p *Peer) resendResult(f *feedState) Time {
 	own, e := f.membership, f.election
 	sent := own.outbox
 	switch {
@@ -158,14 +158,14 @@ func (p *Peer) resendResult(f *feed) Time {
 		if n, isKnown := p.buildRoundNotice(f); isKnown {
 			p.sendVersion(f, n, true, true)
 		}
-		m := p.newRouted(wire.MsgResult, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.env.Now)))
+		m := p.newRouted(wire.MsgResult, f.ID, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.env.Now)))
 		m.record, m.isScattered = f.encodeRecord(e.record, false), true
 		p.forwardRouted(m)
 	}
 	return sent.resendAt
 }
 
-func (p *Peer) noteObservation(f *feed, o *observation) {
+func (p *Peer) noteObservation(f *feedState, o *observation) {
 	e := f.election
 	if e.observationIDs.add(o.id); !o.isHeartbeat {
 		e.observationIDs.add(o.requestID)
@@ -173,7 +173,7 @@ func (p *Peer) noteObservation(f *feed, o *observation) {
 }
 
 // releaseRequest takes in a result that did not end the round.
-func (p *Peer) releaseRequest(f *feed, fetcher PeerID, done *result, current *Record) {
+func (p *Peer) releaseRequest(f *feedState, fetcher PeerID, done *result, current *Record) {
 	e := f.election
 	p.settleRequest(f, &e.round, current, &done.observation)
 	if e.shortlist.Release(fetcher); done.deferral > 0 {
@@ -186,7 +186,7 @@ func (p *Peer) releaseRequest(f *feed, fetcher PeerID, done *result, current *Re
 	if e.failure == driver.StatusLive {
 		// Peers get the results in different orders, and must draw the same delay.
 		o := done.observation
-		o.id = uint32(f.id)
+		o.id = uint32(f.ID)
 		e.plan, e.failure = p.planAfterFailure(f, &e.round, &o), o.getFailureStatus()
 	}
 	e.plan.ObserveRetryAfter(done.servedAt, e.failures.LimitRetryAfter(done.retryAfter))
@@ -194,7 +194,7 @@ func (p *Peer) releaseRequest(f *feed, fetcher PeerID, done *result, current *Re
 }
 
 // completeRound ends the round with fetcher's result, and starts that result's round.
-func (p *Peer) completeRound(f *feed, fetcher PeerID, done *result) {
+func (p *Peer) completeRound(f *feedState, fetcher PeerID, done *result) {
 	e := f.election
 	timing := p.getTiming(f)
 	p.settleRequest(f, p.settleMissedUpdate(f, done), done.round.record, &done.observation)
@@ -221,7 +221,7 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 		return
 	}
 	if len(m.record) > 0 {
-		if received.round.record = p.verifyRecord(f, m.record, m.origin.Peer); received.round.record == nil {
+		if received.round.record = p.feeds.VerifyRecord(f.AsFeed(), m.record, m.origin.Peer); received.round.record == nil {
 			return
 		}
 		received.round.evidence.AllowForTransit(received.round.record, p.env.Now-m.getUnbiasedStamp())
@@ -237,13 +237,13 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 		return
 	}
 	if isNew || (!e.observationIDs.contains(received.id) && !e.observationIDs.contains(received.requestID)) {
-		if p.applyResult(f, m, received); f.isGroup() {
+		if p.applyResult(f, m, received); f.IsGroup() {
 			p.reviewGroup(f)
 		}
 		p.storeHeldLedger(f)
 	}
 	if header.isForHolder && current.Compare(e.record) == 0 {
-		if !p.isLiteral() || current.Compare(f.record) <= 0 {
+		if !p.isLiteral() || current.Compare(f.Record) <= 0 {
 			p.announceRound(f, driver.OriginPeer)
 		}
 	}
@@ -274,7 +274,7 @@ func (e *electionState) hasUnlistedMember(listed []election.Member) bool {
 }
 
 // awaitContent keeps a result until its content arrives. If the fetcher crashes first, the next member fetches it again.
-func (p *Peer) awaitContent(f *feed, m *routed, received *result) {
+func (p *Peer) awaitContent(f *feedState, m *routed, received *result) {
 	e := f.election
 	if e.pending == nil || m.mode == routeToKey {
 		e.pending = m
@@ -289,7 +289,7 @@ func (p *Peer) awaitContent(f *feed, m *routed, received *result) {
 }
 
 // adoptPendingResult looks at a kept result again, because some content has arrived.
-func (p *Peer) adoptPendingResult(f *feed) {
+func (p *Peer) adoptPendingResult(f *feedState) {
 	if e := f.election; e != nil && e.pending != nil {
 		p.loopback, e.pending = append(p.loopback, e.pending), nil
 	}
@@ -297,7 +297,7 @@ func (p *Peer) adoptPendingResult(f *feed) {
 
 // applyResult repeats the fetcher's computation. It takes the fetcher's round, so that all
 // members agree on the due time, unless that differs too much from its own.
-func (p *Peer) applyResult(f *feed, m *routed, received *result) {
+func (p *Peer) applyResult(f *feedState, m *routed, received *result) {
 	e, o, current, step := f.election, &received.observation, received.round.record, p.getStep()
 	defer p.limitReportedUpdate(f, e.takeSnapshot())
 	p.noteObservation(f, o)
@@ -317,7 +317,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 			p.hearFetcher(f, m, received)
 			p.releaseRequest(f, m.origin.Peer, received, current)
 			p.mergeConcurrentRound(f, received)
-			if hasSameLedger(&f.descriptor.Contract, e.record, current) {
+			if hasSameLedger(&f.Descriptor.Contract, e.record, current) {
 				p.mergeLedger(f, &received.ledger)
 			}
 		}
@@ -339,7 +339,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	if isAnnounced || own == nil || e.shortlist.IsRanked(m.origin.Peer) {
 		p.hearFetcher(f, m, received)
 	}
-	hasOtherCount := order > 0 && hasSameLedger(&f.descriptor.Contract, e.record, current)
+	hasOtherCount := order > 0 && hasSameLedger(&f.Descriptor.Contract, e.record, current)
 	p.completeRound(f, m.origin.Peer, received)
 	if p.mergeLedger(f, &received.ledger); hasOtherCount && own != nil {
 		// The fetcher took the content for new, so it and the holders may lack this side's requests.
@@ -363,20 +363,20 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 // isPremature reports whether a result came too early to end the round. A long poll is answered
 // whenever the provider chooses, and the fetcher of a failing feed may have seen a new Retry-After or the provider's recovery.
 // A group's fetcher may know of a new feed.
-func (p *Peer) isPremature(f *feed, fetcher PeerID, o *observation) bool {
+func (p *Peer) isPremature(f *feedState, fetcher PeerID, o *observation) bool {
 	e := f.election
-	isLongPoll, isAnnounced := f.descriptor.Contract.Timing == record.TimingLongPoll, e.isAnnouncedBy(fetcher, o.requestID)
+	isLongPoll, isAnnounced := f.Descriptor.Contract.Timing == record.TimingLongPoll, e.isAnnouncedBy(fetcher, o.requestID)
 	if isLongPoll && !isAnnounced && (!o.isHeartbeat || e.shortlist.HasOpenRequest(fetcher, p.env.Now)) {
 		// Only a heartbeat can replace a lost announcement, and it must not end another member's open poll.
 		return true
 	}
-	isExempt := isLongPoll || f.isGroup() || e.failure != driver.StatusLive
+	isExempt := isLongPoll || f.IsGroup() || e.failure != driver.StatusLive
 	return o.servedAt < e.getDueTime()-p.getStep() && (!isExempt || !isAnnounced)
 }
 
 // checkDueTime replaces a received round with this peer's own computation if their due times differ too much.
-func (p *Peer) checkDueTime(f *feed, received *result) {
-	if f.isGroup() {
+func (p *Peer) checkDueTime(f *feedState, received *result) {
+	if f.IsGroup() {
 		// The table follows the result. No member pays before its own copy calls for a request.
 		return
 	}
@@ -390,7 +390,7 @@ func (p *Peer) checkDueTime(f *feed, received *result) {
 
 // mergeConcurrentRound takes the later due time of two results that ended the same round.
 // Each peer applies the one that arrives first, so the members would otherwise go on in two groups.
-func (p *Peer) mergeConcurrentRound(f *feed, received *result) {
+func (p *Peer) mergeConcurrentRound(f *feedState, received *result) {
 	e, step := f.election, p.getStep()
 	isConcurrent := !received.isOvertaken && received.round.record.Compare(e.record) == 0 && (received.servedAt-e.answeredAt).Abs() < maxTransitSteps*step
 	if isConcurrent && received.round.digest > e.digest {
@@ -404,6 +404,6 @@ func (p *Peer) mergeConcurrentRound(f *feed, received *result) {
 }
 
 // hasUnacknowledgedResult reports whether this peer still repeats the result of its own request for f.
-func (f *feed) hasUnacknowledgedResult() bool {
+func (f *feedState) hasUnacknowledgedResult() bool {
 	return f.membership != nil && f.membership.outbox != nil
 }

@@ -171,7 +171,7 @@ func TestRejoinedHolderReportsToTheRootAtOnce(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(10 * time.Second)
 	version := n.getVersion(descriptor) - 2
-	holders := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.feeds.get(id).findVersion(version) == nil })
+	holders := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).findVersion(version) == nil })
 	n.isTrackerDown = true
 	n.pauseTabs(40*time.Second, holders...)
 	n.run(15 * time.Second)

@@ -191,8 +191,8 @@ func (p *Peer) retryGets() {
 	})
 	isCutOff := p.isGetCutOff()
 	for _, get := range p.gets {
-		switch f := p.feeds.get(get.feed); {
-		case isCutOff || (f != nil && f.isPrivate):
+		switch f := feedOf(p.feeds.Get(get.feed)); {
+		case isCutOff || (f != nil && f.IsPrivate):
 			// The attempts so far may have reached nobody, so the next one is a first attempt again.
 			get.attemptCount, get.retryAt = 0, 0
 		case p.env.Now >= get.retryAt && (get.attemptCount == 0 || p.takeGetToken()):
@@ -376,20 +376,20 @@ func (p *Peer) floodGet(m routed, q getQuery) {
 }
 
 // findVersion returns the latest stored or relayed record of version, or nil. f may be nil.
-func (f *feed) findVersion(version uint64) (found *Record) {
+func (f *feedState) findVersion(version uint64) (found *Record) {
 	if f != nil && f.holding != nil {
 		found = f.holding.history.Find(version)
 	}
-	if f != nil && f.record != nil && f.record.Version == version && f.record.IsServedAfter(found) {
-		found = f.record
+	if f != nil && f.Record != nil && f.Record.Version == version && f.Record.IsServedAfter(found) {
+		found = f.Record
 	}
 	return found
 }
 
 // isOffloadingRoot reports whether the peer sends its large record of version in place of the root, which then only confirms it.
 // A former holder does not, nor any peer in a feed with reorgs, because the transfer of a withdrawn record would be wasted.
-func (p *Peer) isOffloadingRoot(f *feed, version uint64) bool {
-	if f == nil || f.descriptor.Contract.HasReorgs || (f.holding != nil && !p.isCurrentHolder(f.holding)) {
+func (p *Peer) isOffloadingRoot(f *feedState, version uint64) bool {
+	if f == nil || f.Descriptor.Contract.HasReorgs || (f.holding != nil && !p.isCurrentHolder(f.holding)) {
 		return false
 	}
 	found := f.findVersion(version)
@@ -398,7 +398,7 @@ func (p *Peer) isOffloadingRoot(f *feed, version uint64) bool {
 
 // answerGet sends the requester this peer's record unless it has that content, and reports whether the peer has one.
 func (p *Peer) answerGet(m *routed, q getQuery) bool {
-	found := p.feeds.getPublic(m.feed).findVersion(q.version)
+	found := feedOf(p.feeds.GetPublic(m.feed)).findVersion(q.version)
 	if found == nil || q.requester == p.env.ID {
 		return found != nil // retryGets takes the peer's own record.
 	}
@@ -467,7 +467,7 @@ func (p *Peer) interceptGet(m *routed) bool {
 		return false // handleGet answers.
 	}
 	if !m.isScattered {
-		if f := p.feeds.getPublic(m.feed); q.knownDigest == 0 && p.isOffloadingRoot(f, q.version) {
+		if f := feedOf(p.feeds.GetPublic(m.feed)); q.knownDigest == 0 && p.isOffloadingRoot(f, q.version) {
 			p.answerGet(m, q)
 			q.knownDigest = store.GetID(f.findVersion(q.version)).GetDigest()
 			m.payload = q.encode()
@@ -509,7 +509,7 @@ func (p *Peer) handleGet(m *routed) {
 	}
 	if isFound && !m.isScattered {
 		// Only a holder with other content has to answer too.
-		q.knownDigest = store.GetID(p.feeds.getPublic(m.feed).findVersion(q.version)).GetDigest()
+		q.knownDigest = store.GetID(feedOf(p.feeds.GetPublic(m.feed)).findVersion(q.version)).GetDigest()
 		m.payload = q.encode()
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
@@ -538,7 +538,7 @@ func (p *Peer) handleGet(m *routed) {
 // askKnownHolders passes m to holders that have reported its version to this peer, and returns them.
 func (p *Peer) askKnownHolders(m routed, q getQuery) []address {
 	count := maxAskedHolders
-	if q.attemptCount == 0 || p.feeds.getPublic(m.feed).findVersion(q.version) != nil {
+	if q.attemptCount == 0 || feedOf(p.feeds.GetPublic(m.feed)).findVersion(q.version) != nil {
 		count = minAskedHolders
 	}
 	holders := selectRoundRobin(p.listKnownHolders(m.feed, q.version), q.attemptCount, count)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -15,15 +16,15 @@ import (
 // storeOnlyCopy makes holder the only tab with version 1. It sends no inventory afterwards.
 func (n *testNetwork) storeOnlyCopy(holder *testTab, descriptor *Descriptor) {
 	var encoded wire.Writer
-	putDescriptor(&encoded, descriptor)
-	f := holder.peer.openFeed(descriptor.ComputeID("test"), (&wire.Reader{Bytes: encoded.Bytes}).GetBytes(), false)
+	feed.PutDescriptor(&encoded, descriptor)
+	f := feedOf(holder.peer.feeds.Open(descriptor.ComputeID("test"), (&wire.Reader{Bytes: encoded.Bytes}).GetBytes(), false))
 	result := n.signResponse(descriptor, 1, 0)
 	record := Record{
 		Version: 1, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Signature: result.Signature,
 		Hash: sha256.Sum256(result.Content), HasContent: true, Content: result.Content,
 	}
 	holder.peer.openHolding(f).maintainAt = never
-	holder.peer.storeRecord(f, holder.peer.verifyRecord(f, record.Encode(), 0), holder.peer.env.Now)
+	holder.peer.storeRecord(f, holder.peer.feeds.VerifyRecord(f.AsFeed(), record.Encode(), 0), holder.peer.env.Now)
 }
 
 func (n *testNetwork) requireGet(requester *testTab, descriptor *Descriptor, version uint64, timeout time.Duration) {
@@ -103,11 +104,11 @@ func TestFormerHolderReportsToANewRootWithinTheTimeLimit(t *testing.T) {
 		closest := n.listClosestTabs(id)
 		former, requester := closest[len(closest)-1], closest[len(closest)/2]
 		n.storeOnlyCopy(former, descriptor)
-		former.peer.feeds.get(id).holding.requestInventory(former.peer.env.Now)
-		former.peer.scheduleFeed(former.peer.feeds.get(id))
+		feedOf(former.peer.feeds.Get(id)).holding.requestInventory(former.peer.env.Now)
+		former.peer.feeds.Schedule(former.peer.feeds.Get(id))
 		n.run(30*time.Second + time.Duration(seed)*1500*time.Millisecond)
 		for _, tab := range n.tabs {
-			tab.isStopped = tab != former && tab.peer.feeds.get(id).findVersion(1) != nil
+			tab.isStopped = tab != former && feedOf(tab.peer.feeds.Get(id)).findVersion(1) != nil
 		}
 		n.requireGet(requester, descriptor, 1, 10*time.Second)
 	}
@@ -220,8 +221,8 @@ func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
 		}
 		if isLeafTheHolder {
 			n.storeOnlyCopy(leaf, descriptor)
-			leaf.peer.feeds.get(id).holding.requestInventory(leaf.peer.env.Now)
-			leaf.peer.scheduleFeed(leaf.peer.feeds.get(id))
+			feedOf(leaf.peer.feeds.Get(id)).holding.requestInventory(leaf.peer.env.Now)
+			leaf.peer.feeds.Schedule(leaf.peer.feeds.Get(id))
 			requester, version = n.listClosestTabs(id)[20], 1
 		}
 		n.requireGet(requester, descriptor, version, 8*time.Second)
@@ -239,13 +240,13 @@ func TestGetFindsAFormerHolderThatOnlyTheHopsBeforeACrashedRootKnow(t *testing.T
 	closest := n.listClosestTabs(id)
 	former, requester := closest[len(closest)-1], closest[len(closest)/2]
 	n.storeOnlyCopy(former, descriptor)
-	h := former.peer.feeds.get(id).holding
+	h := feedOf(former.peer.feeds.Get(id)).holding
 	h.requestInventory(former.peer.env.Now)
-	former.peer.scheduleFeed(former.peer.feeds.get(id))
+	former.peer.feeds.Schedule(former.peer.feeds.Get(id))
 	n.run(5 * time.Second)
 	h.maintainAt = never
 	for _, tab := range n.tabs {
-		tab.isStopped = tab != former && tab.peer.feeds.get(id).findVersion(1) != nil
+		tab.isStopped = tab != former && feedOf(tab.peer.feeds.Get(id)).findVersion(1) != nil
 	}
 	n.requireGet(requester, descriptor, 1, 8*time.Second)
 }
@@ -289,8 +290,8 @@ func checkLargeAnswerIsPassedOn(t *testing.T, isHolderSettled bool, timeLimit ti
 	holder := closest[0]
 	n.storeOnlyCopy(holder, descriptor)
 	if isHolderSettled {
-		holder.peer.feeds.get(id).holding.requestInventory(holder.peer.env.Now)
-		holder.peer.scheduleFeed(holder.peer.feeds.get(id))
+		feedOf(holder.peer.feeds.Get(id)).holding.requestInventory(holder.peer.env.Now)
+		holder.peer.feeds.Schedule(holder.peer.feeds.Get(id))
 		// By then the holder is a root that is caught up, and its replicas leave the answer to it.
 		n.run(2 * currentHolderInterval)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
@@ -34,8 +35,8 @@ func (t *forkTimer) measureDuration(fork *Record, checkedAt Time) time.Duration 
 
 // reviewFork reports whether the root's storage shows published, whose content is in content, to be a withdrawn fork of the latest version.
 // Once that has lasted, it also returns an unsigned copy of published that outranks the stored one.
-func (p *Peer) reviewFork(f *feed, timer *forkTimer, published, content *Record, n *notice) (rebased *Record, isWithdrawn bool) {
-	contract, history := &f.descriptor.Contract, f.holding.history
+func (p *Peer) reviewFork(f *feedState, timer *forkTimer, published, content *Record, n *feed.Notice) (rebased *Record, isWithdrawn bool) {
+	contract, history := &f.Descriptor.Contract, f.holding.history
 	if !contract.HasReorgs || contract.IsUnversioned {
 		return nil, false
 	}
@@ -46,7 +47,7 @@ func (p *Peer) reviewFork(f *feed, timer *forkTimer, published, content *Record,
 	}
 	version := history.GetAnyRevision(store.GetID(stored))
 	if stored.Hash == published.Hash {
-		*timer, version.IsSettled = forkTimer{}, version.IsSettled || n.checkedAt-version.StoredAt >= record.ContradictionTime
+		*timer, version.IsSettled = forkTimer{}, version.IsSettled || n.CheckedAt-version.StoredAt >= record.ContradictionTime
 		return nil, false
 	}
 	isReturning := version.IsSettled && record.IsUntimedFork(contract, stored, published) && history.HasSeenContent(published)
@@ -72,10 +73,10 @@ func (p *Peer) reviewFork(f *feed, timer *forkTimer, published, content *Record,
 	if isEarlier {
 		minDuration = storedForkTime
 	}
-	if timer.measureDuration(published, n.checkedAt) < minDuration {
+	if timer.measureDuration(published, n.CheckedAt) < minDuration {
 		return nil, true
 	}
-	n.recordAge = max(n.recordAge-time.Duration(max(stored.Revision, published.Revision)-published.Revision)*time.Millisecond, 0)
+	n.RecordAge = max(n.RecordAge-time.Duration(max(stored.Revision, published.Revision)-published.Revision)*time.Millisecond, 0)
 	return &Record{
 		Epoch: max(latest.Epoch, published.Epoch) + 1, Version: published.Version, Revision: max(stored.Revision, published.Revision) + 1, Hash: published.Hash,
 		PublishedAt: published.PublishedAt, AsOf: published.AsOf, NextAt: published.NextAt,
@@ -83,7 +84,7 @@ func (p *Peer) reviewFork(f *feed, timer *forkTimer, published, content *Record,
 }
 
 // raiseRevision stores a copy of stored with revision, which replaces on every holder what stored does not. It returns the record that is then held.
-func (p *Peer) raiseRevision(f *feed, stored *Record, revision uint64) *Record {
+func (p *Peer) raiseRevision(f *feedState, stored *Record, revision uint64) *Record {
 	if revision >= record.MaxClockReading {
 		return stored
 	}
@@ -107,9 +108,9 @@ type displayedForks struct {
 }
 
 // noteReplacedFork precedes the display of next.
-func (f *feed) noteReplacedFork(next *Record) {
+func (f *feedState) noteReplacedFork(next *Record) {
 	switch previous := f.displayed; {
-	case previous == nil || previous.Version != next.Version || !f.descriptor.Contract.HasReorgs:
+	case previous == nil || previous.Version != next.Version || !f.Descriptor.Contract.HasReorgs:
 		f.forks = nil
 	case previous.Hash != next.Hash:
 		var hashes [][sha256.Size]byte
@@ -121,9 +122,9 @@ func (f *feed) noteReplacedFork(next *Record) {
 }
 
 // deferReturningFork reports whether f.record has a content that the display has replaced, and has not lasted for record.ContradictionTime.
-func (f *feed) deferReturningFork() bool {
-	if f.forks == nil || !f.forks.isSettled || f.proof == nil || f.record.Epoch > f.displayed.Epoch || !slices.Contains(f.forks.hashes, f.record.Hash) {
+func (f *feedState) deferReturningFork() bool {
+	if f.forks == nil || !f.forks.isSettled || f.Announcement == nil || f.Record.Epoch > f.displayed.Epoch || !slices.Contains(f.forks.hashes, f.Record.Hash) {
 		return false
 	}
-	return record.IsUntimedFork(&f.descriptor.Contract, f.displayed, f.proof) && f.forks.timer.measureDuration(f.record, f.notice.checkedAt) < record.ContradictionTime
+	return record.IsUntimedFork(&f.Descriptor.Contract, f.displayed, f.Announcement) && f.forks.timer.measureDuration(f.Record, f.Notice.CheckedAt) < record.ContradictionTime
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -174,8 +175,8 @@ func (p *Peer) tickRole() {
 
 // countRootedFeeds returns the number of trees whose root this peer is.
 func (p *Peer) countRootedFeeds() (count int) {
-	for _, entry := range p.feeds.entries {
-		if entry.feed.root != nil && entry.feed.isCarried() {
+	for _, entry := range p.feeds.Entries {
+		if feedOf(entry.Feed).root != nil && feedOf(entry.Feed).isCarried() {
 			count++
 		}
 	}
@@ -307,7 +308,7 @@ func (p *Peer) setRole(value role) {
 
 // isHolderOrRoot reports whether the peer is a current holder or the root of any feed.
 func (p *Peer) isHolderOrRoot() bool {
-	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
-		return entry.feed.holding != nil && p.isCurrentHolder(entry.feed.holding) || entry.feed.root != nil
+	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		return feedOf(entry.Feed).holding != nil && p.isCurrentHolder(feedOf(entry.Feed).holding) || feedOf(entry.Feed).root != nil
 	})
 }

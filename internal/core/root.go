@@ -43,17 +43,17 @@ type rootCalls struct {
 }
 
 // updateRoles starts or ends the peer's membership and root role for f. isClosest means that no neighbor is closer to f.
-func (p *Peer) updateRoles(f *feed, isClosest, isCarried bool) {
+func (p *Peer) updateRoles(f *feedState, isClosest, isCarried bool) {
 	p.reviewMembership(f)
 	p.updateRootRole(f, isClosest && (isCarried || f.holding != nil || f.root != nil || (f.getTable() != nil && f.election.isHolder)))
 }
 
 // updateRootRole makes the peer f's root or ends that, and otherwise reacts to a changed table.
-func (p *Peer) updateRootRole(f *feed, isRoot bool) {
+func (p *Peer) updateRootRole(f *feedState, isRoot bool) {
 	switch {
 	case !isRoot && f.root != nil:
 		f.holding.requestInventory(p.env.Now)
-		if f.root, f.calls, p.feeds.hasIdle = nil, nil, true; f.election.hasRound() && !p.isBuyingAlone(f) {
+		if f.root, f.calls, p.feeds.HasIdle = nil, nil, true; f.election.hasRound() && !p.feeds.IsFetchedLocally(f.AsFeed()) {
 			// The new root reads the round from a peer that shows that it has one.
 			p.askHolders(f, claimRead, 0)
 		}
@@ -72,7 +72,7 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 
 // isConfirmedRoot reports whether the peer has reason to believe that no other
 // root has a shortlist for f, so that its call for volunteers does not start a second one.
-func (p *Peer) isConfirmedRoot(f *feed) bool {
+func (p *Peer) isConfirmedRoot(f *feedState) bool {
 	// A router's hello brings its share before the link can carry a lookup, and the share still includes a slow router.
 	isAlone := len(p.table.ListRouters()) == 0 && !slices.ContainsFunc(p.links.all, func(l *link) bool {
 		return l.declaredRole == roleRouter && (l.state == linkOpen || (l.state == linkReady && l.loss == nil && !l.IsSilent()))
@@ -82,7 +82,7 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 
 // mayListFirst reports whether this router may be the first to list a volunteer. A route can end at any router whose table has a gap.
 // Each of those would start a shortlist, whose updates would call for more volunteers.
-func (p *Peer) mayListFirst(f *feed) bool {
+func (p *Peer) mayListFirst(f *feedState) bool {
 	if f.root != nil && p.isConfirmedRoot(f) {
 		return true
 	}
@@ -91,12 +91,12 @@ func (p *Peer) mayListFirst(f *feed) bool {
 
 // mayHaveCompetingRoot reports whether a root of a split, merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
-func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
+func (p *Peer) mayHaveCompetingRoot(f *feedState) bool {
 	if !f.root.wasHolder && p.env.Now-f.root.startedAt < splitRepairTime && p.isOverlayDamaged() {
 		// Lookups end at several routers, and each one's shortlist would spend the whole share. The former holders have links to each other.
 		return true
 	}
-	key, routers := uint64(f.id), p.table.ListRouters()
+	key, routers := uint64(f.ID), p.table.ListRouters()
 	dialCount, isDialingCloser := 0, false
 	for _, l := range p.links.all {
 		if l.state < linkReady && l.fillsSlot() {
@@ -114,7 +114,7 @@ func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
 
 // handleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
 func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
-	f := p.feeds.getPublic(id)
+	f := feedOf(p.feeds.GetPublic(id))
 	if f == nil || f.root == nil {
 		return
 	}
@@ -130,7 +130,7 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
 		calls.probeAt, calls.probeCount = p.env.Now+p.env.AddJitter(p.getRootProbeInterval()), 0
 	}
 	calls.actAt = p.env.Now
-	p.scheduleFeed(f)
+	p.feeds.Schedule(f.AsFeed())
 }
 
 // getRootProbeInterval is short in a fast-growing mesh, when a closer router appears every few seconds.
@@ -142,7 +142,7 @@ func (p *Peer) getRootProbeInterval() time.Duration {
 }
 
 // runRootTimer sends a root's due probes and calls for volunteers.
-func (p *Peer) runRootTimer(f *feed) {
+func (p *Peer) runRootTimer(f *feedState) {
 	calls := f.calls
 	calls.actAt = never
 	if f.sumWeights() == 0 && !f.hasWatchedItems() {
@@ -151,7 +151,7 @@ func (p *Peer) runRootTimer(f *feed) {
 	if p.env.Now >= calls.probeAt {
 		calls.probeAt, calls.probedAt = p.env.Now+p.env.AddJitter(p.getRootProbeInterval()), p.env.Now
 		for range max(1, rootProbeCount-calls.confirmationCount) {
-			p.sendFind(p.selectRandomRouter(), uint64(f.id), prefixExact, f.id)
+			p.sendFind(p.selectRandomRouter(), uint64(f.ID), prefixExact, f.ID)
 		}
 		if calls.confirmationCount < rootProbeCount {
 			calls.probeAt = p.env.Now + min(rootProbeRetry*time.Duration(2+calls.probeCount/2), maxCallInterval)
@@ -161,9 +161,9 @@ func (p *Peer) runRootTimer(f *feed) {
 	}
 	var callAt Time
 	switch {
-	case f.isGroup():
+	case f.IsGroup():
 		callAt = p.runGroupCalls(f)
-	case f.descriptor.IsBatched():
+	case f.Descriptor.IsBatched():
 		callAt = p.runEnrollment(f)
 	default:
 		callAt = p.runCalls(f)

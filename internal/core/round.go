@@ -89,11 +89,11 @@ func (e *electionState) isAnnouncedBy(fetcher PeerID, requestID uint32) bool {
 func (e *electionState) hasRound() bool { return e != nil && e.answeredAt != 0 }
 
 // openElection returns f's state, which it creates if needed, and keeps it alive.
-func (p *Peer) openElection(f *feed) *electionState {
+func (p *Peer) openElection(f *feedState) *electionState {
 	if f.election == nil {
 		f.election = &electionState{actAt: p.env.Now + electionLifetime}
-		f.election.shortlist.StartRound(election.NewSeed(f.id, nil), 0, p.env.Now)
-		if f.isGroup() {
+		f.election.shortlist.StartRound(election.NewSeed(f.ID, nil), 0, p.env.Now)
+		if f.IsGroup() {
 			f.election.group = &groupState{}
 		}
 	}
@@ -102,7 +102,7 @@ func (p *Peer) openElection(f *feed) *electionState {
 }
 
 // startRound replaces f's round, and ranks the members by the tickets for its record.
-func (p *Peer) startRound(f *feed, next round) {
+func (p *Peer) startRound(f *feedState, next round) {
 	e := f.election
 	if next.record.Compare(e.record) > 0 {
 		// The kept result may be another fetcher's for the same version, with its own request and members.
@@ -112,8 +112,8 @@ func (p *Peer) startRound(f *feed, next round) {
 		}
 	}
 	e.round, e.pending = next, nil
-	e.plan.LimitDueTime(&f.descriptor.Contract, e.record.GetHintDelay(p.env.GetWallClock()), p.env.Now)
-	e.shortlist.StartRound(e.getSeed(f.id), e.getDueTime(), p.env.Now)
+	e.plan.LimitDueTime(&f.Descriptor.Contract, e.record.GetHintDelay(p.env.GetWallClock()), p.env.Now)
+	e.shortlist.StartRound(e.getSeed(f.ID), e.getDueTime(), p.env.Now)
 	e.shortlist.RemoveSilent(p.env.ID, p.env.Now)
 	if own := f.membership; own != nil {
 		own.hasRead, own.wasLate, own.isIdle, own.intentAt = false, false, false, 0
@@ -121,18 +121,18 @@ func (p *Peer) startRound(f *feed, next round) {
 }
 
 // reviewElection makes the peer act on a change of f's state before the current call ends.
-func (p *Peer) reviewElection(f *feed) {
+func (p *Peer) reviewElection(f *feedState) {
 	if f.membership != nil {
 		f.membership.actAt = p.env.Now
 	}
 	if f.root != nil {
 		f.calls.actAt = p.env.Now
 	}
-	p.scheduleFeed(f)
+	p.feeds.Schedule(f.AsFeed())
 }
 
 // runElectionTimer runs the due timers of f's election.
-func (p *Peer) runElectionTimer(f *feed) {
+func (p *Peer) runElectionTimer(f *feedState) {
 	e := f.election
 	if p.env.Now >= e.pendingUntil {
 		e.pending = nil
@@ -140,25 +140,25 @@ func (p *Peer) runElectionTimer(f *feed) {
 	// The content can also reach a holder's store, by replication.
 	p.adoptPendingResult(f)
 	if e.actAt = p.env.Now + electionLifetime/4; p.env.Now-e.activeAt >= electionLifetime && f.membership == nil {
-		f.election, p.feeds.hasIdle = nil, true
+		f.election, p.feeds.HasIdle = nil, true
 	}
 }
 
 // getElectionShare returns the share of the budget with which this peer pays for f.
-func (p *Peer) getElectionShare(f *feed) float64 {
-	if p.isBuyingAlone(f) {
+func (p *Peer) getElectionShare(f *feedState) float64 {
+	if p.feeds.IsFetchedLocally(f.AsFeed()) {
 		return 1
 	}
 	return p.getShare()
 }
 
 // getVersionLimit returns the number of requests for one version of f that this peer's component may make.
-func (p *Peer) getVersionLimit(f *feed) int {
+func (p *Peer) getVersionLimit(f *feedState) int {
 	return schedule.ComputeVersionLimit(p.getElectionShare(f))
 }
 
 // getTiming returns when the first member may send its request, by the round, the contract, the ledger and the share.
-func (p *Peer) getTiming(f *feed) election.Timing {
+func (p *Peer) getTiming(f *feedState) election.Timing {
 	e := f.election
 	startAt := max(e.getDueTime(), p.getEarliestUsefulTime(f))
 	// Without a third request per version, one that came too early would stop the feed.
@@ -166,7 +166,7 @@ func (p *Peer) getTiming(f *feed) election.Timing {
 		startAt -= p.getLead(f)
 	}
 	// The ledger of a replaced version says nothing about the next request. A member updates it before it pays.
-	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f), p.getLostRequestsEnd(f), p.getLastSplitEnd(f)); allowedAt > p.env.Now && f.record.Compare(e.record) <= 0 {
+	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f), p.getLostRequestsEnd(f), p.getLastSplitEnd(f)); allowedAt > p.env.Now && f.Record.Compare(e.record) <= 0 {
 		// The share can return at any time. The members must then still be a step apart.
 		e.blockedUntil, startAt = min(allowedAt, p.env.Now+driver.TickInterval), max(startAt, min(allowedAt, p.env.Now+electionLifetime))
 	}
@@ -174,15 +174,15 @@ func (p *Peer) getTiming(f *feed) election.Timing {
 }
 
 // getLostRequestsEnd returns the time from which the requests of f whose fetchers fell silent allow another.
-func (p *Peer) getLostRequestsEnd(f *feed) Time {
-	if f.isGroup() || f.isPrivate {
+func (p *Peer) getLostRequestsEnd(f *feedState) Time {
+	if f.IsGroup() || f.IsPrivate {
 		return p.env.Now
 	}
-	return f.election.ledger.GetLostRequestsEnd(p.env.Now, &f.descriptor.Contract)
+	return f.election.ledger.GetLostRequestsEnd(p.env.Now, &f.Descriptor.Contract)
 }
 
 // countWatchers returns the best known number of f's watchers.
-func (f *feed) countWatchers() uint32 {
+func (f *feedState) countWatchers() uint32 {
 	if f.root != nil || f.election == nil {
 		return f.sumWeights()
 	}
@@ -190,8 +190,8 @@ func (f *feed) countWatchers() uint32 {
 }
 
 // findContent returns a record with the content that announced names, or nil.
-func (f *feed) findContent(announced *Record) *Record {
-	for _, known := range [...]*Record{announced, f.record, f.holding.getLatest()} {
+func (f *feedState) findContent(announced *Record) *Record {
+	for _, known := range [...]*Record{announced, f.Record, f.holding.getLatest()} {
 		if known != nil && known.HasContent && known.Compare(announced) == 0 {
 			return known
 		}
@@ -202,6 +202,6 @@ func (f *feed) findContent(announced *Record) *Record {
 func (p *Peer) getStep() time.Duration { return p.steps.GetStep(p.transport.GetTypicalRoundTrip()) }
 
 // isFeedInUse reports whether f has a watcher below this peer, or an election that has lately been active.
-func (p *Peer) isFeedInUse(f *feed) bool {
+func (p *Peer) isFeedInUse(f *feedState) bool {
 	return f.isCarried() || (f.election != nil && p.env.Now-f.election.activeAt < currentHolderInterval)
 }

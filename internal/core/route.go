@@ -148,14 +148,14 @@ func (p *Peer) newRouted(kind wire.MessageType, feed FeedID, payload []byte) *ro
 }
 
 // newFeedMessage returns a message to the router closest to f.
-func (p *Peer) newFeedMessage(kind wire.MessageType, f *feed, payload []byte) *routed {
-	m := p.newRouted(kind, f.id, payload)
-	m.isPrivate = f.isPrivate
+func (p *Peer) newFeedMessage(kind wire.MessageType, f *feedState, payload []byte) *routed {
+	m := p.newRouted(kind, f.ID, payload)
+	m.isPrivate = f.IsPrivate
 	return m
 }
 
 // sendToRoot sends a message to the router closest to f.
-func (p *Peer) sendToRoot(f *feed, kind wire.MessageType, payload, record []byte) {
+func (p *Peer) sendToRoot(f *feedState, kind wire.MessageType, payload, record []byte) {
 	m := p.newFeedMessage(kind, f, payload)
 	m.record = record
 	p.forwardRouted(m)

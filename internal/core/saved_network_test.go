@@ -116,7 +116,7 @@ func (n *savedNetwork) hasPublication(disk *testDisk, index int) bool {
 
 func (n *savedNetwork) checkSaved(root *testTab, event driver.Event) {
 	index := -1
-	for _, v := range root.peer.feeds.get(n.id).holding.history.Versions() {
+	for _, v := range feedOf(root.peer.feeds.Get(n.id)).holding.history.Versions() {
 		if v.IsSaved && v.Record.Version == event.Version {
 			index = max(index, n.findPublication(v.Record.Content))
 		}

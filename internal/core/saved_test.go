@@ -157,7 +157,7 @@ func TestSpareHoldsOldVersionsForANewReplicaWhoseDiskFails(t *testing.T) {
 	closest := n.listClosestTabs(n.id)
 	for _, tab := range closest[driver.HolderCount:] {
 		// The tab may have been a holder while the mesh grew.
-		tab.call(func(Time) { tab.peer.dropHolding(tab.peer.feeds.get(n.id)) })
+		tab.call(func(Time) { tab.peer.dropHolding(feedOf(tab.peer.feeds.Get(n.id))) })
 		clear(getDisk(tab).entries)
 	}
 	closest[1].isStopped, getDisk(closest[driver.HolderCount]).isBroken = true, true

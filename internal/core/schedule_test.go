@@ -215,7 +215,7 @@ func TestForgedSavingsDoNotRaiseTheBillOfBlindFeeds(t *testing.T) {
 	var forge func()
 	forge = func() {
 		for _, tab := range n.tabs {
-			tab.peer.getBudget(tab.peer.feeds.get(id).provider).pool = schedule.Pool{Offered: 1000, Demanded: 1}
+			tab.peer.getBudget(tab.peer.feeds.Get(id).Provider).pool = schedule.Pool{Offered: 1000, Demanded: 1}
 		}
 		n.after(time.Second, forge)
 	}
@@ -319,7 +319,7 @@ func TestEndOfAPauseWakesFeedsWithOtherWatchers(t *testing.T) {
 				// The other feed's next request happens to come now.
 				tab.call(func(now Time) {
 					tab.peer.beginCall(now)
-					tab.peer.wakeFeeds(tab.peer.feeds.get(newTestDescriptor("other").ComputeID("test")).provider, func(e *electionState) bool {
+					tab.peer.wakeFeeds(tab.peer.feeds.Get(newTestDescriptor("other").ComputeID("test")).Provider, func(e *electionState) bool {
 						e.plan.SetDueTime(tab.peer.env.Now)
 						return true
 					})

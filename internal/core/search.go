@@ -27,7 +27,7 @@ type searchGate struct {
 	searchLimiter, lastHopLimiter, subtreeLimiter, entryLimiter tree.Limiter
 }
 
-func (f *feed) openSearchGate() *searchGate {
+func (f *feedState) openSearchGate() *searchGate {
 	if f.gate == nil {
 		f.gate = &searchGate{}
 	}
@@ -35,7 +35,7 @@ func (f *feed) openSearchGate() *searchGate {
 }
 
 // sendEntry tells the routers on f's route that this newly placed peer has slots.
-func (p *Peer) sendEntry(f *feed) {
+func (p *Peer) sendEntry(f *feedState) {
 	if slot := p.computeSlot(f, 1, false); f.popularity >= minEntryPopularity && slot < tree.NoSlot {
 		w := newWriter()
 		tree.PutTime(&w, slot)
@@ -46,7 +46,7 @@ func (p *Peer) sendEntry(f *feed) {
 // routeEntry remembers an entry, and passes it on.
 func (p *Peer) routeEntry(m *routed) {
 	r := &wire.Reader{Bytes: m.payload}
-	if slot, f := tree.GetTime(r), p.feeds.getPublic(m.feed); f != nil && !r.HasFailed {
+	if slot, f := tree.GetTime(r), feedOf(p.feeds.GetPublic(m.feed)); f != nil && !r.HasFailed {
 		gate, interval := f.openSearchGate(), passInterval
 		if p.isLastHop(f) {
 			interval = lastHopInterval
@@ -59,13 +59,13 @@ func (p *Peer) routeEntry(m *routed) {
 }
 
 // isLastHop reports whether the next hop toward f is probably one of the routers closest to it.
-func (p *Peer) isLastHop(f *feed) bool {
-	next := p.selectNextHop(uint64(f.id), 0)
-	return next != nil && uint64(next.peer)^uint64(f.id) < p.table.GetNearDistance()
+func (p *Peer) isLastHop(f *feedState) bool {
+	next := p.selectNextHop(uint64(f.ID), 0)
+	return next != nil && uint64(next.peer)^uint64(f.ID) < p.table.GetNearDistance()
 }
 
 // admitSearch reports whether a search goes on: toward the root, or else to an entry.
-func (p *Peer) admitSearch(f *feed, m *routed, search *tree.Search) bool {
+func (p *Peer) admitSearch(f *feedState, m *routed, search *tree.Search) bool {
 	gate := f.openSearchGate()
 	switch {
 	case search.WasTop || (search.Weight >= tree.HeavyWeight && gate.subtreeLimiter.Take(passInterval, p.env.Now)):
@@ -82,7 +82,7 @@ func (p *Peer) admitSearch(f *feed, m *routed, search *tree.Search) bool {
 // routeSearch passes a search for a parent one step on, or grants it a slot.
 func (p *Peer) routeSearch(m *routed) {
 	r := &wire.Reader{Bytes: m.payload}
-	search, f := tree.DecodeSearch(r), p.feeds.getPublic(m.feed)
+	search, f := tree.DecodeSearch(r), feedOf(p.feeds.GetPublic(m.feed))
 	switch {
 	case r.HasFailed:
 	case search.Phase == tree.PhaseRoute && !p.isDestination(m):
@@ -95,7 +95,7 @@ func (p *Peer) routeSearch(m *routed) {
 }
 
 // searchSubtree takes a search's step at a peer of the tree.
-func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
+func (p *Peer) searchSubtree(f *feedState, m *routed, search *tree.Search) {
 	isLinked := p.links.getUsable(m.origin.Peer) != nil
 	if f.depth == 0 {
 		// The grant and the dial go through the routers, because the few peers at the top have no uplink to spare.
@@ -114,7 +114,7 @@ func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
 		f.reported.BestSlot = search.SenderSlot + at.Costs.CopyTime
 	}
 	p.scheduleReview(f, p.env.Now+reportDelay)
-	p.scheduleFeed(f)
+	p.feeds.Schedule(f.AsFeed())
 	w := newWriter()
 	action, child := f.node.Route(search, at)
 	search.Encode(&w)
@@ -132,7 +132,7 @@ func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
 	}
 }
 
-func (p *Peer) grantSlot(f *feed, search *routed, weight uint32, slot time.Duration, isTop bool) {
+func (p *Peer) grantSlot(f *feedState, search *routed, weight uint32, slot time.Duration, isTop bool) {
 	f.node.Reserve(search.origin.Peer, weight, isTop, p.env.Now+reservationTimeout, p.env.Now)
 	w := newWriter()
 	tree.PutTime(&w, slot)

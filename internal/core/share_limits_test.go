@@ -62,14 +62,14 @@ func TestCongestedTabRepeatsALostSubscription(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(15 * time.Second)
 	for _, tab := range n.tabs[:5] {
-		tab.peer.feeds.get(id).node.RemoveChild(tab.peer.links.getByPeer(watcher.peer.env.ID))
+		feedOf(tab.peer.feeds.Get(id)).node.RemoveChild(tab.peer.links.getByPeer(watcher.peer.env.ID))
 	}
 	// The network has no bandwidth limit, so long round trips keep the window full.
 	watcher.pathDelay = 250 * time.Millisecond
-	f := watcher.peer.feeds.get(id)
+	f := feedOf(watcher.peer.feeds.Get(id))
 	f.repairAt = watcher.peer.env.Now + 5*time.Second
-	watcher.peer.scheduleFeed(f)
-	version := f.record.Version
+	watcher.peer.feeds.Schedule(f.AsFeed())
+	version := f.Record.Version
 	for second := range 30 {
 		watcher.runAction(func(p *Peer) {
 			for index := range 3000 {
@@ -80,8 +80,8 @@ func TestCongestedTabRepeatsALostSubscription(t *testing.T) {
 			t.Fatalf("the watcher is not congested after %d s", second+1)
 		}
 	}
-	if f.record.Version < version+5 {
-		t.Errorf("the watcher has version %d after 30 s, expected about %d", f.record.Version, n.getVersion(descriptor))
+	if f.Record.Version < version+5 {
+		t.Errorf("the watcher has version %d after 30 s, expected about %d", f.Record.Version, n.getVersion(descriptor))
 	}
 }
 

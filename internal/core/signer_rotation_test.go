@@ -38,7 +38,7 @@ func TestRecordWithRetiredSignersDoesNotKeepItsSenderFromHoldingOtherFeeds(t *te
 	}
 	for _, tab := range n.tabs {
 		for _, l := range tab.peer.links.all {
-			tab.runAction(func(p *Peer) { p.distrustLink(p.feeds.get(id), l) })
+			tab.runAction(func(p *Peer) { p.distrustLink(feedOf(p.feeds.Get(id)), l) })
 		}
 	}
 	version, unrelatedID := n.getVersion(unrelated), n.subscribeAll(unrelated)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -52,40 +53,42 @@ func (p *Peer) hasFewLeaves() bool { return p.roles.tabsPerRouter < minTabsPerRo
 
 // hasTreeLinks reports whether the peer has links for placed children of f. A router
 // has only where leaves are few, and spends them only on what is costly to relay.
-func (p *Peer) hasTreeLinks(f *feed) bool {
+func (p *Peer) hasTreeLinks(f *feedState) bool {
 	return p.role == roleLeaf || (p.role == roleRouter && p.hasFewLeaves() && f.isLarge())
 }
 
 // isHolding reports whether the peer is one of f's holders.
-func (p *Peer) isHolding(f *feed) bool { return f.root != nil || p.env.Now < f.holdingUntil }
+func (p *Peer) isHolding(f *feedState) bool { return f.root != nil || p.env.Now < f.holdingUntil }
 
 // isDirect reports whether the peer gets f's updates straight from the fetchers.
-func (p *Peer) isDirect(f *feed) bool { return f.root != nil || p.env.Now < f.directUntil }
+func (p *Peer) isDirect(f *feedState) bool { return f.root != nil || p.env.Now < f.directUntil }
 
 // getCopyTime returns how long one copy of f's update occupies an uplink of bytesPerSecond.
-func (f *feed) getCopyTime(bytesPerSecond float64) time.Duration {
+func (f *feedState) getCopyTime(bytesPerSecond float64) time.Duration {
 	size := updateOverheadBytes
-	if f.record != nil {
-		size += len(f.record.Encoded) * 108 / 100
+	if f.Record != nil {
+		size += len(f.Record.Encoded) * 108 / 100
 	}
 	return time.Duration(float64(size) / bytesPerSecond * float64(time.Second))
 }
 
-func (p *Peer) getCopyTime(f *feed) time.Duration { return f.getCopyTime(p.transport.GetUplinkRate()) }
+func (p *Peer) getCopyTime(f *feedState) time.Duration {
+	return f.getCopyTime(p.transport.GetUplinkRate())
+}
 
 // isSlowFor reports whether one copy of f's update occupies the uplink for longer than a link's delay, and many tabs have a faster one.
-func (p *Peer) isSlowFor(f *feed) bool {
+func (p *Peer) isSlowFor(f *feedState) bool {
 	return f.isLarge() && p.getCopyTime(f) > max(p.transport.GetTypicalRoundTrip()/2, minSlowCopyTime) && p.transport.GetUplinkRate() < maxSlowUplinkRate
 }
 
 // getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
-func (p *Peer) getUplinkLoad(added *feed) float64 {
-	getLoad := func(f *feed) float64 { return float64(p.getCopyTime(f)) / float64(f.getUpdateInterval()) }
+func (p *Peer) getUplinkLoad(added *feedState) float64 {
+	getLoad := func(f *feedState) float64 { return float64(p.getCopyTime(f)) / float64(f.getUpdateInterval()) }
 	if p.env.Now-p.uplinkLoadAt >= driver.TickInterval {
 		p.uplinkLoad, p.uplinkLoadAt = 0, p.env.Now
-		for _, entry := range p.feeds.entries {
-			if count := len(entry.feed.node.ListChildren()); count > 0 {
-				p.uplinkLoad += float64(count) * getLoad(entry.feed)
+		for _, entry := range p.feeds.Entries {
+			if count := len(feedOf(entry.Feed).node.ListChildren()); count > 0 {
+				p.uplinkLoad += float64(count) * getLoad(feedOf(entry.Feed))
 			}
 		}
 	}
@@ -100,14 +103,14 @@ func (p *Peer) getUplinkLoad(added *feed) float64 {
 }
 
 // getUpdateInterval returns about the time between f's updates.
-func (f *feed) getUpdateInterval() time.Duration {
-	if period := f.descriptor.Contract.Period; period != 0 {
+func (f *feedState) getUpdateInterval() time.Duration {
+	if period := f.Descriptor.Contract.Period; period != 0 {
 		return period
 	}
-	return max(f.notice.dueAt-f.notice.checkedAt, f.descriptor.Contract.MinInterval, time.Second)
+	return max(f.Notice.DueAt-f.Notice.CheckedAt, f.Descriptor.Contract.MinInterval, time.Second)
 }
 
-func (p *Peer) getCosts(f *feed) tree.Costs {
+func (p *Peer) getCosts(f *feedState) tree.Costs {
 	hopTime := p.transport.GetTypicalRoundTrip() / 2
 	youth := 1 - min(float64(p.env.Now-p.env.StartedAt)/float64(settledAge), 1)
 	costs := tree.Costs{HopTime: hopTime, CopyTime: p.getCopyTime(f)}
@@ -124,7 +127,7 @@ func (p *Peer) getCosts(f *feed) tree.Costs {
 }
 
 // computeSlot returns this peer's slot for a subtree of weight, which needs a new link unless isLinked, or tree.NoSlot.
-func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration {
+func (p *Peer) computeSlot(f *feedState, weight uint32, isLinked bool) time.Duration {
 	reserve := reserveChild
 	switch {
 	case (!p.hasTreeLinks(f) || p.isHolding(f)) && !isLinked && (f.root == nil || f.node.CountPlaced(p.env.Now) >= max(maxRootChildCount, f.node.CountTops(p.env.Now))):
@@ -135,7 +138,7 @@ func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration 
 		reserve = reserveSubtree + p.countLinksKeptForLeaves()
 	}
 	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced() && p.hasTreeLinks(f))
-	if !isServing || f.proof == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
+	if !isServing || f.Announcement == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
 		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.env.Now)) && p.selectDisplacedChild(f, weight) == nil) || p.getUplinkLoad(f) > maxUplinkLoad {
 		return tree.NoSlot
 	}
@@ -143,15 +146,15 @@ func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration 
 }
 
 // selectDisplacedChild returns the link of a light child that should give way to a subtree of weight, or nil.
-func (p *Peer) selectDisplacedChild(f *feed, weight uint32) *link {
+func (p *Peer) selectDisplacedChild(f *feedState, weight uint32) *link {
 	if weight < tree.HeavyWeight || p.role != roleLeaf {
 		return nil
 	}
 	for _, c := range slices.Backward(f.node.ListChildren()) {
 		if l := c.Link; c.Weight*displacementRatio <= weight && l.isForSlot && !l.isOfferer && p.env.Now >= l.pinnedUntil &&
-			!slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
-				other := entry.feed.node.FindChild(l)
-				return entry.feed.placed == l || (other != nil && other.Weight*displacementRatio > weight)
+			!slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+				other := feedOf(entry.Feed).node.FindChild(l)
+				return feedOf(entry.Feed).placed == l || (other != nil && other.Weight*displacementRatio > weight)
 			}) {
 			return l
 		}
@@ -159,8 +162,8 @@ func (p *Peer) selectDisplacedChild(f *feed, weight uint32) *link {
 	return nil
 }
 
-func (p *Peer) buildReport(f *feed) tree.Report {
-	return f.node.BuildReport(f.isWatched, p.computeSlot(f, 1, false))
+func (p *Peer) buildReport(f *feedState) tree.Report {
+	return f.node.BuildReport(f.IsWatched, p.computeSlot(f, 1, false))
 }
 
 // handleSlotQuery offers a neighbor the slots that are early enough to spare it a new link. tree.NoSlot offers an entry.
@@ -170,7 +173,7 @@ func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
 	var w wire.Writer
 	r.GetFlags(&takesAnySlot)
 	for unplacedCount := int(r.GetByte()); len(r.Bytes) > 0 && len(w.Bytes) < maxQueriedFeeds*11; unplacedCount-- {
-		f := p.feeds.getPublic(FeedID(r.GetUint64()))
+		f := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64())))
 		if r.HasFailed || f == nil || f.parent == l || f.placed == l {
 			continue
 		}
@@ -183,7 +186,7 @@ func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
 		default:
 			continue
 		}
-		w.PutUint64(uint64(f.id))
+		w.PutUint64(uint64(f.ID))
 		tree.PutTime(&w, slot)
 		w.PutByte(f.depth)
 	}
@@ -210,8 +213,8 @@ func (p *Peer) releaseIdleLinks() {
 	for _, l := range p.links.all {
 		l.subscriptionCount = 0
 	}
-	for _, entry := range p.feeds.entries {
-		f := entry.feed
+	for _, entry := range p.feeds.Entries {
+		f := feedOf(entry.Feed)
 		if f.placed != nil {
 			f.placed.noteSubscription(p.env.Now)
 		}

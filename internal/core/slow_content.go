@@ -13,25 +13,25 @@ const (
 )
 
 // saturatesUplink reports whether one copy of f's content occupies this peer's uplink for minSaturatingCopyTime.
-func (p *Peer) saturatesUplink(f *feed) bool { return p.getCopyTime(f) >= minSaturatingCopyTime }
+func (p *Peer) saturatesUplink(f *feedState) bool { return p.getCopyTime(f) >= minSaturatingCopyTime }
 
 // mayAwaitSlowUpdate reports whether the update after the one of receivedAt may still be queued on its way.
-func (p *Peer) mayAwaitSlowUpdate(f *feed, receivedAt Time) bool {
+func (p *Peer) mayAwaitSlowUpdate(f *feedState, receivedAt Time) bool {
 	return p.saturatesUplink(f) && p.env.Now < receivedAt+f.getUpdateInterval()+2*p.getTransferTime(f)
 }
 
 // delaysSpares reports whether f's root lacks the uplink for a spare, and not the storage of a holder.
-func (p *Peer) delaysSpares(f *feed) bool {
+func (p *Peer) delaysSpares(f *feedState) bool {
 	return p.saturatesUplink(f) && p.transport.GetUsage().TransferCount >= saturatingTransferCount && !p.lacksHolder(f)
 }
 
 // lacksHolder reports whether f's root or one of its replicas has no storage, or one that fails.
-func (p *Peer) lacksHolder(f *feed) bool {
+func (p *Peer) lacksHolder(f *feedState) bool {
 	return p.countVolatileHolders(f) > 0 || p.store.HasFailedWrite() || f.root.replicas[0].hasFailedWrite || f.root.replicas[1].hasFailedWrite
 }
 
 // hearFetcher is hearMember for a result. One that has waited for its content, here or at the root, does not show that its fetcher is slow.
-func (p *Peer) hearFetcher(f *feed, m *routed, received *result) bool {
+func (p *Peer) hearFetcher(f *feedState, m *routed, received *result) bool {
 	if received.contentBytes > maxBodyBytes && p.env.Now-m.stamp <= p.getDeliveryTimeout(received.contentBytes) {
 		return f.election.shortlist.Hear(m.origin, m.stamp, p.env.Now)
 	}

@@ -316,10 +316,10 @@ func TestRoundThatIsRebuiltFromAnOldNoticeIsDueAtOnce(t *testing.T) {
 	n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	p := n.tabs[0].peer
-	f := p.feeds.get(descriptor.ComputeID("test"))
+	f := feedOf(p.feeds.Get(descriptor.ComputeID("test")))
 	// A minute ago, a fetcher with a small share postponed the next request by 10 minutes.
 	p.openElection(f)
-	f.notice.checkedAt, f.notice.leaseAt, f.notice.dueAt = p.env.Now-time.Minute, p.env.Now-time.Minute, p.env.Now+9*time.Minute
+	f.Notice.CheckedAt, f.Notice.LeaseAt, f.Notice.DueAt = p.env.Now-time.Minute, p.env.Now-time.Minute, p.env.Now+9*time.Minute
 	if rebuilt := p.rebuildRound(f); rebuilt.getDueTime() > p.env.Now {
 		t.Errorf("the round is due in %v, expected it to be overdue", rebuilt.getDueTime()-p.env.Now)
 	}

@@ -11,8 +11,8 @@ import (
 const leaseMargin = 130 * time.Millisecond
 
 // evaluateLease returns whether f.record is live, expired or unconfirmed, and when that changes if nothing arrives.
-func (p *Peer) evaluateLease(f *feed) (status driver.Status, changeAt Time) {
-	if f.proof == nil {
+func (p *Peer) evaluateLease(f *feedState) (status driver.Status, changeAt Time) {
+	if f.Announcement == nil {
 		return driver.StatusUnconfirmed, 0
 	}
 	if p.isRefutedByRestoredItems(f) {
@@ -20,11 +20,11 @@ func (p *Peer) evaluateLease(f *feed) (status driver.Status, changeAt Time) {
 		return driver.StatusUnconfirmed, p.env.Now + floorReviewInterval
 	}
 	leaseAt := f.limitRestoredLease(p.getLeaseTime(f))
-	if f.descriptor.IsSigned() && f.proof.AsOf != 0 {
+	if f.Descriptor.IsSigned() && f.Announcement.AsOf != 0 {
 		// A relay could attach a new notice to an old record.
-		c, limit, isKnown := p.findClock(f.clock), Time(0), false
+		c, limit, isKnown := p.findClock(f.Clock), Time(0), false
 		if c != nil && p.isClockTrusted(c) && p.isSignedTimeCorroborated(f, c) {
-			limit, isKnown = c.bounds.GetSignedLimit(&f.descriptor.Contract, f.proof, p.env.Now)
+			limit, isKnown = c.bounds.GetSignedLimit(&f.Descriptor.Contract, f.Announcement, p.env.Now)
 		}
 		if !isKnown {
 			return driver.StatusUnconfirmed, p.env.Now + clockSettleTime/4
@@ -46,18 +46,18 @@ func (p *Peer) evaluateLease(f *feed) (status driver.Status, changeAt Time) {
 }
 
 // explainStatus replaces a stale status with its cause, if that is known.
-func (p *Peer) explainStatus(f *feed, status driver.Status) driver.Status {
+func (p *Peer) explainStatus(f *feedState, status driver.Status) driver.Status {
 	if status == driver.StatusLive {
 		return status
 	}
 	switch joinStatus, ownFailure := p.getJoinStatus(), p.getOwnFailure(f); {
-	case joinStatus != driver.StatusLive && !p.isBuyingAlone(f):
+	case joinStatus != driver.StatusLive && !p.feeds.IsFetchedLocally(f.AsFeed()):
 		status = joinStatus
-	case f.notice.failure != driver.StatusLive:
-		status = f.notice.failure
+	case f.Notice.Failure != driver.StatusLive:
+		status = f.Notice.Failure
 	case ownFailure != driver.StatusLive:
 		status = ownFailure
-	case p.share.isJoined && p.share.isSmallSide && !p.isBuyingAlone(f):
+	case p.share.isJoined && p.share.isSmallSide && !p.feeds.IsFetchedLocally(f.AsFeed()):
 		status = driver.StatusIsolated
 	}
 	return status

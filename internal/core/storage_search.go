@@ -33,14 +33,14 @@ func (p *Peer) countVolatileRouters() (count int) {
 }
 
 // findStorage asks the next neighbor for the routers with storage that are closest to f.
-func (p *Peer) findStorage(f *feed) {
+func (p *Peer) findStorage(f *feedState) {
 	s, routers := &p.table.storageSearch, p.table.ListRouters()
 	if p.env.Now < s.storageSearchAt || len(routers) == 0 || !p.hasLinkCapacity(reserveSlot) || !p.takeDialTokens(transport.UrgencyIdle) {
 		return
 	}
 	responder := routers[s.storageSearchCount%len(routers)]
 	s.storageSearchAt, s.storageSearchCount, s.storageResponder = p.env.Now+storageSearchInterval, s.storageSearchCount+1, responder.Peer
-	p.sendFind(responder.Link, uint64(f.id), prefixStorage, 0)
+	p.sendFind(responder.Link, uint64(f.ID), prefixStorage, 0)
 }
 
 // listStorageRouters returns the neighbors with storage other than requester, closest to key first.

@@ -21,11 +21,11 @@ type countReport struct {
 }
 
 // getRestoredCount returns the latest count of an earlier run that this peer or its subtree has for f. An update replaces it.
-func (p *Peer) getRestoredCount(f *feed) batch.RestoredCount {
-	if f.proof != nil || !f.descriptor.IsBatched() {
+func (p *Peer) getRestoredCount(f *feedState) batch.RestoredCount {
+	if f.Announcement != nil || !f.Descriptor.IsBatched() {
 		return batch.RestoredCount{}
 	}
-	if own := p.findRestoredLedger(f.id).buildCount(p.env.Now, &f.descriptor.Contract); own.Supersedes(f.restoredCount) {
+	if own := p.findRestoredLedger(f.ID).buildCount(p.env.Now, &f.Descriptor.Contract); own.Supersedes(f.restoredCount) {
 		return own
 	}
 	return f.restoredCount
@@ -41,19 +41,19 @@ func (s *storedLedger) buildCount(now Time, contract *Contract) batch.RestoredCo
 }
 
 // noteRestoredCount passes a child's count on toward f's group.
-func (p *Peer) noteRestoredCount(f *feed, count batch.RestoredCount) {
-	if f.proof != nil || !f.descriptor.IsBatched() || !count.Supersedes(p.getRestoredCount(f)) {
+func (p *Peer) noteRestoredCount(f *feedState, count batch.RestoredCount) {
+	if f.Announcement != nil || !f.Descriptor.IsBatched() || !count.Supersedes(p.getRestoredCount(f)) {
 		return
 	}
 	if f.restoredCount = count; f.parent != nil {
 		p.sendSubscribe(f, f.parent)
 	} else if f.root != nil && f.calls.hasEnrolled {
-		p.enroll(f, f.record, &f.notice)
+		p.enroll(f, f.Record, &f.Notice)
 	}
 }
 
 // postponeRestoredItem applies the requests of this peer's earlier runs to an item that has had no answer.
-func (p *Peer) postponeRestoredItem(group *feed, item *batch.Item) {
+func (p *Peer) postponeRestoredItem(group *feedState, item *batch.Item) {
 	stored := p.findRestoredItem(group, item)
 	if item.Restore(stored.buildCount(p.env.Now, &item.Contract)); stored != nil && group.election.ledger.HasExcess() {
 		// Each run would start the search for the phase again.
@@ -63,8 +63,8 @@ func (p *Peer) postponeRestoredItem(group *feed, item *batch.Item) {
 
 // adoptGroupLedger continues from the ledger that this member has stored in an earlier run, unless the mesh has kept the group's.
 // A group has no version, so those requests cannot count toward the wrong one.
-func (p *Peer) adoptGroupLedger(group *feed) {
-	if stored := p.findRestoredLedger(group.id); stored != nil && p.canStoreLedger(group) {
+func (p *Peer) adoptGroupLedger(group *feedState) {
+	if stored := p.findRestoredLedger(group.ID); stored != nil && p.canStoreLedger(group) {
 		if !group.election.hasRound() {
 			p.mergeLedger(group, stored.restored)
 		}
@@ -73,30 +73,30 @@ func (p *Peer) adoptGroupLedger(group *feed) {
 }
 
 // isRestoredItemVersion reports whether an earlier run has found current, which is the first version of item. view is that of buildItemView.
-func isRestoredItemVersion(view *feed, item *batch.Item, current *Record) bool {
+func isRestoredItemVersion(view *feedState, item *batch.Item, current *Record) bool {
 	key := schedule.ComputeVersionKey(&item.Contract, current)
 	return !item.HasKnownVersion() && key != 0 && (key == item.GetRestoredKey() || key == schedule.ComputeVersionKey(&item.Contract, view.displayed))
 }
 
-func (p *Peer) findRestoredItem(group *feed, item *batch.Item) *storedLedger {
-	if item.HasKnownVersion() || group.isPrivate {
+func (p *Peer) findRestoredItem(group *feedState, item *batch.Item) *storedLedger {
+	if item.HasKnownVersion() || group.IsPrivate {
 		return nil
 	}
 	return p.findRestoredLedger(item.Feed)
 }
 
 // reportRestoredCount follows an update of a batched feed whose version has the key of stored. It returns the version's count.
-func (p *Peer) reportRestoredCount(f *feed, stored *storedLedger) int {
-	count := int(f.notice.requestCount)
+func (p *Peer) reportRestoredCount(f *feedState, stored *storedLedger) int {
+	count := int(f.Notice.RequestCount)
 	if stored.restored != nil {
 		earlierCount := stored.restored.CountAnswers(p.env.Now)
 		// The counts of a table that has run on differ from this estimate by a few expired requests.
 		isLost := count <= min(earlierCount, maxFirstRequestCount) || count+maxFirstRequestCount < earlierCount
-		if isLost && f.notice.checkedAt >= stored.expiresAt-electionLifetime+driver.TickInterval {
+		if isLost && f.Notice.CheckedAt >= stored.expiresAt-electionLifetime+driver.TickInterval {
 			stored.report = countReport{earlierCount, p.env.Now + mergeSettleTime}
 		}
 	}
-	if count > stored.report.earlierCount || p.env.Now >= stored.report.until || f.notice.group.level == 0 {
+	if count > stored.report.earlierCount || p.env.Now >= stored.report.until || f.Notice.Group.Level == 0 {
 		return count
 	}
 	count = min(count+stored.report.earlierCount, schedule.MaxRequestsPerVersion)
@@ -105,9 +105,9 @@ func (p *Peer) reportRestoredCount(f *feed, stored *storedLedger) int {
 	w.PutUint64(0)
 	w.PutByte(0)
 	batch.RestoredCount{}.Encode(&w, p.env.Now)
-	n := f.notice
-	n.requestCount = uint8(count)
-	p.putEnrolledVersion(&w, f.record, &n)
-	p.sendEnrollment(f.descriptor, f.id, n.group.level, w.Bytes)
+	n := f.Notice
+	n.RequestCount = uint8(count)
+	p.putEnrolledVersion(&w, f.Record, &n)
+	p.sendEnrollment(f.Descriptor, f.ID, n.Group.Level, w.Bytes)
 	return count
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -83,22 +84,22 @@ func computeLedgerChecksum(key store.Key, body []byte) []byte {
 	return sum[:ledgerChecksumBytes]
 }
 
-func (p *Peer) writeLedger(f *feed, ledger *schedule.Ledger, stored *storedLedger) {
+func (p *Peer) writeLedger(f *feedState, ledger *schedule.Ledger, stored *storedLedger) {
 	stored.expiresAt, stored.requestCount, stored.answerTimes = p.env.Now+electionLifetime, ledger.CountAnswers(p.env.Now), ledger.ListAnswerTimes()
-	p.storedLedgers.put(f.id, stored)
+	p.storedLedgers.put(f.ID, stored)
 	var w wire.Writer
 	w.PutVarint(p.env.GetWallClock())
 	stored.encode(&w, ledger, p.env.Now)
-	key := buildLedgerKey(f.id)
+	key := buildLedgerKey(f.ID)
 	p.store.PutEntry(store.Entry{Key: key, Value: slices.Concat(computeLedgerChecksum(key, w.Bytes), w.Bytes)})
 }
 
-func (p *Peer) canStoreLedger(f *feed) bool {
-	return p.env.Options.Storage != nil && !p.env.Options.IsReceiveOnly && !f.isPrivate && !f.isLocalGroup()
+func (p *Peer) canStoreLedger(f *feedState) bool {
+	return p.env.Options.Storage != nil && !p.env.Options.IsReceiveOnly && !f.IsPrivate && !f.IsLocalGroup()
 }
 
 // storeLedger follows the start and the end of this peer's own request.
-func (p *Peer) storeLedger(f *feed) {
+func (p *Peer) storeLedger(f *feedState) {
 	if !p.canStoreLedger(f) {
 		return
 	}
@@ -108,40 +109,40 @@ func (p *Peer) storeLedger(f *feed) {
 		p.writeLedger(f, stored.restored, stored)
 		return
 	}
-	p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
-	p.writeLedger(f, &e.ledger, &storedLedger{versionKey: schedule.ComputeVersionKey(&f.descriptor.Contract, e.record), dueAt: e.getDueTime()})
+	p.addRestoredAnswers(f, p.findRestoredLedger(f.ID))
+	p.writeLedger(f, &e.ledger, &storedLedger{versionKey: schedule.ComputeVersionKey(&f.Descriptor.Contract, e.record), dueAt: e.getDueTime()})
 }
 
 // storeRequestCount follows an update. Any watcher may be the first to fetch after all peers have restarted.
-func (p *Peer) storeRequestCount(f *feed) {
-	contract, count := &f.descriptor.Contract, int(f.notice.requestCount)
-	stored := p.storedLedgers.byFeed[f.id]
-	if stored != nil && stored.restored != nil && !stored.isReported && stored.versionKey == schedule.ComputeVersionKey(contract, f.record) {
+func (p *Peer) storeRequestCount(f *feedState) {
+	contract, count := &f.Descriptor.Contract, int(f.Notice.RequestCount)
+	stored := p.storedLedgers.byFeed[f.ID]
+	if stored != nil && stored.restored != nil && !stored.isReported && stored.versionKey == schedule.ComputeVersionKey(contract, f.Record) {
 		p.reportLedgerAfterUpdate(f)
 	}
-	if !f.isWatched || !p.canStoreLedger(f) {
+	if !f.IsWatched || !p.canStoreLedger(f) {
 		return
 	}
 	if stored == nil && !p.isCountWorthStoring(f, count) {
 		return
 	}
-	key, report := schedule.ComputeVersionKey(contract, f.record), countReport{}
+	key, report := schedule.ComputeVersionKey(contract, f.Record), countReport{}
 	earlierTimes := stored.listTimesBefore(f, key)
 	switch {
 	case stored == nil:
 	case stored.versionKey != key:
 		if stored.requestCount >= resumedRequestCount {
 			// The feed has resumed, so that count must not delay a later run.
-			p.removeStoredLedger(f.id)
+			p.removeStoredLedger(f.ID)
 		}
-	case f.descriptor.IsBatched() && (stored.restored != nil || p.env.Now < stored.report.until):
+	case f.Descriptor.IsBatched() && (stored.restored != nil || p.env.Now < stored.report.until):
 		count = p.reportRestoredCount(f, stored)
 		report = stored.report
 	case stored.restored != nil && count+maxFirstRequestCount < stored.restored.CountAnswers(p.env.Now):
 		// The mesh lacks the requests of the earlier run.
 		return
 	// A count that does not rise can have new requests in place of expired ones.
-	case count <= stored.requestCount && f.notice.dueAt <= stored.dueAt+2*driver.FreshnessBound && (len(earlierTimes) == 0 || len(earlierTimes) < len(stored.answerTimes)):
+	case count <= stored.requestCount && f.Notice.DueAt <= stored.dueAt+2*driver.FreshnessBound && (len(earlierTimes) == 0 || len(earlierTimes) < len(stored.answerTimes)):
 		return
 	}
 	if key == 0 || !p.isCountWorthStoring(f, count) {
@@ -149,38 +150,38 @@ func (p *Peer) storeRequestCount(f *feed) {
 	}
 	answeredAt := p.estimateAnswerTime(f)
 	ledger := schedule.EstimateLedger(count, min(f.displayedAt, answeredAt), answeredAt, earlierTimes)
-	if e := f.election; e != nil && e.record.Compare(f.record) == 0 && e.ledger.CountAnswers(p.env.Now) >= count {
+	if e := f.election; e != nil && e.record.Compare(f.Record) == 0 && e.ledger.CountAnswers(p.env.Now) >= count {
 		ledger = e.ledger
 	}
-	p.writeLedger(f, &ledger, &storedLedger{versionKey: key, dueAt: f.notice.dueAt, report: report})
+	p.writeLedger(f, &ledger, &storedLedger{versionKey: key, dueAt: f.Notice.DueAt, report: report})
 }
 
 // estimateAnswerTime returns the time that the fetcher's ledger has for the request of f's notice. After a slow response checkedAt is
 // much earlier, and AddRestoredAnswers would count the estimate and that ledger as different requests.
-func (p *Peer) estimateAnswerTime(f *feed) Time {
-	if f.notice.checkSpan < minSlowCheckSpan || f.descriptor.IsBatched() || f.descriptor.Contract.Timing == record.TimingLongPoll {
-		return f.notice.checkedAt
+func (p *Peer) estimateAnswerTime(f *feedState) Time {
+	if f.Notice.CheckSpan < minSlowCheckSpan || f.Descriptor.IsBatched() || f.Descriptor.Contract.Timing == record.TimingLongPoll {
+		return f.Notice.CheckedAt
 	}
-	return min(f.notice.checkedAt+f.notice.checkSpan, p.env.Now)
+	return min(f.Notice.CheckedAt+f.Notice.CheckSpan, p.env.Now)
 }
 
 // listTimesBefore returns the stored requests for the version with versionKey that precede that of f's notice. s may be nil.
 // A long poll's notices are mostly heartbeats, so it has none.
-func (s *storedLedger) listTimesBefore(f *feed, versionKey uint64) []Time {
-	if s == nil || s.versionKey != versionKey || f.descriptor.Contract.Timing == record.TimingLongPoll {
+func (s *storedLedger) listTimesBefore(f *feedState, versionKey uint64) []Time {
+	if s == nil || s.versionKey != versionKey || f.Descriptor.Contract.Timing == record.TimingLongPoll {
 		return nil
 	}
-	count, _ := slices.BinarySearch(s.answerTimes, f.notice.checkedAt-confirmationSpacing)
+	count, _ := slices.BinarySearch(s.answerTimes, f.Notice.CheckedAt-feed.ConfirmationSpacing)
 	return s.answerTimes[:count]
 }
 
 // isCountWorthStoring leaves out the counts of a healthy feed, which would take a write of each watcher for most versions.
-func (p *Peer) isCountWorthStoring(f *feed, count int) bool {
-	if f.descriptor.IsBatched() {
+func (p *Peer) isCountWorthStoring(f *feedState, count int) bool {
+	if f.Descriptor.IsBatched() {
 		// No fetcher stores it, so each repeated request is written, and a first one in a run that has seen only a few versions.
 		return count > 1 || (count > 0 && f.publications.sampleCount < shortRunIntervalCount)
 	}
-	return count >= resumedRequestCount || (count > 1 && schedule.IsOverdue(&f.descriptor.Contract, f.notice.checkedAt-f.displayedAt))
+	return count >= resumedRequestCount || (count > 1 && schedule.IsOverdue(&f.Descriptor.Contract, f.Notice.CheckedAt-f.displayedAt))
 }
 
 // restoreLedger takes in entry if it is a ledger, and reports whether it is.
@@ -234,11 +235,11 @@ func (p *Peer) removeExpiredLedgers() {
 }
 
 // getRestoredLedger returns nil unless an earlier run has counted requests for f and the mesh has not supplied a version.
-func (p *Peer) getRestoredLedger(f *feed) *storedLedger {
-	if f.election.record != nil || f.isPrivate || f.isGroup() {
+func (p *Peer) getRestoredLedger(f *feedState) *storedLedger {
+	if f.election.record != nil || f.IsPrivate || f.IsGroup() {
 		return nil
 	}
-	if stored := p.findRestoredLedger(f.id); stored == nil || !stored.isReported || !f.hasReplaced(stored.versionKey) {
+	if stored := p.findRestoredLedger(f.ID); stored == nil || !stored.isReported || !f.hasReplaced(stored.versionKey) {
 		return stored
 	}
 	return nil
@@ -252,9 +253,9 @@ func (p *Peer) findRestoredLedger(id FeedID) *storedLedger {
 }
 
 // getRestoredAllowedTime returns the time from which the requests of earlier runs allow one for f.
-func (p *Peer) getRestoredAllowedTime(f *feed) Time {
+func (p *Peer) getRestoredAllowedTime(f *feedState) Time {
 	if stored := p.getRestoredLedger(f); stored != nil {
-		return stored.getAllowedTime(p.env.Now, &f.descriptor.Contract, p.getElectionShare(f))
+		return stored.getAllowedTime(p.env.Now, &f.Descriptor.Contract, p.getElectionShare(f))
 	}
 	return p.env.Now
 }
@@ -270,7 +271,7 @@ func (s *storedLedger) getAllowedTime(now Time, contract *Contract, share float6
 
 // isNearRestoredLimit reports whether members that start together could exceed the limit of a version of an earlier run.
 // selected is nil unless f is a group.
-func (p *Peer) isNearRestoredLimit(f *feed, selected *batchRequest) bool {
+func (p *Peer) isNearRestoredLimit(f *feedState, selected *batchRequest) bool {
 	isNear := func(stored *storedLedger) bool { return stored != nil && stored.requestCount >= resumedRequestCount }
 	if selected != nil {
 		return slices.ContainsFunc(selected.items, func(item *batch.Item) bool { return isNear(p.findRestoredItem(f, item)) })
@@ -279,13 +280,13 @@ func (p *Peer) isNearRestoredLimit(f *feed, selected *batchRequest) bool {
 }
 
 // isRestoredVersion reports whether an earlier run has found current, which is the first record of f's round.
-func (p *Peer) isRestoredVersion(f *feed, current *Record) bool {
+func (p *Peer) isRestoredVersion(f *feedState, current *Record) bool {
 	stored := p.getRestoredLedger(f)
-	return stored != nil && stored.versionKey != 0 && stored.versionKey == schedule.ComputeVersionKey(&f.descriptor.Contract, current)
+	return stored != nil && stored.versionKey != 0 && stored.versionKey == schedule.ComputeVersionKey(&f.Descriptor.Contract, current)
 }
 
 // adoptRestoredLedger precedes the planning after this peer's own response, with the record current.
-func (p *Peer) adoptRestoredLedger(f *feed, current *Record) {
+func (p *Peer) adoptRestoredLedger(f *feedState, current *Record) {
 	e, stored := f.election, p.getRestoredLedger(f)
 	if stored == nil || current == nil {
 		return
@@ -293,6 +294,6 @@ func (p *Peer) adoptRestoredLedger(f *feed, current *Record) {
 	stored.restored.Merge(&e.ledger, p.env.Now)
 	e.ledger = *stored.restored
 	if stored.requestCount >= resumedRequestCount && p.isRestoredVersion(f, current) {
-		e.plan.Resume(&f.descriptor.Contract, &e.ledger)
+		e.plan.Resume(&f.Descriptor.Contract, &e.ledger)
 	}
 }

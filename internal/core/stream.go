@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -10,7 +11,7 @@ import (
 func (p *Peer) streamUpdate(from *link, a *transport.Assembly) {
 	r := &wire.Reader{Bytes: a.GetFirstFragment()}
 	id, n, last := p.getUpdateHead(from, r)
-	if f := p.feeds.getPublic(id); !r.HasFailed && f != nil && from == f.parent {
+	if f := feedOf(p.feeds.GetPublic(id)); !r.HasFailed && f != nil && from == f.parent {
 		p.startStream(f, from, a, r.Bytes, n, last.originAt)
 	}
 }
@@ -22,7 +23,7 @@ func (p *Peer) streamPublication(from *link, a *transport.Assembly) {
 		return
 	}
 	r := &wire.Reader{Bytes: m.payload}
-	n, f := p.getPublishedNotice(m, r), p.feeds.getPublic(m.feed)
+	n, f := p.getPublishedNotice(m, r), feedOf(p.feeds.GetPublic(m.feed))
 	if !r.HasFailed && f != nil && p.isDestination(m) {
 		if len(r.Bytes) > 0 && f.root != nil {
 			f.root.reachedTops = r.GetPeers(maxListedTops)
@@ -47,12 +48,12 @@ func (p *Peer) streamAnswer(from *link, a *transport.Assembly) {
 }
 
 // startStream verifies the announcement in the first fragment of a record. forwardUpdate releases the last fragment.
-func (p *Peer) startStream(f *feed, from *link, a *transport.Assembly, start []byte, n notice, originAt Time) {
+func (p *Peer) startStream(f *feedState, from *link, a *transport.Assembly, start []byte, n feed.Notice, originAt Time) {
 	if !f.hasChildren() || p.env.Faults.RewriteRecord != nil {
 		return
 	}
-	announcement, err := p.env.Options.VerifyRecord(f.id, f.descriptor, record.CutAnnouncement(start))
-	if err != nil || announcement.Compare(f.record) <= 0 {
+	announcement, err := p.env.Options.VerifyRecord(f.ID, f.Descriptor, record.CutAnnouncement(start))
+	if err != nil || announcement.Compare(f.Record) <= 0 {
 		return
 	}
 	var w wire.Writer
@@ -64,5 +65,5 @@ func (p *Peer) startStream(f *feed, from *link, a *transport.Assembly, start []b
 			recipients = append(recipients, &c.Link.Link)
 		}
 	}
-	p.transport.Stream(a, wire.MsgUpdate, f.id, w.Bytes, recipients)
+	p.transport.Stream(a, wire.MsgUpdate, f.ID, w.Bytes, recipients)
 }

@@ -35,7 +35,7 @@ type top struct {
 }
 
 // computeTopCount returns the number of tops that the root wants.
-func (p *Peer) computeTopCount(f *feed) int {
+func (p *Peer) computeTopCount(f *feedState) int {
 	count, copyTime := bits.Len32(f.countWatchers())-topBits, f.getCopyTime(transport.AssumedUplinkRate)
 	if copyTime > minSlowCopyTime {
 		// The root may have a slow uplink, which a top has not.
@@ -48,7 +48,7 @@ func (p *Peer) computeTopCount(f *feed) int {
 }
 
 // hasTopVacancy reports whether the root accepts another top. A former top is accepted even if the count is reached.
-func (p *Peer) hasTopVacancy(f *feed, wasTop bool) bool {
+func (p *Peer) hasTopVacancy(f *feedState, wasTop bool) bool {
 	if f.root == nil {
 		return false
 	}
@@ -64,18 +64,18 @@ func (p *Peer) hasTopVacancy(f *feed, wasTop bool) bool {
 }
 
 // mayBeTop reports whether this peer has the links and the uplink to serve many children.
-func (p *Peer) mayBeTop(f *feed) bool {
+func (p *Peer) mayBeTop(f *feedState) bool {
 	return p.hasTreeLinks(f) && !p.isHolding(f) && p.mayServeChildren() && !p.isSlowFor(f) && p.hasLinkCapacity(minTopFreeLinks-len(f.node.ListChildren())) &&
 		p.getUplinkLoad(f)+3*float64(p.getCopyTime(f))/float64(f.getUpdateInterval()) < maxUplinkLoad
 }
 
 // mayFillTopVacancy reports whether this child of the root should ask to be a top. In a stable tree no other search may come.
-func (p *Peer) mayFillTopVacancy(f *feed) bool {
+func (p *Peer) mayFillTopVacancy(f *feedState) bool {
 	return f.hasTopVacancy && f.isPlaced() && !f.isTop && p.mayBeTop(f)
 }
 
 // listTops returns the usable children that are tops.
-func (f *feed) listTops() (peers []PeerID) {
+func (f *feedState) listTops() (peers []PeerID) {
 	for _, c := range f.node.ListChildren() {
 		if c.IsTop && c.Link.isUsable() && len(peers) < maxTopCount {
 			peers = append(peers, c.Peer)
@@ -85,7 +85,7 @@ func (f *feed) listTops() (peers []PeerID) {
 }
 
 // setHolderView takes in the root's view, and keeps the tops that it no longer lists for a while.
-func (p *Peer) setHolderView(f *feed, view holderView) {
+func (p *Peer) setHolderView(f *feedState, view holderView) {
 	e := f.election
 	e.holderView = view
 	if f.membership == nil || len(view.holders) == 0 {
@@ -100,7 +100,7 @@ func (p *Peer) setHolderView(f *feed, view holderView) {
 }
 
 // linkToTops keeps a member's links to the tops.
-func (p *Peer) linkToTops(f *feed) {
+func (p *Peer) linkToTops(f *feedState) {
 	e := f.election
 	for _, t := range e.knownTops {
 		if slices.Contains(e.tops, t.Peer) {
@@ -110,7 +110,7 @@ func (p *Peer) linkToTops(f *feed) {
 }
 
 // sendToTops sends a publication to each top that this fetcher has a link to, and returns those.
-func (p *Peer) sendToTops(f *feed, m *routed) (reached []PeerID) {
+func (p *Peer) sendToTops(f *feedState, m *routed) (reached []PeerID) {
 	for _, t := range f.election.knownTops {
 		if l := p.links.getUsable(t.Peer); l != nil && l.via == nil && !l.isAvoided(p.env.Now) {
 			copied := *m
@@ -122,7 +122,7 @@ func (p *Peer) sendToTops(f *feed, m *routed) (reached []PeerID) {
 }
 
 // needsRoot reports whether this top's parent has stopped being the root.
-func (f *feed) needsRoot() bool { return f.isTop && (!f.isPlaced() || !f.isParentRoot) }
+func (f *feedState) needsRoot() bool { return f.isTop && (!f.isPlaced() || !f.isParentRoot) }
 
 // getTopSlot returns the slot of a top, which is a little later than a holder.
 func getTopSlot(costs tree.Costs) time.Duration { return costs.CopyTime }

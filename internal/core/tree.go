@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -62,39 +63,39 @@ type subscription struct {
 type childFlags struct{ isPlaced, isDirect, isTop, needsRoute bool }
 
 // hasChildren reports whether any neighbor has subscribed to f at this peer.
-func (f *feed) hasChildren() bool { return len(f.node.ListChildren()) > 0 }
+func (f *feedState) hasChildren() bool { return len(f.node.ListChildren()) > 0 }
 
 // isCarried reports whether this peer needs f's updates, for itself or a child.
-func (f *feed) isCarried() bool { return f.isWatched || f.hasChildren() }
+func (f *feedState) isCarried() bool { return f.IsWatched || f.hasChildren() }
 
 // isLarge reports whether f's content takes several packets.
-func (f *feed) isLarge() bool { return f.record != nil && len(f.record.Encoded) > maxBodyBytes }
+func (f *feedState) isLarge() bool { return f.Record != nil && len(f.Record.Encoded) > maxBodyBytes }
 
 // sumWeights returns the reported number of watchers in f's subtree.
-func (f *feed) sumWeights() uint32 {
-	if f.isWatched {
+func (f *feedState) sumWeights() uint32 {
+	if f.IsWatched {
 		return f.node.SumWeights() + 1
 	}
 	return f.node.SumWeights()
 }
 
 // reviewFeed brings f's parent, root role and report in line with the links.
-func (p *Peer) reviewFeed(f *feed) {
-	defer p.scheduleFeed(f)
+func (p *Peer) reviewFeed(f *feedState) {
+	defer p.feeds.Schedule(f.AsFeed())
 	var route *link
-	if !p.isBuyingAlone(f) {
-		route = p.selectNextHop(uint64(f.id), 0)
+	if !p.feeds.IsFetchedLocally(f.AsFeed()) {
+		route = p.selectNextHop(uint64(f.ID), 0)
 	}
-	isCarried := f.hasChildren() || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
+	isCarried := f.hasChildren() || (f.IsWatched && (!p.join.isDeferring || p.feeds.IsFetchedLocally(f.AsFeed())))
 	if p.env.Now < f.holdingUntil && !isCarried && f.countWatchers() >= minReplicaWeight && p.computeTopCount(f) == 0 {
 		isCarried = true
 		p.scheduleReview(f, f.holdingUntil)
 	}
-	isClosest := !p.isBuyingAlone(f) && route == nil && p.role == roleRouter
+	isClosest := !p.feeds.IsFetchedLocally(f.AsFeed()) && route == nil && p.role == roleRouter
 	p.updateRoles(f, isClosest, isCarried)
 	best := p.selectParent(f, route)
 	if !isCarried {
-		best, f.repairAt, f.placement, p.feeds.hasIdle = nil, 0, placement{}, true
+		best, f.repairAt, f.placement, p.feeds.HasIdle = nil, 0, placement{}, true
 		p.setBackup(f, nil, 0)
 	}
 	if f.backup != nil && (f.backup.state == linkClosed || p.env.Now >= f.backupUntil) {
@@ -116,7 +117,7 @@ func (p *Peer) reviewFeed(f *feed) {
 }
 
 // selectParent returns the placed parent while it works, and otherwise one on the route.
-func (p *Peer) selectParent(f *feed, route *link) *link {
+func (p *Peer) selectParent(f *feedState, route *link) *link {
 	switch l := f.placed; {
 	case l == nil || l.state < linkReady && l.state != linkClosed:
 	case !p.mayLeaveRoute(f) || (route == nil && p.role == roleRouter):
@@ -142,16 +143,16 @@ func (p *Peer) selectParent(f *feed, route *link) *link {
 
 // mayKeepParent reports whether f stays with a working parent for now, although a
 // better one exists: a growing table offers a better one every few milliseconds.
-func (p *Peer) mayKeepParent(f *feed) bool {
+func (p *Peer) mayKeepParent(f *feedState) bool {
 	l := f.parent
 	if l == nil || l.state != linkReady || l.role != roleRouter || l.isAvoided(p.env.Now) ||
-		uint64(l.peer)^uint64(f.id) >= p.getProgressLimit(uint64(f.id)) {
+		uint64(l.peer)^uint64(f.ID) >= p.getProgressLimit(uint64(f.ID)) {
 		return false
 	}
 	if p.role != roleRouter {
 		return true
 	}
-	changeAt := max(f.parentSince+parentHoldInterval, p.roles.changedAt+time.Duration(uint64(f.id)%uint64(parentHoldInterval)))
+	changeAt := max(f.parentSince+parentHoldInterval, p.roles.changedAt+time.Duration(uint64(f.ID)%uint64(parentHoldInterval)))
 	if p.isCongested() {
 		changeAt = p.env.Now + driver.TickInterval
 	}
@@ -161,13 +162,13 @@ func (p *Peer) mayKeepParent(f *feed) bool {
 	return p.env.Now < changeAt
 }
 
-func (p *Peer) scheduleReview(f *feed, at Time) {
+func (p *Peer) scheduleReview(f *feedState, at Time) {
 	if f.reviewAt == 0 || at < f.reviewAt {
 		f.reviewAt = at
 	}
 }
 
-func (p *Peer) changeParent(f *feed, parent *link) {
+func (p *Peer) changeParent(f *feedState, parent *link) {
 	former := f.parent
 	f.parent, f.parentSince, f.backupWinCount = parent, p.env.Now, 0
 	if f.isParentRoot = f.isTop && f.isPlaced(); f.isPlaced() {
@@ -194,14 +195,14 @@ func (p *Peer) changeParent(f *feed, parent *link) {
 		// The former parent stays while the new one starts to deliver.
 		f.backup, f.backupUntil = former, p.env.Now+2*p.getBackupDelay()
 	} else {
-		p.sendUnsubscribe(f.id, former)
+		p.sendUnsubscribe(f.ID, former)
 	}
 }
 
 // setBackup replaces f's second parent with backup, which may be nil, until the time until.
-func (p *Peer) setBackup(f *feed, backup *link, until Time) {
+func (p *Peer) setBackup(f *feedState, backup *link, until Time) {
 	if f.backup != nil && f.backup != backup && f.backup.state != linkClosed {
-		p.sendUnsubscribe(f.id, f.backup)
+		p.sendUnsubscribe(f.ID, f.backup)
 	}
 	f.backup, f.backupUntil = backup, until
 	if backup != nil {
@@ -211,18 +212,18 @@ func (p *Peer) setBackup(f *feed, backup *link, until Time) {
 }
 
 // encodeChild writes what l should know of this peer as its child. A backup is told of no watchers and no slots.
-func (p *Peer) encodeChild(w *wire.Writer, f *feed, l *link) {
+func (p *Peer) encodeChild(w *wire.Writer, f *feedState, l *link) {
 	report, flags := tree.Report{Arrival: tree.NoSlot, MeanArrival: tree.NoSlot, BestSlot: tree.NoSlot}, p.getChildFlags(f, l)
 	if l == f.parent {
 		report = p.buildReport(f)
 		f.reported, f.reportedFlags = report, flags
 	}
-	w.PutUint64(uint64(f.id))
+	w.PutUint64(uint64(f.ID))
 	w.PutFlags(flags.isPlaced, flags.isDirect, flags.isTop, flags.needsRoute)
 	report.Encode(w)
 }
 
-func (p *Peer) getChildFlags(f *feed, l *link) childFlags {
+func (p *Peer) getChildFlags(f *feedState, l *link) childFlags {
 	return childFlags{
 		isPlaced: l == f.placed, isDirect: p.isDirect(f), isTop: l == f.placed && f.isTop,
 		needsRoute: l != f.placed && (f.node.HasPlacedChild() || f.node.HasChildOnRoute()),
@@ -237,7 +238,7 @@ func decodeChild(l *link, r *wire.Reader) (FeedID, tree.Child[*link]) {
 }
 
 // sendReport tells the parent of a change in this subtree that is large enough to matter.
-func (p *Peer) sendReport(f *feed) {
+func (p *Peer) sendReport(f *feedState) {
 	hasNewFlags := p.getChildFlags(f, f.parent) != f.reportedFlags
 	if !hasNewFlags && !p.buildReport(f).Supersedes(f.reported, f.frontier, f.isPlaced()) {
 		return
@@ -255,7 +256,7 @@ func (p *Peer) sendReport(f *feed) {
 // handleReport takes in a child's report on its subtree.
 func (p *Peer) handleReport(l *link, r *wire.Reader) {
 	id, child := decodeChild(l, r)
-	if f := p.feeds.getPublic(id); f != nil && !r.HasFailed && f.node.FindChild(l) != nil {
+	if f := feedOf(p.feeds.GetPublic(id)); f != nil && !r.HasFailed && f.node.FindChild(l) != nil {
 		f.node.SetChild(child)
 		p.noteChildChange(f)
 	}
@@ -263,7 +264,7 @@ func (p *Peer) handleReport(l *link, r *wire.Reader) {
 
 // sendSubscribe is the standing pull: it asks l for everything newer than what
 // the peer has, now and from now on. Repeating it tests the parent.
-func (p *Peer) sendSubscribe(f *feed, l *link) {
+func (p *Peer) sendSubscribe(f *feedState, l *link) {
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	p.encodeChild(&w, f, l)
 	// A backup is told which parent failed, in case it has the same one. A peer that
@@ -275,21 +276,21 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 		bypassed = f.bypassed
 	}
 	restored := p.getRestoredCount(f)
-	if w.PutFlags(f.record != nil, f.proof != nil, bypassed != 0, restored.RequestCount > 0); restored.RequestCount > 0 {
+	if w.PutFlags(f.Record != nil, f.Announcement != nil, bypassed != 0, restored.RequestCount > 0); restored.RequestCount > 0 {
 		restored.Encode(&w, p.env.Now)
 	}
 	if bypassed != 0 {
 		w.PutUint64(uint64(bypassed))
 	}
-	if f.record != nil {
-		f.record.GetPosition().Encode(&w)
-		w.PutUint32(driver.ToStamp(p.env.LimitStampAge(f.notice.checkedAt)))
+	if f.Record != nil {
+		f.Record.GetPosition().Encode(&w)
+		w.PutUint32(driver.ToStamp(p.env.LimitStampAge(f.Notice.CheckedAt)))
 	}
-	if putDescriptor(&w, f.descriptor); f.notice.group.level != 0 {
+	if feed.PutDescriptor(&w, f.Descriptor); f.Notice.Group.Level != 0 {
 		// A new root must enroll the feed in the group that it already has.
-		w.PutByte(f.notice.group.level)
+		w.PutByte(f.Notice.Group.Level)
 	}
-	if m := (message{kind: wire.MsgSubscribe, head: w.Bytes}); f.record == nil && f.repairCount == 0 && p.mayDuplicate(m) {
+	if m := (message{kind: wire.MsgSubscribe, head: w.Bytes}); f.Record == nil && f.repairCount == 0 && p.mayDuplicate(m) {
 		// A user waits for the first value.
 		p.transport.SendDuplicate(&l.Link, m.toTransport(), p.sendNow(l, m))
 	} else {
@@ -317,29 +318,29 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		checkedAt = p.env.FromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
-	if r.HasFailed || (child.IsPlaced && !p.mayServeChildren()) || (!child.IsPlaced && !p.mayRelayFor(l)) || ((child.Weight == 0 || p.feeds.getPublic(id) == nil) && !child.IsDirect && p.isCongested()) {
+	if r.HasFailed || (child.IsPlaced && !p.mayServeChildren()) || (!child.IsPlaced && !p.mayRelayFor(l)) || ((child.Weight == 0 || feedOf(p.feeds.GetPublic(id)) == nil) && !child.IsDirect && p.isCongested()) {
 		return
 	}
-	f := p.openFeed(id, descriptor, false)
-	if f == nil || f.isGroup() {
+	f := feedOf(p.feeds.Open(id, descriptor, false))
+	if f == nil || f.IsGroup() {
 		return
 	}
-	if f.notice.group.level == 0 && len(r.Bytes) > 0 {
-		f.notice.group.level = min(r.GetByte(), batch.MaxLevel)
+	if f.Notice.Group.Level == 0 && len(r.Bytes) > 0 {
+		f.Notice.Group.Level = min(r.GetByte(), batch.MaxLevel)
 	}
 	f.node.SetChild(child)
 	if child.IsPlaced && f.placed == l && p.env.ID > l.peer {
 		// The two have chosen each other.
 		p.dropPlacement(f, true)
 	}
-	if f.proof != nil && !p.transport.IsUpdatePending(&l.Link, id) {
-		order := f.record.GetPosition().Compare(known)
+	if f.Announcement != nil && !p.transport.IsUpdatePending(&l.Link, id) {
+		order := f.Record.GetPosition().Compare(known)
 		if !hasRecord || order > 0 {
 			m := p.buildCatchUp(f, true)
 			if sequence := p.sendUpdate(f, l, m); sequence != 0 && !hasRecord && p.mayDuplicate(m) {
 				p.transport.SendDuplicate(&l.Link, m.toTransport(), sequence)
 			}
-		} else if order == 0 && (!hasProof || f.notice.checkedAt > checkedAt+confirmationSpacing) {
+		} else if order == 0 && (!hasProof || f.Notice.CheckedAt > checkedAt+feed.ConfirmationSpacing) {
 			p.sendUpdate(f, l, p.buildCatchUp(f, false))
 		}
 	}
@@ -354,35 +355,35 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 	if f.parent != nil && f.parent.peer == bypassed && f.backup == nil {
 		if next := p.selectNextHop(uint64(id), bypassed); next != nil {
 			p.setBackup(f, next, p.env.Now+backupInterval)
-			p.scheduleFeed(f)
+			p.feeds.Schedule(f.AsFeed())
 		}
 	}
 }
 
 // reviewChild takes the subtrees behind l out of the reports while it is unresponsive.
 func (p *Peer) reviewChild(l *link) {
-	for _, entry := range p.feeds.entries {
-		if f := entry.feed; f.node.SuspendChild(l, !l.isUsable()) {
+	for _, entry := range p.feeds.Entries {
+		if f := feedOf(entry.Feed); f.node.SuspendChild(l, !l.isUsable()) {
 			p.scheduleReview(f, p.env.Now+reportDelay)
-			p.scheduleFeed(f)
+			p.feeds.Schedule(f.AsFeed())
 		}
 	}
 }
 
 // removeChild ends all subscriptions of a closed link.
 func (p *Peer) removeChild(l *link) {
-	for _, entry := range p.feeds.entries {
-		entry.feed.node.RemoveChild(l)
+	for _, entry := range p.feeds.Entries {
+		feedOf(entry.Feed).node.RemoveChild(l)
 	}
 	p.table.hasChanged = true
 }
 
-func (p *Peer) noteChildChange(f *feed) {
+func (p *Peer) noteChildChange(f *feedState) {
 	if f.parent == nil || f.reported.Weight == 0 || !f.isCarried() || (!f.reportedFlags.needsRoute && f.node.HasChildOnRoute()) {
 		p.reviewFeed(f)
 	} else {
 		p.scheduleReview(f, p.env.Now+reportDelay)
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
@@ -394,11 +395,11 @@ func (p *Peer) sendUnsubscribe(id FeedID, l *link) {
 
 // handleUnsubscribe removes the sender from a feed's children.
 func (p *Peer) handleUnsubscribe(l *link, r *wire.Reader) {
-	if f := p.feeds.getPublic(FeedID(r.GetUint64())); f != nil {
+	if f := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))); f != nil {
 		f.node.RemoveChild(l)
 		p.noteChildChange(f)
 	}
 }
 
 // hasChild reports whether the neighbor on l has subscribed to f at this peer.
-func (f *feed) hasChild(l *link) bool { return f.node.FindChild(l) != nil }
+func (f *feedState) hasChild(l *link) bool { return f.node.FindChild(l) != nil }

@@ -28,9 +28,9 @@ func newLeafNetwork(t *testing.T, watcherCount, contentBytes int) (*testNetwork,
 	return n, descriptor, leaves[:watcherCount]
 }
 
-func (n *testNetwork) listTabsWithFeed(id FeedID, isMatch func(*feed) bool) []*testTab {
+func (n *testNetwork) listTabsWithFeed(id FeedID, isMatch func(*feedState) bool) []*testTab {
 	return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool {
-		f := tab.peer.feeds.get(id)
+		f := feedOf(tab.peer.feeds.Get(id))
 		return f == nil || !isMatch(f)
 	})
 }
@@ -55,9 +55,9 @@ func TestLeavesBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
 	n, descriptor, watchers := newLeafNetwork(t, 12, 300)
 	id := descriptor.ComputeID("test")
 	n.run(time.Second)
-	initialCount := len(n.listTabsWithFeed(id, (*feed).isCarried))
+	initialCount := len(n.listTabsWithFeed(id, (*feedState).isCarried))
 	n.run(30 * time.Second)
-	if count := len(n.listTabsWithFeed(id, (*feed).isCarried)); count >= initialCount || count > len(watchers)+driver.HolderCount || n.countDataLinks() == 0 {
+	if count := len(n.listTabsWithFeed(id, (*feedState).isCarried)); count >= initialCount || count > len(watchers)+driver.HolderCount || n.countDataLinks() == 0 {
 		t.Fatalf("%d tabs carry the feed after %d at first, with %d data links, expected only watchers and holders", count, initialCount, n.countDataLinks())
 	}
 	n.listRoots(id)[0].isStopped = true
@@ -67,7 +67,7 @@ func TestLeavesBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
 		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
 	}
 	n.run(5 * time.Second)
-	if count := len(n.listTabsWithFeed(id, func(f *feed) bool { return f.placed != nil })); count != 0 {
+	if count := len(n.listTabsWithFeed(id, func(f *feedState) bool { return f.placed != nil })); count != 0 {
 		t.Errorf("%d tabs keep a placed parent for a feed without watchers", count)
 	}
 	if n.run(8 * time.Second); n.countDataLinks() != 0 {
@@ -80,8 +80,8 @@ func TestWatchersStayLiveWhenAllTopsCrash(t *testing.T) {
 	n, descriptor, watchers := newLeafNetwork(t, 100, 300)
 	id := descriptor.ComputeID("test")
 	n.run(40 * time.Second)
-	tops := n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop })
-	if deep := n.listTabsWithFeed(id, func(f *feed) bool { return f.isWatched && f.depth > 2 }); len(tops) < 2 || len(deep) > 5 {
+	tops := n.listTabsWithFeed(id, func(f *feedState) bool { return f.isTop })
+	if deep := n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsWatched && f.depth > 2 }); len(tops) < 2 || len(deep) > 5 {
 		t.Fatalf("the tree has %d tops and %d watchers over 2 hops below them, expected at least 2 and at most 5", len(tops), len(deep))
 	}
 	for _, tab := range tops {
@@ -96,7 +96,7 @@ func TestWatchersStayLiveWhenAllTopsCrash(t *testing.T) {
 		}
 	}
 	n.requireLive(omitStopped(watchers), descriptor)
-	if count := len(n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop })); count == 0 {
+	if count := len(n.listTabsWithFeed(id, func(f *feedState) bool { return f.isTop })); count == 0 {
 		t.Error("the tree has no top 30 s after the crash")
 	}
 }
@@ -125,7 +125,7 @@ func TestLeafMembersDoNotDependOnTheRootToHearEachOther(t *testing.T) {
 	id := descriptor.ComputeID("test")
 	n.run(time.Minute)
 	root, rootGatewayCount := n.listRoots(id)[0], 0
-	members := root.peer.feeds.get(id).election.shortlist.ListMembers()
+	members := feedOf(root.peer.feeds.Get(id)).election.shortlist.ListMembers()
 	for _, m := range members {
 		rootGatewayCount += driver.CompareBools(m.Gateway == root.peer.env.ID, false)
 	}
@@ -145,19 +145,19 @@ func TestReplicaGetsFragmentedContentOneHopAfterTheRoot(t *testing.T) {
 	id := descriptor.ComputeID("test")
 	n.run(40 * time.Second)
 	n.loss = 0
-	root := n.listRoots(id)[0].peer.feeds.get(id)
-	replicas := n.listTabsWithFeed(id, func(f *feed) bool { return f.root == nil && f.holding != nil && f.holdingUntil != 0 })
+	root := feedOf(n.listRoots(id)[0].peer.feeds.Get(id))
+	replicas := n.listTabsWithFeed(id, func(f *feedState) bool { return f.root == nil && f.holding != nil && f.holdingUntil != 0 })
 	if len(root.root.reachedTops) == 0 || len(replicas) != replicaCount {
 		t.Fatalf("the fetcher reached %d tops and %d tabs are replicas, expected at least 1 and %d", len(root.root.reachedTops), len(replicas), replicaCount)
 	}
 	for range 5 {
-		for previous := root.record; root.record == previous; {
+		for previous := root.Record; root.Record == previous; {
 			n.run(time.Millisecond)
 		}
 		n.run(testLatency * 3 / 2)
 		for _, tab := range replicas {
-			if stored := tab.peer.feeds.get(id).holding.getLatest(); stored.Compare(root.record) != 0 {
-				t.Fatalf("replica %d holds version %d, expected %d", tab.index, stored.Version, root.record.Version)
+			if stored := feedOf(tab.peer.feeds.Get(id)).holding.getLatest(); stored.Compare(root.Record) != 0 {
+				t.Fatalf("replica %d holds version %d, expected %d", tab.index, stored.Version, root.Record.Version)
 			}
 		}
 	}
@@ -177,9 +177,9 @@ func TestSubtreesReplaceACrashedParentBeforeTheNextUpdate(t *testing.T) {
 	n.run(3*period - n.now%period + 2*time.Second)
 	n.loss = 0
 	var orphans []*testTab
-	for _, parent := range n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop && f.membership == nil }) {
+	for _, parent := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.isTop && f.membership == nil }) {
 		parent.isStopped = true
-		orphans = append(orphans, n.listTabsWithFeed(id, func(f *feed) bool { return f.isPlaced() && f.parent.peer == parent.peer.env.ID })...)
+		orphans = append(orphans, n.listTabsWithFeed(id, func(f *feedState) bool { return f.isPlaced() && f.parent.peer == parent.peer.env.ID })...)
 	}
 	if len(orphans) < 10 {
 		t.Fatalf("%d tabs have lost their parent, expected at least 10", len(orphans))
@@ -218,7 +218,7 @@ func TestFetcherSendsFragmentedContentBeforeItsResult(t *testing.T) {
 	n.run(40 * time.Second)
 	firstKinds := map[uint64]wire.MessageType{}
 	n.onPacket = func(from, _ *testTab, packet []byte) {
-		if f := from.peer.feeds.get(id); f != nil && f.membership != nil && f.membership.outbox == nil && f.election.record.Compare(f.record) > 0 && f.election.record.HasContent {
+		if f := feedOf(from.peer.feeds.Get(id)); f != nil && f.membership != nil && f.membership.outbox == nil && f.election.record.Compare(f.Record) > 0 && f.election.record.HasContent {
 			firstKinds[f.election.record.Version] = cmp.Or(firstKinds[f.election.record.Version], wire.MessageType(packet[0]))
 		}
 	}
@@ -239,16 +239,16 @@ func TestTopsReportTheDelayOfTheirFirstHop(t *testing.T) {
 	n, descriptor, _ := newLeafNetwork(t, 100, 300)
 	id := descriptor.ComputeID("test")
 	n.run(40 * time.Second)
-	tops := n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop && f.membership == nil })
+	tops := n.listTabsWithFeed(id, func(f *feedState) bool { return f.isTop && f.membership == nil })
 	if len(tops) < 2 {
 		t.Fatalf("%d tops are not members, expected at least 2", len(tops))
 	}
-	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.membership != nil }) {
+	for _, tab := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.membership != nil }) {
 		tab.sendDelay = extraDelay
 	}
 	n.run(8 * descriptor.Contract.Period)
 	for _, tab := range tops {
-		if arrival := tab.peer.feeds.get(id).node.GetArrival(); arrival < extraDelay/3 {
+		if arrival := feedOf(tab.peer.feeds.Get(id)).node.GetArrival(); arrival < extraDelay/3 {
 			t.Errorf("top %d reports an arrival of %v, expected at least %v", tab.index, arrival, extraDelay/3)
 		}
 	}
@@ -259,11 +259,11 @@ func TestRouterLimitsTheSearchesOfSubtrees(t *testing.T) {
 	n, descriptor, _ := newLeafNetwork(t, 12, 300)
 	id := descriptor.ComputeID("test")
 	n.run(time.Second)
-	relay := n.listTabsWithFeed(id, func(f *feed) bool { return f.hasChildren() && f.root == nil })[0].peer
+	relay := n.listTabsWithFeed(id, func(f *feedState) bool { return f.hasChildren() && f.root == nil })[0].peer
 	for _, weight := range []uint32{2, tree.HeavyWeight} {
 		passedCount := 0
 		for range 100 {
-			if relay.admitSearch(relay.feeds.get(id), &routed{}, &tree.Search{Weight: weight, HasChildren: true}) {
+			if relay.admitSearch(feedOf(relay.feeds.Get(id)), &routed{}, &tree.Search{Weight: weight, HasChildren: true}) {
 				passedCount++
 			}
 		}

@@ -28,19 +28,19 @@ func (e *electionState) noteHolderReply(reply *roundReply, stamp Time) {
 }
 
 // countRemainingRequests returns what the ledger and the share leave of the limit of f's version.
-func (p *Peer) countRemainingRequests(f *feed) int {
-	return f.election.ledger.CountRemainingRequests(p.env.Now, &f.descriptor.Contract, p.getElectionShare(f))
+func (p *Peer) countRemainingRequests(f *feedState) int {
+	return f.election.ledger.CountRemainingRequests(p.env.Now, &f.Descriptor.Contract, p.getElectionShare(f))
 }
 
 // countRequests returns the number of requests that count toward the limit of f's version.
-func (p *Peer) countRequests(f *feed) int {
-	return f.election.ledger.CountRequests(p.env.Now, &f.descriptor.Contract)
+func (p *Peer) countRequests(f *feedState) int {
+	return f.election.ledger.CountRequests(p.env.Now, &f.Descriptor.Contract)
 }
 
 // needsConfirmation reports whether this member has used its part of the version's limit while it may be cut off.
 // Each of the other members may then be doing the same.
-func (p *Peer) needsConfirmation(f *feed) bool {
-	if !f.election.isUnconfirmed() || f.membership.isAlone || f.isGroup() {
+func (p *Peer) needsConfirmation(f *feedState) bool {
+	if !f.election.isUnconfirmed() || f.membership.isAlone || f.IsGroup() {
 		return false
 	}
 	memberCount := min(max(int(f.countWatchers()), len(f.election.shortlist.ListMembers())), election.ShortlistSize)
@@ -48,7 +48,7 @@ func (p *Peer) needsConfirmation(f *feed) bool {
 }
 
 // awaitConfirmation reads the holders once the confirmation is late, and returns when to do so again.
-func (p *Peer) awaitConfirmation(f *feed) Time {
+func (p *Peer) awaitConfirmation(f *feedState) Time {
 	e, step := f.election, p.getStep()
 	if p.env.Now >= e.askedAt+step {
 		var excluded PeerID
@@ -63,16 +63,16 @@ func (p *Peer) awaitConfirmation(f *feed) Time {
 
 // mayFollowUnseenRequests reports whether the silent members ahead of this one can have used the rest of the version's limit.
 // attemptAt is this member's time by the ranking.
-func (p *Peer) mayFollowUnseenRequests(f *feed, attemptAt Time) bool {
+func (p *Peer) mayFollowUnseenRequests(f *feedState, attemptAt Time) bool {
 	e := f.election
-	return !f.isGroup() && e.holderStateAt < attemptAt-p.getStep()/2 && e.shortlist.CountSilentAhead(p.env.ID) >= max(p.countRemainingRequests(f), 1)
+	return !f.IsGroup() && e.holderStateAt < attemptAt-p.getStep()/2 && e.shortlist.CountSilentAhead(p.env.ID) >= max(p.countRemainingRequests(f), 1)
 }
 
 // mergeLedger takes in another peer's ledger for the version of f's round.
-func (p *Peer) mergeLedger(f *feed, other *schedule.Ledger) {
+func (p *Peer) mergeLedger(f *feedState, other *schedule.Ledger) {
 	ledger := &f.election.ledger
 	// The ledger of a group or of a sampled feed may be about an earlier answer.
-	if ledger.Merge(other, p.env.Now); !f.isGroup() && f.descriptor.Contract.Timing != record.TimingSampled {
+	if ledger.Merge(other, p.env.Now); !f.IsGroup() && f.Descriptor.Contract.Timing != record.TimingSampled {
 		if ledger.AddAnswers(other, p.env.Now); f.election.record != nil {
 			ledger.RemoveStandIns(f.computeStandInID(f.election.record))
 		}

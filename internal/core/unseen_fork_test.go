@@ -169,9 +169,9 @@ func (s *orderedSource) restartRound(fetchers []*testTab) {
 	s.network.run(10 * time.Second)
 	for _, tab := range s.network.tabs {
 		tab.runAction(func(p *Peer) {
-			for _, entry := range slices.Clone(p.feeds.entries) {
-				p.forgetTimes(entry.feed)
-				p.reviewFeed(entry.feed)
+			for _, entry := range slices.Clone(p.feeds.Entries) {
+				p.forgetTimes(feedOf(entry.Feed))
+				p.reviewFeed(feedOf(entry.Feed))
 			}
 		})
 	}

@@ -34,9 +34,9 @@ type unstoredItems struct {
 	size  int
 }
 
-func (p *Peer) awaitStoredItem(view *feed, fetched *Record) {
+func (p *Peer) awaitStoredItem(view *feedState, fetched *Record) {
 	if u := &p.unstoredItems; len(u.items) < maxUnstoredCount && u.size < maxUnstoredBytes {
-		u.items, u.size = append(u.items, unstoredItem{feed: view.id, descriptor: view.descriptor, record: fetched, sentAt: p.env.Now}), u.size+len(fetched.Encoded)
+		u.items, u.size = append(u.items, unstoredItem{feed: view.ID, descriptor: view.Descriptor, record: fetched, sentAt: p.env.Now}), u.size+len(fetched.Encoded)
 	}
 }
 
@@ -75,7 +75,7 @@ func (p *Peer) holdUnstoredItems() {
 		}
 		var descriptor wire.Writer
 		item.descriptor.Encode(&descriptor)
-		if f := p.openFeed(item.feed, descriptor.Bytes, false); f != nil {
+		if f := feedOf(p.feeds.Open(item.feed, descriptor.Bytes, false)); f != nil {
 			p.openHolding(f)
 			if p.storeRecord(f, item.record, item.sentAt) {
 				f.holding.requestInventory(p.env.Now)
@@ -83,7 +83,7 @@ func (p *Peer) holdUnstoredItems() {
 			if item.isUnverified {
 				p.startOwnSave(f, item.record)
 			}
-			p.scheduleFeed(f)
+			p.feeds.Schedule(f.AsFeed())
 		}
 		return true
 	})

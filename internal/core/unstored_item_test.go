@@ -17,7 +17,7 @@ func TestBatchedVersionIsSavedAlthoughItsRootCrashesDuringTheRequest(t *testing.
 	buyer := closest[len(closest)-1]
 	id := buyer.subscribeItem(descriptor.Name, false)
 	n.run(30 * time.Second)
-	if buyer.peer.feeds.get(id).holding != nil {
+	if feedOf(buyer.peer.feeds.Get(id)).holding != nil {
 		t.Fatal("the buyer is a holder although every version was confirmed")
 	}
 	// The provider serves one more version, and then only later ones.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 )
 
 const (
@@ -17,9 +18,9 @@ const (
 // passOnUnverified sends an oracle's publication that this peer cannot verify to its children, whose signer sets may be newer.
 // They get it as a top does: each verifies it, and blames no link. head is the part of m's payload that a top gets.
 // A peer that has verified an update lately passes on nothing, so a working tree still stops a forgery at its first hop.
-func (p *Peer) passOnUnverified(f *feed, m *routed, head []byte) {
-	if f.descriptor.Proof == nil || len(m.record) > maxUnverifiedBytes || p.env.Now < f.passedOnAt+unverifiedInterval ||
-		(f.proof != nil && p.env.Now < max(f.notice.dueAt, f.acceptedAt)+p.getBackupDelay()) || p.isCongested() {
+func (p *Peer) passOnUnverified(f *feedState, m *routed, head []byte) {
+	if f.Descriptor.Proof == nil || len(m.record) > maxUnverifiedBytes || p.env.Now < f.passedOnAt+unverifiedInterval ||
+		(f.Announcement != nil && p.env.Now < max(f.Notice.DueAt, f.acceptedAt)+p.getBackupDelay()) || p.isCongested() {
 		return
 	}
 	f.passedOnAt = p.env.Now
@@ -32,22 +33,22 @@ func (p *Peer) passOnUnverified(f *feed, m *routed, head []byte) {
 
 // salvageCall takes the call for volunteers from l's update of a failing oracle feed, whose record this peer cannot verify. The members
 // may lack the new signers, and then repeat a record of the retired ones. A call is unsigned, so l could also send it without a record.
-func (p *Peer) salvageCall(f *feed, l *link, n *notice) {
-	if f.descriptor.Proof == nil || n.failure == driver.StatusLive || n.callLevel == 0 || l != f.parent {
+func (p *Peer) salvageCall(f *feedState, l *link, n *feed.Notice) {
+	if f.Descriptor.Proof == nil || n.Failure == driver.StatusLive || n.CallLevel == 0 || l != f.parent {
 		return
 	}
 	if child := f.node.FindChild(l); child == nil || child.Weight == 0 {
-		if f.descriptor.IsBatched() {
-			f.notice.group = n.group
+		if f.Descriptor.IsBatched() {
+			f.Notice.Group = n.Group
 		}
-		p.spreadCall(f, n.callLevel, n.failure)
-		p.scheduleFeed(f)
+		p.spreadCall(f, n.CallLevel, n.Failure)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
 // mayHaveOutdatedSigners reports whether other peers have lately sent records of f's source that this one could not verify.
-func (p *Peer) mayHaveOutdatedSigners(f *feed) bool {
-	return f.descriptor.Proof != nil && !p.isBuyingAlone(f) && slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
-		return p.env.Now-entry.feed.rejectedAt < outdatedSignersInterval && entry.feed.isWatched && batch.IsSameSource(entry.feed.descriptor, f.descriptor)
+func (p *Peer) mayHaveOutdatedSigners(f *feedState) bool {
+	return f.Descriptor.Proof != nil && !p.feeds.IsFetchedLocally(f.AsFeed()) && slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		return p.env.Now-entry.Feed.RejectedAt < outdatedSignersInterval && entry.Feed.IsWatched && batch.IsSameSource(entry.Feed.Descriptor, f.Descriptor)
 	})
 }

@@ -46,16 +46,16 @@ func getUpdateSpacing(contract *Contract) time.Duration {
 
 // limitReportedUpdate follows a reply, a result or an update from another peer. If that has changed the ledger's version without a token,
 // the peer keeps its ledger, and its next request is not due earlier than before.
-func (p *Peer) limitReportedUpdate(f *feed, before *roundSnapshot) {
+func (p *Peer) limitReportedUpdate(f *feedState, before *roundSnapshot) {
 	e, credit := f.election, &f.updateCredit
 	// A group's ledger has its own bound, and each of its members a second ledger.
-	if f.isGroup() || before.record == nil || (e.record.Compare(before.record) <= 0 && e.ledger.GetFoundTime() == before.ledger.GetFoundTime()) {
+	if f.IsGroup() || before.record == nil || (e.record.Compare(before.record) <= 0 && e.ledger.GetFoundTime() == before.ledger.GetFoundTime()) {
 		return
 	}
-	spacing := getUpdateSpacing(&f.descriptor.Contract)
+	spacing := getUpdateSpacing(&f.Descriptor.Contract)
 	// The updates that this peer has found itself have had their income.
 	count := maxUpdateCredit - credit.usedCount + float64(max(p.env.Now-max(credit.at, before.ledger.GetFoundTime()-spacing), 0))/float64(spacing)
-	if count >= 1 || (f.descriptor.IsSigned() && e.record.Version != before.record.Version) {
+	if count >= 1 || (f.Descriptor.IsSigned() && e.record.Version != before.record.Version) {
 		count -= max(e.ledger.LimitGain(&before.ledger, p.env.Now, max(count, 1), spacing), 1)
 		*credit = updateCredit{maxUpdateCredit - min(max(count, 0), maxUpdateCredit), p.env.Now}
 		return

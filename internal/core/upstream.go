@@ -18,18 +18,18 @@ type childPull struct {
 	at Time
 }
 
-func (f *feed) isBehind(position record.Position) bool {
-	return f.record == nil || f.record.GetPosition().Compare(position) < 0
+func (f *feedState) isBehind(position record.Position) bool {
+	return f.Record == nil || f.Record.GetPosition().Compare(position) < 0
 }
 
 // needsChildPull is false if f has no record and nobody waits for one, as on a new root whose children can wait for the next version.
-func (f *feed) needsChildPull() bool {
+func (f *feedState) needsChildPull() bool {
 	pull := &f.childPull
-	return pull.child != 0 && f.isBehind(pull.position) && (f.record != nil || f.isWatched || pull.waitingChild != 0)
+	return pull.child != 0 && f.isBehind(pull.position) && (f.Record != nil || f.IsWatched || pull.waitingChild != 0)
 }
 
 // noteChildPosition takes in a child's subscription. position is nil if the child has no record.
-func (p *Peer) noteChildPosition(f *feed, child PeerID, position *record.Position) {
+func (p *Peer) noteChildPosition(f *feedState, child PeerID, position *record.Position) {
 	pull := &f.childPull
 	if position == nil {
 		pull.waitingChild = child
@@ -42,12 +42,12 @@ func (p *Peer) noteChildPosition(f *feed, child PeerID, position *record.Positio
 	if pull.at == 0 && f.needsChildPull() {
 		// The record may be on its way from the parent or the holders.
 		pull.at = p.env.Now + p.getBackupDelay() + p.getTransferTime(f)
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
 // pullFromChild requests the record of a child that is ahead of this peer.
-func (p *Peer) pullFromChild(f *feed) {
+func (p *Peer) pullFromChild(f *feedState) {
 	if f.childPull.at = 0; !f.needsChildPull() {
 		return
 	}
@@ -58,7 +58,7 @@ func (p *Peer) pullFromChild(f *feed) {
 }
 
 // sendToParent sends f's record to l, its parent or backup. A fetcher's own result is left to resendResult.
-func (p *Peer) sendToParent(f *feed, l *link) {
+func (p *Peer) sendToParent(f *feedState, l *link) {
 	if m := p.buildCatchUp(f, true); m.record != nil && !f.hasUnacknowledgedResult() && !p.isCongested() && p.takeRepairToken() {
 		m.kind = wire.MsgChildUpdate
 		p.send(l, m)
@@ -68,15 +68,15 @@ func (p *Peer) sendToParent(f *feed, l *link) {
 // handleChildUpdate takes in a record from a child that is ahead of this peer.
 func (p *Peer) handleChildUpdate(l *link, r *wire.Reader) {
 	id, n, _ := p.getUpdateHead(l, r)
-	f := p.feeds.getPublic(id)
+	f := feedOf(p.feeds.GetPublic(id))
 	if r.HasFailed || f == nil || f.node.FindChild(l) == nil {
 		return
 	}
-	received := p.verifyRecord(f, r.Bytes, l.peer)
-	if received == nil || !received.HasContent || received.Compare(f.record) <= 0 {
+	received := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.peer)
+	if received == nil || !received.HasContent || received.Compare(f.Record) <= 0 {
 		return
 	}
-	n.callLevel = 0
+	n.CallLevel = 0
 	if p.acceptUpdate(f, received, n, l, driver.OriginPeer, p.env.Now-f.node.GetArrival()); f.parent != nil {
 		// The subscription names the new position.
 		p.sendSubscribe(f, f.parent)

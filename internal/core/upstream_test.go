@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 )
 
 // subscribeTabs subscribes tabs to the feed of s, which is batched unless batchLimit is zero.
@@ -30,12 +31,12 @@ func TestWatcherWithAHigherEpochGetsLaterVersions(t *testing.T) {
 		tab := n.addTab(driver.Options{IsReceiveOnly: true})
 		id := s.subscribeTabs(batchLimit, n.tabs...)
 		n.run(time.Minute)
-		p, f := tab.peer, tab.peer.feeds.get(id)
-		higher := &Record{Epoch: 1, Version: f.record.Version, PublishedAt: f.record.PublishedAt, HasContent: true, Content: f.record.Content, Hash: sha256.Sum256(f.record.Content)}
-		p.signRecord(f, higher)
+		p, f := tab.peer, feedOf(tab.peer.feeds.Get(id))
+		higher := &Record{Epoch: 1, Version: f.Record.Version, PublishedAt: f.Record.PublishedAt, HasContent: true, Content: f.Record.Content, Hash: sha256.Sum256(f.Record.Content)}
+		p.feeds.SignRecord(f.AsFeed(), higher)
 		tab.call(func(now Time) {
 			p.HandleTimer(now)
-			p.acceptUpdate(f, p.verifyRecord(f, higher.Encode(), p.env.ID), f.notice, nil, driver.OriginPeer, p.env.Now)
+			p.acceptUpdate(f, p.feeds.VerifyRecord(f.AsFeed(), higher.Encode(), p.env.ID), f.Notice, nil, driver.OriginPeer, p.env.Now)
 		})
 		n.run(2 * time.Second)
 		s.requireRecovery(deliveryLimit)
@@ -50,7 +51,7 @@ func TestNewcomerGetsTheVersionThatOnlyWatchersHave(t *testing.T) {
 	n.run(20 * time.Second)
 	n.respondToBatch = func([]driver.FetchItem) driver.FetchResult { return driver.FetchResult{Outcome: driver.OutcomeFailed} }
 	for _, tab := range n.tabs[3:] {
-		tab.isStopped = tab.peer.feeds.get(id) != nil
+		tab.isStopped = feedOf(tab.peer.feeds.Get(id)) != nil
 	}
 	n.run(25 * time.Second)
 	tab := n.addTab(driver.Options{IsReceiveOnly: true})
@@ -74,7 +75,7 @@ func TestFirstValueIsNotFromBeforeARequestThatPrecededTheStart(t *testing.T) {
 			tab := n.addTab(driver.Options{})
 			tab.subscribe(s.descriptor, driver.SubscribeOptions{})
 			p, dueAt := tab.peer, tab.peer.env.Now-time.Second
-			p.acceptUpdate(p.feeds.get(id), previous, notice{checkedAt: dueAt - period, leaseAt: dueAt, dueAt: dueAt}, nil, driver.OriginPeer, p.env.Now)
+			p.acceptUpdate(feedOf(p.feeds.Get(id)), previous, feed.Notice{CheckedAt: dueAt - period, LeaseAt: dueAt, DueAt: dueAt}, nil, driver.OriginPeer, p.env.Now)
 			if first := tab.values[id].Record; first != nil {
 				t.Errorf("the first value is version %d, expected %d", first.Version, s.getVersion())
 			}
@@ -93,7 +94,7 @@ func TestCountOfAPausedVersionOutlastsItsMembersAndHolders(t *testing.T) {
 	n.respond = func(*Descriptor) driver.FetchResult { return paused }
 	n.run(40 * time.Second)
 	for _, tab := range n.tabs {
-		tab.isStopped = tab.peer.feeds.get(id).election.hasRound()
+		tab.isStopped = feedOf(tab.peer.feeds.Get(id)).election.hasRound()
 	}
 	n.run(9 * time.Minute)
 	if count := len(n.requestTimes) - previousCount; count < 7 || count > 8 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -36,38 +37,38 @@ type registration struct {
 }
 
 // considerVolunteering draws the watcher's ticket against the threshold that came with an update or a call.
-func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
-	if level == 0 || !watched.isWatched || p.env.Options.IsReceiveOnly || p.isBuyingAlone(watched) {
+func (p *Peer) considerVolunteering(watched *feedState, level election.CallLevel) {
+	if level == 0 || !watched.IsWatched || p.env.Options.IsReceiveOnly || p.feeds.IsFetchedLocally(watched.AsFeed()) {
 		return
 	}
 	f := p.openElectionFeed(watched)
 	if f == nil || f.membership != nil {
 		return
 	}
-	ticket, threshold := election.NewSeed(watched.id, watched.record).DrawTicket(p.env.ID), level.GetThreshold()
+	ticket, threshold := election.NewSeed(watched.ID, watched.Record).DrawTicket(p.env.ID), level.GetThreshold()
 	if p.env.AreTimersThrottled || p.env.Options.IsMobile || p.isPoorFetcher(f) {
 		ticket *= ticketPenalty
 	}
 	if p.isSlowFor(f) {
 		ticket *= ticketPenalty
 	}
-	if f.isGroup() {
+	if f.IsGroup() {
 		ticket = p.penalizeGroupTicket(ticket, level)
 	}
 	// A tab that has failed, was refused or is overloaded stays out, unless nobody else volunteers.
 	isWaiting := (p.env.Now < f.volunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !watched.isOverdue(p.env.Now))
 	isWaiting = isWaiting || (p.env.Now < f.spareUntil && watched.isBeingFetched(p.env.Now))
 	// A tab with outdated signers finds the feed overdue while others fetch it.
-	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.env.Now-watched.rejectedAt < outdatedSignersInterval)
+	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.env.Now-watched.RejectedAt < outdatedSignersInterval)
 	if (ticket >= threshold && !p.env.Faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.env.Now {
 		return
 	}
-	if f.isGroup() {
+	if f.IsGroup() {
 		// It would otherwise resign at once beside any other member, also one that cannot pay.
 		f.volunteerAt = min(f.volunteerAt, p.env.Now)
 	}
 	e := p.openElection(f)
-	if e.askedAt = 0; e.isHolder && watched.isOverdue(p.env.Now) && !f.isGroup() {
+	if e.askedAt = 0; e.isHolder && watched.isOverdue(p.env.Now) && !f.IsGroup() {
 		// A holder keeps its list when it volunteers, and would resign at once behind five members that have crashed.
 		p.removeFailedMembers(f)
 	}
@@ -75,25 +76,25 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	askAt := p.env.Now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
 	f.membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.env.Now + p.env.AddJitter(memberTerm)}
 	if p.preconnect(f); f != watched {
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
 // isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
-func (p *Peer) isPoorFetcher(f *feed) bool {
+func (p *Peer) isPoorFetcher(f *feedState) bool {
 	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks ||
 		(p.role == roleLeaf && !p.hasLinkCapacity(reservePinned))
 }
 
 // isBeingFetched reports whether the tree shows that some peer fetches f on time.
-func (f *feed) isBeingFetched(now Time) bool {
-	return f.status == driver.StatusLive && now < f.notice.dueAt+callInterval
+func (f *feedState) isBeingFetched(now Time) bool {
+	return f.status == driver.StatusLive && now < f.Notice.DueAt+callInterval
 }
 
-func (f *feed) isOverdue(now Time) bool { return now > f.notice.dueAt+maxCallInterval }
+func (f *feedState) isOverdue(now Time) bool { return now > f.Notice.DueAt+maxCallInterval }
 
 // runRegistration registers with the holders until enough of them have answered.
-func (p *Peer) runRegistration(f *feed) {
+func (p *Peer) runRegistration(f *feedState) {
 	own := f.membership
 	switch {
 	case p.env.Now < own.askAt:
@@ -117,7 +118,7 @@ func (p *Peer) runRegistration(f *feed) {
 }
 
 // noteListing takes in whether a holder's reply lists this peer.
-func (p *Peer) noteListing(f *feed, holder PeerID, isListed bool) {
+func (p *Peer) noteListing(f *feedState, holder PeerID, isListed bool) {
 	own := f.membership
 	if own.isConfirmed || own.askCount == 0 || slices.Contains(own.listedBy, holder) || slices.Contains(own.unlistedBy, holder) {
 		return
@@ -138,13 +139,13 @@ func (p *Peer) noteListing(f *feed, holder PeerID, isListed bool) {
 
 // isRefutedBy reports whether the overfull shortlist of holder ends this peer's membership.
 // It does only while that is new and another peer fetches, so one holder cannot stop a feed.
-func (p *Peer) isRefutedBy(f *feed, holder PeerID) bool {
+func (p *Peer) isRefutedBy(f *feedState, holder PeerID) bool {
 	own := f.membership
 	isNew := !own.isConfirmed || (own.request == nil && p.env.Now-own.confirmedAt < maxTransitSteps*p.getStep())
 	return isNew && f.isBeingFetched(p.env.Now) && slices.Contains(f.election.holders, holder)
 }
 
-func (p *Peer) confirmRegistration(f *feed) {
+func (p *Peer) confirmRegistration(f *feedState) {
 	own := f.membership
 	own.isConfirmed, own.confirmedAt, own.actAt = true, p.env.Now, p.env.Now
 	// The holders' replies may be several steps old, and the members ahead may have been confirmed only now.
@@ -154,7 +155,7 @@ func (p *Peer) confirmRegistration(f *feed) {
 }
 
 // withdraw gives up a registration that the holders do not list.
-func (p *Peer) withdraw(f *feed) {
+func (p *Peer) withdraw(f *feedState) {
 	if len(f.membership.listedBy) > 0 {
 		p.resign(f)
 	} else {
@@ -164,9 +165,9 @@ func (p *Peer) withdraw(f *feed) {
 }
 
 // computeCallLevel returns the threshold for volunteers that fills f's shortlist.
-func (p *Peer) computeCallLevel(f *feed) election.CallLevel {
+func (p *Peer) computeCallLevel(f *feedState) election.CallLevel {
 	e := f.election
-	if e == nil || p.isBuyingAlone(f) || f.descriptor.IsBatched() {
+	if e == nil || p.feeds.IsFetchedLocally(f.AsFeed()) || f.Descriptor.IsBatched() {
 		return 0
 	}
 	level := election.ComputeCallLevel(p.distortEstimate(float64(f.countWatchers())), e.shortlist.CountAvailable(p.env.Now), e.unansweredCallCount)
@@ -178,7 +179,7 @@ func (p *Peer) computeCallLevel(f *feed) election.CallLevel {
 
 // removeFailedMembers takes off a holder's list the members whose link has failed, and all once their attempts are overdue.
 // It returns when that will be. Members keep their own lists, so this only opens places for volunteers.
-func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
+func (p *Peer) removeFailedMembers(f *feedState) (overdueAt Time) {
 	list := &f.election.shortlist
 	for _, m := range slices.Clone(list.ListMembers()) {
 		switch l := p.links.getByPeer(m.Peer); {
@@ -211,7 +212,7 @@ func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
 
 // runCalls calls for volunteers down the tree while no member is left to fetch an update that would carry the call.
 // It returns when to look again.
-func (p *Peer) runCalls(f *feed) Time {
+func (p *Peer) runCalls(f *feedState) Time {
 	e, calls := p.openElection(f), f.calls
 	p.announceOverdueVersion(f)
 	// The other holders, which the volunteers also ask, may count a longer step.
@@ -234,56 +235,56 @@ func (p *Peer) runCalls(f *feed) Time {
 
 // lacksUploadingMember reports whether f's members send results whose large content does not arrive, while a watcher could join them.
 // No update then carries the call, and a member whose uplink is full stays listed by its short messages.
-func (p *Peer) lacksUploadingMember(f *feed) bool {
+func (p *Peer) lacksUploadingMember(f *feedState) bool {
 	e := f.election
 	return e.pending != nil && e.isPendingLarge && e.ledger.CountUnsettled() > 1 && f.isOverdue(p.env.Now) && e.shortlist.CountAvailable(p.env.Now) < min(election.ShortlistSize, int(f.countWatchers()))
 }
 
 // spreadCall sends a call for volunteers down the tree, separately from any update.
-func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure driver.Status) {
-	if f.isGroup() {
+func (p *Peer) spreadCall(f *feedState, level election.CallLevel, failure driver.Status) {
+	if f.IsGroup() {
 		if level != 0 {
 			p.callThroughItems(f)
 		}
 		return
 	}
 	w := wire.Writer{}
-	w.PutUint64(uint64(f.id))
+	w.PutUint64(uint64(f.ID))
 	w.PutRaw([]byte{byte(level), byte(failure)})
-	if f.descriptor.IsBatched() {
-		f.notice.group.encode(&w)
+	if f.Descriptor.IsBatched() {
+		f.Notice.Group.Encode(&w)
 	}
 	for _, c := range f.node.ListChildren() {
 		if c.Weight > 0 && c.Link.isUsable() {
 			p.send(c.Link, message{kind: wire.MsgCall, head: w.Bytes})
 		}
 	}
-	if f.record == nil && f.notice.failure != failure {
-		f.notice.failure = failure
+	if f.Record == nil && f.Notice.Failure != failure {
+		f.Notice.Failure = failure
 		p.updateStatus(f)
 	}
-	if level != 0 && f.isWatched {
+	if level != 0 && f.IsWatched {
 		p.renewMembership(p.openElectionFeed(f))
 	}
 	p.considerVolunteering(f, level)
 }
 
 // renewMembership answers a call, whose sender may not know of this member. f may be nil.
-func (p *Peer) renewMembership(f *feed) {
+func (p *Peer) renewMembership(f *feedState) {
 	if f != nil && f.isConfirmedMember() && p.env.Now-f.election.askedAt > 3*p.getStep() && p.getCooldownEnd(f) <= p.env.Now {
 		f.membership.renewAt, f.membership.actAt = p.env.Now, p.env.Now
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
 // handleCall considers a call for volunteers, and passes it down the tree.
 func (p *Peer) handleCall(l *link, r *wire.Reader) {
-	f, level, failure := p.feeds.getPublic(FeedID(r.GetUint64())), election.CallLevel(r.GetByte()), getFailure(r)
+	f, level, failure := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))), election.CallLevel(r.GetByte()), feed.GetFailure(r)
 	if !r.HasFailed && f != nil && l == f.parent && (f.node.FindChild(l) == nil || f.node.FindChild(l).Weight == 0) {
-		if f.descriptor.IsBatched() {
-			f.notice.group = decodeGroupNotice(r)
+		if f.Descriptor.IsBatched() {
+			f.Notice.Group = feed.DecodeGroupNotice(r)
 		}
 		p.spreadCall(f, level, failure)
-		p.scheduleFeed(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }

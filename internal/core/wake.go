@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
 
@@ -22,19 +23,19 @@ type publications struct {
 
 // notePublication follows the display of a new version of f. The end of a pause in f makes
 // the provider's other paused feeds due, because the cause is likely to be the same.
-func (p *Peer) notePublication(f *feed) {
+func (p *Peer) notePublication(f *feedState) {
 	const maxSampleCount = 16
 	seen, previousAt := &f.publications, f.publications.lastAt
 	if seen.lastAt = p.env.Now; previousAt == 0 {
 		return
 	}
-	if schedule.IsPause(&f.descriptor.Contract, p.env.Now-previousAt, seen.meanInterval) {
+	if schedule.IsPause(&f.Descriptor.Contract, p.env.Now-previousAt, seen.meanInterval) {
 		pause := schedule.Pause{StartedAt: previousAt, EndedAt: p.env.Now}
 		// A gap without unchanged answers can be this peer's own absence.
-		if schedule.HasStopped(&f.descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
-			p.changeClock(f.clock, func(c *providerClock) { c.pause = pause })
+		if schedule.HasStopped(&f.Descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
+			p.changeClock(f.Clock, func(c *providerClock) { c.pause = pause })
 		}
-		p.wakeAfterPause(f.provider, pause)
+		p.wakeAfterPause(f.Provider, pause)
 		return
 	}
 	seen.sampleCount = min(seen.sampleCount+1, maxSampleCount)
@@ -47,21 +48,21 @@ func (p *Peer) mergePause(c *providerClock, pause schedule.Pause) {
 		return
 	}
 	c.pause = pause
-	if index := slices.IndexFunc(p.feeds.entries, func(entry feedEntry) bool { return entry.feed.clock == c.provider }); index >= 0 {
-		p.wakeAfterPause(p.feeds.entries[index].feed.provider, pause)
+	if index := slices.IndexFunc(p.feeds.Entries, func(entry feed.Entry) bool { return entry.Feed.Clock == c.provider }); index >= 0 {
+		p.wakeAfterPause(p.feeds.Entries[index].Feed.Provider, pause)
 	}
 }
 
-func (p *Peer) wakeAfterPause(provider providerKey, pause schedule.Pause) {
-	for _, entry := range p.feeds.entries {
+func (p *Peer) wakeAfterPause(provider feed.ProviderKey, pause schedule.Pause) {
+	for _, entry := range p.feeds.Entries {
 		// The members learn of the pause at different times, and only the first may use a request for it.
-		if f, e := entry.feed, entry.feed.election; f.provider == provider && f.membership != nil && !e.ledger.HasWokenRequest() &&
-			e.plan.Wake(pause, e.ledger.GetWakeTime(&f.descriptor.Contract, pause, p.env.Now)) {
+		if f, e := feedOf(entry.Feed), feedOf(entry.Feed).election; f.Provider == provider && f.membership != nil && !e.ledger.HasWokenRequest() &&
+			e.plan.Wake(pause, e.ledger.GetWakeTime(&f.Descriptor.Contract, pause, p.env.Now)) {
 			p.restartWokenRound(f)
 		}
 	}
-	for _, entry := range p.feeds.entries {
-		if group := entry.feed; group.provider == provider && group.membership != nil && group.getTable() != nil && group.getTable().Wake(pause, p.env.Now) {
+	for _, entry := range p.feeds.Entries {
+		if group := feedOf(entry.Feed); group.Provider == provider && group.membership != nil && group.getTable() != nil && group.getTable().Wake(pause, p.env.Now) {
 			p.reviewGroup(group)
 		}
 	}
@@ -69,38 +70,38 @@ func (p *Peer) wakeAfterPause(provider providerKey, pause schedule.Pause) {
 
 // noteProviderStatus follows an update of f. A provider's recovery makes its
 // feeds that are backing off due, so they need no requests to detect it.
-func (p *Peer) noteProviderStatus(f *feed) {
-	f.publications.checkedAt = f.notice.checkedAt
+func (p *Peer) noteProviderStatus(f *feedState) {
+	f.publications.checkedAt = f.Notice.CheckedAt
 	switch c := p.getConnection(f); {
-	case f.notice.failure == driver.StatusProviderFailed:
+	case f.Notice.Failure == driver.StatusProviderFailed:
 		c.failedAt, c.missingSuccessCount = p.env.Now, successCountAfterError
-	case f.notice.failure == driver.StatusProviderThrottled:
+	case f.Notice.Failure == driver.StatusProviderThrottled:
 		c.failedAt, c.missingSuccessCount = p.env.Now, successCountAfterThrottle
-	case f.notice.failure == driver.StatusLive && c.missingSuccessCount > 0 && f.notice.checkedAt > c.failedAt-p.getStep():
+	case f.Notice.Failure == driver.StatusLive && c.missingSuccessCount > 0 && f.Notice.CheckedAt > c.failedAt-p.getStep():
 		if c.missingSuccessCount--; c.missingSuccessCount == 0 {
-			p.wakeFeeds(f.provider, func(e *electionState) bool { return e.plan.WakeAfterFailure(p.env.Now) })
+			p.wakeFeeds(f.Provider, func(e *electionState) bool { return e.plan.WakeAfterFailure(p.env.Now) })
 		}
 	}
 }
 
 // isProviderFailing reports whether f's provider has not recovered since another of its feeds failed with status.
-func (p *Peer) isProviderFailing(f *feed, status driver.Status) bool {
-	return p.getConnection(f).missingSuccessCount > 0 && slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
-		return entry.feed != f && entry.feed.provider == f.provider && entry.feed.notice.failure == status
+func (p *Peer) isProviderFailing(f *feedState, status driver.Status) bool {
+	return p.getConnection(f).missingSuccessCount > 0 && slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		return feedOf(entry.Feed) != f && entry.Feed.Provider == f.Provider && entry.Feed.Notice.Failure == status
 	})
 }
 
 // wakeFeeds applies wake to the election of each feed of provider that this peer may have to fetch.
-func (p *Peer) wakeFeeds(provider providerKey, wake func(*electionState) bool) {
-	for _, entry := range p.feeds.entries {
-		if f := entry.feed; f.provider == provider && f.membership != nil && wake(f.election) {
+func (p *Peer) wakeFeeds(provider feed.ProviderKey, wake func(*electionState) bool) {
+	for _, entry := range p.feeds.Entries {
+		if f := feedOf(entry.Feed); f.Provider == provider && f.membership != nil && wake(f.election) {
 			p.restartWokenRound(f)
 		}
 	}
 }
 
 // restartWokenRound follows a wake of f's plan.
-func (p *Peer) restartWokenRound(f *feed) {
+func (p *Peer) restartWokenRound(f *feedState) {
 	f.election.ledger.Wake()
 	p.startRound(f, f.election.round)
 	p.reviewElection(f)

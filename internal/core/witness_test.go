@@ -132,7 +132,7 @@ func TestRootThatHasRelayedAReplacementDoesNotReportTheWithdrawnContentSaved(t *
 	t.Parallel()
 	n := newSavedNetwork(t, 1, 5, false, 300)
 	root := n.listClosestTabs(n.id)[0]
-	f, version := root.peer.feeds.get(n.id), n.waitUntilSaved()+1
+	f, version := feedOf(root.peer.feeds.Get(n.id)), n.waitUntilSaved()+1
 	for _, disk := range n.disks {
 		disk.writeDelay = 800 * time.Millisecond
 	}
@@ -141,7 +141,7 @@ func TestRootThatHasRelayedAReplacementDoesNotReportTheWithdrawnContentSaved(t *
 	replacement := *f.holding.history.Find(version)
 	replacement.Revision, replacement.AsOf, replacement.PublishedAt = replacement.Revision+1, replacement.AsOf+1, replacement.PublishedAt+1
 	replacement.Hash[0]++
-	f.record = &replacement
+	f.Record = &replacement
 	n.runUntil("three holders have written it", func() bool { return f.holding.history.Get(f.holding.newest).IsSaved })
 	if slices.ContainsFunc(root.events, func(event driver.Event) bool { return event.Kind == driver.EventSaved && event.Version == version }) {
 		t.Errorf("version %d was reported saved for its withdrawn content", version)
@@ -155,7 +155,7 @@ func TestSavedContentIsStillOnEveryHolderThatAcknowledgedIt(t *testing.T) {
 		n := newSavedNetwork(t, 1, 5, false, 300)
 		closest := n.listClosestTabs(n.id)
 		root, fast := closest[0], closest[1]
-		f, version := root.peer.feeds.get(n.id), n.waitUntilSaved()+1
+		f, version := feedOf(root.peer.feeds.Get(n.id)), n.waitUntilSaved()+1
 		getDisk(closest[2]).writeDelay = 800 * time.Millisecond
 		n.runUntil("a replica has acknowledged the next version", func() bool {
 			held := f.holding.history.Find(version)
@@ -165,9 +165,9 @@ func TestSavedContentIsStillOnEveryHolderThatAcknowledgedIt(t *testing.T) {
 		replacement := *f.holding.history.Find(version)
 		replacement.Revision, replacement.AsOf, replacement.PublishedAt = replacement.Revision+1, replacement.AsOf+1, replacement.PublishedAt+1
 		replacement.Hash[0]++
-		fast.call(func(Time) { fast.peer.storeRecord(fast.peer.feeds.get(n.id), &replacement, fast.peer.env.Now) })
+		fast.call(func(Time) { fast.peer.storeRecord(feedOf(fast.peer.feeds.Get(n.id)), &replacement, fast.peer.env.Now) })
 		n.run(time.Second)
-		isReplaced := fast.peer.feeds.get(n.id).holding.history.Find(version) == &replacement
+		isReplaced := feedOf(fast.peer.feeds.Get(n.id)).holding.history.Find(version) == &replacement
 		if isReplaced && slices.ContainsFunc(root.events, func(event driver.Event) bool {
 			return event.Kind == driver.EventSaved && event.Version == version && slices.Contains(event.Holders[:], fast.peer.env.ID)
 		}) {

@@ -1,0 +1,158 @@
+package feed
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// The feeds that the application watches, the held versions and the state that other peers have asked for each have their own limit,
+// so none of them can keep out another. The last is soft state: a child subscribes again, and a member repeats its round.
+const (
+	// MaxFeedCount bounds the feeds that the application watches.
+	MaxFeedCount = 8192
+	// maxOpenedPerTick bounds the feeds that messages add between two checks of maxRelayBytes.
+	maxOpenedPerTick = 4096
+)
+
+// Entry is one feed with the earliest of its timers.
+type Entry struct {
+	ID       wire.FeedID
+	Deadline wire.Time
+	Feed     *Feed
+}
+
+// Table holds the feeds sorted by id, each with the earliest of its timers. One id can have a public and a private entry.
+type Table struct {
+	*driver.Env
+	handler    Handler
+	SigningKey ed25519.PrivateKey // Derived on first use.
+
+	Entries  []Entry
+	Deadline wire.Time // Zero when it must be recomputed.
+	// HasIdle means that some feed may have lost its last reason to exist.
+	HasIdle bool
+	// OpenedCount is the number of feeds that were added since the last tick.
+	OpenedCount int
+	// isFallback means that the peer cannot reach the mesh, and fetches the feeds that have a cap for itself.
+	isFallback bool
+}
+
+// Init connects t to the other parts of its peer. It calls none of them.
+func (t *Table) Init(env *driver.Env, handler Handler) {
+	t.Env, t.handler = env, handler
+}
+
+// IsAtFeedLimit reports whether the application watches MaxFeedCount feeds.
+func (t *Table) IsAtFeedLimit() bool {
+	if len(t.Entries) < MaxFeedCount {
+		return false
+	}
+	count := 0
+	for _, entry := range t.Entries {
+		count += driver.CompareBools(entry.Feed.IsWatched, false)
+	}
+	return count >= MaxFeedCount
+}
+
+// MayOpenFeed reports whether a message may add a feed.
+func (t *Table) MayOpenFeed() bool { return t.OpenedCount < maxOpenedPerTick }
+
+func (t *Table) search(id wire.FeedID, isPrivate bool) (int, bool) {
+	low, high := 0, len(t.Entries)
+	for low < high {
+		if middle := (low + high) / 2; t.Entries[middle].ID < id {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	for ; low < len(t.Entries) && t.Entries[low].ID == id; low++ {
+		if t.Entries[low].Feed.IsPrivate == isPrivate {
+			return low, true
+		}
+	}
+	return low, false
+}
+
+// Find returns the private or the public feed with id, or nil.
+func (t *Table) Find(id wire.FeedID, isPrivate bool) *Feed {
+	if index, isFound := t.search(id, isPrivate); isFound {
+		return t.Entries[index].Feed
+	}
+	return nil
+}
+
+// Get returns the feed that the driver means by id, which is the private one if there are two. No message handler may call it.
+func (t *Table) Get(id wire.FeedID) *Feed { return cmp.Or(t.Find(id, true), t.Find(id, false)) }
+
+// GetPublic returns a feed that other peers may know about.
+func (t *Table) GetPublic(id wire.FeedID) *Feed { return t.Find(id, false) }
+
+// GetDeadline returns the earliest timer of all feeds.
+func (t *Table) GetDeadline() wire.Time {
+	if t.Deadline == 0 {
+		t.Deadline = wire.Never
+		for index := range t.Entries {
+			t.Deadline = min(t.Deadline, t.Entries[index].Deadline)
+		}
+	}
+	return t.Deadline
+}
+
+// Add creates a feed that is not in the table yet.
+func (t *Table) Add(id wire.FeedID, descriptor *record.Descriptor, isPrivate bool) *Feed {
+	index, _ := t.search(id, isPrivate)
+	f := t.handler.AllocateFeed()
+	f.ID, f.Descriptor, f.IsPrivate, f.OpenedAt = id, descriptor, isPrivate, t.Now
+	f.Provider, f.Clock = computeProviderKey(descriptor, isPrivate), ComputeClockKey(descriptor, isPrivate)
+	t.Entries = slices.Insert(t.Entries, index, Entry{id, wire.Never, f})
+	t.HasIdle, t.OpenedCount = true, t.OpenedCount+1
+	t.PrepareVerifier(f)
+	return f
+}
+
+// Open returns the public feed that another peer named, creating it if the descriptor hashes to id.
+// isLocal means that this peer's own storage named it.
+func (t *Table) Open(id wire.FeedID, encodedDescriptor []byte, isLocal bool) *Feed {
+	if f := t.GetPublic(id); f != nil {
+		if f.IsLocalGroup() {
+			return nil
+		}
+		return f
+	}
+	descriptor := record.DecodeDescriptor(encodedDescriptor)
+	if descriptor == nil || (descriptor.Batch.GroupLevel != 0 && !batch.IsMeshGroup(descriptor)) || (!isLocal && !t.MayOpenFeed()) || descriptor.ComputeID(t.Options.Namespace) != id {
+		return nil
+	}
+	return t.Add(id, descriptor, false)
+}
+
+// Schedule recomputes the earliest of f's timers. It follows every change to one.
+func (t *Table) Schedule(f *Feed) {
+	deadline := t.handler.ComputeDeadline(f)
+	if index, isFound := t.search(f.ID, f.IsPrivate); isFound && t.Entries[index].Feed == f {
+		if entry := &t.Entries[index]; entry.Deadline != deadline {
+			if entry.Deadline == t.Deadline {
+				t.Deadline = 0
+			}
+			entry.Deadline, t.Deadline = deadline, min(t.Deadline, deadline)
+		}
+	}
+}
+
+// IsFetchedLocally reports whether the peer fetches f for itself, outside the election.
+func (t *Table) IsFetchedLocally(f *Feed) bool {
+	if f.IsGroup() {
+		return f.IsLocalGroup()
+	}
+	return f.IsPrivate || (t.isFallback && f.MaxRequestsPerMinute > 0)
+}
+
+// SetFallback starts or ends the direct fallback.
+func (t *Table) SetFallback(isFallback bool) { t.isFallback = isFallback }

@@ -1,0 +1,56 @@
+package feed
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// PrepareVerifier reports whether the peer can verify f's records, and otherwise starts to load what it lacks.
+// Until then it drops them, which is not their sender's fault.
+func (t *Table) PrepareVerifier(f *Feed) bool {
+	return f.Descriptor.Proof == nil || t.Options.Proofs.Prepare(f.Descriptor.Proof.Scheme)
+}
+
+// VerifyRecord returns the record in encoded, or reports it and returns nil if its hash or signature is wrong.
+func (t *Table) VerifyRecord(f *Feed, encoded []byte, sender wire.PeerID) *record.Record {
+	return t.VerifyOrReport(f, encoded, sender, t.Options.VerifyRecord)
+}
+
+// VerifyOrReport returns the record that verify accepts, or reports sender and returns nil.
+func (t *Table) VerifyOrReport(f *Feed, encoded []byte, sender wire.PeerID, verify func(wire.FeedID, *record.Descriptor, []byte) (*record.Record, error)) *record.Record {
+	if f.IsGroup() {
+		// A group has no versions.
+		return nil
+	}
+	received, err := verify(f.ID, f.Descriptor, encoded)
+	if err != nil && t.PrepareVerifier(f) {
+		if f.Descriptor.Proof != nil && sender != t.ID {
+			f.RejectedAt = t.Now
+		}
+		t.Host.ReportEvent(driver.Event{Kind: driver.EventRejected, Feed: f.ID, Peer: sender})
+	}
+	return received
+}
+
+// SignRecord signs unsigned as the fetcher, for a source that trusts peers.
+func (t *Table) SignRecord(f *Feed, unsigned *record.Record) {
+	if t.SigningKey == nil {
+		seed := sha256.Sum256(append([]byte("fetchmesh signer"), t.Options.Seed[:]...))
+		t.SigningKey = ed25519.NewKeyFromSeed(seed[:])
+	}
+	unsigned.Signer = t.SigningKey[ed25519.SeedSize:]
+	unsigned.Signature = ed25519.Sign(t.SigningKey, unsigned.BuildPeerStatement(f.ID))
+}
+
+// EncodeWithContent returns proof's announcement followed by record's content.
+func EncodeWithContent(proof, record *record.Record) []byte {
+	if proof.HasContent {
+		return proof.Encoded
+	}
+	return slices.Concat(proof.Announcement, record.Encoded[len(record.Announcement):])
+}
