@@ -167,7 +167,7 @@ func (p *Peer) completeBatch(q *request, result *driver.FetchResult) {
 	answer := &batch.Answer{
 		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: max(q.batch.share, p.getElectionShare(group)), Spacing: batch.GetSpacing(group.Descriptor), WatchedCount: e.group.table.CountWatched(),
 	}
-	answer.Date, answer.MayHaveDuplicates = result.Date, !group.IsLocalGroup() && p.env.Now-p.share.reducedAt < mergeSettleTime
+	answer.Date, answer.MayHaveDuplicates = result.Date, !group.IsLocalGroup() && p.env.Now-p.network.Share.ReducedAt < mergeSettleTime
 	var outcomes []itemOutcome
 	ownUpdateCount := 0
 	switch {

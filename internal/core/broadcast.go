@@ -5,6 +5,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -30,12 +31,12 @@ func (p *Peer) broadcast(f *feedState, kind wire.MessageType, body, announcement
 	f.membership.renewAt, f.membership.gateway = p.env.Now+p.env.AddJitter(election.RenewalInterval*3/4), p.getMemberAddress(f).Gateway
 	forHolder, forMember := p.buildEnvelope(f, envelope{isForHolder: true}, body), p.buildEnvelope(f, envelope{}, body)
 	replicas, members := p.listRecipients(f)
-	p.sendToRoot(f, kind, forHolder, announcement)
+	p.network.SendToRoot(f.AsFeed(), kind, forHolder, announcement)
 	for _, replica := range replicas {
-		p.sendToPeer(replica, kind, f.ID, forHolder, announcement)
+		p.network.SendToPeer(replica, kind, f.ID, forHolder, announcement)
 	}
 	for _, member := range members {
-		p.sendToPeer(member, kind, f.ID, forMember, announcement)
+		p.network.SendToPeer(member, kind, f.ID, forMember, announcement)
 	}
 }
 
@@ -66,7 +67,7 @@ func (p *Peer) buildEnvelope(f *feedState, header envelope, body []byte) []byte 
 }
 
 // openEnvelope returns the feed of a claim or a result, or nil if this peer has no part in its election.
-func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feedState, envelope) {
+func (p *Peer) openEnvelope(m *network.Routed, r *wire.Reader) (*feedState, envelope) {
 	var header envelope
 	if r.GetFlags(&header.isForHolder, &header.isRelayed); header.isForHolder {
 		header.descriptor = r.GetBytes()
@@ -77,15 +78,15 @@ func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feedState, envelope) {
 	if r.HasFailed {
 		return nil, header
 	}
-	f := feedOf(p.feeds.GetPublic(m.feed))
-	if header.isForHolder = header.isForHolder && p.role == roleRouter; header.isForHolder {
-		f = feedOf(p.feeds.Open(m.feed, header.descriptor, false))
+	f := feedOf(p.feeds.GetPublic(m.Feed))
+	if header.isForHolder = header.isForHolder && p.network.Role == network.RoleRouter; header.isForHolder {
+		f = feedOf(p.feeds.Open(m.Feed, header.descriptor, false))
 	}
 	if f == nil || p.feeds.IsFetchedLocally(f.AsFeed()) || (!header.isForHolder && f.membership == nil && (f.election == nil || !f.election.isHolder)) {
 		return nil, header
 	}
 	e := p.openElection(f)
-	if e.isHolder = e.isHolder || header.isForHolder; header.isForHolder && m.mode == routeToKey && f.root == nil {
+	if e.isHolder = e.isHolder || header.isForHolder; header.isForHolder && m.Mode == network.RouteToKey && f.root == nil {
 		p.reviewFeed(f)
 	}
 	if header.isRelayed {
@@ -109,27 +110,27 @@ func (p *Peer) getHolderView(f *feedState) *holderView {
 func (p *Peer) listOtherHolders(f *feedState) (peers []PeerID) {
 	for _, r := range f.root.replicas {
 		if r.link != nil {
-			peers = append(peers, r.link.peer)
+			peers = append(peers, r.link.Peer)
 		}
 	}
-	if closest := p.table.ListClosest(uint64(f.ID), 1); len(peers) == 0 && len(closest) > 0 {
+	if closest := p.network.Table.ListClosest(uint64(f.ID), 1); len(peers) == 0 && len(closest) > 0 {
 		peers = append(peers, closest[0].Peer)
 	}
 	return peers
 }
 
 // relayToMembers passes a member's message on to the others that isRecipient selects, as a second route.
-func (p *Peer) relayToMembers(f *feedState, m *routed, body []byte, isRecipient func(PeerID) bool) {
+func (p *Peer) relayToMembers(f *feedState, m *network.Routed, body []byte, isRecipient func(PeerID) bool) {
 	payload := p.buildEnvelope(f, envelope{isRelayed: true}, body)
 	for _, member := range f.election.shortlist.ListMembers() {
-		if member.Peer != p.env.ID && member.Peer != m.origin.Peer && isRecipient(member.Peer) {
+		if member.Peer != p.env.ID && member.Peer != m.Origin.Peer && isRecipient(member.Peer) {
 			p.relay(m, member.Address, payload)
 		}
 	}
 }
 
 // relayToHolders passes a member's message on to the other holders, except those in reached.
-func (p *Peer) relayToHolders(f *feedState, m *routed, body []byte, reached []PeerID) {
+func (p *Peer) relayToHolders(f *feedState, m *network.Routed, body []byte, reached []PeerID) {
 	for _, holder := range p.listOtherHolders(f) {
 		if !slices.Contains(reached, holder) {
 			p.relay(m, address{Peer: holder, Gateway: holder}, p.buildEnvelope(f, envelope{isForHolder: true, isRelayed: true}, body))
@@ -138,8 +139,8 @@ func (p *Peer) relayToHolders(f *feedState, m *routed, body []byte, reached []Pe
 }
 
 // relay sends a copy of m with payload to another peer, and keeps its origin.
-func (p *Peer) relay(m *routed, to address, payload []byte) {
+func (p *Peer) relay(m *network.Routed, to address, payload []byte) {
 	relayed := *m
-	relayed.payload, relayed.isScattered, relayed.excluded = payload, false, 0
-	p.forwardRouted(relayed.addressTo(to))
+	relayed.Payload, relayed.IsScattered, relayed.Excluded = payload, false, 0
+	p.network.ForwardRouted(relayed.AddressTo(to))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -55,7 +56,7 @@ func (p *Peer) getBudget(provider feed.ProviderKey) *budget {
 
 // addToPool counts what one of this peer's own requests offers to the provider's other feeds, or demands.
 func (p *Peer) addToPool(f *feedState, pooled schedule.Pool) {
-	if b := p.getBudget(f.Provider); p.feeds.IsFetchedLocally(f.AsFeed()) || (p.role == roleRouter && len(p.table.ListRouters()) < overlay.NearCount) {
+	if b := p.getBudget(f.Provider); p.feeds.IsFetchedLocally(f.AsFeed()) || (p.network.Role == network.RoleRouter && len(p.network.Table.ListRouters()) < overlay.NearCount) {
 		b.pool.Add(pooled, 1)
 	} else {
 		b.unsent.Add(pooled, 1)
@@ -75,11 +76,11 @@ func (p *Peer) getTerms(f *feedState) schedule.Terms {
 }
 
 // encodeBudgets writes the next budgets in rotation for the neighbor on l.
-func (p *Peer) encodeBudgets(w *wire.Writer, l *link) {
-	if p.role != roleRouter && l.role != roleRouter {
+func (p *Peer) encodeBudgets(w *wire.Writer, l *network.Link) {
+	if p.network.Role != network.RoleRouter && l.Role != network.RoleRouter {
 		return
 	}
-	w.PutFlags(l.role != roleRouter)
+	w.PutFlags(l.Role != network.RoleRouter)
 	for range min(len(p.budgets), budgetsPerMessage) {
 		p.budgetIndex = (p.budgetIndex + 1) % len(p.budgets)
 		b := p.getBudget(p.budgets[p.budgetIndex].provider)
@@ -87,8 +88,8 @@ func (p *Peer) encodeBudgets(w *wire.Writer, l *link) {
 			continue
 		}
 		sent := b.pool
-		if l.role == roleRouter {
-			if sent, b.unsent = b.unsent, (schedule.Pool{}); p.role == roleRouter {
+		if l.Role == network.RoleRouter {
+			if sent, b.unsent = b.unsent, (schedule.Pool{}); p.network.Role == network.RoleRouter {
 				b.pool.Add(b.pool, -0.5)
 				sent.Add(b.pool, 1)
 			}
@@ -112,7 +113,7 @@ func (p *Peer) mergeBudgets(r *wire.Reader) {
 		switch {
 		case r.HasFailed || provider.IsPrivate():
 			return
-		case isCopy == (p.role == roleRouter):
+		case isCopy == (p.network.Role == network.RoleRouter):
 			// The neighbor has not heard of this peer's change of role.
 		case isCopy:
 			p.getBudget(provider).pool = received

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -42,7 +43,7 @@ func (p *Peer) bypassStaleParents() {
 		// From its second step on, the repair takes backups itself.
 		if f.status == driver.StatusLive || f.Announcement == nil || f.repairCount > 1 || b.liveAt == 0 {
 			b.liveAt = p.env.Now
-		} else if p.env.Now-b.liveAt >= minBypassDelay<<b.doublingCount && !p.isCongested() && p.takeRepairToken() {
+		} else if p.env.Now-b.liveAt >= minBypassDelay<<b.doublingCount && !p.network.IsCongested() && p.network.TakeRepairToken() {
 			b.liveAt, b.doublingCount, b.isActive = p.env.Now, min(b.doublingCount+1, maxBypassDoublingCount), true
 			p.setBackup(f, p.selectBackup(f), p.env.Now+backupInterval)
 			p.feeds.Schedule(f.AsFeed())
@@ -51,7 +52,7 @@ func (p *Peer) bypassStaleParents() {
 }
 
 // isParentUnderTest reports whether an update with received from l must leave f's backup in place.
-func (f *feedState) isParentUnderTest(l *link, received *Record) bool {
+func (f *feedState) isParentUnderTest(l *network.Link, received *Record) bool {
 	return l == f.parent && f.bypass.isActive && (f.status != driver.StatusLive || !received.HasContent || received.Compare(f.Record) <= 0)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -17,7 +18,7 @@ func (n *testNetwork) findRelayedLeaf(descriptor *Descriptor) (child, parent *te
 		id := child.subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(15 * time.Second)
 		l := feedOf(child.peer.feeds.Get(id)).parent
-		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.env.ID == l.peer })]; feedOf(parent.peer.feeds.Get(id)).root == nil {
+		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.env.ID == l.Peer })]; feedOf(parent.peer.feeds.Get(id)).root == nil {
 			return child, parent
 		}
 	}
@@ -59,8 +60,8 @@ func TestParentThatWithholdsBehindItsNoticesIsBypassed(t *testing.T) {
 					var w wire.Writer
 					sent.CheckedAt, sent.LeaseAt, sent.DueAt = p.env.Now, p.env.Now+sent.LeaseAt, p.env.Now+sent.DueAt
 					p.putUpdateHead(&w, feedOf(p.feeds.Get(id)), &sent, p.env.Now)
-					if l := p.links.getByPeer(child.peer.env.ID); l != nil && encoded != nil {
-						p.send(l, message{kind: wire.MsgUpdate, head: w.Bytes, record: encoded})
+					if l := p.network.Links.GetByPeer(child.peer.env.ID); l != nil && encoded != nil {
+						p.network.Send(l, network.Message{Kind: wire.MsgUpdate, Head: w.Bytes, Record: encoded})
 					}
 				})
 			}

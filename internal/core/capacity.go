@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
@@ -43,7 +44,7 @@ func computeRelayBytes(f *feedState) (size int) {
 	records := [4]*Record{f.Record, f.Announcement}
 	if e := f.election; e != nil {
 		if records[2] = e.record; e.pending != nil {
-			size += len(e.pending.payload) + len(e.pending.record)
+			size += len(e.pending.Payload) + len(e.pending.Record)
 		}
 		if e.group != nil {
 			size += tableItemBytes * len(e.group.table.ListItems())
@@ -53,7 +54,7 @@ func computeRelayBytes(f *feedState) (size int) {
 		records[3] = f.calls.stored
 	}
 	for index, kept := range records {
-		if kept != nil && len(kept.Encoded) > maxBodyBytes && kept != f.holding.getLatest() && !slices.Contains(records[:index], kept) {
+		if kept != nil && len(kept.Encoded) > network.MaxBodyBytes && kept != f.holding.getLatest() && !slices.Contains(records[:index], kept) {
 			size += len(kept.Encoded)
 		}
 	}
@@ -70,7 +71,7 @@ func getUseTime(f *feedState) Time {
 
 // relayUsage is the state that one neighbor's subscriptions keep or, if child is nil, the state without a subscriber.
 type relayUsage struct {
-	child *link
+	child *network.Link
 	size  int
 	feeds []*feedState
 }
@@ -80,7 +81,7 @@ func (p *Peer) listRelayUsage() (usages []*relayUsage) {
 	for _, entry := range p.feeds.Entries {
 		size, children := computeRelayBytes(feedOf(entry.Feed)), feedOf(entry.Feed).node.ListChildren()
 		if len(children) == 0 {
-			children = []tree.Child[*link]{{}}
+			children = []tree.Child[*network.Link]{{}}
 		}
 		for _, c := range children[:len(children)*min(size, 1)] {
 			index := slices.IndexFunc(usages, func(u *relayUsage) bool { return u.child == c.Link })
@@ -122,7 +123,7 @@ func (p *Peer) limitRelayState() {
 }
 
 // releaseRelayState ends the subscription of child, which may be nil. Without another, f keeps only its held versions.
-func (p *Peer) releaseRelayState(f *feedState, child *link) {
+func (p *Peer) releaseRelayState(f *feedState, child *network.Link) {
 	if f.node.RemoveChild(child); !f.hasChildren() {
 		if f.Record, f.holdingUntil = nil, 0; f.holding.getLatest() == nil {
 			p.dropHolding(f)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -36,22 +37,22 @@ func newCapacityNetwork(t *testing.T, tabCount int) *testNetwork {
 }
 
 // floodTab passes target count messages from its link to sender, a thousand a second.
-func floodTab(sender, target *testTab, count int, build func(index int) message) {
+func floodTab(sender, target *testTab, count int, build func(index int) network.Message) {
 	for index := range count {
 		target.runAction(func(p *Peer) {
 			m := build(index)
-			p.dispatchMessage(p.links.getByPeer(sender.peer.env.ID), m.kind, append(m.head, m.record...))
+			p.dispatchMessage(p.network.Links.GetByPeer(sender.peer.env.ID), m.Kind, append(m.Head, m.Record...))
 		})
 		sender.network.run(time.Millisecond)
 	}
 }
 
-func buildStore(descriptor *Descriptor, encoded []byte) message {
+func buildStore(descriptor *Descriptor, encoded []byte) network.Message {
 	var w wire.Writer
 	w.PutUint64(uint64(descriptor.ComputeID("test")))
 	feed.PutDescriptor(&w, descriptor)
 	w.PutDuration(0)
-	return message{kind: wire.MsgStore, head: w.Bytes, record: encoded}
+	return network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}
 }
 
 // requireNewFeedsSaved subscribes every tab to new feeds, which must be live, and be saved within 10 s.
@@ -90,7 +91,7 @@ func TestInventedFeedsNeitherBlockNorEvictRealOnes(t *testing.T) {
 		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
 	}
 	encoded := encodeInvented(1)
-	floodTab(routers[1], target, store.MaxFeedCount+100, func(index int) message { return buildStore(describeInvented(index), encoded) })
+	floodTab(routers[1], target, store.MaxFeedCount+100, func(index int) network.Message { return buildStore(describeInvented(index), encoded) })
 	n.requireNewFeedsSaved(routers)
 	for _, event := range saved {
 		if feedOf(target.peer.feeds.GetPublic(id)).holding.history.Find(event.Version) == nil {
@@ -170,15 +171,15 @@ func TestRecordsOfInventedFeedsTakeBoundedMemory(t *testing.T) {
 	t.Parallel()
 	n := newCapacityNetwork(t, 1)
 	target, visitor, encoded := n.tabs[0], n.addVisitor(), encodeInvented(record.MaxContentBytes)
-	floodTab(visitor, target, 900, func(index int) message {
+	floodTab(visitor, target, 900, func(index int) network.Message {
 		var w wire.Writer
 		w.PutUint32(driver.ToStamp(visitor.peer.env.Now))
 		feed.PutNotice(&w, &feed.Notice{CheckedAt: visitor.peer.env.Now})
 		w.PutPeers(nil)
 		feed.PutDescriptor(&w, describeInvented(index))
-		m := visitor.peer.newRouted(wire.MsgPublish, describeInvented(index).ComputeID("test"), w.Bytes)
-		m.record = encoded
-		return m.encode()
+		m := visitor.peer.network.NewRouted(wire.MsgPublish, describeInvented(index).ComputeID("test"), w.Bytes)
+		m.Record = encoded
+		return m.Encode()
 	})
 	n.run(time.Second)
 	size := 0
@@ -199,12 +200,12 @@ func TestInventedSubscriptionsGiveWayToOtherNeighbors(t *testing.T) {
 	id := watcher.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(10 * time.Second)
 	relayed := feedOf(target.peer.feeds.GetPublic(id))
-	floodTab(visitor, target, maxRelayBytes/relayEntryBytes+2000, func(index int) message {
+	floodTab(visitor, target, maxRelayBytes/relayEntryBytes+2000, func(index int) network.Message {
 		var w wire.Writer
-		visitor.peer.encodeChild(&w, newTestFeed(func(f *feedState) { f.ID = describeInvented(index).ComputeID("test") }), visitor.peer.links.all[0])
+		visitor.peer.encodeChild(&w, newTestFeed(func(f *feedState) { f.ID = describeInvented(index).ComputeID("test") }), visitor.peer.network.Links.All[0])
 		w.PutFlags()
 		feed.PutDescriptor(&w, describeInvented(index))
-		return message{kind: wire.MsgSubscribe, head: w.Bytes}
+		return network.Message{Kind: wire.MsgSubscribe, Head: w.Bytes}
 	})
 	late := newTestDescriptor("btc")
 	watcher.subscribe(late, driver.SubscribeOptions{})

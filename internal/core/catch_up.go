@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -44,7 +45,7 @@ type catchUpState struct {
 }
 
 func (p *Peer) mayBeOnSmallSide() bool {
-	return p.getRecordedShare() < batch.SplitShare || p.hasManySilentLinks()
+	return p.network.GetRecordedShare() < batch.SplitShare || p.network.HasManySilentLinks()
 }
 
 // mayBeCutOff reports whether another router may be the root of f now. A side with under a quarter of the share buys nothing.
@@ -64,7 +65,7 @@ func (p *Peer) reviewSettlement(f *feedState) {
 // isCaughtUp reports whether the peer is a root that has the latest saved content of the version numbers from first to last.
 func (p *Peer) isCaughtUp(f *feedState, first, last uint64) bool {
 	h := f.holding
-	if f.root == nil || h == nil || p.selectNextHop(uint64(f.ID), 0) != nil {
+	if f.root == nil || h == nil || p.network.SelectNextHop(uint64(f.ID), 0) != nil {
 		return false
 	}
 	p.reviewSettlement(f)
@@ -81,7 +82,7 @@ func (a *awaitedRange) overlaps(first, last uint64, now Time) bool {
 // findReplica returns nil unless holder is one of the root's two replicas.
 func (r *rootState) findReplica(holder PeerID) *replica {
 	for index := range r.replicas {
-		if l := r.replicas[index].link; l != nil && l.peer == holder {
+		if l := r.replicas[index].link; l != nil && l.Peer == holder {
 			return &r.replicas[index]
 		}
 	}
@@ -92,7 +93,7 @@ func (r *rootState) findReplica(holder PeerID) *replica {
 // The confirmation passes through the replicas, so only what other holders have listed is in doubt.
 // A save without the witness involves the next router only if that has storage, because no volatile peer is a spare.
 func (p *Peer) mayAskWitness(f *feedState, version uint64) bool {
-	if f == nil || f.root == nil || f.root.replicas[replicaCount-1].link == nil || p.selectNextHop(uint64(f.ID), 0) != nil || p.mayBeOnSmallSide() ||
+	if f == nil || f.root == nil || f.root.replicas[replicaCount-1].link == nil || p.network.SelectNextHop(uint64(f.ID), 0) != nil || p.mayBeOnSmallSide() ||
 		p.countVolatileHolders(f) > 0 {
 		return false
 	}
@@ -113,8 +114,8 @@ func (p *Peer) reviewWitness(f *feedState) bool {
 	if f == nil || f.holding == nil || p.env.Now >= f.holding.witnessUntil {
 		return false
 	}
-	closest, key := p.table.ListClosest(uint64(f.ID), driver.HolderCount), uint64(f.ID)
-	if p.role != roleRouter || p.mayBeOnSmallSide() || len(closest) < replicaCount ||
+	closest, key := p.network.Table.ListClosest(uint64(f.ID), driver.HolderCount), uint64(f.ID)
+	if p.network.Role != network.RoleRouter || p.mayBeOnSmallSide() || len(closest) < replicaCount ||
 		(len(closest) == driver.HolderCount && uint64(closest[driver.HolderCount-1].Peer)^key < uint64(p.env.ID)^key) {
 		f.holding.witnessUntil = 0
 	}

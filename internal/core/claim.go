@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
@@ -60,7 +61,7 @@ type claim struct {
 }
 
 func (c claim) encode() []byte {
-	w := newWriter()
+	w := network.NewWriter()
 	w.PutByte(byte(c.kind))
 	w.PutFlags(c.needsContent, c.hasRound, c.needsReply)
 	w.PutUvarint(uint64(c.requestID))
@@ -100,13 +101,13 @@ func (p *Peer) askHolders(f *feedState, kind claimKind, excluded PeerID) {
 		e.record.GetPosition().Encode(&w)
 		e.ledger.Encode(&w, p.env.Now)
 	}
-	m := p.newFeedMessage(wire.MsgClaim, f, p.buildEnvelope(f, envelope{isForHolder: true}, w.Bytes))
+	m := p.network.NewFeedMessage(wire.MsgClaim, f.AsFeed(), p.buildEnvelope(f, envelope{isForHolder: true}, w.Bytes))
 	own := f.membership
-	m.excluded, m.isScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
-	if closest := p.table.ListClosest(uint64(f.ID), 1); excluded == p.env.ID && len(closest) > 0 {
-		m.addressTo(address{Peer: closest[0].Peer, Gateway: closest[0].Peer})
+	m.Excluded, m.IsScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
+	if closest := p.network.Table.ListClosest(uint64(f.ID), 1); excluded == p.env.ID && len(closest) > 0 {
+		m.AddressTo(address{Peer: closest[0].Peer, Gateway: closest[0].Peer})
 	}
-	p.forwardRouted(m)
+	p.network.ForwardRouted(m)
 }
 
 // readFromOtherHolders gets the round for a new root. The holders before it are most likely its neighbors.
@@ -115,7 +116,7 @@ func (p *Peer) readFromOtherHolders(f *feedState) {
 		return
 	}
 	if e := p.openElection(f); !e.hasRound() || f.Announcement == nil || p.env.Now >= e.getDueTime() {
-		for _, r := range p.table.ListClosest(uint64(f.ID), driver.HolderCount) {
+		for _, r := range p.network.Table.ListClosest(uint64(f.ID), driver.HolderCount) {
 			p.readFrom(f, address{Peer: r.Peer, Gateway: r.Peer})
 		}
 	}
@@ -123,11 +124,11 @@ func (p *Peer) readFromOtherHolders(f *feedState) {
 
 func (p *Peer) readFrom(f *feedState, peer address) {
 	f.election.askedAt, f.election.isHolder = p.env.Now, true
-	p.sendToPeer(peer, wire.MsgClaim, f.ID, p.buildEnvelope(f, envelope{}, claim{kind: claimRead, needsContent: f.Announcement == nil}.encode()), nil)
+	p.network.SendToPeer(peer, wire.MsgClaim, f.ID, p.buildEnvelope(f, envelope{}, claim{kind: claimRead, needsContent: f.Announcement == nil}.encode()), nil)
 }
 
 // handleClaim handles a member's registration, read or announced request.
-func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
+func (p *Peer) handleClaim(m *network.Routed, r *wire.Reader) {
 	f, header := p.openEnvelope(m, r)
 	body := r.Bytes
 	c := decodeClaim(r)
@@ -135,12 +136,12 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 		return
 	}
 	defer p.reviewElection(f)
-	e, sender := f.election, m.origin.Peer
-	isFirstHolder := m.mode == routeToKey && f.root != nil
+	e, sender := f.election, m.Origin.Peer
+	isFirstHolder := m.Mode == network.RouteToKey && f.root != nil
 	if isFirstHolder && c.hasRound && (!e.hasRound() || (f.Announcement == nil && (!f.IsGroup() || f.lacksTable()))) && sender != p.env.ID {
-		p.readFrom(f, m.origin)
+		p.readFrom(f, m.Origin)
 	}
-	hasMoved := slices.ContainsFunc(e.shortlist.ListMembers(), func(member election.Member) bool { return member.Peer == sender && member.Address != m.origin })
+	hasMoved := slices.ContainsFunc(e.shortlist.ListMembers(), func(member election.Member) bool { return member.Peer == sender && member.Address != m.Origin })
 	switch c.kind {
 	case claimRestored:
 		if sender == p.env.ID {
@@ -157,30 +158,30 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 		if !header.isForHolder {
 			return
 		}
-		p.sendRestoredLedger(f, m.origin)
+		p.sendRestoredLedger(f, m.Origin)
 		isMember := p.register(f, m)
-		if p.sendRound(f, m.origin, roundReply{hasState: isMember, hasTable: isFirstHolder}, false); !isMember {
+		if p.sendRound(f, m.Origin, roundReply{hasState: isMember, hasTable: isFirstHolder}, false); !isMember {
 			return
 		}
 	case claimRead:
 		p.mergeReaderLedger(f, m, r)
-		p.sendRestoredLedger(f, m.origin)
+		p.sendRestoredLedger(f, m.Origin)
 		if e.hasRound() || e.shortlist.CountAvailable(p.env.Now) > 0 {
-			p.sendRound(f, m.origin, roundReply{hasState: true, hasTable: true}, c.needsContent)
+			p.sendRound(f, m.Origin, roundReply{hasState: true, hasTable: true}, c.needsContent)
 		}
 	case claimJoin:
 		if header.isForHolder && !isFirstHolder && e.shortlist.IsOverfullWithout(sender, p.env.Now) && !p.env.Faults.IsOverspending {
 			// The holders that have listed the sender may list every volunteer.
-			p.sendRound(f, m.origin, roundReply{}, false)
+			p.sendRound(f, m.Origin, roundReply{}, false)
 			return
 		}
 		if p.hearMember(f, m); isFirstHolder && c.needsReply {
-			p.sendRound(f, m.origin, roundReply{hasState: true}, false)
+			p.sendRound(f, m.Origin, roundReply{hasState: true}, false)
 		}
 	case claimRequest:
 		if sender != p.env.ID {
 			p.hearMember(f, m)
-			p.noteRequest(f, sender, &c, m.stamp)
+			p.noteRequest(f, sender, &c, m.Stamp)
 		}
 	case claimIntent:
 		if sender != p.env.ID {
@@ -188,14 +189,14 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 			p.noteIntent(f, sender)
 		}
 	case claimDefer:
-		e.shortlist.Defer(sender, m.stamp+min(c.duration, schedule.MaxRetryAfter), p.env.Now)
+		e.shortlist.Defer(sender, m.Stamp+min(c.duration, schedule.MaxRetryAfter), p.env.Now)
 	case claimResign:
 		if sender != p.env.ID {
 			if c.requestID != 0 {
 				// The resignation can overtake the announcement of the request that it abandons.
-				p.noteRequest(f, sender, &c, m.stamp)
+				p.noteRequest(f, sender, &c, m.Stamp)
 			}
-			e.shortlist.Remove(sender, m.stamp, p.env.Now)
+			e.shortlist.Remove(sender, m.Stamp, p.env.Now)
 		}
 	}
 	switch {
@@ -206,41 +207,41 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 		// The sender may not know the newest members, or their gateways if its own has failed.
 		isListDifferent := (c.kind == claimRequest || c.kind == claimIntent) && c.listDigest != e.shortlist.ComputeDigest()
 		// A tab that closes sends its resignation only once, and a leaf's own route to another leaf is twice as long as this one.
-		isUrgent := c.kind >= claimDefer || (c.kind == claimRequest && m.origin.Gateway != m.origin.Peer)
+		isUrgent := c.kind >= claimDefer || (c.kind == claimRequest && m.Origin.Gateway != m.Origin.Peer)
 		p.relayToMembers(f, m, body, func(peer PeerID) bool {
-			return isListDifferent || hasMoved || !e.shortlist.IsRanked(peer) || (isUrgent && p.links.getUsable(peer) != nil)
+			return isListDifferent || hasMoved || !e.shortlist.IsRanked(peer) || (isUrgent && p.network.Links.GetUsable(peer) != nil)
 		})
 		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
 	}
 }
 
 // mergeReaderLedger takes in the ledger that may follow a read, if it is for the round's version.
-func (p *Peer) mergeReaderLedger(f *feedState, m *routed, r *wire.Reader) {
+func (p *Peer) mergeReaderLedger(f *feedState, m *network.Routed, r *wire.Reader) {
 	e := f.election
-	if len(r.Bytes) == 0 || e.record == nil || m.origin.Peer == p.env.ID {
+	if len(r.Bytes) == 0 || e.record == nil || m.Origin.Peer == p.env.ID {
 		return
 	}
 	if position := record.DecodePosition(r); position.Compare(e.record.GetPosition()) != 0 && !isRenumbered(&f.Descriptor.Contract, e.record, position) {
 		return
 	}
 	var ledger schedule.Ledger
-	if ledger.Decode(r, m.getUnbiasedStamp()); !r.HasFailed {
+	if ledger.Decode(r, m.GetUnbiasedStamp()); !r.HasFailed {
 		p.mergeLedger(f, &ledger)
 	}
 }
 
 // register adds a volunteer to the shortlist, and reports whether it is on it. A holder stores no more than a full list.
-func (p *Peer) register(f *feedState, m *routed) bool {
+func (p *Peer) register(f *feedState, m *network.Routed) bool {
 	e := f.election
-	if !e.shortlist.Contains(m.origin.Peer) {
+	if !e.shortlist.Contains(m.Origin.Peer) {
 		if !f.isConfirmedMember() {
 			p.removeFailedMembers(f)
 		}
-		if m.mode == routeToKey && m.excluded == 0 && !p.mayListFirst(f) && !p.env.Faults.IsOverspending {
+		if m.Mode == network.RouteToKey && m.Excluded == 0 && !p.mayListFirst(f) && !p.env.Faults.IsOverspending {
 			return false
 		}
 		// An excluded watcher is better than none, once calls have found no other.
-		isExcluded := e.shortlist.IsExcluded(m.origin.Peer, p.env.Now) && (e.unansweredCallCount < 2 || e.shortlist.CountAvailable(p.env.Now) > 0)
+		isExcluded := e.shortlist.IsExcluded(m.Origin.Peer, p.env.Now) && (e.unansweredCallCount < 2 || e.shortlist.CountAvailable(p.env.Now) > 0)
 		isFull := e.shortlist.CountAvailable(p.env.Now) >= election.ShortlistSize
 		if (isExcluded && f.root != nil || isFull) && !p.env.Faults.IsOverspending {
 			return false
@@ -251,13 +252,13 @@ func (p *Peer) register(f *feedState, m *routed) bool {
 }
 
 // hearMember notes a message from a member. A slow peer keeps no place that another could fill.
-func (p *Peer) hearMember(f *feedState, m *routed) bool {
+func (p *Peer) hearMember(f *feedState, m *network.Routed) bool {
 	list := &f.election.shortlist
-	if p.env.Now-m.stamp > maxTransitSteps*p.getStep() && list.CountAvailable(p.env.Now) > driver.CompareBools(list.Contains(m.origin.Peer), false) {
-		list.Remove(m.origin.Peer, m.stamp, p.env.Now)
+	if p.env.Now-m.Stamp > maxTransitSteps*p.getStep() && list.CountAvailable(p.env.Now) > driver.CompareBools(list.Contains(m.Origin.Peer), false) {
+		list.Remove(m.Origin.Peer, m.Stamp, p.env.Now)
 		return false
 	}
-	return list.Hear(m.origin, m.stamp, p.env.Now)
+	return list.Hear(m.Origin, m.Stamp, p.env.Now)
 }
 
 // noteRequest enters an announced request in the ledger, and makes the other members wait for it.
@@ -279,7 +280,7 @@ func (p *Peer) noteRequest(f *feedState, fetcher PeerID, c *claim, announcedAt T
 			e.group.table.AddRequest(c.requestID, c.tags, announcedAt-c.elapsed, c.share)
 		}
 		if fetcher != p.env.ID {
-			p.steps.AddSample(p.env.Now-announcedAt, p.transport.GetTypicalRoundTrip())
+			p.steps.AddSample(p.env.Now-announcedAt, p.network.Transport.GetTypicalRoundTrip())
 		}
 	}
 	if f.Descriptor.Contract.Timing == record.TimingLongPoll {
@@ -336,7 +337,7 @@ func (p *Peer) sendRound(f *feedState, to address, reply roundReply, hasContent 
 	if e.group != nil && reply.hasState && (reply.hasTable || !e.hasRound()) {
 		e.group.table.Encode(&w, p.env.Now)
 	}
-	p.sendToPeer(to, wire.MsgRound, f.ID, w.Bytes, encoded)
+	p.network.SendToPeer(to, wire.MsgRound, f.ID, w.Bytes, encoded)
 }
 
 // encodeRecord returns announced, with its content if that is asked for and known. It is nil if announced is.
@@ -367,43 +368,43 @@ func decodeRoundReply(r *wire.Reader, stamp Time, uncertainty time.Duration) rou
 }
 
 // handleRound takes in a holder's reply. A reply that was not asked for is ignored.
-func (p *Peer) handleRound(m *routed, r *wire.Reader) {
-	reply, f := decodeRoundReply(r, m.getUnbiasedStamp(), m.stampUncertainty), feedOf(p.feeds.GetPublic(m.feed))
+func (p *Peer) handleRound(m *network.Routed, r *wire.Reader) {
+	reply, f := decodeRoundReply(r, m.GetUnbiasedStamp(), m.StampUncertainty), feedOf(p.feeds.GetPublic(m.Feed))
 	if r.HasFailed || f == nil || f.election == nil || p.env.Now-f.election.askedAt > 3*maxTransitSteps*p.getStep() {
 		return
 	}
-	if reply.hasRound && len(m.record) > 0 {
-		if reply.round.record = p.feeds.VerifyRecord(f.AsFeed(), m.record, m.origin.Peer); reply.round.record == nil {
+	if reply.hasRound && len(m.Record) > 0 {
+		if reply.round.record = p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); reply.round.record == nil {
 			// Its signers may have been retired. The holder's shortlist still counts, or nobody would fetch the version that replaces it.
 			reply.hasRound, reply.round = false, round{}
 		} else {
-			reply.round.evidence.AllowForTransit(reply.round.record, p.env.Now-m.getUnbiasedStamp())
+			reply.round.evidence.AllowForTransit(reply.round.record, p.env.Now-m.GetUnbiasedStamp())
 		}
 	}
 	if reply.table != nil {
-		reply.table.AllowForTransit(p.env.Now - m.getUnbiasedStamp())
+		reply.table.AllowForTransit(p.env.Now - m.GetUnbiasedStamp())
 	}
 	defer p.reviewElection(f)
 	e, own := f.election, f.membership
 	e.repliedAt = p.env.Now
-	e.noteHolderReply(&reply, m.stamp)
-	if len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer {
+	e.noteHolderReply(&reply, m.Stamp)
+	if len(reply.holders) > 0 && reply.holders[0] == m.Origin.Peer {
 		p.setHolderView(f, reply.holderView)
 	}
-	if !m.isLocal && (own != nil || e.isHolder) {
+	if !m.IsLocal && (own != nil || e.isHolder) {
 		p.mergeReply(f, &reply)
 		p.mergeTable(f, reply.table)
 	}
 	switch {
 	case own == nil || own.isAlone:
-	case reply.isOverfull && p.isRefutedBy(f, m.origin.Peer):
+	case reply.isOverfull && p.isRefutedBy(f, m.Origin.Peer):
 		p.withdraw(f)
 	case reply.confirmedID == 0 && own.isConfirmed && own.request == nil && !e.shortlist.IsRanked(p.env.ID) &&
-		len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer && !isListed(reply.members, p.env.ID):
+		len(reply.holders) > 0 && reply.holders[0] == m.Origin.Peer && !isListed(reply.members, p.env.ID):
 		// No fetcher may know this member, and the first holder relays nothing to it.
 		p.suspendMembership(f)
 	case reply.confirmedID == 0:
-		p.noteListing(f, m.origin.Peer, isListed(reply.members, p.env.ID))
+		p.noteListing(f, m.Origin.Peer, isListed(reply.members, p.env.ID))
 	case own.outbox != nil && own.outbox.id == reply.confirmedID:
 		if confirmed := own.outbox.round.record; confirmed != nil {
 			p.confirmStoredItem(f.ID, confirmed.Version)

@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -112,7 +113,7 @@ func (p *Peer) listWatchedClocks() map[feed.ProviderKey]bool {
 
 // isClockTrusted reports whether c does not rest on the word of a single relay.
 func (p *Peer) isClockTrusted(c *providerClock) bool {
-	return len(c.reports) >= reportCount || c.hasOwnSample || (p.join.joinedAt != 0 && p.env.Now-p.join.joinedAt >= clockSettleTime)
+	return len(c.reports) >= reportCount || c.hasOwnSample || (p.network.Join.JoinedAt != 0 && p.env.Now-p.network.Join.JoinedAt >= clockSettleTime)
 }
 
 // measureCalendarLead returns how far the device's calendar is ahead of the median of it and its neighbors', or zero.
@@ -121,9 +122,9 @@ func (p *Peer) measureCalendarLead() time.Duration {
 	var buffer [64]time.Duration
 	own := time.Duration(p.env.GetWallClock())*time.Millisecond - p.env.Now
 	offsets := append(buffer[:0], own)
-	for _, l := range p.links.all {
-		if l.calendarOffset != 0 {
-			offsets = append(offsets, l.calendarOffset+calendarUnit)
+	for _, l := range p.network.Links.All {
+		if l.CalendarOffset != 0 {
+			offsets = append(offsets, l.CalendarOffset+calendarUnit)
 		}
 	}
 	slices.Sort(offsets)
@@ -226,10 +227,10 @@ func (p *Peer) encodeClocks(w *wire.Writer) {
 }
 
 // mergeClocks reads what encodeClocks has written on the other side of l.
-func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
+func (p *Peer) mergeClocks(l *network.Link, r *wire.Reader) {
 	readAt := p.env.FromStamp(r.GetUint32(), l.GetClockOffset())
 	if reading := time.Duration(r.GetUint32()); !r.HasFailed && reading < math.MaxInt64/calendarUnit {
-		l.calendarOffset = reading*calendarUnit - readAt
+		l.CalendarOffset = reading*calendarUnit - readAt
 	}
 	for range min(int(r.GetByte()), maxSharedClockCount) {
 		provider := feed.ProviderKey(r.GetUint64())
@@ -252,7 +253,7 @@ func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
 		p.changeClock(provider, func(c *providerClock) {
 			c.replicas.Merge(replicas, p.env.Now)
 			if p.mergePause(c, pause); hasReading {
-				c.addReport(clockReport{l.peer, time.Duration(reading)*time.Millisecond - readAt, p.env.Now})
+				c.addReport(clockReport{l.Peer, time.Duration(reading)*time.Millisecond - readAt, p.env.Now})
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -82,7 +83,7 @@ func TestTableThatASlowLinkDatedEarlyKeepsItsUpperBounds(t *testing.T) {
 	var w wire.Writer
 	group.getTable().Encode(&w, peer.env.Now)
 	*group.getTable() = batch.Table{}
-	peer.handleTable(&routed{feed: group.ID, stamp: peer.env.Now - dateError}, &wire.Reader{Bytes: w.Bytes})
+	peer.handleTable(&network.Routed{Feed: group.ID, Stamp: peer.env.Now - dateError}, &wire.Reader{Bytes: w.Bytes})
 	if excess := getUpperBound() - expected; expected == 0 || excess < -time.Millisecond {
 		t.Errorf("the upper bound on the publication moved by %v, expected no earlier one", excess)
 	}

@@ -19,7 +19,7 @@ func requireFastColdStart(t *testing.T, receiveOnlyCount int) {
 			n.addTab(driver.Options{IsReceiveOnly: index < receiveOnlyCount})
 			n.run(90 * time.Millisecond)
 		}
-		if n.run(3 * time.Second); slices.ContainsFunc(n.tabs, func(tab *testTab) bool { return tab.peer.join.joinedAt == 0 }) {
+		if n.run(3 * time.Second); slices.ContainsFunc(n.tabs, func(tab *testTab) bool { return tab.peer.network.Join.JoinedAt == 0 }) {
 			t.Errorf("seed %d, %d receive-only tabs: a tab has no link to a mesh 3 s after the last one started", seed, receiveOnlyCount)
 		}
 	}

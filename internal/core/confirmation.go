@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -36,10 +37,10 @@ func decodeConfirmation(r *wire.Reader) *confirmation {
 }
 
 // startConfirmation reports whether the peer is a root that has q's version and is caught up. Another root may still find a witness.
-func (p *Peer) startConfirmation(m *routed, q getQuery) (isCaughtUp bool) {
-	f := feedOf(p.feeds.GetPublic(m.feed))
+func (p *Peer) startConfirmation(m *network.Routed, q getQuery) (isCaughtUp bool) {
+	f := feedOf(p.feeds.GetPublic(m.Feed))
 	own := f.findVersion(q.version)
-	if isCaughtUp = own != nil && p.isCaughtUp(f, q.version, q.version); !isCaughtUp && (m.mode != routeToKey || !p.mayAskWitness(f, q.version)) {
+	if isCaughtUp = own != nil && p.isCaughtUp(f, q.version, q.version); !isCaughtUp && (m.Mode != network.RouteToKey || !p.mayAskWitness(f, q.version)) {
 		return false
 	}
 	c := &confirmation{closest: []PeerID{p.env.ID}}
@@ -49,10 +50,10 @@ func (p *Peer) startConfirmation(m *routed, q getQuery) (isCaughtUp bool) {
 	var maxDistance uint64
 	for _, r := range f.root.replicas {
 		if r.link != nil {
-			c.replicas, maxDistance = append(c.replicas, r.link.peer), max(maxDistance, uint64(r.link.peer)^uint64(f.ID))
+			c.replicas, maxDistance = append(c.replicas, r.link.Peer), max(maxDistance, uint64(r.link.Peer)^uint64(f.ID))
 		}
 	}
-	for _, r := range p.table.ListClosest(uint64(f.ID), maxReplicaCandidates) {
+	for _, r := range p.network.Table.ListClosest(uint64(f.ID), maxReplicaCandidates) {
 		if uint64(r.Peer)^uint64(f.ID) <= maxDistance {
 			c.closest = append(c.closest, r.Peer)
 		}
@@ -64,12 +65,12 @@ func (p *Peer) startConfirmation(m *routed, q getQuery) (isCaughtUp bool) {
 
 // reviewConfirmation passes a confirmation on, unless this replica has other content or knows a closer router that the root does not.
 // That router may be a second root, or a holder that reports to one.
-func (p *Peer) reviewConfirmation(m *routed, q getQuery) {
+func (p *Peer) reviewConfirmation(m *network.Routed, q getQuery) {
 	c := q.confirmation
 	if len(c.replicas) == 0 || c.replicas[0] != p.env.ID {
 		return
 	}
-	f := feedOf(p.feeds.GetPublic(m.feed))
+	f := feedOf(p.feeds.GetPublic(m.Feed))
 	if own := f.findVersion(q.version); own != nil {
 		if c.digest = cmp.Or(c.digest, store.GetID(own).GetDigest()); store.GetID(own).GetDigest() != c.digest {
 			q.confirmation = nil
@@ -78,10 +79,10 @@ func (p *Peer) reviewConfirmation(m *routed, q getQuery) {
 		}
 		c.isWitnessed = c.isWitnessed || p.reviewWitness(f)
 	}
-	for _, r := range p.table.ListClosest(uint64(m.feed), maxReplicaCandidates) {
-		if uint64(r.Peer)^uint64(m.feed) < uint64(p.env.ID)^uint64(m.feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
+	for _, r := range p.network.Table.ListClosest(uint64(m.Feed), maxReplicaCandidates) {
+		if uint64(r.Peer)^uint64(m.Feed) < uint64(p.env.ID)^uint64(m.Feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
 			q.confirmation, q.knownDigest = nil, c.digest
-			m.payload = q.encode()
+			m.Payload = q.encode()
 			p.forwardGet(*m, address{Peer: r.Peer, Gateway: r.Peer})
 			return
 		}
@@ -90,7 +91,7 @@ func (p *Peer) reviewConfirmation(m *routed, q getQuery) {
 	p.passConfirmation(m, q)
 }
 
-func (p *Peer) passConfirmation(m *routed, q getQuery) {
+func (p *Peer) passConfirmation(m *network.Routed, q getQuery) {
 	c := q.confirmation
 	if len(c.replicas) == 0 {
 		if c.closest = nil; c.isWitnessed {
@@ -99,6 +100,6 @@ func (p *Peer) passConfirmation(m *routed, q getQuery) {
 		return
 	}
 	next := *m
-	next.payload, next.excluded = q.encode(), 0
-	p.forwardRouted(next.addressTo(address{Peer: c.replicas[0], Gateway: c.replicas[0]}))
+	next.Payload, next.Excluded = q.encode(), 0
+	p.network.ForwardRouted(next.AddressTo(address{Peer: c.replicas[0], Gateway: c.replicas[0]}))
 }

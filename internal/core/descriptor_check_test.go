@@ -19,7 +19,7 @@ func (tab *testTab) sendGroupResult(target *testTab, descriptor *Descriptor) {
 		}
 		group := newTestFeed(func(f *feedState) { f.Descriptor, f.election = descriptor, &electionState{} })
 		payload := p.buildEnvelope(group, envelope{isForHolder: true}, encodeResult(&sent, &election.Shortlist{}, p.env.Now))
-		p.sendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, nil)
+		p.network.SendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, nil)
 	})
 }
 

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 )
 
 func (n *testNetwork) countRelayedLinks() (count int) {
 	for _, tab := range n.listRunning() {
-		count += len(tab.peer.links.all) - tab.peer.links.directCount
+		count += len(tab.peer.network.Links.All) - tab.peer.network.Links.DirectCount
 	}
 	return count
 }
@@ -45,22 +46,22 @@ func TestAMeshHasOnlyDirectLinksAfterASplit(t *testing.T) {
 func TestARelayedLinkStaysUsableWhileItBecomesDirect(t *testing.T) {
 	t.Parallel()
 	n, root, l := newRelayedReplica(t, 300)
-	replica, dialCount := n.findTab(l.peer), 0
-	remote := replica.peer.links.getUsable(root.peer.env.ID)
+	replica, dialCount := n.findTab(l.Peer), 0
+	remote := replica.peer.network.Links.GetUsable(root.peer.env.ID)
 	runChecked := func(duration time.Duration) {
 		for end := n.now + duration; n.now < end; {
-			hadDial := root.peer.hasDirectDial(l)
-			if n.run(100 * time.Millisecond); !l.isUsable() || !remote.isUsable() {
+			hadDial := root.peer.network.HasDirectDial(l)
+			if n.run(100 * time.Millisecond); !l.IsUsable() || !remote.IsUsable() {
 				t.Fatalf("the link is not usable at %v", n.now)
 			}
-			dialCount += driver.CompareBools(!hadDial && root.peer.hasDirectDial(l), false)
+			dialCount += driver.CompareBools(!hadDial && root.peer.network.HasDirectDial(l), false)
 		}
 	}
-	if runChecked(20 * time.Minute); dialCount < 3 || dialCount > 6 || l.via == nil {
-		t.Fatalf("got %d failed dials in 20 minutes (relayed: %t), expected 3 to 6 and a relayed link", dialCount, l.via != nil)
+	if runChecked(20 * time.Minute); dialCount < 3 || dialCount > 6 || l.Via == nil {
+		t.Fatalf("got %d failed dials in 20 minutes (relayed: %t), expected 3 to 6 and a relayed link", dialCount, l.Via != nil)
 	}
 	n.isCut = nil
-	runChecked(maxDirectDialInterval + 20*time.Second)
+	runChecked(network.MaxDirectDialInterval + 20*time.Second)
 	if count := n.countRelayedLinks(); count != 0 {
 		t.Fatalf("got %d relayed links, expected 0", count)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
 
@@ -23,16 +24,16 @@ func TestHeavySubtreeDisplacesOnlyALightChildWhoseLinkHasNoOtherUse(t *testing.T
 		"router":                 {weight: 32, childWeight: 1, isRouter: true},
 	} {
 		p, _ := NewPeer(0, driver.Options{Config: driver.DefaultConfig()}, nil)
-		l, f, other := &link{}, p.allocateFeed(), p.allocateFeed()
-		p.role, l.isForSlot, p.feeds.Entries = roleLeaf, true, []feed.Entry{{Feed: f.AsFeed()}, {Feed: other.AsFeed()}}
+		l, f, other := &network.Link{}, p.allocateFeed(), p.allocateFeed()
+		p.network.Role, l.IsForSlot, p.feeds.Entries = network.RoleLeaf, true, []feed.Entry{{Feed: f.AsFeed()}, {Feed: other.AsFeed()}}
 		for target, weight := range map[*feedState]uint32{f: test.childWeight, other: test.otherFeedWeight} {
-			target.node.SetChild(tree.Child[*link]{Link: l, Report: tree.Report{Weight: weight}})
+			target.node.SetChild(tree.Child[*network.Link]{Link: l, Report: tree.Report{Weight: weight}})
 		}
 		switch {
 		case test.isRouter:
-			p.role = roleRouter
+			p.network.Role = network.RoleRouter
 		case test.isPinned:
-			l.pinnedUntil = never
+			l.PinnedUntil = never
 		case test.isParent:
 			other.placed = l
 		}

@@ -149,7 +149,7 @@ func (p *Peer) showRecordOrStatus(f *feedState, origin driver.Origin) {
 
 // mayMissResults reports whether f can have fetchers that this peer does not hear from, because it has not joined or the mesh is split.
 func (p *Peer) mayMissResults(f *feedState) bool {
-	return !p.feeds.IsFetchedLocally(f.AsFeed()) && p.getShare() < 1
+	return !p.feeds.IsFetchedLocally(f.AsFeed()) && p.network.GetShare() < 1
 }
 
 // isOutdated reports whether f.record is missing, or is from a peer that has missed the requests since its lease ended.
@@ -170,7 +170,7 @@ func (f *feedState) isRestoredFromCopy() bool { return f.floor != nil && f.floor
 // has shown, so an old value waits until the mesh has proved to be behind it or is unreachable.
 func (p *Peer) releaseRestored(f *feedState) bool {
 	// Only a failure to join proves that. f.status does not: a peer that has links is isolated while its share is low.
-	isUnreachable := !f.isRestoredFromCopy() && p.join.joinedAt == 0 && (p.join.tracker.IsUnreachable() || p.join.joinFailureCount > 0)
+	isUnreachable := !f.isRestoredFromCopy() && p.network.Join.JoinedAt == 0 && (p.network.Join.Tracker.IsUnreachable() || p.network.Join.JoinFailureCount > 0)
 	// A current record that has not replaced the restored one may yet prove a restarted numbering, unless it was published earlier. A copy waits for any.
 	isWaiting := p.env.Now < f.catchUpUntil && !isUnreachable && (p.isOutdated(f) || f.isRestoredFromCopy() || (f.floor != nil && !f.floor.isSigned && !p.isPublishedBeforeDisplayed(f)))
 	if f.floor != nil && f.displayed.HasContent && (!isWaiting || !f.floor.isOld || p.env.Now >= f.floor.releaseAt) {

@@ -9,8 +9,8 @@ import (
 
 func TestStaleReasonOfAJoinedPeerDoesNotReleaseAnOldValue(t *testing.T) {
 	for name, setStaleReason := range map[string]func(*Peer, *feedState){
-		"no share":        func(p *Peer, _ *feedState) { p.share.isJoined, p.share.wasJoined = false, true },
-		"small share":     func(p *Peer, _ *feedState) { p.share.isJoined, p.share.isSmallSide = true, true },
+		"no share":        func(p *Peer, _ *feedState) { p.network.Share.IsJoined, p.network.Share.WasJoined = false, true },
+		"small share":     func(p *Peer, _ *feedState) { p.network.Share.IsJoined, p.network.Share.IsSmallSide = true, true },
 		"provider failed": func(_ *Peer, f *feedState) { f.Notice.Failure = driver.StatusProviderFailed },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -23,7 +23,7 @@ func TestStaleReasonOfAJoinedPeerDoesNotReleaseAnOldValue(t *testing.T) {
 			expected, tab := n.tabs[0].values[id].Record.Version, n.addTab(driver.Options{})
 			tab.subscribe(descriptor, driver.SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
 			deadline := n.now + catchUpTimeout
-			for tab.peer.join.joinedAt == 0 && n.now < deadline {
+			for tab.peer.network.Join.JoinedAt == 0 && n.now < deadline {
 				n.run(time.Millisecond)
 			}
 			setStaleReason(tab.peer, feedOf(tab.peer.feeds.Get(id)))

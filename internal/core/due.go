@@ -55,7 +55,7 @@ func (p *Peer) buildPlanInput(f *feedState, result *driver.FetchResult, current 
 
 // getFreshGap returns how far into a lease a request can be made if its result is to reach all watchers before the end.
 func (p *Peer) getFreshGap(f *feedState) time.Duration {
-	return max(driver.FreshnessBound-deliveryMargin-f.election.responseTime-deliveryRoundTrips*p.transport.GetTypicalRoundTrip(), minFreshGap)
+	return max(driver.FreshnessBound-deliveryMargin-f.election.responseTime-deliveryRoundTrips*p.network.Transport.GetTypicalRoundTrip(), minFreshGap)
 }
 
 // getVerdict returns what an observation means for a round whose record is previous, which may be later than its fetcher's.

@@ -274,11 +274,11 @@ func TestResultsForInventedRequestsNeitherStopAFeedNorRaiseItsCost(t *testing.T)
 		holders[0].call(func(now Time) {
 			p.HandleTimer(now)
 			for _, watcher := range watchers {
-				f, recipient, requestID := feedOf(p.feeds.Get(id)), watcher.peer.getAddress(0), uint32(p.env.Random.Uint64())
+				f, recipient, requestID := feedOf(p.feeds.Get(id)), watcher.peer.network.GetAddress(0), uint32(p.env.Random.Uint64())
 				state, list, _ := p.getSentState(f, recipient)
 				forged := result{observation: observation{id: requestID | 1, requestID: requestID, sentAt: p.env.Now, servedAt: p.env.Now, readAt: p.env.Now}, round: *state}
 				payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.env.Now))
-				p.sendToPeer(recipient, wire.MsgResult, id, payload, f.encodeRecord(f.election.record, false))
+				p.network.SendToPeer(recipient, wire.MsgResult, id, payload, f.encodeRecord(f.election.record, false))
 			}
 			p.HandleTimer(now)
 		})

@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -65,7 +66,7 @@ func (p *Peer) runEnrollment(f *feedState) Time {
 
 // isNewRoot reports whether the peer became f's root as a new router or among new routers, so that another one may have been, or still is.
 func (p *Peer) isNewRoot(f *feedState) bool {
-	return len(p.table.ListRouters()) > 0 && (f.root.startedAt-p.roles.changedAt < establishedAge || p.isMeshGrowing())
+	return len(p.network.Table.ListRouters()) > 0 && (f.root.startedAt-p.network.Roles.ChangedAt < network.EstablishedAge || p.network.IsMeshGrowing())
 }
 
 func (p *Peer) computeGroupID(descriptor *Descriptor, id FeedID, level uint8) FeedID {
@@ -98,19 +99,19 @@ func (p *Peer) sendEnrollment(descriptor *Descriptor, id FeedID, level uint8, tr
 	w.PutByte(level)
 	feed.PutDescriptor(&w, descriptor)
 	w.PutBytes(treeState)
-	p.forwardRouted(p.newRouted(wire.MsgEnroll, p.computeGroupID(descriptor, id, level), w.Bytes))
+	p.network.ForwardRouted(p.network.NewRouted(wire.MsgEnroll, p.computeGroupID(descriptor, id, level), w.Bytes))
 }
 
 // sendWithdrawal sends an enrollment that has only the feed's id.
 func (p *Peer) sendWithdrawal(group, id FeedID) {
 	w := wire.Writer{}
 	w.PutUint64(uint64(id))
-	p.forwardRouted(p.newRouted(wire.MsgEnroll, group, w.Bytes))
+	p.network.ForwardRouted(p.network.NewRouted(wire.MsgEnroll, group, w.Bytes))
 }
 
 // handleEnroll changes a group's table. The router closest to the group passes the change on to the members and the other holders.
-func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
-	id, group := FeedID(r.GetUint64()), feedOf(p.feeds.GetPublic(m.feed))
+func (p *Peer) handleEnroll(m *network.Routed, r *wire.Reader) {
+	id, group := FeedID(r.GetUint64()), feedOf(p.feeds.GetPublic(m.Feed))
 	isEnrollment, isNews := len(r.Bytes) > 0, false
 	if isEnrollment {
 		group, isNews = p.enrollItem(m, id, r)
@@ -125,28 +126,28 @@ func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
 		// The members that have the table go first.
 		p.advanceDueTime(group, p.env.Now+batch.GetSpacing(group.Descriptor))
 	}
-	if m.mode == routeToKey && group.root != nil {
+	if m.Mode == network.RouteToKey && group.root != nil {
 		p.getHolderView(group)
 		replicas, members := p.listRecipients(group)
 		for _, recipient := range append(members, replicas...) {
-			p.relay(m, recipient, m.payload)
+			p.relay(m, recipient, m.Payload)
 		}
 	}
 }
 
 // enrollItem adds a feed to the group that m is for, or sends it on to the next level if the group is full.
 // It reports whether the members must hear of it.
-func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feedState, hasChanged bool) {
+func (p *Peer) enrollItem(m *network.Routed, id FeedID, r *wire.Reader) (group *feedState, hasChanged bool) {
 	level, descriptor, treeState := r.GetByte(), record.DecodeDescriptor(r.GetBytes()), r.GetBytes()
 	if r.HasFailed || level < batch.TopLevel || level > batch.MaxLevel || descriptor == nil || !descriptor.IsBatched() ||
-		descriptor.ComputeID(p.env.Options.Namespace) != id || p.computeGroupID(descriptor, id, level) != m.feed {
+		descriptor.ComputeID(p.env.Options.Namespace) != id || p.computeGroupID(descriptor, id, level) != m.Feed {
 		return nil, false
 	}
 	state := wire.Reader{Bytes: treeState}
-	tree := batch.Tree{Root: PeerID(state.GetUint64()), Popularity: state.GetByte(), At: m.stamp}
-	restored := batch.DecodeRestoredCount(&state, m.stamp)
-	isFirstHolder, capacity := m.mode == routeToKey, batch.Capacity{FeedCount: batch.MaxItemCount / 2, Load: math.MaxInt}
-	if group = feedOf(p.feeds.GetPublic(m.feed)); isFirstHolder && p.feeds.MayOpenFeed() {
+	tree := batch.Tree{Root: PeerID(state.GetUint64()), Popularity: state.GetByte(), At: m.Stamp}
+	restored := batch.DecodeRestoredCount(&state, m.Stamp)
+	isFirstHolder, capacity := m.Mode == network.RouteToKey, batch.Capacity{FeedCount: batch.MaxItemCount / 2, Load: math.MaxInt}
+	if group = feedOf(p.feeds.GetPublic(m.Feed)); isFirstHolder && p.feeds.MayOpenFeed() {
 		group = p.openGroup(batch.DescribeGroup(descriptor, id, level), false)
 	}
 	if group == nil || (!isFirstHolder && group.election == nil) {
@@ -173,7 +174,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feedStat
 		p.sendItemMessage(group, id, p.buildEnrollmentReply(group, item))
 	}
 	if item != nil && len(state.Bytes) > 0 {
-		lastLevel, count := state.GetByte(), batch.Count{RequestCount: state.GetByte(), At: m.stamp - max(state.GetDuration(), 0)}
+		lastLevel, count := state.GetByte(), batch.Count{RequestCount: state.GetByte(), At: m.Stamp - max(state.GetDuration(), 0)}
 		recordAge := state.GetDuration()
 		if displayed, err := p.env.Options.VerifyRecord(id, descriptor, state.Bytes); err == nil {
 			if lastLevel == level {
@@ -183,7 +184,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feedStat
 				item.Evidence.History.SyncClock(&item.Contract, displayed, count.At, recordAge)
 				hasChanged = true
 			}
-			if item.Inherit(displayed, count, lastLevel); count.At < p.share.reducedAt {
+			if item.Inherit(displayed, count, lastLevel); count.At < p.network.Share.ReducedAt {
 				item.NoteSplitSince(count)
 			}
 			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.env.Now)
@@ -276,27 +277,27 @@ func (p *Peer) sendItemMessage(group *feedState, id FeedID, sent itemMessage) {
 		return
 	}
 	sent.Level = group.Descriptor.Batch.GroupLevel
-	w := newWriter()
+	w := network.NewWriter()
 	w.PutUint64(uint64(group.ID))
 	sent.Encode(&w)
 	w.PutFlags(sent.isCall, sent.isMoved)
 	w.PutRaw([]byte{byte(sent.memberCount), byte(min(sent.unansweredCallCount, 100)), byte(sent.failure)})
 	w.PutDuration(sent.retryDelay)
-	p.forwardRouted(p.newRouted(wire.MsgItem, id, w.Bytes))
+	p.network.ForwardRouted(p.network.NewRouted(wire.MsgItem, id, w.Bytes))
 }
 
 // handleItem handles a group's message about one of its items at that item's root.
-func (p *Peer) handleItem(m *routed, r *wire.Reader) {
+func (p *Peer) handleItem(m *network.Routed, r *wire.Reader) {
 	group, received := FeedID(r.GetUint64()), itemMessage{GroupNotice: feed.DecodeGroupNotice(r)}
 	r.GetFlags(&received.isCall, &received.isMoved)
 	received.memberCount, received.unansweredCallCount, received.failure = int(r.GetByte()), int(r.GetByte()), feed.GetFailure(r)
 	received.retryDelay = min(max(r.GetDuration(), 0), batch.IdleInterval)
-	f := feedOf(p.feeds.GetPublic(m.feed))
+	f := feedOf(p.feeds.GetPublic(m.Feed))
 	switch {
-	case r.HasFailed || received.Level == 0 || m.mode != routeToKey:
+	case r.HasFailed || received.Level == 0 || m.Mode != network.RouteToKey:
 		return
 	case f == nil || f.root == nil || !f.Descriptor.IsBatched():
-		p.sendWithdrawal(group, m.feed)
+		p.sendWithdrawal(group, m.Feed)
 		return
 	case !p.noteGroup(f, received.Level):
 		return
@@ -307,7 +308,7 @@ func (p *Peer) handleItem(m *routed, r *wire.Reader) {
 		f.calls.level, f.calls.enrollAt, f.calls.actAt = min(received.Level+1, batch.MaxLevel), p.env.Now, p.env.Now
 	case received.isCall:
 		// Only a shortlist that is nearly empty takes any watcher of a small tree.
-		watcherCount := p.distortEstimate(float64(f.sumWeights()))
+		watcherCount := p.network.DistortEstimate(float64(f.sumWeights()))
 		if received.memberCount >= minGroupMemberCount {
 			watcherCount = max(watcherCount, election.ShortlistSize+1)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -193,7 +194,7 @@ func TestLargePayloadKeepsQueuesBoundedWhenANeighborStopsReading(t *testing.T) {
 	n.run(59*time.Second - n.now%descriptor.Contract.Period)
 	n.requireLive(n.listRunning(), descriptor)
 	for _, tab := range n.listRunning() {
-		if usage := tab.peer.transport.GetUsage(); usage.TransferCount > 0 || usage.InFlightBytes > 2000 {
+		if usage := tab.peer.network.Transport.GetUsage(); usage.TransferCount > 0 || usage.InFlightBytes > 2000 {
 			t.Errorf("tab %d still queues %d transfers and %d bytes", tab.index, usage.TransferCount, usage.InFlightBytes)
 		}
 	}
@@ -216,7 +217,7 @@ func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
 		for _, event := range tab.events {
 			if event.Kind == driver.EventRejected {
 				rejectionCount++
-				if sender := tab.peer.links.getByPeer(event.Peer); event.Peer != relay.peer.env.ID && sender != nil && sender.distrustedUntil != 0 {
+				if sender := tab.peer.network.Links.GetByPeer(event.Peer); event.Peer != relay.peer.env.ID && sender != nil && sender.DistrustedUntil != 0 {
 					t.Errorf("tab %d distrusts an honest neighbor", tab.index)
 				}
 			}
@@ -250,7 +251,7 @@ func publishForgery(tab *testTab, id FeedID, version uint64) {
 		feed.PutNotice(&w, &f.Notice)
 		w.PutPeers(nil)
 		feed.PutDescriptor(&w, f.Descriptor)
-		p.sendToRoot(f, wire.MsgPublish, w.Bytes, record.Encode())
+		p.network.SendToRoot(f.AsFeed(), wire.MsgPublish, w.Bytes, record.Encode())
 		p.finishCall()
 	})
 }
@@ -293,7 +294,7 @@ func TestTrustPeersReplacesAForgeryWithinOnePeriod(t *testing.T) {
 
 // countLinks counts from's links to one tab, in any state.
 func countLinks(from, to *testTab) int {
-	return len(slices.DeleteFunc(slices.Clone(from.peer.links.all), func(l *link) bool { return l.peer != to.peer.env.ID }))
+	return len(slices.DeleteFunc(slices.Clone(from.peer.network.Links.All), func(l *network.Link) bool { return l.Peer != to.peer.env.ID }))
 }
 
 func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
@@ -303,16 +304,16 @@ func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
 		a, b, via := n.tabs[0], n.tabs[1], n.tabs[2]
 		for _, pair := range [][2]*testTab{{a, b}, {b, a}} {
 			from, to := pair[0], pair[1]
-			from.peer.removeLink(from.peer.links.getByPeer(to.peer.env.ID))
+			from.peer.network.RemoveLink(from.peer.network.Links.GetByPeer(to.peer.env.ID))
 			from.callAfter(time.Duration(from.index*offset*20)*time.Millisecond, func(now Time) {
 				from.peer.beginCall(now)
-				from.peer.considerPeer(linkCandidate{path: []PeerID{from.peer.env.ID, via.peer.env.ID, to.peer.env.ID}})
+				from.peer.network.ConsiderPeer(network.LinkCandidate{Path: []PeerID{from.peer.env.ID, via.peer.env.ID, to.peer.env.ID}})
 				from.peer.finishCall()
 			})
 		}
 		n.run(2 * time.Second)
-		ab, ba := a.peer.links.getUsable(b.peer.env.ID), b.peer.links.getUsable(a.peer.env.ID)
-		if ab == nil || ba == nil || a.remotes[ab.id] != (testEnd{b, ba.id}) || countLinks(a, b) != 1 || countLinks(b, a) != 1 {
+		ab, ba := a.peer.network.Links.GetUsable(b.peer.env.ID), b.peer.network.Links.GetUsable(a.peer.env.ID)
+		if ab == nil || ba == nil || a.remotes[ab.ID] != (testEnd{b, ba.ID}) || countLinks(a, b) != 1 || countLinks(b, a) != 1 {
 			t.Fatalf("offset %d: the peers do not share exactly one link", offset)
 		}
 	}

@@ -129,7 +129,7 @@ func (p *Peer) startFetch(f *feedState, rankedAt Time, selected *batchRequest) {
 	p.env.Stats.PaidRequestCount++
 	p.announceRequest(f)
 	// The announcement must leave before the request does.
-	p.transport.Flush()
+	p.network.Transport.Flush()
 	p.storeLedger(f)
 	fetch := driver.FetchRequest{ID: q.id, Feed: f.ID, HasKnownVersion: hasKnownVersion}
 	if hasKnownVersion {

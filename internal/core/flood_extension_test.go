@@ -19,7 +19,7 @@ func newLayeredSide(t *testing.T, seed uint64, id FeedID, layerSizes ...int) (*t
 	for index, size := range layerSizes {
 		for range size {
 			position := slices.IndexFunc(remaining, func(tab *testTab) bool {
-				return index == 0 || slices.ContainsFunc(layers[index-1], func(other *testTab) bool { return tab.peer.links.getUsable(other.peer.env.ID) != nil })
+				return index == 0 || slices.ContainsFunc(layers[index-1], func(other *testTab) bool { return tab.peer.network.Links.GetUsable(other.peer.env.ID) != nil })
 			})
 			layers[index], layerByTab[remaining[position]] = append(layers[index], remaining[position]), index
 			remaining = slices.Delete(remaining, position, position+1)

@@ -27,7 +27,7 @@ func buildRichLedger(id uint32, now Time) (ledger schedule.Ledger) {
 func (tab *testTab) sendForgedReply(target *testTab, id FeedID, encoded []byte, ledger schedule.Ledger) {
 	tab.runAction(func(p *Peer) {
 		overdue := buildOverdueRound(p.env.Now)
-		p.sendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&overdue, &ledger, p.env.Now), encoded)
+		p.network.SendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&overdue, &ledger, p.env.Now), encoded)
 	})
 }
 
@@ -38,7 +38,7 @@ func (tab *testTab) sendForgedResult(target *testTab, descriptor *Descriptor, en
 		sent := result{observation: observation{id: requestID, requestID: requestID, sentAt: at, servedAt: p.env.Now, readAt: at}, round: buildOverdueRound(p.env.Now)}
 		sent.ledger = buildRichLedger(requestID, p.env.Now)
 		payload := p.buildEnvelope(newTestFeed(func(f *feedState) { f.Descriptor = descriptor }), envelope{}, encodeResult(&sent, &election.Shortlist{}, p.env.Now))
-		p.sendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, encoded)
+		p.network.SendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, encoded)
 	})
 }
 

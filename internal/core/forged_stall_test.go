@@ -9,6 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -26,7 +27,7 @@ func forgeRepliesToAll(t *testing.T, forge func(sent *round, ledger *schedule.Le
 			sent, ledger := round{answeredAt: p.env.Now}, schedule.Ledger{}
 			forge(&sent, &ledger, p.env.Now)
 			for _, target := range watchers {
-				p.sendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&sent, &ledger, p.env.Now), encoded)
+				p.network.SendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&sent, &ledger, p.env.Now), encoded)
 			}
 		})
 		n.run(200 * time.Millisecond)
@@ -97,7 +98,7 @@ func checkForgedTable(t *testing.T, forge func(item *batch.Item, known *Record, 
 			var w wire.Writer
 			table.Encode(&w, p.env.Now)
 			for _, target := range n.tabs[:3] {
-				p.sendToPeer(target.getAddress(), wire.MsgTable, group, w.Bytes, nil)
+				p.network.SendToPeer(target.getAddress(), wire.MsgTable, group, w.Bytes, nil)
 			}
 		})
 		n.run(time.Second)
@@ -130,7 +131,7 @@ func TestInventedFeedsWithTwoVersionsDoNotStopSaving(t *testing.T) {
 		for round, size := range []int{200_000, 2000, 20} {
 			content := make([]byte, size)
 			invented := Record{Hash: sha256.Sum256(content), HasContent: true, Content: content}
-			floodTab(routers[1], routers[0], 600, func(index int) message {
+			floodTab(routers[1], routers[0], 600, func(index int) network.Message {
 				invented.Version = uint64(1 + index%2)
 				return buildStore(describeInvented(1000*round+index/2), invented.Encode())
 			})

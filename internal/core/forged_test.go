@@ -21,7 +21,7 @@ func (tab *testTab) runAction(action func(p *Peer)) {
 	})
 }
 
-func (tab *testTab) getAddress() address { return tab.peer.getAddress(uint64(tab.peer.env.ID)) }
+func (tab *testTab) getAddress() address { return tab.peer.network.GetAddress(uint64(tab.peer.env.ID)) }
 
 // addVisitor returns a joined tab that never routes, holds or pays.
 func (n *testNetwork) addVisitor() *testTab {
@@ -45,7 +45,7 @@ func (tab *testTab) publishForged(target *testTab, descriptor *Descriptor, encod
 		feed.PutNotice(&w, &feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now + delay, DueAt: p.env.Now + delay})
 		w.PutPeers(nil)
 		feed.PutDescriptor(&w, descriptor)
-		p.sendToPeer(target.getAddress(), wire.MsgPublish, descriptor.ComputeID("test"), w.Bytes, encoded)
+		p.network.SendToPeer(target.getAddress(), wire.MsgPublish, descriptor.ComputeID("test"), w.Bytes, encoded)
 	})
 }
 

@@ -42,10 +42,10 @@ func FuzzPacket(f *testing.F) {
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		n, descriptor := newFuzzNetwork(t, nil)
 		for _, tab := range n.tabs {
-			l := tab.peer.links.all[0]
+			l := tab.peer.network.Links.All[0]
 			// The first packet moves the window of duplicates far from the second.
 			for _, sent := range [...][]byte{buildDistantPacket(packet), packet} {
-				tab.call(func(now Time) { tab.peer.HandlePacket(now, l.id, sent) })
+				tab.call(func(now Time) { tab.peer.HandlePacket(now, l.ID, sent) })
 			}
 		}
 		n.run(4 * time.Second)

@@ -6,11 +6,9 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
-
-// minBuyingShare is the share under which a component buys no new version.
-const minBuyingShare = 0.25
 
 // getCandidate is what the answers to one Get have shown so far. Any holder may have missed a replacement,
 // so the call returns once a root and its replicas have confirmed its content, or else at settleAt with the latest record of all answers.
@@ -45,7 +43,7 @@ func (c *getCandidate) addRecord(answer *Record) {
 }
 
 func (p *Peer) hasWorkingLink() bool {
-	return slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isUsable() && !l.IsSilent() })
+	return slices.ContainsFunc(p.network.Links.All, func(l *network.Link) bool { return l.IsUsable() && !l.IsSilent() })
 }
 
 // noteCutOff records that the peer has lately had a link, and none answers now.
@@ -60,13 +58,13 @@ func (p *Peer) noteCutOff() {
 // expectsLinks reports whether get waits for holders that the peer is about to reach: it has not joined yet, or it was cut off
 // a moment ago and may have nothing but its own record. A peer that is offline does not wait, nor one that no other router answers through the tracker.
 func (p *Peer) expectsLinks(get *pendingGet) bool {
-	switch j := &p.join; {
-	case j.tracker.IsUnreachable():
+	switch j := &p.network.Join; {
+	case j.Tracker.IsUnreachable():
 		return false
-	case !p.share.wasJoined:
-		return j.joinFailureCount == 0
+	case !p.network.Share.WasJoined:
+		return j.JoinFailureCount == 0
 	default:
-		return get.hasOwnRecord && p.env.Now-p.cutOffAt < settleTime && j.routerSeenAt > min(p.linkedAt, p.cutOffAt-driver.TickInterval)
+		return get.hasOwnRecord && p.env.Now-p.cutOffAt < settleTime && j.RouterSeenAt > min(p.linkedAt, p.cutOffAt-driver.TickInterval)
 	}
 }
 
@@ -111,9 +109,9 @@ func (p *Peer) completeGet(get *pendingGet) bool {
 }
 
 // handleGot verifies an answer once, and only if a call waits for its version.
-func (p *Peer) handleGot(m *routed) {
+func (p *Peer) handleGot(m *network.Routed) {
 	q, isValid := decodeGetQuery(m)
-	isWaiting := func(get *pendingGet) bool { return get.feed == m.feed && get.version == q.version }
+	isWaiting := func(get *pendingGet) bool { return get.feed == m.Feed && get.version == q.version }
 	index := slices.IndexFunc(p.gets, isWaiting)
 	if !isValid || index < 0 {
 		return
@@ -134,11 +132,11 @@ func (p *Peer) handleGot(m *routed) {
 		})
 		return
 	}
-	answer, err := p.env.Options.VerifyRecord(m.feed, p.gets[index].descriptor, m.record)
+	answer, err := p.env.Options.VerifyRecord(m.Feed, p.gets[index].descriptor, m.Record)
 	if err != nil || answer.Version != q.version {
 		return
 	}
-	if answered := p.gets[index]; answered.content == nil && len(m.record) > maxBodyBytes {
+	if answered := p.gets[index]; answered.content == nil && len(m.Record) > network.MaxBodyBytes {
 		p.postponeRetries(answered)
 	}
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {

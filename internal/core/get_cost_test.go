@@ -54,14 +54,14 @@ func TestFirstAttemptReachesTheOtherSurvivorsOfAMassCrash(t *testing.T) {
 	closest := n.listClosestTabs(descriptor.ComputeID("test"))
 	requester := closest[len(closest)/2]
 	holder := closest[slices.IndexFunc(closest, func(tab *testTab) bool {
-		return slices.Index(closest, tab) > len(closest)/2 && requester.peer.links.getUsable(tab.peer.env.ID) != nil
+		return slices.Index(closest, tab) > len(closest)/2 && requester.peer.network.Links.GetUsable(tab.peer.env.ID) != nil
 	})]
 	n.storeOnlyCopy(holder, descriptor)
-	nextHop := n.findTab(requester.peer.selectNextHop(uint64(descriptor.ComputeID("test")), 0).peer)
+	nextHop := n.findTab(requester.peer.network.SelectNextHop(uint64(descriptor.ComputeID("test")), 0).Peer)
 	for _, tab := range n.tabs {
 		tab.isStopped = tab != requester && tab != holder && tab != nextHop
 	}
-	n.runUntil("most links are silent", requester.peer.hasManySilentLinks)
+	n.runUntil("most links are silent", requester.peer.network.HasManySilentLinks)
 	n.run(time.Second)
 	// The route leads to a tab whose crash nobody has noticed yet.
 	nextHop.isStopped = true

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -66,9 +67,9 @@ func (p *Peer) getTokenRank(get *pendingGet) Time {
 }
 
 // sendReceipt answers with a confirmation that has no witness.
-func (p *Peer) sendReceipt(m *routed, q getQuery) {
+func (p *Peer) sendReceipt(m *network.Routed, q getQuery) {
 	q.confirmation = &confirmation{}
-	if found := feedOf(p.feeds.GetPublic(m.feed)).findVersion(q.version); found != nil {
+	if found := feedOf(p.feeds.GetPublic(m.Feed)).findVersion(q.version); found != nil {
 		q.confirmation.digest = store.GetID(found).GetDigest()
 	}
 	p.sendAnswer(m, q, nil, false)

@@ -125,7 +125,7 @@ func TestLateGetDoesNotReturnItsFirstAnswerAtOnce(t *testing.T) {
 	n.run(getTimeLimit + time.Second)
 	holder.runAction(func(p *Peer) {
 		answer := getQuery{requester: caller.peer.env.ID, version: version}
-		p.sendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.encode(), feedOf(p.feeds.Get(n.id)).findVersion(version).Encoded)
+		p.network.SendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.encode(), feedOf(p.feeds.Get(n.id)).findVersion(version).Encoded)
 	})
 	n.run(GetTimeout)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -210,26 +211,26 @@ func (p *Peer) sendTable(group *feedState) {
 	list := &group.election.shortlist
 	for _, m := range list.ListMembers() {
 		if m.Peer != p.env.ID {
-			p.sendToPeer(m.Address, wire.MsgTable, group.ID, w.Bytes, nil)
+			p.network.SendToPeer(m.Address, wire.MsgTable, group.ID, w.Bytes, nil)
 		}
 	}
-	p.sendToRoot(group, wire.MsgTable, w.Bytes, nil)
+	p.network.SendToRoot(group.AsFeed(), wire.MsgTable, w.Bytes, nil)
 	// The replicas count each announced request. Without the outcomes, those requests would stop the feeds once the members have left.
 	replicas, _ := p.listRecipients(group)
 	for _, replica := range replicas {
 		if replica.Peer != p.env.ID && !list.Contains(replica.Peer) {
-			p.sendToPeer(replica, wire.MsgTable, group.ID, w.Bytes, nil)
+			p.network.SendToPeer(replica, wire.MsgTable, group.ID, w.Bytes, nil)
 		}
 	}
 }
 
 // handleTable merges a group's table of items from another member or holder.
-func (p *Peer) handleTable(m *routed, r *wire.Reader) {
-	group, stamp := feedOf(p.feeds.GetPublic(m.feed)), m.getUnbiasedStamp()
-	if group == nil || group.getTable() == nil || group.IsLocalGroup() || m.isLocal {
+func (p *Peer) handleTable(m *network.Routed, r *wire.Reader) {
+	group, stamp := feedOf(p.feeds.GetPublic(m.Feed)), m.GetUnbiasedStamp()
+	if group == nil || group.getTable() == nil || group.IsLocalGroup() || m.IsLocal {
 		return
 	}
-	if received := batch.DecodeTable(r, stamp, m.stampUncertainty); !r.HasFailed {
+	if received := batch.DecodeTable(r, stamp, m.StampUncertainty); !r.HasFailed {
 		received.AllowForTransit(p.env.Now - stamp)
 		p.mergeTable(group, received)
 	}
@@ -260,7 +261,7 @@ func (p *Peer) linkToGroup(group *feedState) {
 	}
 	for _, m := range group.election.shortlist.ListMembers() {
 		// Only one of the two dials.
-		if m.Peer < p.env.ID || p.links.getByPeer(m.Peer) != nil {
+		if m.Peer < p.env.ID || p.network.Links.GetByPeer(m.Peer) != nil {
 			p.pinLink(group, m.Address, true)
 		}
 	}
@@ -268,7 +269,7 @@ func (p *Peer) linkToGroup(group *feedState) {
 	slices.SortStableFunc(items, func(a, b *batch.Item) int { return int(b.Tree.Popularity) - int(a.Tree.Popularity) })
 	for _, item := range items {
 		// A router has many links already, and needs the rest for the overlay.
-		if root := item.Tree.Root; item.IsWatched() && root != 0 && (p.role != roleRouter || item.Tree.Popularity >= batch.PopularBits) {
+		if root := item.Tree.Root; item.IsWatched() && root != 0 && (p.network.Role != network.RoleRouter || item.Tree.Popularity >= batch.PopularBits) {
 			p.pinLink(group, address{Peer: root, Gateway: root}, false)
 		}
 	}
@@ -281,7 +282,7 @@ func (p *Peer) computeGroupLoad() (load int) {
 			load++
 		}
 	}
-	if p.isCongested() {
+	if p.network.IsCongested() {
 		load += maxGroupLoad
 	}
 	return load

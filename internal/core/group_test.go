@@ -367,7 +367,7 @@ func TestPopularFeedsGetSmallGroupsAndDirectLinks(t *testing.T) {
 		for _, entry := range tab.peer.feeds.Entries {
 			if group := feedOf(entry.Feed); group.IsGroup() && group.isConfirmedMember() && group.election.shortlist.IsFirst(tab.peer.env.ID) {
 				for _, item := range group.getTable().ListItems() {
-					if root := n.listRoots(item.Feed)[0]; item.IsWatched() && root != tab && tab.peer.links.getUsable(root.peer.env.ID) == nil {
+					if root := n.listRoots(item.Feed)[0]; item.IsWatched() && root != tab && tab.peer.network.Links.GetUsable(root.peer.env.ID) == nil {
 						t.Errorf("the next fetcher, tab %d, has no link to the root of %s", tab.index, item.Parameter)
 					}
 					checkedCount++

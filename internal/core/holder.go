@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
@@ -149,7 +150,7 @@ func (p *Peer) maintainHolding(f *feedState) {
 		h.witnessUntil = p.env.Now + witnessLifetime
 	}
 	p.reviewWitness(f)
-	if p.feeds.IsFetchedLocally(f.AsFeed()) || h.getLatest() == nil || p.join.joinedAt == 0 {
+	if p.feeds.IsFetchedLocally(f.AsFeed()) || h.getLatest() == nil || p.network.Join.JoinedAt == 0 {
 		return
 	}
 	p.reportRestored(f)
@@ -159,7 +160,7 @@ func (p *Peer) maintainHolding(f *feedState) {
 		}
 		p.reviewSettlement(f)
 		p.replicate(f)
-	} else if l := h.inventoryLink; l != nil && l.peer == h.confirmedRoot {
+	} else if l := h.inventoryLink; l != nil && l.Peer == h.confirmedRoot {
 		p.watchLink(l, watchInterval)
 	}
 	p.reviewOwnSaves(f)
@@ -167,8 +168,8 @@ func (p *Peer) maintainHolding(f *feedState) {
 }
 
 // watchLink pings a neighbor that has been silent for interval.
-func (p *Peer) watchLink(l *link, interval time.Duration) {
-	if l != nil && l.state == linkReady && l.GetHealth() == transport.HealthGood && p.env.Now-l.GetHeardTime() > interval {
-		p.probeLink(l)
+func (p *Peer) watchLink(l *network.Link, interval time.Duration) {
+	if l != nil && l.State == network.LinkReady && l.GetHealth() == transport.HealthGood && p.env.Now-l.GetHeardTime() > interval {
+		p.network.ProbeLink(l)
 	}
 }

@@ -25,8 +25,8 @@ func (p *Peer) CheckInvariants() error {
 
 // checkCallInvariants checks what every call into the peer leaves behind.
 func (p *Peer) checkCallInvariants() error {
-	if len(p.loopback) > 0 {
-		return fmt.Errorf("%d messages to the peer itself are undelivered, expected 0 between calls", len(p.loopback))
+	if len(p.network.Loopback) > 0 {
+		return fmt.Errorf("%d messages to the peer itself are undelivered, expected 0 between calls", len(p.network.Loopback))
 	}
 	if delay := p.deadline - p.env.Now; delay > driver.TickInterval {
 		return fmt.Errorf("the next deadline is %v away, expected at most %v", delay, driver.TickInterval)

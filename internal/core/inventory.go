@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -42,7 +43,7 @@ type inventoryState struct {
 	// confirmedRoot answered the last inventory. It is zero while the next inventory needs an answer.
 	confirmedRoot PeerID
 	// inventoryLink is the first hop of the last inventory.
-	inventoryLink *link
+	inventoryLink *network.Link
 	inventoryAt   Time
 	// lastRoot sent the last answer.
 	lastRoot PeerID
@@ -73,7 +74,7 @@ func (p *Peer) resendInventories() {
 // sendDueInventory also runs on a root to which no holder reports, with a route around itself: a router
 // that cannot link to the closer ones takes itself for the root, and may be a version's last holder.
 func (p *Peer) sendDueInventory(f *feedState) {
-	h, next := f.holding, p.selectNextHop(uint64(f.ID), 0)
+	h, next := f.holding, p.network.SelectNextHop(uint64(f.ID), 0)
 	if next == nil && f.root == nil {
 		p.reviewFeed(f)
 	}
@@ -84,14 +85,14 @@ func (p *Peer) sendDueInventory(f *feedState) {
 	switch {
 	case next != h.inventoryLink:
 		interval, h.inventoryDelay = 0, 0
-	case h.confirmedRoot != 0 && (next == nil || h.confirmedRoot == next.peer):
+	case h.confirmedRoot != 0 && (next == nil || h.confirmedRoot == next.Peer):
 		interval = neighborInventoryInterval
 	}
 	if dueAt := h.inventoryAt + interval; p.env.Now < dueAt {
 		h.maintainAt = min(h.maintainAt, dueAt)
 		return
 	}
-	if h.inventoryLink != nil && h.inventoryLink.peer == h.confirmedRoot && next != h.inventoryLink {
+	if h.inventoryLink != nil && h.inventoryLink.Peer == h.confirmedRoot && next != h.inventoryLink {
 		h.confirmedRoot = 0
 	}
 	h.inventoryLink, h.inventoryAt, h.inventoryDelay = next, p.env.Now, min(max(h.inventoryDelay*5/4, holderWatchInterval), inventoryInterval)
@@ -109,8 +110,8 @@ func (p *Peer) sendDueInventory(f *feedState) {
 	}
 	store.PutID(&w, sent.Last)
 	store.PutIDs(&w, sent.Added)
-	if m := p.newRouted(wire.MsgInventory, f.ID, w.Bytes); next != nil {
-		p.forwardRouted(m)
+	if m := p.network.NewRouted(wire.MsgInventory, f.ID, w.Bytes); next != nil {
+		p.network.ForwardRouted(m)
 	} else {
 		p.routeAroundSelf(*m)
 	}
@@ -126,17 +127,17 @@ type inventory struct {
 }
 
 // readInventory notes m's origin as a known holder, and returns nil if m is malformed or this peer's own.
-func (p *Peer) readInventory(m *routed) *inventory {
-	r := &wire.Reader{Bytes: m.payload}
+func (p *Peer) readInventory(m *network.Routed) *inventory {
+	r := &wire.Reader{Bytes: m.Payload}
 	received := &inventory{descriptor: r.GetBytes(), rootToken: r.GetUint64()}
 	r.GetFlags(&received.isSuperseded, &received.needsAnswer, &received.isFull, &received.isIdle)
 	received.Sequence, received.MinVersion = r.GetUvarint(), r.GetUvarint()
 	received.MaxVersion, received.MaxRevision, received.Last = received.MinVersion+r.GetUvarint(), r.GetUvarint(), store.ReadID(r)
 	received.Added = store.ReadIDs(r, store.MaxVersionCount)
-	if r.HasFailed || m.origin.Peer == p.env.ID {
+	if r.HasFailed || m.Origin.Peer == p.env.ID {
 		return nil
 	}
-	known := knownHolder{address: m.origin, feed: m.feed, seenAt: p.env.Now, first: received.MinVersion, last: received.MaxVersion}
+	known := knownHolder{address: m.Origin, feed: m.Feed, seenAt: p.env.Now, first: received.MinVersion, last: received.MaxVersion}
 	p.knownHolders = slices.DeleteFunc(p.knownHolders, func(k knownHolder) bool {
 		return (k.feed == known.feed && k.Peer == known.Peer) || p.env.Now-k.seenAt > knownHolderLifetime
 	})
@@ -145,23 +146,23 @@ func (p *Peer) readInventory(m *routed) *inventory {
 }
 
 // forwardInventory also notes the holder if this router is on the last hops to the root.
-func (p *Peer) forwardInventory(m *routed) {
-	if p.role == roleRouter && !p.table.ExpectsRouterNear(m.key) && !p.isDestination(m) {
+func (p *Peer) forwardInventory(m *network.Routed) {
+	if p.network.Role == network.RoleRouter && !p.network.Table.ExpectsRouterNear(m.Key) && !p.network.IsDestination(m) {
 		p.readInventory(m)
 	}
-	p.forwardRouted(m)
+	p.network.ForwardRouted(m)
 }
 
 // handleInventory compares a holder's versions with the root's, and requests the missing ones.
-func (p *Peer) handleInventory(m *routed) {
+func (p *Peer) handleInventory(m *network.Routed) {
 	received := p.readInventory(m)
-	if received == nil || p.selectNextHop(uint64(m.feed), 0) != nil {
+	if received == nil || p.network.SelectNextHop(uint64(m.Feed), 0) != nil {
 		return
 	}
-	if f := feedOf(p.feeds.GetPublic(m.feed)); (f == nil || f.holding == nil) && !p.mayRequestCopies(f, received.isIdle) {
+	if f := feedOf(p.feeds.GetPublic(m.Feed)); (f == nil || f.holding == nil) && !p.mayRequestCopies(f, received.isIdle) {
 		return
 	}
-	f := feedOf(p.feeds.Open(m.feed, received.descriptor, false))
+	f := feedOf(p.feeds.Open(m.Feed, received.descriptor, false))
 	if f == nil {
 		return
 	}
@@ -184,7 +185,7 @@ func (p *Peer) handleInventory(m *routed) {
 			replaced = append(replaced, id)
 		}
 	}
-	isReplica := p.noteInventory(f, m.origin.Peer, received, requested, isUsable)
+	isReplica := p.noteInventory(f, m.Origin.Peer, received, requested, isUsable)
 	if len(requested) > 0 && !p.mayRequestCopies(f, received.isIdle) {
 		// An answer without a request would confirm that this root has every version.
 		if requested = h.listReplacements(requested); len(requested) == 0 {
@@ -194,16 +195,16 @@ func (p *Peer) handleInventory(m *routed) {
 	h.openedAt = p.env.Now
 	isBehind := !isReplica && p.isHolderBehind(f, received)
 	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || isBehind != received.isSuperseded {
-		w := newWriter()
-		w.PutFlags(isBehind, isUsable, p.isReplicaCaughtUp(f, m.origin.Peer))
+		w := network.NewWriter()
+		w.PutFlags(isBehind, isUsable, p.isReplicaCaughtUp(f, m.Origin.Peer))
 		w.PutUint64(h.token)
 		w.PutUvarint(received.Sequence)
 		store.PutIDs(&w, requested[max(0, len(requested)-maxCopyCount):])
-		p.forwardRouted(p.newReply(m, wire.MsgWant, w.Bytes))
+		p.network.ForwardRouted(p.network.NewReply(m, wire.MsgWant, w.Bytes))
 	}
 	if !isReplica {
 		// A former holder may outlive the others.
-		p.sendCopies(f, m.origin, replaced)
+		p.sendCopies(f, m.Origin, replaced)
 	}
 }
 
@@ -222,12 +223,12 @@ func (p *Peer) isHolderBehind(f *feedState, received *inventory) bool {
 }
 
 // handleWant takes the root's answer to an inventory.
-func (p *Peer) handleWant(m *routed, r *wire.Reader) {
+func (p *Peer) handleWant(m *network.Routed, r *wire.Reader) {
 	var isBehind, isUsable, isCaughtUp bool
 	r.GetFlags(&isBehind, &isUsable, &isCaughtUp)
 	token, sequence := r.GetUint64(), r.GetUvarint()
 	requested := store.ReadIDs(r, maxCopyCount)
-	f := feedOf(p.feeds.GetPublic(m.feed))
+	f := feedOf(p.feeds.GetPublic(m.Feed))
 	if r.HasFailed || f == nil || f.holding == nil || sequence > p.store.GetSequence() {
 		return
 	}
@@ -239,11 +240,11 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 		h.history.MarkSuperseded(p.env.Now)
 	}
 	// An answer that has waited through a pause or a cut says nothing about that time.
-	if isCaughtUp && p.env.Now-m.stamp < holderWatchInterval {
-		h.witnessUntil = m.stamp + witnessLifetime
+	if isCaughtUp && p.env.Now-m.Stamp < holderWatchInterval {
+		h.witnessUntil = m.Stamp + witnessLifetime
 	}
-	if h.lastRoot != m.origin.Peer {
-		h.lastRoot, h.inventoryDelay = m.origin.Peer, holderWatchInterval
+	if h.lastRoot != m.Origin.Peer {
+		h.lastRoot, h.inventoryDelay = m.Origin.Peer, holderWatchInterval
 	}
 	if h.rootToken != token {
 		h.rootToken, h.confirmedSequence = token, 0
@@ -255,14 +256,14 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	case len(requested) > 0:
 		h.confirmedRoot = 0
 	default:
-		h.confirmedRoot, h.confirmedSequence = m.origin.Peer, max(h.confirmedSequence, sequence)
+		h.confirmedRoot, h.confirmedSequence = m.Origin.Peer, max(h.confirmedSequence, sequence)
 	}
-	p.sendCopies(f, m.origin, p.limitCopies(h, m.origin.Peer, requested))
+	p.sendCopies(f, m.Origin, p.limitCopies(h, m.Origin.Peer, requested))
 }
 
 // sendCopies sends the newest of the ascending ids, unless earlier copies are still queued.
 func (p *Peer) sendCopies(f *feedState, to address, ids []store.ID) {
-	if len(ids) == 0 || !p.transport.HasBackgroundRoom() {
+	if len(ids) == 0 || !p.network.Transport.HasBackgroundRoom() {
 		return
 	}
 	size := 0
@@ -270,27 +271,27 @@ func (p *Peer) sendCopies(f *feedState, to address, ids []store.ID) {
 		if v := f.holding.history.Get(id); v != nil && size < maxCopyBytes {
 			w := wire.Writer{}
 			w.PutDuration(p.env.Now - v.StoredAt)
-			p.sendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, v.Record.Encoded)
+			p.network.SendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, v.Record.Encoded)
 			size += len(v.Record.Encoded)
 		}
 	}
 }
 
 // handleCopy stores a version that this peer has requested from another holder.
-func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
+func (p *Peer) handleCopy(m *network.Routed, r *wire.Reader) {
 	age := min(max(r.GetDuration(), 0), p.env.Options.Config.Retention+retentionSlack)
-	f := feedOf(p.feeds.GetPublic(m.feed))
+	f := feedOf(p.feeds.GetPublic(m.Feed))
 	if r.HasFailed || f == nil || f.holding == nil {
 		return
 	}
-	received := p.feeds.VerifyRecord(f.AsFeed(), m.record, m.origin.Peer)
+	received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer)
 	if received == nil {
 		p.reportUnverified(f, m)
 	} else if f.holding.history.HasExpired(store.GetID(received), p.env.Now) {
 		// A holder's last record stays only if it is a candidate for the latest.
 		age = p.env.Options.Config.Retention + retentionSlack
 	}
-	if received == nil || !received.HasContent || !p.storeRecord(f, received, m.stamp-age) {
+	if received == nil || !received.HasContent || !p.storeRecord(f, received, m.Stamp-age) {
 		return
 	}
 	p.replicate(f)

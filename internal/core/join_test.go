@@ -49,7 +49,7 @@ func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testi
 		tab.isOnTracker = false
 		tab.call(tab.peer.HandleTrackerClosed)
 		// The mesh's routers are the last to return.
-		tab.peer.join.tracker.SetRetryTime(never)
+		tab.peer.network.Join.Tracker.SetRetryTime(never)
 	}
 	for index := range waitingCount {
 		n.addTab(driver.Options{}).subscribe(descriptors[index%feedCount], driver.SubscribeOptions{})
@@ -62,12 +62,12 @@ func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testi
 	n.addTab(driver.Options{})
 	n.run(4 * testLatency)
 	for _, tab := range waitingTabs {
-		tab.peer.disconnectTracker()
-		tab.call(func(Time) { tab.peer.runJoin() })
+		tab.peer.network.DisconnectTracker()
+		tab.call(func(Time) { tab.peer.network.RunJoin() })
 	}
 	n.run(3 * time.Second)
 	for _, tab := range oldTabs {
-		tab.peer.join.tracker.SetRetryTime(0)
+		tab.peer.network.Join.Tracker.SetRetryTime(0)
 	}
 	n.run(time.Minute)
 	if count := len(n.requestTimes) - requestCount; count != 0 {
@@ -84,11 +84,11 @@ func TestLeafThatLosesARouterAsksTheTrackerOnlyWhileAGetStalls(t *testing.T) {
 		leaf := n.addTab(driver.Options{IsMobile: true})
 		n.run(20 * time.Second)
 		// The leaf keeps one router, and can link to no other.
-		kept, lost := n.findTab(leaf.peer.table.ListRouters()[0].Peer), leaf.peer.table.ListRouters()[1].Link
+		kept, lost := n.findTab(leaf.peer.network.Table.ListRouters()[0].Peer), leaf.peer.network.Table.ListRouters()[1].Link
 		n.isCut = func(from, to *testTab) bool { return (from == leaf || to == leaf) && from != kept && to != kept }
 		leaf.call(func(now Time) {
 			leaf.peer.beginCall(now)
-			leaf.peer.probeLink(lost)
+			leaf.peer.network.ProbeLink(lost)
 			leaf.peer.finishCall()
 		})
 		if hasGet {

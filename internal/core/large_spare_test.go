@@ -63,8 +63,8 @@ func TestUnsavedLargeVersionGoesAheadOfTheBackgroundUntilItIsSaved(t *testing.T)
 	root.peer.env.Faults.RewriteRecord = nil
 	for range 600 {
 		root.runAction(func(p *Peer) {
-			for p.transport.GetUsage().TransferCount < 4 {
-				p.transport.Send(&p.links.getByPeer(closest[driver.HolderCount].peer.env.ID).Link, transport.Message{Type: wire.MsgCopy, Body: make([]byte, 250_000)}, transport.ClassBackground)
+			for p.network.Transport.GetUsage().TransferCount < 4 {
+				p.network.Transport.Send(&p.network.Links.GetByPeer(closest[driver.HolderCount].peer.env.ID).Link, transport.Message{Type: wire.MsgCopy, Body: make([]byte, 250_000)}, transport.ClassBackground)
 			}
 		})
 		n.run(100 * time.Millisecond)

@@ -70,14 +70,14 @@ func TestRouterThatIsNoConfirmedRootStartsNoShortlist(t *testing.T) {
 	router.call(func(now Time) {
 		p := router.peer
 		p.beginCall(now)
-		m := p.newRouted(wire.MsgClaim, id, nil)
-		m.origin = address{Peer: volunteer.peer.env.ID, Gateway: volunteer.peer.env.ID}
+		m := p.network.NewRouted(wire.MsgClaim, id, nil)
+		m.Origin = address{Peer: volunteer.peer.env.ID, Gateway: volunteer.peer.env.ID}
 		f := feedOf(p.feeds.Add(newTestDescriptor("btc").ComputeID("test"), newTestDescriptor("btc"), false))
 		if p.openElection(f); p.register(f, m) {
 			t.Error("register returned true for a feed without a shortlist or a confirmed root, expected false")
 		}
 		// The root has listed the volunteer, and sends it on.
-		if m.excluded = tabs[0].peer.env.ID; !p.register(f, m) {
+		if m.Excluded = tabs[0].peer.env.ID; !p.register(f, m) {
 			t.Error("register returned false for a second holder, expected true")
 		}
 	})

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 )
 
 func (n *testNetwork) listLeaves() []*testTab {
-	return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.role != roleLeaf })
+	return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.network.Role != network.RoleLeaf })
 }
 
 func TestMostTabsOfALargeMeshAreLeavesThatSurviveTheLossOfTheirRouters(t *testing.T) {
@@ -21,7 +22,7 @@ func TestMostTabsOfALargeMeshAreLeavesThatSurviveTheLossOfTheirRouters(t *testin
 		t.Fatalf("%d of %d tabs are routers, expected %d to half", routerCount, len(n.tabs), overlay.MinRouterCount)
 	}
 	// A router may just have stepped down.
-	hasTwoRouters := func(tab *testTab) bool { return len(tab.peer.table.ListRouters()) == overlay.AttachmentCount }
+	hasTwoRouters := func(tab *testTab) bool { return len(tab.peer.network.Table.ListRouters()) == overlay.AttachmentCount }
 	unsettled := slices.DeleteFunc(slices.Clone(leaves), hasTwoRouters)
 	n.run(5 * time.Second)
 	if unsettled = slices.DeleteFunc(unsettled, hasTwoRouters); len(unsettled) > 0 {
@@ -32,13 +33,13 @@ func TestMostTabsOfALargeMeshAreLeavesThatSurviveTheLossOfTheirRouters(t *testin
 		tab.subscribe(descriptor, driver.SubscribeOptions{})
 	}
 	n.run(20 * time.Second)
-	index := slices.IndexFunc(leaves, func(tab *testTab) bool { return tab.peer.selectRandomBridge() != nil })
+	index := slices.IndexFunc(leaves, func(tab *testTab) bool { return tab.peer.network.SelectRandomBridge() != nil })
 	if index < 0 {
 		t.Fatal("no leaf has a link to another leaf")
 	}
 	leaf := leaves[index]
 	n.stopTracker()
-	for _, r := range leaf.peer.table.ListRouters() {
+	for _, r := range leaf.peer.network.Table.ListRouters() {
 		n.findTab(r.Peer).isStopped = true
 	}
 	other := newTestDescriptor("btc")
@@ -46,7 +47,7 @@ func TestMostTabsOfALargeMeshAreLeavesThatSurviveTheLossOfTheirRouters(t *testin
 	n.run(15 * time.Second)
 	n.requireLive([]*testTab{leaf}, descriptor)
 	n.requireLive([]*testTab{leaf}, other)
-	if count := len(leaf.peer.table.ListRouters()); count < overlay.AttachmentCount {
+	if count := len(leaf.peer.network.Table.ListRouters()); count < overlay.AttachmentCount {
 		t.Errorf("the leaf has %d routers without the tracker, expected at least %d", count, overlay.AttachmentCount)
 	}
 }
@@ -57,15 +58,15 @@ func TestMembersOfTheTrackerWithoutRoomPassOffersOn(t *testing.T) {
 	var members []PeerID
 	for _, tab := range n.tabs {
 		if tab.isOnTracker {
-			tab.peer.roles.admissionDebtUntil, members = tab.peer.env.Now+time.Hour, append(members, tab.peer.env.ID)
+			tab.peer.network.Roles.AdmissionDebtUntil, members = tab.peer.env.Now+time.Hour, append(members, tab.peer.env.ID)
 		}
 	}
 	n.loss = 0
 	phone := n.addTab(driver.Options{IsMobile: true})
 	n.run(3 * time.Second)
 	// The newcomer may also have answered a bootstrap peer's offer.
-	routers := slices.DeleteFunc(slices.Clone(phone.peer.table.ListRouters()), func(r router) bool { return !r.Link.isOfferer })
-	if len(routers) == 0 || slices.ContainsFunc(routers, func(r router) bool { return slices.Contains(members, r.Peer) }) {
+	routers := slices.DeleteFunc(slices.Clone(phone.peer.network.Table.ListRouters()), func(r network.Router) bool { return !r.Link.IsOfferer })
+	if len(routers) == 0 || slices.ContainsFunc(routers, func(r network.Router) bool { return slices.Contains(members, r.Peer) }) {
 		t.Errorf("the newcomer has routers %v, expected at least one and none of the tracker's %v", routers, members)
 	}
 }
@@ -74,22 +75,22 @@ func TestALeafThatIsAskedToMoveClosesItsLinkOnlyOnceItHasAnother(t *testing.T) {
 	n := newTestNetwork(t, 40)
 	phone := n.addTab(driver.Options{IsMobile: true})
 	n.run(10 * time.Second)
-	former := n.findTab(phone.peer.table.ListRouters()[0].Peer)
+	former := n.findTab(phone.peer.network.Table.ListRouters()[0].Peer)
 	former.call(func(now Time) {
 		p := former.peer
 		p.beginCall(now)
-		l := p.links.getByPeer(phone.peer.env.ID)
-		l.isEvicting = true
-		p.sendHello(l)
+		l := p.network.Links.GetByPeer(phone.peer.env.ID)
+		l.IsEvicting = true
+		p.network.SendHello(l)
 		p.finishCall()
 	})
 	for range 100 {
 		n.run(100 * time.Millisecond)
-		if count := len(phone.peer.table.ListRouters()); count < overlay.AttachmentCount {
+		if count := len(phone.peer.network.Table.ListRouters()); count < overlay.AttachmentCount {
 			t.Fatalf("the leaf has %d routers at %v, expected at least %d", count, n.now, overlay.AttachmentCount)
 		}
 	}
-	if phone.peer.links.getByPeer(former.peer.env.ID) != nil {
+	if phone.peer.network.Links.GetByPeer(former.peer.env.ID) != nil {
 		t.Error("the leaf still has its link after 10s")
 	}
 }

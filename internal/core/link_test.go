@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-func (n *testNetwork) listReadyLinks() (links []*link) {
+func (n *testNetwork) listReadyLinks() (links []*network.Link) {
 	for _, tab := range n.listRunning() {
-		for _, l := range tab.peer.links.all {
-			if l.state == linkReady {
+		for _, l := range tab.peer.network.Links.All {
+			if l.State == network.LinkReady {
 				links = append(links, l)
 			}
 		}
@@ -32,7 +33,7 @@ func TestLinksSurviveTenSlowSeconds(t *testing.T) {
 	n.run(15 * time.Second)
 	n.requireLive(n.tabs, descriptor)
 	// A few spare links are released in any 25 s.
-	if usableCount := len(slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return !l.isUsable() })); usableCount < len(links)*95/100 {
+	if usableCount := len(slices.DeleteFunc(slices.Clone(links), func(l *network.Link) bool { return !l.IsUsable() })); usableCount < len(links)*95/100 {
 		t.Errorf("%d of %d links are usable, expected at least 95%%", usableCount, len(links))
 	}
 }
@@ -54,10 +55,10 @@ func TestLateRouterIsRoutedAroundUntilItRecovers(t *testing.T) {
 		}
 		for _, tab := range others {
 			f := feedOf(tab.peer.feeds.Get(id))
-			if f.parent != nil && f.parent.peer == late.peer.env.ID {
+			if f.parent != nil && f.parent.Peer == late.peer.env.ID {
 				t.Fatalf("tab %d has the late router as its parent at %v", tab.index, n.now)
 			}
-			if f.root != nil && slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link.peer == late.peer.env.ID }) {
+			if f.root != nil && slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link.Peer == late.peer.env.ID }) {
 				t.Fatalf("the late router is a holder at %v", n.now)
 			}
 		}
@@ -76,26 +77,26 @@ func TestLateRouterIsRoutedAroundUntilItRecovers(t *testing.T) {
 func TestSilentLinksGiveWayAtTheLinkLimit(t *testing.T) {
 	n := newTestNetwork(t, 40)
 	p := n.tabs[0].peer
-	p.env.Options.Config.MaxLinkCount = p.links.directCount
-	if p.hasLinkCapacity(0) {
+	p.env.Options.Config.MaxLinkCount = p.network.Links.DirectCount
+	if p.network.HasLinkCapacity(0) {
 		t.Fatal("the peer has capacity at its limit")
 	}
 	p.env.Options.Config.MaxLinkCount = n.config.MaxLinkCount
-	silent := p.table.ListRouters()[len(p.table.ListRouters())-1].Link
-	n.findTab(silent.peer).isStopped = true
+	silent := p.network.Table.ListRouters()[len(p.network.Table.ListRouters())-1].Link
+	n.findTab(silent.Peer).isStopped = true
 	n.tabs[0].call(func(now Time) {
 		p.beginCall(now)
-		p.sendHello(silent)
+		p.network.SendHello(silent)
 		p.finishCall()
 	})
 	n.run(2 * time.Second)
-	p.env.Options.Config.MaxLinkCount = p.links.directCount
-	if !p.hasLinkCapacity(0) {
+	p.env.Options.Config.MaxLinkCount = p.network.Links.DirectCount
+	if !p.network.HasLinkCapacity(0) {
 		t.Fatal("a silent link uses up the capacity")
 	}
-	p.addLink(0, nil)
-	if silent.state != linkClosed || p.links.directCount > p.env.Options.Config.MaxLinkCount {
-		t.Errorf("the silent link has state %d among %d links, expected it replaced within %d", silent.state, p.links.directCount, p.env.Options.Config.MaxLinkCount)
+	p.network.AddLink(0, nil)
+	if silent.State != network.LinkClosed || p.network.Links.DirectCount > p.env.Options.Config.MaxLinkCount {
+		t.Errorf("the silent link has state %d among %d links, expected it replaced within %d", silent.State, p.network.Links.DirectCount, p.env.Options.Config.MaxLinkCount)
 	}
 }
 
@@ -122,16 +123,16 @@ func TestRoutedStampIsEarlyByItsUncertaintyFromADistantPeer(t *testing.T) {
 	distant := n.addTab(driver.Options{})
 	distant.pathDelay = 200 * time.Millisecond
 	n.run(time.Minute)
-	receiver := n.findTab(distant.peer.table.ListRouters()[0].Peer)
+	receiver := n.findTab(distant.peer.network.Table.ListRouters()[0].Peer)
 	for _, tab := range []*testTab{distant, receiver} {
 		tab.call(tab.peer.HandleTimer)
 	}
-	sentAt, sent := receiver.peer.env.Now, distant.peer.newRouted(wire.MsgFind, 0, nil).encode()
+	sentAt, sent := receiver.peer.env.Now, distant.peer.network.NewRouted(wire.MsgFind, 0, nil).Encode()
 	n.run(time.Second)
 	receiver.call(receiver.peer.HandleTimer)
-	m := receiver.peer.decodeRouted(sent.kind, &wire.Reader{Bytes: sent.head}, receiver.peer.links.getByPeer(distant.peer.env.ID))
-	if m.stamp > sentAt || (m.getUnbiasedStamp()-sentAt).Abs() > 10*time.Millisecond {
-		t.Errorf("the stamp is off by %v and the unbiased one by %v, expected at most 0 and about 0", m.stamp-sentAt, m.getUnbiasedStamp()-sentAt)
+	m := receiver.peer.network.DecodeRouted(sent.Kind, &wire.Reader{Bytes: sent.Head}, receiver.peer.network.Links.GetByPeer(distant.peer.env.ID))
+	if m.Stamp > sentAt || (m.GetUnbiasedStamp()-sentAt).Abs() > 10*time.Millisecond {
+		t.Errorf("the stamp is off by %v and the unbiased one by %v, expected at most 0 and about 0", m.Stamp-sentAt, m.GetUnbiasedStamp()-sentAt)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
@@ -65,10 +66,10 @@ func (f *feedState) isConfirmedMember() bool { return f.membership != nil && f.m
 // getMemberAddress returns the address under which the other members reach this one. A leaf's gateway is its router
 // farthest from the feed: the closest would be the root for all members, and its failure would cut them off from each other.
 func (p *Peer) getMemberAddress(f *feedState) address {
-	if own := f.membership; own != nil && own.gateway != 0 && !p.isAddressOutdated(own.gateway) {
+	if own := f.membership; own != nil && own.gateway != 0 && !p.network.IsAddressOutdated(own.gateway) {
 		return address{Peer: p.env.ID, Gateway: own.gateway}
 	}
-	return p.getAddress(^uint64(f.ID))
+	return p.network.GetAddress(^uint64(f.ID))
 }
 
 // reviewMembership starts or ends the membership of a feed that the peer buys alone.
@@ -81,7 +82,7 @@ func (p *Peer) reviewMembership(f *feedState) {
 	if f.membership != nil && f.membership.isAlone != isAlone {
 		p.endMembership(f)
 	}
-	if own := f.membership; own != nil && own.gateway != 0 && p.isAddressOutdated(own.gateway) {
+	if own := f.membership; own != nil && own.gateway != 0 && p.network.IsAddressOutdated(own.gateway) {
 		own.gateway, own.renewAt, own.actAt = 0, p.env.Now, p.env.Now
 	}
 	if isAlone && f.membership == nil {
@@ -200,7 +201,7 @@ func (p *Peer) shouldResign(f *feedState) bool {
 
 // isOverloaded reports whether the peer's uplink is congested while it is on many shortlists.
 func (p *Peer) isOverloaded() bool {
-	if !p.isCongested() {
+	if !p.network.IsCongested() {
 		return false
 	}
 	count := 0
@@ -241,7 +242,7 @@ func (p *Peer) runAttempt(f *feedState) Time {
 		return probeAt
 	case p.env.Now < attemptAt:
 		if gateway != nil {
-			p.probeLink(gateway)
+			p.network.ProbeLink(gateway)
 		}
 		return attemptAt
 	case cooldownEnd > p.env.Now && own.deferredUntil > p.env.Now:
@@ -268,7 +269,7 @@ func (p *Peer) runAttempt(f *feedState) Time {
 	case gateway != nil && gateway.GetWaitStart() != 0:
 		// The announcements of the members ahead may have been lost with the gateway.
 		own.hasRead, own.notBefore = true, p.env.Now+3*timing.Step
-		p.askHolders(f, claimRead, gateway.peer)
+		p.askHolders(f, claimRead, gateway.Peer)
 		return own.notBefore
 	case p.isBehind(f) && !own.hasRead && !own.isAlone:
 		own.hasRead, own.notBefore = true, p.env.Now+2*timing.Step
@@ -313,8 +314,8 @@ func (p *Peer) runAttempt(f *feedState) Time {
 
 // getUnheardGateway returns the link to the gateway of a member that has two others ahead, if it has carried nothing in this round.
 // The leaves of a shortlist all have the root as their gateway, so its crash hides each one's request from the others.
-func (p *Peer) getUnheardGateway(own *membership, timing election.Timing) *link {
-	l := p.links.getByPeer(own.gateway)
+func (p *Peer) getUnheardGateway(own *membership, timing election.Timing) *network.Link {
+	l := p.network.Links.GetByPeer(own.gateway)
 	if l == nil || own.hasRead || own.attemptAt < timing.StartAt+timing.Step*3/2 || l.GetHeardTime() >= timing.StartAt {
 		return nil
 	}
@@ -408,22 +409,22 @@ func (p *Peer) prepareToFetch(f *feedState) {
 
 // pinLink opens or keeps a link until after f's next request.
 func (p *Peer) pinLink(f *feedState, to address, mayBeLeaf bool) {
-	l, limit := p.links.getByPeer(to.Peer), maxPinnedLinks
+	l, limit := p.network.Links.GetByPeer(to.Peer), maxPinnedLinks
 	if f.IsGroup() {
 		limit = batch.GroupSize
 	}
-	if l == nil && to.Peer != p.env.ID && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < limit &&
-		p.takeDialTokens(transport.UrgencyIdle) {
-		l = p.dial(to.Peer, p.newRouted(wire.MsgOffer, 0, nil).addressTo(to), offerTerms{reserve: 1, purpose: purposeSlot * purpose(driver.CompareBools(mayBeLeaf, false))})
+	if l == nil && to.Peer != p.env.ID && p.network.Role != network.RoleJoining && p.network.HasLinkCapacity(network.ReservePinned) && p.network.FindUnreachable(to.Peer) == nil && p.countPinnedLinks() < limit &&
+		p.network.TakeDialTokens(transport.UrgencyIdle) {
+		l = p.network.Dial(to.Peer, p.network.NewRouted(wire.MsgOffer, 0, nil).AddressTo(to), network.OfferTerms{Reserve: 1, Purpose: network.PurposeSlot * network.Purpose(driver.CompareBools(mayBeLeaf, false))})
 	}
-	if l != nil && (l.pinnedUntil > p.env.Now || l.setup != nil || p.countPinnedLinks() < limit) {
-		l.pinnedUntil = max(l.pinnedUntil, max(f.election.getDueTime(), p.env.Now)+pinInterval)
+	if l != nil && (l.PinnedUntil > p.env.Now || l.Setup != nil || p.countPinnedLinks() < limit) {
+		l.PinnedUntil = max(l.PinnedUntil, max(f.election.getDueTime(), p.env.Now)+pinInterval)
 	}
 }
 
 func (p *Peer) countPinnedLinks() (count int) {
-	for _, l := range p.links.all {
-		if l.pinnedUntil > p.env.Now {
+	for _, l := range p.network.Links.All {
+		if l.PinnedUntil > p.env.Now {
 			count++
 		}
 	}
@@ -431,8 +432,8 @@ func (p *Peer) countPinnedLinks() (count int) {
 }
 
 // setMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.
-func (p *Peer) setMemberOrigin(m *routed) {
-	if f := feedOf(p.feeds.GetPublic(m.feed)); f != nil && f.isConfirmedMember() {
-		m.origin = p.getMemberAddress(f)
+func (p *Peer) setMemberOrigin(m *network.Routed) {
+	if f := feedOf(p.feeds.GetPublic(m.Feed)); f != nil && f.isConfirmedMember() {
+		m.Origin = p.getMemberAddress(f)
 	}
 }

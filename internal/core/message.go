@@ -1,38 +1,22 @@
 package core
 
 import (
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// ProtocolVersion is sent in every hello. Peers with different values do not link.
-const ProtocolVersion = 6
-
-// message is a type and a body in two immutable parts, so that one record is
-// shared by the copies sent to all children.
-type message struct {
-	kind   wire.MessageType
-	head   []byte
-	record []byte
-}
-
-// size returns the length of the message's body in bytes.
-func (m message) size() int { return len(m.head) + len(m.record) }
-
-// newWriter returns a writer with the capacity for a short message.
-func newWriter() wire.Writer { return wire.Writer{Bytes: make([]byte, 0, 48)} }
-
 // dispatchMessage handles a complete message from a neighbor. Unknown types are
 // ignored, so that a later release can add some.
-func (p *Peer) dispatchMessage(from *link, kind wire.MessageType, body []byte) {
+func (p *Peer) dispatchMessage(from *network.Link, kind wire.MessageType, body []byte) {
 	r := &wire.Reader{Bytes: body}
 	switch kind {
 	case wire.MsgHello:
-		p.handleHello(from, r)
+		p.network.HandleHello(from, r)
 	case wire.MsgGossip:
-		p.handleGossip(from, r)
+		p.network.HandleGossip(from, r)
 	case wire.MsgShare:
-		p.handleShare(from, r)
+		p.network.HandleShare(from, r)
 	case wire.MsgSubscribe:
 		p.handleSubscribe(from, r)
 	case wire.MsgUnsubscribe:
@@ -59,26 +43,26 @@ func (p *Peer) dispatchMessage(from *link, kind wire.MessageType, body []byte) {
 		p.handleStoreQuery(from, r)
 	default:
 		if kind >= wire.MsgFind && kind < wire.MessageTypeCount {
-			if m := p.decodeRouted(kind, r, from); m != nil {
-				p.receiveRouted(m)
+			if m := p.network.DecodeRouted(kind, r, from); m != nil {
+				p.network.ReceiveRouted(m)
 			}
 		}
 	}
 }
 
 // deliverRouted handles a routed message at its destination.
-func (p *Peer) deliverRouted(m *routed) {
-	r := &wire.Reader{Bytes: m.payload}
-	switch m.kind {
+func (p *Peer) deliverRouted(m *network.Routed) {
+	r := &wire.Reader{Bytes: m.Payload}
+	switch m.Kind {
 	case wire.MsgFind:
-		p.answerFind(m, true)
+		p.network.AnswerFind(m, true)
 	case wire.MsgFound:
-		p.noteFoundRouter(m.origin.Peer, m.stamp)
-		p.handleFound(m, r)
+		p.network.NoteFoundRouter(m.Origin.Peer, m.Stamp)
+		p.network.HandleFound(m, r)
 	case wire.MsgOffer:
-		p.handleOffer(m, r)
+		p.network.HandleOffer(m, r)
 	case wire.MsgAnswer:
-		p.handleAnswer(m, r)
+		p.network.HandleAnswer(m, r)
 	case wire.MsgClaim:
 		p.handleClaim(m, r)
 	case wire.MsgRound:
@@ -116,7 +100,7 @@ func (p *Peer) deliverRouted(m *routed) {
 }
 
 // dispatchFirstFragment offers a message whose other fragments have not arrived for cut-through forwarding.
-func (p *Peer) dispatchFirstFragment(from *link, kind wire.MessageType, a *transport.Assembly) {
+func (p *Peer) dispatchFirstFragment(from *network.Link, kind wire.MessageType, a *transport.Assembly) {
 	switch kind {
 	case wire.MsgUpdate:
 		p.streamUpdate(from, a)
@@ -128,23 +112,23 @@ func (p *Peer) dispatchFirstFragment(from *link, kind wire.MessageType, a *trans
 }
 
 // interceptRouted reports whether the protocol that owns m has handled it at this hop, in place of plain forwarding.
-func (p *Peer) interceptRouted(m *routed) bool {
+func (p *Peer) interceptRouted(m *network.Routed) bool {
 	switch {
-	case m.kind == wire.MsgGet && m.mode == routeToKey:
+	case m.Kind == wire.MsgGet && m.Mode == network.RouteToKey:
 		return p.interceptGet(m)
-	case m.kind == wire.MsgInventory:
+	case m.Kind == wire.MsgInventory:
 		p.forwardInventory(m)
-	case m.kind == wire.MsgGot:
-		if len(p.transport.AcceptStream(0)) == 0 {
+	case m.Kind == wire.MsgGot:
+		if len(p.network.Transport.AcceptStream(0)) == 0 {
 			p.forwardAnswer(m)
 		}
-	case (m.kind == wire.MsgSearch || m.kind == wire.MsgEntry) && p.isCongested():
+	case (m.Kind == wire.MsgSearch || m.Kind == wire.MsgEntry) && p.network.IsCongested():
 		// A search is an optimization, which its origin repeats.
-	case m.kind == wire.MsgEntry:
+	case m.Kind == wire.MsgEntry:
 		p.routeEntry(m)
-	case m.kind == wire.MsgSearch:
+	case m.Kind == wire.MsgSearch:
 		p.routeSearch(m)
-	case m.kind == wire.MsgPublish && p.isDestination(m):
+	case m.Kind == wire.MsgPublish && p.network.IsDestination(m):
 		// Its stream can be accepted only while the transport delivers it.
 		p.deliverRouted(m)
 	default:
@@ -154,9 +138,9 @@ func (p *Peer) interceptRouted(m *routed) bool {
 }
 
 // markUnverifiedItems records that a holder could not verify a publication of the feed that m names.
-func (p *Peer) markUnverifiedItems(m *routed) {
+func (p *Peer) markUnverifiedItems(m *network.Routed) {
 	for index := range p.unstoredItems.items {
-		if item := &p.unstoredItems.items[index]; item.feed == m.feed && item.descriptor.Proof != nil {
+		if item := &p.unstoredItems.items[index]; item.feed == m.Feed && item.descriptor.Proof != nil {
 			item.isUnverified = true
 		}
 	}

@@ -66,16 +66,16 @@ func mutateRecord(random *rand.Rand, signer *testTab, descriptor *Descriptor, en
 
 // mutateMessage keeps the route of a routed message, so that its handler gets it.
 func mutateMessage(random *rand.Rand, from *testTab, kind wire.MessageType, body []byte) []byte {
-	m := from.peer.decodeRouted(kind, &wire.Reader{Bytes: body}, nil)
+	m := from.peer.network.DecodeRouted(kind, &wire.Reader{Bytes: body}, nil)
 	if kind < wire.MsgFind || m == nil || random.IntN(8) == 0 {
 		return mutateBytes(random, body)
 	}
-	if len(m.record) > 0 && random.IntN(2) == 0 {
-		m.record = mutateRecord(random, from, from.descriptors[m.feed], m.record)
+	if len(m.Record) > 0 && random.IntN(2) == 0 {
+		m.Record = mutateRecord(random, from, from.descriptors[m.Feed], m.Record)
 	}
-	m.payload = mutateBytes(random, m.payload)
-	encoded := m.encode()
-	return slices.Concat(encoded.head, encoded.record)
+	m.Payload = mutateBytes(random, m.Payload)
+	encoded := m.Encode()
+	return slices.Concat(encoded.Head, encoded.Record)
 }
 
 // runWithMutatedMessages runs a mesh in which changed copies precede the messages. No peer may panic, loop or break an invariant,
@@ -121,7 +121,7 @@ func runWithMutatedMessages(t *testing.T, seed uint64) {
 		body := mutateMessage(random, from, kind, packet[headerBytes:])
 		n.after(testLatency/2, func() {
 			to.runAction(func(p *Peer) {
-				if l := p.links.getByPeer(from.peer.env.ID); l != nil {
+				if l := p.network.Links.GetByPeer(from.peer.env.ID); l != nil {
 					p.dispatchMessage(l, kind, body)
 				}
 			})

@@ -61,7 +61,7 @@ func TestATabWithOneReachableRouterStaysLiveAndLinksToItsNearest(t *testing.T) {
 		reachable := slices.DeleteFunc(slices.Clone(byDistance), func(other *testTab) bool { return !other.isOnTracker })
 		relay := reachable[len(reachable)-1]
 		n.isCut = func(from, to *testTab) bool { return (from == tab || to == tab) && from != relay && to != relay }
-		for deadline := n.now + 10*time.Minute; tab.peer.join.joinedAt == 0 && n.now < deadline; {
+		for deadline := n.now + 10*time.Minute; tab.peer.network.Join.JoinedAt == 0 && n.now < deadline; {
 			n.run(time.Second)
 		}
 		n.run(10 * time.Second)
@@ -72,7 +72,7 @@ func TestATabWithOneReachableRouterStaysLiveAndLinksToItsNearest(t *testing.T) {
 			}
 		}
 		for _, near := range byDistance[:driver.HolderCount] {
-			if near.peer.links.getUsable(tab.peer.env.ID) == nil {
+			if near.peer.network.Links.GetUsable(tab.peer.env.ID) == nil {
 				t.Errorf("seed %d: tab %d has no link to the tab, of which it is one of the nearest routers", seed, near.index)
 			}
 		}

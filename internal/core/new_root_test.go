@@ -20,7 +20,7 @@ func TestWaitOfNewRootsCountsFromEachSplit(t *testing.T) {
 		for _, tab := range n.tabs {
 			p := tab.peer
 			if isWaiting := p.mayHaveCompetingRoot(newTestFeed(func(f *feedState) { f.ID, f.root = FeedID(p.env.ID), &rootState{startedAt: p.env.Now} })); isWaiting != expected {
-				t.Fatalf("mayHaveCompetingRoot is %t for tab %d with a share of %.2f at %v, expected %t", isWaiting, tab.index, p.getShare(), n.now, expected)
+				t.Fatalf("mayHaveCompetingRoot is %t for tab %d with a share of %.2f at %v, expected %t", isWaiting, tab.index, p.network.GetShare(), n.now, expected)
 			}
 		}
 	}
@@ -29,7 +29,7 @@ func TestWaitOfNewRootsCountsFromEachSplit(t *testing.T) {
 		for _, tab := range n.tabs {
 			tab.call(func(now Time) {
 				tab.peer.beginCall(now)
-				tab.peer.openSample()
+				tab.peer.network.OpenSample()
 				tab.peer.finishCall()
 			})
 		}
@@ -79,8 +79,8 @@ func TestLeafLearnsOfASmallRiseThatAllowsAnotherRequest(t *testing.T) {
 			tab.call(func(now Time) {
 				p := tab.peer
 				p.beginCall(now)
-				p.share.account.Inherit(p.env.Now, share.State{Grant: 1, Deficit: deficit}, share.Limit{})
-				p.announceShare()
+				p.network.Share.Account.Inherit(p.env.Now, share.State{Grant: 1, Deficit: deficit}, share.Limit{})
+				p.network.AnnounceShare()
 				p.finishCall()
 			})
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
@@ -125,10 +126,10 @@ func TestRelayWithoutTheCurveBlamesNoSender(t *testing.T) {
 	n := newTestNetwork(t, 2)
 	descriptor, p := n.serveOracle(0), n.tabs[0].peer
 	descriptor.Proof = &proof.Policy{Scheme: proof.FindScheme("pyth-hermes")}
-	f, sender := feedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), &link{}
+	f, sender := feedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), &network.Link{}
 	eventCount := len(n.tabs[0].events)
 	received := p.feeds.VerifyRecord(f.AsFeed(), (&Record{Signature: []byte{1}}).Encode(), n.tabs[1].peer.env.ID)
-	if p.distrustLink(f, sender); received != nil || sender.distrustedUntil != 0 || len(n.tabs[0].events) > eventCount {
-		t.Errorf("got the record %v, distrust until %v and the events %v", received, sender.distrustedUntil, n.tabs[0].events[eventCount:])
+	if p.distrustLink(f, sender); received != nil || sender.DistrustedUntil != 0 || len(n.tabs[0].events) > eventCount {
+		t.Errorf("got the record %v, distrust until %v and the events %v", received, sender.DistrustedUntil, n.tabs[0].events[eventCount:])
 	}
 }

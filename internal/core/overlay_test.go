@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -19,17 +20,17 @@ func TestOpenDialLinksToARouterOfTheRegion(t *testing.T) {
 	n.loss = 0
 	tab := n.tabs[150]
 	p, key := tab.peer, ^uint64(tab.peer.env.ID)
-	var dialed *link
+	var dialed *network.Link
 	tab.call(func(now Time) {
 		p.beginCall(now)
-		p.dialRegion(p.selectRandomRouter(), key, 3)
-		dialed = p.links.all[len(p.links.all)-1]
-		dialed.pinnedUntil = never
+		p.network.DialRegion(p.network.SelectRandomRouter(), key, 3)
+		dialed = p.network.Links.All[len(p.network.Links.All)-1]
+		dialed.PinnedUntil = never
 		p.finishCall()
 	})
 	n.run(3 * time.Second)
-	if dialed.state != linkReady || !overlay.IsInRegion(dialed.peer, key, 3) || n.findTab(dialed.peer).peer.links.getUsable(p.env.ID) == nil {
-		t.Errorf("the link has state %d and peer %x, expected a ready link with the first 3 bits of %x", dialed.state, dialed.peer, key)
+	if dialed.State != network.LinkReady || !overlay.IsInRegion(dialed.Peer, key, 3) || n.findTab(dialed.Peer).peer.network.Links.GetUsable(p.env.ID) == nil {
+		t.Errorf("the link has state %d and peer %x, expected a ready link with the first 3 bits of %x", dialed.State, dialed.Peer, key)
 	}
 }
 
@@ -47,10 +48,10 @@ func TestARootWithCloseNeighborsAndAnEmptyBucketAcceptsMessagesForItsFeed(t *tes
 	n.run(30 * time.Second)
 	n.requireLive(n.tabs, descriptor)
 	root := n.listClosestTabs(id)[0].peer
-	if !root.table.ExpectsRouterNear(uint64(id)) {
+	if !root.network.Table.ExpectsRouterNear(uint64(id)) {
 		t.Fatal("ExpectsRouterNear is false for the feed's id, expected true")
 	}
-	if !root.isDestination(root.newRouted(wire.MsgPublish, id, nil)) {
+	if !root.network.IsDestination(root.network.NewRouted(wire.MsgPublish, id, nil)) {
 		t.Error("the closest router forwards messages for the feed, expected it to be their destination")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -33,16 +34,16 @@ type ownSaveState struct {
 }
 
 // reportUnverified follows a publication or a copy m, whose record this peer has refused.
-func (p *Peer) reportUnverified(f *feedState, m *routed) {
-	if f.Descriptor.Proof != nil && (m.mode == routeToKey || m.kind == wire.MsgCopy) && p.feeds.PrepareVerifier(f.AsFeed()) && !p.isCongested() {
-		p.sendToPeer(m.origin, wire.MsgUnverified, f.ID, nil, nil)
+func (p *Peer) reportUnverified(f *feedState, m *network.Routed) {
+	if f.Descriptor.Proof != nil && (m.Mode == network.RouteToKey || m.Kind == wire.MsgCopy) && p.feeds.PrepareVerifier(f.AsFeed()) && !p.network.IsCongested() {
+		p.network.SendToPeer(m.Origin, wire.MsgUnverified, f.ID, nil, nil)
 	}
 }
 
 // handleUnverified records that the sender of m could not verify a record of this peer.
-func (p *Peer) handleUnverified(m *routed) {
-	if f := feedOf(p.feeds.GetPublic(m.feed)); f != nil && f.holding != nil && f.Descriptor.Proof != nil {
-		f.holding.unverifiedBy, f.holding.unverifiedAt = m.origin.Peer, p.env.Now
+func (p *Peer) handleUnverified(m *network.Routed) {
+	if f := feedOf(p.feeds.GetPublic(m.Feed)); f != nil && f.holding != nil && f.Descriptor.Proof != nil {
+		f.holding.unverifiedBy, f.holding.unverifiedAt = m.Origin.Peer, p.env.Now
 	}
 }
 
@@ -61,13 +62,13 @@ func (p *Peer) startOwnSave(f *feedState, fetched *Record) {
 	p.reviewOwnSaves(f)
 }
 
-func (p *Peer) countOwnSaveAcks(f *feedState, from *link, stored []store.ID) {
+func (p *Peer) countOwnSaveAcks(f *feedState, from *network.Link, stored []store.ID) {
 	if f.holding == nil || len(f.holding.ownSaves) == 0 {
 		return
 	}
 	for _, id := range stored {
-		if v := f.holding.history.GetAnyRevision(id); v != nil && id.Covers(store.GetID(v.Record)) && !slices.Contains(v.Holders, from.peer) {
-			v.Holders = driver.AppendBounded(v.Holders, from.peer, replicaCount+maxSpareCount)
+		if v := f.holding.history.GetAnyRevision(id); v != nil && id.Covers(store.GetID(v.Record)) && !slices.Contains(v.Holders, from.Peer) {
+			v.Holders = driver.AppendBounded(v.Holders, from.Peer, replicaCount+maxSpareCount)
 		}
 	}
 	p.reviewOwnSaves(f)
@@ -86,13 +87,13 @@ func (p *Peer) reviewOwnSaves(f *feedState) {
 			continue
 		}
 		var holders []PeerID
-		var others []*link
+		var others []*network.Link
 		if v.IsDurable() && !p.env.IsVolatile {
 			holders = append(holders, p.env.ID)
 		}
 		for _, l := range links {
-			if slices.Contains(v.Holders, l.peer) {
-				holders = append(holders, l.peer)
+			if slices.Contains(v.Holders, l.Peer) {
+				holders = append(holders, l.Peer)
 			} else {
 				others = append(others, l)
 			}
@@ -101,7 +102,7 @@ func (p *Peer) reviewOwnSaves(f *feedState) {
 			p.env.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.ID, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]PeerID(holders)})
 			continue
 		}
-		if p.env.Now >= save.retryAt && !p.isCongested() {
+		if p.env.Now >= save.retryAt && !p.network.IsCongested() {
 			for _, l := range selectRoundRobin(h.sortByAcknowledgement(others), save.attemptCount, replicaCount) {
 				p.sendStore(f, &replica{link: l}, v, transport.ClassControl)
 			}
@@ -113,11 +114,11 @@ func (p *Peer) reviewOwnSaves(f *feedState) {
 }
 
 // sortByAcknowledgement puts the links first that have acknowledged one of the last versions, and so have the signers.
-func (h *holding) sortByAcknowledgement(links []*link) []*link {
+func (h *holding) sortByAcknowledgement(links []*network.Link) []*network.Link {
 	versions := h.history.Versions()
-	hasAcknowledged := func(l *link) bool {
-		return slices.ContainsFunc(versions[max(len(versions)-maxOwnSaveCount, 0):], func(v store.Version) bool { return slices.Contains(v.Holders, l.peer) })
+	hasAcknowledged := func(l *network.Link) bool {
+		return slices.ContainsFunc(versions[max(len(versions)-maxOwnSaveCount, 0):], func(v store.Version) bool { return slices.Contains(v.Holders, l.Peer) })
 	}
-	slices.SortStableFunc(links, func(a, b *link) int { return driver.CompareBools(hasAcknowledged(b), hasAcknowledged(a)) })
+	slices.SortStableFunc(links, func(a, b *network.Link) int { return driver.CompareBools(hasAcknowledged(b), hasAcknowledged(a)) })
 	return links
 }

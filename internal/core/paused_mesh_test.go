@@ -112,7 +112,7 @@ func TestSplitDuringACommonPauseWithoutATrackerLeavesOneBudget(t *testing.T) {
 		}
 		for range 400 {
 			n.run(100 * time.Millisecond)
-			if sum := n.tabs[0].peer.getShare() + n.tabs[1].peer.getShare(); sum > 1 {
+			if sum := n.tabs[0].peer.network.GetShare() + n.tabs[1].peer.network.GetShare(); sum > 1 {
 				t.Fatalf("%d tabs: the shares add up to %.2f, expected at most 1", tabCount, sum)
 			}
 		}
@@ -128,7 +128,7 @@ func TestSplitJustAfterACommonPauseWithoutATrackerLeavesOneBudget(t *testing.T) 
 		n.run(delay)
 		n.partition(func(tab *testTab) int { return tab.index % 2 })
 		n.run(time.Minute)
-		if sum := n.tabs[0].peer.getShare() + n.tabs[1].peer.getShare(); sum > 1 {
+		if sum := n.tabs[0].peer.network.GetShare() + n.tabs[1].peer.network.GetShare(); sum > 1 {
 			t.Errorf("split after %v: the shares add up to %.2f, expected at most 1", delay, sum)
 		}
 	}

@@ -5,49 +5,26 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
-	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 const (
 	// pauseThreshold is the gap between calls that shows that the peer was paused.
 	pauseThreshold = 2500 * time.Millisecond
-	// longPause is the gap after which the neighbors have replaced the peer in their tables.
-	longPause = 5 * time.Second
-)
-
-// role is a peer's part in the overlay.
-type role uint8
-
-const (
-	// roleLeaf attaches to two routers, and carries only the feeds of its trees.
-	roleLeaf role = iota
-	// roleJoining is a leaf that is building a routing table.
-	roleJoining
-	roleRouter
 )
 
 // Peer is the protocol state of one tab.
 type Peer struct {
 	deadline      Time
 	tickAt        Time
-	role          role
-	transport     transport.Transport
-	links         linkSet
-	loopback      []*routed // Messages to this peer, delivered at the end of the call.
 	clocks        []providerClock
 	timerDelay    lease.TimerDelay
 	reference     lease.ReferenceClock
-	table         table
-	roles         roleState
-	join          joinState
-	gossip        gossipState
-	share         shareState
 	fetcher       fetcherState
 	storedLedgers storedLedgers
 	budgets       []budget
@@ -62,10 +39,8 @@ type Peer struct {
 	// itemsBehindRestored holds the feeds for which isBehindRestored was true at their last update.
 	itemsBehindRestored []*feedState
 	unsubscribedItems   []unsubscribedItem
-	getStalledUntil     Time // See noteRetry.
 	getOverdraftAt      Time // See takeGetToken.
 	linkedAt, cutOffAt  Time // See noteCutOff.
-	relayBuffer         []byte
 	store               *store.Store
 	unstoredItems       unstoredItems
 	// signersRevision is the last proof.Verifier.GetRevision for which reviewSigners has run.
@@ -73,6 +48,7 @@ type Peer struct {
 	recentAnswers   []recentAnswer
 	env             driver.Env
 	feeds           feed.Table
+	network         network.Protocol
 }
 
 // NewPeer returns a peer that starts to join the mesh at its first deadline. It calls no Host method.
@@ -85,13 +61,13 @@ func NewPeer(now Time, options driver.Options, host driver.Host) (*Peer, error) 
 	p := &Peer{tickAt: now, deadline: now}
 	p.env.Host, p.env.Options, p.env.Now, p.env.StartedAt = host, options, now, now
 	p.feeds.Init(&p.env, (*feedHandler)(p))
+	p.network.Init(&p.env, &p.feeds, (*networkHandler)(p))
 	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))
 	p.env.ID = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
 	p.env.Random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
 	p.store = store.New(store.Options{Retention: options.Config.Retention + retentionSlack, HasStorage: options.Storage != nil, Run: uint64(p.env.ID)})
 	p.getAt, p.env.IsVolatile = never, options.Storage == nil
-	p.transport.Init((*transportHandler)(p), now)
-	p.table.maintainAt = never
+	p.network.Start()
 	p.feeds.Deadline = never
 	return p, nil
 }
@@ -126,8 +102,8 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	for _, entry := range p.feeds.Entries {
 		p.forgetTimes(feedOf(entry.Feed))
 	}
-	p.transport.ForgetClocks()
-	p.recoverFromPause(longPause)
+	p.network.Transport.ForgetClocks()
+	p.recoverFromPause(network.LongPause)
 	p.finishCall()
 }
 
@@ -165,10 +141,10 @@ func (p *Peer) Close(now Time) {
 	for _, entry := range p.feeds.Entries {
 		p.resign(feedOf(entry.Feed))
 	}
-	p.transport.Flush()
+	p.network.Transport.Flush()
 	p.env.IsClosed = true
-	p.closeAllLinks()
-	p.disconnectTracker()
+	p.network.CloseAllLinks()
+	p.network.DisconnectTracker()
 	p.failGets()
 	p.deadline = never
 }
@@ -183,7 +159,7 @@ func (p *Peer) failGets() {
 // GetStats returns a snapshot of the counters.
 func (p *Peer) GetStats() driver.Stats {
 	stats := p.env.Stats
-	p.addNetworkStats(&stats)
+	p.network.AddNetworkStats(&stats)
 	for _, entry := range p.feeds.Entries {
 		f := feedOf(entry.Feed)
 		if f.IsWatched {
@@ -205,9 +181,9 @@ func (p *Peer) beginCall(now Time) bool {
 	}
 	gap := now + driver.ClockBase - p.env.Now
 	p.env.Now += max(gap, 0)
-	p.transport.SetTime(p.env.Now)
+	p.network.Transport.SetTime(p.env.Now)
 	if lateness := p.env.Now - p.deadline; !p.env.AreTimersThrottled || lateness > driver.TickInterval {
-		p.transport.NoteLateTimer(min(lateness, pauseThreshold))
+		p.network.Transport.NoteLateTimer(min(lateness, pauseThreshold))
 	}
 	if gap > pauseThreshold {
 		p.recoverFromPause(gap)
@@ -222,7 +198,7 @@ func (p *Peer) beginCall(now Time) bool {
 func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.cancelFetches()
 	p.updateAllStatuses()
-	p.discardLinksAfterPause(gap)
+	p.network.DiscardLinksAfterPause(gap)
 	for _, entry := range p.feeds.Entries {
 		f := feedOf(entry.Feed)
 		if f.root, f.calls = nil, nil; f.holding != nil {
@@ -231,41 +207,13 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 		p.suspendMembership(f)
 		p.feeds.Schedule(f.AsFeed())
 	}
-	p.verifyLinksAfterPause(gap)
-}
-
-// discardLinksAfterPause drops the queued messages, the share and the role that a pause of length gap has made invalid.
-func (p *Peer) discardLinksAfterPause(gap time.Duration) {
-	p.transport.DiscardQueued()
-	p.recoverShareFromPause(gap)
-	if gap >= transport.LinkTimeout {
-		// The neighbors have closed their links.
-		p.closeAllLinks()
-		p.restartJoin()
-	} else if gap >= longPause && p.role == roleRouter {
-		// Routers with so few links would confirm each other as the roots of most feeds.
-		p.setRole(roleJoining)
-	}
-	p.table.hasChanged, p.table.nearLostAt = true, p.env.Now
-}
-
-// verifyLinksAfterPause sends a hello on each link. After a long pause a link is used only once it has acknowledged a new packet.
-func (p *Peer) verifyLinksAfterPause(gap time.Duration) {
-	for _, l := range p.links.all {
-		if l.state == linkReady {
-			if gap >= longPause {
-				l.RequireVerification()
-			}
-			p.sendHello(l)
-		}
-	}
-	p.rebuildRouters()
+	p.network.VerifyLinksAfterPause(gap)
 }
 
 // finishCall runs every due timer and local message, and sets the next deadline.
 // Timers run on every call, so that a peer with throttled timers keeps time by its traffic.
 func (p *Peer) finishCall() {
-	p.transport.RunTimers()
+	p.network.Transport.RunTimers()
 	if p.env.Now >= p.tickAt {
 		p.tickAt = p.env.Now + driver.TickInterval
 		p.runTick()
@@ -273,31 +221,31 @@ func (p *Peer) finishCall() {
 	if p.env.Now >= p.getAt {
 		p.retryGets()
 	}
-	p.runShare()
-	if p.env.Now >= p.table.maintainAt {
-		p.maintainTable()
+	p.network.RunShare()
+	if p.env.Now >= p.network.Table.MaintainAt {
+		p.network.MaintainTable()
 	}
 	for {
-		if p.table.hasChanged {
-			p.table.hasChanged = false
+		if p.network.Table.HasChanged {
+			p.network.Table.HasChanged = false
 			p.reviewAllFeeds()
 		}
 		if p.env.Now >= p.feeds.GetDeadline() {
 			p.runFeedTimers()
 		}
-		if !p.deliverLoopback() {
+		if !p.network.DeliverLoopback() {
 			break
 		}
 	}
-	p.transport.Flush()
+	p.network.Transport.Flush()
 	p.storeLastSplit()
 	p.removeExpiredLedgers()
 	p.startDueWrite()
-	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.transport.GetDeadline(), p.share.getDeadline(), p.table.maintainAt, p.feeds.GetDeadline(), p.getAt, p.store.GetWriteTime()))
+	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.network.Transport.GetDeadline(), p.network.Share.GetDeadline(), p.network.Table.MaintainAt, p.feeds.GetDeadline(), p.getAt, p.store.GetWriteTime()))
 }
 
 func (p *Peer) runTick() {
-	p.tickNetwork()
+	p.network.TickNetwork()
 	p.releaseIdleLinks()
 	p.runPlacement()
 	p.bypassStaleParents()
@@ -307,31 +255,4 @@ func (p *Peer) runTick() {
 	p.noteCutOff()
 	p.removeIdleFeeds()
 	p.limitRelayState()
-}
-
-// tickNetwork runs the periodic work on links, joining, roles, the share and gossip.
-func (p *Peer) tickNetwork() {
-	p.expireLinks()
-	wasSlow := p.transport.IsSlow()
-	if p.transport.Tick(); wasSlow != p.transport.IsSlow() {
-		p.table.hasChanged = true
-	}
-	p.runJoin()
-	p.tickRole()
-	p.tickShare()
-	p.runGossip()
-}
-
-// addNetworkStats sets the gauges of stats that describe the links and the component.
-func (p *Peer) addNetworkStats(stats *driver.Stats) {
-	// Only the tracker can link a side of a split to the holders on the others.
-	cannotMerge := p.getRecordedShare() < batch.SplitShare && p.isTrackerUnreachable()
-	stats.IsJoined, stats.Share = p.isJoined() && !cannotMerge, p.getShare()
-	stats.IsRouter = p.role == roleRouter
-	stats.PeerCountEstimate = p.estimatePeerCount()
-	for _, l := range p.links.all {
-		if l.state >= linkOpen && l.via == nil {
-			stats.LinkCount++
-		}
-	}
 }

@@ -7,7 +7,7 @@ import (
 // HandleLinkOpen reports that a link can carry packets.
 func (p *Peer) HandleLinkOpen(now Time, id driver.LinkID) {
 	if p.beginCall(now) {
-		p.handleLinkOpen(id)
+		p.network.HandleLinkOpen(id)
 		p.finishCall()
 	}
 }
@@ -15,7 +15,7 @@ func (p *Peer) HandleLinkOpen(now Time, id driver.LinkID) {
 // HandleLinkClosed reports that a link failed or that the remote side closed it.
 func (p *Peer) HandleLinkClosed(now Time, id driver.LinkID) {
 	if p.beginCall(now) {
-		p.handleLinkClosed(id)
+		p.network.HandleLinkClosed(id)
 		p.finishCall()
 	}
 }
@@ -23,7 +23,7 @@ func (p *Peer) HandleLinkClosed(now Time, id driver.LinkID) {
 // HandleDescription passes in the local offer or answer of a link.
 func (p *Peer) HandleDescription(now Time, id driver.LinkID, description []byte) {
 	if p.beginCall(now) {
-		p.handleDescription(id, description)
+		p.network.HandleDescription(id, description)
 		p.finishCall()
 	}
 }
@@ -31,7 +31,7 @@ func (p *Peer) HandleDescription(now Time, id driver.LinkID, description []byte)
 // HandlePacket processes a packet, which is valid only during the call.
 func (p *Peer) HandlePacket(now Time, id driver.LinkID, packet []byte) {
 	if p.beginCall(now) {
-		p.handlePacket(id, packet)
+		p.network.HandlePacket(id, packet)
 		p.finishCall()
 	}
 }
@@ -39,7 +39,7 @@ func (p *Peer) HandlePacket(now Time, id driver.LinkID, packet []byte) {
 // HandleTrackerOpen reports that Host.ConnectTracker succeeded.
 func (p *Peer) HandleTrackerOpen(now Time) {
 	if p.beginCall(now) {
-		p.handleTrackerOpen()
+		p.network.HandleTrackerOpen()
 		p.finishCall()
 	}
 }
@@ -47,7 +47,7 @@ func (p *Peer) HandleTrackerOpen(now Time) {
 // HandleTrackerClosed reports that the tracker connection failed or ended.
 func (p *Peer) HandleTrackerClosed(now Time) {
 	if p.beginCall(now) {
-		p.handleTrackerClosed()
+		p.network.HandleTrackerClosed()
 		p.finishCall()
 	}
 }
@@ -55,7 +55,7 @@ func (p *Peer) HandleTrackerClosed(now Time) {
 // HandleTrackerCount passes in the number of peers in the tracker's swarm, this one included.
 func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
 	if p.beginCall(now) {
-		p.handleTrackerCount(peerCount)
+		p.network.HandleTrackerCount(peerCount)
 		p.finishCall()
 	}
 }
@@ -63,7 +63,7 @@ func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
 // HandleTrackerOffer passes in another peer's offer.
 func (p *Peer) HandleTrackerOffer(now Time, offer driver.Signal) {
 	if p.beginCall(now) {
-		p.handleTrackerOffer(offer)
+		p.network.HandleTrackerOffer(offer)
 		p.finishCall()
 	}
 }
@@ -71,7 +71,7 @@ func (p *Peer) HandleTrackerOffer(now Time, offer driver.Signal) {
 // HandleTrackerAnswer passes in the answer to an offer of this peer. Without a description it is a refusal.
 func (p *Peer) HandleTrackerAnswer(now Time, answer driver.Signal) {
 	if p.beginCall(now) {
-		p.handleTrackerAnswer(answer)
+		p.network.HandleTrackerAnswer(answer)
 		p.finishCall()
 	}
 }

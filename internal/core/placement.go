@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -50,7 +51,7 @@ const (
 // placement is the state of a peer's search for a better parent in one feed.
 type placement struct {
 	// placed is the link to the parent that the peer chose by its slot, or nil. It may still be opening.
-	placed      *link
+	placed      *network.Link
 	placedSlot  time.Duration
 	placedDepth uint8
 	// searchAt is the earliest time of the next search, and searchingUntil the timeout of the last.
@@ -61,7 +62,7 @@ type placement struct {
 	// hasQueried means that the neighbors have been asked for a slot.
 	hasQueried bool
 	// entry is a neighbor that answered with a slot that is too late. A search can enter the tree there.
-	entry *link
+	entry *network.Link
 	// isTop means that a root has accepted the peer as a top.
 	isTop    bool
 	excluded []PeerID
@@ -79,18 +80,18 @@ func addPercent(value time.Duration, percent int) time.Duration {
 
 // mayLeaveRoute reports whether f can have a placed parent. A holder's parent is the root.
 func (p *Peer) mayLeaveRoute(f *feedState) bool {
-	return f.isHub() && !p.feeds.IsFetchedLocally(f.AsFeed()) && (p.role == roleLeaf || (!p.isHolding(f) && (!f.isTop || p.hasTreeLinks(f))))
+	return f.isHub() && !p.feeds.IsFetchedLocally(f.AsFeed()) && (p.network.Role == network.RoleLeaf || (!p.isHolding(f) && (!f.isTop || p.hasTreeLinks(f))))
 }
 
 // needsParent reports whether f should be taken off its route.
 func (p *Peer) needsParent(f *feedState) bool {
 	return f.placed == nil && f.parent != nil && p.mayLeaveRoute(f) &&
-		(p.role == roleLeaf || (!f.node.HasChildOnRoute() && (!p.hasFewLeaves() || f.isLarge())))
+		(p.network.Role == network.RoleLeaf || (!f.node.HasChildOnRoute() && (!p.hasFewLeaves() || f.isLarge())))
 }
 
 // getParentReserve returns the number of links that a link to a parent must leave free.
 func (p *Peer) getParentReserve() int {
-	if p.role == roleLeaf {
+	if p.network.Role == network.RoleLeaf {
 		return reserveParent
 	}
 	return reserveRouterParent
@@ -108,7 +109,7 @@ func (f *feedState) isLate() bool {
 // runPlacement asks the neighbors for slots, and starts the searches that are due. Feeds with
 // few watchers go first, because the parents that they find are likely to have the popular ones too.
 func (p *Peer) runPlacement() {
-	if p.join.joinedAt == 0 || p.role == roleJoining {
+	if p.network.Join.JoinedAt == 0 || p.network.Role == network.RoleJoining {
 		return
 	}
 	p.releaseParentLink()
@@ -119,11 +120,11 @@ func (p *Peer) runPlacement() {
 		if !f.isHub() || f.parent == nil {
 			continue
 		}
-		if f.placed != nil && f.placed.state == linkClosed {
+		if f.placed != nil && f.placed.State == network.LinkClosed {
 			p.dropPlacement(f, f.placed != f.parent)
 		}
 		if p.mayServeChildren() && p.getUplinkLoad(f) > minMeasuredLoad {
-			p.transport.MeasureUplink()
+			p.network.Transport.MeasureUplink()
 		}
 		needsParent := p.needsParent(f)
 		if !f.isPlaced() || !f.isLate() || p.isDirect(f) || f.isTop {
@@ -133,7 +134,7 @@ func (p *Peer) runPlacement() {
 		}
 		isLate := f.lateSince != 0 && p.env.Now-f.lateSince >= lateSubtreeDelay/time.Duration(min(f.sumWeights()+1, 20))*2
 		switch {
-		case p.env.Now < f.searchingUntil || (f.placed != nil && f.placed.state < linkReady):
+		case p.env.Now < f.searchingUntil || (f.placed != nil && f.placed.State < network.LinkReady):
 			openCount++
 		case f.needsRoot():
 			if p.env.Now >= f.searchAt {
@@ -150,7 +151,7 @@ func (p *Peer) runPlacement() {
 			due = append(due, f)
 		}
 	}
-	for _, l := range p.links.all {
+	for _, l := range p.network.Links.All {
 		p.querySlots(l, unqueried)
 	}
 	slices.SortStableFunc(due, func(a, b *feedState) int {
@@ -159,41 +160,36 @@ func (p *Peer) runPlacement() {
 	for _, f := range due[:max(0, min(len(due), max(minConcurrentSearches, (len(due)+openCount)/2)-openCount))] {
 		// A subtree needs its parent more than the peer needs its reserve.
 		reserve := (p.getParentReserve() + openCount) * driver.CompareBools(f.node.SumWeights() < tree.HeavyWeight, false)
-		if p.hasLinkCapacity(reserve) && !p.isCongested() && p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
+		if p.network.HasLinkCapacity(reserve) && !p.network.IsCongested() && p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
 			p.searchParent(f)
 			openCount++
 		}
 	}
 }
 
-// isParentLink reports whether this peer dialed l for a tree and does not need it for the overlay.
-func (l *link) isParentLink() bool {
-	return l.isForSlot && l.isOfferer && l.declaredRole == roleLeaf && (l.isRemoteSpare || l.state < linkReady)
-}
-
 // releaseParentLink gives a router's link to a parent back to the overlay, if that needs it.
 func (p *Peer) releaseParentLink() {
-	if p.role == roleRouter && !p.hasLinkCapacity(minRouterFreeLinks) {
-		if index := slices.IndexFunc(p.links.all, (*link).isParentLink); index >= 0 {
-			p.closeLink(p.links.all[index])
+	if p.network.Role == network.RoleRouter && !p.network.HasLinkCapacity(minRouterFreeLinks) {
+		if index := slices.IndexFunc(p.network.Links.All, (*network.Link).IsParentLink); index >= 0 {
+			p.network.CloseLink(p.network.Links.All[index])
 		}
 	}
 }
 
 // estimateWatchedFraction returns the fraction of all tabs that watch f, or up to twice that.
 func (p *Peer) estimateWatchedFraction(f *feedState) float64 {
-	return float64(uint64(1)<<f.popularity) / p.estimateTabCount()
+	return float64(uint64(1)<<f.popularity) / p.network.EstimateTabCount()
 }
 
 // isWorthQuery reports whether enough tabs watch f that a neighbor may have an early slot.
 func (p *Peer) isWorthQuery(f *feedState) bool {
-	return p.estimateWatchedFraction(f)*queryRatio >= 1 || !p.hasLinkCapacity(p.getParentReserve())
+	return p.estimateWatchedFraction(f)*queryRatio >= 1 || !p.network.HasLinkCapacity(p.getParentReserve())
 }
 
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
 func (p *Peer) dropPlacement(f *feedState, hasFailed bool) {
 	if f.isTop = f.isTop && p.hasTreeLinks(f) && f.isHub(); hasFailed {
-		f.excluded = driver.AppendBounded(f.excluded, f.placed.peer, 3)
+		f.excluded = driver.AppendBounded(f.excluded, f.placed.Peer, 3)
 	} else {
 		f.searchAt, f.searchCount = 0, 0
 	}
@@ -208,7 +204,7 @@ func (p *Peer) searchParent(f *feedState) {
 	if !search.HasChildren {
 		search.Weight = 1
 	}
-	if p.role == roleLeaf && f.isLarge() && !p.isSlowFor(f) && p.getCopyTime(f) < f.getCopyTime(transport.AssumedUplinkRate)/2 {
+	if p.network.Role == network.RoleLeaf && f.isLarge() && !p.isSlowFor(f) && p.getCopyTime(f) < f.getCopyTime(transport.AssumedUplinkRate)/2 {
 		// A fast uplink can carry a subtree, and is placed like one.
 		search.Weight = max(search.Weight, 2)
 	}
@@ -222,70 +218,70 @@ func (p *Peer) searchParent(f *feedState) {
 			search.Limit = report.Arrival - f.frontier*time.Duration(minGain)/100
 		}
 	}
-	f.searchingUntil = p.env.Now + max(searchTimeout, 12*p.transport.GetTypicalRoundTrip())
+	f.searchingUntil = p.env.Now + max(searchTimeout, 12*p.network.Transport.GetTypicalRoundTrip())
 	backoff := f.searchCount
-	if f.placed == nil && (p.role == roleLeaf || f.popularity >= minEntryPopularity) {
+	if f.placed == nil && (p.network.Role == network.RoleLeaf || f.popularity >= minEntryPopularity) {
 		// Routers drop searches until a young tree has enough entries.
 		backoff, f.hasQueried = backoff/4, f.hasQueried && f.searchCount >= maxEntrySearchCount
 	}
 	f.searchAt = p.env.Now + p.env.AddJitter(min(searchTimeout<<min(backoff, 6), maxSearchInterval))
 	f.searchCount = min(f.searchCount+1, 100)
-	w := newWriter()
+	w := network.NewWriter()
 	search.Encode(&w)
-	m := p.newRouted(wire.MsgSearch, f.ID, w.Bytes)
+	m := p.network.NewRouted(wire.MsgSearch, f.ID, w.Bytes)
 	if entry := f.takeSearchEntry(&search); entry != nil {
 		// The grant and the dial return along the search's path, so no router carries them.
-		m.addressTo(address{Peer: entry.peer}).path = []PeerID{p.env.ID}
+		m.AddressTo(address{Peer: entry.Peer}).Path = []PeerID{p.env.ID}
 	}
-	if next, _ := p.selectRoute(m); next != nil {
-		p.sendRoutedOver(next, m)
+	if next, _ := p.network.SelectRoute(m); next != nil {
+		p.network.SendRoutedOver(next, m)
 	}
 }
 
 // takeSearchEntry returns a neighbor that is in f's tree and not below this peer, or nil.
-func (f *feedState) takeSearchEntry(search *tree.Search) *link {
+func (f *feedState) takeSearchEntry(search *tree.Search) *network.Link {
 	entry := f.entry
 	switch f.entry = nil; {
 	case search.WasTop:
-	case f.isPlaced() && f.parent.isUsable():
+	case f.isPlaced() && f.parent.IsUsable():
 		return f.parent
-	case entry != nil && entry.isUsable() && !search.HasChildren:
+	case entry != nil && entry.IsUsable() && !search.HasChildren:
 		return entry
 	}
 	return nil
 }
 
 // handleSlot links to the peer that granted a slot.
-func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
-	slot, f := tree.GetTime(r), feedOf(p.feeds.GetPublic(m.feed))
+func (p *Peer) handleSlot(m *network.Routed, r *wire.Reader) {
+	slot, f := tree.GetTime(r), feedOf(p.feeds.GetPublic(m.Feed))
 	var isTop bool
 	r.GetFlags(&isTop)
-	depth := min(r.GetByte(), maxHops)
-	if r.HasFailed || f == nil || p.env.Now >= f.searchingUntil || m.origin.Peer == p.env.ID {
+	depth := min(r.GetByte(), network.MaxHops)
+	if r.HasFailed || f == nil || p.env.Now >= f.searchingUntil || m.Origin.Peer == p.env.ID {
 		return
 	}
 	f.searchingUntil = 0
-	l := p.links.getByPeer(m.origin.Peer)
+	l := p.network.Links.GetByPeer(m.Origin.Peer)
 	switch {
-	case l != nil && l.via == nil:
-	case l != nil || p.findUnreachable(m.origin.Peer) != nil:
-		f.excluded = driver.AppendBounded(f.excluded, m.origin.Peer, 3)
+	case l != nil && l.Via == nil:
+	case l != nil || p.network.FindUnreachable(m.Origin.Peer) != nil:
+		f.excluded = driver.AppendBounded(f.excluded, m.Origin.Peer, 3)
 		return
-	case !p.hasLinkCapacity(reserveEssential):
+	case !p.network.HasLinkCapacity(network.ReserveEssential):
 		return
 	default:
-		l = p.dial(m.origin.Peer, p.newReply(m, wire.MsgOffer, nil), offerTerms{reserve: reserveParent * driver.CompareBools(!isTop, false), purpose: purposeSlot})
+		l = p.network.Dial(m.Origin.Peer, p.network.NewReply(m, wire.MsgOffer, nil), network.OfferTerms{Reserve: reserveParent * driver.CompareBools(!isTop, false), Purpose: network.PurposeSlot})
 	}
 	p.place(f, l, slot, depth, isTop)
 }
 
-func (p *Peer) place(f *feedState, l *link, slot time.Duration, parentDepth uint8, isTop bool) {
+func (p *Peer) place(f *feedState, l *network.Link, slot time.Duration, parentDepth uint8, isTop bool) {
 	if f.isTop, f.isParentRoot = isTop, isTop; isTop {
 		f.searchAt, f.searchCount = 0, 0
 	}
 	f.placed, f.placedSlot, f.lateSince, f.searchingUntil = l, slot, 0, 0
 	f.placedDepth = (parentDepth + 1) * uint8(driver.CompareBools(!isTop, false))
-	l.noteSubscription(p.env.Now)
+	l.NoteSubscription(p.env.Now)
 	if l == f.parent {
 		p.sendSubscribe(f, l)
 	}
@@ -293,7 +289,7 @@ func (p *Peer) place(f *feedState, l *link, slot time.Duration, parentDepth uint
 }
 
 // greetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
-func (p *Peer) greetNeighbor(l *link) {
+func (p *Peer) greetNeighbor(l *network.Link) {
 	var feeds []*feedState
 	for _, entry := range p.feeds.Entries {
 		if f := feedOf(entry.Feed); f.placed == l {
@@ -308,20 +304,17 @@ func (p *Peer) greetNeighbor(l *link) {
 // hasExclusiveLink reports whether the link to f's placed parent would close without f.
 func (p *Peer) hasExclusiveLink(f *feedState) bool {
 	l := f.parent
-	return f.isPlaced() && !f.isTop && l.subscriptionCount == 1 && p.env.Now >= l.pinnedUntil && !l.isKeptForOverlay()
+	return f.isPlaced() && !f.isTop && l.SubscriptionCount == 1 && p.env.Now >= l.PinnedUntil && !l.IsKeptForOverlay()
 }
 
-// isKeptForOverlay reports whether l is an attachment or in the routing table.
-func (l *link) isKeptForOverlay() bool { return l.declaredRole != roleLeaf && !l.isSpare }
-
 // querySlots asks l for slots in the unplaced feeds and, at growing intervals, in those whose own link it could replace.
-func (p *Peer) querySlots(l *link, unplaced []*feedState) {
-	if !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.env.Now) || (p.role != roleLeaf && !p.hasFewLeaves() && l.declaredRole != roleLeaf) {
+func (p *Peer) querySlots(l *network.Link, unplaced []*feedState) {
+	if !l.IsUsable() || l.Via != nil || l.IsMobile || l.IsAvoided(p.env.Now) || (p.network.Role != network.RoleLeaf && !p.hasFewLeaves() && l.DeclaredRole != network.RoleLeaf) {
 		return
 	}
 	feeds := slices.Clip(unplaced)
-	if p.env.Now >= l.requeryAt {
-		l.requeryAt = p.env.Now + p.env.AddJitter(min(max(requeryFactor*(p.env.Now-l.readyAt), minRequeryInterval), maxRequeryInterval))
+	if p.env.Now >= l.RequeryAt {
+		l.RequeryAt = p.env.Now + p.env.AddJitter(min(max(requeryFactor*(p.env.Now-l.ReadyAt), minRequeryInterval), maxRequeryInterval))
 		for _, entry := range p.feeds.Entries {
 			if f := feedOf(entry.Feed); f.parent != l && p.hasExclusiveLink(f) {
 				feeds = append(feeds, f)
@@ -331,21 +324,21 @@ func (p *Peer) querySlots(l *link, unplaced []*feedState) {
 	if len(feeds) == 0 {
 		return
 	}
-	w := newWriter()
+	w := network.NewWriter()
 	// An unplaced feed takes any slot if the peer has no link to spare.
-	w.PutFlags(!p.hasLinkCapacity(p.getParentReserve()))
+	w.PutFlags(!p.network.HasLinkCapacity(p.getParentReserve()))
 	w.PutByte(byte(min(len(unplaced), maxQueriedFeeds)))
 	for _, f := range feeds[:min(len(feeds), maxQueriedFeeds)] {
 		w.PutUint64(uint64(f.ID))
 	}
-	p.transport.SendOnce(&l.Link, message{kind: wire.MsgSlotQuery, head: w.Bytes}.toTransport())
+	p.network.Transport.SendOnce(&l.Link, network.Message{Kind: wire.MsgSlotQuery, Head: w.Bytes}.ToTransport())
 }
 
 // handleSlotOffer takes a neighbor's slot, unless that neighbor may be in this peer's own subtree.
-func (p *Peer) handleSlotOffer(l *link, r *wire.Reader) {
+func (p *Peer) handleSlotOffer(l *network.Link, r *wire.Reader) {
 	for len(r.Bytes) > 0 {
-		f, slot, depth := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))), tree.GetTime(r), min(r.GetByte(), maxHops)
-		if r.HasFailed || f == nil || f.parent == nil || f.isTop || f.node.FindChild(l) != nil || slices.Contains(f.excluded, l.peer) {
+		f, slot, depth := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))), tree.GetTime(r), min(r.GetByte(), network.MaxHops)
+		if r.HasFailed || f == nil || f.parent == nil || f.isTop || f.node.FindChild(l) != nil || slices.Contains(f.excluded, l.Peer) {
 			continue
 		}
 		if slot >= tree.NoSlot {
@@ -353,7 +346,7 @@ func (p *Peer) handleSlotOffer(l *link, r *wire.Reader) {
 			continue
 		}
 		isEarlier := f.placed != nil && slot < addPercent(f.placedSlot, -minOfferGain) && p.env.Now-f.parentSince < searchTimeout
-		savesLink := p.hasExclusiveLink(f) && (l.subscriptionCount > 0 || l.isKeptForOverlay())
+		savesLink := p.hasExclusiveLink(f) && (l.SubscriptionCount > 0 || l.IsKeptForOverlay())
 		if (p.needsParent(f) || isEarlier || savesLink) && (!f.node.HasPlacedChild() || (depth < f.depth && slot <= f.node.GetArrival())) {
 			p.place(f, l, slot, depth, false)
 		}

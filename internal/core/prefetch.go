@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/prefetch"
@@ -51,16 +52,16 @@ func (h *Prefetcher) LoadIndexes() {
 		hasOnlyAcks = hasOnlyAcks && len(packet.bytes) > 0 && wire.MessageType(packet.bytes[0]) == wire.MsgAck
 	}
 	prefetch.Value(p.store)
-	prefetch.Slice(p.links.ids)
-	prefetch.Slice(p.links.all)
-	if p.transport.Prefetch(!hasOnlyAcks); hasOnlyAcks {
+	prefetch.Slice(p.network.Links.IDs)
+	prefetch.Slice(p.network.Links.All)
+	if p.network.Transport.Prefetch(!hasOnlyAcks); hasOnlyAcks {
 		return
 	}
 	prefetch.Slice(p.feeds.Entries)
-	prefetch.Slice(p.table.ListRouters())
+	prefetch.Slice(p.network.Table.ListRouters())
 	prefetch.Slice(p.clocks)
-	if p.role != roleLeaf {
-		prefetch.Slice(p.links.peers)
+	if p.network.Role != network.RoleLeaf {
+		prefetch.Slice(p.network.Links.Peers)
 	}
 }
 
@@ -68,9 +69,9 @@ func (h *Prefetcher) LoadIndexes() {
 func (h *Prefetcher) LoadOwners() {
 	p := h.peer
 	h.scansAll = p.tickAt < h.end
-	scansLinks := p.table.maintainAt < h.end
+	scansLinks := p.network.Table.MaintainAt < h.end
 	for _, packet := range h.packets {
-		prefetch.Value(p.links.getByID(packet.link))
+		prefetch.Value(p.network.Links.GetByID(packet.link))
 		switch kind, body := transport.PeekMessage(packet.bytes); {
 		case kind == wire.MsgBye:
 			h.scansAll = true
@@ -83,7 +84,7 @@ func (h *Prefetcher) LoadOwners() {
 		}
 	}
 	if h.scansAll || scansLinks {
-		for _, l := range p.links.all {
+		for _, l := range p.network.Links.All {
 			prefetch.Value(l)
 		}
 	}

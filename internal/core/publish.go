@@ -6,6 +6,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -30,8 +31,8 @@ func (p *Peer) sendVersion(f *feedState, n feed.Notice, hasContent, isRetry bool
 	n.CallLevel, n.CheckedAt = p.computeCallLevel(f), p.env.LimitStampAge(n.CheckedAt)
 	w.PutUint32(driver.ToStamp(p.env.Now))
 	feed.PutNotice(&w, &n)
-	m := p.newFeedMessage(wire.MsgPublish, f, w.Bytes)
-	m.record, m.isScattered = f.encodeRecord(e.record, hasContent), isRetry
+	m := p.network.NewFeedMessage(wire.MsgPublish, f.AsFeed(), w.Bytes)
+	m.Record, m.IsScattered = f.encodeRecord(e.record, hasContent), isRetry
 	var reached []PeerID
 	if !isRetry {
 		reached = p.sendToTops(f, m)
@@ -39,17 +40,17 @@ func (p *Peer) sendVersion(f *feedState, n feed.Notice, hasContent, isRetry bool
 	w.Bytes = slices.Clip(w.Bytes)
 	w.PutPeers(reached)
 	feed.PutDescriptor(&w, f.Descriptor)
-	m.payload = w.Bytes
-	isCopied := isRetry || f.isCopiedToReplicas(len(m.record), reached)
+	m.Payload = w.Bytes
+	isCopied := isRetry || f.isCopiedToReplicas(len(m.Record), reached)
 	replicas, _ := p.listRecipients(f)
 	first := *m
 	// A group has few hot feeds, whose new versions go twice and ahead of the queue.
-	first.isInBurst = f.Descriptor.IsBatched() && (!hasContent || n.Group.Popularity < batch.HotBits)
-	p.forwardRouted(&first)
+	first.IsInBurst = f.Descriptor.IsBatched() && (!hasContent || n.Group.Popularity < batch.HotBits)
+	p.network.ForwardRouted(&first)
 	for _, replica := range replicas {
 		if copied := *m; isCopied {
-			copied.excluded = e.holders[0]
-			p.forwardRouted(copied.addressTo(replica))
+			copied.Excluded = e.holders[0]
+			p.network.ForwardRouted(copied.AddressTo(replica))
 		}
 	}
 }
@@ -57,31 +58,31 @@ func (p *Peer) sendVersion(f *feedState, n feed.Notice, hasContent, isRetry bool
 // isCopiedToReplicas reports whether a fetcher sends a record of size bytes to the replicas too.
 // Copies of large content would delay each other in the uplink, which only a large tree without tops makes up for.
 func (f *feedState) isCopiedToReplicas(size int, reachedTops []PeerID) bool {
-	return (size <= maxBodyBytes || (f.countWatchers() >= popularWeight && len(reachedTops) == 0)) && !f.Descriptor.IsBatched()
+	return (size <= network.MaxBodyBytes || (f.countWatchers() >= popularWeight && len(reachedTops) == 0)) && !f.Descriptor.IsBatched()
 }
 
 // getPublishedNotice converts a notice from the fetcher's clock, whose reading is also in m.stamp.
-func (p *Peer) getPublishedNotice(m *routed, r *wire.Reader) feed.Notice {
-	return p.feeds.GetNotice(r, r.GetUint32()-driver.ToStamp(m.stamp))
+func (p *Peer) getPublishedNotice(m *network.Routed, r *wire.Reader) feed.Notice {
+	return p.feeds.GetNotice(r, r.GetUint32()-driver.ToStamp(m.Stamp))
 }
 
 // handlePublish stores a fetcher's version and forwards it down this holder's subtree.
-func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
+func (p *Peer) handlePublish(m *network.Routed, r *wire.Reader) {
 	n := p.getPublishedNotice(m, r)
 	if !r.HasFailed && len(r.Bytes) == 0 {
 		p.acceptAtTop(m, n)
 		return
 	}
-	head := m.payload[:len(m.payload)-len(r.Bytes)]
+	head := m.Payload[:len(m.Payload)-len(r.Bytes)]
 	reached, descriptor := r.GetPeers(maxListedTops), r.GetBytes()
-	if r.HasFailed || p.role != roleRouter {
+	if r.HasFailed || p.network.Role != network.RoleRouter {
 		return
 	}
-	f := feedOf(p.feeds.Open(m.feed, descriptor, false))
+	f := feedOf(p.feeds.Open(m.Feed, descriptor, false))
 	if f == nil || p.feeds.IsFetchedLocally(f.AsFeed()) {
 		return
 	}
-	received := p.feeds.VerifyRecord(f.AsFeed(), m.record, m.origin.Peer)
+	received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer)
 	if received == nil {
 		p.passOnUnverified(f, m, head)
 		p.reportUnverified(f, m)
@@ -89,7 +90,7 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 	}
 	defer p.feeds.Schedule(f.AsFeed())
 	p.openElection(f).isHolder = true
-	if m.mode == routeToKey && f.root == nil {
+	if m.Mode == network.RouteToKey && f.root == nil {
 		p.openHolding(f)
 		p.reviewFeed(f)
 	}
@@ -107,7 +108,7 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 		p.acceptAnnouncement(f, received, n, driver.OriginPeer)
 	}
 	if received.HasContent {
-		p.holdRecord(f, received, m.origin)
+		p.holdRecord(f, received, m.Origin)
 	}
 	if p.noteItemPublication(f, received, n); rebased != nil && f.Descriptor.IsBatched() {
 		p.enroll(f, rebased, &n)
@@ -116,12 +117,12 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 }
 
 // acceptAtTop forwards a version that a fetcher sent to this peer as a top.
-func (p *Peer) acceptAtTop(m *routed, n feed.Notice) {
-	f := feedOf(p.feeds.GetPublic(m.feed))
+func (p *Peer) acceptAtTop(m *network.Routed, n feed.Notice) {
+	f := feedOf(p.feeds.GetPublic(m.Feed))
 	if f == nil || !f.isCarried() {
 		return
 	}
-	if received := p.feeds.VerifyRecord(f.AsFeed(), m.record, m.origin.Peer); received != nil {
+	if received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); received != nil {
 		if f.isTop {
 			p.sampleFirstHop(f, m, received)
 			p.markDirect(f, n)
@@ -129,15 +130,15 @@ func (p *Peer) acceptAtTop(m *routed, n feed.Notice) {
 		p.sampleUpdateClock(f, received, n)
 		p.acceptUpdate(f, received, n, nil, driver.OriginPeer, p.env.Now-f.node.GetArrival())
 	} else {
-		p.passOnUnverified(f, m, m.payload)
+		p.passOnUnverified(f, m, m.Payload)
 	}
 }
 
 // sampleFirstHop takes in how much later than a fetcher's first copy of a new version this peer's has arrived.
-func (p *Peer) sampleFirstHop(f *feedState, m *routed, received *Record) {
+func (p *Peer) sampleFirstHop(f *feedState, m *network.Routed, received *Record) {
 	if received.HasContent && received.Compare(f.Record) > 0 {
-		firstCopyTime := p.transport.GetTypicalRoundTrip()/2 + p.transport.EstimateSlowStart(len(received.Encoded)) + p.getCopyTime(f)
-		f.node.AddArrivalSample(p.env.Now - m.getUnbiasedStamp() - firstCopyTime)
+		firstCopyTime := p.network.Transport.GetTypicalRoundTrip()/2 + p.network.Transport.EstimateSlowStart(len(received.Encoded)) + p.getCopyTime(f)
+		f.node.AddArrivalSample(p.env.Now - m.GetUnbiasedStamp() - firstCopyTime)
 	}
 }
 
@@ -183,21 +184,21 @@ func (p *Peer) acceptAnnouncement(f *feedState, announced *Record, n feed.Notice
 }
 
 // handleStored tells the fetcher that its version is on the holders. In the literal order it then announces.
-func (p *Peer) handleStored(m *routed, r *wire.Reader) {
+func (p *Peer) handleStored(m *network.Routed, r *wire.Reader) {
 	version, digest := r.GetUvarint(), r.GetUint64()
-	p.confirmStoredContent(m.feed, version, digest)
-	if r.HasFailed || (feedOf(p.feeds.GetPublic(m.feed)) == nil && !p.isOwnItem(m.feed)) {
+	p.confirmStoredContent(m.Feed, version, digest)
+	if r.HasFailed || (feedOf(p.feeds.GetPublic(m.Feed)) == nil && !p.isOwnItem(m.Feed)) {
 		return
 	}
-	p.env.Host.ReportEvent(driver.Event{Kind: driver.EventStored, Feed: m.feed, Version: version})
+	p.env.Host.ReportEvent(driver.Event{Kind: driver.EventStored, Feed: m.Feed, Version: version})
 	if p.isLiteral() {
-		p.forwardRouted(p.newRouted(wire.MsgAnnounce, m.feed, nil))
+		p.network.ForwardRouted(p.network.NewRouted(wire.MsgAnnounce, m.Feed, nil))
 	}
 }
 
 // handleAnnounce makes a root announce the version that its fetcher has stored.
-func (p *Peer) handleAnnounce(m *routed) {
-	if f := feedOf(p.feeds.GetPublic(m.feed)); f != nil && f.root != nil && f.calls.stored != nil {
+func (p *Peer) handleAnnounce(m *network.Routed) {
+	if f := feedOf(p.feeds.GetPublic(m.Feed)); f != nil && f.root != nil && f.calls.stored != nil {
 		p.announceStoredItem(f)
 	} else if f != nil && f.root != nil && f.election.hasRound() {
 		if f.Record.Compare(f.election.record) == 0 {

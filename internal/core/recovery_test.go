@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -66,8 +67,8 @@ func TestCongestedMemberKeepsOnlyTheShortlistsThatNeedIt(t *testing.T) {
 	}
 	for range 100 {
 		slow.call(func(Time) {
-			for index := 0; index < 200 && !slow.peer.isCongested(); index++ {
-				slow.peer.send(slow.peer.table.ListRouters()[index%len(slow.peer.table.ListRouters())].Link, message{kind: wire.MsgPing, head: make([]byte, 1000)})
+			for index := 0; index < 200 && !slow.peer.network.IsCongested(); index++ {
+				slow.peer.network.Send(slow.peer.network.Table.ListRouters()[index%len(slow.peer.network.Table.ListRouters())].Link, network.Message{Kind: wire.MsgPing, Head: make([]byte, 1000)})
 			}
 		})
 		n.run(100 * time.Millisecond)

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 )
 
 // newRelayedReplica returns a mesh whose root fetches contentBytes every 2 s, and its relayed link to a replica.
-func newRelayedReplica(t *testing.T, contentBytes int) (*testNetwork, *testTab, *link) {
+func newRelayedReplica(t *testing.T, contentBytes int) (*testNetwork, *testTab, *network.Link) {
 	n := newTestNetwork(t, 6)
 	n.contentBytes = contentBytes
 	descriptor := newTestDescriptor("eth")
@@ -17,8 +18,8 @@ func newRelayedReplica(t *testing.T, contentBytes int) (*testNetwork, *testTab, 
 	n.forbidLinks(root, replica)
 	root.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(90 * time.Second)
-	l := root.peer.links.getUsable(replica.peer.env.ID)
-	if l == nil || l.via == nil {
+	l := root.peer.network.Links.GetUsable(replica.peer.env.ID)
+	if l == nil || l.Via == nil {
 		t.Fatal("the root has no relayed link to the replica")
 	}
 	return n, root, l
@@ -43,7 +44,7 @@ func TestLargeVersionsAreSavedOverARelayedLink(t *testing.T) {
 
 func TestLossyRelayLeavesTheWindowToOtherLinks(t *testing.T) {
 	n, root, l := newRelayedReplica(t, 60_000)
-	relay, isForbidden := n.findTab(l.via.peer), n.isCut
+	relay, isForbidden := n.findTab(l.Via.Peer), n.isCut
 	n.isCut = func(from, to *testTab) bool {
 		return isForbidden(from, to) || (from == relay && to != root && n.random.Float64() < 0.4)
 	}
@@ -56,7 +57,7 @@ func TestLossyRelayLeavesTheWindowToOtherLinks(t *testing.T) {
 			peakBytes = max(peakBytes, l.GetInFlightBytes())
 		}
 	}
-	if !l.isUsable() || peakBytes < 8000 || peakBytes > 20_000 {
-		t.Errorf("the relayed link (usable: %t) rose to %d bytes in flight, expected 8,000 to 20,000", l.isUsable(), peakBytes)
+	if !l.IsUsable() || peakBytes < 8000 || peakBytes > 20_000 {
+		t.Errorf("the relayed link (usable: %t) rose to %d bytes in flight, expected 8,000 to 20,000", l.IsUsable(), peakBytes)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
@@ -47,12 +48,12 @@ const (
 
 // getOverdueMargin returns how much later than usual an update may arrive before its parent is probed.
 func (p *Peer) getOverdueMargin() time.Duration {
-	return max(minOverdueMargin, p.transport.GetTypicalRoundTrip()*3/2)
+	return max(minOverdueMargin, p.network.Transport.GetTypicalRoundTrip()*3/2)
 }
 
 // getBackupDelay returns the time in which a probe finds a failed parent, and an update crosses a tree.
 func (p *Peer) getBackupDelay() time.Duration {
-	return max(minBackupDelay, 5*p.transport.GetTypicalRoundTrip())
+	return max(minBackupDelay, 5*p.network.Transport.GetTypicalRoundTrip())
 }
 
 // getTransferTime returns what the size of f's content may add to its delivery.
@@ -60,7 +61,7 @@ func (p *Peer) getTransferTime(f *feedState) time.Duration {
 	if !f.isLarge() {
 		return 0
 	}
-	return p.transport.EstimateSlowStart(len(f.Record.Encoded)) + transferCopyCount*f.getCopyTime(transport.AssumedUplinkRate)
+	return p.network.Transport.EstimateSlowStart(len(f.Record.Encoded)) + transferCopyCount*f.getCopyTime(transport.AssumedUplinkRate)
 }
 
 // scheduleRepair learns from the arrival of an update and sets the time at which the next is overdue.
@@ -93,12 +94,12 @@ func (p *Peer) probeQuietParent(f *feedState) {
 		return
 	}
 	silence, silentCount := p.env.Now-f.parent.GetHeardTime(), 0
-	for _, l := range p.links.all {
+	for _, l := range p.network.Links.All {
 		silentCount += driver.CompareBools(l.IsSilent(), false)
 	}
 	isWorthProbe := silence >= minProbedSilence/time.Duration(max(f.sumWeights(), 1)) || silentCount >= departureSilentCount
-	if silence > p.getBackupDelay() && isWorthProbe && p.transport.TakeRepairTokens(0, transport.UrgencyLow) {
-		p.probeLink(f.parent)
+	if silence > p.getBackupDelay() && isWorthProbe && p.network.Transport.TakeRepairTokens(0, transport.UrgencyLow) {
+		p.network.ProbeLink(f.parent)
 	}
 }
 
@@ -123,17 +124,17 @@ func (p *Peer) repairFeed(f *feedState) {
 	case f.repairCount == 0:
 		// A parent that is heard may still be slow, which only a round trip shows.
 		if margin := p.getOverdueMargin(); p.env.Now-l.GetAckTime() > margin && (p.env.Now-l.GetHeardTime() > margin || p.env.Now-l.GetAckTime() > driver.FreshnessBound) {
-			p.probeLink(l)
+			p.network.ProbeLink(l)
 		}
 	case f.isLarge() && l.IsReceivingFragments(p.env.Now) && p.env.Now < f.Notice.DueAt+2*driver.FreshnessBound,
-		l.isUsable() && !l.IsSilent() && p.mayAwaitSlowUpdate(f, f.acceptedAt):
+		l.IsUsable() && !l.IsSilent() && p.mayAwaitSlowUpdate(f, f.acceptedAt):
 		// A backup would send the content a second time.
 		f.repairAt = p.env.Now + p.getBackupDelay()
 		return
-	case (p.isCongested() && p.env.Now-max(f.acceptedAt, f.starvedAt, f.parentSince) < congestedRepairInterval) || !p.takeRepairToken():
+	case (p.network.IsCongested() && p.env.Now-max(f.acceptedAt, f.starvedAt, f.parentSince) < congestedRepairInterval) || !p.network.TakeRepairToken():
 		f.repairAt = p.env.Now + p.env.AddJitter(p.getBackupDelay())
 		return
-	case f.Record == nil && f.repairCount < firstValueRepairCount && l.needsDeferral && !l.isAvoided(p.env.Now):
+	case f.Record == nil && f.repairCount < firstValueRepairCount && l.NeedsDeferral && !l.IsAvoided(p.env.Now):
 		// In a fast-growing mesh such a feed is probably waiting for its first fetcher, which more subscriptions would only delay.
 	default:
 		p.sendSubscribe(f, l)
@@ -151,16 +152,16 @@ func (p *Peer) repairFeed(f *feedState) {
 
 // takeParentChangeToken reports whether f may leave its parent now. Leaving one that still works can wait.
 func (p *Peer) takeParentChangeToken(f *feedState) bool {
-	if f.parent.isUsable() && !f.parent.isAvoided(p.env.Now) {
-		return p.transport.TakeRepairTokens(1, transport.UrgencyLow)
+	if f.parent.IsUsable() && !f.parent.IsAvoided(p.env.Now) {
+		return p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow)
 	}
-	return p.takeRepairToken()
+	return p.network.TakeRepairToken()
 }
 
 // selectBackup starts with the next closest neighbor, and later tries others. One that is
 // not closer than this peer helps too: it may be a holder, which the fetcher sends to directly.
-func (p *Peer) selectBackup(f *feedState) *link {
-	candidates := slices.DeleteFunc(p.table.ListClosest(uint64(f.ID), 4), func(r router) bool { return r.Link == f.parent || r.IsAvoided })
+func (p *Peer) selectBackup(f *feedState) *network.Link {
+	candidates := slices.DeleteFunc(p.network.Table.ListClosest(uint64(f.ID), 4), func(r network.Router) bool { return r.Link == f.parent || r.IsAvoided })
 	if len(candidates) == 0 {
 		return nil
 	}
@@ -171,7 +172,7 @@ func (p *Peer) selectBackup(f *feedState) *link {
 func (f *feedState) isStarved(now Time) bool { return now-f.starvedAt < distrustInterval }
 
 // noteDelivery keeps a backup for as long as it delivers and the parent does not.
-func (p *Peer) noteDelivery(f *feedState, l *link, isFirst bool) {
+func (p *Peer) noteDelivery(f *feedState, l *network.Link, isFirst bool) {
 	switch {
 	case f.backup == nil:
 	case l == f.parent:
@@ -186,24 +187,24 @@ func (p *Peer) noteDelivery(f *feedState, l *link, isFirst bool) {
 		if f.backupWinCount++; f.backupWinCount > maxBackupWinCount {
 			p.dropPlacement(f, true)
 		}
-	case isFirst && (f.sumWeights() > 0 || uint64(l.peer)^uint64(f.ID) < p.getProgressLimit(uint64(f.ID))):
+	case isFirst && (f.sumWeights() > 0 || uint64(l.Peer)^uint64(f.ID) < p.network.GetProgressLimit(uint64(f.ID))):
 		f.backupUntil, f.backupWinCount = p.env.Now+backupInterval, f.backupWinCount+1
 		f.starvedAt = p.env.Now
 	}
 }
 
 // distrustLink routes around a neighbor that sent an invalid record.
-func (p *Peer) distrustLink(f *feedState, l *link) {
+func (p *Peer) distrustLink(f *feedState, l *network.Link) {
 	if !p.feeds.PrepareVerifier(f.AsFeed()) {
 		return
 	}
-	wasTrusted := p.env.Now >= l.distrustedUntil
-	l.distrustedUntil, f.starvedAt = p.env.Now+distrustInterval, p.env.Now
-	l.hasForged = f.Descriptor.Proof == nil || (l.hasForged && !wasTrusted)
+	wasTrusted := p.env.Now >= l.DistrustedUntil
+	l.DistrustedUntil, f.starvedAt = p.env.Now+distrustInterval, p.env.Now
+	l.HasForged = f.Descriptor.Proof == nil || (l.HasForged && !wasTrusted)
 	if wasTrusted {
-		p.rebuildRouters()
+		p.network.RebuildRouters()
 	}
-	if f.backup == nil && f.sumWeights() > 0 && p.selectNextHop(uint64(f.ID), 0) == l {
+	if f.backup == nil && f.sumWeights() > 0 && p.network.SelectNextHop(uint64(f.ID), 0) == l {
 		p.setBackup(f, p.selectBackup(f), p.env.Now+backupInterval)
 		p.feeds.Schedule(f.AsFeed())
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -57,7 +58,7 @@ func (p *Peer) repairReplica(f *feedState, r *replica, replicas []*replica, isSp
 		p.sendMissing(f, r, isSpare)
 		return
 	}
-	if p.env.Now < r.queryAt || p.isCongested() {
+	if p.env.Now < r.queryAt || p.network.IsCongested() {
 		return
 	}
 	ids := p.listOverdue(f.holding, func(v *store.Version) bool {
@@ -69,7 +70,7 @@ func (p *Peer) repairReplica(f *feedState, r *replica, replicas []*replica, isSp
 		return
 	}
 	// A query that overtook a copy would cause another.
-	if p.transport.HasTransfer(&r.link.Link, 0) && p.env.Now < max(r.queryAt, r.selectedAt)+maxQueryDelay {
+	if p.network.Transport.HasTransfer(&r.link.Link, 0) && p.env.Now < max(r.queryAt, r.selectedAt)+maxQueryDelay {
 		return
 	}
 	if len(ids) > 0 {
@@ -82,11 +83,11 @@ func (p *Peer) repairReplica(f *feedState, r *replica, replicas []*replica, isSp
 
 func (p *Peer) sendQuery(f *feedState, r *replica, ids []store.ID, needsInventory bool) {
 	r.isQueried = true
-	w := newWriter()
+	w := network.NewWriter()
 	w.PutUint64(uint64(f.ID))
 	w.PutFlags(needsInventory, f.holding.history.IsIdle(p.env.Now))
 	store.PutIDs(&w, ids)
-	p.send(r.link, message{kind: wire.MsgStoreQuery, head: w.Bytes})
+	p.network.Send(r.link, network.Message{Kind: wire.MsgStoreQuery, Head: w.Bytes})
 }
 
 // sendMissing sends r.missing, newest first, while the background queue has room. A new version does not wait for that, if it cannot be saved without r.
@@ -97,14 +98,14 @@ func (p *Peer) sendMissing(f *feedState, r *replica, isSpare bool) {
 		v := h.history.Get(r.missing[last])
 		// A version is new for as long as reportSaved can report it, because the updates may starve the background queue.
 		isNew := v != nil && !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && v.StoredAt > max(f.root.startedAt-savedReportWindow, p.env.Now-retentionSlack)
-		isUrgent := isNew && !r.link.isVolatile && !r.hasFailedWrite && (!isSpare || p.lacksHolder(f)) && !p.transport.HasTransfer(&r.link.Link, 0)
+		isUrgent := isNew && !r.link.IsVolatile && !r.hasFailedWrite && (!isSpare || p.lacksHolder(f)) && !p.network.Transport.HasTransfer(&r.link.Link, 0)
 		switch {
 		case isUrgent && !p.isOverdue(v):
 			class = transport.ClassControl
 		case isUrgent:
 			// The updates have filled the uplink. A watcher can skip a version, and a holder cannot.
 			class = transport.ClassInteractive
-		case !p.transport.HasBackgroundRoom():
+		case !p.network.Transport.HasBackgroundRoom():
 			return
 		}
 		if v != nil && !r.hasAcknowledged(v) {
@@ -117,12 +118,12 @@ func (p *Peer) sendMissing(f *feedState, r *replica, isSpare bool) {
 }
 
 // handleStoreQuery answers with the versions that are durable and those that are missing. The others await their write.
-func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
+func (p *Peer) handleStoreQuery(l *network.Link, r *wire.Reader) {
 	var needsInventory, isIdle bool
 	id := FeedID(r.GetUint64())
 	r.GetFlags(&needsInventory, &isIdle)
 	queried := store.ReadIDs(r, maxCopyCount)
-	if r.HasFailed || p.role != roleRouter {
+	if r.HasFailed || p.network.Role != network.RoleRouter {
 		return
 	}
 	var stored, missing []store.ID

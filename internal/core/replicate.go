@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -34,7 +35,7 @@ const (
 
 // replica is a neighbor that the root chose as a holder.
 type replica struct {
-	link       *link
+	link       *network.Link
 	selectedAt Time
 	// sent is the last new version that it was sent or asked about.
 	sent *Record
@@ -48,7 +49,7 @@ type replica struct {
 }
 
 func (r *replica) hasAcknowledged(v *store.Version) bool {
-	return slices.Contains(v.Holders, r.link.peer)
+	return slices.Contains(v.Holders, r.link.Peer)
 }
 
 func countHolders(v *store.Version, replicas []*replica) int {
@@ -63,7 +64,7 @@ func countHolders(v *store.Version, replicas []*replica) int {
 func (p *Peer) countDurableHolders(v *store.Version, replicas []*replica) int {
 	count := driver.CompareBools(v.IsDurable() && !p.env.IsVolatile, false)
 	for _, r := range replicas {
-		count += driver.CompareBools(r.hasAcknowledged(v) && !r.link.isVolatile, false)
+		count += driver.CompareBools(r.hasAcknowledged(v) && !r.link.IsVolatile, false)
 	}
 	return count
 }
@@ -72,7 +73,7 @@ func (p *Peer) countDurableHolders(v *store.Version, replicas []*replica) int {
 func (p *Peer) countVolatileHolders(f *feedState) int {
 	count := driver.CompareBools(p.env.IsVolatile, false)
 	for _, r := range f.root.replicas {
-		count += driver.CompareBools(r.link != nil && r.link.isVolatile, false)
+		count += driver.CompareBools(r.link != nil && r.link.IsVolatile, false)
 	}
 	return count
 }
@@ -85,7 +86,7 @@ type replication struct {
 	publisher address
 	published store.ID
 	// source is the link of a root that waits for an acknowledgement, or nil.
-	source *link
+	source *network.Link
 	// spares are the root's further replicas, and spareAt is the earliest time at which it takes another.
 	spares  []replica
 	spareAt Time
@@ -97,7 +98,7 @@ func estimateTransferTime(held *Record) time.Duration {
 }
 
 // isReplicaLink reports whether this peer, as a root, replicates a feed over l.
-func (p *Peer) isReplicaLink(l *link) bool {
+func (p *Peer) isReplicaLink(l *network.Link) bool {
 	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
 		root := feedOf(entry.Feed).root
 		if root == nil {
@@ -123,16 +124,16 @@ func (f *feedState) listReplicas() []*replica {
 }
 
 // listReplicaCandidates returns up to count neighbors, closest to the feed first, each on another device.
-func (p *Peer) listReplicaCandidates(f *feedState, count int, allowsVolatile bool) (links []*link) {
+func (p *Peer) listReplicaCandidates(f *feedState, count int, allowsVolatile bool) (links []*network.Link) {
 	devices := []uint32{p.env.Options.Device}
 	// Volatile neighbors do not use up the candidates for spares.
 	limit := maxReplicaCandidates
 	if !allowsVolatile {
-		limit += p.countVolatileRouters()
+		limit += p.network.CountVolatileRouters()
 	}
-	for _, r := range p.table.ListClosest(uint64(f.ID), limit) {
-		if len(links) < count && (allowsVolatile || !r.Link.isVolatile) && (r.Link.device == 0 || !slices.Contains(devices, r.Link.device)) && (p.env.Now >= r.Link.distrustedUntil || !r.Link.hasForged) {
-			links, devices = append(links, r.Link), append(devices, r.Link.device)
+	for _, r := range p.network.Table.ListClosest(uint64(f.ID), limit) {
+		if len(links) < count && (allowsVolatile || !r.Link.IsVolatile) && (r.Link.Device == 0 || !slices.Contains(devices, r.Link.Device)) && (p.env.Now >= r.Link.DistrustedUntil || !r.Link.HasForged) {
+			links, devices = append(links, r.Link), append(devices, r.Link.Device)
 		}
 	}
 	return links
@@ -140,7 +141,7 @@ func (p *Peer) listReplicaCandidates(f *feedState, count int, allowsVolatile boo
 
 // selectReplicas chooses the root's replicas, and reports whether the choice changed.
 func (p *Peer) selectReplicas(f *feedState) (hasChanged bool) {
-	var links [replicaCount]*link
+	var links [replicaCount]*network.Link
 	if !p.feeds.IsFetchedLocally(f.AsFeed()) {
 		copy(links[:], p.listReplicaCandidates(f, replicaCount, true))
 	}
@@ -164,11 +165,11 @@ func (p *Peer) selectReplicas(f *feedState) (hasChanged bool) {
 }
 
 // newReplica returns a replica that has acknowledged nothing, because it may have dropped versions since it last was one. l may be nil.
-func (p *Peer) newReplica(f *feedState, l *link) replica {
+func (p *Peer) newReplica(f *feedState, l *network.Link) replica {
 	if f.holding != nil && l != nil {
 		versions := f.holding.history.Versions()
 		for index := range versions {
-			versions[index].Holders = slices.DeleteFunc(versions[index].Holders, func(holder PeerID) bool { return holder == l.peer })
+			versions[index].Holders = slices.DeleteFunc(versions[index].Holders, func(holder PeerID) bool { return holder == l.Peer })
 		}
 	}
 	return replica{link: l, selectedAt: p.env.Now}
@@ -204,7 +205,7 @@ func (p *Peer) sendNewest(f *feedState, r *replica) {
 	}
 	if isSlowToCopy(v) && !p.isLiteral() && f.hasChild(r.link) {
 		// A child stores the content of its update.
-		if p.transport.IsUpdatePending(&r.link.Link, f.ID) {
+		if p.network.Transport.IsUpdatePending(&r.link.Link, f.ID) {
 			h.maintainAt = min(h.maintainAt, p.env.Now+copyPollInterval)
 			return
 		}
@@ -219,7 +220,7 @@ func (p *Peer) sendNewest(f *feedState, r *replica) {
 		h.maintainAt = min(h.maintainAt, sendAt)
 		return
 	}
-	if isSlowToCopy(v) && p.transport.HasTransfer(&r.link.Link, maxCopyDelay) {
+	if isSlowToCopy(v) && p.network.Transport.HasTransfer(&r.link.Link, maxCopyDelay) {
 		h.maintainAt = min(h.maintainAt, p.env.Now+copyPollInterval)
 		return
 	}
@@ -234,8 +235,8 @@ func (p *Peer) sendStore(f *feedState, r *replica, v *store.Version, class trans
 	w.PutUint64(uint64(f.ID))
 	feed.PutDescriptor(&w, f.Descriptor)
 	w.PutDuration(p.env.Now - v.StoredAt)
-	if encoded := p.rewriteRecord(f.ID, v.Record.Encoded); encoded != nil {
-		p.transport.Send(&r.link.Link, message{kind: wire.MsgStore, head: w.Bytes, record: encoded}.toTransport(), class)
+	if encoded := p.network.RewriteRecord(f.ID, v.Record.Encoded); encoded != nil {
+		p.network.Transport.Send(&r.link.Link, network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}.ToTransport(), class)
 	}
 }
 
@@ -249,7 +250,7 @@ func (p *Peer) reviewSpares(f *feedState) {
 	volatileCount := p.countVolatileHolders(f)
 	if volatileCount > 0 {
 		// Such spares stay for good, so a lost one must not count.
-		h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.isUsable() })
+		h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.IsUsable() })
 	}
 	replicas, spareLimit := f.listReplicas(), max(maxSpareCount, p.countFailingHolders(f))+volatileCount+p.countRefusingSpares(f)
 	isStalled := volatileCount > 0 || p.store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *replica) bool { return r.queryDelay >= stalledQueryDelay })
@@ -262,21 +263,21 @@ func (p *Peer) reviewSpares(f *feedState) {
 		}
 		return
 	}
-	if p.isCongested() || (!isStalled && p.delaysSpares(f)) {
+	if p.network.IsCongested() || (!isStalled && p.delaysSpares(f)) {
 		return
 	}
 	h.spareAt = p.env.Now + saveTimeout + estimateTransferTime(h.history.Get(overdue[len(overdue)-1]).Record)
-	links := slices.DeleteFunc(p.listReplicaCandidates(f, replicaCount+min(len(h.spares)+1, spareLimit), false), func(l *link) bool {
+	links := slices.DeleteFunc(p.listReplicaCandidates(f, replicaCount+min(len(h.spares)+1, spareLimit), false), func(l *network.Link) bool {
 		return slices.ContainsFunc(replicas, func(r *replica) bool {
-			return r.link == l || (l.device != 0 && r.link.device == l.device)
+			return r.link == l || (l.Device != 0 && r.link.Device == l.Device)
 		})
 	})
-	h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.isUsable() })
-	if len(links) > 0 && len(h.spares) < spareLimit && p.takeRepairToken() {
+	h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.IsUsable() })
+	if len(links) > 0 && len(h.spares) < spareLimit && p.network.TakeRepairToken() {
 		h.spares = append(h.spares, p.newReplica(f, links[0]))
 	}
 	if len(links) == 0 && len(h.spares) < volatileCount+p.countFailingHolders(f) {
-		p.findStorage(f)
+		p.network.FindStorage(f.AsFeed())
 	}
 }
 
@@ -299,16 +300,16 @@ func (p *Peer) countRefusingSpares(f *feedState) (count int) {
 }
 
 // handleStore stores a version that a root has sent to this peer as a replica.
-func (p *Peer) handleStore(l *link, r *wire.Reader) {
+func (p *Peer) handleStore(l *network.Link, r *wire.Reader) {
 	id, descriptor, age := FeedID(r.GetUint64()), r.GetBytes(), max(r.GetDuration(), 0)
-	if r.HasFailed || p.role != roleRouter {
+	if r.HasFailed || p.network.Role != network.RoleRouter {
 		return
 	}
 	f := feedOf(p.feeds.Open(id, descriptor, false))
 	if f == nil {
 		return
 	}
-	if received := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.peer); received != nil && received.HasContent {
+	if received := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.Peer); received != nil && received.HasContent {
 		p.activateHolding(f).source = l
 		if !p.storeRecord(f, received, p.env.Now-min(age, p.env.Options.Config.Retention+retentionSlack)) {
 			p.acknowledgeStored(f, received)
@@ -335,8 +336,8 @@ func (p *Peer) acknowledgeStored(f *feedState, records ...*Record) {
 	p.reportRestored(f)
 	slices.SortFunc(ids, store.ID.Compare)
 	ids = slices.Compact(ids)
-	for _, l := range slices.Compact([]*link{h.source, p.selectNextHop(uint64(f.ID), 0)}) {
-		if l != nil && l.state == linkReady {
+	for _, l := range slices.Compact([]*network.Link{h.source, p.network.SelectNextHop(uint64(f.ID), 0)}) {
+		if l != nil && l.State == network.LinkReady {
 			p.sendStoreAck(l, f.ID, ids, nil)
 		}
 	}
@@ -345,17 +346,17 @@ func (p *Peer) acknowledgeStored(f *feedState, records ...*Record) {
 	}
 }
 
-func (p *Peer) sendStoreAck(l *link, id FeedID, stored, missing []store.ID) {
-	w := newWriter()
+func (p *Peer) sendStoreAck(l *network.Link, id FeedID, stored, missing []store.ID) {
+	w := network.NewWriter()
 	w.PutUint64(uint64(id))
 	store.PutIDs(&w, stored)
 	store.PutIDs(&w, missing)
 	w.PutFlags(p.store.HasFailedWrite())
-	p.send(l, message{kind: wire.MsgStoreAck, head: w.Bytes})
+	p.network.Send(l, network.Message{Kind: wire.MsgStoreAck, Head: w.Bytes})
 }
 
 // handleStoreAck counts a replica's acknowledgements, and reports the versions that they make saved.
-func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
+func (p *Peer) handleStoreAck(l *network.Link, r *wire.Reader) {
 	f, stored, missing := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))), store.ReadIDs(r, maxCopyCount), store.ReadIDs(r, maxCopyCount)
 	var hasFailedWrite bool
 	if r.GetFlags(&hasFailedWrite); r.HasFailed || f == nil {
@@ -393,7 +394,7 @@ func (r *replica) countAck(h *holding, id store.ID) {
 		return
 	}
 	// The limit drops the acknowledgements of former replicas, or else causes one more query.
-	v.Holders = driver.AppendBounded(v.Holders, r.link.peer, replicaCount+max(maxSpareCount, len(h.spares)))
+	v.Holders = driver.AppendBounded(v.Holders, r.link.Peer, replicaCount+max(maxSpareCount, len(h.spares)))
 	if id.CompareVersion(r.oldestQueried) == 0 {
 		r.queryAt, r.queryDelay = 0, 0
 	}
@@ -424,8 +425,8 @@ func (p *Peer) reportSaved(f *feedState) {
 			holders = append(holders, p.env.ID)
 		}
 		for _, r := range replicas {
-			if r.hasAcknowledged(v) && !r.link.isVolatile {
-				holders = append(holders, r.link.peer)
+			if r.hasAcknowledged(v) && !r.link.IsVolatile {
+				holders = append(holders, r.link.Peer)
 			}
 		}
 		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.ID, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]PeerID(holders)})
@@ -438,7 +439,7 @@ func (p *Peer) reportSaved(f *feedState) {
 		w := wire.Writer{}
 		w.PutUvarint(v.Record.Version)
 		w.PutUint64(h.published.GetDigest())
-		p.sendToPeer(h.publisher, wire.MsgStored, f.ID, w.Bytes, nil)
+		p.network.SendToPeer(h.publisher, wire.MsgStored, f.ID, w.Bytes, nil)
 		h.publisher = address{}
 	}
 }

@@ -24,8 +24,8 @@ func (n *testNetwork) forbidLinks(tab *testTab, others ...*testTab) {
 	}
 	for _, other := range others {
 		for _, pair := range [][2]*Peer{{tab.peer, other.peer}, {other.peer, tab.peer}} {
-			if l := pair[0].links.getByPeer(pair[1].env.ID); l != nil {
-				pair[0].closeLink(l)
+			if l := pair[0].network.Links.GetByPeer(pair[1].env.ID); l != nil {
+				pair[0].network.CloseLink(l)
 			}
 		}
 	}
@@ -42,7 +42,7 @@ func TestReportIsReroutedPastAReplayingRelay(t *testing.T) {
 	n.run(20 * time.Second)
 	replayed := watcher.values[id].Record.Encoded
 	n.run(4 * time.Second)
-	relay := n.findTab(watcher.peer.selectNextHop(uint64(id), 0).peer)
+	relay := n.findTab(watcher.peer.network.SelectNextHop(uint64(id), 0).Peer)
 	relay.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
 	for range 60 {
 		n.run(time.Second)
@@ -54,8 +54,8 @@ func TestReportIsReroutedPastAReplayingRelay(t *testing.T) {
 
 // listRoute returns the tabs that a message from tab to the feed's root passes, tab included.
 func (n *testNetwork) listRoute(tab *testTab, id FeedID) []*testTab {
-	if next := tab.peer.selectNextHop(uint64(id), 0); next != nil {
-		return append([]*testTab{tab}, n.listRoute(n.findTab(next.peer), id)...)
+	if next := tab.peer.network.SelectNextHop(uint64(id), 0); next != nil {
+		return append([]*testTab{tab}, n.listRoute(n.findTab(next.Peer), id)...)
 	}
 	return []*testTab{tab}
 }
@@ -66,7 +66,7 @@ func (n *testNetwork) findConvergingBackup() (*Descriptor, []*testTab) {
 		descriptor := newTestDescriptor(strconv.Itoa(index))
 		id := descriptor.ComputeID("test")
 		for _, tab := range n.tabs {
-			route, backup := n.listRoute(tab, id), n.findTab(tab.peer.table.ListClosest(uint64(id), 2)[1].Peer)
+			route, backup := n.listRoute(tab, id), n.findTab(tab.peer.network.Table.ListClosest(uint64(id), 2)[1].Peer)
 			if len(route) > 2 && slices.Index(n.listRoute(backup, id), route[1]) == 2 {
 				return descriptor, route
 			}

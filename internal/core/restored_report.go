@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -50,7 +51,7 @@ func (p *Peer) encodeLedgerReport(stored *storedLedger) []byte {
 func (p *Peer) reportRestoredLedger(f *feedState, minRequestCount int) {
 	if stored := p.findReportableLedger(f); stored != nil && stored.requestCount >= minRequestCount {
 		p.openElection(f)
-		p.sendToRoot(f, wire.MsgClaim, p.buildEnvelope(f, envelope{isForHolder: true}, p.encodeLedgerReport(stored)), nil)
+		p.network.SendToRoot(f.AsFeed(), wire.MsgClaim, p.buildEnvelope(f, envelope{isForHolder: true}, p.encodeLedgerReport(stored)), nil)
 	}
 }
 
@@ -64,13 +65,13 @@ func (p *Peer) reportLedgerAfterUpdate(f *feedState) {
 // sendRestoredLedger precedes a holder's reply to a volunteer or a new root, while no round has a record.
 func (p *Peer) sendRestoredLedger(f *feedState, to address) {
 	if stored := p.findReportableLedger(f); stored != nil && stored.requestCount >= resumedRequestCount && f.election.record == nil && to.Peer != p.env.ID {
-		p.sendToPeer(to, wire.MsgClaim, f.ID, p.buildEnvelope(f, envelope{}, p.encodeLedgerReport(stored)), nil)
+		p.network.SendToPeer(to, wire.MsgClaim, f.ID, p.buildEnvelope(f, envelope{}, p.encodeLedgerReport(stored)), nil)
 	}
 }
 
 // handleLedgerReport takes in the rest of a claimRestored, and reports whether it had requests that this peer lacked.
-func (p *Peer) handleLedgerReport(f *feedState, m *routed, r *wire.Reader) bool {
-	stamp := m.getUnbiasedStamp()
+func (p *Peer) handleLedgerReport(f *feedState, m *network.Routed, r *wire.Reader) bool {
+	stamp := m.GetUnbiasedStamp()
 	received := &storedLedger{expiresAt: stamp + min(r.GetDuration(), electionLifetime), isReported: true}
 	received.decode(r, stamp, p.env.Now)
 	switch known := p.findRestoredLedger(f.ID); {

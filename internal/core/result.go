@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -115,14 +116,14 @@ func (p *Peer) publishResult(f *feedState, o *observation, current *Record, isOv
 			p.awaitStoredItem(f, current)
 		}
 		// All watchers wait for these copies, so they precede the result and the copies for this peer's own children.
-		p.transport.Flush()
+		p.network.Transport.Flush()
 	}
 	if !own.isAlone {
 		body, announcement := encodeResult(&sent, &e.shortlist, p.env.Now), f.encodeRecord(e.record, false)
 		p.broadcast(f, wire.MsgResult, body, announcement)
 		for _, m := range former {
 			if !e.shortlist.Contains(m.Peer) {
-				p.sendToPeer(m.Address, wire.MsgResult, f.ID, p.buildEnvelope(f, envelope{}, body), announcement)
+				p.network.SendToPeer(m.Address, wire.MsgResult, f.ID, p.buildEnvelope(f, envelope{}, body), announcement)
 			}
 		}
 	}
@@ -149,7 +150,7 @@ func (p *Peer) resendResult(f *feedState) Time {
 	case sent.resendCount == maxResendCount || e.answeredAt != sent.round.answeredAt:
 		own.outbox = nil
 		return never
-	case f.isLarge() && p.transport.GetUsage().TransferCount > 0 && p.env.Now < sent.servedAt+p.getDeliveryTimeout(sent.contentBytes):
+	case f.isLarge() && p.network.Transport.GetUsage().TransferCount > 0 && p.env.Now < sent.servedAt+p.getDeliveryTimeout(sent.contentBytes):
 		// A second copy would only delay the first.
 		sent.resendAt = p.env.Now + p.getStep()
 	default:
@@ -158,9 +159,9 @@ func (p *Peer) resendResult(f *feedState) Time {
 		if n, isKnown := p.buildRoundNotice(f); isKnown {
 			p.sendVersion(f, n, true, true)
 		}
-		m := p.newRouted(wire.MsgResult, f.ID, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.env.Now)))
-		m.record, m.isScattered = f.encodeRecord(e.record, false), true
-		p.forwardRouted(m)
+		m := p.network.NewRouted(wire.MsgResult, f.ID, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.env.Now)))
+		m.Record, m.IsScattered = f.encodeRecord(e.record, false), true
+		p.network.ForwardRouted(m)
 	}
 	return sent.resendAt
 }
@@ -212,19 +213,19 @@ func (p *Peer) completeRound(f *feedState, fetcher PeerID, done *result) {
 }
 
 // handleResult applies the result of another member's request.
-func (p *Peer) handleResult(m *routed, r *wire.Reader) {
+func (p *Peer) handleResult(m *network.Routed, r *wire.Reader) {
 	f, header := p.openEnvelope(m, r)
 	body := r.Bytes
-	received := decodeResult(r, m.getUnbiasedStamp(), m.stampUncertainty)
+	received := decodeResult(r, m.GetUnbiasedStamp(), m.StampUncertainty)
 	// A result without a request could have another id for each recipient, and so use up the version's limit.
-	if f == nil || r.HasFailed || (!received.ledger.HasRequest(received.requestID) && !f.election.isAnnouncedBy(m.origin.Peer, received.requestID)) {
+	if f == nil || r.HasFailed || (!received.ledger.HasRequest(received.requestID) && !f.election.isAnnouncedBy(m.Origin.Peer, received.requestID)) {
 		return
 	}
-	if len(m.record) > 0 {
-		if received.round.record = p.feeds.VerifyRecord(f.AsFeed(), m.record, m.origin.Peer); received.round.record == nil {
+	if len(m.Record) > 0 {
+		if received.round.record = p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); received.round.record == nil {
 			return
 		}
-		received.round.evidence.AllowForTransit(received.round.record, p.env.Now-m.getUnbiasedStamp())
+		received.round.evidence.AllowForTransit(received.round.record, p.env.Now-m.GetUnbiasedStamp())
 		received.evidence = received.round.evidence
 	}
 	defer p.reviewElection(f)
@@ -247,21 +248,23 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 			p.announceRound(f, driver.OriginPeer)
 		}
 	}
-	if m.mode != routeToKey {
+	if m.Mode != network.RouteToKey {
 		return
 	}
 	switch {
 	case current.Compare(e.record) < 0:
-		p.sendRound(f, m.origin, roundReply{hasState: true}, false)
+		p.sendRound(f, m.Origin, roundReply{hasState: true}, false)
 	case current == nil || f.holding.getLatest().Compare(current) >= 0:
-		p.sendRound(f, m.origin, roundReply{confirmedID: received.id, hasState: e.hasUnlistedMember(received.members) || e.ledger.HasRequestBesides(&received.ledger)}, false)
+		p.sendRound(f, m.Origin, roundReply{confirmedID: received.id, hasState: e.hasUnlistedMember(received.members) || e.ledger.HasRequestBesides(&received.ledger)}, false)
 	case hasContent:
-		p.holdRecord(f, f.findContent(current), m.origin)
-		p.sendRound(f, m.origin, roundReply{confirmedID: received.id}, false)
+		p.holdRecord(f, f.findContent(current), m.Origin)
+		p.sendRound(f, m.Origin, roundReply{confirmedID: received.id}, false)
 	}
 	if f.root != nil && !p.env.Faults.IsOverspending {
 		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
-		p.relayToMembers(f, m, body, func(peer PeerID) bool { return p.links.getUsable(peer) != nil || !isListed(received.members, peer) })
+		p.relayToMembers(f, m, body, func(peer PeerID) bool {
+			return p.network.Links.GetUsable(peer) != nil || !isListed(received.members, peer)
+		})
 	}
 }
 
@@ -274,36 +277,36 @@ func (e *electionState) hasUnlistedMember(listed []election.Member) bool {
 }
 
 // awaitContent keeps a result until its content arrives. If the fetcher crashes first, the next member fetches it again.
-func (p *Peer) awaitContent(f *feedState, m *routed, received *result) {
+func (p *Peer) awaitContent(f *feedState, m *network.Routed, received *result) {
 	e := f.election
-	if e.pending == nil || m.mode == routeToKey {
+	if e.pending == nil || m.Mode == network.RouteToKey {
 		e.pending = m
 	}
-	e.isPendingLarge = received.contentBytes > promptFragmentCount*maxBodyBytes
-	e.ledger.RemoveReplacedRequests(&received.ledger, func(id uint32) bool { return e.isAnnouncedBy(m.origin.Peer, id) })
+	e.isPendingLarge = received.contentBytes > promptFragmentCount*network.MaxBodyBytes
+	e.ledger.RemoveReplacedRequests(&received.ledger, func(id uint32) bool { return e.isAnnouncedBy(m.Origin.Peer, id) })
 	deadline := received.servedAt + p.getDeliveryTimeout(received.contentBytes)
 	e.pendingUntil, e.actAt = deadline+driver.FreshnessBound, p.env.Now+p.getStep()/2
 	if p.hearFetcher(f, m, received) {
-		e.shortlist.Announce(m.origin.Peer, p.env.ID, deadline, p.env.Now, p.getTiming(f))
+		e.shortlist.Announce(m.Origin.Peer, p.env.ID, deadline, p.env.Now, p.getTiming(f))
 	}
 }
 
 // adoptPendingResult looks at a kept result again, because some content has arrived.
 func (p *Peer) adoptPendingResult(f *feedState) {
 	if e := f.election; e != nil && e.pending != nil {
-		p.loopback, e.pending = append(p.loopback, e.pending), nil
+		p.network.Loopback, e.pending = append(p.network.Loopback, e.pending), nil
 	}
 }
 
 // applyResult repeats the fetcher's computation. It takes the fetcher's round, so that all
 // members agree on the due time, unless that differs too much from its own.
-func (p *Peer) applyResult(f *feedState, m *routed, received *result) {
+func (p *Peer) applyResult(f *feedState, m *network.Routed, received *result) {
 	e, o, current, step := f.election, &received.observation, received.round.record, p.getStep()
 	defer p.limitReportedUpdate(f, e.takeSnapshot())
 	p.noteObservation(f, o)
 	order := current.Compare(e.record)
-	isAnnounced := e.isAnnouncedBy(m.origin.Peer, o.requestID)
-	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
+	isAnnounced := e.isAnnouncedBy(m.Origin.Peer, o.requestID)
+	isEntitled := isAnnounced || e.shortlist.IsFirst(m.Origin.Peer)
 	if (isEntitled && order >= 0) || f.membership == nil {
 		if f.isConfirmedMember() && slices.ContainsFunc(received.members, func(m election.Member) bool { return m.IsRanked && !e.shortlist.Contains(m.Peer) }) {
 			// Two members that joined together have missed each other's message, and neither ranks a mere name.
@@ -312,10 +315,10 @@ func (p *Peer) applyResult(f *feedState, m *routed, received *result) {
 		// The new members are ranked after the fetcher's place in the old ranking has been judged.
 		defer e.shortlist.Merge(received.members, f.isConfirmedMember(), p.env.Now)
 	}
-	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || p.isPremature(f, m.origin.Peer, o) || o.servedAt < e.answeredAt)) {
+	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || p.isPremature(f, m.Origin.Peer, o) || o.servedAt < e.answeredAt)) {
 		if isAnnounced {
 			p.hearFetcher(f, m, received)
-			p.releaseRequest(f, m.origin.Peer, received, current)
+			p.releaseRequest(f, m.Origin.Peer, received, current)
 			p.mergeConcurrentRound(f, received)
 			if hasSameLedger(&f.Descriptor.Contract, e.record, current) {
 				p.mergeLedger(f, &received.ledger)
@@ -336,11 +339,11 @@ func (p *Peer) applyResult(f *feedState, m *routed, received *result) {
 		own.request.isOvertaken = true
 	}
 	// Any peer can pass on a version. One that only some members listed for that would shift them into the others' steps.
-	if isAnnounced || own == nil || e.shortlist.IsRanked(m.origin.Peer) {
+	if isAnnounced || own == nil || e.shortlist.IsRanked(m.Origin.Peer) {
 		p.hearFetcher(f, m, received)
 	}
 	hasOtherCount := order > 0 && hasSameLedger(&f.Descriptor.Contract, e.record, current)
-	p.completeRound(f, m.origin.Peer, received)
+	p.completeRound(f, m.Origin.Peer, received)
 	if p.mergeLedger(f, &received.ledger); hasOtherCount && own != nil {
 		// The fetcher took the content for new, so it and the holders may lack this side's requests.
 		p.askHolders(f, claimRead, 0)
@@ -353,7 +356,7 @@ func (p *Peer) applyResult(f *feedState, m *routed, received *result) {
 	}
 	if f.isConfirmedMember() {
 		p.prepareToFetch(f)
-		if !isListed(received.members, p.env.ID) && (e.shortlist.IsRanked(p.env.ID) || m.stamp-own.confirmedAt > maxTransitSteps*step) {
+		if !isListed(received.members, p.env.ID) && (e.shortlist.IsRanked(p.env.ID) || m.Stamp-own.confirmedAt > maxTransitSteps*step) {
 			p.suspendMembership(f)
 		}
 	}

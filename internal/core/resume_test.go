@@ -59,8 +59,8 @@ func TestHelloBufferedDuringAPauseDoesNotJoinThePeer(t *testing.T) {
 	tab := n.tabs[3]
 	n.after(time.Second, func() {
 		for _, other := range n.listRunning() {
-			if l := other.peer.links.getUsable(tab.peer.env.ID); l != nil {
-				other.call(func(Time) { other.peer.sendHello(l) })
+			if l := other.peer.network.Links.GetUsable(tab.peer.env.ID); l != nil {
+				other.call(func(Time) { other.peer.network.SendHello(l) })
 			}
 		}
 	})
@@ -221,9 +221,9 @@ func TestLeafKeepsItsPausedRoutersDuringATrackerOutage(t *testing.T) {
 		}
 		n.isTrackerDown = true
 		var routers []*testTab
-		for _, r := range leaf.peer.table.ListRouters() {
+		for _, r := range leaf.peer.network.Table.ListRouters() {
 			routers = append(routers, n.findTab(r.Peer))
-			leaf.call(func(Time) { leaf.peer.probeLink(r.Link) })
+			leaf.call(func(Time) { leaf.peer.network.ProbeLink(r.Link) })
 		}
 		n.pauseTabs(duration, routers...)
 		if n.run(10 * time.Second); !leaf.peer.GetStats().IsJoined {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -41,7 +42,9 @@ const (
 	minAskedHolders = 2
 	// A leaf at either end of a Get that reaches attempt stalledAttempt dials routers until it has minProxyCount neighbors.
 	stalledAttempt = 2
-	minProxyCount  = 6
+)
+
+const (
 	// A table is damaged if damagedLossCount of its links failed in tableRepairTime.
 	damagedLossCount = 3
 	tableRepairTime  = time.Minute
@@ -100,7 +103,7 @@ type getQuery struct {
 
 // encode returns the payload of a MsgGet.
 func (q getQuery) encode() []byte {
-	w := newWriter()
+	w := network.NewWriter()
 	w.PutUint64(uint64(q.requester))
 	w.PutUvarint(q.version)
 	w.PutByte(byte(q.attemptCount))
@@ -119,8 +122,8 @@ func (q getQuery) encode() []byte {
 	return w.Bytes
 }
 
-func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
-	r := wire.Reader{Bytes: m.payload}
+func decodeGetQuery(m *network.Routed) (q getQuery, isValid bool) {
+	r := wire.Reader{Bytes: m.Payload}
 	q = getQuery{requester: PeerID(r.GetUint64()), version: r.GetUvarint(), attemptCount: int(r.GetByte())}
 	var hasConfirmation bool
 	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsReceipt)
@@ -245,25 +248,25 @@ func (p *Peer) sendGet(get *pendingGet) {
 			}
 		}
 	}
-	m := p.newRouted(wire.MsgGet, get.feed, q.encode())
+	m := p.network.NewRouted(wire.MsgGet, get.feed, q.encode())
 	if q.attemptCount < sweepAttempt {
 		p.askRemainingNeighbors(*m)
 	}
-	if m.isScattered = q.attemptCount > 0; !m.isScattered {
-		get.proxies = append(get.proxies[:0], m.origin.Gateway)
-		if routers := p.table.ListRouters(); p.role != roleRouter && len(p.gets) >= minSpreadGets && len(routers) > 0 {
+	if m.IsScattered = q.attemptCount > 0; !m.IsScattered {
+		get.proxies = append(get.proxies[:0], m.Origin.Gateway)
+		if routers := p.network.Table.ListRouters(); p.network.Role != network.RoleRouter && len(p.gets) >= minSpreadGets && len(routers) > 0 {
 			if r := routers[uint64(get.id)%uint64(len(routers))]; !r.IsAvoided && !r.Link.IsSilent() {
-				m.origin.Gateway = r.Peer
+				m.Origin.Gateway = r.Peer
 			}
 		}
-		p.forwardRouted(m)
+		p.network.ForwardRouted(m)
 		return
 	}
 	p.startFlood(m, q)
 	if proxy := p.selectProxy(get); proxy != nil {
-		p.sendRoutedOver(proxy, m)
+		p.network.SendRoutedOver(proxy, m)
 	} else {
-		p.forwardRouted(m)
+		p.network.ForwardRouted(m)
 	}
 	p.sweepNeighbors(m, q)
 	p.noteRetry(q)
@@ -271,61 +274,61 @@ func (p *Peer) sendGet(get *pendingGet) {
 
 // askRemainingNeighbors passes an early attempt to every neighbor of a peer that has lost all but a few. Its routes
 // still lead to the others, and its dials and the calls for lost versions may leave no token for a later attempt.
-func (p *Peer) askRemainingNeighbors(m routed) {
+func (p *Peer) askRemainingNeighbors(m network.Routed) {
 	for _, l := range p.listRemainingLinks() {
-		p.forwardGet(m, address{Peer: l.peer, Gateway: l.peer})
+		p.forwardGet(m, address{Peer: l.Peer, Gateway: l.Peer})
 	}
 }
 
 // listRemainingLinks returns the working links of a peer that has lost all but a few, and otherwise nil.
-func (p *Peer) listRemainingLinks() []*link {
+func (p *Peer) listRemainingLinks() []*network.Link {
 	if !p.hasLostLinks() {
 		return nil
 	}
-	if links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool { return !l.isUsable() || l.IsSilent() }); len(links) <= sweepCount {
+	if links := slices.DeleteFunc(slices.Clone(p.network.Links.All), func(l *network.Link) bool { return !l.IsUsable() || l.IsSilent() }); len(links) <= sweepCount {
 		return links
 	}
 	return nil
 }
 
 // selectProxy returns a random neighbor that can route and that get has not used yet, or nil if none can route.
-func (p *Peer) selectProxy(get *pendingGet) *link {
-	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool {
-		return !l.isUsable() || l.IsSilent() || (l.declaredRole != roleRouter && !l.hasRouter)
+func (p *Peer) selectProxy(get *pendingGet) *network.Link {
+	links := slices.DeleteFunc(slices.Clone(p.network.Links.All), func(l *network.Link) bool {
+		return !l.IsUsable() || l.IsSilent() || (l.DeclaredRole != network.RoleRouter && !l.HasRouter)
 	})
-	if fast := slices.DeleteFunc(slices.Clone(links), (*link).IsSlow); len(fast) > 0 {
+	if fast := slices.DeleteFunc(slices.Clone(links), (*network.Link).IsSlow); len(fast) > 0 {
 		links = fast
 	}
-	if unused := slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return slices.Contains(get.proxies, l.peer) }); len(unused) > 0 {
+	if unused := slices.DeleteFunc(slices.Clone(links), func(l *network.Link) bool { return slices.Contains(get.proxies, l.Peer) }); len(unused) > 0 {
 		links = unused
 	} else if get.proxies = nil; len(links) == 0 {
 		return nil
 	}
 	proxy := links[p.env.DrawIndex(len(links))]
-	get.proxies = append(get.proxies, proxy.peer)
+	get.proxies = append(get.proxies, proxy.Peer)
 	return proxy
 }
 
 // noteRetry makes a leaf look for more neighbors if the attempts before q have failed, because all of its own may withhold records.
 func (p *Peer) noteRetry(q getQuery) {
-	if q.knownDigest == 0 && q.attemptCount >= stalledAttempt && q.attemptCount < int(getTimeLimit/getRetryInterval) && p.role == roleLeaf {
-		p.getStalledUntil = p.env.Now + slowGetRetryInterval
-		p.invalidateTable()
+	if q.knownDigest == 0 && q.attemptCount >= stalledAttempt && q.attemptCount < int(getTimeLimit/getRetryInterval) && p.network.Role == network.RoleLeaf {
+		p.network.GetStalledUntil = p.env.Now + slowGetRetryInterval
+		p.network.InvalidateTable()
 	}
 }
 
 // sweepNeighbors passes an attempt to its part of the neighbors, those closest to the feed first. In a small mesh whose routes are broken, a holder is probably one of them.
-func (p *Peer) sweepNeighbors(m *routed, q getQuery) {
+func (p *Peer) sweepNeighbors(m *network.Routed, q getQuery) {
 	attemptCount := q.attemptCount
 	isRepeated := attemptCount >= sweepAttempt+minSweepPeriod
-	if attemptCount < sweepAttempt || p.isCongested() || (isRepeated && p.hasCompleteTable()) || p.awaitsOnlyConfirmation(q) {
+	if attemptCount < sweepAttempt || p.network.IsCongested() || (isRepeated && p.hasCompleteTable()) || p.awaitsOnlyConfirmation(q) {
 		return
 	}
-	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool { return !l.isUsable() })
-	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(a.peer^PeerID(m.feed), b.peer^PeerID(m.feed)) })
+	links := slices.DeleteFunc(slices.Clone(p.network.Links.All), func(l *network.Link) bool { return !l.IsUsable() })
+	slices.SortStableFunc(links, func(a, b *network.Link) int { return cmp.Compare(a.Peer^PeerID(m.Feed), b.Peer^PeerID(m.Feed)) })
 	start := (attemptCount - sweepAttempt) % max((len(links)+sweepCount-1)/sweepCount, minSweepPeriod) * sweepCount
 	for _, l := range links[min(start, len(links)):min(start+sweepCount, len(links))] {
-		p.forwardGet(*m, address{Peer: l.peer, Gateway: l.peer})
+		p.forwardGet(*m, address{Peer: l.Peer, Gateway: l.Peer})
 	}
 }
 
@@ -335,43 +338,43 @@ func (p *Peer) awaitsOnlyConfirmation(q getQuery) bool {
 }
 
 func (p *Peer) hasLostLinks() bool {
-	return p.hasManySilentLinks() || p.env.Now-p.table.lostAt[damagedLossCount-1] < tableRepairTime
+	return p.network.HasManySilentLinks() || p.env.Now-p.network.Table.LostAt[damagedLossCount-1] < tableRepairTime
 }
 
 func (p *Peer) hasCompleteTable() bool {
-	return len(p.table.ListRouters()) >= overlay.NearCount && p.env.Now-p.table.lostAt[damagedLossCount-1] >= tableRepairTime
+	return len(p.network.Table.ListRouters()) >= overlay.NearCount && p.env.Now-p.network.Table.LostAt[damagedLossCount-1] >= tableRepairTime
 }
 
 // startFlood floods m if its attempt is due for that and this peer's routes may be broken, and marks m so that no later hop does.
-func (p *Peer) startFlood(m *routed, q getQuery) {
-	if q.isFlooded || q.attemptCount%floodPeriod != sweepAttempt || (!p.hasLostLinks() && (q.knownDigest != 0 || p.role != roleRouter || p.hasCompleteTable())) {
+func (p *Peer) startFlood(m *network.Routed, q getQuery) {
+	if q.isFlooded || q.attemptCount%floodPeriod != sweepAttempt || (!p.hasLostLinks() && (q.knownDigest != 0 || p.network.Role != network.RoleRouter || p.hasCompleteTable())) {
 		return
 	}
 	q.isFlooded = true
-	m.payload = q.encode()
+	m.Payload = q.encode()
 	copied := *m
-	if copied.isScattered = false; len(m.path) == 0 {
-		copied.path = []PeerID{p.env.ID}
+	if copied.IsScattered = false; len(m.Path) == 0 {
+		copied.Path = []PeerID{p.env.ID}
 	}
 	q.isFinal, q.budget, q.reached = true, floodBudget, []uint16{uint16(p.env.ID)}
 	p.floodGet(copied, q)
 }
 
 // floodGet passes m to the neighbors that it has not reached, and divides the rest of its budget among them.
-func (p *Peer) floodGet(m routed, q getQuery) {
-	var links []*link
-	for _, l := range p.links.all {
-		if len(links) < q.budget && l.isUsable() && !l.IsSilent() && !slices.Contains(q.reached, uint16(l.peer)) {
-			links, q.reached = append(links, l), append(q.reached, uint16(l.peer))
+func (p *Peer) floodGet(m network.Routed, q getQuery) {
+	var links []*network.Link
+	for _, l := range p.network.Links.All {
+		if len(links) < q.budget && l.IsUsable() && !l.IsSilent() && !slices.Contains(q.reached, uint16(l.Peer)) {
+			links, q.reached = append(links, l), append(q.reached, uint16(l.Peer))
 		}
 	}
-	if len(links) == 0 || p.isCongested() {
+	if len(links) == 0 || p.network.IsCongested() {
 		return
 	}
 	q.budget = q.budget/len(links) - 1
-	m.payload = q.encode()
+	m.Payload = q.encode()
 	for _, l := range links {
-		p.sendRoutedOver(l, m.addressTo(address{Peer: l.peer, Gateway: l.peer}))
+		p.network.SendRoutedOver(l, m.AddressTo(address{Peer: l.Peer, Gateway: l.Peer}))
 	}
 }
 
@@ -393,19 +396,19 @@ func (p *Peer) isOffloadingRoot(f *feedState, version uint64) bool {
 		return false
 	}
 	found := f.findVersion(version)
-	return found != nil && len(found.Encoded) > maxBodyBytes
+	return found != nil && len(found.Encoded) > network.MaxBodyBytes
 }
 
 // answerGet sends the requester this peer's record unless it has that content, and reports whether the peer has one.
-func (p *Peer) answerGet(m *routed, q getQuery) bool {
-	found := feedOf(p.feeds.GetPublic(m.feed)).findVersion(q.version)
+func (p *Peer) answerGet(m *network.Routed, q getQuery) bool {
+	found := feedOf(p.feeds.GetPublic(m.Feed)).findVersion(q.version)
 	if found == nil || q.requester == p.env.ID {
 		return found != nil // retryGets takes the peer's own record.
 	}
 	if p.noteRetry(q); q.knownDigest == store.GetID(found).GetDigest() {
 		return true
 	}
-	if len(found.Encoded) > maxBodyBytes && q.knownDigest != 0 {
+	if len(found.Encoded) > network.MaxBodyBytes && q.knownDigest != 0 {
 		// The announcement keeps the requester from returning its other record while this one is in transit.
 		p.sendAnswer(m, q, found.Announcement, true)
 	}
@@ -417,7 +420,7 @@ func (p *Peer) answerGet(m *routed, q getQuery) bool {
 
 // admitAnswer reports whether to send found, which is not the case while an earlier answer to the same call may be on its way.
 func (p *Peer) admitAnswer(q getQuery, found *Record) bool {
-	if len(found.Encoded) <= maxBodyBytes && len(q.reached) == 0 {
+	if len(found.Encoded) <= network.MaxBodyBytes && len(q.reached) == 0 {
 		return true
 	}
 	if slices.ContainsFunc(p.recentAnswers, func(a recentAnswer) bool {
@@ -431,46 +434,46 @@ func (p *Peer) admitAnswer(q getQuery, found *Record) bool {
 	return true
 }
 
-func (p *Peer) sendAnswer(m *routed, q getQuery, encoded []byte, isSmall bool) {
+func (p *Peer) sendAnswer(m *network.Routed, q getQuery, encoded []byte, isSmall bool) {
 	q.reached, q.knownDigest = nil, 0
-	reply := p.newReply(m, wire.MsgGot, q.encode())
-	reply.record, reply.isScattered = encoded, m.isScattered
+	reply := p.network.NewReply(m, wire.MsgGot, q.encode())
+	reply.Record, reply.IsScattered = encoded, m.IsScattered
 	p.forwardAnswer(reply)
-	if q.attemptCount >= stalledAttempt && isSmall && !p.isCongested() {
+	if q.attemptCount >= stalledAttempt && isSmall && !p.network.IsCongested() {
 		// This may be the only holder that answers, and the path of m is the same for all.
-		copied := p.newRouted(wire.MsgGot, m.feed, reply.payload).addressTo(m.origin)
-		copied.record, copied.isScattered = encoded, true
+		copied := p.network.NewRouted(wire.MsgGot, m.Feed, reply.Payload).AddressTo(m.Origin)
+		copied.Record, copied.IsScattered = encoded, true
 		p.forwardAnswer(copied)
 	}
 }
 
 // interceptGet lets a peer on the route answer, and reports whether m is malformed.
 // Every attempt travels on, because only the root can confirm an answer.
-func (p *Peer) interceptGet(m *routed) bool {
+func (p *Peer) interceptGet(m *network.Routed) bool {
 	q, isValid := decodeGetQuery(m)
 	if !isValid || q.confirmation != nil {
 		return true
 	}
-	if m.isScattered && m.origin.Peer == q.requester {
+	if m.IsScattered && m.Origin.Peer == q.requester {
 		// This peer is the proxy.
-		if m.origin = p.getAddress(p.env.Random.Uint64()); q.attemptCount%2 == 0 {
-			m.path = []PeerID{p.env.ID}
+		if m.Origin = p.network.GetAddress(p.env.Random.Uint64()); q.attemptCount%2 == 0 {
+			m.Path = []PeerID{p.env.ID}
 		}
 	}
 	p.startFlood(m, q)
-	next := p.selectNextHop(m.key, m.excluded)
-	if next == nil || (m.isScattered && next.IsSilent() && p.role == roleRouter) {
+	next := p.network.SelectNextHop(m.Key, m.Excluded)
+	if next == nil || (m.IsScattered && next.IsSilent() && p.network.Role == network.RoleRouter) {
 		if next != nil {
 			// A retry does not wait for the verdict on the only closer neighbor.
 			p.handleGet(m)
 		}
 		return false // handleGet answers.
 	}
-	if !m.isScattered {
-		if f := feedOf(p.feeds.GetPublic(m.feed)); q.knownDigest == 0 && p.isOffloadingRoot(f, q.version) {
+	if !m.IsScattered {
+		if f := feedOf(p.feeds.GetPublic(m.Feed)); q.knownDigest == 0 && p.isOffloadingRoot(f, q.version) {
 			p.answerGet(m, q)
 			q.knownDigest = store.GetID(f.findVersion(q.version)).GetDigest()
-			m.payload = q.encode()
+			m.Payload = q.encode()
 		}
 	} else if !p.answerGet(m, q) {
 		p.askKnownHolders(*m, q)
@@ -479,7 +482,7 @@ func (p *Peer) interceptGet(m *routed) bool {
 }
 
 // handleGet answers or passes on a Get at the end of its route.
-func (p *Peer) handleGet(m *routed) {
+func (p *Peer) handleGet(m *network.Routed) {
 	q, isValid := decodeGetQuery(m)
 	if !isValid {
 		return
@@ -491,7 +494,7 @@ func (p *Peer) handleGet(m *routed) {
 	isFound := p.answerGet(m, q)
 	// A root that is caught up has nobody else to ask, unless an earlier attempt has failed.
 	isAnswered := p.startConfirmation(m, q)
-	if m.mode != routeToKey {
+	if m.Mode != network.RouteToKey {
 		if !isAnswered && q.budget > 0 {
 			p.floodGet(*m, q)
 		} else if !isFound && !q.isFinal {
@@ -500,22 +503,22 @@ func (p *Peer) handleGet(m *routed) {
 		}
 		return
 	}
-	if isAnswered && !m.isScattered {
+	if isAnswered && !m.IsScattered {
 		return
 	}
-	if q.needsReceipt && m.excluded == 0 {
+	if q.needsReceipt && m.Excluded == 0 {
 		// A replica can stop or lose the confirmation of a root that is caught up.
 		p.sendReceipt(m, q)
 	}
-	if isFound && !m.isScattered {
+	if isFound && !m.IsScattered {
 		// Only a holder with other content has to answer too.
-		q.knownDigest = store.GetID(feedOf(p.feeds.GetPublic(m.feed)).findVersion(q.version)).GetDigest()
-		m.payload = q.encode()
+		q.knownDigest = store.GetID(feedOf(p.feeds.GetPublic(m.Feed)).findVersion(q.version)).GetDigest()
+		m.Payload = q.encode()
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
 	asked, askedCount := p.askKnownHolders(*m, q), 1
-	isSettled := p.hasCompleteTable() && p.env.Now-max(p.table.nearChangedAt, p.table.nearLostAt) >= getTimeLimit
-	if !isAnswered && m.excluded == 0 && !p.isCongested() && (q.attemptCount < sweepAttempt || !p.awaitsOnlyConfirmation(q)) {
+	isSettled := p.hasCompleteTable() && p.env.Now-max(p.network.Table.NearChangedAt, p.network.Table.NearLostAt) >= getTimeLimit
+	if !isAnswered && m.Excluded == 0 && !p.network.IsCongested() && (q.attemptCount < sweepAttempt || !p.awaitsOnlyConfirmation(q)) {
 		if q.attemptCount < sweepAttempt || !isSettled {
 			askedCount = maxAskedNeighbors
 		}
@@ -524,26 +527,26 @@ func (p *Peer) handleGet(m *routed) {
 		}
 	}
 	// A new root has not heard from the holders yet. They are most likely its closest neighbors.
-	for _, r := range selectRoundRobin(p.table.ListClosest(uint64(m.feed), replicaCount*askedCount), q.attemptCount, askedCount) {
+	for _, r := range selectRoundRobin(p.network.Table.ListClosest(uint64(m.Feed), replicaCount*askedCount), q.attemptCount, askedCount) {
 		if holder := (address{Peer: r.Peer, Gateway: r.Peer}); !slices.Contains(asked, holder) {
 			p.forwardGet(*m, holder)
 		}
 	}
 	// A router that cannot link to the feed's holders takes itself for the root.
-	if !isAnswered && m.isScattered && m.excluded == 0 && (q.attemptCount%2 == 1 || (!p.awaitsOnlyConfirmation(q) && (q.requester == p.env.ID || !isSettled))) {
+	if !isAnswered && m.IsScattered && m.Excluded == 0 && (q.attemptCount%2 == 1 || (!p.awaitsOnlyConfirmation(q) && (q.requester == p.env.ID || !isSettled))) {
 		p.routeAroundSelf(*m)
 	}
 }
 
 // askKnownHolders passes m to holders that have reported its version to this peer, and returns them.
-func (p *Peer) askKnownHolders(m routed, q getQuery) []address {
+func (p *Peer) askKnownHolders(m network.Routed, q getQuery) []address {
 	count := maxAskedHolders
-	if q.attemptCount == 0 || feedOf(p.feeds.GetPublic(m.feed)).findVersion(q.version) != nil {
+	if q.attemptCount == 0 || feedOf(p.feeds.GetPublic(m.Feed)).findVersion(q.version) != nil {
 		count = minAskedHolders
 	}
-	holders := selectRoundRobin(p.listKnownHolders(m.feed, q.version), q.attemptCount, count)
+	holders := selectRoundRobin(p.listKnownHolders(m.Feed, q.version), q.attemptCount, count)
 	q.isFinal = true
-	m.payload = q.encode()
+	m.Payload = q.encode()
 	for _, holder := range holders {
 		p.forwardGet(m, holder)
 	}
@@ -569,40 +572,40 @@ func selectRoundRobin[T any](candidates []T, attemptCount, count int) (selected 
 }
 
 // routeAroundSelf routes m toward its key from a random neighbor, on a route that does not pass this router.
-func (p *Peer) routeAroundSelf(m routed) {
-	if firstHop := p.selectRandomRouter(); firstHop != nil {
-		m.excluded = p.env.ID
-		p.sendRoutedOver(firstHop, &m)
+func (p *Peer) routeAroundSelf(m network.Routed) {
+	if firstHop := p.network.SelectRandomRouter(); firstHop != nil {
+		m.Excluded = p.env.ID
+		p.network.SendRoutedOver(firstHop, &m)
 	}
 }
 
-func (p *Peer) forwardGet(m routed, holder address) {
-	if holder.Peer != m.origin.Peer {
-		p.forwardRouted(m.addressTo(holder))
+func (p *Peer) forwardGet(m network.Routed, holder address) {
+	if holder.Peer != m.Origin.Peer {
+		p.network.ForwardRouted(m.AddressTo(holder))
 	}
 }
 
 // redirectAnswer addresses an answer that has reached its proxy to the requester.
-func (p *Peer) redirectAnswer(m *routed) {
-	if q, isValid := decodeGetQuery(m); isValid && q.requester != p.env.ID && p.isDestination(m) {
-		m.addressTo(address{Peer: q.requester, Gateway: q.requester})
-		m.path, m.isScattered = nil, false
+func (p *Peer) redirectAnswer(m *network.Routed) {
+	if q, isValid := decodeGetQuery(m); isValid && q.requester != p.env.ID && p.network.IsDestination(m) {
+		m.AddressTo(address{Peer: q.requester, Gateway: q.requester})
+		m.Path, m.IsScattered = nil, false
 	}
 }
 
 // forwardAnswer passes an answer to a Get toward its caller.
-func (p *Peer) forwardAnswer(m *routed) {
+func (p *Peer) forwardAnswer(m *network.Routed) {
 	p.redirectAnswer(m)
-	p.forwardRouted(m)
+	p.network.ForwardRouted(m)
 }
 
 // takeGetToken pays for one retry. One per getPollInterval may overdraw the bucket, so that neither other repairs nor
 // calls that cannot succeed stop all retries. The others leave half of the tokens to the links and trees that they need.
 func (p *Peer) takeGetToken() bool {
-	if p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
+	if p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
 		return true
 	}
-	if p.env.Now < p.getOverdraftAt || !p.transport.TakeRepairTokens(1, transport.UrgencyDeadline) {
+	if p.env.Now < p.getOverdraftAt || !p.network.Transport.TakeRepairTokens(1, transport.UrgencyDeadline) {
 		return false
 	}
 	p.getOverdraftAt = p.env.Now + getPollInterval

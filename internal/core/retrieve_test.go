@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -42,7 +43,7 @@ func TestGetFindsAFormerHolderThatTheRootDoesNotKnow(t *testing.T) {
 	descriptor := newTestDescriptor("eth")
 	id := n.subscribeAll(descriptor)
 	n.run(10 * time.Second)
-	routers := n.listRoots(id)[0].peer.table.ListClosest(uint64(id), len(n.tabs))
+	routers := n.listRoots(id)[0].peer.network.Table.ListClosest(uint64(id), len(n.tabs))
 	n.storeOnlyCopy(n.findTab(routers[len(routers)-1].Peer), descriptor)
 	n.requireGet(n.findTab(routers[0].Peer), descriptor, 1, 10*time.Second)
 }
@@ -52,11 +53,11 @@ func TestGetFindsAFormerHolderThatIsALeaf(t *testing.T) {
 	phone := n.addTab(driver.Options{IsMobile: true})
 	descriptor := newTestDescriptor("eth")
 	n.subscribeAll(descriptor)
-	if n.run(20 * time.Second); phone.peer.role != roleLeaf {
-		t.Fatalf("the phone has role %d, expected a leaf", phone.peer.role)
+	if n.run(20 * time.Second); phone.peer.network.Role != network.RoleLeaf {
+		t.Fatalf("the phone has role %d, expected a leaf", phone.peer.network.Role)
 	}
 	n.storeOnlyCopy(phone, descriptor)
-	n.requireGet(n.findTab(phone.peer.table.ListRouters()[0].Peer), descriptor, 1, 10*time.Second)
+	n.requireGet(n.findTab(phone.peer.network.Table.ListRouters()[0].Peer), descriptor, 1, 10*time.Second)
 }
 
 func TestGetPassesARouterThatTakesItselfForTheRoot(t *testing.T) {
@@ -67,7 +68,7 @@ func TestGetPassesARouterThatTakesItselfForTheRoot(t *testing.T) {
 	closest := n.listClosestTabs(id)
 	requester, closer := closest[driver.HolderCount+1], closest[:driver.HolderCount+1]
 	n.forbidLinks(requester, closer...)
-	if key := uint64(id); requester.peer.selectNextHop(key, 0) != nil || requester.peer.lacksRouteTo(key) {
+	if key := uint64(id); requester.peer.network.SelectNextHop(key, 0) != nil || requester.peer.network.LacksRouteTo(key) {
 		t.Fatal("the requester does not take itself for the root")
 	}
 	// A relayed link would take longer than this.
@@ -82,12 +83,12 @@ func TestRestartedGetIsAnsweredOnceByEachHolder(t *testing.T) {
 	n.run(30 * time.Second)
 	closest := n.listClosestTabs(id)
 	root, replica := closest[0], closest[1].peer
-	requester := n.findTab(replica.table.ListRouters()[len(replica.table.ListRouters())-1].Peer).peer
-	m := requester.newRouted(wire.MsgGet, id, getQuery{requester: requester.env.ID, version: n.getVersion(descriptor) - 3, attemptCount: 1}.encode())
-	m.isScattered, m.isLocal, m.excluded = true, false, root.peer.env.ID
+	requester := n.findTab(replica.network.Table.ListRouters()[len(replica.network.Table.ListRouters())-1].Peer).peer
+	m := requester.network.NewRouted(wire.MsgGet, id, getQuery{requester: requester.env.ID, version: n.getVersion(descriptor) - 3, attemptCount: 1}.encode())
+	m.IsScattered, m.IsLocal, m.Excluded = true, false, root.peer.env.ID
 	closest[1].call(func(now Time) {
 		replica.beginCall(now)
-		replica.receiveRouted(m)
+		replica.network.ReceiveRouted(m)
 		replica.finishCall()
 	})
 	if count := replica.env.Stats.SentPacketsByMessage[wire.MsgGot]; count != 1 {
@@ -192,7 +193,7 @@ func TestGetIsRetriedWhileOtherRepairsKeepTheBucketEmpty(t *testing.T) {
 		for range getTimeLimit / time.Millisecond {
 			requester.call(func(now Time) {
 				requester.peer.beginCall(now)
-				for requester.peer.takeRepairToken() {
+				for requester.peer.network.TakeRepairToken() {
 					continue
 				}
 			})
@@ -212,12 +213,12 @@ func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
 		leaf, descriptor := n.addTab(driver.Options{IsMobile: true}), newTestDescriptor("eth")
 		id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(40 * time.Second)
-		if leaf.peer.role != roleLeaf || len(leaf.peer.links.all) > 3 {
-			t.Fatalf("the tab has role %d and %d links, expected a leaf with at most 3", leaf.peer.role, len(leaf.peer.links.all))
+		if leaf.peer.network.Role != network.RoleLeaf || len(leaf.peer.network.Links.All) > 3 {
+			t.Fatalf("the tab has role %d and %d links, expected a leaf with at most 3", leaf.peer.network.Role, len(leaf.peer.network.Links.All))
 		}
 		requester, version := leaf, n.getVersion(descriptor)-3
-		for _, l := range leaf.peer.links.all {
-			n.findTab(l.peer).peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+		for _, l := range leaf.peer.network.Links.All {
+			n.findTab(l.Peer).peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
 		}
 		if isLeafTheHolder {
 			n.storeOnlyCopy(leaf, descriptor)
@@ -226,8 +227,8 @@ func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
 			requester, version = n.listClosestTabs(id)[20], 1
 		}
 		n.requireGet(requester, descriptor, version, 8*time.Second)
-		if n.run(time.Minute); len(leaf.peer.table.ListRouters()) > 3 {
-			t.Errorf("the leaf has %d routers a minute later, expected at most 3", len(leaf.peer.table.ListRouters()))
+		if n.run(time.Minute); len(leaf.peer.network.Table.ListRouters()) > 3 {
+			t.Errorf("the leaf has %d routers a minute later, expected at most 3", len(leaf.peer.network.Table.ListRouters()))
 		}
 	}
 }
@@ -260,7 +261,7 @@ func TestGetCrossesAChainOfLinksThatNoRouteFollows(t *testing.T) {
 	for len(chain) < 8 {
 		slices.Reverse(others[1:])
 		chain = append(chain, others[slices.IndexFunc(others, func(tab *testTab) bool {
-			return !slices.Contains(chain, tab) && tab.peer.links.getUsable(chain[len(chain)-1].peer.env.ID) != nil
+			return !slices.Contains(chain, tab) && tab.peer.network.Links.GetUsable(chain[len(chain)-1].peer.env.ID) != nil
 		})])
 	}
 	n.isTrackerDown = true
@@ -296,11 +297,11 @@ func checkLargeAnswerIsPassedOn(t *testing.T, isHolderSettled bool, timeLimit ti
 		n.run(2 * currentHolderInterval)
 	}
 	// The answer to a neighbor of the holder needs no relay.
-	closest = slices.DeleteFunc(closest, func(tab *testTab) bool { return tab.peer.links.getByPeer(holder.peer.env.ID) != nil })
+	closest = slices.DeleteFunc(closest, func(tab *testTab) bool { return tab.peer.network.Links.GetByPeer(holder.peer.env.ID) != nil })
 	requester := closest[len(closest)-1]
 	var holderEndAt, relayStartAt Time
 	n.onPacket = func(from, _ *testTab, packet []byte) {
-		if len(packet) > maxBodyBytes/2 && wire.MessageType(packet[0]) == wire.MsgFragment {
+		if len(packet) > network.MaxBodyBytes/2 && wire.MessageType(packet[0]) == wire.MsgFragment {
 			if from == holder {
 				holderEndAt = n.now
 			} else if relayStartAt == 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 )
 
 // newPhoneNetwork returns a mesh that phones founded and desktops then joined. The phones are the first tabs.
@@ -36,7 +37,7 @@ func TestPhonesDoNotAlternateBetweenRoles(t *testing.T) {
 			wasLeaf, promotionCount := map[int]bool{}, 0
 			for range 300 {
 				for _, tab := range n.tabs[:phoneCount] {
-					isLeaf := tab.peer.role == roleLeaf
+					isLeaf := tab.peer.network.Role == network.RoleLeaf
 					if wasLeaf[tab.index] && !isLeaf {
 						promotionCount++
 					}

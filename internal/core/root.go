@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 )
 
@@ -74,10 +75,10 @@ func (p *Peer) updateRootRole(f *feedState, isRoot bool) {
 // root has a shortlist for f, so that its call for volunteers does not start a second one.
 func (p *Peer) isConfirmedRoot(f *feedState) bool {
 	// A router's hello brings its share before the link can carry a lookup, and the share still includes a slow router.
-	isAlone := len(p.table.ListRouters()) == 0 && !slices.ContainsFunc(p.links.all, func(l *link) bool {
-		return l.declaredRole == roleRouter && (l.state == linkOpen || (l.state == linkReady && l.loss == nil && !l.IsSilent()))
+	isAlone := len(p.network.Table.ListRouters()) == 0 && !slices.ContainsFunc(p.network.Links.All, func(l *network.Link) bool {
+		return l.DeclaredRole == network.RoleRouter && (l.State == network.LinkOpen || (l.State == network.LinkReady && l.Loss == nil && !l.IsSilent()))
 	})
-	return p.getShare() > 0 && (isAlone || (f.calls.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
+	return p.network.GetShare() > 0 && (isAlone || (f.calls.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
 }
 
 // mayListFirst reports whether this router may be the first to list a volunteer. A route can end at any router whose table has a gap.
@@ -86,34 +87,34 @@ func (p *Peer) mayListFirst(f *feedState) bool {
 	if f.root != nil && p.isConfirmedRoot(f) {
 		return true
 	}
-	return f.election.shortlist.CountAvailable(p.env.Now) > 0 && !p.isNeighborhoodGrowing()
+	return f.election.shortlist.CountAvailable(p.env.Now) > 0 && !p.network.IsNeighborhoodGrowing()
 }
 
 // mayHaveCompetingRoot reports whether a root of a split, merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feedState) bool {
-	if !f.root.wasHolder && p.env.Now-f.root.startedAt < splitRepairTime && p.isOverlayDamaged() {
+	if !f.root.wasHolder && p.env.Now-f.root.startedAt < splitRepairTime && p.network.IsOverlayDamaged() {
 		// Lookups end at several routers, and each one's shortlist would spend the whole share. The former holders have links to each other.
 		return true
 	}
-	key, routers := uint64(f.ID), p.table.ListRouters()
+	key, routers := uint64(f.ID), p.network.Table.ListRouters()
 	dialCount, isDialingCloser := 0, false
-	for _, l := range p.links.all {
-		if l.state < linkReady && l.fillsSlot() {
-			dialCount, isDialingCloser = dialCount+1, isDialingCloser || uint64(l.peer)^key < uint64(p.env.ID)^key
+	for _, l := range p.network.Links.All {
+		if l.State < network.LinkReady && l.FillsSlot() {
+			dialCount, isDialingCloser = dialCount+1, isDialingCloser || uint64(l.Peer)^key < uint64(p.env.ID)^key
 		}
 	}
-	if len(routers) < overlay.NearCount && (dialCount > len(routers) || slices.ContainsFunc(routers, func(r router) bool { return r.Link.routerCount > 4*overlay.NearCount })) {
+	if len(routers) < overlay.NearCount && (dialCount > len(routers) || slices.ContainsFunc(routers, func(r network.Router) bool { return r.Link.RouterCount > 4*overlay.NearCount })) {
 		// This router has only just met a larger overlay, and so may the few neighbors that answered its probes.
 		return true
 	}
 	// The neighbors of a new router are new too, and lookups end at the gaps that they share.
-	isNew := p.env.Now-p.roles.changedAt < establishedAge
-	return p.isNeighborhoodGrowing() && (isNew || isDialingCloser || p.lacksRouteTo(key) || overlay.GetBucket(uint64(p.env.ID)^key) < overlay.GetBucket(p.table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
+	isNew := p.env.Now-p.network.Roles.ChangedAt < network.EstablishedAge
+	return p.network.IsNeighborhoodGrowing() && (isNew || isDialingCloser || p.network.LacksRouteTo(key) || overlay.GetBucket(uint64(p.env.ID)^key) < overlay.GetBucket(p.network.Table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
 }
 
 // handleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
-func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
+func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *network.Link) {
 	f := feedOf(p.feeds.GetPublic(id))
 	if f == nil || f.root == nil {
 		return
@@ -123,7 +124,7 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
 		calls.confirmationCount = 0
 		calls.probeAt = min(calls.probeAt, p.env.Now+rootProbeRetry)
 		// A link to a closer router can take several failed dials. Until then the neighbor that has a route delivers.
-		if firstHop != nil && f.backup == nil && f.sumWeights() > 0 && p.takeRepairToken() {
+		if firstHop != nil && f.backup == nil && f.sumWeights() > 0 && p.network.TakeRepairToken() {
 			p.setBackup(f, firstHop, p.env.Now+backupInterval)
 		}
 	} else if calls.confirmationCount++; calls.confirmationCount == rootProbeCount {
@@ -135,7 +136,7 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
 
 // getRootProbeInterval is short in a fast-growing mesh, when a closer router appears every few seconds.
 func (p *Peer) getRootProbeInterval() time.Duration {
-	if p.isMeshGrowing() {
+	if p.network.IsMeshGrowing() {
 		return burstProbeInterval
 	}
 	return rootProbeInterval
@@ -151,7 +152,7 @@ func (p *Peer) runRootTimer(f *feedState) {
 	if p.env.Now >= calls.probeAt {
 		calls.probeAt, calls.probedAt = p.env.Now+p.env.AddJitter(p.getRootProbeInterval()), p.env.Now
 		for range max(1, rootProbeCount-calls.confirmationCount) {
-			p.sendFind(p.selectRandomRouter(), uint64(f.ID), prefixExact, f.ID)
+			p.network.SendFind(p.network.SelectRandomRouter(), uint64(f.ID), network.PrefixExact, f.ID)
 		}
 		if calls.confirmationCount < rootProbeCount {
 			calls.probeAt = p.env.Now + min(rootProbeRetry*time.Duration(2+calls.probeCount/2), maxCallInterval)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -42,7 +43,7 @@ type electionState struct {
 	holderView
 	group *groupState // Nil unless the feed is a group.
 	// pending is a result whose content neither this peer nor a holder is known to have.
-	pending      *routed
+	pending      *network.Routed
 	pendingUntil Time
 	// isPendingLarge means that its content has so many fragments that a full uplink sends others first.
 	isPendingLarge bool
@@ -149,7 +150,7 @@ func (p *Peer) getElectionShare(f *feedState) float64 {
 	if p.feeds.IsFetchedLocally(f.AsFeed()) {
 		return 1
 	}
-	return p.getShare()
+	return p.network.GetShare()
 }
 
 // getVersionLimit returns the number of requests for one version of f that this peer's component may make.
@@ -199,7 +200,9 @@ func (f *feedState) findContent(announced *Record) *Record {
 	return nil
 }
 
-func (p *Peer) getStep() time.Duration { return p.steps.GetStep(p.transport.GetTypicalRoundTrip()) }
+func (p *Peer) getStep() time.Duration {
+	return p.steps.GetStep(p.network.Transport.GetTypicalRoundTrip())
+}
 
 // isFeedInUse reports whether f has a watcher below this peer, or an election that has lately been active.
 func (p *Peer) isFeedInUse(f *feedState) bool {

@@ -208,7 +208,7 @@ func (n *savedNetwork) runRandomFault(random *rand.Rand, backups map[*testDisk]m
 		n.startDisk(disk)
 	case 5:
 		for end := n.now + duration; n.now < end; n.run(10 * time.Millisecond) {
-			tab.peer.transport.DiscardQueued()
+			tab.peer.network.Transport.DiscardQueued()
 			n.loss = 0.3
 		}
 		n.loss = 0.02

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -37,35 +38,35 @@ func (f *feedState) openSearchGate() *searchGate {
 // sendEntry tells the routers on f's route that this newly placed peer has slots.
 func (p *Peer) sendEntry(f *feedState) {
 	if slot := p.computeSlot(f, 1, false); f.popularity >= minEntryPopularity && slot < tree.NoSlot {
-		w := newWriter()
+		w := network.NewWriter()
 		tree.PutTime(&w, slot)
-		p.sendToRoot(f, wire.MsgEntry, w.Bytes, nil)
+		p.network.SendToRoot(f.AsFeed(), wire.MsgEntry, w.Bytes, nil)
 	}
 }
 
 // routeEntry remembers an entry, and passes it on.
-func (p *Peer) routeEntry(m *routed) {
-	r := &wire.Reader{Bytes: m.payload}
-	if slot, f := tree.GetTime(r), feedOf(p.feeds.GetPublic(m.feed)); f != nil && !r.HasFailed {
+func (p *Peer) routeEntry(m *network.Routed) {
+	r := &wire.Reader{Bytes: m.Payload}
+	if slot, f := tree.GetTime(r), feedOf(p.feeds.GetPublic(m.Feed)); f != nil && !r.HasFailed {
 		gate, interval := f.openSearchGate(), passInterval
 		if p.isLastHop(f) {
 			interval = lastHopInterval
 		}
-		if gate.entries.Add(m.origin, slot, p.env.Now); !gate.entryLimiter.Take(entrySpacingFactor*interval, p.env.Now) {
+		if gate.entries.Add(m.Origin, slot, p.env.Now); !gate.entryLimiter.Take(entrySpacingFactor*interval, p.env.Now) {
 			return
 		}
 	}
-	p.forwardRouted(m)
+	p.network.ForwardRouted(m)
 }
 
 // isLastHop reports whether the next hop toward f is probably one of the routers closest to it.
 func (p *Peer) isLastHop(f *feedState) bool {
-	next := p.selectNextHop(uint64(f.ID), 0)
-	return next != nil && uint64(next.peer)^uint64(f.ID) < p.table.GetNearDistance()
+	next := p.network.SelectNextHop(uint64(f.ID), 0)
+	return next != nil && uint64(next.Peer)^uint64(f.ID) < p.network.Table.GetNearDistance()
 }
 
 // admitSearch reports whether a search goes on: toward the root, or else to an entry.
-func (p *Peer) admitSearch(f *feedState, m *routed, search *tree.Search) bool {
+func (p *Peer) admitSearch(f *feedState, m *network.Routed, search *tree.Search) bool {
 	gate := f.openSearchGate()
 	switch {
 	case search.WasTop || (search.Weight >= tree.HeavyWeight && gate.subtreeLimiter.Take(passInterval, p.env.Now)):
@@ -75,37 +76,37 @@ func (p *Peer) admitSearch(f *feedState, m *routed, search *tree.Search) bool {
 		return true
 	}
 	entry, isFound := gate.entries.Take(p.env.Now)
-	m.addressTo(entry)
+	m.AddressTo(entry)
 	return isFound
 }
 
 // routeSearch passes a search for a parent one step on, or grants it a slot.
-func (p *Peer) routeSearch(m *routed) {
-	r := &wire.Reader{Bytes: m.payload}
-	search, f := tree.DecodeSearch(r), feedOf(p.feeds.GetPublic(m.feed))
+func (p *Peer) routeSearch(m *network.Routed) {
+	r := &wire.Reader{Bytes: m.Payload}
+	search, f := tree.DecodeSearch(r), feedOf(p.feeds.GetPublic(m.Feed))
 	switch {
 	case r.HasFailed:
-	case search.Phase == tree.PhaseRoute && !p.isDestination(m):
-		if f == nil || m.mode != routeToKey || p.admitSearch(f, m, &search) {
-			p.forwardRouted(m)
+	case search.Phase == tree.PhaseRoute && !p.network.IsDestination(m):
+		if f == nil || m.Mode != network.RouteToKey || p.admitSearch(f, m, &search) {
+			p.network.ForwardRouted(m)
 		}
-	case f != nil && m.origin.Peer != p.env.ID:
+	case f != nil && m.Origin.Peer != p.env.ID:
 		p.searchSubtree(f, m, &search)
 	}
 }
 
 // searchSubtree takes a search's step at a peer of the tree.
-func (p *Peer) searchSubtree(f *feedState, m *routed, search *tree.Search) {
-	isLinked := p.links.getUsable(m.origin.Peer) != nil
+func (p *Peer) searchSubtree(f *feedState, m *network.Routed, search *tree.Search) {
+	isLinked := p.network.Links.GetUsable(m.Origin.Peer) != nil
 	if f.depth == 0 {
 		// The grant and the dial go through the routers, because the few peers at the top have no uplink to spare.
-		m.path = nil
+		m.Path = nil
 	}
 	at := tree.Situation{
-		Self: p.env.ID, Origin: m.origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.env.DrawFraction(),
+		Self: p.env.ID, Origin: m.Origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.env.DrawFraction(),
 		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.env.Now, Depth: f.depth,
 	}
-	if search.MayBeTop && p.hasTopVacancy(f, search.WasTop) && (isLinked || p.makeRoom(reserveEssential)) && !slices.Contains(search.Excluded, p.env.ID) {
+	if search.MayBeTop && p.hasTopVacancy(f, search.WasTop) && (isLinked || p.network.MakeRoom(network.ReserveEssential)) && !slices.Contains(search.Excluded, p.env.ID) {
 		p.grantSlot(f, m, search.Weight, getTopSlot(at.Costs), true)
 		return
 	}
@@ -115,28 +116,28 @@ func (p *Peer) searchSubtree(f *feedState, m *routed, search *tree.Search) {
 	}
 	p.scheduleReview(f, p.env.Now+reportDelay)
 	p.feeds.Schedule(f.AsFeed())
-	w := newWriter()
+	w := network.NewWriter()
 	action, child := f.node.Route(search, at)
 	search.Encode(&w)
-	switch m.payload = w.Bytes; action {
+	switch m.Payload = w.Bytes; action {
 	case tree.ActionGrant:
-		if l := p.selectDisplacedChild(f, search.Weight); l != nil && !isLinked && !p.hasLinkCapacity(reserveChild) {
-			p.closeLink(l)
+		if l := p.selectDisplacedChild(f, search.Weight); l != nil && !isLinked && !p.network.HasLinkCapacity(reserveChild) {
+			p.network.CloseLink(l)
 		}
 		p.grantSlot(f, m, search.Weight, at.OwnSlot-at.Costs.Penalty, false)
 	case tree.ActionClimb:
 		f.reported.BestSlot = search.SenderSlot
-		p.sendRoutedOver(f.parent, m)
+		p.network.SendRoutedOver(f.parent, m)
 	case tree.ActionDescend:
-		p.sendRoutedOver(child.Link, m)
+		p.network.SendRoutedOver(child.Link, m)
 	}
 }
 
-func (p *Peer) grantSlot(f *feedState, search *routed, weight uint32, slot time.Duration, isTop bool) {
-	f.node.Reserve(search.origin.Peer, weight, isTop, p.env.Now+reservationTimeout, p.env.Now)
-	w := newWriter()
+func (p *Peer) grantSlot(f *feedState, search *network.Routed, weight uint32, slot time.Duration, isTop bool) {
+	f.node.Reserve(search.Origin.Peer, weight, isTop, p.env.Now+reservationTimeout, p.env.Now)
+	w := network.NewWriter()
 	tree.PutTime(&w, slot)
 	w.PutFlags(isTop)
 	w.PutByte(f.depth)
-	p.forwardRouted(p.newReply(search, wire.MsgSlot, w.Bytes))
+	p.network.ForwardRouted(p.network.NewReply(search, wire.MsgSlot, w.Bytes))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -62,7 +63,7 @@ func TestCongestedTabRepeatsALostSubscription(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(15 * time.Second)
 	for _, tab := range n.tabs[:5] {
-		feedOf(tab.peer.feeds.Get(id)).node.RemoveChild(tab.peer.links.getByPeer(watcher.peer.env.ID))
+		feedOf(tab.peer.feeds.Get(id)).node.RemoveChild(tab.peer.network.Links.GetByPeer(watcher.peer.env.ID))
 	}
 	// The network has no bandwidth limit, so long round trips keep the window full.
 	watcher.pathDelay = 250 * time.Millisecond
@@ -73,10 +74,10 @@ func TestCongestedTabRepeatsALostSubscription(t *testing.T) {
 	for second := range 30 {
 		watcher.runAction(func(p *Peer) {
 			for index := range 3000 {
-				p.send(p.links.all[index%len(p.links.all)], message{kind: wire.MessageTypeCount - 1, head: make([]byte, maxBodyBytes)})
+				p.network.Send(p.network.Links.All[index%len(p.network.Links.All)], network.Message{Kind: wire.MessageTypeCount - 1, Head: make([]byte, network.MaxBodyBytes)})
 			}
 		})
-		if n.run(time.Second); second >= 3 && !watcher.peer.isCongested() {
+		if n.run(time.Second); second >= 3 && !watcher.peer.network.IsCongested() {
 			t.Fatalf("the watcher is not congested after %d s", second+1)
 		}
 	}
@@ -108,9 +109,9 @@ func TestNewcomerAtARestartedTrackerTakesNoSecondShare(t *testing.T) {
 			newcomer := n.addTab(driver.Options{})
 			for range 100 {
 				n.run(100 * time.Millisecond)
-				hasOwnGrant := newcomer.peer.share.account.GetState().Grant != n.tabs[0].peer.share.account.GetState().Grant
-				if hasOwnGrant && newcomer.peer.getShare()+n.tabs[0].peer.getShare() > 1 {
-					t.Fatalf("seed %d: the shares add up to %.2f, expected at most 1", seed, newcomer.peer.getShare()+n.tabs[0].peer.getShare())
+				hasOwnGrant := newcomer.peer.network.Share.Account.GetState().Grant != n.tabs[0].peer.network.Share.Account.GetState().Grant
+				if hasOwnGrant && newcomer.peer.network.GetShare()+n.tabs[0].peer.network.GetShare() > 1 {
+					t.Fatalf("seed %d: the shares add up to %.2f, expected at most 1", seed, newcomer.peer.network.GetShare()+n.tabs[0].peer.network.GetShare())
 				}
 			}
 		}

@@ -37,7 +37,7 @@ func TestRecordWithRetiredSignersDoesNotKeepItsSenderFromHoldingOtherFeeds(t *te
 		return n.buildResponse(descriptor)
 	}
 	for _, tab := range n.tabs {
-		for _, l := range tab.peer.links.all {
+		for _, l := range tab.peer.network.Links.All {
 			tab.runAction(func(p *Peer) { p.distrustLink(feedOf(p.feeds.Get(id)), l) })
 		}
 	}

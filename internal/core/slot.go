@@ -45,8 +45,8 @@ func (p *Peer) getLeaseTime(f *feedState) Time {
 func (p *Peer) reliesOnOneRelay(f *feedState) bool {
 	if f.Announcement.AsOf == 0 {
 		linkCount := 0
-		for _, l := range p.links.all {
-			linkCount += driver.CompareBools(l.isUsable(), false)
+		for _, l := range p.network.Links.All {
+			linkCount += driver.CompareBools(l.IsUsable(), false)
 		}
 		return !f.IsPrivate && (linkCount == 1 || (linkCount == 0 && p.env.Options.IsReceiveOnly))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -34,7 +35,9 @@ const (
 	settledAge = 20 * time.Minute
 	// reservationTimeout covers a grant's way to the searching peer, and the link's setup.
 	reservationTimeout = 6 * time.Second
-	idleLinkTimeout    = 8 * time.Second
+)
+
+const (
 	// updateOverheadBytes is what a copy costs beside its record, with the transport's headers.
 	updateOverheadBytes = 110
 	// maxUplinkLoad is the fraction of the uplink that children may fill on average.
@@ -45,16 +48,16 @@ const (
 
 // mayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
 func (p *Peer) mayServeChildren() bool {
-	return p.role == roleRouter || (!p.env.Options.IsMobile && !p.env.Options.IsReceiveOnly)
+	return p.network.Role == network.RoleRouter || (!p.env.Options.IsMobile && !p.env.Options.IsReceiveOnly)
 }
 
 // hasFewLeaves reports whether the mesh is so small that most tabs are routers.
-func (p *Peer) hasFewLeaves() bool { return p.roles.tabsPerRouter < minTabsPerRouter }
+func (p *Peer) hasFewLeaves() bool { return p.network.Roles.TabsPerRouter < minTabsPerRouter }
 
 // hasTreeLinks reports whether the peer has links for placed children of f. A router
 // has only where leaves are few, and spends them only on what is costly to relay.
 func (p *Peer) hasTreeLinks(f *feedState) bool {
-	return p.role == roleLeaf || (p.role == roleRouter && p.hasFewLeaves() && f.isLarge())
+	return p.network.Role == network.RoleLeaf || (p.network.Role == network.RoleRouter && p.hasFewLeaves() && f.isLarge())
 }
 
 // isHolding reports whether the peer is one of f's holders.
@@ -73,12 +76,12 @@ func (f *feedState) getCopyTime(bytesPerSecond float64) time.Duration {
 }
 
 func (p *Peer) getCopyTime(f *feedState) time.Duration {
-	return f.getCopyTime(p.transport.GetUplinkRate())
+	return f.getCopyTime(p.network.Transport.GetUplinkRate())
 }
 
 // isSlowFor reports whether one copy of f's update occupies the uplink for longer than a link's delay, and many tabs have a faster one.
 func (p *Peer) isSlowFor(f *feedState) bool {
-	return f.isLarge() && p.getCopyTime(f) > max(p.transport.GetTypicalRoundTrip()/2, minSlowCopyTime) && p.transport.GetUplinkRate() < maxSlowUplinkRate
+	return f.isLarge() && p.getCopyTime(f) > max(p.network.Transport.GetTypicalRoundTrip()/2, minSlowCopyTime) && p.network.Transport.GetUplinkRate() < maxSlowUplinkRate
 }
 
 // getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
@@ -111,7 +114,7 @@ func (f *feedState) getUpdateInterval() time.Duration {
 }
 
 func (p *Peer) getCosts(f *feedState) tree.Costs {
-	hopTime := p.transport.GetTypicalRoundTrip() / 2
+	hopTime := p.network.Transport.GetTypicalRoundTrip() / 2
 	youth := 1 - min(float64(p.env.Now-p.env.StartedAt)/float64(settledAge), 1)
 	costs := tree.Costs{HopTime: hopTime, CopyTime: p.getCopyTime(f)}
 	switch {
@@ -135,23 +138,23 @@ func (p *Peer) computeSlot(f *feedState, weight uint32, isLinked bool) time.Dura
 		return tree.NoSlot
 	case f.isTop:
 	case weight > 1 || f.root != nil:
-		reserve = reserveSubtree + p.countLinksKeptForLeaves()
+		reserve = reserveSubtree + p.network.CountLinksKeptForLeaves()
 	}
 	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced() && p.hasTreeLinks(f))
-	if !isServing || f.Announcement == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
-		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.env.Now)) && p.selectDisplacedChild(f, weight) == nil) || p.getUplinkLoad(f) > maxUplinkLoad {
+	if !isServing || f.Announcement == nil || !p.mayServeChildren() || p.network.Transport.IsSlow() ||
+		(!isLinked && !p.network.HasLinkCapacity(reserve+f.node.CountReservations(0, p.env.Now)) && p.selectDisplacedChild(f, weight) == nil) || p.getUplinkLoad(f) > maxUplinkLoad {
 		return tree.NoSlot
 	}
 	return f.node.ComputeSlot(weight, p.getCosts(f), p.env.Now)
 }
 
 // selectDisplacedChild returns the link of a light child that should give way to a subtree of weight, or nil.
-func (p *Peer) selectDisplacedChild(f *feedState, weight uint32) *link {
-	if weight < tree.HeavyWeight || p.role != roleLeaf {
+func (p *Peer) selectDisplacedChild(f *feedState, weight uint32) *network.Link {
+	if weight < tree.HeavyWeight || p.network.Role != network.RoleLeaf {
 		return nil
 	}
 	for _, c := range slices.Backward(f.node.ListChildren()) {
-		if l := c.Link; c.Weight*displacementRatio <= weight && l.isForSlot && !l.isOfferer && p.env.Now >= l.pinnedUntil &&
+		if l := c.Link; c.Weight*displacementRatio <= weight && l.IsForSlot && !l.IsOfferer && p.env.Now >= l.PinnedUntil &&
 			!slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
 				other := feedOf(entry.Feed).node.FindChild(l)
 				return feedOf(entry.Feed).placed == l || (other != nil && other.Weight*displacementRatio > weight)
@@ -168,7 +171,7 @@ func (p *Peer) buildReport(f *feedState) tree.Report {
 
 // handleSlotQuery offers a neighbor the slots that are early enough to spare it a new link. tree.NoSlot offers an entry.
 // The query lists the feeds without a placed parent first, and only those need an entry.
-func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
+func (p *Peer) handleSlotQuery(l *network.Link, r *wire.Reader) {
 	var takesAnySlot, hasSlot bool
 	var w wire.Writer
 	r.GetFlags(&takesAnySlot)
@@ -190,44 +193,39 @@ func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
 		tree.PutTime(&w, slot)
 		w.PutByte(f.depth)
 	}
-	if m := (message{kind: wire.MsgSlotOffer, head: w.Bytes}); hasSlot {
-		p.send(l, m)
+	if m := (network.Message{Kind: wire.MsgSlotOffer, Head: w.Bytes}); hasSlot {
+		p.network.Send(l, m)
 	} else if len(w.Bytes) > 0 {
-		p.transport.SendOnce(&l.Link, m.toTransport())
+		p.network.Transport.SendOnce(&l.Link, m.ToTransport())
 	}
 }
 
 // isDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
 // The side that dialed a link for a tree decides when to close it, unless the overlay can use it.
-func (p *Peer) isDataLink(l *link) bool {
-	return p.env.Now < l.usedUntil || (l.isForSlot && !l.isOfferer && (p.role == roleLeaf || l.declaredRole == roleLeaf))
-}
-
-// noteSubscription counts one placed subscription on l, which keeps it open.
-func (l *link) noteSubscription(now Time) {
-	l.usedUntil, l.subscriptionCount = now+idleLinkTimeout, l.subscriptionCount+1
+func (p *Peer) isDataLink(l *network.Link) bool {
+	return p.env.Now < l.UsedUntil || (l.IsForSlot && !l.IsOfferer && (p.network.Role == network.RoleLeaf || l.DeclaredRole == network.RoleLeaf))
 }
 
 // releaseIdleLinks marks the links that the trees use, and closes those between two leaves that they do not.
 func (p *Peer) releaseIdleLinks() {
-	for _, l := range p.links.all {
-		l.subscriptionCount = 0
+	for _, l := range p.network.Links.All {
+		l.SubscriptionCount = 0
 	}
 	for _, entry := range p.feeds.Entries {
 		f := feedOf(entry.Feed)
 		if f.placed != nil {
-			f.placed.noteSubscription(p.env.Now)
+			f.placed.NoteSubscription(p.env.Now)
 		}
 		for _, c := range f.node.ListChildren() {
 			if c.IsPlaced {
-				c.Link.noteSubscription(p.env.Now)
+				c.Link.NoteSubscription(p.env.Now)
 			}
 		}
 	}
-	isIdle := func(l *link) bool {
-		return l.state == linkReady && l.declaredRole == roleLeaf && (l.isForSlot || p.role == roleLeaf) && !p.isNeededElsewhere(l) && !p.isOverlayLink(l)
+	isIdle := func(l *network.Link) bool {
+		return l.State == network.LinkReady && l.DeclaredRole == network.RoleLeaf && (l.IsForSlot || p.network.Role == network.RoleLeaf) && !p.network.IsNeededElsewhere(l) && !p.network.IsOverlayLink(l)
 	}
-	for index := slices.IndexFunc(p.links.all, isIdle); index >= 0; index = slices.IndexFunc(p.links.all, isIdle) {
-		p.closeLink(p.links.all[index])
+	for index := slices.IndexFunc(p.network.Links.All, isIdle); index >= 0; index = slices.IndexFunc(p.network.Links.All, isIdle) {
+		p.network.CloseLink(p.network.Links.All[index])
 	}
 }

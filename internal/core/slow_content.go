@@ -2,6 +2,8 @@ package core
 
 import (
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 )
 
 // One copy of the largest content takes 2 s at 1 Mbit/s, so an uplink carries only a few per update.
@@ -22,7 +24,7 @@ func (p *Peer) mayAwaitSlowUpdate(f *feedState, receivedAt Time) bool {
 
 // delaysSpares reports whether f's root lacks the uplink for a spare, and not the storage of a holder.
 func (p *Peer) delaysSpares(f *feedState) bool {
-	return p.saturatesUplink(f) && p.transport.GetUsage().TransferCount >= saturatingTransferCount && !p.lacksHolder(f)
+	return p.saturatesUplink(f) && p.network.Transport.GetUsage().TransferCount >= saturatingTransferCount && !p.lacksHolder(f)
 }
 
 // lacksHolder reports whether f's root or one of its replicas has no storage, or one that fails.
@@ -31,9 +33,9 @@ func (p *Peer) lacksHolder(f *feedState) bool {
 }
 
 // hearFetcher is hearMember for a result. One that has waited for its content, here or at the root, does not show that its fetcher is slow.
-func (p *Peer) hearFetcher(f *feedState, m *routed, received *result) bool {
-	if received.contentBytes > maxBodyBytes && p.env.Now-m.stamp <= p.getDeliveryTimeout(received.contentBytes) {
-		return f.election.shortlist.Hear(m.origin, m.stamp, p.env.Now)
+func (p *Peer) hearFetcher(f *feedState, m *network.Routed, received *result) bool {
+	if received.contentBytes > network.MaxBodyBytes && p.env.Now-m.Stamp <= p.getDeliveryTimeout(received.contentBytes) {
+		return f.election.shortlist.Hear(m.Origin, m.Stamp, p.env.Now)
 	}
 	return p.hearMember(f, m)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -328,7 +329,7 @@ func TestRoundThatIsRebuiltFromAnOldNoticeIsDueAtOnce(t *testing.T) {
 func TestNewcomerThatASplitLeavesAloneHasNoShare(t *testing.T) {
 	n := newTestNetwork(t, 60)
 	tab := n.addTab(driver.Options{})
-	for !tab.peer.table.hasFoundSelf {
+	for !tab.peer.network.Table.HasFoundSelf {
 		n.run(10 * time.Millisecond)
 	}
 	n.stopTracker()
@@ -342,7 +343,7 @@ func TestNewcomerThatASplitLeavesAloneHasNoShare(t *testing.T) {
 
 func TestRouterWhoseOnlyNeighborLeavesHasNoShare(t *testing.T) {
 	n := newTestNetwork(t, 40)
-	tab, neighbor := n.tabs[20], n.findTab(n.tabs[20].peer.table.ListRouters()[0].Peer)
+	tab, neighbor := n.tabs[20], n.findTab(n.tabs[20].peer.network.Table.ListRouters()[0].Peer)
 	n.isCut = func(from, to *testTab) bool { return (from == tab || to == tab) && from != neighbor && to != neighbor }
 	n.run(time.Minute)
 	n.requireShare(n.tabs, 1, 1)
@@ -360,7 +361,7 @@ func TestRouterWhoseLinksAreAllSilentAdvertisesOnlyItself(t *testing.T) {
 	n.partition(getTabIndex)
 	n.run(8 * time.Second)
 	for _, tab := range n.tabs {
-		if size := tab.peer.getComponentSize(); size != 1 {
+		if size := tab.peer.network.GetComponentSize(); size != 1 {
 			t.Fatalf("tab %d advertises %.0f tabs, expected 1", tab.index, size)
 		}
 	}
@@ -376,8 +377,8 @@ func TestLeafWithAnUplinkIsJoinedOnlyWhileItsComponentHasAShare(t *testing.T) {
 	leaf.call(func(now Time) {
 		p := leaf.peer
 		p.beginCall(now)
-		offer := p.newRouted(wire.MsgOffer, 0, nil).addressTo(neighbor.peer.getAddress(0))
-		p.dial(neighbor.peer.env.ID, offer, offerTerms{reserve: 1, purpose: purposeSlot}).pinnedUntil = never
+		offer := p.network.NewRouted(wire.MsgOffer, 0, nil).AddressTo(neighbor.peer.network.GetAddress(0))
+		p.network.Dial(neighbor.peer.env.ID, offer, network.OfferTerms{Reserve: 1, Purpose: network.PurposeSlot}).PinnedUntil = never
 		p.finishCall()
 	})
 	n.run(3 * time.Second)
@@ -388,17 +389,17 @@ func TestLeafWithAnUplinkIsJoinedOnlyWhileItsComponentHasAShare(t *testing.T) {
 		return (from == leaf || to == leaf) && from != neighbor && to != neighbor
 	}
 	n.isCut = isLeafCut
-	if n.run(30 * time.Second); leaf.peer.table.uplink == nil || !leaf.peer.GetStats().IsJoined {
-		t.Fatalf("the leaf has uplink %p and %+v, expected it to be joined through an uplink", leaf.peer.table.uplink, leaf.peer.GetStats())
+	if n.run(30 * time.Second); leaf.peer.network.Table.Uplink == nil || !leaf.peer.GetStats().IsJoined {
+		t.Fatalf("the leaf has uplink %p and %+v, expected it to be joined through an uplink", leaf.peer.network.Table.Uplink, leaf.peer.GetStats())
 	}
 	// Each of the side's two routers keeps one link, which is too few for a share.
-	gateway := n.findTab(neighbor.peer.table.ListRouters()[0].Peer)
-	side := []*testTab{leaf, neighbor, gateway, n.findTab(gateway.peer.table.ListRouters()[0].Peer)}
+	gateway := n.findTab(neighbor.peer.network.Table.ListRouters()[0].Peer)
+	side := []*testTab{leaf, neighbor, gateway, n.findTab(gateway.peer.network.Table.ListRouters()[0].Peer)}
 	n.isCut = func(from, to *testTab) bool {
 		return isLeafCut(from, to) || slices.Contains(side, from) != slices.Contains(side, to)
 	}
-	if n.run(15 * time.Second); leaf.peer.table.uplink == nil || leaf.peer.GetStats().IsJoined {
-		t.Errorf("the leaf has uplink %p and %+v, expected an uplink and not to be joined", leaf.peer.table.uplink, leaf.peer.GetStats())
+	if n.run(15 * time.Second); leaf.peer.network.Table.Uplink == nil || leaf.peer.GetStats().IsJoined {
+		t.Errorf("the leaf has uplink %p and %+v, expected an uplink and not to be joined", leaf.peer.network.Table.Uplink, leaf.peer.GetStats())
 	}
 }
 

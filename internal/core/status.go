@@ -50,14 +50,14 @@ func (p *Peer) explainStatus(f *feedState, status driver.Status) driver.Status {
 	if status == driver.StatusLive {
 		return status
 	}
-	switch joinStatus, ownFailure := p.getJoinStatus(), p.getOwnFailure(f); {
+	switch joinStatus, ownFailure := p.network.GetJoinStatus(), p.getOwnFailure(f); {
 	case joinStatus != driver.StatusLive && !p.feeds.IsFetchedLocally(f.AsFeed()):
 		status = joinStatus
 	case f.Notice.Failure != driver.StatusLive:
 		status = f.Notice.Failure
 	case ownFailure != driver.StatusLive:
 		status = ownFailure
-	case p.share.isJoined && p.share.isSmallSide && !p.feeds.IsFetchedLocally(f.AsFeed()):
+	case p.network.Share.IsJoined && p.network.Share.IsSmallSide && !p.feeds.IsFetchedLocally(f.AsFeed()):
 		status = driver.StatusIsolated
 	}
 	return status

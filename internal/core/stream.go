@@ -2,13 +2,14 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // streamUpdate passes a parent's update on to the children as its fragments arrive.
-func (p *Peer) streamUpdate(from *link, a *transport.Assembly) {
+func (p *Peer) streamUpdate(from *network.Link, a *transport.Assembly) {
 	r := &wire.Reader{Bytes: a.GetFirstFragment()}
 	id, n, last := p.getUpdateHead(from, r)
 	if f := feedOf(p.feeds.GetPublic(id)); !r.HasFailed && f != nil && from == f.parent {
@@ -17,38 +18,38 @@ func (p *Peer) streamUpdate(from *link, a *transport.Assembly) {
 }
 
 // streamPublication does that at a holder or a top, for what a fetcher sends.
-func (p *Peer) streamPublication(from *link, a *transport.Assembly) {
-	m := p.decodeRouted(wire.MsgPublish, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
+func (p *Peer) streamPublication(from *network.Link, a *transport.Assembly) {
+	m := p.network.DecodeRouted(wire.MsgPublish, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
 	if m == nil || p.isLiteral() {
 		return
 	}
-	r := &wire.Reader{Bytes: m.payload}
-	n, f := p.getPublishedNotice(m, r), feedOf(p.feeds.GetPublic(m.feed))
-	if !r.HasFailed && f != nil && p.isDestination(m) {
+	r := &wire.Reader{Bytes: m.Payload}
+	n, f := p.getPublishedNotice(m, r), feedOf(p.feeds.GetPublic(m.Feed))
+	if !r.HasFailed && f != nil && p.network.IsDestination(m) {
 		if len(r.Bytes) > 0 && f.root != nil {
 			f.root.reachedTops = r.GetPeers(maxListedTops)
 		}
 		f.node.InitArrival()
-		p.startStream(f, from, a, m.record, n, p.env.Now+p.transport.EstimateSlowStart(a.GetSizeLimit())-f.node.GetArrival())
+		p.startStream(f, from, a, m.Record, n, p.env.Now+p.network.Transport.EstimateSlowStart(a.GetSizeLimit())-f.node.GetArrival())
 	}
 }
 
 // streamAnswer passes the answer to a Get on as its fragments arrive. Only the requester verifies it.
-func (p *Peer) streamAnswer(from *link, a *transport.Assembly) {
-	m := p.decodeRouted(wire.MsgGot, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
-	if m == nil || m.hopCount >= maxHops || p.env.Faults.RewriteRecord != nil {
+func (p *Peer) streamAnswer(from *network.Link, a *transport.Assembly) {
+	m := p.network.DecodeRouted(wire.MsgGot, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
+	if m == nil || m.HopCount >= network.MaxHops || p.env.Faults.RewriteRecord != nil {
 		return
 	}
 	p.redirectAnswer(m)
-	if next, _ := p.selectRoute(m); next != nil {
+	if next, _ := p.network.SelectRoute(m); next != nil {
 		// An answer has no times, and its header must not outgrow the fragment.
-		m.hopCount, m.stampUncertainty = m.hopCount+1, 0
-		p.transport.Stream(a, wire.MsgGot, 0, append(m.encode().head, m.record...), []*transport.Link{&next.Link})
+		m.HopCount, m.StampUncertainty = m.HopCount+1, 0
+		p.network.Transport.Stream(a, wire.MsgGot, 0, append(m.Encode().Head, m.Record...), []*transport.Link{&next.Link})
 	}
 }
 
 // startStream verifies the announcement in the first fragment of a record. forwardUpdate releases the last fragment.
-func (p *Peer) startStream(f *feedState, from *link, a *transport.Assembly, start []byte, n feed.Notice, originAt Time) {
+func (p *Peer) startStream(f *feedState, from *network.Link, a *transport.Assembly, start []byte, n feed.Notice, originAt Time) {
 	if !f.hasChildren() || p.env.Faults.RewriteRecord != nil {
 		return
 	}
@@ -61,9 +62,9 @@ func (p *Peer) startStream(f *feedState, from *link, a *transport.Assembly, star
 	w.PutRaw(start)
 	var recipients []*transport.Link
 	for _, c := range f.node.ListChildren() {
-		if c.Link != from && c.Link.isUsable() && !f.hasOwnCopy(&c) {
+		if c.Link != from && c.Link.IsUsable() && !f.hasOwnCopy(&c) {
 			recipients = append(recipients, &c.Link.Link)
 		}
 	}
-	p.transport.Stream(a, wire.MsgUpdate, f.ID, w.Bytes, recipients)
+	p.network.Transport.Stream(a, wire.MsgUpdate, f.ID, w.Bytes, recipients)
 }

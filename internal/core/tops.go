@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
@@ -65,7 +66,7 @@ func (p *Peer) hasTopVacancy(f *feedState, wasTop bool) bool {
 
 // mayBeTop reports whether this peer has the links and the uplink to serve many children.
 func (p *Peer) mayBeTop(f *feedState) bool {
-	return p.hasTreeLinks(f) && !p.isHolding(f) && p.mayServeChildren() && !p.isSlowFor(f) && p.hasLinkCapacity(minTopFreeLinks-len(f.node.ListChildren())) &&
+	return p.hasTreeLinks(f) && !p.isHolding(f) && p.mayServeChildren() && !p.isSlowFor(f) && p.network.HasLinkCapacity(minTopFreeLinks-len(f.node.ListChildren())) &&
 		p.getUplinkLoad(f)+3*float64(p.getCopyTime(f))/float64(f.getUpdateInterval()) < maxUplinkLoad
 }
 
@@ -77,7 +78,7 @@ func (p *Peer) mayFillTopVacancy(f *feedState) bool {
 // listTops returns the usable children that are tops.
 func (f *feedState) listTops() (peers []PeerID) {
 	for _, c := range f.node.ListChildren() {
-		if c.IsTop && c.Link.isUsable() && len(peers) < maxTopCount {
+		if c.IsTop && c.Link.IsUsable() && len(peers) < maxTopCount {
 			peers = append(peers, c.Peer)
 		}
 	}
@@ -110,11 +111,11 @@ func (p *Peer) linkToTops(f *feedState) {
 }
 
 // sendToTops sends a publication to each top that this fetcher has a link to, and returns those.
-func (p *Peer) sendToTops(f *feedState, m *routed) (reached []PeerID) {
+func (p *Peer) sendToTops(f *feedState, m *network.Routed) (reached []PeerID) {
 	for _, t := range f.election.knownTops {
-		if l := p.links.getUsable(t.Peer); l != nil && l.via == nil && !l.isAvoided(p.env.Now) {
+		if l := p.network.Links.GetUsable(t.Peer); l != nil && l.Via == nil && !l.IsAvoided(p.env.Now) {
 			copied := *m
-			p.sendRoutedOver(l, copied.addressTo(t.address))
+			p.network.SendRoutedOver(l, copied.AddressTo(t.address))
 			reached = append(reached, t.Peer)
 		}
 	}

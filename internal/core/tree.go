@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -23,13 +24,13 @@ const (
 // subscription is a peer's position in a feed's tree. Its parent is either placed, that is
 // chosen by its slot, or the next hop of the route to the feed's id.
 type subscription struct {
-	node        tree.Node[*link]
-	parent      *link
+	node        tree.Node[*network.Link]
+	parent      *network.Link
 	parentSince Time
 	placement
 	gate *searchGate
 	// backup is a second parent, kept until backupUntil or until the parent delivers.
-	backup      *link
+	backup      *network.Link
 	backupUntil Time
 	bypassed    PeerID // The failed parent that the last subscriber named, or zero.
 	bypass      bypass
@@ -69,7 +70,9 @@ func (f *feedState) hasChildren() bool { return len(f.node.ListChildren()) > 0 }
 func (f *feedState) isCarried() bool { return f.IsWatched || f.hasChildren() }
 
 // isLarge reports whether f's content takes several packets.
-func (f *feedState) isLarge() bool { return f.Record != nil && len(f.Record.Encoded) > maxBodyBytes }
+func (f *feedState) isLarge() bool {
+	return f.Record != nil && len(f.Record.Encoded) > network.MaxBodyBytes
+}
 
 // sumWeights returns the reported number of watchers in f's subtree.
 func (f *feedState) sumWeights() uint32 {
@@ -82,23 +85,23 @@ func (f *feedState) sumWeights() uint32 {
 // reviewFeed brings f's parent, root role and report in line with the links.
 func (p *Peer) reviewFeed(f *feedState) {
 	defer p.feeds.Schedule(f.AsFeed())
-	var route *link
+	var route *network.Link
 	if !p.feeds.IsFetchedLocally(f.AsFeed()) {
-		route = p.selectNextHop(uint64(f.ID), 0)
+		route = p.network.SelectNextHop(uint64(f.ID), 0)
 	}
-	isCarried := f.hasChildren() || (f.IsWatched && (!p.join.isDeferring || p.feeds.IsFetchedLocally(f.AsFeed())))
+	isCarried := f.hasChildren() || (f.IsWatched && (!p.network.Join.IsDeferring || p.feeds.IsFetchedLocally(f.AsFeed())))
 	if p.env.Now < f.holdingUntil && !isCarried && f.countWatchers() >= minReplicaWeight && p.computeTopCount(f) == 0 {
 		isCarried = true
 		p.scheduleReview(f, f.holdingUntil)
 	}
-	isClosest := !p.feeds.IsFetchedLocally(f.AsFeed()) && route == nil && p.role == roleRouter
+	isClosest := !p.feeds.IsFetchedLocally(f.AsFeed()) && route == nil && p.network.Role == network.RoleRouter
 	p.updateRoles(f, isClosest, isCarried)
 	best := p.selectParent(f, route)
 	if !isCarried {
 		best, f.repairAt, f.placement, p.feeds.HasIdle = nil, 0, placement{}, true
 		p.setBackup(f, nil, 0)
 	}
-	if f.backup != nil && (f.backup.state == linkClosed || p.env.Now >= f.backupUntil) {
+	if f.backup != nil && (f.backup.State == network.LinkClosed || p.env.Now >= f.backupUntil) {
 		p.setBackup(f, nil, 0)
 	}
 	if best != f.parent {
@@ -117,15 +120,15 @@ func (p *Peer) reviewFeed(f *feedState) {
 }
 
 // selectParent returns the placed parent while it works, and otherwise one on the route.
-func (p *Peer) selectParent(f *feedState, route *link) *link {
+func (p *Peer) selectParent(f *feedState, route *network.Link) *network.Link {
 	switch l := f.placed; {
-	case l == nil || l.state < linkReady && l.state != linkClosed:
-	case !p.mayLeaveRoute(f) || (route == nil && p.role == roleRouter):
+	case l == nil || l.State < network.LinkReady && l.State != network.LinkClosed:
+	case !p.mayLeaveRoute(f) || (route == nil && p.network.Role == network.RoleRouter):
 		p.dropPlacement(f, false)
-	case !l.isUsable() && route != nil || l.state == linkClosed || l.IsSlow() || p.env.Now < l.distrustedUntil:
-		p.dropPlacement(f, l.state != linkClosed || l != f.parent)
-	case p.role != roleLeaf && f.node.HasChildOnRoute() && !f.isTop:
-	case !l.isAvoided(p.env.Now) || route == nil:
+	case !l.IsUsable() && route != nil || l.State == network.LinkClosed || l.IsSlow() || p.env.Now < l.DistrustedUntil:
+		p.dropPlacement(f, l.State != network.LinkClosed || l != f.parent)
+	case p.network.Role != network.RoleLeaf && f.node.HasChildOnRoute() && !f.isTop:
+	case !l.IsAvoided(p.env.Now) || route == nil:
 		return l
 	}
 	if route == f.parent || route == nil || f.parent == nil {
@@ -145,15 +148,15 @@ func (p *Peer) selectParent(f *feedState, route *link) *link {
 // better one exists: a growing table offers a better one every few milliseconds.
 func (p *Peer) mayKeepParent(f *feedState) bool {
 	l := f.parent
-	if l == nil || l.state != linkReady || l.role != roleRouter || l.isAvoided(p.env.Now) ||
-		uint64(l.peer)^uint64(f.ID) >= p.getProgressLimit(uint64(f.ID)) {
+	if l == nil || l.State != network.LinkReady || l.Role != network.RoleRouter || l.IsAvoided(p.env.Now) ||
+		uint64(l.Peer)^uint64(f.ID) >= p.network.GetProgressLimit(uint64(f.ID)) {
 		return false
 	}
-	if p.role != roleRouter {
+	if p.network.Role != network.RoleRouter {
 		return true
 	}
-	changeAt := max(f.parentSince+parentHoldInterval, p.roles.changedAt+time.Duration(uint64(f.ID)%uint64(parentHoldInterval)))
-	if p.isCongested() {
+	changeAt := max(f.parentSince+parentHoldInterval, p.network.Roles.ChangedAt+time.Duration(uint64(f.ID)%uint64(parentHoldInterval)))
+	if p.network.IsCongested() {
 		changeAt = p.env.Now + driver.TickInterval
 	}
 	if p.env.Now < changeAt {
@@ -168,7 +171,7 @@ func (p *Peer) scheduleReview(f *feedState, at Time) {
 	}
 }
 
-func (p *Peer) changeParent(f *feedState, parent *link) {
+func (p *Peer) changeParent(f *feedState, parent *network.Link) {
 	former := f.parent
 	f.parent, f.parentSince, f.backupWinCount = parent, p.env.Now, 0
 	if f.isParentRoot = f.isTop && f.isPlaced(); f.isPlaced() {
@@ -188,7 +191,7 @@ func (p *Peer) changeParent(f *feedState, parent *link) {
 			f.repairAt = p.env.Now + 2*p.getBackupDelay() + p.getTransferTime(f)
 		}
 	}
-	if former == nil || former.state == linkClosed {
+	if former == nil || former.State == network.LinkClosed {
 		return
 	}
 	if parent != nil && f.backup == nil && (!f.isLarge() || !f.isPlaced()) {
@@ -200,8 +203,8 @@ func (p *Peer) changeParent(f *feedState, parent *link) {
 }
 
 // setBackup replaces f's second parent with backup, which may be nil, until the time until.
-func (p *Peer) setBackup(f *feedState, backup *link, until Time) {
-	if f.backup != nil && f.backup != backup && f.backup.state != linkClosed {
+func (p *Peer) setBackup(f *feedState, backup *network.Link, until Time) {
+	if f.backup != nil && f.backup != backup && f.backup.State != network.LinkClosed {
 		p.sendUnsubscribe(f.ID, f.backup)
 	}
 	f.backup, f.backupUntil = backup, until
@@ -212,7 +215,7 @@ func (p *Peer) setBackup(f *feedState, backup *link, until Time) {
 }
 
 // encodeChild writes what l should know of this peer as its child. A backup is told of no watchers and no slots.
-func (p *Peer) encodeChild(w *wire.Writer, f *feedState, l *link) {
+func (p *Peer) encodeChild(w *wire.Writer, f *feedState, l *network.Link) {
 	report, flags := tree.Report{Arrival: tree.NoSlot, MeanArrival: tree.NoSlot, BestSlot: tree.NoSlot}, p.getChildFlags(f, l)
 	if l == f.parent {
 		report = p.buildReport(f)
@@ -223,15 +226,15 @@ func (p *Peer) encodeChild(w *wire.Writer, f *feedState, l *link) {
 	report.Encode(w)
 }
 
-func (p *Peer) getChildFlags(f *feedState, l *link) childFlags {
+func (p *Peer) getChildFlags(f *feedState, l *network.Link) childFlags {
 	return childFlags{
 		isPlaced: l == f.placed, isDirect: p.isDirect(f), isTop: l == f.placed && f.isTop,
 		needsRoute: l != f.placed && (f.node.HasPlacedChild() || f.node.HasChildOnRoute()),
 	}
 }
 
-func decodeChild(l *link, r *wire.Reader) (FeedID, tree.Child[*link]) {
-	id, child := FeedID(r.GetUint64()), tree.Child[*link]{Link: l, Peer: l.peer}
+func decodeChild(l *network.Link, r *wire.Reader) (FeedID, tree.Child[*network.Link]) {
+	id, child := FeedID(r.GetUint64()), tree.Child[*network.Link]{Link: l, Peer: l.Peer}
 	r.GetFlags(&child.IsPlaced, &child.IsDirect, &child.IsTop, &child.NeedsRoute)
 	child.Report = tree.DecodeReport(r)
 	return id, child
@@ -243,18 +246,18 @@ func (p *Peer) sendReport(f *feedState) {
 	if !hasNewFlags && !p.buildReport(f).Supersedes(f.reported, f.frontier, f.isPlaced()) {
 		return
 	}
-	w, formerWeight := newWriter(), f.reported.Weight
+	w, formerWeight := network.NewWriter(), f.reported.Weight
 	p.encodeChild(&w, f, f.parent)
-	if m := (message{kind: wire.MsgReport, head: w.Bytes}); hasNewFlags || f.reported.Weight > 2*formerWeight || !p.transport.HasRoom() {
-		p.send(f.parent, m)
+	if m := (network.Message{Kind: wire.MsgReport, Head: w.Bytes}); hasNewFlags || f.reported.Weight > 2*formerWeight || !p.network.Transport.HasRoom() {
+		p.network.Send(f.parent, m)
 	} else {
 		// An acknowledgement would cost as much again, and a search corrects a report that was lost.
-		p.transport.SendOnce(&f.parent.Link, m.toTransport())
+		p.network.Transport.SendOnce(&f.parent.Link, m.ToTransport())
 	}
 }
 
 // handleReport takes in a child's report on its subtree.
-func (p *Peer) handleReport(l *link, r *wire.Reader) {
+func (p *Peer) handleReport(l *network.Link, r *wire.Reader) {
 	id, child := decodeChild(l, r)
 	if f := feedOf(p.feeds.GetPublic(id)); f != nil && !r.HasFailed && f.node.FindChild(l) != nil {
 		f.node.SetChild(child)
@@ -264,14 +267,14 @@ func (p *Peer) handleReport(l *link, r *wire.Reader) {
 
 // sendSubscribe is the standing pull: it asks l for everything newer than what
 // the peer has, now and from now on. Repeating it tests the parent.
-func (p *Peer) sendSubscribe(f *feedState, l *link) {
+func (p *Peer) sendSubscribe(f *feedState, l *network.Link) {
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	p.encodeChild(&w, f, l)
 	// A backup is told which parent failed, in case it has the same one. A peer that
 	// serves only backups takes none by itself, so it passes that id on to its parent.
 	var bypassed PeerID
 	if l != f.parent && f.parent != nil {
-		bypassed = f.parent.peer
+		bypassed = f.parent.Peer
 	} else if f.sumWeights() == 0 {
 		bypassed = f.bypassed
 	}
@@ -290,16 +293,16 @@ func (p *Peer) sendSubscribe(f *feedState, l *link) {
 		// A new root must enroll the feed in the group that it already has.
 		w.PutByte(f.Notice.Group.Level)
 	}
-	if m := (message{kind: wire.MsgSubscribe, head: w.Bytes}); f.Record == nil && f.repairCount == 0 && p.mayDuplicate(m) {
+	if m := (network.Message{Kind: wire.MsgSubscribe, Head: w.Bytes}); f.Record == nil && f.repairCount == 0 && p.network.MayDuplicate(m) {
 		// A user waits for the first value.
-		p.transport.SendDuplicate(&l.Link, m.toTransport(), p.sendNow(l, m))
+		p.network.Transport.SendDuplicate(&l.Link, m.ToTransport(), p.network.SendNow(l, m))
 	} else {
-		p.send(l, m)
+		p.network.Send(l, m)
 	}
 }
 
 // handleSubscribe makes the sender a child, and sends it the latest version if it is behind.
-func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
+func (p *Peer) handleSubscribe(l *network.Link, r *wire.Reader) {
 	id, child := decodeChild(l, r)
 	var hasRecord, hasProof, isBypass, hasRestoredCount bool
 	var restored batch.RestoredCount
@@ -318,7 +321,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		checkedAt = p.env.FromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
-	if r.HasFailed || (child.IsPlaced && !p.mayServeChildren()) || (!child.IsPlaced && !p.mayRelayFor(l)) || ((child.Weight == 0 || feedOf(p.feeds.GetPublic(id)) == nil) && !child.IsDirect && p.isCongested()) {
+	if r.HasFailed || (child.IsPlaced && !p.mayServeChildren()) || (!child.IsPlaced && !p.network.MayRelayFor(l)) || ((child.Weight == 0 || feedOf(p.feeds.GetPublic(id)) == nil) && !child.IsDirect && p.network.IsCongested()) {
 		return
 	}
 	f := feedOf(p.feeds.Open(id, descriptor, false))
@@ -329,31 +332,31 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		f.Notice.Group.Level = min(r.GetByte(), batch.MaxLevel)
 	}
 	f.node.SetChild(child)
-	if child.IsPlaced && f.placed == l && p.env.ID > l.peer {
+	if child.IsPlaced && f.placed == l && p.env.ID > l.Peer {
 		// The two have chosen each other.
 		p.dropPlacement(f, true)
 	}
-	if f.Announcement != nil && !p.transport.IsUpdatePending(&l.Link, id) {
+	if f.Announcement != nil && !p.network.Transport.IsUpdatePending(&l.Link, id) {
 		order := f.Record.GetPosition().Compare(known)
 		if !hasRecord || order > 0 {
 			m := p.buildCatchUp(f, true)
-			if sequence := p.sendUpdate(f, l, m); sequence != 0 && !hasRecord && p.mayDuplicate(m) {
-				p.transport.SendDuplicate(&l.Link, m.toTransport(), sequence)
+			if sequence := p.sendUpdate(f, l, m); sequence != 0 && !hasRecord && p.network.MayDuplicate(m) {
+				p.network.Transport.SendDuplicate(&l.Link, m.ToTransport(), sequence)
 			}
 		} else if order == 0 && (!hasProof || f.Notice.CheckedAt > checkedAt+feed.ConfirmationSpacing) {
 			p.sendUpdate(f, l, p.buildCatchUp(f, false))
 		}
 	}
 	if hasRecord && hasProof {
-		p.noteChildPosition(f, l.peer, &known)
+		p.noteChildPosition(f, l.Peer, &known)
 	} else if !hasRecord {
-		p.noteChildPosition(f, l.peer, nil)
+		p.noteChildPosition(f, l.Peer, nil)
 	}
 	f.bypassed = bypassed
 	p.noteRestoredCount(f, restored)
 	p.noteChildChange(f)
-	if f.parent != nil && f.parent.peer == bypassed && f.backup == nil {
-		if next := p.selectNextHop(uint64(id), bypassed); next != nil {
+	if f.parent != nil && f.parent.Peer == bypassed && f.backup == nil {
+		if next := p.network.SelectNextHop(uint64(id), bypassed); next != nil {
 			p.setBackup(f, next, p.env.Now+backupInterval)
 			p.feeds.Schedule(f.AsFeed())
 		}
@@ -361,9 +364,9 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 }
 
 // reviewChild takes the subtrees behind l out of the reports while it is unresponsive.
-func (p *Peer) reviewChild(l *link) {
+func (p *Peer) reviewChild(l *network.Link) {
 	for _, entry := range p.feeds.Entries {
-		if f := feedOf(entry.Feed); f.node.SuspendChild(l, !l.isUsable()) {
+		if f := feedOf(entry.Feed); f.node.SuspendChild(l, !l.IsUsable()) {
 			p.scheduleReview(f, p.env.Now+reportDelay)
 			p.feeds.Schedule(f.AsFeed())
 		}
@@ -371,11 +374,11 @@ func (p *Peer) reviewChild(l *link) {
 }
 
 // removeChild ends all subscriptions of a closed link.
-func (p *Peer) removeChild(l *link) {
+func (p *Peer) removeChild(l *network.Link) {
 	for _, entry := range p.feeds.Entries {
 		feedOf(entry.Feed).node.RemoveChild(l)
 	}
-	p.table.hasChanged = true
+	p.network.Table.HasChanged = true
 }
 
 func (p *Peer) noteChildChange(f *feedState) {
@@ -387,14 +390,14 @@ func (p *Peer) noteChildChange(f *feedState) {
 	}
 }
 
-func (p *Peer) sendUnsubscribe(id FeedID, l *link) {
+func (p *Peer) sendUnsubscribe(id FeedID, l *network.Link) {
 	w := wire.Writer{}
 	w.PutUint64(uint64(id))
-	p.send(l, message{kind: wire.MsgUnsubscribe, head: w.Bytes})
+	p.network.Send(l, network.Message{Kind: wire.MsgUnsubscribe, Head: w.Bytes})
 }
 
 // handleUnsubscribe removes the sender from a feed's children.
-func (p *Peer) handleUnsubscribe(l *link, r *wire.Reader) {
+func (p *Peer) handleUnsubscribe(l *network.Link, r *wire.Reader) {
 	if f := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))); f != nil {
 		f.node.RemoveChild(l)
 		p.noteChildChange(f)
@@ -402,4 +405,4 @@ func (p *Peer) handleUnsubscribe(l *link, r *wire.Reader) {
 }
 
 // hasChild reports whether the neighbor on l has subscribed to f at this peer.
-func (f *feedState) hasChild(l *link) bool { return f.node.FindChild(l) != nil }
+func (f *feedState) hasChild(l *network.Link) bool { return f.node.FindChild(l) != nil }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -17,7 +18,7 @@ func newLeafNetwork(t *testing.T, watcherCount, contentBytes int) (*testNetwork,
 	n.run(20 * time.Second)
 	n.grow(2 * watcherCount)
 	n.contentBytes = contentBytes
-	leaves := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.role != roleLeaf })
+	leaves := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.network.Role != network.RoleLeaf })
 	if len(leaves) < watcherCount {
 		t.Fatalf("the mesh has %d leaves, expected at least %d", len(leaves), watcherCount)
 	}
@@ -37,8 +38,8 @@ func (n *testNetwork) listTabsWithFeed(id FeedID, isMatch func(*feedState) bool)
 
 func (n *testNetwork) countDataLinks() (count int) {
 	for _, tab := range n.listRunning() {
-		for _, l := range tab.peer.links.all {
-			if tab.peer.env.Now < l.usedUntil {
+		for _, l := range tab.peer.network.Links.All {
+			if tab.peer.env.Now < l.UsedUntil {
 				count++
 			}
 		}
@@ -179,7 +180,7 @@ func TestSubtreesReplaceACrashedParentBeforeTheNextUpdate(t *testing.T) {
 	var orphans []*testTab
 	for _, parent := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.isTop && f.membership == nil }) {
 		parent.isStopped = true
-		orphans = append(orphans, n.listTabsWithFeed(id, func(f *feedState) bool { return f.isPlaced() && f.parent.peer == parent.peer.env.ID })...)
+		orphans = append(orphans, n.listTabsWithFeed(id, func(f *feedState) bool { return f.isPlaced() && f.parent.Peer == parent.peer.env.ID })...)
 	}
 	if len(orphans) < 10 {
 		t.Fatalf("%d tabs have lost their parent, expected at least 10", len(orphans))
@@ -263,7 +264,7 @@ func TestRouterLimitsTheSearchesOfSubtrees(t *testing.T) {
 	for _, weight := range []uint32{2, tree.HeavyWeight} {
 		passedCount := 0
 		for range 100 {
-			if relay.admitSearch(feedOf(relay.feeds.Get(id)), &routed{}, &tree.Search{Weight: weight, HasChildren: true}) {
+			if relay.admitSearch(feedOf(relay.feeds.Get(id)), &network.Routed{}, &tree.Search{Weight: weight, HasChildren: true}) {
 				passedCount++
 			}
 		}

@@ -70,7 +70,7 @@ func (p *Peer) confirmStoredContent(id FeedID, version, digest uint64) {
 func (p *Peer) holdUnstoredItems() {
 	p.unstoredItems.removeItems(func(item *unstoredItem) bool {
 		age := p.env.Now - item.sentAt
-		if !item.isUnverified && (age < unstoredTimeout+estimateTransferTime(item.record) || (age < maxUnstoredDelay && p.isCongested())) {
+		if !item.isUnverified && (age < unstoredTimeout+estimateTransferTime(item.record) || (age < maxUnstoredDelay && p.network.IsCongested())) {
 			return false
 		}
 		var descriptor wire.Writer

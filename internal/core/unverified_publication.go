@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 )
 
 const (
@@ -18,14 +19,14 @@ const (
 // passOnUnverified sends an oracle's publication that this peer cannot verify to its children, whose signer sets may be newer.
 // They get it as a top does: each verifies it, and blames no link. head is the part of m's payload that a top gets.
 // A peer that has verified an update lately passes on nothing, so a working tree still stops a forgery at its first hop.
-func (p *Peer) passOnUnverified(f *feedState, m *routed, head []byte) {
-	if f.Descriptor.Proof == nil || len(m.record) > maxUnverifiedBytes || p.env.Now < f.passedOnAt+unverifiedInterval ||
-		(f.Announcement != nil && p.env.Now < max(f.Notice.DueAt, f.acceptedAt)+p.getBackupDelay()) || p.isCongested() {
+func (p *Peer) passOnUnverified(f *feedState, m *network.Routed, head []byte) {
+	if f.Descriptor.Proof == nil || len(m.Record) > maxUnverifiedBytes || p.env.Now < f.passedOnAt+unverifiedInterval ||
+		(f.Announcement != nil && p.env.Now < max(f.Notice.DueAt, f.acceptedAt)+p.getBackupDelay()) || p.network.IsCongested() {
 		return
 	}
 	f.passedOnAt = p.env.Now
 	for _, c := range f.node.ListChildren() {
-		if c.Weight > 0 && c.Link.isUsable() {
+		if c.Weight > 0 && c.Link.IsUsable() {
 			p.relay(m, address{Peer: c.Peer, Gateway: p.env.ID}, head)
 		}
 	}
@@ -33,7 +34,7 @@ func (p *Peer) passOnUnverified(f *feedState, m *routed, head []byte) {
 
 // salvageCall takes the call for volunteers from l's update of a failing oracle feed, whose record this peer cannot verify. The members
 // may lack the new signers, and then repeat a record of the retired ones. A call is unsigned, so l could also send it without a record.
-func (p *Peer) salvageCall(f *feedState, l *link, n *feed.Notice) {
+func (p *Peer) salvageCall(f *feedState, l *network.Link, n *feed.Notice) {
 	if f.Descriptor.Proof == nil || n.Failure == driver.StatusLive || n.CallLevel == 0 || l != f.parent {
 		return
 	}

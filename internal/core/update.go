@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -42,46 +43,46 @@ func (p *Peer) putUpdateHead(w *wire.Writer, f *feedState, n *feed.Notice, origi
 	w.PutFlags(f.root != nil, p.hasTopVacancy(f, false))
 }
 
-func (p *Peer) getUpdateHead(l *link, r *wire.Reader) (FeedID, feed.Notice, hop) {
+func (p *Peer) getUpdateHead(l *network.Link, r *wire.Reader) (FeedID, feed.Notice, hop) {
 	id, n := FeedID(r.GetUint64()), p.feeds.GetNotice(r, l.GetClockOffset())
-	last := hop{originAt: n.CheckedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), maxHops)}
+	last := hop{originAt: n.CheckedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), network.MaxHops)}
 	r.GetFlags(&last.isFromRoot, &last.hasTopVacancy)
 	return id, n, last
 }
 
 // buildCatchUp is buildUpdate for one child that asks for the latest version.
-func (p *Peer) buildCatchUp(f *feedState, hasContent bool) message {
+func (p *Peer) buildCatchUp(f *feedState, hasContent bool) network.Message {
 	return p.buildUpdate(f, hasContent, p.env.Now-f.node.GetArrival()-time.Duration(len(f.node.ListChildren()))*p.getCopyTime(f))
 }
 
 // buildUpdate returns f's latest announcement. Its record is nil if a fault withholds it.
-func (p *Peer) buildUpdate(f *feedState, hasContent bool, originAt Time) message {
+func (p *Peer) buildUpdate(f *feedState, hasContent bool, originAt Time) network.Message {
 	w := wire.Writer{Bytes: make([]byte, 0, 32)}
 	p.putUpdateHead(&w, f, &f.Notice, originAt)
 	encoded := f.Announcement.Announcement
 	if hasContent {
 		encoded = feed.EncodeWithContent(f.Announcement, f.Record)
 	}
-	return message{kind: wire.MsgUpdate, head: w.Bytes, record: p.rewriteRecord(f.ID, encoded)}
+	return network.Message{Kind: wire.MsgUpdate, Head: w.Bytes, Record: p.network.RewriteRecord(f.ID, encoded)}
 }
 
-func (p *Peer) sendUpdate(f *feedState, l *link, m message) (sequence uint16) {
-	if m.record == nil {
+func (p *Peer) sendUpdate(f *feedState, l *network.Link, m network.Message) (sequence uint16) {
+	if m.Record == nil {
 		return 0
 	}
-	return p.transport.SendUpdate(&l.Link, m.toTransport(), f.ID)
+	return p.network.Transport.SendUpdate(&l.Link, m.ToTransport(), f.ID)
 }
 
 // hasOwnCopy reports whether the fetcher has sent the latest version to c too.
-func (f *feedState) hasOwnCopy(c *tree.Child[*link]) bool {
+func (f *feedState) hasOwnCopy(c *tree.Child[*network.Link]) bool {
 	return (c.IsDirect && !c.IsTop) || (c.IsTop && f.root != nil && slices.Contains(f.root.reachedTops, c.Peer))
 }
 
 // forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.
-func (p *Peer) forwardUpdate(f *feedState, source *link, isNewVersion bool, originAt Time) {
+func (p *Peer) forwardUpdate(f *feedState, source *network.Link, isNewVersion bool, originAt Time) {
 	var streamed []*transport.Link
 	if isNewVersion {
-		streamed = p.transport.AcceptStream(f.ID)
+		streamed = p.network.Transport.AcceptStream(f.ID)
 	}
 	children := f.node.ListChildren()
 	if len(children) == 0 {
@@ -92,27 +93,27 @@ func (p *Peer) forwardUpdate(f *feedState, source *link, isNewVersion bool, orig
 	sequences := buffer[:0]
 	for _, c := range children {
 		var sequence uint16
-		if c.Link != source && c.Link.isUsable() && !slices.Contains(streamed, &c.Link.Link) && !f.hasOwnCopy(&c) {
+		if c.Link != source && c.Link.IsUsable() && !slices.Contains(streamed, &c.Link.Link) && !f.hasOwnCopy(&c) {
 			sequence = p.sendUpdate(f, c.Link, m)
 		}
 		sequences = append(sequences, sequence)
 	}
-	isSmall, isFirstValue := m.size() <= maxBodyBytes, f.acceptedAt == 0
+	isSmall, isFirstValue := m.Size() <= network.MaxBodyBytes, f.acceptedAt == 0
 	for index, c := range children {
 		switch {
-		case f.hasOwnCopy(&c) && c.Link != source && c.Link.isUsable() && isSmall:
+		case f.hasOwnCopy(&c) && c.Link != source && c.Link.IsUsable() && isSmall:
 			// This replaces the direct copy if that was lost.
 			p.sendUpdate(f, c.Link, m)
-		case f.hasOwnCopy(&c) && c.Link != source && c.Link.isUsable():
+		case f.hasOwnCopy(&c) && c.Link != source && c.Link.IsUsable():
 			p.sendUpdate(f, c.Link, p.buildUpdate(f, false, originAt))
-		case isSmall && !p.isLiteral() && (c.Weight >= uint32(duplicateWeight) || (isFirstValue && p.mayDuplicate(m))) && sequences[index] != 0 && p.transport.HasRoom():
-			p.transport.SendDuplicate(&c.Link.Link, m.toTransport(), sequences[index])
+		case isSmall && !p.isLiteral() && (c.Weight >= uint32(duplicateWeight) || (isFirstValue && p.network.MayDuplicate(m))) && sequences[index] != 0 && p.network.Transport.HasRoom():
+			p.network.Transport.SendDuplicate(&c.Link.Link, m.ToTransport(), sequences[index])
 		}
 	}
 }
 
 // handleUpdate verifies an update from a neighbor, and forwards and displays it if it is new.
-func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
+func (p *Peer) handleUpdate(l *network.Link, r *wire.Reader) {
 	id, n, last := p.getUpdateHead(l, r)
 	if r.HasFailed {
 		return
@@ -122,7 +123,7 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		p.sendUnsubscribe(id, l)
 		return
 	}
-	record := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.peer)
+	record := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.Peer)
 	if record == nil {
 		p.salvageCall(f, l, &n)
 		p.distrustLink(f, l)
@@ -164,28 +165,28 @@ func (p *Peer) noteHop(f *feedState, last hop, isSample bool) {
 	p.scheduleReview(f, p.env.Now+reportDelay)
 }
 
-func (p *Peer) sendPull(f *feedState, l *link, announced *Record) {
+func (p *Peer) sendPull(f *feedState, l *network.Link, announced *Record) {
 	w := wire.Writer{}
 	w.PutUint64(uint64(f.ID))
 	w.PutRaw(announced.Hash[:])
-	p.send(l, message{kind: wire.MsgPull, head: w.Bytes})
+	p.network.Send(l, network.Message{Kind: wire.MsgPull, Head: w.Bytes})
 }
 
 // handlePull sends the content with the requested hash, or the newer one that replaced it.
-func (p *Peer) handlePull(l *link, r *wire.Reader) {
+func (p *Peer) handlePull(l *network.Link, r *wire.Reader) {
 	f := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64())))
 	switch r.GetRaw(len(Record{}.Hash)); {
 	case r.HasFailed || f == nil || f.Announcement == nil:
 	case (l == f.parent || l == f.backup) && f.node.FindChild(l) == nil:
 		p.sendToParent(f, l)
-	case !p.transport.IsUpdatePending(&l.Link, f.ID):
+	case !p.network.Transport.IsUpdatePending(&l.Link, f.ID):
 		p.sendUpdate(f, l, p.buildCatchUp(f, true))
 	}
 }
 
 // acceptUpdate takes in a verified record: a newer version with its content, a
 // later confirmation, or news of the next request. It forwards and displays what is new.
-func (p *Peer) acceptUpdate(f *feedState, record *Record, n feed.Notice, source *link, origin driver.Origin, originAt Time) {
+func (p *Peer) acceptUpdate(f *feedState, record *Record, n feed.Notice, source *network.Link, origin driver.Origin, originAt Time) {
 	order := record.Compare(f.Record)
 	isLater := f.Announcement == nil || record.AsOf > f.Announcement.AsOf || (record.AsOf == 0 && n.CheckedAt > f.Notice.CheckedAt+feed.ConfirmationSpacing)
 	previousDueAt := f.Notice.DueAt

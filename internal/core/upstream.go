@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -51,28 +52,28 @@ func (p *Peer) pullFromChild(f *feedState) {
 	if f.childPull.at = 0; !f.needsChildPull() {
 		return
 	}
-	if l := p.links.getUsable(f.childPull.child); l != nil && !p.isCongested() && p.takeRepairToken() {
+	if l := p.network.Links.GetUsable(f.childPull.child); l != nil && !p.network.IsCongested() && p.network.TakeRepairToken() {
 		p.sendPull(f, l, &Record{})
 	}
 	f.childPull.child = 0
 }
 
 // sendToParent sends f's record to l, its parent or backup. A fetcher's own result is left to resendResult.
-func (p *Peer) sendToParent(f *feedState, l *link) {
-	if m := p.buildCatchUp(f, true); m.record != nil && !f.hasUnacknowledgedResult() && !p.isCongested() && p.takeRepairToken() {
-		m.kind = wire.MsgChildUpdate
-		p.send(l, m)
+func (p *Peer) sendToParent(f *feedState, l *network.Link) {
+	if m := p.buildCatchUp(f, true); m.Record != nil && !f.hasUnacknowledgedResult() && !p.network.IsCongested() && p.network.TakeRepairToken() {
+		m.Kind = wire.MsgChildUpdate
+		p.network.Send(l, m)
 	}
 }
 
 // handleChildUpdate takes in a record from a child that is ahead of this peer.
-func (p *Peer) handleChildUpdate(l *link, r *wire.Reader) {
+func (p *Peer) handleChildUpdate(l *network.Link, r *wire.Reader) {
 	id, n, _ := p.getUpdateHead(l, r)
 	f := feedOf(p.feeds.GetPublic(id))
 	if r.HasFailed || f == nil || f.node.FindChild(l) == nil {
 		return
 	}
-	received := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.peer)
+	received := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.Peer)
 	if received == nil || !received.HasContent || received.Compare(f.Record) <= 0 {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -82,8 +83,8 @@ func (p *Peer) considerVolunteering(watched *feedState, level election.CallLevel
 
 // isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
 func (p *Peer) isPoorFetcher(f *feedState) bool {
-	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks ||
-		(p.role == roleLeaf && !p.hasLinkCapacity(reservePinned))
+	return p.isSlowFor(f) || (p.network.Role == network.RoleRouter && p.network.Roles.TabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks ||
+		(p.network.Role == network.RoleLeaf && !p.network.HasLinkCapacity(network.ReservePinned))
 }
 
 // isBeingFetched reports whether the tree shows that some peer fetches f on time.
@@ -128,7 +129,7 @@ func (p *Peer) noteListing(f *feedState, holder PeerID, isListed bool) {
 	} else {
 		own.unlistedBy = append(own.unlistedBy, holder)
 	}
-	routerCount := len(p.table.ListRouters()) + driver.CompareBools(p.role == roleRouter, false)
+	routerCount := len(p.network.Table.ListRouters()) + driver.CompareBools(p.network.Role == network.RoleRouter, false)
 	switch {
 	case len(own.listedBy) >= min(confirmingHolderCount, max(routerCount, 1)):
 		p.confirmRegistration(f)
@@ -170,7 +171,7 @@ func (p *Peer) computeCallLevel(f *feedState) election.CallLevel {
 	if e == nil || p.feeds.IsFetchedLocally(f.AsFeed()) || f.Descriptor.IsBatched() {
 		return 0
 	}
-	level := election.ComputeCallLevel(p.distortEstimate(float64(f.countWatchers())), e.shortlist.CountAvailable(p.env.Now), e.unansweredCallCount)
+	level := election.ComputeCallLevel(p.network.DistortEstimate(float64(f.countWatchers())), e.shortlist.CountAvailable(p.env.Now), e.unansweredCallCount)
 	if p.env.Faults.IsOverspending {
 		return election.CallEveryone
 	}
@@ -182,13 +183,13 @@ func (p *Peer) computeCallLevel(f *feedState) election.CallLevel {
 func (p *Peer) removeFailedMembers(f *feedState) (overdueAt Time) {
 	list := &f.election.shortlist
 	for _, m := range slices.Clone(list.ListMembers()) {
-		switch l := p.links.getByPeer(m.Peer); {
-		case l == nil || l.state != linkReady || f.membership != nil:
-		case !l.isUsable():
+		switch l := p.network.Links.GetByPeer(m.Peer); {
+		case l == nil || l.State != network.LinkReady || f.membership != nil:
+		case !l.IsUsable():
 			list.Remove(m.Peer, p.env.Now, p.env.Now)
 		case f.root != nil && p.env.Now-l.GetHeardTime() > election.RenewalInterval/3:
 			// Between rare updates nothing else would show that a member has crashed.
-			p.probeLink(l)
+			p.network.ProbeLink(l)
 		}
 	}
 	if f.membership == nil && list.Contains(p.env.ID) {
@@ -255,8 +256,8 @@ func (p *Peer) spreadCall(f *feedState, level election.CallLevel, failure driver
 		f.Notice.Group.Encode(&w)
 	}
 	for _, c := range f.node.ListChildren() {
-		if c.Weight > 0 && c.Link.isUsable() {
-			p.send(c.Link, message{kind: wire.MsgCall, head: w.Bytes})
+		if c.Weight > 0 && c.Link.IsUsable() {
+			p.network.Send(c.Link, network.Message{Kind: wire.MsgCall, Head: w.Bytes})
 		}
 	}
 	if f.Record == nil && f.Notice.Failure != failure {
@@ -278,7 +279,7 @@ func (p *Peer) renewMembership(f *feedState) {
 }
 
 // handleCall considers a call for volunteers, and passes it down the tree.
-func (p *Peer) handleCall(l *link, r *wire.Reader) {
+func (p *Peer) handleCall(l *network.Link, r *wire.Reader) {
 	f, level, failure := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))), election.CallLevel(r.GetByte()), feed.GetFailure(r)
 	if !r.HasFailed && f != nil && l == f.parent && (f.node.FindChild(l) == nil || f.node.FindChild(l).Weight == 0) {
 		if f.Descriptor.IsBatched() {

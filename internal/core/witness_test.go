@@ -96,8 +96,8 @@ func TestWitnessDoesNotConfirmThroughPeersThatWereNoSpares(t *testing.T) {
 			for _, tab := range closest[3:9] {
 				tab.runAction(func(p *Peer) {
 					p.env.IsVolatile = true
-					for _, r := range p.table.ListRouters() {
-						p.sendHello(r.Link)
+					for _, r := range p.network.Table.ListRouters() {
+						p.network.SendHello(r.Link)
 					}
 				})
 			}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 )
 
 // MaxMessageBytes is the size limit of a message, in either direction.
@@ -33,7 +34,7 @@ type Codec struct {
 // NewCodec returns the codec of peer in the swarm of namespace.
 func NewCodec(namespace string, peer core.PeerID) Codec {
 	// Peers that cannot link must not share a swarm: the smaller release would count as the small side of a split and never pay.
-	sum := sha256.Sum256([]byte("fetchmesh swarm " + strconv.Itoa(core.ProtocolVersion) + "\x00" + namespace))
+	sum := sha256.Sum256([]byte("fetchmesh swarm " + strconv.Itoa(network.ProtocolVersion) + "\x00" + namespace))
 	return Codec{infoHash: formatID(binary.BigEndian.Uint64(sum[:])), peer: peer}
 }
 

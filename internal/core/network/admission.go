@@ -1,4 +1,4 @@
-package core
+package network
 
 import (
 	"slices"
@@ -26,90 +26,90 @@ const (
 )
 
 // acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
-func (p *Peer) acceptsLeaf(isUrgent bool) bool {
-	return p.role == roleRouter && !p.isCongested() && !p.transport.IsSlow() &&
-		p.roles.admissionDebtUntil-p.env.Now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.isMeshGrowing())
+func (p *Protocol) acceptsLeaf(isUrgent bool) bool {
+	return p.Role == RoleRouter && !p.IsCongested() && !p.Transport.IsSlow() &&
+		p.Roles.AdmissionDebtUntil-p.Now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.IsMeshGrowing())
 }
 
 // countWaitingTabs returns the tracker's count, if that is recent and far above the routers that stay there.
 // An estimate that is too low sends all routers there, so frequent offers must confirm that the members wait.
-func (p *Peer) countWaitingTabs() int {
-	t := &p.join.tracker
-	if p.env.Now-t.GetCountTime() < lingerInterval+joinInterval && p.env.Now-p.join.newcomerOfferAt[1] < lingerInterval && bootstrap.IsCrowded(t.GetMemberCount(), p.estimateTabCount()) {
+func (p *Protocol) countWaitingTabs() int {
+	t := &p.Join.Tracker
+	if p.Now-t.GetCountTime() < lingerInterval+joinInterval && p.Now-p.Join.newcomerOfferAt[1] < lingerInterval && bootstrap.IsCrowded(t.GetMemberCount(), p.EstimateTabCount()) {
 		return t.GetMemberCount()
 	}
 	return 0
 }
 
 // needsDeferral reports whether this router's neighborhood grows fast, or is about to.
-func (p *Peer) needsDeferral() bool {
-	return p.isMeshGrowing() || (p.env.Now < p.roles.backlogUntil && float64(p.roles.waitingCount) > growthLag*p.estimatePeerCount())
+func (p *Protocol) needsDeferral() bool {
+	return p.IsMeshGrowing() || (p.Now < p.Roles.backlogUntil && float64(p.Roles.waitingCount) > growthLag*p.estimatePeerCount())
 }
 
-// isNeighborhoodGrowing is isMeshGrowing for a router that may be too new to have joining neighbors of its own.
-func (p *Peer) isNeighborhoodGrowing() bool {
-	return p.isMeshGrowing() || (p.env.Now-p.roles.changedAt < establishedAge && p.doRoutersNeedDeferral())
+// IsNeighborhoodGrowing is IsMeshGrowing for a router that may be too new to have joining neighbors of its own.
+func (p *Protocol) IsNeighborhoodGrowing() bool {
+	return p.IsMeshGrowing() || (p.Now-p.Roles.ChangedAt < EstablishedAge && p.doRoutersNeedDeferral())
 }
 
 // doRoutersNeedDeferral reports whether at least half of the neighboring routers do.
-func (p *Peer) doRoutersNeedDeferral() bool {
-	deferringCount, routers := 0, p.table.ListRouters()
+func (p *Protocol) doRoutersNeedDeferral() bool {
+	deferringCount, routers := 0, p.Table.ListRouters()
 	for _, r := range routers {
-		deferringCount += driver.CompareBools(r.Link.needsDeferral, false)
+		deferringCount += driver.CompareBools(r.Link.NeedsDeferral, false)
 	}
 	return 2*deferringCount >= len(routers)
 }
 
 // reviewDeferral holds back a newcomer's subscriptions while its routers let many others build tables. Congested
 // routers build slowly and leave gaps, in which a feed gets several shortlists and is paid for several times.
-func (p *Peer) reviewDeferral() {
-	if p.role == roleRouter && p.roles.neededDeferral != p.needsDeferral() {
-		p.roles.neededDeferral = !p.roles.neededDeferral
-		for _, l := range p.links.all {
-			if l.state == linkReady && l.declaredRole != roleRouter && l.isNewcomer {
-				p.sendHello(l)
+func (p *Protocol) reviewDeferral() {
+	if p.Role == RoleRouter && p.Roles.neededDeferral != p.needsDeferral() {
+		p.Roles.neededDeferral = !p.Roles.neededDeferral
+		for _, l := range p.Links.All {
+			if l.State == LinkReady && l.DeclaredRole != RoleRouter && l.isNewcomer {
+				p.SendHello(l)
 			}
 		}
 	}
-	if p.join.isDeferring && (!p.doRoutersNeedDeferral() || p.env.Now-p.join.joinedAt > maxDeferral) {
-		p.join.isDeferring, p.table.hasChanged = false, true
+	if p.Join.IsDeferring && (!p.doRoutersNeedDeferral() || p.Now-p.Join.JoinedAt > maxDeferral) {
+		p.Join.IsDeferring, p.Table.HasChanged = false, true
 	}
 }
 
-func (p *Peer) noteWaitingTabs(count int) {
+func (p *Protocol) noteWaitingTabs(count int) {
 	if count == 0 {
 		return
 	}
 	// Counts are up to several seconds old, so in a growing crowd the highest is the latest.
-	if r := &p.roles; count > r.waitingCount || p.env.Now-r.waitingCountAt > driver.TickInterval {
-		r.waitingCount, r.waitingCountAt = count, p.env.Now
+	if r := &p.Roles; count > r.waitingCount || p.Now-r.waitingCountAt > driver.TickInterval {
+		r.waitingCount, r.waitingCountAt = count, p.Now
 	}
-	p.roles.backlogUntil = p.env.Now + 2*p.getFindTimeout()
+	p.Roles.backlogUntil = p.Now + 2*p.getFindTimeout()
 }
 
-func (p *Peer) noteAdmission() {
+func (p *Protocol) noteAdmission() {
 	cost := admissionInterval
 	if p.needsDeferral() {
 		cost /= 2
 	}
-	p.roles.admissionDebtUntil = max(p.roles.admissionDebtUntil, p.env.Now) + cost
+	p.Roles.AdmissionDebtUntil = max(p.Roles.AdmissionDebtUntil, p.Now) + cost
 }
 
-// countLinksKeptForLeaves returns the links that a router's trees must leave free for its part of the leaves.
-func (p *Peer) countLinksKeptForLeaves() int {
-	if p.role == roleLeaf {
+// CountLinksKeptForLeaves returns the links that a router's trees must leave free for its part of the leaves.
+func (p *Protocol) CountLinksKeptForLeaves() int {
+	if p.Role == RoleLeaf {
 		return 0
 	}
-	return p.roles.missingLeafCount
+	return p.Roles.missingLeafCount
 }
 
 // selectRoomyRouter returns the neighbor with the most room among a few random ones that are not in path, or nil.
-func (p *Peer) selectRoomyRouter(path []PeerID) (best *link) {
-	routers, count := p.table.ListRouters(), 0
+func (p *Protocol) selectRoomyRouter(path []wire.PeerID) (best *Link) {
+	routers, count := p.Table.ListRouters(), 0
 	if len(routers) == 0 {
 		return nil
 	}
-	for offset, index := p.env.DrawIndex(len(routers)), 0; index < len(routers) && count < walkChoiceCount; index++ {
+	for offset, index := p.DrawIndex(len(routers)), 0; index < len(routers) && count < walkChoiceCount; index++ {
 		if r := routers[(offset+index)%len(routers)]; !r.IsAvoided && !slices.Contains(path, r.Peer) {
 			if count++; best == nil || r.Link.load.GetRoom() > best.load.GetRoom() {
 				best = r.Link
@@ -120,33 +120,33 @@ func (p *Peer) selectRoomyRouter(path []PeerID) (best *link) {
 }
 
 // routeAttachment answers a leaf's offer or passes it on.
-func (p *Peer) routeAttachment(m *routed, terms offerTerms) {
+func (p *Protocol) routeAttachment(m *Routed, terms OfferTerms) {
 	p.noteWaitingTabs(terms.waitingCount)
-	next := p.selectRoomyRouter(m.path)
-	isLast := next == nil || m.hopCount >= maxWalkHopCount
-	existing := p.links.getByPeer(terms.getOfferer(m))
-	hasBetter := !isLast && m.hopCount < choosyHopCount && !terms.isUrgent && next.load.HasMoreRoomThan(p.getLoad())
+	next := p.selectRoomyRouter(m.Path)
+	isLast := next == nil || m.HopCount >= maxWalkHopCount
+	existing := p.Links.GetByPeer(terms.getOfferer(m))
+	hasBetter := !isLast && m.HopCount < choosyHopCount && !terms.isUrgent && next.load.HasMoreRoomThan(p.getLoad())
 	switch {
-	case !hasBetter && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.state == linkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.hopCount >= choosyHopCount)):
+	case !hasBetter && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.State == LinkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.HopCount >= choosyHopCount)):
 		p.noteAdmission()
-		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
+		p.HandleOffer(m, &wire.Reader{Bytes: m.Payload})
 	case terms.newcomer != 0 && (isLast || (p.needsDeferral() && !next.load.AcceptsLeaf(false))):
 		// The newcomer makes other offers. In a crowd, longer walks and refusals would fill the uplinks that new routers need.
 	case !isLast:
-		p.sendRoutedOver(next, m)
+		p.SendRoutedOver(next, m)
 	default:
-		p.forwardRouted(p.newAnswer(m, terms))
+		p.ForwardRouted(p.newAnswer(m, terms))
 	}
 }
 
 // shedLeaves asks leaves to move while this router lacks links for its trees and other routers have room. They close their links once they have others.
-func (p *Peer) shedLeaves(load overlay.Load) {
+func (p *Protocol) shedLeaves(load overlay.Load) {
 	excessCount := load.CountExcessLeaves()
-	var candidates []*link
-	for _, l := range p.links.all {
+	var candidates []*Link
+	for _, l := range p.Links.All {
 		switch {
-		case l.state != linkReady || l.declaredRole != roleLeaf || p.isDataLink(l):
-		case l.isEvicting:
+		case l.State != LinkReady || l.DeclaredRole != RoleLeaf || p.handler.IsDataLink(l):
+		case l.IsEvicting:
 			excessCount--
 		case !l.isRemoteSpare:
 			candidates = append(candidates, l)
@@ -154,8 +154,8 @@ func (p *Peer) shedLeaves(load overlay.Load) {
 	}
 	for _, l := range candidates[:min(max(excessCount, 0), len(candidates))] {
 		if other := p.selectRoomyRouter(nil); other != nil && other.load.HasMoreRoomThan(load) && other.load.AcceptsLeaf(false) {
-			l.isEvicting = true
-			p.sendHello(l)
+			l.IsEvicting = true
+			p.SendHello(l)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package core
+package network
 
 import (
 	"math/bits"
@@ -23,27 +23,27 @@ const (
 )
 
 // countPopulousBits returns the longest prefix whose region is expected to hold minOpenDialRouters.
-func (p *Peer) countPopulousBits() int {
+func (p *Protocol) countPopulousBits() int {
 	return bits.Len64(uint64(p.estimatePeerCount()/minOpenDialRouters)) - 1
 }
 
-// dialRegion offers a link to any router that shares prefixBits with key.
-func (p *Peer) dialRegion(firstHop *link, key uint64, prefixBits int) {
+// DialRegion offers a link to any router that shares prefixBits with key.
+func (p *Protocol) DialRegion(firstHop *Link, key uint64, prefixBits int) {
 	m := p.newOpenOffer()
-	m.key = key
-	p.dial(0, m, offerTerms{reserve: reserveSlot, prefixBits: prefixBits}).setup.firstHop = firstHop
+	m.Key = key
+	p.Dial(0, m, OfferTerms{Reserve: reserveSlot, prefixBits: prefixBits}).Setup.firstHop = firstHop
 }
 
 // newOpenOffer returns an offer that names no recipient. Its answer returns along its path.
-func (p *Peer) newOpenOffer() *routed {
-	m := p.newRouted(wire.MsgOffer, 0, nil)
-	m.origin.Gateway = p.env.ID
+func (p *Protocol) newOpenOffer() *Routed {
+	m := p.NewRouted(wire.MsgOffer, 0, nil)
+	m.Origin.Gateway = p.ID
 	return m
 }
 
 // acceptsNewLink reports whether this router volunteers for a link that any router of its region could supply.
-func (p *Peer) acceptsNewLink(peer PeerID, hopCount uint8) bool {
-	if p.role != roleRouter || p.table.isFull || !p.hasLinkCapacity(reserveFind) || p.links.getByPeer(peer) != nil {
+func (p *Protocol) acceptsNewLink(peer wire.PeerID, hopCount uint8) bool {
+	if p.Role != RoleRouter || p.Table.isFull || !p.HasLinkCapacity(reserveFind) || p.Links.GetByPeer(peer) != nil {
 		return false
 	}
 	// Newcomers of one neighbor all reach the same first routers, which pass on what their own slots cannot use.
@@ -52,35 +52,35 @@ func (p *Peer) acceptsNewLink(peer PeerID, hopCount uint8) bool {
 }
 
 // routeOpenDial answers an open dial or passes it on.
-func (p *Peer) routeOpenDial(m *routed) {
-	r := &wire.Reader{Bytes: m.payload}
+func (p *Protocol) routeOpenDial(m *Routed) {
+	r := &wire.Reader{Bytes: m.Payload}
 	terms := decodeOfferTerms(r)
-	if r.HasFailed || len(m.path) == 0 {
+	if r.HasFailed || len(m.Path) == 0 {
 		return
 	}
-	if terms.purpose == purposeAttachment {
+	if terms.Purpose == PurposeAttachment {
 		p.routeAttachment(m, terms)
 		return
 	}
-	isInside := p.role == roleRouter && overlay.IsInRegion(p.env.ID, m.key, terms.prefixBits)
-	if isInside && p.acceptsNewLink(m.origin.Peer, m.hopCount) {
-		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
+	isInside := p.Role == RoleRouter && overlay.IsInRegion(p.ID, m.Key, terms.prefixBits)
+	if isInside && p.acceptsNewLink(m.Origin.Peer, m.HopCount) {
+		p.HandleOffer(m, &wire.Reader{Bytes: m.Payload})
 		return
 	}
-	var candidates []*link
-	for _, r := range p.table.ListRouters() {
-		if overlay.IsInRegion(r.Peer, m.key, terms.prefixBits) && !r.IsAvoided && !r.Link.isFull && !slices.Contains(m.path, r.Peer) {
+	var candidates []*Link
+	for _, r := range p.Table.ListRouters() {
+		if overlay.IsInRegion(r.Peer, m.Key, terms.prefixBits) && !r.IsAvoided && !r.Link.isFull && !slices.Contains(m.Path, r.Peer) {
 			candidates = append(candidates, r.Link)
 		}
 	}
-	switch next, _ := p.selectRoute(m); {
-	case len(candidates) > 0 && m.hopCount < maxHops/2:
-		p.sendRoutedOver(candidates[p.env.DrawIndex(len(candidates))], m)
-	case next != nil && !slices.Contains(m.path, next.peer):
-		p.sendRoutedOver(next, m)
-	case isInside && p.links.getByPeer(m.origin.Peer) == nil:
-		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
+	switch next, _ := p.SelectRoute(m); {
+	case len(candidates) > 0 && m.HopCount < MaxHops/2:
+		p.SendRoutedOver(candidates[p.DrawIndex(len(candidates))], m)
+	case next != nil && !slices.Contains(m.Path, next.Peer):
+		p.SendRoutedOver(next, m)
+	case isInside && p.Links.GetByPeer(m.Origin.Peer) == nil:
+		p.HandleOffer(m, &wire.Reader{Bytes: m.Payload})
 	default:
-		p.forwardRouted(p.newAnswer(m, terms))
+		p.ForwardRouted(p.newAnswer(m, terms))
 	}
 }

@@ -1,4 +1,4 @@
-package core
+package network
 
 import (
 	"math"
@@ -26,72 +26,72 @@ const (
 
 // gossipState holds the quantities that neighbors average.
 type gossipState struct {
-	sentAt Time
+	sentAt wire.Time
 	// idleCheckAt is when the links are next searched for idle ones.
-	idleCheckAt Time
+	idleCheckAt wire.Time
 	// spacing is the mean distance between adjacent routers as a fraction of the
 	// id space, so its inverse estimates their number. Zero means unknown.
 	spacing float64
 }
 
 // estimatePeerCount returns the gossiped estimate of the number of routers.
-func (p *Peer) estimatePeerCount() float64 {
+func (p *Protocol) estimatePeerCount() float64 {
 	count := 1.0
 	if p.gossip.spacing > 0 {
 		count = 1 / p.gossip.spacing
 	}
-	return p.distortEstimate(count)
+	return p.DistortEstimate(count)
 }
 
-// distortEstimate applies Faults.EstimateFactor to count.
-func (p *Peer) distortEstimate(count float64) float64 {
-	if p.env.Faults.EstimateFactor > 0 {
-		return count * p.env.Faults.EstimateFactor
+// DistortEstimate applies Faults.EstimateFactor to count.
+func (p *Protocol) DistortEstimate(count float64) float64 {
+	if p.Faults.EstimateFactor > 0 {
+		return count * p.Faults.EstimateFactor
 	}
 	return count
 }
 
 // runGossip exchanges estimates with the router that has been silent longest,
 // which also tests idle links in turn.
-func (p *Peer) runGossip() {
+func (p *Protocol) runGossip() {
 	g := &p.gossip
-	if p.env.Now < g.idleCheckAt {
+	if p.Now < g.idleCheckAt {
 		return
 	}
-	g.idleCheckAt = p.env.Now + gossipInterval - driver.TickInterval/2
-	if p.role == roleRouter {
+	g.idleCheckAt = p.Now + gossipInterval - driver.TickInterval/2
+	if p.Role == RoleRouter {
 		p.blendLocalEstimate()
 	}
-	var quietest *link
-	for _, l := range p.links.all {
-		if l.state == linkReady && l.GetHealth() == transport.HealthGood && l.declaredRole == roleRouter && (quietest == nil || l.GetHeardTime() < quietest.GetHeardTime()) {
+	var quietest *Link
+	for _, l := range p.Links.All {
+		if l.State == LinkReady && l.GetHealth() == transport.HealthGood && l.DeclaredRole == RoleRouter && (quietest == nil || l.GetHeardTime() < quietest.GetHeardTime()) {
 			quietest = l
 		}
 	}
-	if quietest != nil && (p.role != roleLeaf || p.hasUnsentBudget() || p.env.Now-g.sentAt > leafGossipInterval-driver.TickInterval/2) {
-		g.sentAt = p.env.Now
-		p.sendNow(quietest, p.buildGossip(quietest, true))
+	if quietest != nil && (p.Role != RoleLeaf || p.handler.HasUnsentBudget() || p.Now-g.sentAt > leafGossipInterval-driver.TickInterval/2) {
+		g.sentAt = p.Now
+		p.SendNow(quietest, p.buildGossip(quietest, true))
 	}
-	for _, l := range p.links.all {
-		if l.state == linkReady && l.GetHealth() == transport.HealthGood && p.env.Now-l.GetHeardTime() > idleLinkInterval {
-			p.probeLink(l)
+	for _, l := range p.Links.All {
+		if l.State == LinkReady && l.GetHealth() == transport.HealthGood && p.Now-l.GetHeardTime() > idleLinkInterval {
+			p.ProbeLink(l)
 		}
 	}
 }
 
 // getLocalSpacing returns the spacing of this router's nearest routers.
-func (p *Peer) getLocalSpacing() float64 {
-	if t := &p.table; len(t.ListRouters()) >= overlay.NearCount {
+func (p *Protocol) getLocalSpacing() float64 {
+	if t := &p.Table; len(t.ListRouters()) >= overlay.NearCount {
 		return float64(t.GetNearDistance()) / math.MaxUint64 / nearSpacingCount
 	}
-	return 1 / float64(len(p.table.ListRouters())+1)
+	return 1 / float64(len(p.Table.ListRouters())+1)
 }
 
-func (p *Peer) blendLocalEstimate() {
+func (p *Protocol) blendLocalEstimate() {
 	switch g, local := &p.gossip, p.getLocalSpacing(); {
-	case g.spacing != 0 && local > g.spacing && len(p.table.ListRouters()) >= driver.HolderCount && (p.isMeshGrowing() || p.env.Now-p.roles.changedAt < establishedAge):
+	case g.spacing != 0 && local > g.spacing && len(p.Table.ListRouters()) >= driver.HolderCount && (p.IsMeshGrowing() || p.Now-p.Roles.ChangedAt < EstablishedAge):
 		// The table lags behind the mesh.
-	case g.spacing == 0 || len(p.table.ListRouters()) < overlay.NearCount:
+	case g.spacing == 0 || len(p.Table.ListRouters()) < overlay.NearCount:
 		g.spacing = local
 	default:
 		g.spacing = blendGeometrically(g.spacing, local, localEstimateWeight)
@@ -101,8 +101,8 @@ func (p *Peer) blendLocalEstimate() {
 
 // noteGrowth raises the estimate at once if a sample of the spacing is too small to be noise.
 // A mesh can double faster than averaging follows.
-func (p *Peer) noteGrowth(sample float64) {
-	if sample*4 < p.gossip.spacing || (sample < p.gossip.spacing && p.isMeshGrowing()) {
+func (p *Protocol) noteGrowth(sample float64) {
+	if sample*4 < p.gossip.spacing || (sample < p.gossip.spacing && p.IsMeshGrowing()) {
 		p.gossip.spacing = blendGeometrically(p.gossip.spacing, sample, 0.5)
 	}
 }
@@ -113,45 +113,45 @@ func blendGeometrically(current, sample, weight float64) float64 {
 	return current * math.Exp(weight*math.Log(sample/current))
 }
 
-func (p *Peer) buildGossip(l *link, isRequest bool) message {
-	w := newWriter()
+func (p *Protocol) buildGossip(l *Link, isRequest bool) Message {
+	w := NewWriter()
 	w.PutFlags(isRequest)
 	p.encodeLoad(&w)
 	p.encodeShare(&w)
 	p.encodeEstimates(&w)
-	p.encodeBudgets(&w, l)
-	return message{kind: wire.MsgGossip, head: w.Bytes}
+	p.handler.EncodeBudgets(&w, l)
+	return Message{Kind: wire.MsgGossip, Head: w.Bytes}
 }
 
-// handleGossip merges a neighbor's estimates, and answers if it has asked for this peer's.
-func (p *Peer) handleGossip(l *link, r *wire.Reader) {
+// HandleGossip merges a neighbor's estimates, and answers if it has asked for this peer's.
+func (p *Protocol) HandleGossip(l *Link, r *wire.Reader) {
 	var isRequest bool
 	if r.GetFlags(&isRequest); isRequest {
-		p.transport.SendOnce(&l.Link, p.buildGossip(l, false).toTransport())
+		p.Transport.SendOnce(&l.Link, p.buildGossip(l, false).ToTransport())
 	}
 	if report := decodeLoadReport(r); !r.HasFailed {
 		p.mergeLoad(l, report)
 	}
 	p.mergeShare(l, p.decodeShareReport(l, r))
-	p.mergeEstimates(l, r, p.role == roleRouter && l.role == roleRouter)
+	p.mergeEstimates(l, r, p.Role == RoleRouter && l.Role == RoleRouter)
 }
 
-func (p *Peer) encodeEstimates(w *wire.Writer) {
+func (p *Protocol) encodeEstimates(w *wire.Writer) {
 	w.PutFloat(p.gossip.spacing)
-	p.encodeClocks(w)
+	p.handler.EncodeClocks(w)
 }
 
 // mergeEstimates takes in a neighbor's estimates. isExchange means that the
 // neighbor does the same with this peer's, so that averaging conserves sums.
-func (p *Peer) mergeEstimates(l *link, r *wire.Reader, isExchange bool) {
+func (p *Protocol) mergeEstimates(l *Link, r *wire.Reader, isExchange bool) {
 	g := &p.gossip
-	if spacing := min(r.GetFloat(), 1); spacing > 0 && l.role == roleRouter {
-		if l.routerCount = 1 / spacing; g.spacing == 0 {
+	if spacing := min(r.GetFloat(), 1); spacing > 0 && l.Role == RoleRouter {
+		if l.RouterCount = 1 / spacing; g.spacing == 0 {
 			g.spacing = spacing
-		} else if isExchange || p.role != roleRouter {
+		} else if isExchange || p.Role != RoleRouter {
 			g.spacing = blendGeometrically(g.spacing, spacing, 0.5)
 		}
 	}
-	p.mergeClocks(l, r)
-	p.mergeBudgets(r)
+	p.handler.MergeClocks(l, r)
+	p.handler.MergeBudgets(r)
 }

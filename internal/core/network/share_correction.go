@@ -1,10 +1,11 @@
-package core
+package network
 
 import (
 	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Without a tracker no claim cancels a loss, so each must be undone by the router that it counts. Pauses close links
@@ -17,32 +18,32 @@ const (
 // awaitedRouter is a router whose answer after since shows that it is in this peer's component.
 type awaitedRouter struct {
 	// link is the one that the peer had to it, which may have closed.
-	link *link
+	link *Link
 	// isForPause means that the account's correction waits for it. Otherwise only link.loss does.
 	isForPause bool
 	// isFound means that it has answered a lookup.
 	isFound         bool
-	since, lookupAt Time
+	since, lookupAt wire.Time
 }
 
-func (p *Peer) awaitRouter(l *link, isForPause bool) {
-	s := &p.share
+func (p *Protocol) awaitRouter(l *Link, isForPause bool) {
+	s := &p.Share
 	index := slices.IndexFunc(s.awaited, func(a awaitedRouter) bool { return a.link == l })
 	switch {
 	case index >= 0:
 		s.awaited[index].isForPause = s.awaited[index].isForPause || isForPause
 	case len(s.awaited) < maxAwaitedRouters:
-		s.awaited = append(s.awaited, awaitedRouter{link: l, isForPause: isForPause, since: p.env.Now})
+		s.awaited = append(s.awaited, awaitedRouter{link: l, isForPause: isForPause, since: p.Now})
 	case isForPause:
-		s.account.CancelCorrection()
+		s.Account.CancelCorrection()
 	}
 }
 
 // startCorrection precedes forgetShare after a pause.
-func (p *Peer) startCorrection() {
-	if account := &p.share.account; p.mayLackTracker() && (p.role == roleRouter || account.HasCorrection()) {
+func (p *Protocol) startCorrection() {
+	if account := &p.Share.Account; p.mayLackTracker() && (p.Role == RoleRouter || account.HasCorrection()) {
 		account.StartCorrection()
-		for _, l := range p.links.all {
+		for _, l := range p.Links.All {
 			if isSampled(l) {
 				p.awaitRouter(l, true)
 			}
@@ -51,42 +52,42 @@ func (p *Peer) startCorrection() {
 }
 
 // reviewAwaitedRouters runs on each tick. It applies the account's correction once the peer is a router again, and all that it waits for have answered.
-func (p *Peer) reviewAwaitedRouters() {
-	s := &p.share
+func (p *Protocol) reviewAwaitedRouters() {
+	s := &p.Share
 	s.awaited = slices.DeleteFunc(s.awaited, func(a awaitedRouter) bool {
-		if l := p.links.getByPeer(a.link.peer); a.isFound || (l != nil && l.state == linkReady && l.GetAckTime() > a.since) {
+		if l := p.Links.GetByPeer(a.link.Peer); a.isFound || (l != nil && l.State == LinkReady && l.GetAckTime() > a.since) {
 			p.restoreLostLink(a.link)
 			return true
 		}
-		isExpired := p.env.Now-a.since > transport.LinkTimeout
+		isExpired := p.Now-a.since > transport.LinkTimeout
 		if isExpired && a.isForPause {
-			s.account.CancelCorrection()
+			s.Account.CancelCorrection()
 		}
 		return isExpired
 	})
 	for index := range s.awaited {
 		a := &s.awaited[index]
-		l := p.links.getByPeer(a.link.peer)
+		l := p.Links.GetByPeer(a.link.Peer)
 		switch {
-		case p.role != roleRouter || p.env.Now < a.lookupAt:
-		case l != nil && l.state == linkReady:
-			a.lookupAt = p.env.Now + lookupInterval
-			p.probeLink(l)
-		case p.takeRepairToken():
-			a.lookupAt = p.env.Now + lookupInterval
-			p.sendFind(p.selectRandomRouter(), uint64(a.link.peer), prefixExact, 0)
+		case p.Role != RoleRouter || p.Now < a.lookupAt:
+		case l != nil && l.State == LinkReady:
+			a.lookupAt = p.Now + lookupInterval
+			p.ProbeLink(l)
+		case p.TakeRepairToken():
+			a.lookupAt = p.Now + lookupInterval
+			p.SendFind(p.SelectRandomRouter(), uint64(a.link.Peer), PrefixExact, 0)
 		}
 	}
-	if s.account.HasCorrection() && p.role == roleRouter && !slices.ContainsFunc(s.awaited, func(a awaitedRouter) bool { return a.isForPause }) {
-		s.account.ApplyCorrection()
+	if s.Account.HasCorrection() && p.Role == RoleRouter && !slices.ContainsFunc(s.awaited, func(a awaitedRouter) bool { return a.isForPause }) {
+		s.Account.ApplyCorrection()
 		p.spreadShare()
 	}
 }
 
-// noteFoundRouter takes in that a router has answered a lookup at sentAt.
-func (p *Peer) noteFoundRouter(peer PeerID, sentAt Time) {
-	for index := range p.share.awaited {
-		if a := &p.share.awaited[index]; a.link.peer == peer && sentAt > a.since {
+// NoteFoundRouter takes in that a router has answered a lookup at sentAt.
+func (p *Protocol) NoteFoundRouter(peer wire.PeerID, sentAt wire.Time) {
+	for index := range p.Share.awaited {
+		if a := &p.Share.awaited[index]; a.link.Peer == peer && sentAt > a.since {
 			a.isFound = true
 		}
 	}

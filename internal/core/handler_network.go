@@ -1,0 +1,70 @@
+package core
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// networkHandler passes the calls of package network to the protocols after it.
+type networkHandler Peer
+
+func (h *networkHandler) IsDataLink(l *network.Link) bool { return (*Peer)(h).isDataLink(l) }
+
+func (h *networkHandler) HandleRootProbe(id FeedID, isClosest bool, firstHop *network.Link) {
+	(*Peer)(h).handleRootProbe(id, isClosest, firstHop)
+}
+
+func (h *networkHandler) HasUnsentBudget() bool { return (*Peer)(h).hasUnsentBudget() }
+
+func (h *networkHandler) EncodeBudgets(w *wire.Writer, l *network.Link) {
+	(*Peer)(h).encodeBudgets(w, l)
+}
+
+func (h *networkHandler) EncodeClocks(w *wire.Writer) { (*Peer)(h).encodeClocks(w) }
+
+func (h *networkHandler) MergeClocks(l *network.Link, r *wire.Reader) { (*Peer)(h).mergeClocks(l, r) }
+
+func (h *networkHandler) MergeBudgets(r *wire.Reader) { (*Peer)(h).mergeBudgets(r) }
+
+func (h *networkHandler) HasPendingGets() bool { return (*Peer)(h).hasPendingGets() }
+
+func (h *networkHandler) NeedsRoutersForGet() bool { return (*Peer)(h).needsRoutersForGet() }
+
+func (h *networkHandler) UpdateAllStatuses() { (*Peer)(h).updateAllStatuses() }
+
+func (h *networkHandler) ResendInventories() { (*Peer)(h).resendInventories() }
+
+func (h *networkHandler) HasHeldVersions() bool { return (*Peer)(h).hasHeldVersions() }
+
+func (h *networkHandler) IsRouteInUse(l *network.Link) bool { return (*Peer)(h).isRouteInUse(l) }
+
+func (h *networkHandler) GreetNeighbor(l *network.Link) { (*Peer)(h).greetNeighbor(l) }
+
+func (h *networkHandler) RemoveChild(l *network.Link) { (*Peer)(h).removeChild(l) }
+
+func (h *networkHandler) IsReplicaLink(l *network.Link) bool { return (*Peer)(h).isReplicaLink(l) }
+
+func (h *networkHandler) DispatchMessage(from *network.Link, kind wire.MessageType, body []byte) {
+	(*Peer)(h).dispatchMessage(from, kind, body)
+}
+
+func (h *networkHandler) DispatchFirstFragment(from *network.Link, kind wire.MessageType, a *transport.Assembly) {
+	(*Peer)(h).dispatchFirstFragment(from, kind, a)
+}
+
+func (h *networkHandler) ReviewChild(l *network.Link) { (*Peer)(h).reviewChild(l) }
+
+func (h *networkHandler) CountRootedFeeds() (count int) { return (*Peer)(h).countRootedFeeds() }
+
+func (h *networkHandler) IsHolderOrRoot() bool { return (*Peer)(h).isHolderOrRoot() }
+
+func (h *networkHandler) SetMemberOrigin(m *network.Routed) { (*Peer)(h).setMemberOrigin(m) }
+
+func (h *networkHandler) InterceptRouted(m *network.Routed) bool {
+	return (*Peer)(h).interceptRouted(m)
+}
+
+func (h *networkHandler) DeliverRouted(m *network.Routed) { (*Peer)(h).deliverRouted(m) }
+
+func (h *networkHandler) MayServeChildren() bool { return (*Peer)(h).mayServeChildren() }

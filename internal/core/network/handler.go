@@ -1,0 +1,64 @@
+package network
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// Handler receives the calls to the protocols after this one. They are synchronous, and may call back.
+type Handler interface {
+	// IsDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
+	// The side that dialed a link for a tree decides when to close it, unless the overlay can use it.
+	IsDataLink(l *Link) bool
+	// HandleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
+	HandleRootProbe(id wire.FeedID, isClosest bool, firstHop *Link)
+	// HasUnsentBudget reports whether this peer has made requests for a public provider that no neighbor has heard of.
+	HasUnsentBudget() bool
+	// EncodeBudgets writes the next budgets in rotation for the neighbor on l.
+	EncodeBudgets(w *wire.Writer, l *Link)
+	// EncodeClocks writes the calendar time and, for each provider, a time that its clock has passed, the evidence on its replicas and a recent pause.
+	// That time rests on this peer's own samples and never on a report, so errors do not accumulate from neighbor to neighbor.
+	EncodeClocks(w *wire.Writer)
+	// MergeClocks reads what encodeClocks has written on the other side of l.
+	MergeClocks(l *Link, r *wire.Reader)
+	// MergeBudgets adds the parts of the providers' pools that a neighbor has sent.
+	MergeBudgets(r *wire.Reader)
+	// HasPendingGets reports whether the application waits for a Get.
+	HasPendingGets() bool
+	// NeedsRoutersForGet reports whether a Get's time limit runs while the peer loses its links. A link through the tracker
+	// takes a third of that limit, so a stalled Get asks for one before the last router has fallen silent.
+	NeedsRoutersForGet() bool
+	// UpdateAllStatuses evaluates the lease of every watched feed again.
+	UpdateAllStatuses()
+	// ResendInventories makes every inventory due, because those of an isolated peer reached nobody.
+	ResendInventories()
+	// HasHeldVersions reports whether the store has any version.
+	HasHeldVersions() bool
+	// IsRouteInUse reports whether other members may address this peer through l, or a subscription still has time to leave it.
+	IsRouteInUse(l *Link) bool
+	// GreetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
+	GreetNeighbor(l *Link)
+	// RemoveChild ends all subscriptions of a closed link.
+	RemoveChild(l *Link)
+	// IsReplicaLink reports whether this peer, as a root, replicates a feed over l.
+	IsReplicaLink(l *Link) bool
+	// DispatchMessage handles a complete message from a neighbor. Unknown types are
+	// ignored, so that a later release can add some.
+	DispatchMessage(from *Link, kind wire.MessageType, body []byte)
+	// DispatchFirstFragment offers a message whose other fragments have not arrived for cut-through forwarding.
+	DispatchFirstFragment(from *Link, kind wire.MessageType, a *transport.Assembly)
+	// ReviewChild takes the subtrees behind l out of the reports while it is unresponsive.
+	ReviewChild(l *Link)
+	// CountRootedFeeds returns the number of trees whose root this peer is.
+	CountRootedFeeds() (count int)
+	// IsHolderOrRoot reports whether the peer is a current holder or the root of any feed.
+	IsHolderOrRoot() bool
+	// SetMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.
+	SetMemberOrigin(m *Routed)
+	// InterceptRouted reports whether the protocol that owns m has handled it at this hop, in place of plain forwarding.
+	InterceptRouted(m *Routed) bool
+	// DeliverRouted handles a routed message at its destination.
+	DeliverRouted(m *Routed)
+	// MayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
+	MayServeChildren() bool
+}

@@ -1,0 +1,466 @@
+package network
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	idleLinkTimeout = 8 * time.Second
+)
+
+const (
+	// signalTimeout bounds candidate gathering and the exchange of descriptions.
+	signalTimeout = 10 * time.Second
+	// connectTimeout is the least time allowed from the answer to the hello, which is connectRoundTripCount round trips with a retry.
+	connectTimeout        = 5 * time.Second
+	connectRoundTripCount = 6
+	maxSupportedRoundTrip = 2 * time.Second
+	maxRelayedLinks       = 12
+	// EstablishedAge is the time as a router after which all near peers should know a peer.
+	EstablishedAge = 8 * time.Second
+)
+
+type linkState uint8
+
+const (
+	LinkClosed linkState = iota
+	LinkDescribing
+	LinkAwaitingAnswer
+	LinkConnecting
+	// LinkOpen carries packets, but lacks the neighbor's hello or clock offset.
+	LinkOpen
+	LinkReady
+)
+
+// Link is one connection to a neighbor, direct or relayed.
+type Link struct {
+	ID    driver.LinkID
+	State linkState
+	// Role is DeclaredRole, or RoleLeaf while the link is slow, so that nothing is routed through or stored on it.
+	Role, DeclaredRole role
+	// hasHello and Link.HasClock are the two conditions of LinkReady.
+	hasHello bool
+	Peer     wire.PeerID // Zero until a tracker offer or an open dial is answered.
+	Via      *Link       // The common neighbor of a relayed link.
+	transport.Link
+	linkShare
+	helloCount, remoteHelloCount uint32
+	greeting                     []byte // The estimates in the hello, until the clock offset is known.
+
+	// CalendarOffset is the neighbor's calendar time minus the local time, or zero if unknown.
+	CalendarOffset time.Duration
+
+	Device        uint32
+	isEstablished bool
+	isFull        bool
+	IsMobile      bool
+	IsOfferer     bool
+	isFromTracker bool
+	// IsVolatile is the neighbor's Peer.isVolatile.
+	IsVolatile bool
+	// IsSpare and isRemoteSpare say that a side does not need the link. It is closed when both hold.
+	IsSpare, isRemoteSpare bool
+	SpareSince             wire.Time
+	// IsEvicting asks a leaf to move to another router, and isAskedToMove is that request at the leaf.
+	IsEvicting, isAskedToMove bool
+	// HasRouter means that the neighbor has a link to a router.
+	HasRouter bool
+	loadReport
+	// invitedUntil is the end of this router's invitation to the leaf to become one.
+	invitedUntil wire.Time
+	// hasInvitation is that invitation at the leaf.
+	hasInvitation bool
+	ReadyAt       wire.Time
+	// PinnedUntil keeps a shortlist member's link to a holder.
+	PinnedUntil wire.Time
+	// UsedUntil keeps a link between a placed child and its parent.
+	UsedUntil wire.Time
+	// SubscriptionCount is the number of placed subscriptions in both directions, and RequeryAt when the neighbor is next asked for more.
+	SubscriptionCount int
+	RequeryAt         wire.Time
+	// directDialAt is the earliest time of the next dial that could make a relayed link direct.
+	directDialAt wire.Time
+	// IsForSlot marks a link that was dialed for a tree.
+	IsForSlot bool
+	// DistrustedUntil is set when the neighbor sent an invalid record.
+	DistrustedUntil wire.Time
+	// HasForged is false if that was an oracle's record, which the neighbor's signer sets may accept.
+	HasForged bool
+	Setup     *linkSetup // Nil once the link is ready.
+}
+
+// linkSetup is the state of a link that is not ready yet.
+type linkSetup struct {
+	expiresAt wire.Time
+	offerID   uint64
+	// isAttachment marks a leaf's offer that this router has accepted.
+	isAttachment bool
+	// signal is the routed message that will carry the local description.
+	signal *Routed
+	// firstHop is the neighbor through which an open dial leaves.
+	firstHop *Link
+	// candidate is set for a dial that ConsiderPeer made.
+	candidate *LinkCandidate
+	// relayTargets are the peers to link to through this link, once it is ready.
+	relayTargets []wire.PeerID
+	// relayedLink takes over this link's connection when it opens. Until then this link has no peer.
+	relayedLink *Link
+}
+
+// linkSet holds all links in creation order, with the keys in parallel slices
+// so that a lookup reads a few cache lines.
+type linkSet struct {
+	IDs        []driver.LinkID
+	Peers      []wire.PeerID
+	All        []*Link
+	lastID     driver.LinkID
+	setupCount int
+	// DirectCount counts the links that are connections of the driver.
+	DirectCount int
+}
+
+// GetByID returns the link with id, or nil.
+func (s *linkSet) GetByID(id driver.LinkID) *Link {
+	if index := slices.Index(s.IDs, id); index >= 0 {
+		return s.All[index]
+	}
+	return nil
+}
+
+// GetByPeer returns the link to peer in any state. There is at most one.
+func (s *linkSet) GetByPeer(peer wire.PeerID) *Link {
+	if index := slices.Index(s.Peers, peer); index >= 0 && peer != 0 {
+		return s.All[index]
+	}
+	return nil
+}
+
+// GetUsable returns the link to peer if it is ready and responsive.
+func (s *linkSet) GetUsable(peer wire.PeerID) *Link {
+	if l := s.GetByPeer(peer); l != nil && l.IsUsable() {
+		return l
+	}
+	return nil
+}
+
+func (s *linkSet) setPeer(l *Link, peer wire.PeerID) {
+	l.Peer = peer
+	s.Peers[slices.Index(s.All, l)] = peer
+}
+
+// IsUsable reports whether l is ready and responsive.
+func (l *Link) IsUsable() bool {
+	return l.State == LinkReady && l.GetHealth() < transport.HealthUnresponsive && !l.IsUnverified()
+}
+
+// IsAvoided reports whether l is failing or slow, or its neighbor is distrusted.
+func (l *Link) IsAvoided(now wire.Time) bool {
+	return l.GetHealth() != transport.HealthGood || l.IsSlow() || now < l.DistrustedUntil
+}
+
+// AddLink creates a link to peer that has no connection yet. via is its relay, or nil.
+func (p *Protocol) AddLink(peer wire.PeerID, via *Link) *Link {
+	s := &p.Links
+	if via == nil && s.DirectCount >= p.Options.Config.MaxLinkCount {
+		p.closeLongestSilentLink()
+	}
+	s.lastID++
+	l := &Link{ID: s.lastID, State: LinkDescribing, Peer: peer, Via: via, Setup: &linkSetup{expiresAt: p.Now + max(signalTimeout, 2*p.getConnectTimeout())}}
+	var envelopeBytes uint8
+	if via != nil {
+		envelopeBytes = relayHeaderBytes
+	}
+	l.Owner = l
+	p.Transport.AddLink(&l.Link, uint16(p.Random.Uint64()), envelopeBytes)
+	s.IDs, s.Peers, s.All = append(s.IDs, l.ID), append(s.Peers, peer), append(s.All, l)
+	s.setupCount++
+	if via == nil {
+		s.DirectCount++
+	}
+	return l
+}
+
+// HasLinkCapacity reports whether a new link would leave reserve links free. Silent links give way to new ones.
+func (p *Protocol) HasLinkCapacity(reserve int) bool {
+	limit := p.Options.Config.MaxLinkCount
+	excessCount := p.Links.DirectCount - limit + min(reserve, reserve*limit/64)
+	for index := 0; excessCount >= 0 && index < len(p.Links.All); index++ {
+		if p.Links.All[index].isReplaceable(p.Now) {
+			excessCount--
+		}
+	}
+	return excessCount < 0
+}
+
+func (l *Link) isReplaceable(now wire.Time) bool {
+	return l.Via == nil && l.IsOverdue(now)
+}
+
+func (p *Protocol) closeLongestSilentLink() {
+	var longest *Link
+	for _, l := range p.Links.All {
+		if l.isReplaceable(p.Now) && (longest == nil || l.GetWaitStart() < longest.GetWaitStart()) {
+			longest = l
+		}
+	}
+	if longest != nil {
+		p.CloseLink(longest)
+	}
+}
+
+// getConnectTimeout returns the time allowed from the answer to the hello. A peer that has measured no link assumes slow ones.
+func (p *Protocol) getConnectTimeout() time.Duration {
+	return max(connectTimeout, connectRoundTripCount*cmp.Or(p.Transport.GetTypicalRoundTrip(), maxSupportedRoundTrip))
+}
+
+// openRelayedLink starts a link to peer through a common neighbor, or returns nil at the limit.
+func (p *Protocol) openRelayedLink(peer wire.PeerID, via *Link) *Link {
+	if len(p.Links.All)-p.Links.DirectCount >= maxRelayedLinks || via.Via != nil || peer == 0 || peer == p.ID {
+		return nil
+	}
+	l := p.AddLink(peer, via)
+	p.openLink(l)
+	return l
+}
+
+// HandleLinkOpen opens a link whose connection the driver has established.
+func (p *Protocol) HandleLinkOpen(id driver.LinkID) {
+	if l := p.Links.GetByID(id); l != nil && l.State == LinkConnecting {
+		p.openLink(l)
+	}
+}
+
+// HandleLinkClosed removes a link whose connection has ended.
+func (p *Protocol) HandleLinkClosed(id driver.LinkID) {
+	if l := p.Links.GetByID(id); l != nil {
+		p.noteFailedDial(l)
+		l.hasFailed = true
+		p.noteSilentLink(l)
+		p.RemoveLink(l)
+		p.relayFailedDial(l)
+	}
+}
+
+func (p *Protocol) openLink(l *Link) {
+	if l.Setup.relayedLink != nil {
+		p.adoptConnection(l)
+		return
+	}
+	l.State = LinkOpen
+	p.Transport.OpenLink(&l.Link)
+	l.Setup.expiresAt = p.Now + p.getConnectTimeout()
+	// A leaf's link is spare until maintainAttachments chooses it.
+	l.IsSpare, l.SpareSince = p.Role == RoleLeaf && len(p.Table.ListRouters()) >= overlay.AttachmentCount, p.Now
+	p.SendHello(l)
+}
+
+// SendHello sends this peer's identity and role, at the start and whenever they change.
+func (p *Protocol) SendHello(l *Link) {
+	w := NewWriter()
+	w.PutByte(ProtocolVersion)
+	w.PutUint64(uint64(p.ID))
+	w.PutByte(byte(p.Role))
+	w.PutUint32(p.Options.Device)
+	l.helloCount++
+	w.PutUvarint(uint64(l.helloCount))
+	w.PutFlags(l.IsSpare, p.Role == RoleRouter && p.Now-p.Roles.ChangedAt > EstablishedAge, p.Table.isFull, p.Options.IsMobile,
+		!p.isCutOff(), l.IsEvicting, p.Now < l.invitedUntil, p.IsVolatile)
+	p.encodeLoad(&w)
+	p.encodeShare(&w)
+	if l.State != LinkReady {
+		p.encodeEstimates(&w)
+	}
+	p.SendNow(l, Message{Kind: wire.MsgHello, Head: w.Bytes})
+}
+
+// HandleHello takes in a neighbor's identity and role, and closes l if they are invalid.
+func (p *Protocol) HandleHello(l *Link, r *wire.Reader) {
+	version, peer, remoteRole, device := r.GetByte(), wire.PeerID(r.GetUint64()), role(r.GetByte()), r.GetUint32()
+	count := uint32(r.GetUvarint())
+	var isSpare, isEstablished, isFull, isMobile, hasRouter, isAskedToMove, isInvited, isVolatile bool
+	r.GetFlags(&isSpare, &isEstablished, &isFull, &isMobile, &hasRouter, &isAskedToMove, &isInvited, &isVolatile)
+	loadReport := decodeLoadReport(r)
+	if r.HasFailed || version != ProtocolVersion || peer != l.Peer || remoteRole > RoleRouter {
+		p.CloseLink(l)
+		return
+	}
+	shareReport := p.decodeShareReport(l, r)
+	if len(r.Bytes) > 0 && l.hasHello && l.Via != nil && count == 1 && l.remoteHelloCount > 0 && l.State == LinkReady {
+		// The other side of a relayed link started over and needs this side's hello again.
+		l.remoteHelloCount, l.linkShare = 0, linkShare{Loss: l.Loss}
+		p.SendHello(l)
+	}
+	if count > l.remoteHelloCount {
+		l.hasInvitation, l.IsVolatile = isInvited, isVolatile
+		wasRouter := l.hasHello && l.Role == RoleRouter
+		l.remoteHelloCount, l.hasHello = count, true
+		l.DeclaredRole, l.Device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
+		l.updateRole()
+		l.isFull, l.IsMobile, l.HasRouter, l.isAskedToMove = isFull, isMobile, hasRouter, isAskedToMove
+		p.mergeLoad(l, loadReport)
+		p.mergeShare(l, shareReport)
+		if l.State == LinkReady {
+			p.InvalidateTable()
+			if wasRouter != (l.Role == RoleRouter) || len(p.Table.ListRouters()) == 0 {
+				p.RebuildRouters()
+			}
+			if p.isShareSourceOf(l) {
+				// The neighbor may have forgotten the share in a pause, or lost its routers.
+				p.sendShareNotice(l)
+			}
+			if !wasRouter && l.Role == RoleRouter {
+				p.introduceRouter(l)
+			}
+		}
+	}
+	if len(r.Bytes) > 0 {
+		l.greeting = slices.Clone(r.Bytes[:min(len(r.Bytes), driver.MaxPacketBytes)])
+	}
+	p.completeLink(l)
+	p.acceptInvitation(l)
+}
+
+// completeLink makes l ready once it has both the hello and a clock offset.
+func (p *Protocol) completeLink(l *Link) {
+	if l.State != LinkOpen || !l.hasHello || !l.HasClock() {
+		return
+	}
+	defer p.openRelayTargets(l, l.Setup.relayTargets)
+	l.State, l.Setup, l.ReadyAt = LinkReady, nil, p.Now
+	p.Roles.setupCount++
+	l.MarkReady()
+	p.Links.setupCount--
+	p.mergeEstimates(l, &wire.Reader{Bytes: l.greeting}, false)
+	l.greeting = nil
+	p.InvalidateTable()
+	if l.Role == RoleRouter {
+		p.RebuildRouters()
+		p.markJoined()
+		p.introduceRouter(l)
+		if l.isFromTracker {
+			p.findSelf(l)
+		}
+		p.acceptInvitation(l)
+	}
+	p.handler.GreetNeighbor(l)
+}
+
+// CloseLink ends l from this side.
+func (p *Protocol) CloseLink(l *Link) {
+	if l.State == LinkClosed {
+		return
+	}
+	if l.State >= LinkOpen {
+		p.Transport.SendRaw(&l.Link, []byte{byte(wire.MsgBye)}, nil)
+	}
+	if l.Via == nil {
+		p.Host.CloseLink(l.ID)
+	}
+	p.RemoveLink(l)
+}
+
+// CloseAllLinks ends every link from this side.
+func (p *Protocol) CloseAllLinks() {
+	for len(p.Links.All) > 0 {
+		p.CloseLink(p.Links.All[len(p.Links.All)-1])
+	}
+}
+
+// RemoveLink forgets l and the links that it relays, without telling the neighbor.
+func (p *Protocol) RemoveLink(l *Link) {
+	p.noteClosingLink(l)
+	s := &p.Links
+	index := slices.Index(s.All, l)
+	s.IDs, s.Peers, s.All = slices.Delete(s.IDs, index, index+1), slices.Delete(s.Peers, index, index+1), slices.Delete(s.All, index, index+1)
+	wasReady := l.State == LinkReady
+	l.State = LinkClosed
+	if l.Setup != nil {
+		s.setupCount--
+	}
+	if l.Via == nil {
+		s.DirectCount--
+	}
+	if p.IsClosed {
+		return
+	}
+	if len(s.All) > s.DirectCount {
+		for _, other := range slices.Clone(s.All) {
+			if other.Via == l && other.State != LinkClosed {
+				p.RemoveLink(other)
+			}
+		}
+	}
+	if wasReady {
+		p.handler.RemoveChild(l)
+		p.noteLostRouter(l)
+		p.RebuildRouters()
+		p.rerouteUnacknowledged(l)
+	}
+	p.Transport.RemoveLink(&l.Link)
+	p.InvalidateTable()
+}
+
+func (p *Protocol) handleHealthChange(l *Link, isWorse bool) {
+	if l.State != LinkReady {
+		return
+	}
+	if l.GetHealth() == transport.HealthUnresponsive {
+		p.noteLostRouter(l)
+	}
+	if l.Role == RoleRouter || len(p.Table.ListRouters()) == 0 {
+		p.RebuildRouters()
+	}
+	p.Table.HasChanged = true
+	if isWorse {
+		p.rerouteUnacknowledged(l)
+	}
+}
+
+func (l *Link) updateRole() {
+	if l.Role = l.DeclaredRole; l.IsSlow() {
+		l.Role = RoleLeaf
+	}
+}
+
+func (p *Protocol) handleSpeedChange(l *Link) {
+	if l.IsSlow() && l.State == LinkReady && l.GetHealth() == transport.HealthGood {
+		p.noteLostRouter(l)
+	}
+	if l.updateRole(); l.State == LinkReady {
+		p.RebuildRouters()
+	}
+}
+
+// expireLinks closes the links whose setup took too long.
+func (p *Protocol) expireLinks() {
+	if p.Links.setupCount == 0 {
+		return
+	}
+	for _, l := range slices.Clone(p.Links.All) {
+		if l.State != LinkClosed && l.Setup != nil && p.Now >= l.Setup.expiresAt {
+			p.noteFailedDial(l)
+			p.CloseLink(l)
+			p.relayFailedDial(l)
+		}
+	}
+}
+
+// IsParentLink reports whether this peer dialed l for a tree and does not need it for the overlay.
+func (l *Link) IsParentLink() bool {
+	return l.IsForSlot && l.IsOfferer && l.DeclaredRole == RoleLeaf && (l.isRemoteSpare || l.State < LinkReady)
+}
+
+// IsKeptForOverlay reports whether l is an attachment or in the routing table.
+func (l *Link) IsKeptForOverlay() bool { return l.DeclaredRole != RoleLeaf && !l.IsSpare }
+
+// NoteSubscription counts one placed subscription on l, which keeps it open.
+func (l *Link) NoteSubscription(now wire.Time) {
+	l.UsedUntil, l.SubscriptionCount = now+idleLinkTimeout, l.SubscriptionCount+1
+}

@@ -1,0 +1,307 @@
+package network
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// role is a peer's part in the overlay.
+type role uint8
+
+const (
+	// RoleLeaf attaches to two routers, and carries only the feeds of its trees.
+	RoleLeaf role = iota
+	// RoleJoining is a leaf that is building a routing table.
+	RoleJoining
+	RoleRouter
+)
+
+// Every tab starts as a leaf. Routers whose neighborhood is loaded, or that are few, invite the leaf with the highest ticket.
+
+const (
+	// maxInvitationCount bounds the leaves that build their tables through one router.
+	maxInvitationCount = 3
+	// growthLag is about the factor by which routers and joining tabs outnumber the estimate while the mesh grows fast.
+	growthLag         = 4
+	invitationTimeout = 8 * time.Second
+	usualSampleCount  = 20
+	newcomerAge       = 20 * time.Second
+	// minDesktopRouters keep a mesh above the size at which a phone that has stepped down would be invited again.
+	minDesktopRouters = 8
+	// mobilePressure is the overlay.Sample.GetPressure from which phones are invited.
+	mobilePressure = 0.7
+)
+
+// roleState is what a peer knows of the routers' load and of its own fitness.
+type roleState struct {
+	// ChangedAt is when the peer took its role.
+	ChangedAt wire.Time
+	// notTinyAt is when a router last had overlay.NearCount others, or a reduced share.
+	notTinyAt wire.Time
+	// neededDeferral is the needsDeferral that a router last told its leaves.
+	neededDeferral bool
+	reportedLoad   overlay.Load
+	// TabsPerRouter is a router's own estimate, and a leaf's copy of one.
+	TabsPerRouter float64
+	// usualTabsPerRouter is its mean over the last usualSampleCount ticks with a whole share.
+	usualTabsPerRouter float64
+	// waitingCount tabs are taken to wait at the tracker until backlogUntil.
+	waitingCount                 int
+	backlog                      overlay.Backlog
+	waitingCountAt, backlogUntil wire.Time
+	AdmissionDebtUntil           wire.Time
+	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
+	missingLeafCount             int
+	setupCount, failedSetupCount int
+}
+
+// EstimateTabCount returns the estimated number of tabs in the mesh.
+func (p *Protocol) EstimateTabCount() float64 {
+	return p.estimatePeerCount() * max(p.Roles.TabsPerRouter, 1)
+}
+
+func (l *Link) isAttachedLeaf() bool {
+	if l.State < LinkReady {
+		return l.Setup.isAttachment
+	}
+	return l.DeclaredRole == RoleLeaf && !l.isRemoteSpare && !l.IsSilent()
+}
+
+func (p *Protocol) getLoad() overlay.Load {
+	limit := p.Options.Config.MaxLinkCount
+	leafCount, freeCount := 0, limit-p.Links.DirectCount
+	for _, l := range p.Links.All {
+		if l.isAttachedLeaf() {
+			leafCount++
+		} else if l.isReplaceable(p.Now) || (p.Role == RoleRouter && l.IsParentLink()) {
+			freeCount++
+		}
+	}
+	return overlay.Load{LeafCount: leafCount, FreeLinkCount: max(freeCount, 0) * overlay.LinkScale / limit}
+}
+
+// sampleLoads counts a joining neighbor as the idle router that it is about to be.
+func (p *Protocol) sampleLoads() (sample overlay.Sample) {
+	sample.Add(p.getLoad())
+	for _, l := range p.Links.All {
+		if l.IsUsable() && l.DeclaredRole != RoleLeaf {
+			sample.Add(l.load)
+		}
+	}
+	return sample
+}
+
+func (p *Protocol) getTicket() overlay.Ticket {
+	if p.Options.IsReceiveOnly || p.Transport.IsSlow() {
+		return overlay.TicketNone
+	}
+	return overlay.Candidate{
+		Age: p.Now - p.StartedAt, FreeLinkCount: p.getLoad().FreeLinkCount, IsMobile: p.Options.IsMobile,
+		SetupCount: p.Roles.setupCount, FailedSetupCount: p.Roles.failedSetupCount,
+	}.GetTicket()
+}
+
+// isNewcomer counts from the first join, so that it holds after a long wait at the tracker, and not after a rejoin.
+func (p *Protocol) isNewcomer() bool {
+	return p.Join.firstJoinedAt == 0 || p.Now-p.Join.firstJoinedAt < newcomerAge
+}
+
+// encodeLoad writes the part of a hello or a gossip message that roles depend on.
+func (p *Protocol) encodeLoad(w *wire.Writer) {
+	load := p.getLoad()
+	if p.Role != RoleRouter {
+		load.LeafCount = 0
+	}
+	load.Encode(w)
+	w.PutByte(byte(p.getTicket()))
+	w.PutFlags(p.isNewcomer(), p.needsDeferral())
+	w.PutByte(byte(min(4*p.Roles.TabsPerRouter, 255)))
+}
+
+type loadReport struct {
+	load                      overlay.Load
+	ticket                    overlay.Ticket
+	isNewcomer, NeedsDeferral bool
+	tabsPerRouter             float64
+}
+
+func decodeLoadReport(r *wire.Reader) (report loadReport) {
+	report.load, report.ticket = overlay.DecodeLoad(r), overlay.Ticket(r.GetByte())
+	r.GetFlags(&report.isNewcomer, &report.NeedsDeferral)
+	report.tabsPerRouter = float64(r.GetByte()) / 4
+	return report
+}
+
+func (p *Protocol) mergeLoad(l *Link, report loadReport) {
+	l.loadReport = report
+	if p.Role != RoleRouter && l.DeclaredRole == RoleRouter {
+		p.Roles.TabsPerRouter = report.tabsPerRouter
+	}
+}
+
+// tickRole runs once per tick.
+func (p *Protocol) tickRole() {
+	p.advertiseRouter()
+	p.reviewDeferral()
+	if p.Role != RoleRouter {
+		return
+	}
+	sample, routerCount := p.sampleLoads(), p.estimateRouterCountForRoles()
+	p.Roles.TabsPerRouter, p.Roles.missingLeafCount = sample.GetTabsPerRouter(), sample.CountMissingLeaves(p.getLoad())
+	if p.lacksWholeShare() {
+		// The other routers may return.
+		routerCount = max(routerCount, overlay.MinRouterCount)
+	}
+	if p.Roles.backlog.AddSample(p.Roles.waitingCount * driver.CompareBools(p.Now < p.Roles.backlogUntil, false)); p.Now < p.Roles.backlogUntil && p.GetShare() > 0.5 {
+		sample.AddWaitingTabs(p.Roles.backlog.PredictCount() / p.estimateFutureRouterCount())
+	}
+	sample.AddInvitations(p.countInvitations())
+	isTiny := len(p.Table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()
+	if !isTiny {
+		p.Roles.notTinyAt = p.Now
+	}
+	// A table is short for a moment while it is built, and after a neighbor has stepped down.
+	needsPhones := p.Now-max(p.Roles.notTinyAt, p.Roles.ChangedAt) > LongPause
+	rate := sample.GetPromotionRate(routerCount)
+	if usual := &p.Roles.usualTabsPerRouter; p.lacksWholeShare() {
+		rate = max(rate, overlay.GetReplacementRate(p.Roles.TabsPerRouter, *usual))
+	} else {
+		rate = max(rate, overlay.GetReliefRate(p.handler.CountRootedFeeds()))
+		*usual += (p.Roles.TabsPerRouter - *usual) / min(1+(p.Now-p.Roles.ChangedAt).Seconds(), usualSampleCount)
+	}
+	if draw := p.DrawFraction(); draw < rate || (isTiny && draw < 0.25) {
+		p.inviteLeaf(func(l *Link) bool {
+			return l.ticket > overlay.TicketMobile || (p.Now-l.ReadyAt > LongPause && (needsPhones || sample.GetPressure() >= mobilePressure))
+		})
+	} else if p.Now-p.Roles.ChangedAt > EstablishedAge && draw > 1-p.getDemotionRate(sample) {
+		p.setRole(RoleLeaf)
+	}
+}
+
+// estimateRouterCountForRoles is at least about the router's own density estimate, which follows growth sooner than gossip does.
+func (p *Protocol) estimateRouterCountForRoles() float64 {
+	return max(p.estimatePeerCount(), p.DistortEstimate(1/p.getLocalSpacing())*2/3)
+}
+
+// estimateFutureRouterCount counts the joining neighbors too. It is noisy, but lags behind growth by only a handshake.
+func (p *Protocol) estimateFutureRouterCount() float64 {
+	var distances []uint64
+	for _, l := range p.Links.All {
+		if l.IsUsable() && l.DeclaredRole != RoleLeaf {
+			distances = append(distances, p.distanceTo(l.Peer))
+		}
+	}
+	count := float64(len(distances) + 1)
+	if slices.Sort(distances); len(distances) >= overlay.NearCount {
+		count = nearSpacingCount * overlay.MaxDistance / float64(distances[overlay.NearCount-1])
+	}
+	return max(p.DistortEstimate(count), p.estimatePeerCount())
+}
+
+func (p *Protocol) getDemotionRate(sample overlay.Sample) float64 {
+	desktopCount := 0
+	for _, r := range p.Table.ListRouters() {
+		if !r.Link.IsMobile {
+			desktopCount++
+		}
+	}
+	estimate := p.estimatePeerCount()
+	// The table of a small mesh may have fewer than minDesktopRouters links, so it is only a sample.
+	hasDesktops := desktopCount >= minDesktopRouters || (desktopCount >= overlay.NearCount && estimate*float64(desktopCount) >= float64(minDesktopRouters*len(p.Table.ListRouters())))
+	switch {
+	case p.lacksWholeShare() || len(p.Table.ListRouters()) <= overlay.NearCount:
+		return 0
+	case p.Options.IsMobile && sample.GetPressure() < 0 && ((hasDesktops && estimate > 2*driver.HolderCount) || (sample.GetTabsPerRouter() < 4 && estimate > 4*driver.HolderCount)):
+		return 0.1
+	case desktopCount < 2*minDesktopRouters || p.handler.IsHolderOrRoot():
+		// A holder would have to hand over its versions and its ledger.
+		return 0
+	}
+	return sample.GetDemotionRate(p.estimatePeerCount())
+}
+
+// inviteNewcomers makes every arrival a router while the routers are few.
+func (p *Protocol) inviteNewcomers() {
+	if count := p.estimateRouterCountForRoles(); count*growthLag < overlay.MinRouterCount || (count < overlay.MinRouterCount && !p.IsMeshGrowing()) {
+		for p.inviteLeaf(func(l *Link) bool {
+			return l.isNewcomer && l.ticket > overlay.TicketMobile
+		}) {
+		}
+	}
+}
+
+// countInvitations counts the invited neighbors that are not routers yet.
+func (p *Protocol) countInvitations() (count int) {
+	for _, l := range p.Links.All {
+		if l.IsUsable() && l.DeclaredRole != RoleRouter && p.Now < l.invitedUntil {
+			count++
+		}
+	}
+	return count
+}
+
+// inviteLeaf invites the eligible leaf with the highest ticket, and reports whether there was one.
+func (p *Protocol) inviteLeaf(isEligible func(*Link) bool) bool {
+	var best *Link
+	for _, l := range p.Links.All {
+		isCandidate := l.IsUsable() && l.DeclaredRole == RoleLeaf && p.Now >= l.invitedUntil && l.ticket != overlay.TicketNone && !l.IsAvoided(p.Now)
+		if isCandidate && isEligible(l) && (best == nil || l.ticket > best.ticket) {
+			best = l
+		}
+	}
+	if best == nil || p.countInvitations() >= maxInvitationCount {
+		return false
+	}
+	best.invitedUntil = p.Now + invitationTimeout
+	p.SendHello(best)
+	return true
+}
+
+func (p *Protocol) acceptInvitation(from *Link) {
+	if !from.hasInvitation || from.State != LinkReady {
+		return
+	}
+	if from.hasInvitation = false; p.Role == RoleLeaf && from.Role == RoleRouter && p.getTicket() != overlay.TicketNone {
+		p.setRole(RoleJoining)
+		p.Table.findSelfAt = p.Now + p.getFindTimeout()
+		p.findSelf(from)
+	}
+}
+
+// completePromotion makes a joining peer a router once its table is complete.
+func (p *Protocol) completePromotion(isTableComplete bool) {
+	if p.Table.HasFoundSelf && (isTableComplete || p.Now-p.Table.startedAt > 10*p.getFindTimeout()) {
+		p.setRole(RoleRouter)
+	} else {
+		p.Table.MaintainAt = min(p.Table.MaintainAt, p.Now+p.getFindTimeout()/4)
+	}
+}
+
+func (p *Protocol) setRole(value role) {
+	if value == RoleRouter && !p.hasWorkingRouterBesides(nil) {
+		// Only routers sample their links, so the inherited share may predate a split.
+		p.forgetShare()
+	}
+	t := &p.Table
+	p.Role, p.Roles.ChangedAt, t.HasChanged, t.isFull = value, p.Now, true, false
+	if value == RoleRouter {
+		t.findSelfAt, t.NearChangedAt, t.searches = p.Now+transport.InitialRoundTrip, p.Now, nil
+		p.Roles.reportedLoad = p.getLoad()
+	} else {
+		t.discovery = discovery{startedAt: p.Now, unreachable: t.unreachable}
+		p.Join.term.End()
+	}
+	p.InvalidateTable()
+	for _, l := range p.Links.All {
+		if l.IsSpare, l.IsEvicting, l.invitedUntil = l.IsSpare && value == RoleLeaf, false, 0; l.State >= LinkOpen {
+			p.SendHello(l)
+		}
+	}
+	p.answerHeldOffers()
+	p.AnnounceShare()
+}
