@@ -230,7 +230,7 @@ func (p *Peer) buildItemView(group *feedState, item *batch.Item, descriptor *Des
 		record: item.GetKnown(content, descriptor.IsSigned()), plan: item.Plan, evidence: item.Evidence, responseTime: e.responseTime,
 	}}
 	if watched := feedOf(p.feeds.Find(item.Feed, group.IsPrivate)); watched != nil {
-		view.Record, view.acceptedAt, view.displayed, view.displayedAt = watched.Record, watched.acceptedAt, watched.displayed, watched.displayedAt
+		view.Record, view.acceptedAt, view.Displayed, view.DisplayedAt = watched.Record, watched.acceptedAt, watched.Displayed, watched.DisplayedAt
 	}
 	return view
 }
@@ -274,7 +274,7 @@ func (p *Peer) observeItem(q *request, index int, result *driver.FetchResult, wh
 	if item.Succeed(answer, o.verdict); o.verdict == record.VerdictHeld {
 		whole.verdict = o.verdict
 	}
-	if c := p.findClock(group.Clock); c != nil && c.replicas.HasLag(p.env.Now) {
+	if c := p.display.FindClock(group.Clock); c != nil && c.Replicas.HasLag(p.env.Now) {
 		item.PostponeOverdueRequest(answer, o.verdict)
 	}
 	if overdueAt := item.Plan.GetOverdueTime(); hasEarlierRun && overdueAt != never && o.verdict.IsAccepted() && group.election.ledger.HasExcess() {

@@ -31,17 +31,17 @@ type bypass struct {
 func (p *Peer) bypassStaleParents() {
 	for _, entry := range p.feeds.Entries {
 		f, b := feedOf(entry.Feed), &feedOf(entry.Feed).bypass
-		if !f.IsWatched || f.parent == nil || !f.Descriptor.IsSigned() || p.mayAwaitSlowUpdate(f, f.displayedAt) {
+		if !f.IsWatched || f.parent == nil || !f.Descriptor.IsSigned() || p.mayAwaitSlowUpdate(f, f.DisplayedAt) {
 			continue
 		}
 		if b.isActive = b.isActive && f.backup != nil; (b.isActive && f.backupWinCount > 0) || p.env.Now-b.staleSeenAt > bypassResetTime {
 			b.doublingCount = 0
 		}
-		if f.status != driver.StatusLive {
+		if f.Status != driver.StatusLive {
 			b.staleSeenAt = p.env.Now
 		}
 		// From its second step on, the repair takes backups itself.
-		if f.status == driver.StatusLive || f.Announcement == nil || f.repairCount > 1 || b.liveAt == 0 {
+		if f.Status == driver.StatusLive || f.Announcement == nil || f.repairCount > 1 || b.liveAt == 0 {
 			b.liveAt = p.env.Now
 		} else if p.env.Now-b.liveAt >= minBypassDelay<<b.doublingCount && !p.network.IsCongested() && p.network.TakeRepairToken() {
 			b.liveAt, b.doublingCount, b.isActive = p.env.Now, min(b.doublingCount+1, maxBypassDoublingCount), true
@@ -53,7 +53,7 @@ func (p *Peer) bypassStaleParents() {
 
 // isParentUnderTest reports whether an update with received from l must leave f's backup in place.
 func (f *feedState) isParentUnderTest(l *network.Link, received *Record) bool {
-	return l == f.parent && f.bypass.isActive && (f.status != driver.StatusLive || !received.HasContent || received.Compare(f.Record) <= 0)
+	return l == f.parent && f.bypass.isActive && (f.Status != driver.StatusLive || !received.HasContent || received.Compare(f.Record) <= 0)
 }
 
 // getMaxLeaseTime returns the latest time at which the contract lets the lease of a version that exists now start.

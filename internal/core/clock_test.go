@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
@@ -21,11 +22,13 @@ func TestInventedProvidersDoNotEvictTheClockOfAWatchedFeed(t *testing.T) {
 	id := n.subscribeAll(newTestDescriptor("eth"))
 	n.run(10 * time.Second)
 	peer := n.tabs[0].peer
-	for index := range 2 * maxClockCount {
-		peer.changeClock(feed.ProviderKey(2*index), func(c *providerClock) { c.addReport(clockReport{source: 1, low: time.Hour, receivedAt: peer.env.Now}) })
+	for index := range 2 * display.MaxClockCount {
+		peer.display.ChangeClock(feed.ProviderKey(2*index), func(c *display.ProviderClock) {
+			c.AddReport(display.ClockReport{Source: 1, Low: time.Hour, ReceivedAt: peer.env.Now})
+		})
 	}
-	if c := peer.findClock(peer.feeds.Get(id).Clock); c == nil || len(peer.clocks) > maxClockCount {
-		t.Errorf("the feed's clock is %v among %d, expected it among at most %d", c, len(peer.clocks), maxClockCount)
+	if c := peer.display.FindClock(peer.feeds.Get(id).Clock); c == nil || len(peer.display.Clocks) > display.MaxClockCount {
+		t.Errorf("the feed's clock is %v among %d, expected it among at most %d", c, len(peer.display.Clocks), display.MaxClockCount)
 	}
 }
 
@@ -55,7 +58,7 @@ func TestRelayCannotExtendASignedLeaseWithoutAsOfBeyondThePeriod(t *testing.T) {
 	forged := f.Notice
 	forged.CheckedAt, forged.LeaseAt = peer.env.Now+time.Second, peer.env.Now+time.Hour
 	peer.acceptUpdate(f, f.Announcement, forged, nil, driver.OriginPeer, peer.env.Now)
-	if remaining := f.staleAt - peer.env.Now; remaining > descriptor.Contract.Period+driver.FreshnessBound {
+	if remaining := f.StaleAt - peer.env.Now; remaining > descriptor.Contract.Period+driver.FreshnessBound {
 		t.Errorf("the feed is live for another %v, expected at most the period and 5 s", remaining)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
@@ -22,12 +23,12 @@ func TestStaleReasonOfAJoinedPeerDoesNotReleaseAnOldValue(t *testing.T) {
 			n.run(time.Minute)
 			expected, tab := n.tabs[0].values[id].Record.Version, n.addTab(driver.Options{})
 			tab.subscribe(descriptor, driver.SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
-			deadline := n.now + catchUpTimeout
+			deadline := n.now + display.CatchUpTimeout
 			for tab.peer.network.Join.JoinedAt == 0 && n.now < deadline {
 				n.run(time.Millisecond)
 			}
 			setStaleReason(tab.peer, feedOf(tab.peer.feeds.Get(id)))
-			tab.peer.updateAllStatuses()
+			tab.peer.display.UpdateAllStatuses()
 			for tab.values[id].Record == nil && n.now < deadline {
 				n.run(time.Millisecond)
 			}

@@ -47,7 +47,7 @@ func (i *planInput) decode(r *wire.Reader) {
 
 func (p *Peer) buildPlanInput(f *feedState, result *driver.FetchResult, current *Record, readAt Time) planInput {
 	input := planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge, terms: p.getTerms(f)}
-	if bound, isCorroborated := p.getSlotBound(f, current); isCorroborated {
+	if bound, isCorroborated := p.display.GetSlotBound(f.AsDisplay(), current); isCorroborated {
 		input.slotDelay = bound - readAt
 	}
 	return input
@@ -110,7 +110,7 @@ func (p *Peer) buildPlanObservation(f *feedState, previous *round, current *Reco
 		observed.HeldTag = schedule.ComputeVersionTag(o.evidence.History.GetHeldVersion())
 	}
 	if current != nil && current.AsOf != 0 {
-		observed.ClockOffset, observed.HasClock = p.estimateClockOffset(f)
+		observed.ClockOffset, observed.HasClock = p.display.EstimateClockOffset(f.AsDisplay())
 	} else if current != nil && (current.PublishedAt != 0 || !o.input.hasAge) {
 		observed.Phase = o.evidence.GetPhase(current)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -245,7 +246,7 @@ func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 			tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode()})
 			n.run(time.Second)
 			f := feedOf(tab.peer.feeds.Get(id))
-			if status, _ := tab.peer.evaluateLease(f); status != driver.StatusLive || f.Record.Epoch != test.meshEpoch || f.Record.Hash == restored.Hash {
+			if status, _ := tab.peer.display.EvaluateLease(f.AsDisplay()); status != driver.StatusLive || f.Record.Epoch != test.meshEpoch || f.Record.Hash == restored.Hash {
 				t.Fatalf("the mesh's record is %v, expected an older live one of epoch %d", status, test.meshEpoch)
 			}
 			if value := tab.values[id]; value.Record.Hash != restored.Hash || value.Status == driver.StatusLive {
@@ -275,7 +276,7 @@ func checkRestartWithOldDisk(t *testing.T, kind string, age time.Duration) {
 	startTab := func() (first driver.Value) {
 		tab := n.addTab(driver.Options{})
 		tab.subscribe(descriptor, driver.SubscribeOptions{Restored: old.Encoded, RestoredAge: age})
-		for deadline := n.now + catchUpTimeout; tab.values[id].Record == nil && n.now <= deadline; {
+		for deadline := n.now + display.CatchUpTimeout; tab.values[id].Record == nil && n.now <= deadline; {
 			n.run(time.Millisecond)
 		}
 		return tab.values[id]
@@ -416,7 +417,7 @@ func TestOlderRecordOfAHigherOrderIsNotDisplayed(t *testing.T) {
 					received := feed.Notice{CheckedAt: p.env.Now - period, LeaseAt: p.env.Now - period/2 + test.leaseExcess, DueAt: p.env.Now}
 					p.acceptUpdate(f, p.feeds.VerifyRecord(f.AsFeed(), older.Encode(), signer.env.ID), received, nil, driver.OriginPeer, p.env.Now)
 				})
-				if status, _ := p.evaluateLease(f); status != driver.StatusLive || f.Record.Compare(older) != 0 {
+				if status, _ := p.display.EvaluateLease(f.AsDisplay()); status != driver.StatusLive || f.Record.Compare(older) != 0 {
 					t.Fatalf("tab %d has the record %+v as %v, expected %+v as live", tab.index, f.Record.GetPosition(), status, older.GetPosition())
 				}
 				if value := tab.values[id]; value.Record.Version != s.getVersion() {

@@ -6,15 +6,15 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 )
 
 // feedState is a feed with the state of the protocols in this package.
 type feedState struct {
-	feed.Feed
+	display.Feed
 	subscription
-	display
 	publications publications
 	childPull    childPull
 	election     *electionState // Set on the feed's members and holders.
@@ -53,8 +53,8 @@ func (p *Peer) runFeedTimers() {
 			continue
 		}
 		f := feedOf(entry.Feed)
-		if f.staleAt != 0 && p.env.Now >= f.staleAt {
-			p.updateStatus(f)
+		if f.StaleAt != 0 && p.env.Now >= f.StaleAt {
+			p.display.UpdateStatus(f.AsDisplay())
 		}
 		if f.reviewAt != 0 && p.env.Now >= f.reviewAt {
 			f.reviewAt = 0
@@ -133,10 +133,10 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options driver.Subscr
 	case f.IsWatched:
 		return id, nil
 	}
-	f.IsWatched, f.MaxRequestsPerMinute, f.status = true, options.MaxRequestsPerMinute, driver.StatusUnconfirmed
+	f.IsWatched, f.MaxRequestsPerMinute, f.Status = true, options.MaxRequestsPerMinute, driver.StatusUnconfirmed
 	// A descriptor from another peer or from storage can differ in the fields that the id does not cover.
 	f.Descriptor, f.resolveItem, f.capKey = descriptor, options.ResolveItem, options.CapKey
-	p.startDisplay(f, &options)
+	p.display.StartDisplay(f.AsDisplay(), &options)
 	p.reviewFeed(f)
 	return id, nil
 }
@@ -148,9 +148,9 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 	}
 	if f := feedOf(p.feeds.Get(id)); f != nil && f.IsWatched {
 		group := f.localGroup
-		p.noteUnsubscribedItem(f)
+		p.display.NoteUnsubscribedItem(f.AsDisplay())
 		p.resign(f)
-		f.IsWatched, f.display, f.resolveItem = false, display{}, nil
+		f.IsWatched, f.State, f.resolveItem = false, display.State{}, nil
 		p.reviewFeed(f)
 		if p.leaveGroups(); f.IsPrivate {
 			p.removePrivateFeed(f, group)
@@ -164,13 +164,13 @@ func (p *Peer) forgetTimes(f *feedState) {
 	f.ResetTimes()
 	f.root, f.calls = nil, nil
 	f.election, f.membership, f.localGroup, p.feeds.HasIdle = nil, nil, nil, true
-	p.updateStatus(f)
+	p.display.UpdateStatus(f.AsDisplay())
 	p.feeds.Schedule(f.AsFeed())
 }
 
 // computeDeadline returns the earliest of f's timers.
 func (p *Peer) computeDeadline(f *feedState) Time {
-	deadline := min(cmp.Or(f.staleAt, never), cmp.Or(f.probeAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never), cmp.Or(f.childPull.at, never))
+	deadline := min(cmp.Or(f.StaleAt, never), cmp.Or(f.probeAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never), cmp.Or(f.childPull.at, never))
 	if f.membership != nil {
 		deadline = min(deadline, f.membership.actAt)
 	}
@@ -190,6 +190,6 @@ func (p *Peer) computeDeadline(f *feedState) Time {
 func (p *Peer) allocateFeed() *feedState {
 	f := &feedState{}
 	f.Owner = f
-	f.status, f.deliveryDelay = driver.StatusUnconfirmed, p.getBackupDelay()
+	f.Status, f.deliveryDelay = driver.StatusUnconfirmed, p.getBackupDelay()
 	return f
 }

@@ -224,7 +224,7 @@ func (p *Peer) completeFetch(q *request, result *driver.FetchResult) {
 	if p.publishResult(f, &o, current, q.isOvertaken); !o.isHeartbeat {
 		p.storeLedger(f)
 	}
-	p.updateStatus(f)
+	p.display.UpdateStatus(f.AsDisplay())
 }
 
 // limitConnections forgets the providers that this peer has never used, once there are over maxConnectionCount.

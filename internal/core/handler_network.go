@@ -9,6 +9,12 @@ import (
 // networkHandler passes the calls of package network to the protocols after it.
 type networkHandler Peer
 
+func (h *networkHandler) EncodeClocks(w *wire.Writer) { h.display.EncodeClocks(w) }
+
+func (h *networkHandler) MergeClocks(l *network.Link, r *wire.Reader) { h.display.MergeClocks(l, r) }
+
+func (h *networkHandler) UpdateAllStatuses() { h.display.UpdateAllStatuses() }
+
 func (h *networkHandler) IsDataLink(l *network.Link) bool { return (*Peer)(h).isDataLink(l) }
 
 func (h *networkHandler) HandleRootProbe(id FeedID, isClosest bool, firstHop *network.Link) {
@@ -21,17 +27,11 @@ func (h *networkHandler) EncodeBudgets(w *wire.Writer, l *network.Link) {
 	(*Peer)(h).encodeBudgets(w, l)
 }
 
-func (h *networkHandler) EncodeClocks(w *wire.Writer) { (*Peer)(h).encodeClocks(w) }
-
-func (h *networkHandler) MergeClocks(l *network.Link, r *wire.Reader) { (*Peer)(h).mergeClocks(l, r) }
-
 func (h *networkHandler) MergeBudgets(r *wire.Reader) { (*Peer)(h).mergeBudgets(r) }
 
 func (h *networkHandler) HasPendingGets() bool { return (*Peer)(h).hasPendingGets() }
 
 func (h *networkHandler) NeedsRoutersForGet() bool { return (*Peer)(h).needsRoutersForGet() }
-
-func (h *networkHandler) UpdateAllStatuses() { (*Peer)(h).updateAllStatuses() }
 
 func (h *networkHandler) ResendInventories() { (*Peer)(h).resendInventories() }
 

@@ -19,8 +19,8 @@ func TestBlindBatchedFeedsSeldomStopBehindKnownLaggingReplicas(t *testing.T) {
 		n.sampleValues(15 * time.Second)
 		// The answers can take minutes to reveal the lag. A feed that has stopped before then resumes within 1 minute.
 		for _, tab := range n.tabs {
-			for index := range tab.peer.clocks {
-				tab.peer.clocks[index].replicas.AddLag(tab.peer.env.Now, tab.peer.env.Now)
+			for index := range tab.peer.display.Clocks {
+				tab.peer.display.Clocks[index].Replicas.AddLag(tab.peer.env.Now, tab.peer.env.Now)
 			}
 		}
 		n.sampleValues(75 * time.Second)

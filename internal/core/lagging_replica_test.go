@@ -127,7 +127,7 @@ func TestEvidenceOnReplicasReachesOtherFeedsAndNewTabs(t *testing.T) {
 	requireVerified := func(expected bool) {
 		t.Helper()
 		for _, tab := range n.tabs {
-			if c := tab.peer.findClock(clock); (c != nil && c.replicas.IsVerified()) != expected {
+			if c := tab.peer.display.FindClock(clock); (c != nil && c.Replicas.IsVerified()) != expected {
 				t.Fatalf("tab %d has the clock %+v at %v, expected IsVerified %v", tab.index, c, n.now, expected)
 			}
 		}

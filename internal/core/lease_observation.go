@@ -9,8 +9,8 @@ import (
 // buildLeaseObservation returns the context of the response to q, without what the endpoint's other feeds have shown.
 func (p *Peer) buildLeaseObservation(q *request, result *driver.FetchResult) lease.Observation {
 	return lease.Observation{
-		SentAt: q.sentAt, ReceivedAt: p.env.Now, IsHeld: q.isLongPoll, IsShared: !q.feed.IsPrivate, SiblingCount: p.countSiblings(q.feed),
-		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.env.GetWallClock(), CalendarLead: p.measureCalendarLead(), IsOutdated: result.IsOutdated,
+		SentAt: q.sentAt, ReceivedAt: p.env.Now, IsHeld: q.isLongPoll, IsShared: !q.feed.IsPrivate, SiblingCount: p.display.CountSiblings(q.feed.AsDisplay()),
+		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.env.GetWallClock(), CalendarLead: p.display.MeasureCalendarLead(), IsOutdated: result.IsOutdated,
 		BlockTime: max(result.BlockTime, 0), IsDelayed: result.IsDelayed, ValidationTime: min(max(result.ValidationTime, 0), p.env.Now-q.sentAt),
 	}
 }

@@ -227,7 +227,7 @@ func (p *Peer) runAttempt(f *feedState) Time {
 	timing := p.getTiming(f)
 	rankedAttemptAt := e.shortlist.GetAttemptTime(p.env.ID, timing)
 	attemptAt := max(rankedAttemptAt, own.notBefore)
-	if !own.isAlone && !e.shortlist.IsRanked(p.env.ID) && f.status == driver.StatusLive && f.Notice.DueAt != 0 {
+	if !own.isAlone && !e.shortlist.IsRanked(p.env.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))
 	}

@@ -193,7 +193,7 @@ func (p *Peer) rebuildRound(f *feedState) round {
 // round's, by this peer's own clock estimate. No due time from another peer overrides it.
 func (p *Peer) getEarliestUsefulTime(f *feedState) Time {
 	current := f.election.record
-	offset, isKnown := p.estimateClockOffset(f)
+	offset, isKnown := p.display.EstimateClockOffset(f.AsDisplay())
 	if current == nil || current.AsOf == 0 || !isKnown || f.Descriptor.Contract.Timing == record.TimingLongPoll {
 		return 0
 	}

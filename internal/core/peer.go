@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
@@ -20,35 +21,30 @@ const (
 
 // Peer is the protocol state of one tab.
 type Peer struct {
-	deadline      Time
-	tickAt        Time
-	clocks        []providerClock
-	timerDelay    lease.TimerDelay
-	reference     lease.ReferenceClock
-	fetcher       fetcherState
-	storedLedgers storedLedgers
-	budgets       []budget
-	budgetIndex   int // The budget that was gossiped last.
-	uplinkLoad    float64
-	uplinkLoadAt  Time
-	steps         election.StepEstimator
-	caps          requestCaps
-	gets          []*pendingGet
-	getAt         Time          // When retryGets is due.
-	knownHolders  []knownHolder // The most recently heard last.
-	// itemsBehindRestored holds the feeds for which isBehindRestored was true at their last update.
-	itemsBehindRestored []*feedState
-	unsubscribedItems   []unsubscribedItem
-	getOverdraftAt      Time // See takeGetToken.
-	linkedAt, cutOffAt  Time // See noteCutOff.
-	store               *store.Store
-	unstoredItems       unstoredItems
+	deadline           Time
+	tickAt             Time
+	fetcher            fetcherState
+	storedLedgers      storedLedgers
+	budgets            []budget
+	budgetIndex        int // The budget that was gossiped last.
+	uplinkLoad         float64
+	uplinkLoadAt       Time
+	steps              election.StepEstimator
+	caps               requestCaps
+	gets               []*pendingGet
+	getAt              Time          // When retryGets is due.
+	knownHolders       []knownHolder // The most recently heard last.
+	getOverdraftAt     Time          // See takeGetToken.
+	linkedAt, cutOffAt Time          // See noteCutOff.
+	store              *store.Store
+	unstoredItems      unstoredItems
 	// signersRevision is the last proof.Verifier.GetRevision for which reviewSigners has run.
 	signersRevision uint32
 	recentAnswers   []recentAnswer
 	env             driver.Env
 	feeds           feed.Table
 	network         network.Protocol
+	display         display.Protocol
 }
 
 // NewPeer returns a peer that starts to join the mesh at its first deadline. It calls no Host method.
@@ -62,6 +58,7 @@ func NewPeer(now Time, options driver.Options, host driver.Host) (*Peer, error) 
 	p.env.Host, p.env.Options, p.env.Now, p.env.StartedAt = host, options, now, now
 	p.feeds.Init(&p.env, (*feedHandler)(p))
 	p.network.Init(&p.env, &p.feeds, (*networkHandler)(p))
+	p.display.Init(&p.env, &p.feeds, &p.network, (*displayHandler)(p))
 	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))
 	p.env.ID = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
 	p.env.Random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
@@ -96,8 +93,8 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	}
 	previousWallClock := p.env.GetWallClock()
 	p.env.Options.WallClock = wallClock.Add(p.env.StartedAt - p.env.Now)
-	p.reference = lease.ReferenceClock{}
-	p.resetClocksAfterSleep(previousWallClock)
+	p.display.Reference = lease.ReferenceClock{}
+	p.display.ResetClocksAfterSleep(previousWallClock)
 	p.cancelFetches()
 	for _, entry := range p.feeds.Entries {
 		p.forgetTimes(feedOf(entry.Feed))
@@ -114,8 +111,8 @@ func (p *Peer) SetReferenceClock(now Time, earliest, latest time.Time) {
 	if !p.beginCall(now) {
 		return
 	}
-	p.reference.AddSample(p.env.Now, earliest, latest)
-	p.updateAllStatuses()
+	p.display.Reference.AddSample(p.env.Now, earliest, latest)
+	p.display.UpdateAllStatuses()
 	p.finishCall()
 }
 
@@ -125,7 +122,7 @@ func (p *Peer) SetTimersThrottled(now Time, isThrottled bool) {
 		return
 	}
 	p.env.AreTimersThrottled = isThrottled
-	p.updateAllStatuses()
+	p.display.UpdateAllStatuses()
 	p.finishCall()
 }
 
@@ -188,8 +185,8 @@ func (p *Peer) beginCall(now Time) bool {
 	if gap > pauseThreshold {
 		p.recoverFromPause(gap)
 	}
-	if !p.env.AreTimersThrottled && p.timerDelay.AddSample(p.env.Now-p.deadline, p.env.Now) {
-		p.updateAllStatuses()
+	if !p.env.AreTimersThrottled && p.display.TimerDelay.AddSample(p.env.Now-p.deadline, p.env.Now) {
+		p.display.UpdateAllStatuses()
 	}
 	return true
 }
@@ -197,7 +194,7 @@ func (p *Peer) beginCall(now Time) bool {
 // recoverFromPause discards what other peers have had time to invalidate.
 func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.cancelFetches()
-	p.updateAllStatuses()
+	p.display.UpdateAllStatuses()
 	p.network.DiscardLinksAfterPause(gap)
 	for _, entry := range p.feeds.Entries {
 		f := feedOf(entry.Feed)

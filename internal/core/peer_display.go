@@ -7,7 +7,7 @@ import (
 // GetItemError returns why a watched, batched feed has StatusProviderRejected or StatusProviderFailed,
 // or ItemErrorNone if the whole request failed. A driver may call it from Host.SetStatus and Host.Display.
 func (p *Peer) GetItemError(id FeedID) driver.ItemError {
-	if f := feedOf(p.feeds.Get(id)); f != nil && f.status >= driver.StatusProviderFailed {
+	if f := feedOf(p.feeds.Get(id)); f != nil && f.Status >= driver.StatusProviderFailed {
 		return f.Notice.Group.ItemError
 	}
 	return driver.ItemErrorNone
@@ -25,8 +25,8 @@ func (p *Peer) GetLatestRecord(id FeedID) *Record {
 // arrives, or zero if it is not live. It lets a driver mark the feed stale even
 // if it cannot run the Peer in time.
 func (p *Peer) GetStaleTime(id FeedID) Time {
-	if f := feedOf(p.feeds.Get(id)); f != nil && f.IsWatched && f.status == driver.StatusLive {
-		return f.staleAt - driver.ClockBase
+	if f := feedOf(p.feeds.Get(id)); f != nil && f.IsWatched && f.Status == driver.StatusLive {
+		return f.StaleAt - driver.ClockBase
 	}
 	return 0
 }

@@ -59,7 +59,7 @@ func (h *Prefetcher) LoadIndexes() {
 	}
 	prefetch.Slice(p.feeds.Entries)
 	prefetch.Slice(p.network.Table.ListRouters())
-	prefetch.Slice(p.clocks)
+	prefetch.Slice(p.display.Clocks)
 	if p.network.Role != network.RoleLeaf {
 		prefetch.Slice(p.network.Links.Peers)
 	}

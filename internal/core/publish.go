@@ -127,7 +127,7 @@ func (p *Peer) acceptAtTop(m *network.Routed, n feed.Notice) {
 			p.sampleFirstHop(f, m, received)
 			p.markDirect(f, n)
 		}
-		p.sampleUpdateClock(f, received, n)
+		p.display.SampleUpdateClock(f.AsDisplay(), received, n)
 		p.acceptUpdate(f, received, n, nil, driver.OriginPeer, p.env.Now-f.node.GetArrival())
 	} else {
 		p.passOnUnverified(f, m, m.Payload)
@@ -174,7 +174,7 @@ func (p *Peer) acceptAnnouncement(f *feedState, announced *Record, n feed.Notice
 		}
 	}
 	if origin == driver.OriginPeer {
-		p.sampleUpdateClock(f, announced, n)
+		p.display.SampleUpdateClock(f.AsDisplay(), announced, n)
 		if f.holdingUntil = p.getNextUpdateDeadline(n); isDirect {
 			p.markDirect(f, n)
 		}

@@ -1,10 +1,9 @@
 package core
 
 import (
-	"bytes"
-	"crypto/ed25519"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
@@ -23,7 +22,7 @@ type rebaseState struct {
 	// checkedAt is that of the last judged record, so that copies of one response count once.
 	checkedAt Time
 	// fork is the fresh record that the stored content of its version outranks.
-	fork forkTimer
+	fork display.ForkTimer
 }
 
 // rebaseOnStorage returns published, which a fetcher has just sent with n, renumbered at or after the latest stored record.
@@ -86,33 +85,17 @@ func (p *Peer) signRebased(f *feedState, rebased, original *Record) *Record {
 	return p.feeds.VerifyRecord(f.AsFeed(), rebased.Encode(), p.env.ID)
 }
 
-// isRestoredAhead reports whether the restored value of an unversioned feed has a version above f.record's, and that is a time which has passed.
-// The fetchers' clock is then behind the one that numbered it.
-func (p *Peer) isRestoredAhead(f *feedState) bool {
-	return f.floor != nil && f.Descriptor.Contract.IsUnversioned && f.Record.Version < p.getRestoredVersion(f) &&
-		f.displayed.Version <= uint64(max(p.env.GetWallClock()+record.WallClockTolerance.Milliseconds(), 0))
-}
-
-// getRestoredVersion returns the highest version of an unversioned feed that an earlier run may have shown. For a copy that is the
-// peer's start, once a response has shown its own record to be current after that.
-func (p *Peer) getRestoredVersion(f *feedState) uint64 {
-	if !f.isRestoredFromCopy() || f.Notice.LeaseAt <= f.floor.restoredAt || p.feeds.SigningKey == nil || !bytes.Equal(f.Record.Signer, p.feeds.SigningKey[ed25519.SeedSize:]) {
-		return f.displayed.Version
-	}
-	return max(f.displayed.Version, uint64(max(p.env.GetWallClock()-(p.env.Now-p.env.StartedAt).Milliseconds(), 0)))
-}
-
 // rebaseOnRestored renumbers f.record above the restored value if it was current after the restore, and reports whether it did.
 // No holder need have that value. The parent pulls the new record, as any in which a child is ahead.
 func (p *Peer) rebaseOnRestored(f *feedState) bool {
-	if !p.isRestoredAhead(f) || (f.Notice.LeaseAt <= f.floor.restoredAt && !f.Record.IsPublishedAfter(f.displayed)) || p.isPublishedBeforeDisplayed(f) {
+	if !p.display.IsRestoredAhead(f.AsDisplay()) || (f.Notice.LeaseAt <= f.Floor.RestoredAt && !f.Record.IsPublishedAfter(f.Displayed)) || p.display.IsPublishedBeforeDisplayed(f.AsDisplay()) {
 		return false
 	}
 	latest := f.Announcement
 	renumbered, n := &Record{
-		Epoch: latest.Epoch, Version: p.getRestoredVersion(f) + 1, Hash: latest.Hash, PublishedAt: latest.PublishedAt, AsOf: latest.AsOf, NextAt: latest.NextAt,
+		Epoch: latest.Epoch, Version: p.display.GetRestoredVersion(f.AsDisplay()) + 1, Hash: latest.Hash, PublishedAt: latest.PublishedAt, AsOf: latest.AsOf, NextAt: latest.NextAt,
 	}, f.Notice
-	n.RedateRebased(renumbered, latest, f.displayed)
+	n.RedateRebased(renumbered, latest, f.Displayed)
 	rebased := p.signRebased(f, renumbered, f.Record)
 	if rebased == nil {
 		return false

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -56,17 +57,17 @@ func (p *Peer) reviewSigners() {
 		if p.isRevoked(f, f.Record) {
 			f.Record, hasRevoked = nil, true
 		}
-		if p.isRevoked(f, f.displayed) {
+		if p.isRevoked(f, f.Displayed) {
 			// It becomes a restored value, which a current record can overrule.
-			f.floor = cmp.Or(f.floor, &floor{restoredAt: p.env.Now})
-			f.floor.isSigned = false
+			f.Floor = cmp.Or(f.Floor, &display.Floor{RestoredAt: p.env.Now})
+			f.Floor.IsSigned = false
 		}
 	}
 	if !hasRevoked {
 		return
 	}
 	// The rounds and the provider's clock rest on the revoked times.
-	p.clocks = nil
+	p.display.Clocks = nil
 	p.cancelFetches()
 	for _, entry := range p.feeds.Entries {
 		if entry.Feed.Descriptor.Proof != nil {

@@ -29,7 +29,7 @@ func (p *Peer) findReportableLedger(f *feedState) *storedLedger {
 func (f *feedState) hasReplaced(versionKey uint64) bool {
 	contract := &f.Descriptor.Contract
 	var isReplaced bool
-	for _, known := range [...]*Record{f.displayed, f.holding.getLatest()} {
+	for _, known := range [...]*Record{f.Displayed, f.holding.getLatest()} {
 		key := schedule.ComputeVersionKey(contract, known)
 		if key == versionKey {
 			return false

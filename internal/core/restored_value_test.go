@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -64,7 +65,7 @@ func TestOutdatedValueIsShownIfNoPeerFetches(t *testing.T) {
 	n.run(time.Minute)
 	tab := n.addTab(driver.Options{IsReceiveOnly: true})
 	tab.subscribe(descriptor, driver.SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
-	if n.run(catchUpTimeout + 10*time.Second); tab.values[id].Record == nil || tab.values[id].Status == driver.StatusLive {
+	if n.run(display.CatchUpTimeout + 10*time.Second); tab.values[id].Record == nil || tab.values[id].Status == driver.StatusLive {
 		t.Errorf("the tab shows %+v, expected a stale value", tab.values[id])
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
@@ -106,7 +107,7 @@ func checkVersionsAboveRestoredValue(n *testNetwork, contract Contract) {
 		n.addTab(driver.Options{}).subscribe(s.descriptor, driver.SubscribeOptions{Restored: tab.values[id].Record.Encode(), RestoredAge: downtime, IsRestoredIntact: true})
 		n.run(200 * time.Millisecond)
 	}
-	n.run(intactWaitTime)
+	n.run(display.IntactWaitTime)
 	for range 900 {
 		n.run(200 * time.Millisecond)
 		for _, tab := range n.listRunning() {

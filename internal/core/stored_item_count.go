@@ -75,7 +75,7 @@ func (p *Peer) adoptGroupLedger(group *feedState) {
 // isRestoredItemVersion reports whether an earlier run has found current, which is the first version of item. view is that of buildItemView.
 func isRestoredItemVersion(view *feedState, item *batch.Item, current *Record) bool {
 	key := schedule.ComputeVersionKey(&item.Contract, current)
-	return !item.HasKnownVersion() && key != 0 && (key == item.GetRestoredKey() || key == schedule.ComputeVersionKey(&item.Contract, view.displayed))
+	return !item.HasKnownVersion() && key != 0 && (key == item.GetRestoredKey() || key == schedule.ComputeVersionKey(&item.Contract, view.Displayed))
 }
 
 func (p *Peer) findRestoredItem(group *feedState, item *batch.Item) *storedLedger {

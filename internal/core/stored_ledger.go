@@ -149,7 +149,7 @@ func (p *Peer) storeRequestCount(f *feedState) {
 		return
 	}
 	answeredAt := p.estimateAnswerTime(f)
-	ledger := schedule.EstimateLedger(count, min(f.displayedAt, answeredAt), answeredAt, earlierTimes)
+	ledger := schedule.EstimateLedger(count, min(f.DisplayedAt, answeredAt), answeredAt, earlierTimes)
 	if e := f.election; e != nil && e.record.Compare(f.Record) == 0 && e.ledger.CountAnswers(p.env.Now) >= count {
 		ledger = e.ledger
 	}
@@ -181,7 +181,7 @@ func (p *Peer) isCountWorthStoring(f *feedState, count int) bool {
 		// No fetcher stores it, so each repeated request is written, and a first one in a run that has seen only a few versions.
 		return count > 1 || (count > 0 && f.publications.sampleCount < shortRunIntervalCount)
 	}
-	return count >= resumedRequestCount || (count > 1 && schedule.IsOverdue(&f.Descriptor.Contract, f.Notice.CheckedAt-f.displayedAt))
+	return count >= resumedRequestCount || (count > 1 && schedule.IsOverdue(&f.Descriptor.Contract, f.Notice.CheckedAt-f.DisplayedAt))
 }
 
 // restoreLedger takes in entry if it is a ledger, and reports whether it is.

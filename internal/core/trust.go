@@ -3,17 +3,12 @@ package core
 import (
 	"crypto/sha256"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
-
-// isSignedTimeCorroborated reports whether more than one neighbor says that the time of f.proof is recent. An oracle
-// sells its history, so a relay can send old proofs at the pace of new ones, and the device's clock must then agree.
-func (p *Peer) isSignedTimeCorroborated(f *feedState, c *providerClock) bool {
-	return f.Descriptor.Proof == nil || c.hasOwnSample || len(c.reports) > 1 || p.env.GetWallClock()-f.Announcement.AsOf <= record.WallClockTolerance.Milliseconds()
-}
 
 // verifyCopy is verifyRecord with VerifyStoredRecord, for a record that one holder sends another.
 func (p *Peer) verifyCopy(f *feedState, encoded []byte, sender PeerID) *Record {
@@ -68,10 +63,10 @@ func (p *Peer) judgeResult(q *request, result *driver.FetchResult, o *observatio
 	if e.shortlist.CountAvailable(p.env.Now) > 1 {
 		context.Fetcher = p.env.ID
 	}
-	p.changeClock(f.Clock, func(c *providerClock) {
-		context.Replicas, context.ExistedAt = c.replicas, c.arrivals.GetExistenceTime(fetched.PublishedAt, p.env.Now)
-		o.verdict = o.evidence.Observe(&f.Descriptor.Contract, &c.bounds, e.record, fetched, &context)
-		c.hasOwnSample = c.hasOwnSample || fetched.AsOf != 0
+	p.display.ChangeClock(f.Clock, func(c *display.ProviderClock) {
+		context.Replicas, context.ExistedAt = c.Replicas, c.Arrivals.GetExistenceTime(fetched.PublishedAt, p.env.Now)
+		o.verdict = o.evidence.Observe(&f.Descriptor.Contract, &c.Bounds, e.record, fetched, &context)
+		c.HasOwnSample = c.HasOwnSample || fetched.AsOf != 0
 	})
 	if o.verdict.IsAccepted() && o.verdict != record.VerdictSame && !f.Descriptor.IsSigned() && !p.reconcileResponse(f, fetched, &o.evidence) {
 		o.verdict, o.evidence = record.VerdictLagging, e.evidence
@@ -104,24 +99,24 @@ func (p *Peer) reconcileResponse(f *feedState, fetched *Record, evidence *lease.
 		return false
 	}
 	// A restored value lends fetched its number only to raise it: other content may have come between the two.
-	if isBeyondRound(f.displayed) && f.displayed.Compare(f.Record) > 0 && f.displayed.Compare(fetched) > 0 {
-		evidence.History.Reconcile(contract, f.displayed, fetched, f.displayedAt, &response)
+	if isBeyondRound(f.Displayed) && f.Displayed.Compare(f.Record) > 0 && f.Displayed.Compare(fetched) > 0 {
+		evidence.History.Reconcile(contract, f.Displayed, fetched, f.DisplayedAt, &response)
 	}
 	return true
 }
 
 // sampleObservation adds what a request, this peer's or another member's, shows about the provider.
 func (p *Peer) sampleObservation(f *feedState, current *Record, o *observation) {
-	p.changeClock(f.Clock, func(c *providerClock) {
-		if c.replicas.AddLag(o.evidence.LagSeenAt, p.env.Now); current != nil {
-			c.replicas.AddAnswer(&f.Descriptor.Contract, current, o.evidence.CheckedAt, p.env.Now)
+	p.display.ChangeClock(f.Clock, func(c *display.ProviderClock) {
+		if c.Replicas.AddLag(o.evidence.LagSeenAt, p.env.Now); current != nil {
+			c.Replicas.AddAnswer(&f.Descriptor.Contract, current, o.evidence.CheckedAt, p.env.Now)
 		}
 		// All feeds of a batch give one sample.
-		isRepeated := f.Descriptor.IsBatched() && c.sampledAt == o.readAt
+		isRepeated := f.Descriptor.IsBatched() && c.SampledAt == o.readAt
 		if !o.hasFailed() && o.verdict.IsAccepted() && current != nil && current.AsOf != 0 && !isRepeated {
-			c.addTimingSample(current.AsOf, o.readAt, p.env.Now)
+			c.AddTimingSample(current.AsOf, o.readAt, p.env.Now)
 		} else if f.IsGroup() && o.batch.asOf != 0 {
-			c.addTimingSample(o.batch.asOf, o.readAt, p.env.Now)
+			c.AddTimingSample(o.batch.asOf, o.readAt, p.env.Now)
 		}
 	})
 }

@@ -145,7 +145,7 @@ func (p *Peer) handleUpdate(l *network.Link, r *wire.Reader) {
 		p.feeds.Schedule(f.AsFeed())
 		return
 	}
-	p.sampleUpdateClock(f, record, n)
+	p.display.SampleUpdateClock(f.AsDisplay(), record, n)
 	if p.isDirect(f) || f.isTop {
 		// The direct copy is missing this time, which says nothing about the slots below.
 		last.originAt = p.env.Now
@@ -219,7 +219,7 @@ func (p *Peer) acceptUpdate(f *feedState, record *Record, n feed.Notice, source 
 		p.forwardUpdate(f, source, order > 0, originAt)
 	}
 	f.acceptedAt = p.env.Now
-	p.updateDisplay(f, origin)
+	p.display.UpdateDisplay(f.AsDisplay(), origin)
 	p.noteProviderStatus(f)
 	p.storeRequestCount(f)
 	p.scheduleRepair(f, previousDueAt)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 )
@@ -56,8 +57,8 @@ func TestNewcomerGetsTheVersionThatOnlyWatchersHave(t *testing.T) {
 	n.run(25 * time.Second)
 	tab := n.addTab(driver.Options{IsReceiveOnly: true})
 	tab.subscribe(s.descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return s.descriptor }})
-	if n.run(catchUpTimeout); tab.values[id].Record == nil {
-		t.Errorf("the newcomer has no value after %v", catchUpTimeout)
+	if n.run(display.CatchUpTimeout); tab.values[id].Record == nil {
+		t.Errorf("the newcomer has no value after %v", display.CatchUpTimeout)
 	}
 }
 
@@ -79,7 +80,7 @@ func TestFirstValueIsNotFromBeforeARequestThatPrecededTheStart(t *testing.T) {
 			if first := tab.values[id].Record; first != nil {
 				t.Errorf("the first value is version %d, expected %d", first.Version, s.getVersion())
 			}
-			s.requireRecovery(catchUpTimeout)
+			s.requireRecovery(display.CatchUpTimeout)
 		})
 	}
 }

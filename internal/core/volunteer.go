@@ -89,7 +89,7 @@ func (p *Peer) isPoorFetcher(f *feedState) bool {
 
 // isBeingFetched reports whether the tree shows that some peer fetches f on time.
 func (f *feedState) isBeingFetched(now Time) bool {
-	return f.status == driver.StatusLive && now < f.Notice.DueAt+callInterval
+	return f.Status == driver.StatusLive && now < f.Notice.DueAt+callInterval
 }
 
 func (f *feedState) isOverdue(now Time) bool { return now > f.Notice.DueAt+maxCallInterval }
@@ -262,7 +262,7 @@ func (p *Peer) spreadCall(f *feedState, level election.CallLevel, failure driver
 	}
 	if f.Record == nil && f.Notice.Failure != failure {
 		f.Notice.Failure = failure
-		p.updateStatus(f)
+		p.display.UpdateStatus(f.AsDisplay())
 	}
 	if level != 0 && f.IsWatched {
 		p.renewMembership(p.openElectionFeed(f))

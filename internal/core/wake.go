@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -33,7 +34,7 @@ func (p *Peer) notePublication(f *feedState) {
 		pause := schedule.Pause{StartedAt: previousAt, EndedAt: p.env.Now}
 		// A gap without unchanged answers can be this peer's own absence.
 		if schedule.HasStopped(&f.Descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
-			p.changeClock(f.Clock, func(c *providerClock) { c.pause = pause })
+			p.display.ChangeClock(f.Clock, func(c *display.ProviderClock) { c.Pause = pause })
 		}
 		p.wakeAfterPause(f.Provider, pause)
 		return
@@ -43,12 +44,12 @@ func (p *Peer) notePublication(f *feedState) {
 }
 
 // mergePause takes in a pause that a neighbor has seen or heard of. Few members watch a second feed that has paused.
-func (p *Peer) mergePause(c *providerClock, pause schedule.Pause) {
-	if !pause.IsRecent(p.env.Now) || !pause.Follows(c.pause) {
+func (p *Peer) mergePause(c *display.ProviderClock, pause schedule.Pause) {
+	if !pause.IsRecent(p.env.Now) || !pause.Follows(c.Pause) {
 		return
 	}
-	c.pause = pause
-	if index := slices.IndexFunc(p.feeds.Entries, func(entry feed.Entry) bool { return entry.Feed.Clock == c.provider }); index >= 0 {
+	c.Pause = pause
+	if index := slices.IndexFunc(p.feeds.Entries, func(entry feed.Entry) bool { return entry.Feed.Clock == c.Provider }); index >= 0 {
 		p.wakeAfterPause(p.feeds.Entries[index].Feed.Provider, pause)
 	}
 }

@@ -116,7 +116,7 @@ type SubscribeOptions struct {
 	RestoredAge time.Duration
 	// IsRestoredFromCopy means that the storage is a copy, so this peer may have shown later values than Restored. None is displayed until the feed has a current record.
 	IsRestoredFromCopy bool
-	// IsRestoredIntact means that the driver knows of no run that has shown a later value than Restored, which then waits at most intactWaitTime for the mesh.
+	// IsRestoredIntact means that the driver knows of no run that has shown a later value than Restored, which then waits at most IntactWaitTime for the mesh.
 	IsRestoredIntact bool
 	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
 	// CapKey, which defaults to Descriptor.Source. It may be a fraction. Zero means no cap.

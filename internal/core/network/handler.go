@@ -7,6 +7,13 @@ import (
 
 // Handler receives the calls to the protocols after this one. They are synchronous, and may call back.
 type Handler interface {
+	// EncodeClocks writes the calendar time and, for each provider, a time that its clock has passed, the evidence on its replicas and a recent pause.
+	// That time rests on this peer's own samples and never on a report, so errors do not accumulate from neighbor to neighbor.
+	EncodeClocks(w *wire.Writer)
+	// MergeClocks reads what EncodeClocks has written on the other side of l.
+	MergeClocks(l *Link, r *wire.Reader)
+	// UpdateAllStatuses evaluates the lease of every watched feed again.
+	UpdateAllStatuses()
 	// IsDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
 	// The side that dialed a link for a tree decides when to close it, unless the overlay can use it.
 	IsDataLink(l *Link) bool
@@ -16,11 +23,6 @@ type Handler interface {
 	HasUnsentBudget() bool
 	// EncodeBudgets writes the next budgets in rotation for the neighbor on l.
 	EncodeBudgets(w *wire.Writer, l *Link)
-	// EncodeClocks writes the calendar time and, for each provider, a time that its clock has passed, the evidence on its replicas and a recent pause.
-	// That time rests on this peer's own samples and never on a report, so errors do not accumulate from neighbor to neighbor.
-	EncodeClocks(w *wire.Writer)
-	// MergeClocks reads what encodeClocks has written on the other side of l.
-	MergeClocks(l *Link, r *wire.Reader)
 	// MergeBudgets adds the parts of the providers' pools that a neighbor has sent.
 	MergeBudgets(r *wire.Reader)
 	// HasPendingGets reports whether the application waits for a Get.
@@ -28,8 +30,6 @@ type Handler interface {
 	// NeedsRoutersForGet reports whether a Get's time limit runs while the peer loses its links. A link through the tracker
 	// takes a third of that limit, so a stalled Get asks for one before the last router has fallen silent.
 	NeedsRoutersForGet() bool
-	// UpdateAllStatuses evaluates the lease of every watched feed again.
-	UpdateAllStatuses()
 	// ResendInventories makes every inventory due, because those of an isolated peer reached nobody.
 	ResendInventories()
 	// HasHeldVersions reports whether the store has any version.

@@ -1,0 +1,28 @@
+package display
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+)
+
+// Protocol is one peer's state of this protocol.
+type Protocol struct {
+	*driver.Env
+	handler Handler
+	feeds   *feed.Table
+	network *network.Protocol
+
+	Clocks     []ProviderClock
+	TimerDelay lease.TimerDelay
+	Reference  lease.ReferenceClock
+	// itemsBehindRestored holds the feeds for which isBehindRestored was true at their last update.
+	itemsBehindRestored []*Feed
+	unsubscribedItems   []unsubscribedItem
+}
+
+// Init connects p to the other parts of its peer. It calls none of them.
+func (p *Protocol) Init(env *driver.Env, feeds *feed.Table, network *network.Protocol, handler Handler) {
+	p.Env, p.feeds, p.network, p.handler = env, feeds, network, handler
+}
