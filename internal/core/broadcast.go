@@ -86,7 +86,7 @@ func (p *Peer) openEnvelope(m *network.Routed, r *wire.Reader) (*feedState, enve
 		return nil, header
 	}
 	e := p.openElection(f)
-	if e.isHolder = e.isHolder || header.isForHolder; header.isForHolder && m.Mode == network.RouteToKey && f.root == nil {
+	if e.isHolder = e.isHolder || header.isForHolder; header.isForHolder && m.Mode == network.RouteToKey && f.Root == nil {
 		p.reviewFeed(f)
 	}
 	if header.isRelayed {
@@ -100,7 +100,7 @@ func (p *Peer) openEnvelope(m *network.Routed, r *wire.Reader) (*feedState, enve
 // getHolderView returns the holders and the watcher count, which the router closest to the feed knows first-hand.
 func (p *Peer) getHolderView(f *feedState) *holderView {
 	e := f.election
-	if f.root != nil {
+	if f.Root != nil {
 		p.setHolderView(f, holderView{append([]PeerID{p.env.ID}, p.listOtherHolders(f)...), f.sumWeights(), f.listTops(), e.unansweredCallCount})
 	}
 	return &e.holderView
@@ -108,9 +108,9 @@ func (p *Peer) getHolderView(f *feedState) *holderView {
 
 // listOtherHolders returns the root's replicas or, if all its neighbors share its device, the closest one.
 func (p *Peer) listOtherHolders(f *feedState) (peers []PeerID) {
-	for _, r := range f.root.replicas {
-		if r.link != nil {
-			peers = append(peers, r.link.Peer)
+	for _, r := range f.Root.Replicas {
+		if r.Link != nil {
+			peers = append(peers, r.Link.Peer)
 		}
 	}
 	if closest := p.network.Table.ListClosest(uint64(f.ID), 1); len(peers) == 0 && len(closest) > 0 {

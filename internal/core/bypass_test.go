@@ -18,7 +18,7 @@ func (n *testNetwork) findRelayedLeaf(descriptor *Descriptor) (child, parent *te
 		id := child.subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(15 * time.Second)
 		l := feedOf(child.peer.feeds.Get(id)).parent
-		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.env.ID == l.Peer })]; feedOf(parent.peer.feeds.Get(id)).root == nil {
+		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.env.ID == l.Peer })]; feedOf(parent.peer.feeds.Get(id)).Root == nil {
 			return child, parent
 		}
 	}

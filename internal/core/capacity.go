@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
-	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
 
@@ -24,21 +23,12 @@ const (
 	maxConnectionCount = 256
 )
 
-// mayRequestCopies reports whether the store has room for versions of f, which may be nil, from a history of which isIdle is store.History.IsIdle.
-func (p *Peer) mayRequestCopies(f *feedState, isIdle bool) bool {
-	var history *store.History
-	if f != nil && f.holding != nil {
-		history = f.holding.history
-	}
-	return p.store.MakeRoom(history, isIdle, p.env.Now)
-}
-
 // computeRelayBytes estimates the memory that f takes only for other peers, outside the store.
 func computeRelayBytes(f *feedState) (size int) {
 	if f.IsWatched || f.IsLocalGroup() || f.membership != nil {
 		return 0
 	}
-	if f.holding.getLatest() == nil {
+	if f.Holding.GetLatest() == nil {
 		size = relayEntryBytes
 	}
 	records := [4]*Record{f.Record, f.Announcement}
@@ -50,11 +40,11 @@ func computeRelayBytes(f *feedState) (size int) {
 			size += tableItemBytes * len(e.group.table.ListItems())
 		}
 	}
-	if f.root != nil {
+	if f.Root != nil {
 		records[3] = f.calls.stored
 	}
 	for index, kept := range records {
-		if kept != nil && len(kept.Encoded) > network.MaxBodyBytes && kept != f.holding.getLatest() && !slices.Contains(records[:index], kept) {
+		if kept != nil && len(kept.Encoded) > network.MaxBodyBytes && kept != f.Holding.GetLatest() && !slices.Contains(records[:index], kept) {
 			size += len(kept.Encoded)
 		}
 	}
@@ -103,7 +93,7 @@ func (p *Peer) sumRelayBytes() (size int) {
 
 // limitRelayState runs on each tick. It takes from the neighbor that uses the most, and there from the feeds with the oldest updates.
 func (p *Peer) limitRelayState() {
-	p.store.WriteRunAges(p.env.Now)
+	p.replication.Store.WriteRunAges(p.env.Now)
 	p.limitConnections()
 	if p.feeds.OpenedCount = 0; len(p.feeds.Entries) < minCheckedFeedCount {
 		return
@@ -125,15 +115,10 @@ func (p *Peer) limitRelayState() {
 // releaseRelayState ends the subscription of child, which may be nil. Without another, f keeps only its held versions.
 func (p *Peer) releaseRelayState(f *feedState, child *network.Link) {
 	if f.node.RemoveChild(child); !f.hasChildren() {
-		if f.Record, f.holdingUntil = nil, 0; f.holding.getLatest() == nil {
-			p.dropHolding(f)
+		if f.Record, f.holdingUntil = nil, 0; f.Holding.GetLatest() == nil {
+			p.replication.DropHolding(f.AsReplication())
 		}
 		p.forgetTimes(f)
 	}
 	p.reviewFeed(f)
-}
-
-// listReplacements returns those of ids of which h has an earlier revision. A full store takes them too.
-func (h *holding) listReplacements(ids []store.ID) []store.ID {
-	return slices.DeleteFunc(ids, func(id store.ID) bool { return h.history.GetAnyRevision(id) == nil })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -94,7 +95,7 @@ func TestInventedFeedsNeitherBlockNorEvictRealOnes(t *testing.T) {
 	floodTab(routers[1], target, store.MaxFeedCount+100, func(index int) network.Message { return buildStore(describeInvented(index), encoded) })
 	n.requireNewFeedsSaved(routers)
 	for _, event := range saved {
-		if feedOf(target.peer.feeds.GetPublic(id)).holding.history.Find(event.Version) == nil {
+		if feedOf(target.peer.feeds.GetPublic(id)).Holding.History.Find(event.Version) == nil {
 			t.Errorf("saved version %d was evicted", event.Version)
 		}
 	}
@@ -149,7 +150,7 @@ func TestFullHoldersAreSilentAndSaveWatchedFeeds(t *testing.T) {
 		tab.runAction(func(p *Peer) {
 			for index := range 2 * store.MaxBytes / record.MaxContentBytes {
 				descriptor := describeInvented(tab.index*1000 + index)
-				p.holdRecord(feedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), large, address{})
+				p.replication.HoldRecord(replication.FeedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), large, address{})
 			}
 		})
 	}

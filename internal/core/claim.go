@@ -7,7 +7,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
-	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -137,7 +136,7 @@ func (p *Peer) handleClaim(m *network.Routed, r *wire.Reader) {
 	}
 	defer p.reviewElection(f)
 	e, sender := f.election, m.Origin.Peer
-	isFirstHolder := m.Mode == network.RouteToKey && f.root != nil
+	isFirstHolder := m.Mode == network.RouteToKey && f.Root != nil
 	if isFirstHolder && c.hasRound && (!e.hasRound() || (f.Announcement == nil && (!f.IsGroup() || f.lacksTable()))) && sender != p.env.ID {
 		p.readFrom(f, m.Origin)
 	}
@@ -243,7 +242,7 @@ func (p *Peer) register(f *feedState, m *network.Routed) bool {
 		// An excluded watcher is better than none, once calls have found no other.
 		isExcluded := e.shortlist.IsExcluded(m.Origin.Peer, p.env.Now) && (e.unansweredCallCount < 2 || e.shortlist.CountAvailable(p.env.Now) > 0)
 		isFull := e.shortlist.CountAvailable(p.env.Now) >= election.ShortlistSize
-		if (isExcluded && f.root != nil || isFull) && !p.env.Faults.IsOverspending {
+		if (isExcluded && f.Root != nil || isFull) && !p.env.Faults.IsOverspending {
 			return false
 		}
 		e.unansweredCallCount = 0
@@ -332,23 +331,12 @@ func (p *Peer) sendRound(f *feedState, to address, reply roundReply, hasContent 
 	var encoded []byte
 	if reply.hasRound {
 		state.encode(&w, p.env.Now)
-		encoded = f.encodeRecord(e.record, hasContent)
+		encoded = f.EncodeRecord(e.record, hasContent)
 	}
 	if e.group != nil && reply.hasState && (reply.hasTable || !e.hasRound()) {
 		e.group.table.Encode(&w, p.env.Now)
 	}
 	p.network.SendToPeer(to, wire.MsgRound, f.ID, w.Bytes, encoded)
-}
-
-// encodeRecord returns announced, with its content if that is asked for and known. It is nil if announced is.
-func (f *feedState) encodeRecord(announced *Record, hasContent bool) []byte {
-	if announced == nil {
-		return nil
-	}
-	if content := f.findContent(announced); hasContent && content != nil {
-		return feed.EncodeWithContent(announced, content)
-	}
-	return announced.Announcement
 }
 
 func decodeRoundReply(r *wire.Reader, stamp Time, uncertainty time.Duration) roundReply {
@@ -455,9 +443,9 @@ func (p *Peer) mergeReply(f *feedState, reply *roundReply) {
 	if order > 0 || !e.hasRound() || (order == 0 && !isWoken && (!isDue || hasMissedFailures) && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
 		p.startRound(f, reply.round)
 	}
-	if content := reply.round.record; order >= 0 && f.root != nil {
+	if content := reply.round.record; order >= 0 && f.Root != nil {
 		if content != nil && content.HasContent {
-			p.holdRecord(f, content, address{})
+			p.replication.HoldRecord(f.AsReplication(), content, address{})
 		}
 		p.announceRound(f, driver.OriginPeer)
 	}

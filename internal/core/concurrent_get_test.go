@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 )
 
 func TestConcurrentGetsAreNotAnsweredAgainWhileTheirAnswersAreQueued(t *testing.T) {
@@ -30,7 +31,7 @@ func TestConcurrentGetsAreNotAnsweredAgainWhileTheirAnswersAreQueued(t *testing.
 					requester.call(func(now Time) { _, _ = requester.peer.Get(now, descriptor, n.getVersion(descriptor)-2-index) })
 				}
 			}
-			n.run(getTimeLimit)
+			n.run(replication.GetTimeLimit)
 			if limit := feedCount * versionCount * n.contentBytes * 3 / 2; len(requester.gets) != feedCount*versionCount || receivedBytes > limit {
 				t.Errorf("%d calls completed with %d bytes received, expected %d with at most %d", len(requester.gets), receivedBytes, feedCount*versionCount, limit)
 			}

@@ -278,7 +278,7 @@ func TestResultsForInventedRequestsNeitherStopAFeedNorRaiseItsCost(t *testing.T)
 				state, list, _ := p.getSentState(f, recipient)
 				forged := result{observation: observation{id: requestID | 1, requestID: requestID, sentAt: p.env.Now, servedAt: p.env.Now, readAt: p.env.Now}, round: *state}
 				payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.env.Now))
-				p.network.SendToPeer(recipient, wire.MsgResult, id, payload, f.encodeRecord(f.election.record, false))
+				p.network.SendToPeer(recipient, wire.MsgResult, id, payload, f.EncodeRecord(f.election.record, false))
 			}
 			p.HandleTimer(now)
 		})

@@ -44,7 +44,7 @@ func (p *Peer) runEnrollment(f *feedState) Time {
 	own := &f.calls.enrollment
 	own.unwatchedAt = 0
 	isNew := p.isNewRoot(f)
-	if own.enrollAt == 0 && f.Notice.Group.Level == 0 && (isNew || f.root.wasHolder) {
+	if own.enrollAt == 0 && f.Notice.Group.Level == 0 && (isNew || f.Root.WasHolder) {
 		// The next watchers to subscribe will tell the level. An enrollment without it gives the feed a second group.
 		own.enrollAt = p.env.Now + p.getBackupDelay()
 	}
@@ -66,7 +66,7 @@ func (p *Peer) runEnrollment(f *feedState) Time {
 
 // isNewRoot reports whether the peer became f's root as a new router or among new routers, so that another one may have been, or still is.
 func (p *Peer) isNewRoot(f *feedState) bool {
-	return len(p.network.Table.ListRouters()) > 0 && (f.root.startedAt-p.network.Roles.ChangedAt < network.EstablishedAge || p.network.IsMeshGrowing())
+	return len(p.network.Table.ListRouters()) > 0 && (f.Root.StartedAt-p.network.Roles.ChangedAt < network.EstablishedAge || p.network.IsMeshGrowing())
 }
 
 func (p *Peer) computeGroupID(descriptor *Descriptor, id FeedID, level uint8) FeedID {
@@ -126,7 +126,7 @@ func (p *Peer) handleEnroll(m *network.Routed, r *wire.Reader) {
 		// The members that have the table go first.
 		p.advanceDueTime(group, p.env.Now+batch.GetSpacing(group.Descriptor))
 	}
-	if m.Mode == network.RouteToKey && group.root != nil {
+	if m.Mode == network.RouteToKey && group.Root != nil {
 		p.getHolderView(group)
 		replicas, members := p.listRecipients(group)
 		for _, recipient := range append(members, replicas...) {
@@ -229,14 +229,14 @@ func (p *Peer) noteGroupAnswer(f *feedState, dueAt Time) {
 
 // noteItemPublication follows a fetcher's publication of a batched feed.
 func (p *Peer) noteItemPublication(f *feedState, published *Record, n feed.Notice) {
-	if f.root == nil || n.Group.Level == 0 || !f.Descriptor.IsBatched() {
+	if f.Root == nil || n.Group.Level == 0 || !f.Descriptor.IsBatched() {
 		return
 	}
 	if p.isLiteral() && published.HasContent {
 		f.calls.stored, f.calls.storedNotice = published, n
 	}
 	// The next enrollment asks for content that is missing, and tells the group of a later record.
-	if p.noteGroup(f, n.Group.Level) && f.findContent(published) != nil && published.Compare(f.Record) >= 0 {
+	if p.noteGroup(f, n.Group.Level) && f.FindContent(published) != nil && published.Compare(f.Record) >= 0 {
 		p.noteGroupAnswer(f, n.DueAt)
 	}
 	// The request of a withdrawn group counts toward the version's limit in the other. A popularity may be off by one, so that it does not flap.
@@ -296,7 +296,7 @@ func (p *Peer) handleItem(m *network.Routed, r *wire.Reader) {
 	switch {
 	case r.HasFailed || received.Level == 0 || m.Mode != network.RouteToKey:
 		return
-	case f == nil || f.root == nil || !f.Descriptor.IsBatched():
+	case f == nil || f.Root == nil || !f.Descriptor.IsBatched():
 		p.sendWithdrawal(group, m.Feed)
 		return
 	case !p.noteGroup(f, received.Level):

@@ -117,7 +117,7 @@ func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
 	version := n.getVersion(descriptor) - 3
 	n.tabs[0].isStopped = true
 	listHolders := func() []*testTab {
-		return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).findVersion(version) == nil })
+		return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).FindVersion(version) == nil })
 	}
 	for range 3 {
 		holders := listHolders()
@@ -189,7 +189,7 @@ func TestLargePayloadKeepsQueuesBoundedWhenANeighborStopsReading(t *testing.T) {
 	descriptor.Contract.Period = 10 * time.Second
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
-	stopped := slices.IndexFunc(n.tabs, func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).root == nil })
+	stopped := slices.IndexFunc(n.tabs, func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).Root == nil })
 	n.tabs[stopped].isStopped = true
 	n.run(59*time.Second - n.now%descriptor.Contract.Period)
 	n.requireLive(n.listRunning(), descriptor)
@@ -390,7 +390,7 @@ func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
 			t.Errorf("version %d was requested %d times, expected at most 8", version, count)
 		}
 	}
-	if held := feedOf(root.peer.feeds.Get(id)).holding.getLatest().Version; held+1 < n.getVersion(descriptor) {
+	if held := feedOf(root.peer.feeds.Get(id)).Holding.GetLatest().Version; held+1 < n.getVersion(descriptor) {
 		t.Errorf("the root holds version %d, expected %d", held, n.getVersion(descriptor))
 	}
 }

@@ -9,18 +9,17 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 )
 
 // feedState is a feed with the state of the protocols in this package.
 type feedState struct {
-	display.Feed
+	replication.Feed
 	subscription
 	publications publications
 	childPull    childPull
 	election     *electionState // Set on the feed's members and holders.
 	membership   *membership    // Set on the feed's shortlist.
-	holding      *holding       // Set while the peer stores versions.
-	root         *rootState     // Set while no neighbor is closer to the feed.
 	calls        *rootCalls     // Set while root is.
 	// volunteerAt is the earliest time of the next registration.
 	volunteerAt Time
@@ -75,10 +74,10 @@ func (p *Peer) runFeedTimers() {
 		if f.membership != nil && p.env.Now >= f.membership.actAt {
 			p.runMember(f)
 		}
-		if f.holding != nil && p.env.Now >= f.holding.maintainAt {
-			p.maintainHolding(f)
+		if f.Holding != nil && p.env.Now >= f.Holding.MaintainAt {
+			p.replication.MaintainHolding(f.AsReplication())
 		}
-		if f.root != nil && p.env.Now >= f.calls.actAt {
+		if f.Root != nil && p.env.Now >= f.calls.actAt {
 			p.runRootTimer(f)
 		}
 		p.feeds.Schedule(f.AsFeed())
@@ -97,7 +96,7 @@ func (p *Peer) removeIdleFeeds() {
 		s.HasIdle = false
 		s.Entries = slices.DeleteFunc(s.Entries, func(entry feed.Entry) bool {
 			f := feedOf(entry.Feed)
-			return !f.isCarried() && f.parent == nil && f.holding == nil && (f.election == nil || (!f.election.isHolder && !f.IsGroup()))
+			return !f.isCarried() && f.parent == nil && f.Holding == nil && (f.election == nil || (!f.election.isHolder && !f.IsGroup()))
 		})
 		s.Deadline = 0
 	}
@@ -113,7 +112,7 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options driver.Subscr
 		return 0, err
 	}
 	if !p.beginCall(now) {
-		return 0, ErrClosed
+		return 0, replication.ErrClosed
 	}
 	defer p.finishCall()
 	id := descriptor.ComputeID(p.env.Options.Namespace)
@@ -162,7 +161,7 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 // forgetTimes discards every time of f, after the clock stopped for an unknown duration.
 func (p *Peer) forgetTimes(f *feedState) {
 	f.ResetTimes()
-	f.root, f.calls = nil, nil
+	f.Root, f.calls = nil, nil
 	f.election, f.membership, f.localGroup, p.feeds.HasIdle = nil, nil, nil, true
 	p.display.UpdateStatus(f.AsDisplay())
 	p.feeds.Schedule(f.AsFeed())
@@ -177,10 +176,10 @@ func (p *Peer) computeDeadline(f *feedState) Time {
 	if f.election != nil {
 		deadline = min(deadline, f.election.actAt)
 	}
-	if f.holding != nil {
-		deadline = min(deadline, f.holding.maintainAt)
+	if f.Holding != nil {
+		deadline = min(deadline, f.Holding.MaintainAt)
 	}
-	if f.root != nil {
+	if f.Root != nil {
 		deadline = min(deadline, f.calls.actAt)
 	}
 	return deadline

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -46,7 +47,7 @@ func checkGetReachesHolderWithOneLink(t *testing.T) {
 			descriptor := newTestDescriptor("eth")
 			n, layers := newLayeredSide(t, seed, descriptor.ComputeID("test"), 8, 8, 3, 1, 1)
 			n.storeOnlyCopy(layers[4][0], descriptor)
-			n.requireGet(layers[0][0], descriptor, 1, GetTimeout-time.Second)
+			n.requireGet(layers[0][0], descriptor, 1, replication.GetTimeout-time.Second)
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -50,7 +51,7 @@ func requireLatestBesideOldDisk(t *testing.T, batchLimit int, layout string, old
 			getDisk(tab).restoreEntries(s.writeDiskEntries(2, latest, time.Second))
 		}
 	}
-	n.run(2 * (n.config.Retention + retentionSlack))
+	n.run(2 * (n.config.Retention + replication.RetentionSlack))
 	s.requireRetrievedContent(latest.Version, "run 2")
 	s.requireStoredContent(latest.Version, "run 2")
 
@@ -62,9 +63,9 @@ func requireLatestBesideOldDisk(t *testing.T, batchLimit int, layout string, old
 	s.publish(1101)
 	n.run(30 * time.Second)
 	n.tabs[0].call(func(now Time) { n.tabs[0].peer.Unsubscribe(now, s.id) })
-	n.run(n.config.Retention + 2*retentionSlack)
+	n.run(n.config.Retention + 2*replication.RetentionSlack)
 	for _, tab := range n.tabs {
-		if f := feedOf(tab.peer.feeds.GetPublic(s.id)); f.findVersion(latest.Version) != nil || f.findVersion(old.Version) != nil {
+		if f := feedOf(tab.peer.feeds.GetPublic(s.id)); f.FindVersion(latest.Version) != nil || f.FindVersion(old.Version) != nil {
 			t.Errorf("layout %s: tab %d holds version %d or %d after its retention", layout, tab.index, latest.Version, old.Version)
 		}
 	}
@@ -160,7 +161,7 @@ func TestDiskFromBeforeAProvidersClockCorrectionDoesNotExpireTheLatestSignedVers
 						getDisk(tab).restoreEntries(s.writeSignedEntries(2, 520, earlierMeshTime))
 					}
 				}
-				n.run(2 * (n.config.Retention + retentionSlack))
+				n.run(2 * (n.config.Retention + replication.RetentionSlack))
 				s.requireRetrievedContent(520, "run 2")
 				s.requireStoredContent(520, "run 2")
 			})
@@ -189,11 +190,11 @@ func TestRootKeepsNoExpiredVersionOfAReturningHolder(t *testing.T) {
 	getDisk(tabs[driver.HolderCount]).restoreEntries(s.writeDiskEntries(1, Record{Version: 100, Revision: uint64(earlierMeshTime), PublishedAt: earlierMeshTime}, time.Second))
 	n.run(30 * time.Second)
 	for _, tab := range tabs[:driver.HolderCount] {
-		if first := feedOf(tab.peer.feeds.GetPublic(s.id)).holding.history.Versions()[0].Record; first.Version <= 100 {
+		if first := feedOf(tab.peer.feeds.GetPublic(s.id)).Holding.History.Versions()[0].Record; first.Version <= 100 {
 			t.Errorf("tab %d holds the expired version %d", tab.index, first.Version)
 		}
 	}
-	if h := feedOf(tabs[driver.HolderCount].peer.feeds.GetPublic(s.id)).holding; !h.history.IsSuperseded() || h.confirmedRoot == 0 {
+	if h := feedOf(tabs[driver.HolderCount].peer.feeds.GetPublic(s.id)).Holding; !h.History.IsSuperseded() || h.ConfirmedRoot == 0 {
 		t.Error("the returning holder has no confirmed inventory, or is not superseded")
 	}
 }

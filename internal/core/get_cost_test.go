@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 )
 
 func TestRepeatedGetOfALargeVersionIsAnsweredAtOnce(t *testing.T) {
@@ -40,7 +41,7 @@ func TestConcurrentGetsVerifyEachAnswerOnce(t *testing.T) {
 	for index := range uint64(callCount) {
 		requester.call(func(now Time) { _, _ = requester.peer.Get(now, descriptor, n.getVersion(descriptor)-2-index) })
 	}
-	n.run(getTimeLimit)
+	n.run(replication.GetTimeLimit)
 	if len(requester.gets) != callCount || verifiedCount != callCount {
 		t.Errorf("%d calls completed after %d verifications, expected %d of each", len(requester.gets), verifiedCount, callCount)
 	}
@@ -66,7 +67,7 @@ func TestFirstAttemptReachesTheOtherSurvivorsOfAMassCrash(t *testing.T) {
 	// The route leads to a tab whose crash nobody has noticed yet.
 	nextHop.isStopped = true
 	requester.call(func(now Time) { _, _ = requester.peer.Get(now, descriptor, 1) })
-	if n.run(getRetryInterval / 2); requester.peer.gets[0].content == nil {
+	if n.run(replication.GetRetryInterval / 2); requester.peer.replication.Gets[0].Content == nil {
 		t.Error("the first attempt had no answer")
 	}
 }

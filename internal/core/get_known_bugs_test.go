@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -18,9 +19,9 @@ func TestGetIsOnTimeAfterACommonPause(t *testing.T) {
 			version := n.waitUntilSaved()
 			n.pauseTabs(7*time.Second, n.tabs...)
 			for _, tab := range n.tabs {
-				n.checkGet(tab, version, getTimeLimit)
+				n.checkGet(tab, version, replication.GetTimeLimit)
 			}
-			n.run(getTimeLimit + time.Second)
+			n.run(replication.GetTimeLimit + time.Second)
 		}
 	})
 }
@@ -30,11 +31,11 @@ func TestBusyCallerReturnsAVersionThatItHoldsIfNoRootAnswers(t *testing.T) {
 	knownbug.ExpectFailure(t, "soak-3", "returned no record", func(t *testing.T) {
 		n := newSavedNetwork(t, 1, 12, false, 300)
 		version, caller := n.waitUntilSaved(), n.listClosestTabs(n.id)[1]
-		if n.run(20 * time.Second); feedOf(caller.peer.feeds.Get(n.id)).findVersion(version) == nil {
+		if n.run(20 * time.Second); feedOf(caller.peer.feeds.Get(n.id)).FindVersion(version) == nil {
 			t.Fatal("the caller is no holder")
 		}
 		// The test network drops only whole packets, so each query is changed to one for another version.
-		query := binary.AppendUvarint(getQuery{requester: caller.peer.env.ID}.encode()[:8], version)
+		query := binary.AppendUvarint(replication.GetQuery{Requester: caller.peer.env.ID}.Encode()[:8], version)
 		n.onPacket = func(from, _ *testTab, packet []byte) {
 			for index := bytes.Index(packet, query); from == caller && index >= 0; index = bytes.Index(packet, query) {
 				packet[index+8] ^= 0x40
@@ -45,7 +46,7 @@ func TestBusyCallerReturnsAVersionThatItHoldsIfNoRootAnswers(t *testing.T) {
 		}
 		var request driver.RequestID
 		caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
-		if n.run(GetTimeout + time.Second); caller.gets[request] == nil {
+		if n.run(replication.GetTimeout + time.Second); caller.gets[request] == nil {
 			t.Errorf("Get of the held version %d returned no record", version)
 		}
 	})
@@ -61,7 +62,7 @@ func TestLostHolderIsReplacedAlthoughTheRootLacksTheSigners(t *testing.T) {
 		n.run(2 * time.Minute)
 		holderCount := 0
 		for _, tab := range watchers {
-			if h := feedOf(tab.peer.feeds.Get(id)).holding; !tab.isStopped && h != nil && h.history.Find(saved.Version) != nil {
+			if h := feedOf(tab.peer.feeds.Get(id)).Holding; !tab.isStopped && h != nil && h.History.Find(saved.Version) != nil {
 				holderCount++
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -38,7 +39,7 @@ func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int, outa
 	n.run(35 * time.Second)
 	for _, tab := range callers {
 		if tab.peer.GetStats().IsJoined {
-			n.requireGet(tab, descriptor, version, GetTimeout)
+			n.requireGet(tab, descriptor, version, replication.GetTimeout)
 		}
 	}
 	n.isTrackerDown = false
@@ -47,7 +48,7 @@ func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int, outa
 		if !tab.peer.GetStats().IsJoined {
 			t.Errorf("tab %d is not joined 30 s after the tracker has returned", tab.index)
 		}
-		n.requireGet(tab, descriptor, version, getTimeLimit)
+		n.requireGet(tab, descriptor, version, replication.GetTimeLimit)
 	}
 }
 
@@ -81,7 +82,7 @@ func TestGetIsOnTimeOverSlowLinks(t *testing.T) {
 			n.loss, n.extraDelay = 0.1, 1500*time.Millisecond
 			for _, tab := range n.tabs[:12] {
 				if tab.peer.GetStats().IsJoined {
-					n.requireGet(tab, descriptor, version, getTimeLimit)
+					n.requireGet(tab, descriptor, version, replication.GetTimeLimit)
 				}
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -15,15 +16,15 @@ import (
 func startOutdatedHolder(t *testing.T, seed uint64) (n *savedNetwork, holder *testTab, version uint64) {
 	n = newSavedNetwork(t, seed, 8, false, 300)
 	version, holder = n.waitUntilSaved(), n.listClosestTabs(n.id)[7]
-	withdrawn := feedOf(n.listRoots(n.id)[0].peer.feeds.Get(n.id)).findVersion(version)
+	withdrawn := feedOf(n.listRoots(n.id)[0].peer.feeds.Get(n.id)).FindVersion(version)
 	n.nextVersion = version
 	n.waitUntilSaved()
 	n.run(20 * time.Second)
 	holder.runAction(func(p *Peer) {
 		f := feedOf(p.feeds.Get(n.id))
-		p.dropHolding(f)
-		p.openHolding(f).history.Add(withdrawn, p.env.Now)
-		f.holding.maintainAt = never
+		p.replication.DropHolding(f.AsReplication())
+		p.replication.OpenHolding(f.AsReplication()).History.Add(withdrawn, p.env.Now)
+		f.Holding.MaintainAt = never
 	})
 	return n, holder, version
 }
@@ -38,12 +39,12 @@ func (n *savedNetwork) dropAnswers(tabs []*testTab, duration time.Duration) {
 
 func checkGetWithLateAnswers(t *testing.T, seed uint64, otherCallCount int) {
 	n, caller, version := startOutdatedHolder(t, seed)
-	n.dropAnswers(n.tabs, settleTime+time.Second)
+	n.dropAnswers(n.tabs, replication.SettleTime+time.Second)
 	for index := range otherCallCount {
 		caller.call(func(now Time) { _, _ = caller.peer.Get(now, n.descriptor, uint64(1000+index)) })
 	}
-	n.checkGet(caller, version, GetTimeout)
-	n.run(GetTimeout)
+	n.checkGet(caller, version, replication.GetTimeout)
+	n.run(replication.GetTimeout)
 }
 
 func TestBusyCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement(t *testing.T) {
@@ -63,13 +64,13 @@ func TestCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement(t *testing.T) {
 func TestCallerWithoutTheRootsContentWaitsOnlyUntilTheReceiptTimeout(t *testing.T) {
 	t.Parallel()
 	n, caller, version := startOutdatedHolder(t, 1)
-	n.dropAnswers(n.tabs, GetTimeout)
+	n.dropAnswers(n.tabs, replication.GetTimeout)
 	var request driver.RequestID
 	caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
-	if n.run(receiptTimeout - getPollInterval); caller.gets[request] != nil {
+	if n.run(replication.ReceiptTimeout - replication.GetPollInterval); caller.gets[request] != nil {
 		t.Fatal("Get returned before receiptTimeout, expected it to wait for the root's content")
 	}
-	if n.run(2 * getPollInterval); caller.gets[request] == nil {
+	if n.run(2 * replication.GetPollInterval); caller.gets[request] == nil {
 		t.Error("Get returned no record after receiptTimeout, expected the only one that it can reach")
 	}
 }
@@ -78,28 +79,28 @@ func TestCallerDoesNotTakeAnswersLostForTheWholeCallForTheLackOfAReplacement(t *
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K12", "returned publication", func(t *testing.T) {
 		n, caller, version := startOutdatedHolder(t, 1)
-		n.dropAnswers(n.tabs, GetTimeout)
-		n.checkGet(caller, version, GetTimeout)
-		n.run(GetTimeout + time.Second)
+		n.dropAnswers(n.tabs, replication.GetTimeout)
+		n.checkGet(caller, version, replication.GetTimeout)
+		n.run(replication.GetTimeout + time.Second)
 	})
 }
 
 func TestBusyCallerFailsIfAllAnswersWithTheRootsContentAreLost(t *testing.T) {
 	t.Parallel()
 	n, caller, version := startOutdatedHolder(t, 1)
-	n.dropAnswers(n.tabs, GetTimeout)
-	for index := range uint64(minBusyGets) {
+	n.dropAnswers(n.tabs, replication.GetTimeout)
+	for index := range uint64(replication.MinBusyGets) {
 		caller.call(func(now Time) { _, _ = caller.peer.Get(now, n.descriptor, 1000+index) })
 	}
-	n.checkGet(caller, version, GetTimeout)
-	n.run(GetTimeout + time.Second)
+	n.checkGet(caller, version, replication.GetTimeout)
+	n.run(replication.GetTimeout + time.Second)
 }
 
 func TestCallThatLacksOnlyAReceiptGetsTokensBesideNewerCalls(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		n, holder, version := startOutdatedHolder(t, seed)
-		caller, withdrawn := n.listClosestTabs(n.id)[6], feedOf(holder.peer.feeds.Get(n.id)).findVersion(version)
+		caller, withdrawn := n.listClosestTabs(n.id)[6], feedOf(holder.peer.feeds.Get(n.id)).FindVersion(version)
 		// The first retries of these calls need more than all tokens.
 		for index := range uint64(1000) {
 			n.after(time.Duration(index)*time.Second/20, func() {
@@ -109,10 +110,10 @@ func TestCallThatLacksOnlyAReceiptGetsTokensBesideNewerCalls(t *testing.T) {
 			})
 		}
 		n.run(15 * time.Second)
-		n.dropAnswers(n.tabs, settleTime)
-		n.checkGet(caller, version, 2*settleTime)
-		caller.peer.gets[len(caller.peer.gets)-1].addRecord(withdrawn)
-		n.run(GetTimeout)
+		n.dropAnswers(n.tabs, replication.SettleTime)
+		n.checkGet(caller, version, 2*replication.SettleTime)
+		caller.peer.replication.Gets[len(caller.peer.replication.Gets)-1].AddRecord(withdrawn)
+		n.run(replication.GetTimeout)
 	}
 }
 
@@ -120,14 +121,14 @@ func TestLateGetDoesNotReturnItsFirstAnswerAtOnce(t *testing.T) {
 	t.Parallel()
 	n, holder, version := startOutdatedHolder(t, 1)
 	caller := n.listClosestTabs(n.id)[6]
-	n.dropAnswers(n.tabs, getTimeLimit+time.Second)
-	n.checkGet(caller, version, GetTimeout)
-	n.run(getTimeLimit + time.Second)
+	n.dropAnswers(n.tabs, replication.GetTimeLimit+time.Second)
+	n.checkGet(caller, version, replication.GetTimeout)
+	n.run(replication.GetTimeLimit + time.Second)
 	holder.runAction(func(p *Peer) {
-		answer := getQuery{requester: caller.peer.env.ID, version: version}
-		p.network.SendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.encode(), feedOf(p.feeds.Get(n.id)).findVersion(version).Encoded)
+		answer := replication.GetQuery{Requester: caller.peer.env.ID, Version: version}
+		p.network.SendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.Encode(), feedOf(p.feeds.Get(n.id)).FindVersion(version).Encoded)
 	})
-	n.run(GetTimeout)
+	n.run(replication.GetTimeout)
 }
 
 // No root confirms in a mesh that has just lost half of its tabs.
@@ -143,9 +144,9 @@ func TestBusyCallerIsOnTimeWithoutAConfirmation(t *testing.T) {
 			}
 			n.run(5 * time.Second)
 			for version := last - 90; version <= last; version++ {
-				n.checkGet(closest[version%2*3], version, getTimeLimit)
+				n.checkGet(closest[version%2*3], version, replication.GetTimeLimit)
 			}
-			n.run(getTimeLimit)
+			n.run(replication.GetTimeLimit)
 		})
 	}
 }

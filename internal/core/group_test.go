@@ -263,7 +263,7 @@ func TestGroupOutlivesItsMembersAndRoot(t *testing.T) {
 	n.run(30 * time.Second)
 	id := batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel).ComputeID("test")
 	for _, tab := range n.tabs {
-		if group := feedOf(tab.peer.feeds.Get(id)); group != nil && (group.membership != nil || group.root != nil) {
+		if group := feedOf(tab.peer.feeds.Get(id)); group != nil && (group.membership != nil || group.Root != nil) {
 			tab.isStopped = true
 		}
 	}

@@ -15,6 +15,18 @@ func (h *networkHandler) MergeClocks(l *network.Link, r *wire.Reader) { h.displa
 
 func (h *networkHandler) UpdateAllStatuses() { h.display.UpdateAllStatuses() }
 
+func (h *networkHandler) HasPendingGets() bool { return h.replication.HasPendingGets() }
+
+func (h *networkHandler) NeedsRoutersForGet() bool { return h.replication.NeedsRoutersForGet() }
+
+func (h *networkHandler) ResendInventories() { h.replication.ResendInventories() }
+
+func (h *networkHandler) HasHeldVersions() bool { return h.replication.HasHeldVersions() }
+
+func (h *networkHandler) IsReplicaLink(l *network.Link) bool { return h.replication.IsReplicaLink(l) }
+
+func (h *networkHandler) IsHolderOrRoot() bool { return h.replication.IsHolderOrRoot() }
+
 func (h *networkHandler) IsDataLink(l *network.Link) bool { return (*Peer)(h).isDataLink(l) }
 
 func (h *networkHandler) HandleRootProbe(id FeedID, isClosest bool, firstHop *network.Link) {
@@ -29,21 +41,11 @@ func (h *networkHandler) EncodeBudgets(w *wire.Writer, l *network.Link) {
 
 func (h *networkHandler) MergeBudgets(r *wire.Reader) { (*Peer)(h).mergeBudgets(r) }
 
-func (h *networkHandler) HasPendingGets() bool { return (*Peer)(h).hasPendingGets() }
-
-func (h *networkHandler) NeedsRoutersForGet() bool { return (*Peer)(h).needsRoutersForGet() }
-
-func (h *networkHandler) ResendInventories() { (*Peer)(h).resendInventories() }
-
-func (h *networkHandler) HasHeldVersions() bool { return (*Peer)(h).hasHeldVersions() }
-
 func (h *networkHandler) IsRouteInUse(l *network.Link) bool { return (*Peer)(h).isRouteInUse(l) }
 
 func (h *networkHandler) GreetNeighbor(l *network.Link) { (*Peer)(h).greetNeighbor(l) }
 
 func (h *networkHandler) RemoveChild(l *network.Link) { (*Peer)(h).removeChild(l) }
-
-func (h *networkHandler) IsReplicaLink(l *network.Link) bool { return (*Peer)(h).isReplicaLink(l) }
 
 func (h *networkHandler) DispatchMessage(from *network.Link, kind wire.MessageType, body []byte) {
 	(*Peer)(h).dispatchMessage(from, kind, body)
@@ -56,8 +58,6 @@ func (h *networkHandler) DispatchFirstFragment(from *network.Link, kind wire.Mes
 func (h *networkHandler) ReviewChild(l *network.Link) { (*Peer)(h).reviewChild(l) }
 
 func (h *networkHandler) CountRootedFeeds() (count int) { return (*Peer)(h).countRootedFeeds() }
-
-func (h *networkHandler) IsHolderOrRoot() bool { return (*Peer)(h).isHolderOrRoot() }
 
 func (h *networkHandler) SetMemberOrigin(m *network.Routed) { (*Peer)(h).setMemberOrigin(m) }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -22,7 +23,7 @@ func TestSavedVersionIsRetrievedAfterItsSignersAreRemoved(t *testing.T) {
 		requireRecord := func(phase string) {
 			var request driver.RequestID
 			tab.call(func(now Time) { request, _ = tab.peer.Get(now, descriptor, version) })
-			if n.run(GetTimeout); tab.gets[request] == nil {
+			if n.run(replication.GetTimeout); tab.gets[request] == nil {
 				t.Fatalf("Get of the saved version %d returned no record %s", version, phase)
 			}
 		}

@@ -19,7 +19,7 @@ func (p *Peer) CheckInvariants() error {
 		p.checkCallInvariants(),
 		p.checkElectionInvariants(),
 		p.checkPrivateFeeds(),
-		p.store.CheckInvariants(),
+		p.replication.Store.CheckInvariants(),
 	)
 }
 
@@ -56,7 +56,7 @@ func (p *Peer) checkElectionInvariants() error {
 func (p *Peer) checkPrivateFeeds() error {
 	for _, entry := range p.feeds.Entries {
 		f, e := feedOf(entry.Feed), feedOf(entry.Feed).election
-		if f.IsPrivate && (f.parent != nil || f.backup != nil || f.placed != nil || f.hasChildren() || f.root != nil || f.holding != nil ||
+		if f.IsPrivate && (f.parent != nil || f.backup != nil || f.placed != nil || f.hasChildren() || f.Root != nil || f.Holding != nil ||
 			(f.membership != nil && !f.membership.isAlone) || (e != nil && (e.isHolder || len(e.holders) > 0 || len(e.shortlist.ListMembers()) > 1))) {
 			return fmt.Errorf("private feed %x has a link, a holder or another member, expected none", f.ID)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 )
 
 func TestOneTabFoundsTheMeshAmongWaitingReceiveOnlyTabs(t *testing.T) {
@@ -101,7 +102,7 @@ func TestLeafThatLosesARouterAsksTheTrackerOnlyWhileAGetStalls(t *testing.T) {
 		if n.run(3 * time.Second); leaf.isOnTracker != hasGet {
 			t.Errorf("with a Get %t: the leaf is on the tracker %t, expected %t", hasGet, leaf.isOnTracker, hasGet)
 		}
-		if n.run(GetTimeout); leaf.isOnTracker {
+		if n.run(replication.GetTimeout); leaf.isOnTracker {
 			t.Errorf("with a Get %t: the leaf is on the tracker after the Get's timeout", hasGet)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -56,7 +57,7 @@ func TestUnsavedLargeVersionGoesAheadOfTheBackgroundUntilItIsSaved(t *testing.T)
 	root := closest[0]
 	root.peer.env.Faults.RewriteRecord = func(FeedID, []byte) []byte { return nil }
 	root.subscribe(descriptor, driver.SubscribeOptions{})
-	n.run(savedReportWindow + 3*time.Second)
+	n.run(replication.SavedReportWindow + 3*time.Second)
 	if root.values[id].Record == nil || len(n.listSaved()) > 0 {
 		t.Fatalf("the root shows %+v and has %d saved versions, expected an unsaved value", root.values[id], len(n.listSaved()))
 	}

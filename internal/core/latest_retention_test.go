@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -42,7 +43,7 @@ func (n *testNetwork) stopProviderAt(version uint64) {
 
 func requireOnDisksAfterRetention(n *testNetwork, descriptor *Descriptor, disks []*testDisk, version uint64) {
 	n.t.Helper()
-	n.run(n.config.Retention + 2*retentionSlack)
+	n.run(n.config.Retention + 2*replication.RetentionSlack)
 	for index, disk := range disks {
 		if !disk.hasVersion(descriptor, version) {
 			n.t.Errorf("disk %d lacks the latest saved version %d", index, version)
@@ -58,13 +59,13 @@ func TestInventoryThatCrossesTheLatestVersionDoesNotExpireIt(t *testing.T) {
 	n.run(time.Duration(last-1)*descriptor.Contract.Period - n.now)
 	spare.sendDelay = 700 * time.Millisecond
 	spare.call(func(now Time) {
-		spare.peer.resendInventories()
-		feedOf(spare.peer.feeds.GetPublic(id)).holding.inventoryAt = 0
+		spare.peer.replication.ResendInventories()
+		feedOf(spare.peer.feeds.GetPublic(id)).Holding.InventoryAt = 0
 		spare.peer.HandleTimer(now)
 	})
 	n.run(5 * time.Second)
 	spare.sendDelay = 0
-	if saved := n.listSaved(); saved[len(saved)-1].Version != last || feedOf(spare.peer.feeds.GetPublic(id)).holding.history.IsSuperseded() {
+	if saved := n.listSaved(); saved[len(saved)-1].Version != last || feedOf(spare.peer.feeds.GetPublic(id)).Holding.History.IsSuperseded() {
 		t.Errorf("version %d is the last saved, expected %d and not superseded on the spare", saved[len(saved)-1].Version, last)
 	}
 	requireOnDisksAfterRetention(n, descriptor, disks, last)
@@ -78,7 +79,7 @@ func TestSparesKeepTheLatestSavedVersionWhenItsSuccessorIsLost(t *testing.T) {
 	n.run(5 * time.Second)
 	// The root has answered that a later version exists, and crashes with its replicas before it has copied that.
 	for _, disk := range disks {
-		disk.tab.call(func(now Time) { feedOf(disk.tab.peer.feeds.GetPublic(id)).holding.history.MarkSuperseded(now) })
+		disk.tab.call(func(now Time) { feedOf(disk.tab.peer.feeds.GetPublic(id)).Holding.History.MarkSuperseded(now) })
 	}
 	for _, tab := range n.tabs {
 		tab.isStopped = tab.peer.env.IsVolatile
@@ -104,9 +105,9 @@ func TestRecordOfRemovedSignersDoesNotExpireTheLatestVersion(t *testing.T) {
 	for _, tab := range n.tabs {
 		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
 	}
-	n.run(n.config.Retention + 2*retentionSlack)
+	n.run(n.config.Retention + 2*replication.RetentionSlack)
 	for _, tab := range n.tabs {
-		history := feedOf(tab.peer.feeds.GetPublic(id)).holding.history
+		history := feedOf(tab.peer.feeds.GetPublic(id)).Holding.History
 		if history.Get(store.GetID(latest)) == nil || len(history.Versions()) > 3 {
 			t.Errorf("tab %d holds %d versions, expected version %d among at most 3", tab.index, len(history.Versions()), latest.Version)
 		}

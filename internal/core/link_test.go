@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -58,7 +59,7 @@ func TestLateRouterIsRoutedAroundUntilItRecovers(t *testing.T) {
 			if f.parent != nil && f.parent.Peer == late.peer.env.ID {
 				t.Fatalf("tab %d has the late router as its parent at %v", tab.index, n.now)
 			}
-			if f.root != nil && slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link.Peer == late.peer.env.ID }) {
+			if f.Root != nil && slices.ContainsFunc(f.Root.Replicas[:], func(r replication.Replica) bool { return r.Link.Peer == late.peer.env.ID }) {
 				t.Fatalf("the late router is a holder at %v", n.now)
 			}
 		}

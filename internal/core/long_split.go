@@ -42,7 +42,7 @@ func (p *Peer) storeLastSplit() {
 	w.PutDuration(h.Last.EndedAt - h.Last.StartedAt)
 	w.PutUint64(math.Float64bits(h.Last.Share))
 	p.storedLedgers.put(lastSplitID, &storedLedger{expiresAt: h.Last.EndedAt + electionLifetime})
-	p.store.PutEntry(store.Entry{Key: buildLedgerKey(lastSplitID), Value: slices.Concat(computeSplitChecksum(w.Bytes), w.Bytes)})
+	p.replication.Store.PutEntry(store.Entry{Key: buildLedgerKey(lastSplitID), Value: slices.Concat(computeSplitChecksum(w.Bytes), w.Bytes)})
 }
 
 // restoreLastSplit takes in the value that storeLastSplit wrote.

@@ -18,7 +18,7 @@ func (n *testNetwork) countRequests(duration time.Duration) int {
 func (n *testNetwork) listRoots(id FeedID) []*testTab {
 	return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool {
 		f := feedOf(tab.peer.feeds.Get(id))
-		return f == nil || f.root == nil
+		return f == nil || f.Root == nil
 	})
 }
 

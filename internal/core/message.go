@@ -36,11 +36,11 @@ func (p *Peer) dispatchMessage(from *network.Link, kind wire.MessageType, body [
 	case wire.MsgCall:
 		p.handleCall(from, r)
 	case wire.MsgStore:
-		p.handleStore(from, r)
+		p.replication.HandleStore(from, r)
 	case wire.MsgStoreAck:
-		p.handleStoreAck(from, r)
+		p.replication.HandleStoreAck(from, r)
 	case wire.MsgStoreQuery:
-		p.handleStoreQuery(from, r)
+		p.replication.HandleStoreQuery(from, r)
 	default:
 		if kind >= wire.MsgFind && kind < wire.MessageTypeCount {
 			if m := p.network.DecodeRouted(kind, r, from); m != nil {
@@ -72,7 +72,7 @@ func (p *Peer) deliverRouted(m *network.Routed) {
 	case wire.MsgStored:
 		p.handleStored(m, r)
 	case wire.MsgUnverified:
-		p.handleUnverified(m)
+		p.replication.HandleUnverified(m)
 		p.markUnverifiedItems(m)
 	case wire.MsgAnnounce:
 		p.handleAnnounce(m)
@@ -85,15 +85,15 @@ func (p *Peer) deliverRouted(m *network.Routed) {
 	case wire.MsgItem:
 		p.handleItem(m, r)
 	case wire.MsgInventory:
-		p.handleInventory(m)
+		p.replication.HandleInventory(m)
 	case wire.MsgWant:
-		p.handleWant(m, r)
+		p.replication.HandleWant(m, r)
 	case wire.MsgCopy:
-		p.handleCopy(m, r)
+		p.replication.HandleCopy(m, r)
 	case wire.MsgGet:
-		p.handleGet(m)
+		p.replication.HandleGet(m)
 	case wire.MsgGot:
-		p.handleGot(m)
+		p.replication.HandleGot(m)
 	case wire.MsgSlot:
 		p.handleSlot(m, r)
 	}
@@ -115,12 +115,12 @@ func (p *Peer) dispatchFirstFragment(from *network.Link, kind wire.MessageType, 
 func (p *Peer) interceptRouted(m *network.Routed) bool {
 	switch {
 	case m.Kind == wire.MsgGet && m.Mode == network.RouteToKey:
-		return p.interceptGet(m)
+		return p.replication.InterceptGet(m)
 	case m.Kind == wire.MsgInventory:
-		p.forwardInventory(m)
+		p.replication.ForwardInventory(m)
 	case m.Kind == wire.MsgGot:
 		if len(p.network.Transport.AcceptStream(0)) == 0 {
-			p.forwardAnswer(m)
+			p.replication.ForwardAnswer(m)
 		}
 	case (m.Kind == wire.MsgSearch || m.Kind == wire.MsgEntry) && p.network.IsCongested():
 		// A search is an optimization, which its origin repeats.

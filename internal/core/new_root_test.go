@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 )
@@ -19,7 +20,7 @@ func TestWaitOfNewRootsCountsFromEachSplit(t *testing.T) {
 		t.Helper()
 		for _, tab := range n.tabs {
 			p := tab.peer
-			if isWaiting := p.mayHaveCompetingRoot(newTestFeed(func(f *feedState) { f.ID, f.root = FeedID(p.env.ID), &rootState{startedAt: p.env.Now} })); isWaiting != expected {
+			if isWaiting := p.mayHaveCompetingRoot(newTestFeed(func(f *feedState) { f.ID, f.Root = FeedID(p.env.ID), &replication.RootState{StartedAt: p.env.Now} })); isWaiting != expected {
 				t.Fatalf("mayHaveCompetingRoot is %t for tab %d with a share of %.2f at %v, expected %t", isWaiting, tab.index, p.network.GetShare(), n.now, expected)
 			}
 		}

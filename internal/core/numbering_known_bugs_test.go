@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -21,7 +22,7 @@ func (s *orderedSource) requireVersionAfterRetention(version uint64, buildEntrie
 		getDisk(tab).restoreEntries(buildEntries(2))
 	}
 	getDisk(tabs[driver.HolderCount]).restoreEntries(buildEntries(1))
-	n.run(2 * (n.config.Retention + retentionSlack))
+	n.run(2 * (n.config.Retention + replication.RetentionSlack))
 	s.requireRetrievedContent(version, "run 2")
 }
 

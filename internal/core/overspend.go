@@ -45,7 +45,7 @@ func (p *Peer) overspend(f *feedState) {
 		forged := result{observation: observation{id: uint32(p.env.Random.Uint64()) | 1, requestID: e.observationIDs[0], sentAt: p.env.Now, servedAt: p.env.Now, readAt: p.env.Now}, round: *state}
 		forged.ledger.AddRequest(forged.requestID, p.env.Now, 1)
 		payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.env.Now))
-		p.network.SendToPeer(recipient, wire.MsgResult, f.ID, payload, f.encodeRecord(e.record, false))
+		p.network.SendToPeer(recipient, wire.MsgResult, f.ID, payload, f.EncodeRecord(e.record, false))
 		p.sendRound(f, recipient, roundReply{hasState: true}, false)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -56,7 +57,7 @@ func TestVersionsOfAnOutdatedRootAreSavedOnThreeDisksAndRetrieved(t *testing.T) 
 			for _, event := range saved {
 				for _, holder := range event.Holders {
 					tab := n.findTab(holder)
-					held := feedOf(tab.peer.feeds.Get(id)).holding.history.Find(event.Version)
+					held := feedOf(tab.peer.feeds.Get(id)).Holding.History.Find(event.Version)
 					if held == nil || !slices.ContainsFunc(slices.Collect(maps.Values(getDisk(tab).entries)), func(value []byte) bool { return bytes.HasSuffix(value, held.Encoded) }) {
 						t.Errorf("version %d was reported saved, but is not on the disk of tab %d", event.Version, tab.index)
 					}
@@ -69,7 +70,7 @@ func TestVersionsOfAnOutdatedRootAreSavedOnThreeDisksAndRetrieved(t *testing.T) 
 			for _, tab := range watchers {
 				tab.call(func(now Time) { requests[tab], _ = tab.peer.Get(now, descriptor, event.Version) })
 			}
-			n.run(getTimeLimit)
+			n.run(replication.GetTimeLimit)
 			for tab, request := range requests {
 				if got := tab.gets[request]; got == nil || got.Version != event.Version {
 					t.Errorf("Get of version %d by tab %d returned %v", event.Version, tab.index, got)
@@ -113,7 +114,7 @@ func TestOutdatedRootReportsNothingSavedWhileOnlyTwoDisksWork(t *testing.T) {
 	for _, tab := range watchers[2:] {
 		getDisk(tab).isBroken = true
 	}
-	n.run(savedReportWindow)
+	n.run(replication.SavedReportWindow)
 	savedCount := len(n.listSaved())
 	if n.run(time.Minute); len(n.listSaved()) > savedCount {
 		t.Errorf("%d versions were reported saved, expected none", len(n.listSaved())-savedCount)
@@ -140,7 +141,7 @@ func TestRootThatGetsTheNewSignersCopiesWhatTheFetchersSaved(t *testing.T) {
 	n.rotateOracle(descriptor, n.tabs)
 	n.run(40 * time.Second)
 	for _, event := range saved {
-		if feedOf(n.listRoots(id)[0].peer.feeds.Get(id)).holding.history.Find(event.Version) == nil {
+		if feedOf(n.listRoots(id)[0].peer.feeds.Get(id)).Holding.History.Find(event.Version) == nil {
 			t.Errorf("the root lacks version %d", event.Version)
 		}
 	}

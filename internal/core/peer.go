@@ -11,6 +11,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -21,30 +22,22 @@ const (
 
 // Peer is the protocol state of one tab.
 type Peer struct {
-	deadline           Time
-	tickAt             Time
-	fetcher            fetcherState
-	storedLedgers      storedLedgers
-	budgets            []budget
-	budgetIndex        int // The budget that was gossiped last.
-	uplinkLoad         float64
-	uplinkLoadAt       Time
-	steps              election.StepEstimator
-	caps               requestCaps
-	gets               []*pendingGet
-	getAt              Time          // When retryGets is due.
-	knownHolders       []knownHolder // The most recently heard last.
-	getOverdraftAt     Time          // See takeGetToken.
-	linkedAt, cutOffAt Time          // See noteCutOff.
-	store              *store.Store
-	unstoredItems      unstoredItems
-	// signersRevision is the last proof.Verifier.GetRevision for which reviewSigners has run.
-	signersRevision uint32
-	recentAnswers   []recentAnswer
-	env             driver.Env
-	feeds           feed.Table
-	network         network.Protocol
-	display         display.Protocol
+	deadline      Time
+	tickAt        Time
+	fetcher       fetcherState
+	storedLedgers storedLedgers
+	budgets       []budget
+	budgetIndex   int // The budget that was gossiped last.
+	uplinkLoad    float64
+	uplinkLoadAt  Time
+	steps         election.StepEstimator
+	caps          requestCaps
+	unstoredItems unstoredItems
+	env           driver.Env
+	feeds         feed.Table
+	network       network.Protocol
+	display       display.Protocol
+	replication   replication.Protocol
 }
 
 // NewPeer returns a peer that starts to join the mesh at its first deadline. It calls no Host method.
@@ -59,11 +52,12 @@ func NewPeer(now Time, options driver.Options, host driver.Host) (*Peer, error) 
 	p.feeds.Init(&p.env, (*feedHandler)(p))
 	p.network.Init(&p.env, &p.feeds, (*networkHandler)(p))
 	p.display.Init(&p.env, &p.feeds, &p.network, (*displayHandler)(p))
+	p.replication.Init(&p.env, &p.feeds, &p.network, (*replicationHandler)(p))
 	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))
 	p.env.ID = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
 	p.env.Random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
-	p.store = store.New(store.Options{Retention: options.Config.Retention + retentionSlack, HasStorage: options.Storage != nil, Run: uint64(p.env.ID)})
-	p.getAt, p.env.IsVolatile = never, options.Storage == nil
+	p.replication.Store = store.New(store.Options{Retention: options.Config.Retention + replication.RetentionSlack, HasStorage: options.Storage != nil, Run: uint64(p.env.ID)})
+	p.replication.GetAt, p.env.IsVolatile = never, options.Storage == nil
 	p.network.Start()
 	p.feeds.Deadline = never
 	return p, nil
@@ -142,15 +136,8 @@ func (p *Peer) Close(now Time) {
 	p.env.IsClosed = true
 	p.network.CloseAllLinks()
 	p.network.DisconnectTracker()
-	p.failGets()
+	p.replication.FailGets()
 	p.deadline = never
-}
-
-// failGets ends every pending Get without a result.
-func (p *Peer) failGets() {
-	for _, get := range p.gets {
-		p.env.Host.CompleteGet(get.id, nil)
-	}
 }
 
 // GetStats returns a snapshot of the counters.
@@ -164,8 +151,8 @@ func (p *Peer) GetStats() driver.Stats {
 		} else if f.hasChildren() {
 			stats.RelayedFeedCount++
 		}
-		if f.holding != nil {
-			stats.HeldVersionCount += len(f.holding.history.Versions())
+		if f.Holding != nil {
+			stats.HeldVersionCount += len(f.Holding.History.Versions())
 		}
 	}
 	return stats
@@ -198,8 +185,8 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.network.DiscardLinksAfterPause(gap)
 	for _, entry := range p.feeds.Entries {
 		f := feedOf(entry.Feed)
-		if f.root, f.calls = nil, nil; f.holding != nil {
-			f.holding.witnessUntil = 0
+		if f.Root, f.calls = nil, nil; f.Holding != nil {
+			f.Holding.WitnessUntil = 0
 		}
 		p.suspendMembership(f)
 		p.feeds.Schedule(f.AsFeed())
@@ -215,8 +202,8 @@ func (p *Peer) finishCall() {
 		p.tickAt = p.env.Now + driver.TickInterval
 		p.runTick()
 	}
-	if p.env.Now >= p.getAt {
-		p.retryGets()
+	if p.env.Now >= p.replication.GetAt {
+		p.replication.RetryGets()
 	}
 	p.network.RunShare()
 	if p.env.Now >= p.network.Table.MaintainAt {
@@ -237,8 +224,8 @@ func (p *Peer) finishCall() {
 	p.network.Transport.Flush()
 	p.storeLastSplit()
 	p.removeExpiredLedgers()
-	p.startDueWrite()
-	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.network.Transport.GetDeadline(), p.network.Share.GetDeadline(), p.network.Table.MaintainAt, p.feeds.GetDeadline(), p.getAt, p.store.GetWriteTime()))
+	p.replication.StartDueWrite()
+	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.network.Transport.GetDeadline(), p.network.Share.GetDeadline(), p.network.Table.MaintainAt, p.feeds.GetDeadline(), p.replication.GetAt, p.replication.Store.GetWriteTime()))
 }
 
 func (p *Peer) runTick() {
@@ -249,7 +236,7 @@ func (p *Peer) runTick() {
 	p.expireFetches()
 	p.holdUnstoredItems()
 	p.reviewSigners()
-	p.noteCutOff()
+	p.replication.NoteCutOff()
 	p.removeIdleFeeds()
 	p.limitRelayState()
 }

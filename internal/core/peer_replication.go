@@ -2,13 +2,14 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
 // HandleWriteResult completes Storage.WriteHeld. The Peer acknowledges no version of a failed write, and repeats it later.
 func (p *Peer) HandleWriteResult(now Time, isSuccess bool) {
 	if p.beginCall(now) {
-		p.handleWriteResult(isSuccess)
+		p.replication.HandleWriteResult(isSuccess)
 		p.finishCall()
 	}
 }
@@ -18,7 +19,7 @@ func (p *Peer) HandleWriteResult(now Time, isSuccess bool) {
 // because it cannot know that they are the latest. A receive-only Peer does the same, because it may be their last holder.
 func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
 	if p.beginCall(now) {
-		p.restoreHeld(entries)
+		p.replication.RestoreHeld(entries)
 		p.reviewAllFeeds()
 		p.finishCall()
 	}
@@ -27,16 +28,16 @@ func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
 // Get asks the holders of a public feed for the content of version that the provider served last, and never pays.
 // Host.CompleteGet is called once, by a later call, unless CancelGet precedes that.
 func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (driver.RequestID, error) {
-	if err := p.validateGet(descriptor); err != nil {
+	if err := p.replication.ValidateGet(descriptor); err != nil {
 		return 0, err
 	}
 	if !p.beginCall(now) {
-		return 0, ErrClosed
+		return 0, replication.ErrClosed
 	}
 	p.finishCall()
 	p.deadline = p.env.Now
-	return p.startGet(descriptor, version), nil
+	return p.replication.StartGet(descriptor, version), nil
 }
 
 // CancelGet ends a pending Get without calling Host.CompleteGet. It does nothing for a call that has completed.
-func (p *Peer) CancelGet(id driver.RequestID) { p.cancelGet(id) }
+func (p *Peer) CancelGet(id driver.RequestID) { p.replication.CancelGet(id) }

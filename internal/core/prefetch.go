@@ -51,7 +51,7 @@ func (h *Prefetcher) LoadIndexes() {
 	for _, packet := range h.packets {
 		hasOnlyAcks = hasOnlyAcks && len(packet.bytes) > 0 && wire.MessageType(packet.bytes[0]) == wire.MsgAck
 	}
-	prefetch.Value(p.store)
+	prefetch.Value(p.replication.Store)
 	prefetch.Slice(p.network.Links.IDs)
 	prefetch.Slice(p.network.Links.All)
 	if p.network.Transport.Prefetch(!hasOnlyAcks); hasOnlyAcks {

@@ -32,7 +32,7 @@ func (p *Peer) sendVersion(f *feedState, n feed.Notice, hasContent, isRetry bool
 	w.PutUint32(driver.ToStamp(p.env.Now))
 	feed.PutNotice(&w, &n)
 	m := p.network.NewFeedMessage(wire.MsgPublish, f.AsFeed(), w.Bytes)
-	m.Record, m.IsScattered = f.encodeRecord(e.record, hasContent), isRetry
+	m.Record, m.IsScattered = f.EncodeRecord(e.record, hasContent), isRetry
 	var reached []PeerID
 	if !isRetry {
 		reached = p.sendToTops(f, m)
@@ -41,7 +41,7 @@ func (p *Peer) sendVersion(f *feedState, n feed.Notice, hasContent, isRetry bool
 	w.PutPeers(reached)
 	feed.PutDescriptor(&w, f.Descriptor)
 	m.Payload = w.Bytes
-	isCopied := isRetry || f.isCopiedToReplicas(len(m.Record), reached)
+	isCopied := isRetry || p.isCopiedToReplicas(f, len(m.Record), reached)
 	replicas, _ := p.listRecipients(f)
 	first := *m
 	// A group has few hot feeds, whose new versions go twice and ahead of the queue.
@@ -57,7 +57,7 @@ func (p *Peer) sendVersion(f *feedState, n feed.Notice, hasContent, isRetry bool
 
 // isCopiedToReplicas reports whether a fetcher sends a record of size bytes to the replicas too.
 // Copies of large content would delay each other in the uplink, which only a large tree without tops makes up for.
-func (f *feedState) isCopiedToReplicas(size int, reachedTops []PeerID) bool {
+func (p *Peer) isCopiedToReplicas(f *feedState, size int, reachedTops []PeerID) bool {
 	return (size <= network.MaxBodyBytes || (f.countWatchers() >= popularWeight && len(reachedTops) == 0)) && !f.Descriptor.IsBatched()
 }
 
@@ -85,22 +85,22 @@ func (p *Peer) handlePublish(m *network.Routed, r *wire.Reader) {
 	received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer)
 	if received == nil {
 		p.passOnUnverified(f, m, head)
-		p.reportUnverified(f, m)
+		p.replication.ReportUnverified(f.AsReplication(), m)
 		return
 	}
 	defer p.feeds.Schedule(f.AsFeed())
 	p.openElection(f).isHolder = true
-	if m.Mode == network.RouteToKey && f.root == nil {
-		p.openHolding(f)
+	if m.Mode == network.RouteToKey && f.Root == nil {
+		p.replication.OpenHolding(f.AsReplication())
 		p.reviewFeed(f)
 	}
-	if f.root != nil {
-		f.root.reachedTops = reached
+	if f.Root != nil {
+		f.Root.ReachedTops = reached
 	}
-	rebased := p.rebaseOnStorage(f, &f.election.rebase, received, &n)
+	rebased := p.replication.RebaseOnStorage(f.AsReplication(), &f.election.rebase, received, &n)
 	if rebased != nil {
 		// The tops have only the fetcher's copy.
-		received, f.root.reachedTops = rebased, nil
+		received, f.Root.ReachedTops = rebased, nil
 	}
 	if !p.isLiteral() || rebased != nil || received.Compare(f.Record) <= 0 {
 		n.CallLevel = p.computeCallLevel(f)
@@ -108,7 +108,7 @@ func (p *Peer) handlePublish(m *network.Routed, r *wire.Reader) {
 		p.acceptAnnouncement(f, received, n, driver.OriginPeer)
 	}
 	if received.HasContent {
-		p.holdRecord(f, received, m.Origin)
+		p.replication.HoldRecord(f.AsReplication(), received, m.Origin)
 	}
 	if p.noteItemPublication(f, received, n); rebased != nil && f.Descriptor.IsBatched() {
 		p.enroll(f, rebased, &n)
@@ -167,8 +167,8 @@ func (p *Peer) announceRound(f *feedState, origin driver.Origin) {
 func (p *Peer) acceptAnnouncement(f *feedState, announced *Record, n feed.Notice, origin driver.Origin) {
 	// A replica that gets fragmented content only from the root is an ordinary child, which is served in the order of its weight.
 	// The content of its own request says nothing about whether other fetchers send it a copy.
-	isDirect := f.root != nil || (announced.HasContent && announced != f.Record) || !f.isLarge()
-	if content := f.findContent(announced); !announced.HasContent && content.Compare(f.Record) > 0 {
+	isDirect := f.Root != nil || (announced.HasContent && announced != f.Record) || !f.isLarge()
+	if content := f.FindContent(announced); !announced.HasContent && content.Compare(f.Record) > 0 {
 		if announced = p.feeds.VerifyRecord(f.AsFeed(), feed.EncodeWithContent(announced, content), p.env.ID); announced == nil {
 			return
 		}
@@ -198,9 +198,9 @@ func (p *Peer) handleStored(m *network.Routed, r *wire.Reader) {
 
 // handleAnnounce makes a root announce the version that its fetcher has stored.
 func (p *Peer) handleAnnounce(m *network.Routed) {
-	if f := feedOf(p.feeds.GetPublic(m.Feed)); f != nil && f.root != nil && f.calls.stored != nil {
+	if f := feedOf(p.feeds.GetPublic(m.Feed)); f != nil && f.Root != nil && f.calls.stored != nil {
 		p.announceStoredItem(f)
-	} else if f != nil && f.root != nil && f.election.hasRound() {
+	} else if f != nil && f.Root != nil && f.election.hasRound() {
 		if f.Record.Compare(f.election.record) == 0 {
 			// The root fetched the version itself and has not forwarded it.
 			f.Announcement = nil

@@ -31,8 +31,8 @@ func runOverlappingRequests(t *testing.T, isSlowRequestServedLast bool) {
 	}
 	var latest *Record
 	for _, tab := range n.tabs {
-		if f := feedOf(tab.peer.feeds.Get(s.id)); f != nil && f.holding != nil && f.holding.history.Find(version).IsServedAfter(latest) {
-			latest = f.holding.history.Find(version)
+		if f := feedOf(tab.peer.feeds.Get(s.id)); f != nil && f.Holding != nil && f.Holding.History.Find(version).IsServedAfter(latest) {
+			latest = f.Holding.History.Find(version)
 		}
 	}
 	if latest == nil {

@@ -1,90 +1,5 @@
 package core
 
-import (
-	"time"
-
-	"github.com/fetchmesh/fetchmesh/internal/core/display"
-	"github.com/fetchmesh/fetchmesh/internal/core/feed"
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
-)
-
-// Invariant: a feed does not continue below what its holders have stored. A round starts at epoch 0 and on its first fetcher's
-// wall clock, and a holder can return at any time with the records of an earlier one. The root therefore renumbers a fresh
-// record that a stored one outranks, and the fetchers continue from that as from any later record in the tree.
-
-// clockTolerance covers the errors of link offsets in a feed's clock.
-const clockTolerance = time.Second
-
-// rebaseState is a root's judgment of fresh records against its latest stored one.
-type rebaseState struct {
-	held    record.Position
-	history record.History
-	// checkedAt is that of the last judged record, so that copies of one response count once.
-	checkedAt Time
-	// fork is the fresh record that the stored content of its version outranks.
-	fork display.ForkTimer
-}
-
-// rebaseOnStorage returns published, which a fetcher has just sent with n, renumbered at or after the latest stored record.
-// It returns nil if that is not needed, or if published may be from a lagging replica.
-func (p *Peer) rebaseOnStorage(f *feedState, s *rebaseState, published *Record, n *feed.Notice) *Record {
-	held, content := f.holding.getLatest(), f.findContent(published)
-	if f.root == nil || f.Descriptor.IsSigned() || content == nil || held == nil {
-		return nil
-	}
-	if rebased, isWithdrawn := p.reviewFork(f, &s.fork, published, content, n); isWithdrawn {
-		return p.signRebased(f, rebased, content)
-	}
-	// reviewFork may have renumbered it.
-	if held = f.holding.getLatest(); held.Compare(published) <= 0 {
-		return p.signRebased(f, f.advanceClock(published, n), content)
-	}
-	// The tree brings its own record to the fetchers, but not a later revision of a content that they have.
-	if held.Compare(f.Record) <= 0 && (held.Epoch != published.Epoch || held.Version != published.Version) {
-		return nil
-	}
-	versions := f.holding.history.Versions()
-	if n.CheckedAt < versions[len(versions)-1].StoredAt || n.CheckedAt < s.checkedAt+feed.ConfirmationSpacing {
-		return nil
-	}
-	if s.checkedAt = n.CheckedAt; s.held != held.GetPosition() {
-		s.held, s.history = held.GetPosition(), record.History{}
-	}
-	response := record.Response{GeneratedAfter: n.CheckedAt, ReceivedAt: p.env.Now, WallClock: p.env.GetWallClock(), MaxTime: record.MaxUnixMilliseconds}
-	rebased := s.history.Rebase(&f.Descriptor.Contract, held, published, &response)
-	if rebased != nil && f.Descriptor.Contract.IsUnversioned {
-		n.RedateRebased(rebased, published, held)
-	}
-	return p.signRebased(f, rebased, content)
-}
-
-// advanceClock returns an unsigned copy of published with a revision after all stored ones, or nil unless the fetchers' clock is behind
-// them. The copy has the next epoch, because a record that differs only in its revision is no news to the fetchers.
-func (f *feedState) advanceClock(published *Record, n *feed.Notice) *Record {
-	last := f.holding.history.GetLastServed()
-	if last == nil || published.Revision == 0 || published.Compare(f.Record) < 0 || n.CheckedAt < last.StoredAt || last.Record.Revision >= record.MaxClockReading {
-		return nil
-	}
-	if published.Revision+uint64(max(n.RecordAge+clockTolerance, 0).Milliseconds()) >= last.Record.Revision {
-		return nil
-	}
-	n.RecordAge = 0
-	return &Record{
-		Epoch: published.Epoch + 1, Version: published.Version, Revision: last.Record.Revision + 1, Hash: published.Hash,
-		PublishedAt: published.PublishedAt, AsOf: published.AsOf, NextAt: published.NextAt,
-	}
-}
-
-// signRebased returns rebased with the content of original, or nil if rebased is.
-func (p *Peer) signRebased(f *feedState, rebased, original *Record) *Record {
-	if rebased == nil {
-		return nil
-	}
-	rebased.HasContent, rebased.Content = true, original.Content
-	p.feeds.SignRecord(f.AsFeed(), rebased)
-	return p.feeds.VerifyRecord(f.AsFeed(), rebased.Encode(), p.env.ID)
-}
-
 // rebaseOnRestored renumbers f.record above the restored value if it was current after the restore, and reports whether it did.
 // No holder need have that value. The parent pulls the new record, as any in which a child is ahead.
 func (p *Peer) rebaseOnRestored(f *feedState) bool {
@@ -96,7 +11,7 @@ func (p *Peer) rebaseOnRestored(f *feedState) bool {
 		Epoch: latest.Epoch, Version: p.display.GetRestoredVersion(f.AsDisplay()) + 1, Hash: latest.Hash, PublishedAt: latest.PublishedAt, AsOf: latest.AsOf, NextAt: latest.NextAt,
 	}, f.Notice
 	n.RedateRebased(renumbered, latest, f.Displayed)
-	rebased := p.signRebased(f, renumbered, f.Record)
+	rebased := p.replication.SignRebased(f.AsReplication(), renumbered, f.Record)
 	if rebased == nil {
 		return false
 	}

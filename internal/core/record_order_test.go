@@ -107,8 +107,8 @@ func (s *orderedSource) requireStoredContent(version uint64, expected string) {
 	n.t.Helper()
 	var latest *Record
 	for _, tab := range n.listRunning() {
-		if f := feedOf(tab.peer.feeds.Get(s.id)); f != nil && f.holding != nil {
-			held := f.holding.history.Find(version)
+		if f := feedOf(tab.peer.feeds.Get(s.id)); f != nil && f.Holding != nil {
+			held := f.Holding.History.Find(version)
 			if held != nil && string(held.Content) == expected {
 				holderCount++
 			}
@@ -210,8 +210,8 @@ func (s *orderedSource) storeOnAllTabs(stored Record) *Record {
 				f = feedOf(p.feeds.Add(s.id, s.descriptor, false))
 			}
 			p.feeds.SignRecord(f.AsFeed(), &stored)
-			p.openHolding(f)
-			p.storeRecord(f, p.feeds.VerifyRecord(f.AsFeed(), stored.Encode(), p.env.ID), p.env.Now)
+			p.replication.OpenHolding(f.AsReplication())
+			p.replication.StoreRecord(f.AsReplication(), p.feeds.VerifyRecord(f.AsFeed(), stored.Encode(), p.env.ID), p.env.Now)
 			p.reviewFeed(f)
 		})
 	}

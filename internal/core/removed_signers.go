@@ -8,7 +8,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
 // A signed time in the future outranks every valid record until it has passed, and a leaked key can sign any. After a change of its
@@ -39,10 +38,10 @@ func (p *Peer) dropUnprovenItem(view *feedState, publishedAt int64) {
 // reviewSigners drops the revoked records once after each change of the signer sets.
 func (p *Peer) reviewSigners() {
 	revision := p.env.Options.Proofs.GetRevision()
-	if revision == p.signersRevision {
+	if revision == p.replication.SignersRevision {
 		return
 	}
-	p.signersRevision = revision
+	p.replication.SignersRevision = revision
 	hasRevoked := false
 	for _, entry := range p.feeds.Entries {
 		f := feedOf(entry.Feed)
@@ -75,47 +74,4 @@ func (p *Peer) reviewSigners() {
 		}
 	}
 	p.recoverFromPause(0)
-}
-
-// maxSignerCheckCount bounds the proofs that one call of reviewLastVerified verifies.
-const maxSignerCheckCount = 4
-
-// signerCheck caches which of a holder's last versions verify with the signer sets of checkedRevision.
-type signerCheck struct {
-	checkedRevision uint32
-	verified        store.ID
-	refused         []store.ID
-}
-
-// reviewLastVerified makes a holder keep the last version that verifies as f's latest, and reports whether the search is complete.
-// It deletes none of the later ones, because their signers may be accepted again.
-func (p *Peer) reviewLastVerified(f *feedState) bool {
-	if f.Descriptor.Proof == nil {
-		return true
-	}
-	h := f.holding
-	if h.checkedRevision != p.signersRevision {
-		h.signerCheck = signerCheck{checkedRevision: p.signersRevision}
-	}
-	h.refused = slices.DeleteFunc(h.refused, func(id store.ID) bool { return h.history.Get(id) == nil })
-	checkCount := 0
-	for _, v := range slices.Backward(h.history.Versions()) {
-		id := store.GetID(v.Record)
-		if slices.Contains(h.refused, id) {
-			continue
-		}
-		if id != h.verified {
-			if checkCount++; checkCount > maxSignerCheckCount {
-				return false
-			}
-			if _, err := p.env.Options.VerifyRecord(f.ID, f.Descriptor, v.Record.Encoded); err != nil {
-				h.refused = append(h.refused, id)
-				continue
-			}
-		}
-		h.verified = id
-		h.history.SetLastServed(id)
-		break
-	}
-	return true
 }

@@ -46,7 +46,7 @@ func TestReportIsReroutedPastAReplayingRelay(t *testing.T) {
 	relay.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
 	for range 60 {
 		n.run(time.Second)
-		if held := feedOf(root.peer.feeds.Get(id)).holding.getLatest().Version; held+10 < n.getVersion(descriptor) {
+		if held := feedOf(root.peer.feeds.Get(id)).Holding.GetLatest().Version; held+10 < n.getVersion(descriptor) {
 			t.Fatalf("the root holds version %d at %v, expected at least %d", held, n.now, n.getVersion(descriptor)-10)
 		}
 	}

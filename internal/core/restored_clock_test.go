@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -29,7 +30,7 @@ func TestFullHolderThatRestartsWithAFastClockDropsNoVersion(t *testing.T) {
 	n.run(2 * time.Second)
 	disk.tab.runAction(func(p *Peer) {
 		descriptor := describeInvented(-1)
-		p.holdRecord(feedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), held, address{})
+		p.replication.HoldRecord(replication.FeedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), held, address{})
 	})
 	if count := disk.tab.peer.GetStats().HeldVersionCount; count != store.MaxIdleFeedCount+2 {
 		t.Errorf("the peer holds %d versions, expected the %d restored ones and a new one", count, store.MaxIdleFeedCount+1)

@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -12,8 +13,6 @@ import (
 const (
 	// maxReporterBits limits the watchers that report after one update to about 1<<maxReporterBits.
 	maxReporterBits = 5
-	// minHeldRequestCount is the count of an overdue version from which a holder stores and reports it.
-	minHeldRequestCount = 2
 )
 
 // findReportableLedger returns nil unless f has a restored ledger whose version is not known to be replaced.
@@ -29,7 +28,7 @@ func (p *Peer) findReportableLedger(f *feedState) *storedLedger {
 func (f *feedState) hasReplaced(versionKey uint64) bool {
 	contract := &f.Descriptor.Contract
 	var isReplaced bool
-	for _, known := range [...]*Record{f.Displayed, f.holding.getLatest()} {
+	for _, known := range [...]*Record{f.Displayed, f.Holding.GetLatest()} {
 		key := schedule.ComputeVersionKey(contract, known)
 		if key == versionKey {
 			return false
@@ -111,7 +110,7 @@ func (p *Peer) storeHeldLedger(f *feedState) {
 		return
 	}
 	key, count := schedule.ComputeVersionKey(contract, e.record), e.ledger.CountAnswers(p.env.Now)
-	if stored := p.storedLedgers.byFeed[f.ID]; key != 0 && count >= minHeldRequestCount && e.ledger.GetLastAnswerTime() > e.ledger.GetReplacedTime(contract) {
+	if stored := p.storedLedgers.byFeed[f.ID]; key != 0 && count >= replication.MinHeldRequestCount && e.ledger.GetLastAnswerTime() > e.ledger.GetReplacedTime(contract) {
 		p.addRestoredAnswers(f, p.findRestoredLedger(f.ID))
 		p.writeLedger(f, &e.ledger, &storedLedger{versionKey: key, dueAt: e.getDueTime()})
 	} else if stored != nil && key != 0 && stored.versionKey != key {

@@ -119,7 +119,7 @@ func (p *Peer) publishResult(f *feedState, o *observation, current *Record, isOv
 		p.network.Transport.Flush()
 	}
 	if !own.isAlone {
-		body, announcement := encodeResult(&sent, &e.shortlist, p.env.Now), f.encodeRecord(e.record, false)
+		body, announcement := encodeResult(&sent, &e.shortlist, p.env.Now), f.EncodeRecord(e.record, false)
 		p.broadcast(f, wire.MsgResult, body, announcement)
 		for _, m := range former {
 			if !e.shortlist.Contains(m.Peer) {
@@ -160,7 +160,7 @@ func (p *Peer) resendResult(f *feedState) Time {
 			p.sendVersion(f, n, true, true)
 		}
 		m := p.network.NewRouted(wire.MsgResult, f.ID, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.env.Now)))
-		m.Record, m.IsScattered = f.encodeRecord(e.record, false), true
+		m.Record, m.IsScattered = f.EncodeRecord(e.record, false), true
 		p.network.ForwardRouted(m)
 	}
 	return sent.resendAt
@@ -230,7 +230,7 @@ func (p *Peer) handleResult(m *network.Routed, r *wire.Reader) {
 	}
 	defer p.reviewElection(f)
 	e, current := f.election, received.round.record
-	hasContent := current == nil || f.findContent(current) != nil
+	hasContent := current == nil || f.FindContent(current) != nil
 	isNew := current.Compare(e.record) > 0
 	// A holder relays only what it has stored.
 	if isNew && !hasContent && (header.isForHolder || !header.isRelayed) {
@@ -254,13 +254,13 @@ func (p *Peer) handleResult(m *network.Routed, r *wire.Reader) {
 	switch {
 	case current.Compare(e.record) < 0:
 		p.sendRound(f, m.Origin, roundReply{hasState: true}, false)
-	case current == nil || f.holding.getLatest().Compare(current) >= 0:
+	case current == nil || f.Holding.GetLatest().Compare(current) >= 0:
 		p.sendRound(f, m.Origin, roundReply{confirmedID: received.id, hasState: e.hasUnlistedMember(received.members) || e.ledger.HasRequestBesides(&received.ledger)}, false)
 	case hasContent:
-		p.holdRecord(f, f.findContent(current), m.Origin)
+		p.replication.HoldRecord(f.AsReplication(), f.FindContent(current), m.Origin)
 		p.sendRound(f, m.Origin, roundReply{confirmedID: received.id}, false)
 	}
-	if f.root != nil && !p.env.Faults.IsOverspending {
+	if f.Root != nil && !p.env.Faults.IsOverspending {
 		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
 		p.relayToMembers(f, m, body, func(peer PeerID) bool {
 			return p.network.Links.GetUsable(peer) != nil || !isListed(received.members, peer)
@@ -351,7 +351,7 @@ func (p *Peer) applyResult(f *feedState, m *network.Routed, received *result) {
 	if own == nil {
 		e.shortlist.RemoveUnlisted(received.members, p.env.Now-2*maxTransitSteps*step, p.env.Now)
 	}
-	if f.root != nil && max(e.shortlist.CountAvailable(p.env.Now), len(received.members)) < min(election.ShortlistSize, int(f.countWatchers())) {
+	if f.Root != nil && max(e.shortlist.CountAvailable(p.env.Now), len(received.members)) < min(election.ShortlistSize, int(f.countWatchers())) {
 		e.unansweredCallCount++
 	}
 	if f.isConfirmedMember() {

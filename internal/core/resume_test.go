@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -171,7 +172,7 @@ func TestRejoinedHolderReportsToTheRootAtOnce(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(10 * time.Second)
 	version := n.getVersion(descriptor) - 2
-	holders := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).findVersion(version) == nil })
+	holders := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).FindVersion(version) == nil })
 	n.isTrackerDown = true
 	n.pauseTabs(40*time.Second, holders...)
 	n.run(15 * time.Second)
@@ -185,7 +186,7 @@ func TestRejoinedHolderReportsToTheRootAtOnce(t *testing.T) {
 	holder := holders[slices.IndexFunc(holders, isJoined)]
 	n.run(600 * time.Millisecond)
 	if !slices.ContainsFunc(n.listRoots(id), func(root *testTab) bool {
-		return slices.ContainsFunc(root.peer.knownHolders, func(k knownHolder) bool { return k.feed == id && k.Peer == holder.peer.env.ID })
+		return slices.ContainsFunc(root.peer.replication.KnownHolders, func(k replication.KnownHolder) bool { return k.Feed == id && k.Peer == holder.peer.env.ID })
 	}) {
 		t.Error("the root does not know the holder 600 ms after it has joined")
 	}

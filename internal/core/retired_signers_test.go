@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
@@ -22,7 +23,7 @@ func TestHolderDoesNotReturnItsOwnRecordOfRemovedSigners(t *testing.T) {
 		}
 		var request driver.RequestID
 		tab.call(func(now Time) { request, _ = tab.peer.Get(now, descriptor, version) })
-		if n.run(GetTimeout); (tab.gets[request] == nil) != isRemoved {
+		if n.run(replication.GetTimeout); (tab.gets[request] == nil) != isRemoved {
 			t.Errorf("with the signers removed: %t, Get returned %v", isRemoved, tab.gets[request])
 		}
 	}

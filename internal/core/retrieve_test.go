@@ -9,6 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -24,8 +25,8 @@ func (n *testNetwork) storeOnlyCopy(holder *testTab, descriptor *Descriptor) {
 		Version: 1, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Signature: result.Signature,
 		Hash: sha256.Sum256(result.Content), HasContent: true, Content: result.Content,
 	}
-	holder.peer.openHolding(f).maintainAt = never
-	holder.peer.storeRecord(f, holder.peer.feeds.VerifyRecord(f.AsFeed(), record.Encode(), 0), holder.peer.env.Now)
+	holder.peer.replication.OpenHolding(f.AsReplication()).MaintainAt = never
+	holder.peer.replication.StoreRecord(f.AsReplication(), holder.peer.feeds.VerifyRecord(f.AsFeed(), record.Encode(), 0), holder.peer.env.Now)
 }
 
 func (n *testNetwork) requireGet(requester *testTab, descriptor *Descriptor, version uint64, timeout time.Duration) {
@@ -84,7 +85,7 @@ func TestRestartedGetIsAnsweredOnceByEachHolder(t *testing.T) {
 	closest := n.listClosestTabs(id)
 	root, replica := closest[0], closest[1].peer
 	requester := n.findTab(replica.network.Table.ListRouters()[len(replica.network.Table.ListRouters())-1].Peer).peer
-	m := requester.network.NewRouted(wire.MsgGet, id, getQuery{requester: requester.env.ID, version: n.getVersion(descriptor) - 3, attemptCount: 1}.encode())
+	m := requester.network.NewRouted(wire.MsgGet, id, replication.GetQuery{Requester: requester.env.ID, Version: n.getVersion(descriptor) - 3, AttemptCount: 1}.Encode())
 	m.IsScattered, m.IsLocal, m.Excluded = true, false, root.peer.env.ID
 	closest[1].call(func(now Time) {
 		replica.beginCall(now)
@@ -105,11 +106,11 @@ func TestFormerHolderReportsToANewRootWithinTheTimeLimit(t *testing.T) {
 		closest := n.listClosestTabs(id)
 		former, requester := closest[len(closest)-1], closest[len(closest)/2]
 		n.storeOnlyCopy(former, descriptor)
-		feedOf(former.peer.feeds.Get(id)).holding.requestInventory(former.peer.env.Now)
+		feedOf(former.peer.feeds.Get(id)).Holding.RequestInventory(former.peer.env.Now)
 		former.peer.feeds.Schedule(former.peer.feeds.Get(id))
 		n.run(30*time.Second + time.Duration(seed)*1500*time.Millisecond)
 		for _, tab := range n.tabs {
-			tab.isStopped = tab != former && feedOf(tab.peer.feeds.Get(id)).findVersion(1) != nil
+			tab.isStopped = tab != former && feedOf(tab.peer.feeds.Get(id)).FindVersion(1) != nil
 		}
 		n.requireGet(requester, descriptor, 1, 10*time.Second)
 	}
@@ -124,7 +125,7 @@ func TestGetOfAMissingVersionHasABoundedCost(t *testing.T) {
 	requester := n.listClosestTabs(id)[40]
 	var request driver.RequestID
 	requester.call(func(now Time) { request, _ = requester.peer.Get(now, descriptor, 1) })
-	n.run(GetTimeout + time.Second)
+	n.run(replication.GetTimeout + time.Second)
 	var packetCount uint32
 	for _, tab := range n.tabs {
 		packetCount += tab.peer.env.Stats.SentPacketsByMessage[wire.MsgGet]
@@ -137,14 +138,14 @@ func TestGetOfAMissingVersionHasABoundedCost(t *testing.T) {
 func TestGetRetriesWaitForRepairTokens(t *testing.T) {
 	n := newTestNetwork(t, 20)
 	requester, descriptor := n.tabs[0], newTestDescriptor("eth")
-	for version := range uint64(maxPendingGets) {
+	for version := range uint64(replication.MaxPendingGets) {
 		requester.call(func(now Time) { _, _ = requester.peer.Get(now, descriptor, version) })
 	}
 	const duration = 20 * time.Second
 	n.run(duration)
 	retryCount := 0
-	for _, get := range requester.peer.gets {
-		retryCount += int(get.attemptCount) - 1
+	for _, get := range requester.peer.replication.Gets {
+		retryCount += int(get.AttemptCount) - 1
 	}
 	if limit := transport.MaxRepairTokens + int(duration/transport.RepairTokenInterval); retryCount == 0 || retryCount > limit {
 		t.Errorf("the peer sent %d retries in %v, expected 1 to %d", retryCount, duration, limit)
@@ -190,7 +191,7 @@ func TestGetIsRetriedWhileOtherRepairsKeepTheBucketEmpty(t *testing.T) {
 		for version := range getCount {
 			requester.call(func(now Time) { _, _ = requester.peer.Get(now, newTestDescriptor("eth"), version) })
 		}
-		for range getTimeLimit / time.Millisecond {
+		for range replication.GetTimeLimit / time.Millisecond {
 			requester.call(func(now Time) {
 				requester.peer.beginCall(now)
 				for requester.peer.network.TakeRepairToken() {
@@ -199,9 +200,9 @@ func TestGetIsRetriedWhileOtherRepairsKeepTheBucketEmpty(t *testing.T) {
 			})
 			n.run(time.Millisecond)
 		}
-		for _, get := range requester.peer.gets {
-			if get.attemptCount < minAttemptCount {
-				t.Errorf("one of %d calls had %d attempts in %v, expected at least %d", getCount, get.attemptCount, getTimeLimit, minAttemptCount)
+		for _, get := range requester.peer.replication.Gets {
+			if get.AttemptCount < minAttemptCount {
+				t.Errorf("one of %d calls had %d attempts in %v, expected at least %d", getCount, get.AttemptCount, replication.GetTimeLimit, minAttemptCount)
 			}
 		}
 	}
@@ -222,7 +223,7 @@ func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
 		}
 		if isLeafTheHolder {
 			n.storeOnlyCopy(leaf, descriptor)
-			feedOf(leaf.peer.feeds.Get(id)).holding.requestInventory(leaf.peer.env.Now)
+			feedOf(leaf.peer.feeds.Get(id)).Holding.RequestInventory(leaf.peer.env.Now)
 			leaf.peer.feeds.Schedule(leaf.peer.feeds.Get(id))
 			requester, version = n.listClosestTabs(id)[20], 1
 		}
@@ -241,13 +242,13 @@ func TestGetFindsAFormerHolderThatOnlyTheHopsBeforeACrashedRootKnow(t *testing.T
 	closest := n.listClosestTabs(id)
 	former, requester := closest[len(closest)-1], closest[len(closest)/2]
 	n.storeOnlyCopy(former, descriptor)
-	h := feedOf(former.peer.feeds.Get(id)).holding
-	h.requestInventory(former.peer.env.Now)
+	h := feedOf(former.peer.feeds.Get(id)).Holding
+	h.RequestInventory(former.peer.env.Now)
 	former.peer.feeds.Schedule(former.peer.feeds.Get(id))
 	n.run(5 * time.Second)
-	h.maintainAt = never
+	h.MaintainAt = never
 	for _, tab := range n.tabs {
-		tab.isStopped = tab != former && feedOf(tab.peer.feeds.Get(id)).findVersion(1) != nil
+		tab.isStopped = tab != former && feedOf(tab.peer.feeds.Get(id)).FindVersion(1) != nil
 	}
 	n.requireGet(requester, descriptor, 1, 8*time.Second)
 }
@@ -270,7 +271,7 @@ func TestGetCrossesAChainOfLinksThatNoRouteFollows(t *testing.T) {
 		return min(fromIndex, toIndex) < 0 || max(fromIndex-toIndex, toIndex-fromIndex) > 1
 	}
 	n.storeOnlyCopy(chain[len(chain)-1], descriptor)
-	n.requireGet(chain[0], descriptor, 1, GetTimeout-time.Second)
+	n.requireGet(chain[0], descriptor, 1, replication.GetTimeout-time.Second)
 }
 
 func TestRoutersPassALargeAnswerOnBeforeItIsComplete(t *testing.T) {
@@ -291,10 +292,10 @@ func checkLargeAnswerIsPassedOn(t *testing.T, isHolderSettled bool, timeLimit ti
 	holder := closest[0]
 	n.storeOnlyCopy(holder, descriptor)
 	if isHolderSettled {
-		feedOf(holder.peer.feeds.Get(id)).holding.requestInventory(holder.peer.env.Now)
+		feedOf(holder.peer.feeds.Get(id)).Holding.RequestInventory(holder.peer.env.Now)
 		holder.peer.feeds.Schedule(holder.peer.feeds.Get(id))
 		// By then the holder is a root that is caught up, and its replicas leave the answer to it.
-		n.run(2 * currentHolderInterval)
+		n.run(2 * replication.CurrentHolderInterval)
 	}
 	// The answer to a neighbor of the holder needs no relay.
 	closest = slices.DeleteFunc(closest, func(tab *testTab) bool { return tab.peer.network.Links.GetByPeer(holder.peer.env.ID) != nil })

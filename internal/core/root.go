@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 )
 
 const (
@@ -18,18 +19,7 @@ const (
 	splitRepairTime = 16 * time.Second
 )
 
-// rootState is kept by the router closest to a feed. It is the top of the feed's tree, and the
-// holder that messages to the feed's id reach. It decides nothing about who pays.
-type rootState struct {
-	startedAt Time
-	// wasHolder means that the peer was one of the feed's holders when it became the root.
-	wasHolder bool
-	replicas  [replicaCount]replica
-	// reachedTops are the tops that the last fetcher sent to.
-	reachedTops []PeerID
-}
-
-// rootCalls is the state of a root's probes and its calls for volunteers. It exists exactly while the rootState does.
+// rootCalls is the state of a root's probes and its calls for volunteers. It exists exactly while the RootState does.
 type rootCalls struct {
 	actAt Time
 	// confirmationCount counts the consecutive probes that found no closer router.
@@ -46,26 +36,26 @@ type rootCalls struct {
 // updateRoles starts or ends the peer's membership and root role for f. isClosest means that no neighbor is closer to f.
 func (p *Peer) updateRoles(f *feedState, isClosest, isCarried bool) {
 	p.reviewMembership(f)
-	p.updateRootRole(f, isClosest && (isCarried || f.holding != nil || f.root != nil || (f.getTable() != nil && f.election.isHolder)))
+	p.updateRootRole(f, isClosest && (isCarried || f.Holding != nil || f.Root != nil || (f.getTable() != nil && f.election.isHolder)))
 }
 
 // updateRootRole makes the peer f's root or ends that, and otherwise reacts to a changed table.
 func (p *Peer) updateRootRole(f *feedState, isRoot bool) {
 	switch {
-	case !isRoot && f.root != nil:
-		f.holding.requestInventory(p.env.Now)
-		if f.root, f.calls, p.feeds.HasIdle = nil, nil, true; f.election.hasRound() && !p.feeds.IsFetchedLocally(f.AsFeed()) {
+	case !isRoot && f.Root != nil:
+		f.Holding.RequestInventory(p.env.Now)
+		if f.Root, f.calls, p.feeds.HasIdle = nil, nil, true; f.election.hasRound() && !p.feeds.IsFetchedLocally(f.AsFeed()) {
 			// The new root reads the round from a peer that shows that it has one.
 			p.askHolders(f, claimRead, 0)
 		}
-	case isRoot && f.root == nil:
-		f.root = &rootState{startedAt: p.env.Now, wasHolder: f.holding != nil && p.isCurrentHolder(f.holding)}
+	case isRoot && f.Root == nil:
+		f.Root = &replication.RootState{StartedAt: p.env.Now, WasHolder: f.Holding != nil && p.replication.IsCurrentHolder(f.Holding)}
 		f.calls = &rootCalls{}
 		fallthrough
 	case isRoot:
-		if p.selectReplicas(f) {
-			p.replicate(f)
-			f.holding.requestInventory(p.env.Now)
+		if p.replication.SelectReplicas(f.AsReplication()) {
+			p.replication.Replicate(f.AsReplication())
+			f.Holding.RequestInventory(p.env.Now)
 		}
 		f.calls.actAt = p.env.Now
 	}
@@ -84,7 +74,7 @@ func (p *Peer) isConfirmedRoot(f *feedState) bool {
 // mayListFirst reports whether this router may be the first to list a volunteer. A route can end at any router whose table has a gap.
 // Each of those would start a shortlist, whose updates would call for more volunteers.
 func (p *Peer) mayListFirst(f *feedState) bool {
-	if f.root != nil && p.isConfirmedRoot(f) {
+	if f.Root != nil && p.isConfirmedRoot(f) {
 		return true
 	}
 	return f.election.shortlist.CountAvailable(p.env.Now) > 0 && !p.network.IsNeighborhoodGrowing()
@@ -93,7 +83,7 @@ func (p *Peer) mayListFirst(f *feedState) bool {
 // mayHaveCompetingRoot reports whether a root of a split, merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feedState) bool {
-	if !f.root.wasHolder && p.env.Now-f.root.startedAt < splitRepairTime && p.network.IsOverlayDamaged() {
+	if !f.Root.WasHolder && p.env.Now-f.Root.StartedAt < splitRepairTime && p.network.IsOverlayDamaged() {
 		// Lookups end at several routers, and each one's shortlist would spend the whole share. The former holders have links to each other.
 		return true
 	}
@@ -116,7 +106,7 @@ func (p *Peer) mayHaveCompetingRoot(f *feedState) bool {
 // handleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
 func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *network.Link) {
 	f := feedOf(p.feeds.GetPublic(id))
-	if f == nil || f.root == nil {
+	if f == nil || f.Root == nil {
 		return
 	}
 	calls := f.calls

@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -62,7 +63,7 @@ type electionState struct {
 	// holderStateAt is when a holder last sent its ledger.
 	holderStateAt Time
 	unconfirmed   ownRequest
-	rebase        rebaseState
+	rebase        replication.RebaseState
 }
 
 // announcedPoll is a long poll whose fetcher the others wait for until deadline.
@@ -126,7 +127,7 @@ func (p *Peer) reviewElection(f *feedState) {
 	if f.membership != nil {
 		f.membership.actAt = p.env.Now
 	}
-	if f.root != nil {
+	if f.Root != nil {
 		f.calls.actAt = p.env.Now
 	}
 	p.feeds.Schedule(f.AsFeed())
@@ -184,20 +185,10 @@ func (p *Peer) getLostRequestsEnd(f *feedState) Time {
 
 // countWatchers returns the best known number of f's watchers.
 func (f *feedState) countWatchers() uint32 {
-	if f.root != nil || f.election == nil {
+	if f.Root != nil || f.election == nil {
 		return f.sumWeights()
 	}
 	return max(f.election.watcherCount, f.sumWeights())
-}
-
-// findContent returns a record with the content that announced names, or nil.
-func (f *feedState) findContent(announced *Record) *Record {
-	for _, known := range [...]*Record{announced, f.Record, f.holding.getLatest()} {
-		if known != nil && known.HasContent && known.Compare(announced) == 0 {
-			return known
-		}
-	}
-	return nil
 }
 
 func (p *Peer) getStep() time.Duration {
@@ -206,5 +197,5 @@ func (p *Peer) getStep() time.Duration {
 
 // isFeedInUse reports whether f has a watcher below this peer, or an election that has lately been active.
 func (p *Peer) isFeedInUse(f *feedState) bool {
-	return f.isCarried() || (f.election != nil && p.env.Now-f.election.activeAt < currentHolderInterval)
+	return f.isCarried() || (f.election != nil && p.env.Now-f.election.activeAt < replication.CurrentHolderInterval)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -116,7 +117,7 @@ func (n *savedNetwork) hasPublication(disk *testDisk, index int) bool {
 
 func (n *savedNetwork) checkSaved(root *testTab, event driver.Event) {
 	index := -1
-	for _, v := range feedOf(root.peer.feeds.Get(n.id)).holding.history.Versions() {
+	for _, v := range feedOf(root.peer.feeds.Get(n.id)).Holding.History.Versions() {
 		if v.IsSaved && v.Record.Version == event.Version {
 			index = max(index, n.findPublication(v.Record.Content))
 		}
@@ -138,7 +139,7 @@ func (n *savedNetwork) checkGet(caller *testTab, version uint64, timeout time.Du
 	caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
 	n.after(timeout, func() {
 		switch got := caller.gets[request]; {
-		case got == nil && (timeout == GetTimeout || caller.isStopped):
+		case got == nil && (timeout == replication.GetTimeout || caller.isStopped):
 		case got == nil:
 			n.t.Errorf("Get of version %d by tab %d at %v has no result after %v", version, caller.index, startedAt, timeout)
 		case n.findPublication(got.Content) < expected:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -29,9 +30,9 @@ func TestRepeatedVersionNumbersOfASignedFeedAreSavedAndRetrieved(t *testing.T) {
 				if !n.isSaved[index] {
 					t.Errorf("publication %d (version %d) is not saved", index, n.publications[index].Version)
 				}
-				n.checkGet(n.listRunning()[0], n.publications[index].Version, getTimeLimit)
+				n.checkGet(n.listRunning()[0], n.publications[index].Version, replication.GetTimeLimit)
 			}
-			n.run(getTimeLimit)
+			n.run(replication.GetTimeLimit)
 			n.requireHolders()
 		})
 	}
@@ -74,11 +75,11 @@ func TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent(t *tes
 				endFault()
 				for range 40 {
 					for _, disk := range n.disks {
-						n.checkGet(disk.tab, version, getTimeLimit+5*time.Second*time.Duration(driver.CompareBools(disk == getDisk(holder), false)))
+						n.checkGet(disk.tab, version, replication.GetTimeLimit+5*time.Second*time.Duration(driver.CompareBools(disk == getDisk(holder), false)))
 					}
 					n.run(200 * time.Millisecond)
 				}
-				n.run(GetTimeout)
+				n.run(replication.GetTimeout)
 			})
 		}
 	}
@@ -95,9 +96,9 @@ func TestSoleSurvivingHolderAnswersWithinTheTimeLimit(t *testing.T) {
 					tab.isStopped = index != rank && (!hasOtherTabs || n.hasPublication(getDisk(tab), n.savedIndexes[version]))
 				}
 				for _, tab := range n.listRunning() {
-					n.checkGet(tab, version, getTimeLimit)
+					n.checkGet(tab, version, replication.GetTimeLimit)
 				}
-				n.run(getTimeLimit)
+				n.run(replication.GetTimeLimit)
 			})
 		}
 	}
@@ -157,7 +158,7 @@ func TestSpareHoldsOldVersionsForANewReplicaWhoseDiskFails(t *testing.T) {
 	closest := n.listClosestTabs(n.id)
 	for _, tab := range closest[driver.HolderCount:] {
 		// The tab may have been a holder while the mesh grew.
-		tab.call(func(Time) { tab.peer.dropHolding(feedOf(tab.peer.feeds.Get(n.id))) })
+		tab.call(func(Time) { tab.peer.replication.DropHolding(replication.FeedOf(tab.peer.feeds.Get(n.id))) })
 		clear(getDisk(tab).entries)
 	}
 	closest[1].isStopped, getDisk(closest[driver.HolderCount]).isBroken = true, true
@@ -243,7 +244,7 @@ func runSavedProperty(t *testing.T, seed uint64) {
 				version = 1 + random.Uint64N(n.getLatestVersion())
 			}
 			if _, isSaved := n.savedIndexes[version]; isSaved {
-				n.checkGet(caller, version, GetTimeout)
+				n.checkGet(caller, version, replication.GetTimeout)
 			}
 			n.run(100 * time.Millisecond)
 		}
@@ -255,9 +256,9 @@ func runSavedProperty(t *testing.T, seed uint64) {
 	n.run(5 * time.Second)
 	n.requireHolders()
 	for _, version := range slices.Sorted(maps.Keys(n.savedIndexes)) {
-		n.checkGet(n.disks[random.IntN(len(n.disks))].tab, version, getTimeLimit)
+		n.checkGet(n.disks[random.IntN(len(n.disks))].tab, version, replication.GetTimeLimit)
 	}
-	n.run(getTimeLimit)
+	n.run(replication.GetTimeLimit)
 }
 
 func TestSavedContentSurvivesRandomRestartsReorgsAndDroppedMessages(t *testing.T) {
@@ -310,7 +311,7 @@ func TestOldDiskOfAnotherMeshDeletesNoSavedVersion(t *testing.T) {
 		n.run(30 * time.Second)
 		n.requireHolders()
 		n.run(15 * time.Minute)
-		n.checkGet(n.disks[0].tab, slices.Max(slices.Collect(maps.Keys(n.savedIndexes))), getTimeLimit)
-		n.run(getTimeLimit)
+		n.checkGet(n.disks[0].tab, slices.Max(slices.Collect(maps.Keys(n.savedIndexes))), replication.GetTimeLimit)
+		n.run(replication.GetTimeLimit)
 	}
 }

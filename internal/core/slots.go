@@ -61,10 +61,10 @@ func (p *Peer) hasTreeLinks(f *feedState) bool {
 }
 
 // isHolding reports whether the peer is one of f's holders.
-func (p *Peer) isHolding(f *feedState) bool { return f.root != nil || p.env.Now < f.holdingUntil }
+func (p *Peer) isHolding(f *feedState) bool { return f.Root != nil || p.env.Now < f.holdingUntil }
 
 // isDirect reports whether the peer gets f's updates straight from the fetchers.
-func (p *Peer) isDirect(f *feedState) bool { return f.root != nil || p.env.Now < f.directUntil }
+func (p *Peer) isDirect(f *feedState) bool { return f.Root != nil || p.env.Now < f.directUntil }
 
 // getCopyTime returns how long one copy of f's update occupies an uplink of bytesPerSecond.
 func (f *feedState) getCopyTime(bytesPerSecond float64) time.Duration {
@@ -120,7 +120,7 @@ func (p *Peer) getCosts(f *feedState) tree.Costs {
 	switch {
 	case !p.isHolding(f):
 		costs.Penalty = time.Duration(youth * float64(youthPenalty) / 100 * float64(hopTime))
-	case f.node.CountTops(p.env.Now) > 1 || (f.root == nil && p.computeTopCount(f) > 1):
+	case f.node.CountTops(p.env.Now) > 1 || (f.Root == nil && p.computeTopCount(f) > 1):
 		// A holder's subtree loses a hop when a closer router joins.
 		costs.Penalty = hopTime * time.Duration(holderPenalty) / 100
 	}
@@ -133,11 +133,11 @@ func (p *Peer) getCosts(f *feedState) tree.Costs {
 func (p *Peer) computeSlot(f *feedState, weight uint32, isLinked bool) time.Duration {
 	reserve := reserveChild
 	switch {
-	case (!p.hasTreeLinks(f) || p.isHolding(f)) && !isLinked && (f.root == nil || f.node.CountPlaced(p.env.Now) >= max(maxRootChildCount, f.node.CountTops(p.env.Now))):
+	case (!p.hasTreeLinks(f) || p.isHolding(f)) && !isLinked && (f.Root == nil || f.node.CountPlaced(p.env.Now) >= max(maxRootChildCount, f.node.CountTops(p.env.Now))):
 		// A router's links are for the overlay.
 		return tree.NoSlot
 	case f.isTop:
-	case weight > 1 || f.root != nil:
+	case weight > 1 || f.Root != nil:
 		reserve = reserveSubtree + p.network.CountLinksKeptForLeaves()
 	}
 	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced() && p.hasTreeLinks(f))

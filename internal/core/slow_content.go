@@ -24,12 +24,7 @@ func (p *Peer) mayAwaitSlowUpdate(f *feedState, receivedAt Time) bool {
 
 // delaysSpares reports whether f's root lacks the uplink for a spare, and not the storage of a holder.
 func (p *Peer) delaysSpares(f *feedState) bool {
-	return p.saturatesUplink(f) && p.network.Transport.GetUsage().TransferCount >= saturatingTransferCount && !p.lacksHolder(f)
-}
-
-// lacksHolder reports whether f's root or one of its replicas has no storage, or one that fails.
-func (p *Peer) lacksHolder(f *feedState) bool {
-	return p.countVolatileHolders(f) > 0 || p.store.HasFailedWrite() || f.root.replicas[0].hasFailedWrite || f.root.replicas[1].hasFailedWrite
+	return p.saturatesUplink(f) && p.network.Transport.GetUsage().TransferCount >= saturatingTransferCount && !p.replication.LacksHolder(f.AsReplication())
 }
 
 // hearFetcher is hearMember for a result. One that has waited for its content, here or at the root, does not show that its fetcher is slow.

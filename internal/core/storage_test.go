@@ -274,12 +274,12 @@ func TestPrivateFeedNeverReachesStorage(t *testing.T) {
 func TestRestoredVersionIsReportedHeldBeforeItIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	n, _, id := newDiskNetwork(t, 1, 6)
-	disk := getDisk(n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).holding != nil })])
+	disk := getDisk(n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).Holding != nil })])
 	disk.tab.isStopped = true
 	disk.start(n, driver.Options{})
 	f := feedOf(disk.tab.peer.feeds.Get(id))
-	disk.tab.peer.acknowledgeStored(f)
-	if version := f.holding.getLatest().Version; !slices.Contains(disk.tab.events, driver.Event{Kind: driver.EventHeld, Feed: id, Version: version}) {
+	disk.tab.peer.replication.AcknowledgeStored(f.AsReplication())
+	if version := f.Holding.GetLatest().Version; !slices.Contains(disk.tab.events, driver.Event{Kind: driver.EventHeld, Feed: id, Version: version}) {
 		t.Errorf("got the events %v, expected EventHeld for version %d", disk.tab.events, version)
 	}
 }

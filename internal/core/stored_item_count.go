@@ -47,7 +47,7 @@ func (p *Peer) noteRestoredCount(f *feedState, count batch.RestoredCount) {
 	}
 	if f.restoredCount = count; f.parent != nil {
 		p.sendSubscribe(f, f.parent)
-	} else if f.root != nil && f.calls.hasEnrolled {
+	} else if f.Root != nil && f.calls.hasEnrolled {
 		p.enroll(f, f.Record, &f.Notice)
 	}
 }

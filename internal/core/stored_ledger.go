@@ -91,7 +91,7 @@ func (p *Peer) writeLedger(f *feedState, ledger *schedule.Ledger, stored *stored
 	w.PutVarint(p.env.GetWallClock())
 	stored.encode(&w, ledger, p.env.Now)
 	key := buildLedgerKey(f.ID)
-	p.store.PutEntry(store.Entry{Key: key, Value: slices.Concat(computeLedgerChecksum(key, w.Bytes), w.Bytes)})
+	p.replication.Store.PutEntry(store.Entry{Key: key, Value: slices.Concat(computeLedgerChecksum(key, w.Bytes), w.Bytes)})
 }
 
 func (p *Peer) canStoreLedger(f *feedState) bool {
@@ -215,7 +215,7 @@ func (p *Peer) removeStoredLedger(id FeedID) {
 	if p.storedLedgers.byFeed[id] != nil {
 		delete(p.storedLedgers.byFeed, id)
 		if p.env.Options.Storage != nil {
-			p.store.DeleteEntry(buildLedgerKey(id))
+			p.replication.Store.DeleteEntry(buildLedgerKey(id))
 		}
 	}
 }

@@ -26,8 +26,8 @@ func (p *Peer) streamPublication(from *network.Link, a *transport.Assembly) {
 	r := &wire.Reader{Bytes: m.Payload}
 	n, f := p.getPublishedNotice(m, r), feedOf(p.feeds.GetPublic(m.Feed))
 	if !r.HasFailed && f != nil && p.network.IsDestination(m) {
-		if len(r.Bytes) > 0 && f.root != nil {
-			f.root.reachedTops = r.GetPeers(maxListedTops)
+		if len(r.Bytes) > 0 && f.Root != nil {
+			f.Root.ReachedTops = r.GetPeers(maxListedTops)
 		}
 		f.node.InitArrival()
 		p.startStream(f, from, a, m.Record, n, p.env.Now+p.network.Transport.EstimateSlowStart(a.GetSizeLimit())-f.node.GetArrival())
@@ -40,7 +40,7 @@ func (p *Peer) streamAnswer(from *network.Link, a *transport.Assembly) {
 	if m == nil || m.HopCount >= network.MaxHops || p.env.Faults.RewriteRecord != nil {
 		return
 	}
-	p.redirectAnswer(m)
+	p.replication.RedirectAnswer(m)
 	if next, _ := p.network.SelectRoute(m); next != nil {
 		// An answer has no times, and its header must not outgrow the fragment.
 		m.HopCount, m.StampUncertainty = m.HopCount+1, 0

@@ -50,14 +50,14 @@ func (p *Peer) computeTopCount(f *feedState) int {
 
 // hasTopVacancy reports whether the root accepts another top. A former top is accepted even if the count is reached.
 func (p *Peer) hasTopVacancy(f *feedState, wasTop bool) bool {
-	if f.root == nil {
+	if f.Root == nil {
 		return false
 	}
 	count := p.computeTopCount(f)
 	switch {
 	case wasTop:
 		count = min(max(2*count, 2), maxTopCount)
-	case p.env.Now-f.root.startedAt < f.getUpdateInterval()+searchTimeout && f.node.HasChildOnRoute():
+	case p.env.Now-f.Root.StartedAt < f.getUpdateInterval()+searchTimeout && f.node.HasChildOnRoute():
 		// The former tops learn of this root with the next update. New ones would push the whole tree down.
 		return false
 	}

@@ -109,7 +109,7 @@ func (p *Peer) reviewFeed(f *feedState) {
 	} else if best != nil {
 		p.sendReport(f)
 	}
-	if f.root != nil {
+	if f.Root != nil {
 		f.depth = 0
 		f.node.InitArrival()
 		f.frontier, f.popularity = f.node.ComputeFrontier(p.computeSlot(f, 1, false)), uint8(bits.Len32(f.sumWeights()))

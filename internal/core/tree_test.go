@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -147,9 +148,9 @@ func TestReplicaGetsFragmentedContentOneHopAfterTheRoot(t *testing.T) {
 	n.run(40 * time.Second)
 	n.loss = 0
 	root := feedOf(n.listRoots(id)[0].peer.feeds.Get(id))
-	replicas := n.listTabsWithFeed(id, func(f *feedState) bool { return f.root == nil && f.holding != nil && f.holdingUntil != 0 })
-	if len(root.root.reachedTops) == 0 || len(replicas) != replicaCount {
-		t.Fatalf("the fetcher reached %d tops and %d tabs are replicas, expected at least 1 and %d", len(root.root.reachedTops), len(replicas), replicaCount)
+	replicas := n.listTabsWithFeed(id, func(f *feedState) bool { return f.Root == nil && f.Holding != nil && f.holdingUntil != 0 })
+	if len(root.Root.ReachedTops) == 0 || len(replicas) != replication.ReplicaCount {
+		t.Fatalf("the fetcher reached %d tops and %d tabs are replicas, expected at least 1 and %d", len(root.Root.ReachedTops), len(replicas), replication.ReplicaCount)
 	}
 	for range 5 {
 		for previous := root.Record; root.Record == previous; {
@@ -157,7 +158,7 @@ func TestReplicaGetsFragmentedContentOneHopAfterTheRoot(t *testing.T) {
 		}
 		n.run(testLatency * 3 / 2)
 		for _, tab := range replicas {
-			if stored := feedOf(tab.peer.feeds.Get(id)).holding.getLatest(); stored.Compare(root.Record) != 0 {
+			if stored := feedOf(tab.peer.feeds.Get(id)).Holding.GetLatest(); stored.Compare(root.Record) != 0 {
 				t.Fatalf("replica %d holds version %d, expected %d", tab.index, stored.Version, root.Record.Version)
 			}
 		}
@@ -260,7 +261,7 @@ func TestRouterLimitsTheSearchesOfSubtrees(t *testing.T) {
 	n, descriptor, _ := newLeafNetwork(t, 12, 300)
 	id := descriptor.ComputeID("test")
 	n.run(time.Second)
-	relay := n.listTabsWithFeed(id, func(f *feedState) bool { return f.hasChildren() && f.root == nil })[0].peer
+	relay := n.listTabsWithFeed(id, func(f *feedState) bool { return f.hasChildren() && f.Root == nil })[0].peer
 	for _, weight := range []uint32{2, tree.HeavyWeight} {
 		passedCount := 0
 		for range 100 {

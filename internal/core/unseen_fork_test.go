@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -17,7 +18,7 @@ func (s *orderedSource) requireRetrievedContent(version uint64, expected string)
 	for _, tab := range n.listRunning() {
 		var request driver.RequestID
 		tab.call(func(now Time) { request, _ = tab.peer.Get(now, s.descriptor, version) })
-		if n.run(GetTimeout); tab.gets[request] == nil {
+		if n.run(replication.GetTimeout); tab.gets[request] == nil {
 			n.t.Fatalf("Get of version %d returned no record on tab %d", version, tab.index)
 		}
 		if content := string(tab.gets[request].Content); content != expected {

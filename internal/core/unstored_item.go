@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -70,18 +71,18 @@ func (p *Peer) confirmStoredContent(id FeedID, version, digest uint64) {
 func (p *Peer) holdUnstoredItems() {
 	p.unstoredItems.removeItems(func(item *unstoredItem) bool {
 		age := p.env.Now - item.sentAt
-		if !item.isUnverified && (age < unstoredTimeout+estimateTransferTime(item.record) || (age < maxUnstoredDelay && p.network.IsCongested())) {
+		if !item.isUnverified && (age < unstoredTimeout+replication.EstimateTransferTime(item.record) || (age < maxUnstoredDelay && p.network.IsCongested())) {
 			return false
 		}
 		var descriptor wire.Writer
 		item.descriptor.Encode(&descriptor)
 		if f := feedOf(p.feeds.Open(item.feed, descriptor.Bytes, false)); f != nil {
-			p.openHolding(f)
-			if p.storeRecord(f, item.record, item.sentAt) {
-				f.holding.requestInventory(p.env.Now)
+			p.replication.OpenHolding(f.AsReplication())
+			if p.replication.StoreRecord(f.AsReplication(), item.record, item.sentAt) {
+				f.Holding.RequestInventory(p.env.Now)
 			}
 			if item.isUnverified {
-				p.startOwnSave(f, item.record)
+				p.replication.StartOwnSave(f.AsReplication(), item.record)
 			}
 			p.feeds.Schedule(f.AsFeed())
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 )
 
 func TestBatchedVersionIsSavedAlthoughItsRootCrashesDuringTheRequest(t *testing.T) {
@@ -17,7 +18,7 @@ func TestBatchedVersionIsSavedAlthoughItsRootCrashesDuringTheRequest(t *testing.
 	buyer := closest[len(closest)-1]
 	id := buyer.subscribeItem(descriptor.Name, false)
 	n.run(30 * time.Second)
-	if feedOf(buyer.peer.feeds.Get(id)).holding != nil {
+	if feedOf(buyer.peer.feeds.Get(id)).Holding != nil {
 		t.Fatal("the buyer is a holder although every version was confirmed")
 	}
 	// The provider serves one more version, and then only later ones.
@@ -34,5 +35,5 @@ func TestBatchedVersionIsSavedAlthoughItsRootCrashesDuringTheRequest(t *testing.
 		t.Errorf("version %d is not saved", version)
 	}
 	buyer.isStopped = true
-	n.requireGet(closest[4], descriptor, version, getTimeLimit)
+	n.requireGet(closest[4], descriptor, version, replication.GetTimeLimit)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 )
 
 // The holders confirm the withdrawn content only after the fetcher has bought its replacement, whose publication is lost.
@@ -40,8 +42,8 @@ func TestLateConfirmationOfWithdrawnContentDoesNotLoseItsReplacement(t *testing.
 			if !n.isSaved[index] {
 				t.Fatalf("the replacement of version %d is not saved", version)
 			}
-			n.checkGet(closest[4], version, getTimeLimit)
-			n.run(getTimeLimit)
+			n.checkGet(closest[4], version, replication.GetTimeLimit)
+			n.run(replication.GetTimeLimit)
 		})
 	}
 }

@@ -40,7 +40,7 @@ func (p *Peer) putUpdateHead(w *wire.Writer, f *feedState, n *feed.Notice, origi
 	w.PutDuration(originAt - sent.CheckedAt)
 	tree.PutTime(w, f.frontier)
 	w.PutRaw([]byte{f.popularity, f.depth})
-	w.PutFlags(f.root != nil, p.hasTopVacancy(f, false))
+	w.PutFlags(f.Root != nil, p.hasTopVacancy(f, false))
 }
 
 func (p *Peer) getUpdateHead(l *network.Link, r *wire.Reader) (FeedID, feed.Notice, hop) {
@@ -75,7 +75,7 @@ func (p *Peer) sendUpdate(f *feedState, l *network.Link, m network.Message) (seq
 
 // hasOwnCopy reports whether the fetcher has sent the latest version to c too.
 func (f *feedState) hasOwnCopy(c *tree.Child[*network.Link]) bool {
-	return (c.IsDirect && !c.IsTop) || (c.IsTop && f.root != nil && slices.Contains(f.root.reachedTops, c.Peer))
+	return (c.IsDirect && !c.IsTop) || (c.IsTop && f.Root != nil && slices.Contains(f.Root.ReachedTops, c.Peer))
 }
 
 // forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.

@@ -187,7 +187,7 @@ func (p *Peer) removeFailedMembers(f *feedState) (overdueAt Time) {
 		case l == nil || l.State != network.LinkReady || f.membership != nil:
 		case !l.IsUsable():
 			list.Remove(m.Peer, p.env.Now, p.env.Now)
-		case f.root != nil && p.env.Now-l.GetHeardTime() > election.RenewalInterval/3:
+		case f.Root != nil && p.env.Now-l.GetHeardTime() > election.RenewalInterval/3:
 			// Between rare updates nothing else would show that a member has crashed.
 			p.network.ProbeLink(l)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -20,9 +21,9 @@ func TestGetDoesNotWaitForANewRootToCatchUp(t *testing.T) {
 			n.run(20 * time.Second)
 			n.listClosestTabs(n.id)[0].isStopped = true
 			for _, tab := range n.listRunning() {
-				n.checkGet(tab, version, settleTime-time.Second)
+				n.checkGet(tab, version, replication.SettleTime-time.Second)
 			}
-			n.run(settleTime)
+			n.run(replication.SettleTime)
 		})
 		t.Run(fmt.Sprint("join/seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -32,9 +33,9 @@ func TestGetDoesNotWaitForANewRootToCatchUp(t *testing.T) {
 			root := n.addCloserTab(n.listClosestTabs(n.id)[0])
 			n.runUntil("the new tab is the root", func() bool { return slices.Contains(n.listRoots(n.id), root) })
 			for _, disk := range n.disks {
-				n.checkGet(disk.tab, version, settleTime/2)
+				n.checkGet(disk.tab, version, replication.SettleTime/2)
 			}
-			n.run(settleTime)
+			n.run(replication.SettleTime)
 		})
 	}
 }
@@ -77,11 +78,11 @@ func TestReplicaThatMissedAReplacementIsNoWitness(t *testing.T) {
 			n.isCut, replica.isStopped, replica.alterResponse = nil, false, nil
 			replica.call(replica.peer.HandleTimer)
 			for range 60 {
-				n.checkGet(replica, version, GetTimeout)
-				n.checkGet(closest[5], version, GetTimeout)
+				n.checkGet(replica, version, replication.GetTimeout)
+				n.checkGet(closest[5], version, replication.GetTimeout)
 				n.run(200 * time.Millisecond)
 			}
-			n.run(GetTimeout)
+			n.run(replication.GetTimeout)
 		})
 	}
 }
@@ -118,11 +119,11 @@ func TestWitnessDoesNotConfirmThroughPeersThatWereNoSpares(t *testing.T) {
 				}
 			}
 			for range 60 {
-				n.checkGet(witness, version, GetTimeout)
-				n.checkGet(closest[7], version, GetTimeout)
+				n.checkGet(witness, version, replication.GetTimeout)
+				n.checkGet(closest[7], version, replication.GetTimeout)
 				n.run(200 * time.Millisecond)
 			}
-			n.run(GetTimeout)
+			n.run(replication.GetTimeout)
 		})
 	}
 }
@@ -136,13 +137,13 @@ func TestRootThatHasRelayedAReplacementDoesNotReportTheWithdrawnContentSaved(t *
 	for _, disk := range n.disks {
 		disk.writeDelay = 800 * time.Millisecond
 	}
-	n.runUntil("the root holds the next version", func() bool { return f.holding.history.Find(version) != nil })
+	n.runUntil("the root holds the next version", func() bool { return f.Holding.History.Find(version) != nil })
 	n.isHalted = true
-	replacement := *f.holding.history.Find(version)
+	replacement := *f.Holding.History.Find(version)
 	replacement.Revision, replacement.AsOf, replacement.PublishedAt = replacement.Revision+1, replacement.AsOf+1, replacement.PublishedAt+1
 	replacement.Hash[0]++
 	f.Record = &replacement
-	n.runUntil("three holders have written it", func() bool { return f.holding.history.Get(f.holding.newest).IsSaved })
+	n.runUntil("three holders have written it", func() bool { return f.Holding.History.Get(f.Holding.Newest).IsSaved })
 	if slices.ContainsFunc(root.events, func(event driver.Event) bool { return event.Kind == driver.EventSaved && event.Version == version }) {
 		t.Errorf("version %d was reported saved for its withdrawn content", version)
 	}
@@ -158,16 +159,18 @@ func TestSavedContentIsStillOnEveryHolderThatAcknowledgedIt(t *testing.T) {
 		f, version := feedOf(root.peer.feeds.Get(n.id)), n.waitUntilSaved()+1
 		getDisk(closest[2]).writeDelay = 800 * time.Millisecond
 		n.runUntil("a replica has acknowledged the next version", func() bool {
-			held := f.holding.history.Find(version)
-			return held != nil && slices.Contains(f.holding.history.Get(store.GetID(held)).Holders, fast.peer.env.ID)
+			held := f.Holding.History.Find(version)
+			return held != nil && slices.Contains(f.Holding.History.Get(store.GetID(held)).Holders, fast.peer.env.ID)
 		})
 		n.isHalted, n.isCut = true, func(from, _ *testTab) bool { return from == fast }
-		replacement := *f.holding.history.Find(version)
+		replacement := *f.Holding.History.Find(version)
 		replacement.Revision, replacement.AsOf, replacement.PublishedAt = replacement.Revision+1, replacement.AsOf+1, replacement.PublishedAt+1
 		replacement.Hash[0]++
-		fast.call(func(Time) { fast.peer.storeRecord(feedOf(fast.peer.feeds.Get(n.id)), &replacement, fast.peer.env.Now) })
+		fast.call(func(Time) {
+			fast.peer.replication.StoreRecord(replication.FeedOf(fast.peer.feeds.Get(n.id)), &replacement, fast.peer.env.Now)
+		})
 		n.run(time.Second)
-		isReplaced := feedOf(fast.peer.feeds.Get(n.id)).holding.history.Find(version) == &replacement
+		isReplaced := feedOf(fast.peer.feeds.Get(n.id)).Holding.History.Find(version) == &replacement
 		if isReplaced && slices.ContainsFunc(root.events, func(event driver.Event) bool {
 			return event.Kind == driver.EventSaved && event.Version == version && slices.Contains(event.Holders[:], fast.peer.env.ID)
 		}) {

@@ -14,6 +14,19 @@ type Handler interface {
 	MergeClocks(l *Link, r *wire.Reader)
 	// UpdateAllStatuses evaluates the lease of every watched feed again.
 	UpdateAllStatuses()
+	// HasPendingGets reports whether the application waits for a Get.
+	HasPendingGets() bool
+	// NeedsRoutersForGet reports whether a Get's time limit runs while the peer loses its links. A link through the tracker
+	// takes a third of that limit, so a stalled Get asks for one before the last router has fallen silent.
+	NeedsRoutersForGet() bool
+	// ResendInventories makes every inventory due, because those of an isolated peer reached nobody.
+	ResendInventories()
+	// HasHeldVersions reports whether the store has any version.
+	HasHeldVersions() bool
+	// IsReplicaLink reports whether this peer, as a root, replicates a feed over l.
+	IsReplicaLink(l *Link) bool
+	// IsHolderOrRoot reports whether the peer is a current holder or the root of any feed.
+	IsHolderOrRoot() bool
 	// IsDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
 	// The side that dialed a link for a tree decides when to close it, unless the overlay can use it.
 	IsDataLink(l *Link) bool
@@ -25,23 +38,12 @@ type Handler interface {
 	EncodeBudgets(w *wire.Writer, l *Link)
 	// MergeBudgets adds the parts of the providers' pools that a neighbor has sent.
 	MergeBudgets(r *wire.Reader)
-	// HasPendingGets reports whether the application waits for a Get.
-	HasPendingGets() bool
-	// NeedsRoutersForGet reports whether a Get's time limit runs while the peer loses its links. A link through the tracker
-	// takes a third of that limit, so a stalled Get asks for one before the last router has fallen silent.
-	NeedsRoutersForGet() bool
-	// ResendInventories makes every inventory due, because those of an isolated peer reached nobody.
-	ResendInventories()
-	// HasHeldVersions reports whether the store has any version.
-	HasHeldVersions() bool
 	// IsRouteInUse reports whether other members may address this peer through l, or a subscription still has time to leave it.
 	IsRouteInUse(l *Link) bool
 	// GreetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
 	GreetNeighbor(l *Link)
 	// RemoveChild ends all subscriptions of a closed link.
 	RemoveChild(l *Link)
-	// IsReplicaLink reports whether this peer, as a root, replicates a feed over l.
-	IsReplicaLink(l *Link) bool
 	// DispatchMessage handles a complete message from a neighbor. Unknown types are
 	// ignored, so that a later release can add some.
 	DispatchMessage(from *Link, kind wire.MessageType, body []byte)
@@ -51,8 +53,6 @@ type Handler interface {
 	ReviewChild(l *Link)
 	// CountRootedFeeds returns the number of trees whose root this peer is.
 	CountRootedFeeds() (count int)
-	// IsHolderOrRoot reports whether the peer is a current holder or the root of any feed.
-	IsHolderOrRoot() bool
 	// SetMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.
 	SetMemberOrigin(m *Routed)
 	// InterceptRouted reports whether the protocol that owns m has handled it at this hop, in place of plain forwarding.

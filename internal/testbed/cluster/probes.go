@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
@@ -110,7 +111,7 @@ func (s *supervisor) probeRandomVersion() {
 	}
 	// A trace does not say which side a tab is on, so merged traces cannot judge a probe near a partition.
 	for _, event := range s.Workload.Events {
-		if !s.isSingleHost() && event.Type == scenario.EventPartition && now > event.Start-core.GetTimeout && now < event.End+partitionMargin {
+		if !s.isSingleHost() && event.Type == scenario.EventPartition && now > event.Start-replication.GetTimeout && now < event.End+partitionMargin {
 			return
 		}
 	}

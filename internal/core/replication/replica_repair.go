@@ -1,4 +1,4 @@
-package core
+package replication
 
 import (
 	"slices"
@@ -29,22 +29,22 @@ type replicaRepair struct {
 	missing []store.ID
 	// oldestQueried is the last version of the last query to be sent.
 	oldestQueried store.ID
-	queryAt       Time
+	queryAt       wire.Time
 	queryDelay    time.Duration
 	// isQueried means that the last query has had no answer with missing versions.
 	isQueried bool
 }
 
 // isOverdue reports whether v's first copies have had time to be acknowledged.
-func (p *Peer) isOverdue(v *store.Version) bool {
-	return v.IsRestored || p.env.Now >= v.StoredAt+saveTimeout+estimateTransferTime(v.Record)
+func (p *Protocol) isOverdue(v *store.Version) bool {
+	return v.IsRestored || p.Now >= v.StoredAt+saveTimeout+EstimateTransferTime(v.Record)
 }
 
 // listOverdue returns the ascending ids of the last maxCopyCount overdue versions that match, and are not about to expire.
-func (p *Peer) listOverdue(h *holding, isMatch func(v *store.Version) bool) (ids []store.ID) {
-	versions := h.history.Versions()
+func (p *Protocol) listOverdue(h *Holding, isMatch func(v *store.Version) bool) (ids []store.ID) {
+	versions := h.History.Versions()
 	for index := len(versions) - 1; index >= 0 && len(ids) < maxCopyCount; index-- {
-		if v := &versions[index]; isMatch(v) && p.isOverdue(v) && h.history.GetExpiry(index) > p.env.Now+3*inventoryCutoff/2 {
+		if v := &versions[index]; isMatch(v) && p.isOverdue(v) && h.History.GetExpiry(index) > p.Now+3*inventoryCutoff/2 {
 			ids = append(ids, store.GetID(v.Record))
 		}
 	}
@@ -53,52 +53,52 @@ func (p *Peer) listOverdue(h *holding, isMatch func(v *store.Version) bool) (ids
 }
 
 // repairReplica sends r the versions that it lacks, or else a query if one is due. A spare gets only what lacks a holder.
-func (p *Peer) repairReplica(f *feedState, r *replica, replicas []*replica, isSpare bool) {
+func (p *Protocol) repairReplica(f *Feed, r *Replica, replicas []*Replica, isSpare bool) {
 	if len(r.missing) > 0 {
 		p.sendMissing(f, r, isSpare)
 		return
 	}
-	if p.env.Now < r.queryAt || p.network.IsCongested() {
+	if p.Now < r.queryAt || p.network.IsCongested() {
 		return
 	}
-	ids := p.listOverdue(f.holding, func(v *store.Version) bool {
+	ids := p.listOverdue(f.Holding, func(v *store.Version) bool {
 		return !r.hasAcknowledged(v) && (!isSpare || p.countDurableHolders(v, replicas) < driver.HolderCount)
 	})
-	needsInventory := !isSpare && !r.hasReported && p.env.Now-r.selectedAt >= holderWatchInterval
+	needsInventory := !isSpare && !r.hasReported && p.Now-r.selectedAt >= holderWatchInterval
 	if len(ids) == 0 && !needsInventory {
 		r.queryDelay = 0
 		return
 	}
 	// A query that overtook a copy would cause another.
-	if p.network.Transport.HasTransfer(&r.link.Link, 0) && p.env.Now < max(r.queryAt, r.selectedAt)+maxQueryDelay {
+	if p.network.Transport.HasTransfer(&r.Link.Link, 0) && p.Now < max(r.queryAt, r.selectedAt)+maxQueryDelay {
 		return
 	}
 	if len(ids) > 0 {
 		r.oldestQueried = ids[0]
 	}
 	r.queryDelay = min(max(2*r.queryDelay, minQueryDelay), maxQueryDelay)
-	r.queryAt = p.env.Now + r.queryDelay
+	r.queryAt = p.Now + r.queryDelay
 	p.sendQuery(f, r, ids, needsInventory)
 }
 
-func (p *Peer) sendQuery(f *feedState, r *replica, ids []store.ID, needsInventory bool) {
+func (p *Protocol) sendQuery(f *Feed, r *Replica, ids []store.ID, needsInventory bool) {
 	r.isQueried = true
 	w := network.NewWriter()
 	w.PutUint64(uint64(f.ID))
-	w.PutFlags(needsInventory, f.holding.history.IsIdle(p.env.Now))
+	w.PutFlags(needsInventory, f.Holding.History.IsIdle(p.Now))
 	store.PutIDs(&w, ids)
-	p.network.Send(r.link, network.Message{Kind: wire.MsgStoreQuery, Head: w.Bytes})
+	p.network.Send(r.Link, network.Message{Kind: wire.MsgStoreQuery, Head: w.Bytes})
 }
 
 // sendMissing sends r.missing, newest first, while the background queue has room. A new version does not wait for that, if it cannot be saved without r.
-func (p *Peer) sendMissing(f *feedState, r *replica, isSpare bool) {
-	h := f.holding
+func (p *Protocol) sendMissing(f *Feed, r *Replica, isSpare bool) {
+	h := f.Holding
 	for len(r.missing) > 0 {
 		last, class := len(r.missing)-1, transport.ClassBackground
-		v := h.history.Get(r.missing[last])
+		v := h.History.Get(r.missing[last])
 		// A version is new for as long as reportSaved can report it, because the updates may starve the background queue.
-		isNew := v != nil && !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && v.StoredAt > max(f.root.startedAt-savedReportWindow, p.env.Now-retentionSlack)
-		isUrgent := isNew && !r.link.IsVolatile && !r.hasFailedWrite && (!isSpare || p.lacksHolder(f)) && !p.network.Transport.HasTransfer(&r.link.Link, 0)
+		isNew := v != nil && !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && v.StoredAt > max(f.Root.StartedAt-SavedReportWindow, p.Now-RetentionSlack)
+		isUrgent := isNew && !r.Link.IsVolatile && !r.hasFailedWrite && (!isSpare || p.LacksHolder(f)) && !p.network.Transport.HasTransfer(&r.Link.Link, 0)
 		switch {
 		case isUrgent && !p.isOverdue(v):
 			class = transport.ClassControl
@@ -110,26 +110,26 @@ func (p *Peer) sendMissing(f *feedState, r *replica, isSpare bool) {
 		}
 		if v != nil && !r.hasAcknowledged(v) {
 			p.sendStore(f, r, v, class)
-			r.queryAt = max(r.queryAt, p.env.Now+minQueryDelay+estimateTransferTime(v.Record))
-			h.maintainAt = min(h.maintainAt, p.env.Now+copyPollInterval)
+			r.queryAt = max(r.queryAt, p.Now+minQueryDelay+EstimateTransferTime(v.Record))
+			h.MaintainAt = min(h.MaintainAt, p.Now+copyPollInterval)
 		}
 		r.missing = r.missing[:last]
 	}
 }
 
-// handleStoreQuery answers with the versions that are durable and those that are missing. The others await their write.
-func (p *Peer) handleStoreQuery(l *network.Link, r *wire.Reader) {
+// HandleStoreQuery answers with the versions that are durable and those that are missing. The others await their write.
+func (p *Protocol) HandleStoreQuery(l *network.Link, r *wire.Reader) {
 	var needsInventory, isIdle bool
-	id := FeedID(r.GetUint64())
+	id := wire.FeedID(r.GetUint64())
 	r.GetFlags(&needsInventory, &isIdle)
 	queried := store.ReadIDs(r, maxCopyCount)
 	if r.HasFailed || p.network.Role != network.RoleRouter {
 		return
 	}
 	var stored, missing []store.ID
-	f := feedOf(p.feeds.GetPublic(id))
+	f := FeedOf(p.feeds.GetPublic(id))
 	isDelivered := f != nil && f.Record != nil && slices.ContainsFunc(queried, store.GetID(f.Record).Covers)
-	if !isDelivered && (f == nil || f.holding == nil) {
+	if !isDelivered && (f == nil || f.Holding == nil) {
 		if p.mayRequestCopies(f, isIdle) {
 			p.sendStoreAck(l, id, nil, queried)
 		}
@@ -137,13 +137,13 @@ func (p *Peer) handleStoreQuery(l *network.Link, r *wire.Reader) {
 	}
 	h := p.activateHolding(f)
 	if h.source = l; needsInventory {
-		h.requestInventory(p.env.Now)
+		h.RequestInventory(p.Now)
 	}
 	if isDelivered {
-		p.storeRecord(f, f.Record, p.env.Now)
+		p.StoreRecord(f, f.Record, p.Now)
 	}
 	for _, queriedID := range queried {
-		if v := h.history.Get(queriedID); v == nil {
+		if v := h.History.Get(queriedID); v == nil {
 			missing = append(missing, queriedID)
 		} else if v.IsDurable() {
 			stored = append(stored, store.GetID(v.Record))

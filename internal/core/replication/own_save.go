@@ -1,10 +1,11 @@
-package core
+package replication
 
 import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -21,7 +22,7 @@ const maxOwnSaveCount = 16
 type ownSave struct {
 	id           store.ID
 	attemptCount int
-	retryAt      Time
+	retryAt      wire.Time
 }
 
 // ownSaveState is a holder's state while the root refuses its records.
@@ -29,67 +30,67 @@ type ownSaveState struct {
 	// ownSaves are the versions that this peer replicates as their fetcher.
 	ownSaves []ownSave
 	// unverifiedBy is the last root that could not verify a record of this peer, and unverifiedAt is when it said so.
-	unverifiedBy PeerID
-	unverifiedAt Time
+	unverifiedBy wire.PeerID
+	unverifiedAt wire.Time
 }
 
-// reportUnverified follows a publication or a copy m, whose record this peer has refused.
-func (p *Peer) reportUnverified(f *feedState, m *network.Routed) {
+// ReportUnverified follows a publication or a copy m, whose record this peer has refused.
+func (p *Protocol) ReportUnverified(f *Feed, m *network.Routed) {
 	if f.Descriptor.Proof != nil && (m.Mode == network.RouteToKey || m.Kind == wire.MsgCopy) && p.feeds.PrepareVerifier(f.AsFeed()) && !p.network.IsCongested() {
 		p.network.SendToPeer(m.Origin, wire.MsgUnverified, f.ID, nil, nil)
 	}
 }
 
-// handleUnverified records that the sender of m could not verify a record of this peer.
-func (p *Peer) handleUnverified(m *network.Routed) {
-	if f := feedOf(p.feeds.GetPublic(m.Feed)); f != nil && f.holding != nil && f.Descriptor.Proof != nil {
-		f.holding.unverifiedBy, f.holding.unverifiedAt = m.Origin.Peer, p.env.Now
+// HandleUnverified records that the sender of m could not verify a record of this peer.
+func (p *Protocol) HandleUnverified(m *network.Routed) {
+	if f := FeedOf(p.feeds.GetPublic(m.Feed)); f != nil && f.Holding != nil && f.Descriptor.Proof != nil {
+		f.Holding.unverifiedBy, f.Holding.unverifiedAt = m.Origin.Peer, p.Now
 	}
 }
 
 // limitCopies returns one of requested if root has just refused a record, because it requests the same versions after every inventory.
 // That one is random, so that a single refused record cannot hold back the others.
-func (p *Peer) limitCopies(h *holding, root PeerID, requested []store.ID) []store.ID {
-	if len(requested) == 0 || root != h.unverifiedBy || p.env.Now-h.unverifiedAt >= awaitedLifetime {
+func (p *Protocol) limitCopies(h *Holding, root wire.PeerID, requested []store.ID) []store.ID {
+	if len(requested) == 0 || root != h.unverifiedBy || p.Now-h.unverifiedAt >= awaitedLifetime {
 		return requested
 	}
-	return requested[p.env.DrawIndex(len(requested)):][:1]
+	return requested[p.DrawIndex(len(requested)):][:1]
 }
 
-// startOwnSave makes this peer find holders for a version that it has fetched.
-func (p *Peer) startOwnSave(f *feedState, fetched *Record) {
-	f.holding.ownSaves = driver.AppendBounded(f.holding.ownSaves, ownSave{id: store.GetID(fetched)}, maxOwnSaveCount)
+// StartOwnSave makes this peer find holders for a version that it has fetched.
+func (p *Protocol) StartOwnSave(f *Feed, fetched *record.Record) {
+	f.Holding.ownSaves = driver.AppendBounded(f.Holding.ownSaves, ownSave{id: store.GetID(fetched)}, maxOwnSaveCount)
 	p.reviewOwnSaves(f)
 }
 
-func (p *Peer) countOwnSaveAcks(f *feedState, from *network.Link, stored []store.ID) {
-	if f.holding == nil || len(f.holding.ownSaves) == 0 {
+func (p *Protocol) countOwnSaveAcks(f *Feed, from *network.Link, stored []store.ID) {
+	if f.Holding == nil || len(f.Holding.ownSaves) == 0 {
 		return
 	}
 	for _, id := range stored {
-		if v := f.holding.history.GetAnyRevision(id); v != nil && id.Covers(store.GetID(v.Record)) && !slices.Contains(v.Holders, from.Peer) {
-			v.Holders = driver.AppendBounded(v.Holders, from.Peer, replicaCount+maxSpareCount)
+		if v := f.Holding.History.GetAnyRevision(id); v != nil && id.Covers(store.GetID(v.Record)) && !slices.Contains(v.Holders, from.Peer) {
+			v.Holders = driver.AppendBounded(v.Holders, from.Peer, ReplicaCount+maxSpareCount)
 		}
 	}
 	p.reviewOwnSaves(f)
 }
 
 // reviewOwnSaves reports the versions that have become saved, and sends the due copies of the others.
-func (p *Peer) reviewOwnSaves(f *feedState) {
-	h := f.holding
+func (p *Protocol) reviewOwnSaves(f *Feed) {
+	h := f.Holding
 	if len(h.ownSaves) == 0 {
 		return
 	}
 	links, pending := p.listReplicaCandidates(f, maxReplicaCandidates, false), h.ownSaves[:0]
 	for _, save := range h.ownSaves {
-		v := h.history.Get(save.id)
-		if v == nil || v.IsSaved || f.root != nil || p.env.Now-v.StoredAt >= savedReportWindow {
+		v := h.History.Get(save.id)
+		if v == nil || v.IsSaved || f.Root != nil || p.Now-v.StoredAt >= SavedReportWindow {
 			continue
 		}
-		var holders []PeerID
+		var holders []wire.PeerID
 		var others []*network.Link
-		if v.IsDurable() && !p.env.IsVolatile {
-			holders = append(holders, p.env.ID)
+		if v.IsDurable() && !p.IsVolatile {
+			holders = append(holders, p.ID)
 		}
 		for _, l := range links {
 			if slices.Contains(v.Holders, l.Peer) {
@@ -99,14 +100,14 @@ func (p *Peer) reviewOwnSaves(f *feedState) {
 			}
 		}
 		if v.IsSaved = len(holders) >= driver.HolderCount; v.IsSaved {
-			p.env.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.ID, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]PeerID(holders)})
+			p.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.ID, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]wire.PeerID(holders)})
 			continue
 		}
-		if p.env.Now >= save.retryAt && !p.network.IsCongested() {
-			for _, l := range selectRoundRobin(h.sortByAcknowledgement(others), save.attemptCount, replicaCount) {
-				p.sendStore(f, &replica{link: l}, v, transport.ClassControl)
+		if p.Now >= save.retryAt && !p.network.IsCongested() {
+			for _, l := range selectRoundRobin(h.sortByAcknowledgement(others), save.attemptCount, ReplicaCount) {
+				p.sendStore(f, &Replica{Link: l}, v, transport.ClassControl)
 			}
-			save.attemptCount, save.retryAt = save.attemptCount+1, p.env.Now+saveTimeout
+			save.attemptCount, save.retryAt = save.attemptCount+1, p.Now+saveTimeout
 		}
 		pending = append(pending, save)
 	}
@@ -114,8 +115,8 @@ func (p *Peer) reviewOwnSaves(f *feedState) {
 }
 
 // sortByAcknowledgement puts the links first that have acknowledged one of the last versions, and so have the signers.
-func (h *holding) sortByAcknowledgement(links []*network.Link) []*network.Link {
-	versions := h.history.Versions()
+func (h *Holding) sortByAcknowledgement(links []*network.Link) []*network.Link {
+	versions := h.History.Versions()
 	hasAcknowledged := func(l *network.Link) bool {
 		return slices.ContainsFunc(versions[max(len(versions)-maxOwnSaveCount, 0):], func(v store.Version) bool { return slices.Contains(v.Holders, l.Peer) })
 	}

@@ -1,4 +1,4 @@
-package core
+package replication
 
 import (
 	"time"
@@ -19,8 +19,8 @@ const (
 
 // reviewFork reports whether the root's storage shows published, whose content is in content, to be a withdrawn fork of the latest version.
 // Once that has lasted, it also returns an unsigned copy of published that outranks the stored one.
-func (p *Peer) reviewFork(f *feedState, timer *display.ForkTimer, published, content *Record, n *feed.Notice) (rebased *Record, isWithdrawn bool) {
-	contract, history := &f.Descriptor.Contract, f.holding.history
+func (p *Protocol) reviewFork(f *Feed, timer *display.ForkTimer, published, content *record.Record, n *feed.Notice) (rebased *record.Record, isWithdrawn bool) {
+	contract, history := &f.Descriptor.Contract, f.Holding.History
 	if !contract.HasReorgs || contract.IsUnversioned {
 		return nil, false
 	}
@@ -61,24 +61,24 @@ func (p *Peer) reviewFork(f *feedState, timer *display.ForkTimer, published, con
 		return nil, true
 	}
 	n.RecordAge = max(n.RecordAge-time.Duration(max(stored.Revision, published.Revision)-published.Revision)*time.Millisecond, 0)
-	return &Record{
+	return &record.Record{
 		Epoch: max(latest.Epoch, published.Epoch) + 1, Version: published.Version, Revision: max(stored.Revision, published.Revision) + 1, Hash: published.Hash,
 		PublishedAt: published.PublishedAt, AsOf: published.AsOf, NextAt: published.NextAt,
 	}, true
 }
 
 // raiseRevision stores a copy of stored with revision, which replaces on every holder what stored does not. It returns the record that is then held.
-func (p *Peer) raiseRevision(f *feedState, stored *Record, revision uint64) *Record {
+func (p *Protocol) raiseRevision(f *Feed, stored *record.Record, revision uint64) *record.Record {
 	if revision >= record.MaxClockReading {
 		return stored
 	}
-	raised := p.signRebased(f, &Record{
+	raised := p.SignRebased(f, &record.Record{
 		Epoch: stored.Epoch, Version: stored.Version, Revision: revision, Hash: stored.Hash,
 		PublishedAt: stored.PublishedAt, AsOf: stored.AsOf, NextAt: stored.NextAt,
 	}, stored)
-	if raised == nil || !p.storeRecord(f, raised, f.holding.history.GetAnyRevision(store.GetID(stored)).StoredAt) {
+	if raised == nil || !p.StoreRecord(f, raised, f.Holding.History.GetAnyRevision(store.GetID(stored)).StoredAt) {
 		return stored
 	}
-	p.replicate(f)
+	p.Replicate(f)
 	return raised
 }

@@ -1,4 +1,4 @@
-package core
+package replication
 
 import (
 	"cmp"
@@ -17,9 +17,9 @@ type confirmation struct {
 	// isWitnessed means that the root is caught up, or that a witness with that content has agreed.
 	isWitnessed bool
 	// replicas are those that have yet to agree.
-	replicas []PeerID
+	replicas []wire.PeerID
 	// closest has the root, and its neighbors that are no further from the feed than its replicas.
-	closest []PeerID
+	closest []wire.PeerID
 }
 
 func (c *confirmation) encode(w *wire.Writer) {
@@ -32,25 +32,25 @@ func (c *confirmation) encode(w *wire.Writer) {
 func decodeConfirmation(r *wire.Reader) *confirmation {
 	c := &confirmation{digest: r.GetUint64()}
 	r.GetFlags(&c.isWitnessed)
-	c.replicas, c.closest = r.GetPeers(replicaCount), r.GetPeers(1+maxReplicaCandidates)
+	c.replicas, c.closest = r.GetPeers(ReplicaCount), r.GetPeers(1+maxReplicaCandidates)
 	return c
 }
 
 // startConfirmation reports whether the peer is a root that has q's version and is caught up. Another root may still find a witness.
-func (p *Peer) startConfirmation(m *network.Routed, q getQuery) (isCaughtUp bool) {
-	f := feedOf(p.feeds.GetPublic(m.Feed))
-	own := f.findVersion(q.version)
-	if isCaughtUp = own != nil && p.isCaughtUp(f, q.version, q.version); !isCaughtUp && (m.Mode != network.RouteToKey || !p.mayAskWitness(f, q.version)) {
+func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp bool) {
+	f := FeedOf(p.feeds.GetPublic(m.Feed))
+	own := f.FindVersion(q.Version)
+	if isCaughtUp = own != nil && p.isCaughtUp(f, q.Version, q.Version); !isCaughtUp && (m.Mode != network.RouteToKey || !p.mayAskWitness(f, q.Version)) {
 		return false
 	}
-	c := &confirmation{closest: []PeerID{p.env.ID}}
+	c := &confirmation{closest: []wire.PeerID{p.ID}}
 	if own != nil {
 		c.digest, c.isWitnessed = store.GetID(own).GetDigest(), isCaughtUp || p.reviewWitness(f)
 	}
 	var maxDistance uint64
-	for _, r := range f.root.replicas {
-		if r.link != nil {
-			c.replicas, maxDistance = append(c.replicas, r.link.Peer), max(maxDistance, uint64(r.link.Peer)^uint64(f.ID))
+	for _, r := range f.Root.Replicas {
+		if r.Link != nil {
+			c.replicas, maxDistance = append(c.replicas, r.Link.Peer), max(maxDistance, uint64(r.Link.Peer)^uint64(f.ID))
 		}
 	}
 	for _, r := range p.network.Table.ListClosest(uint64(f.ID), maxReplicaCandidates) {
@@ -65,13 +65,13 @@ func (p *Peer) startConfirmation(m *network.Routed, q getQuery) (isCaughtUp bool
 
 // reviewConfirmation passes a confirmation on, unless this replica has other content or knows a closer router that the root does not.
 // That router may be a second root, or a holder that reports to one.
-func (p *Peer) reviewConfirmation(m *network.Routed, q getQuery) {
+func (p *Protocol) reviewConfirmation(m *network.Routed, q GetQuery) {
 	c := q.confirmation
-	if len(c.replicas) == 0 || c.replicas[0] != p.env.ID {
+	if len(c.replicas) == 0 || c.replicas[0] != p.ID {
 		return
 	}
-	f := feedOf(p.feeds.GetPublic(m.Feed))
-	if own := f.findVersion(q.version); own != nil {
+	f := FeedOf(p.feeds.GetPublic(m.Feed))
+	if own := f.FindVersion(q.Version); own != nil {
 		if c.digest = cmp.Or(c.digest, store.GetID(own).GetDigest()); store.GetID(own).GetDigest() != c.digest {
 			q.confirmation = nil
 			p.answerGet(m, q)
@@ -80,10 +80,10 @@ func (p *Peer) reviewConfirmation(m *network.Routed, q getQuery) {
 		c.isWitnessed = c.isWitnessed || p.reviewWitness(f)
 	}
 	for _, r := range p.network.Table.ListClosest(uint64(m.Feed), maxReplicaCandidates) {
-		if uint64(r.Peer)^uint64(m.Feed) < uint64(p.env.ID)^uint64(m.Feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
+		if uint64(r.Peer)^uint64(m.Feed) < uint64(p.ID)^uint64(m.Feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
 			q.confirmation, q.knownDigest = nil, c.digest
-			m.Payload = q.encode()
-			p.forwardGet(*m, address{Peer: r.Peer, Gateway: r.Peer})
+			m.Payload = q.Encode()
+			p.forwardGet(*m, wire.Address{Peer: r.Peer, Gateway: r.Peer})
 			return
 		}
 	}
@@ -91,7 +91,7 @@ func (p *Peer) reviewConfirmation(m *network.Routed, q getQuery) {
 	p.passConfirmation(m, q)
 }
 
-func (p *Peer) passConfirmation(m *network.Routed, q getQuery) {
+func (p *Protocol) passConfirmation(m *network.Routed, q GetQuery) {
 	c := q.confirmation
 	if len(c.replicas) == 0 {
 		if c.closest = nil; c.isWitnessed {
@@ -100,6 +100,6 @@ func (p *Peer) passConfirmation(m *network.Routed, q getQuery) {
 		return
 	}
 	next := *m
-	next.Payload, next.Excluded = q.encode(), 0
-	p.network.ForwardRouted(next.AddressTo(address{Peer: c.replicas[0], Gateway: c.replicas[0]}))
+	next.Payload, next.Excluded = q.Encode(), 0
+	p.network.ForwardRouted(next.AddressTo(wire.Address{Peer: c.replicas[0], Gateway: c.replicas[0]}))
 }

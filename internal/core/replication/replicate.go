@@ -1,4 +1,4 @@
-package core
+package replication
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -16,11 +17,11 @@ import (
 // content is in its storage. While one of them fails to store, a spare replica takes its part.
 // So it does for a volatile peer, which has no storage: that one holds and serves like any other, but makes no version saved.
 const (
-	replicaCount         = driver.HolderCount - 1
+	ReplicaCount         = driver.HolderCount - 1
 	maxSpareCount        = 2
 	maxReplicaCandidates = 16
-	// savedReportWindow keeps a new root from reporting old versions again.
-	savedReportWindow = 25 * time.Second
+	// SavedReportWindow keeps a new root from reporting old versions again.
+	SavedReportWindow = 25 * time.Second
 	// repeatedAckCount is the number of last versions that each acknowledgement lists again.
 	repeatedAckCount = 2
 	// maxEarlyAckCount bounds a replica's acknowledgements of versions that the root has not received yet.
@@ -33,12 +34,12 @@ const (
 	minTransferRate = 32_000
 )
 
-// replica is a neighbor that the root chose as a holder.
-type replica struct {
-	link       *network.Link
-	selectedAt Time
+// Replica is a neighbor that the root chose as a holder.
+type Replica struct {
+	Link       *network.Link
+	selectedAt wire.Time
 	// sent is the last new version that it was sent or asked about.
-	sent *Record
+	sent *record.Record
 	// earlyAcks has the ids that it has acknowledged before the root had them.
 	earlyAcks []store.ID
 	// hasAnswered and hasReported mean that it has sent an acknowledgement and an inventory since selectedAt.
@@ -48,11 +49,11 @@ type replica struct {
 	replicaRepair
 }
 
-func (r *replica) hasAcknowledged(v *store.Version) bool {
-	return slices.Contains(v.Holders, r.link.Peer)
+func (r *Replica) hasAcknowledged(v *store.Version) bool {
+	return slices.Contains(v.Holders, r.Link.Peer)
 }
 
-func countHolders(v *store.Version, replicas []*replica) int {
+func countHolders(v *store.Version, replicas []*Replica) int {
 	count := driver.CompareBools(v.IsDurable(), false)
 	for _, r := range replicas {
 		count += driver.CompareBools(r.hasAcknowledged(v), false)
@@ -61,61 +62,61 @@ func countHolders(v *store.Version, replicas []*replica) int {
 }
 
 // countDurableHolders is countHolders without the volatile peers.
-func (p *Peer) countDurableHolders(v *store.Version, replicas []*replica) int {
-	count := driver.CompareBools(v.IsDurable() && !p.env.IsVolatile, false)
+func (p *Protocol) countDurableHolders(v *store.Version, replicas []*Replica) int {
+	count := driver.CompareBools(v.IsDurable() && !p.IsVolatile, false)
 	for _, r := range replicas {
-		count += driver.CompareBools(r.hasAcknowledged(v) && !r.link.IsVolatile, false)
+		count += driver.CompareBools(r.hasAcknowledged(v) && !r.Link.IsVolatile, false)
 	}
 	return count
 }
 
 // countVolatileHolders counts among this root and its replicas. No spare is volatile.
-func (p *Peer) countVolatileHolders(f *feedState) int {
-	count := driver.CompareBools(p.env.IsVolatile, false)
-	for _, r := range f.root.replicas {
-		count += driver.CompareBools(r.link != nil && r.link.IsVolatile, false)
+func (p *Protocol) countVolatileHolders(f *Feed) int {
+	count := driver.CompareBools(p.IsVolatile, false)
+	for _, r := range f.Root.Replicas {
+		count += driver.CompareBools(r.Link != nil && r.Link.IsVolatile, false)
 	}
 	return count
 }
 
 // replication is what a holder keeps about the saving of new versions.
 type replication struct {
-	// newest is the version that a holder received last. A provider that restarts its numbering can put it before others.
-	newest store.ID
+	// Newest is the version that a holder received last. A provider that restarts its numbering can put it before others.
+	Newest store.ID
 	// publisher waits to hear that published is stored, or is zero.
-	publisher address
+	publisher wire.Address
 	published store.ID
 	// source is the link of a root that waits for an acknowledgement, or nil.
 	source *network.Link
 	// spares are the root's further replicas, and spareAt is the earliest time at which it takes another.
-	spares  []replica
-	spareAt Time
+	spares  []Replica
+	spareAt wire.Time
 }
 
-// estimateTransferTime returns the time for one copy of held at minTransferRate.
-func estimateTransferTime(held *Record) time.Duration {
+// EstimateTransferTime returns the time for one copy of held at minTransferRate.
+func EstimateTransferTime(held *record.Record) time.Duration {
 	return time.Duration(len(held.Encoded)) * time.Second / minTransferRate
 }
 
-// isReplicaLink reports whether this peer, as a root, replicates a feed over l.
-func (p *Peer) isReplicaLink(l *network.Link) bool {
+// IsReplicaLink reports whether this peer, as a root, replicates a feed over l.
+func (p *Protocol) IsReplicaLink(l *network.Link) bool {
 	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
-		root := feedOf(entry.Feed).root
+		root := FeedOf(entry.Feed).Root
 		if root == nil {
 			return false
 		}
-		needsSpares := feedOf(entry.Feed).holding != nil && p.lacksHolder(feedOf(entry.Feed))
-		return root.replicas[0].link == l || root.replicas[1].link == l ||
-			(needsSpares && slices.ContainsFunc(feedOf(entry.Feed).holding.spares, func(r replica) bool { return r.link == l }))
+		needsSpares := FeedOf(entry.Feed).Holding != nil && p.LacksHolder(FeedOf(entry.Feed))
+		return root.Replicas[0].Link == l || root.Replicas[1].Link == l ||
+			(needsSpares && slices.ContainsFunc(FeedOf(entry.Feed).Holding.spares, func(r Replica) bool { return r.Link == l }))
 	})
 }
 
 // listReplicas returns the replicas of a root that holds f, spares last.
-func (f *feedState) listReplicas() []*replica {
-	replicas := make([]*replica, 0, replicaCount+maxSpareCount)
-	for _, group := range [...][]replica{f.root.replicas[:], f.holding.spares} {
+func (f *Feed) listReplicas() []*Replica {
+	replicas := make([]*Replica, 0, ReplicaCount+maxSpareCount)
+	for _, group := range [...][]Replica{f.Root.Replicas[:], f.Holding.spares} {
 		for index := range group {
-			if group[index].link != nil {
+			if group[index].Link != nil {
 				replicas = append(replicas, &group[index])
 			}
 		}
@@ -124,61 +125,61 @@ func (f *feedState) listReplicas() []*replica {
 }
 
 // listReplicaCandidates returns up to count neighbors, closest to the feed first, each on another device.
-func (p *Peer) listReplicaCandidates(f *feedState, count int, allowsVolatile bool) (links []*network.Link) {
-	devices := []uint32{p.env.Options.Device}
+func (p *Protocol) listReplicaCandidates(f *Feed, count int, allowsVolatile bool) (links []*network.Link) {
+	devices := []uint32{p.Options.Device}
 	// Volatile neighbors do not use up the candidates for spares.
 	limit := maxReplicaCandidates
 	if !allowsVolatile {
 		limit += p.network.CountVolatileRouters()
 	}
 	for _, r := range p.network.Table.ListClosest(uint64(f.ID), limit) {
-		if len(links) < count && (allowsVolatile || !r.Link.IsVolatile) && (r.Link.Device == 0 || !slices.Contains(devices, r.Link.Device)) && (p.env.Now >= r.Link.DistrustedUntil || !r.Link.HasForged) {
+		if len(links) < count && (allowsVolatile || !r.Link.IsVolatile) && (r.Link.Device == 0 || !slices.Contains(devices, r.Link.Device)) && (p.Now >= r.Link.DistrustedUntil || !r.Link.HasForged) {
 			links, devices = append(links, r.Link), append(devices, r.Link.Device)
 		}
 	}
 	return links
 }
 
-// selectReplicas chooses the root's replicas, and reports whether the choice changed.
-func (p *Peer) selectReplicas(f *feedState) (hasChanged bool) {
-	var links [replicaCount]*network.Link
+// SelectReplicas chooses the root's replicas, and reports whether the choice changed.
+func (p *Protocol) SelectReplicas(f *Feed) (hasChanged bool) {
+	var links [ReplicaCount]*network.Link
 	if !p.feeds.IsFetchedLocally(f.AsFeed()) {
-		copy(links[:], p.listReplicaCandidates(f, replicaCount, true))
+		copy(links[:], p.listReplicaCandidates(f, ReplicaCount, true))
 	}
-	previous := f.root.replicas
+	previous := f.Root.Replicas
 	for index, l := range links {
-		if position := slices.IndexFunc(previous[:], func(r replica) bool { return r.link == l }); position >= 0 {
-			f.root.replicas[index] = previous[position]
+		if position := slices.IndexFunc(previous[:], func(r Replica) bool { return r.Link == l }); position >= 0 {
+			f.Root.Replicas[index] = previous[position]
 		} else {
-			f.root.replicas[index] = p.newReplica(f, l)
+			f.Root.Replicas[index] = p.newReplica(f, l)
 		}
-		hasChanged = hasChanged || l != previous[index].link
+		hasChanged = hasChanged || l != previous[index].Link
 	}
-	if hasChanged && f.holding != nil {
-		f.holding.spares = nil
+	if hasChanged && f.Holding != nil {
+		f.Holding.spares = nil
 		// A silent replica may have become the root in this one's place, and a first one may come from another mesh.
-		if slices.ContainsFunc(previous[:], func(r replica) bool { return r.link == nil || r.link.IsSilent() }) {
-			f.holding.unsettledAt = p.env.Now
+		if slices.ContainsFunc(previous[:], func(r Replica) bool { return r.Link == nil || r.Link.IsSilent() }) {
+			f.Holding.unsettledAt = p.Now
 		}
 	}
 	return hasChanged
 }
 
 // newReplica returns a replica that has acknowledged nothing, because it may have dropped versions since it last was one. l may be nil.
-func (p *Peer) newReplica(f *feedState, l *network.Link) replica {
-	if f.holding != nil && l != nil {
-		versions := f.holding.history.Versions()
+func (p *Protocol) newReplica(f *Feed, l *network.Link) Replica {
+	if f.Holding != nil && l != nil {
+		versions := f.Holding.History.Versions()
 		for index := range versions {
-			versions[index].Holders = slices.DeleteFunc(versions[index].Holders, func(holder PeerID) bool { return holder == l.Peer })
+			versions[index].Holders = slices.DeleteFunc(versions[index].Holders, func(holder wire.PeerID) bool { return holder == l.Peer })
 		}
 	}
-	return replica{link: l, selectedAt: p.env.Now}
+	return Replica{Link: l, selectedAt: p.Now}
 }
 
-// replicate sends the root's versions to the replicas that lack them, and reports those that have become saved.
-func (p *Peer) replicate(f *feedState) {
-	h := f.holding
-	if f.root == nil || h == nil || h.getLatest() == nil || f.IsPrivate {
+// Replicate sends the root's versions to the replicas that lack them, and reports those that have become saved.
+func (p *Protocol) Replicate(f *Feed) {
+	h := f.Holding
+	if f.Root == nil || h == nil || h.GetLatest() == nil || f.IsPrivate {
 		return
 	}
 	p.reportSaved(f)
@@ -186,7 +187,7 @@ func (p *Peer) replicate(f *feedState) {
 	replicas := f.listReplicas()
 	for index, r := range replicas {
 		isSpare := index >= len(replicas)-len(h.spares)
-		if !isSpare || !p.delaysSpares(f) {
+		if !isSpare || !p.handler.DelaysSpares(f) {
 			p.sendNewest(f, r)
 		}
 		p.repairReplica(f, r, replicas, isSpare)
@@ -194,85 +195,85 @@ func (p *Peer) replicate(f *feedState) {
 }
 
 // isSlowToCopy reports whether a copy of v takes so long that it is worth a query's round trip.
-func isSlowToCopy(v *store.Version) bool { return estimateTransferTime(v.Record) >= saveTimeout }
+func isSlowToCopy(v *store.Version) bool { return EstimateTransferTime(v.Record) >= saveTimeout }
 
 // sendNewest sends a new version to r once, or asks whether r has it.
-func (p *Peer) sendNewest(f *feedState, r *replica) {
-	h := f.holding
-	v := h.history.Get(h.newest)
-	if v == nil || r.sent == v.Record || r.hasAcknowledged(v) || p.env.Now-v.StoredAt >= savedReportWindow {
+func (p *Protocol) sendNewest(f *Feed, r *Replica) {
+	h := f.Holding
+	v := h.History.Get(h.Newest)
+	if v == nil || r.sent == v.Record || r.hasAcknowledged(v) || p.Now-v.StoredAt >= SavedReportWindow {
 		return
 	}
-	if isSlowToCopy(v) && !p.isLiteral() && f.hasChild(r.link) {
+	if isSlowToCopy(v) && !p.handler.IsLiteral() && p.handler.HasChild(f, r.Link) {
 		// A child stores the content of its update.
-		if p.network.Transport.IsUpdatePending(&r.link.Link, f.ID) {
-			h.maintainAt = min(h.maintainAt, p.env.Now+copyPollInterval)
+		if p.network.Transport.IsUpdatePending(&r.Link.Link, f.ID) {
+			h.MaintainAt = min(h.MaintainAt, p.Now+copyPollInterval)
 			return
 		}
-		r.sent, r.queryAt = v.Record, max(r.queryAt, p.env.Now+minQueryDelay)
+		r.sent, r.queryAt = v.Record, max(r.queryAt, p.Now+minQueryDelay)
 		p.sendQuery(f, r, []store.ID{store.GetID(v.Record)}, false)
 		return
 	}
 	// In the literal order every watcher waits for the save, which is worth a second copy.
-	isCopied := len(h.spares) == 0 && !p.isLiteral() && f.isCopiedToReplicas(len(v.Record.Encoded), f.root.reachedTops)
+	isCopied := len(h.spares) == 0 && !p.handler.IsLiteral() && p.handler.IsCopiedToReplicas(f, len(v.Record.Encoded), f.Root.ReachedTops)
 	// The fetcher has probably sent its own copy to a replica that has acknowledged an earlier version.
-	if sendAt := v.StoredAt + r.link.GetRetryTimeout() + estimateTransferTime(v.Record); isCopied && r.hasAnswered && p.env.Now < sendAt {
-		h.maintainAt = min(h.maintainAt, sendAt)
+	if sendAt := v.StoredAt + r.Link.GetRetryTimeout() + EstimateTransferTime(v.Record); isCopied && r.hasAnswered && p.Now < sendAt {
+		h.MaintainAt = min(h.MaintainAt, sendAt)
 		return
 	}
-	if isSlowToCopy(v) && p.network.Transport.HasTransfer(&r.link.Link, maxCopyDelay) {
-		h.maintainAt = min(h.maintainAt, p.env.Now+copyPollInterval)
+	if isSlowToCopy(v) && p.network.Transport.HasTransfer(&r.Link.Link, maxCopyDelay) {
+		h.MaintainAt = min(h.MaintainAt, p.Now+copyPollInterval)
 		return
 	}
 	if r.sent = v.Record; p.isOverdue(v) {
-		r.queryAt = max(r.queryAt, p.env.Now+minQueryDelay)
+		r.queryAt = max(r.queryAt, p.Now+minQueryDelay)
 	}
 	p.sendStore(f, r, v, transport.ClassControl)
 }
 
-func (p *Peer) sendStore(f *feedState, r *replica, v *store.Version, class transport.Class) {
+func (p *Protocol) sendStore(f *Feed, r *Replica, v *store.Version, class transport.Class) {
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	w.PutUint64(uint64(f.ID))
 	feed.PutDescriptor(&w, f.Descriptor)
-	w.PutDuration(p.env.Now - v.StoredAt)
+	w.PutDuration(p.Now - v.StoredAt)
 	if encoded := p.network.RewriteRecord(f.ID, v.Record.Encoded); encoded != nil {
-		p.network.Transport.Send(&r.link.Link, network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}.ToTransport(), class)
+		p.network.Transport.Send(&r.Link.Link, network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}.ToTransport(), class)
 	}
 }
 
 // reviewSpares takes one more spare while an overdue version lacks a holder, and releases the spares once the replicas keep up.
 // An older version counts only if storage fails or is missing, or a replica makes no progress, because a new replica takes time to fill.
-func (p *Peer) reviewSpares(f *feedState) {
-	h := f.holding
-	if p.env.Now < h.spareAt {
+func (p *Protocol) reviewSpares(f *Feed) {
+	h := f.Holding
+	if p.Now < h.spareAt {
 		return
 	}
 	volatileCount := p.countVolatileHolders(f)
 	if volatileCount > 0 {
 		// Such spares stay for good, so a lost one must not count.
-		h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.IsUsable() })
+		h.spares = slices.DeleteFunc(h.spares, func(r Replica) bool { return !r.Link.IsUsable() })
 	}
 	replicas, spareLimit := f.listReplicas(), max(maxSpareCount, p.countFailingHolders(f))+volatileCount+p.countRefusingSpares(f)
-	isStalled := volatileCount > 0 || p.store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *replica) bool { return r.queryDelay >= stalledQueryDelay })
+	isStalled := volatileCount > 0 || p.Store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *Replica) bool { return r.queryDelay >= stalledQueryDelay })
 	overdue := p.listOverdue(h, func(v *store.Version) bool {
-		return (isStalled || (!v.IsSaved && !v.IsRestored && p.env.Now-v.StoredAt < savedReportWindow)) && p.countDurableHolders(v, replicas) < driver.HolderCount
+		return (isStalled || (!v.IsSaved && !v.IsRestored && p.Now-v.StoredAt < SavedReportWindow)) && p.countDurableHolders(v, replicas) < driver.HolderCount
 	})
 	if len(overdue) == 0 {
-		if v := h.history.Get(h.newest); len(h.spares) > 0 && !isStalled && v != nil && countHolders(v, replicas[:len(replicas)-len(h.spares)]) == driver.HolderCount {
+		if v := h.History.Get(h.Newest); len(h.spares) > 0 && !isStalled && v != nil && countHolders(v, replicas[:len(replicas)-len(h.spares)]) == driver.HolderCount {
 			h.spares = nil
 		}
 		return
 	}
-	if p.network.IsCongested() || (!isStalled && p.delaysSpares(f)) {
+	if p.network.IsCongested() || (!isStalled && p.handler.DelaysSpares(f)) {
 		return
 	}
-	h.spareAt = p.env.Now + saveTimeout + estimateTransferTime(h.history.Get(overdue[len(overdue)-1]).Record)
-	links := slices.DeleteFunc(p.listReplicaCandidates(f, replicaCount+min(len(h.spares)+1, spareLimit), false), func(l *network.Link) bool {
-		return slices.ContainsFunc(replicas, func(r *replica) bool {
-			return r.link == l || (l.Device != 0 && r.link.Device == l.Device)
+	h.spareAt = p.Now + saveTimeout + EstimateTransferTime(h.History.Get(overdue[len(overdue)-1]).Record)
+	links := slices.DeleteFunc(p.listReplicaCandidates(f, ReplicaCount+min(len(h.spares)+1, spareLimit), false), func(l *network.Link) bool {
+		return slices.ContainsFunc(replicas, func(r *Replica) bool {
+			return r.Link == l || (l.Device != 0 && r.Link.Device == l.Device)
 		})
 	})
-	h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.IsUsable() })
+	h.spares = slices.DeleteFunc(h.spares, func(r Replica) bool { return !r.Link.IsUsable() })
 	if len(links) > 0 && len(h.spares) < spareLimit && p.network.TakeRepairToken() {
 		h.spares = append(h.spares, p.newReplica(f, links[0]))
 	}
@@ -282,8 +283,8 @@ func (p *Peer) reviewSpares(f *feedState) {
 }
 
 // countFailingHolders counts the storages that fail among this root, its replicas and its spares.
-func (p *Peer) countFailingHolders(f *feedState) int {
-	count := driver.CompareBools(p.store.HasFailedWrite(), false)
+func (p *Protocol) countFailingHolders(f *Feed) int {
+	count := driver.CompareBools(p.Store.HasFailedWrite(), false)
 	for _, r := range f.listReplicas() {
 		count += driver.CompareBools(r.hasFailedWrite, false)
 	}
@@ -291,41 +292,41 @@ func (p *Peer) countFailingHolders(f *feedState) int {
 }
 
 // countRefusingSpares counts the spares of an oracle's feed that store nothing although their storage works, as one without its signers does.
-func (p *Peer) countRefusingSpares(f *feedState) (count int) {
-	for _, r := range f.holding.spares {
-		isSilent := !r.hasAnswered && p.env.Now-r.selectedAt >= saveTimeout
+func (p *Protocol) countRefusingSpares(f *Feed) (count int) {
+	for _, r := range f.Holding.spares {
+		isSilent := !r.hasAnswered && p.Now-r.selectedAt >= saveTimeout
 		count += driver.CompareBools(f.Descriptor.Proof != nil && !r.hasFailedWrite && (isSilent || r.queryDelay >= stalledQueryDelay), false)
 	}
 	return count
 }
 
-// handleStore stores a version that a root has sent to this peer as a replica.
-func (p *Peer) handleStore(l *network.Link, r *wire.Reader) {
-	id, descriptor, age := FeedID(r.GetUint64()), r.GetBytes(), max(r.GetDuration(), 0)
+// HandleStore stores a version that a root has sent to this peer as a replica.
+func (p *Protocol) HandleStore(l *network.Link, r *wire.Reader) {
+	id, descriptor, age := wire.FeedID(r.GetUint64()), r.GetBytes(), max(r.GetDuration(), 0)
 	if r.HasFailed || p.network.Role != network.RoleRouter {
 		return
 	}
-	f := feedOf(p.feeds.Open(id, descriptor, false))
+	f := FeedOf(p.feeds.Open(id, descriptor, false))
 	if f == nil {
 		return
 	}
 	if received := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.Peer); received != nil && received.HasContent {
 		p.activateHolding(f).source = l
-		if !p.storeRecord(f, received, p.env.Now-min(age, p.env.Options.Config.Retention+retentionSlack)) {
-			p.acknowledgeStored(f, received)
+		if !p.StoreRecord(f, received, p.Now-min(age, p.Options.Config.Retention+RetentionSlack)) {
+			p.AcknowledgeStored(f, received)
 		}
 		// This replica's subtree waits for the content.
-		p.adoptPendingResult(f)
+		p.handler.AdoptPendingResult(f)
 		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
-// acknowledgeStored lists the durable versions among records and the last ones, to the neighbor closest to the feed and to a root that sent one.
-func (p *Peer) acknowledgeStored(f *feedState, records ...*Record) {
-	h := f.holding
-	ids := h.history.ListDurable(repeatedAckCount)
+// AcknowledgeStored lists the durable versions among records and the last ones, to the neighbor closest to the feed and to a root that sent one.
+func (p *Protocol) AcknowledgeStored(f *Feed, records ...*record.Record) {
+	h := f.Holding
+	ids := h.History.ListDurable(repeatedAckCount)
 	for _, held := range records[:min(len(records), maxCopyCount-repeatedAckCount)] {
-		if v := h.history.Get(store.GetID(held)); v != nil && v.IsDurable() {
+		if v := h.History.Get(store.GetID(held)); v != nil && v.IsDurable() {
 			ids = append(ids, store.GetID(v.Record))
 		}
 	}
@@ -341,38 +342,38 @@ func (p *Peer) acknowledgeStored(f *feedState, records ...*Record) {
 			p.sendStoreAck(l, f.ID, ids, nil)
 		}
 	}
-	if !h.history.HasUnwritten() {
+	if !h.History.HasUnwritten() {
 		h.source = nil
 	}
 }
 
-func (p *Peer) sendStoreAck(l *network.Link, id FeedID, stored, missing []store.ID) {
+func (p *Protocol) sendStoreAck(l *network.Link, id wire.FeedID, stored, missing []store.ID) {
 	w := network.NewWriter()
 	w.PutUint64(uint64(id))
 	store.PutIDs(&w, stored)
 	store.PutIDs(&w, missing)
-	w.PutFlags(p.store.HasFailedWrite())
+	w.PutFlags(p.Store.HasFailedWrite())
 	p.network.Send(l, network.Message{Kind: wire.MsgStoreAck, Head: w.Bytes})
 }
 
-// handleStoreAck counts a replica's acknowledgements, and reports the versions that they make saved.
-func (p *Peer) handleStoreAck(l *network.Link, r *wire.Reader) {
-	f, stored, missing := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))), store.ReadIDs(r, maxCopyCount), store.ReadIDs(r, maxCopyCount)
+// HandleStoreAck counts a replica's acknowledgements, and reports the versions that they make saved.
+func (p *Protocol) HandleStoreAck(l *network.Link, r *wire.Reader) {
+	f, stored, missing := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))), store.ReadIDs(r, maxCopyCount), store.ReadIDs(r, maxCopyCount)
 	var hasFailedWrite bool
 	if r.GetFlags(&hasFailedWrite); r.HasFailed || f == nil {
 		return
 	}
-	if p.countOwnSaveAcks(f, l, stored); f.root == nil {
+	if p.countOwnSaveAcks(f, l, stored); f.Root == nil {
 		return
 	}
-	h := p.openHolding(f)
+	h := p.OpenHolding(f)
 	for _, sender := range f.listReplicas() {
-		if sender.link != l {
+		if sender.Link != l {
 			continue
 		}
 		sender.hasFailedWrite = hasFailedWrite
 		for _, id := range stored {
-			if sender.hasAnswered = true; h.history.Get(id) == nil {
+			if sender.hasAnswered = true; h.History.Get(id) == nil {
 				sender.earlyAcks = driver.AppendBounded(sender.earlyAcks, id, maxEarlyAckCount)
 			}
 			sender.countAck(h, id)
@@ -383,63 +384,63 @@ func (p *Peer) handleStoreAck(l *network.Link, r *wire.Reader) {
 			sender.missing, sender.isQueried = merged[max(len(merged)-maxCopyCount, 0):], false
 		}
 	}
-	p.replicate(f)
+	p.Replicate(f)
 	p.feeds.Schedule(f.AsFeed())
 }
 
 // countAck counts r as a holder of the root's record of id's version, if id has the same content.
-func (r *replica) countAck(h *holding, id store.ID) {
-	v := h.history.GetAnyRevision(id)
+func (r *Replica) countAck(h *Holding, id store.ID) {
+	v := h.History.GetAnyRevision(id)
 	if v == nil || !id.Covers(store.GetID(v.Record)) || r.hasAcknowledged(v) {
 		return
 	}
 	// The limit drops the acknowledgements of former replicas, or else causes one more query.
-	v.Holders = driver.AppendBounded(v.Holders, r.link.Peer, replicaCount+max(maxSpareCount, len(h.spares)))
+	v.Holders = driver.AppendBounded(v.Holders, r.Link.Peer, ReplicaCount+max(maxSpareCount, len(h.spares)))
 	if id.CompareVersion(r.oldestQueried) == 0 {
 		r.queryAt, r.queryDelay = 0, 0
 	}
 }
 
 // reportSaved reports each version that has reached HolderCount holders, unless it is older than this root or would expire too soon.
-func (p *Peer) reportSaved(f *feedState) {
-	h, replicas := f.holding, f.listReplicas()
+func (p *Protocol) reportSaved(f *Feed) {
+	h, replicas := f.Holding, f.listReplicas()
 	for _, r := range replicas {
 		r.earlyAcks = slices.DeleteFunc(r.earlyAcks, func(id store.ID) bool {
 			r.countAck(h, id)
-			return h.history.Get(id) != nil
+			return h.History.Get(id) != nil
 		})
 	}
-	versions := h.history.Versions()
+	versions := h.History.Versions()
 	for index := range versions {
 		v := &versions[index]
-		if v.IsSaved || v.IsRestored || v.StoredAt <= f.root.startedAt-savedReportWindow || p.countDurableHolders(v, replicas) < driver.HolderCount ||
-			h.history.GetExpiry(index) < p.env.Now+p.env.Options.Config.Retention+inventoryCutoff {
+		if v.IsSaved || v.IsRestored || v.StoredAt <= f.Root.StartedAt-SavedReportWindow || p.countDurableHolders(v, replicas) < driver.HolderCount ||
+			h.History.GetExpiry(index) < p.Now+p.Options.Config.Retention+inventoryCutoff {
 			continue
 		}
 		// The event names only the version number, so it would count for the content that has replaced this one.
-		if v.IsSaved = true; h.history.Find(v.Record.Version) != v.Record || f.findVersion(v.Record.Version).Hash != v.Record.Hash {
+		if v.IsSaved = true; h.History.Find(v.Record.Version) != v.Record || f.FindVersion(v.Record.Version).Hash != v.Record.Hash {
 			continue
 		}
-		holders := make([]PeerID, 0, 1+len(replicas))
-		if v.IsDurable() && !p.env.IsVolatile {
-			holders = append(holders, p.env.ID)
+		holders := make([]wire.PeerID, 0, 1+len(replicas))
+		if v.IsDurable() && !p.IsVolatile {
+			holders = append(holders, p.ID)
 		}
 		for _, r := range replicas {
-			if r.hasAcknowledged(v) && !r.link.IsVolatile {
-				holders = append(holders, r.link.Peer)
+			if r.hasAcknowledged(v) && !r.Link.IsVolatile {
+				holders = append(holders, r.Link.Peer)
 			}
 		}
-		p.env.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.ID, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]PeerID(holders)})
+		p.Host.ReportEvent(driver.Event{Kind: driver.EventSaved, Feed: f.ID, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [driver.HolderCount]wire.PeerID(holders)})
 	}
 	if h.publisher.Peer == 0 {
 		return
 	}
 	// In a mesh of fewer devices the publisher is told when all of them have the version.
-	if v := h.history.Get(h.published); v != nil && countHolders(v, replicas) >= min(driver.HolderCount, 1+len(replicas)) {
+	if v := h.History.Get(h.published); v != nil && countHolders(v, replicas) >= min(driver.HolderCount, 1+len(replicas)) {
 		w := wire.Writer{}
 		w.PutUvarint(v.Record.Version)
 		w.PutUint64(h.published.GetDigest())
 		p.network.SendToPeer(h.publisher, wire.MsgStored, f.ID, w.Bytes, nil)
-		h.publisher = address{}
+		h.publisher = wire.Address{}
 	}
 }

@@ -1,4 +1,4 @@
-package core
+package replication
 
 import (
 	"slices"
@@ -9,6 +9,11 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// MinHeldRequestCount is the count of an overdue version from which a holder stores and reports it.
+	MinHeldRequestCount = 2
 )
 
 // Every holder, router or leaf, routes the list of its versions to the root. The root copies
@@ -29,82 +34,82 @@ const (
 	inventoryCutoff = 15 * time.Second
 )
 
-// knownHolder is a peer that has reported versions of a feed to this one.
-type knownHolder struct {
-	address
-	feed   FeedID
-	seenAt Time
+// KnownHolder is a peer that has reported versions of a feed to this one.
+type KnownHolder struct {
+	wire.Address
+	Feed   wire.FeedID
+	seenAt wire.Time
 	// first and last bound its version numbers, over all epochs.
 	first, last uint64
 }
 
 // inventoryState is a holder's side of the exchange of inventories, and a root's.
 type inventoryState struct {
-	// confirmedRoot answered the last inventory. It is zero while the next inventory needs an answer.
-	confirmedRoot PeerID
+	// ConfirmedRoot answered the last inventory. It is zero while the next inventory needs an answer.
+	ConfirmedRoot wire.PeerID
 	// inventoryLink is the first hop of the last inventory.
 	inventoryLink *network.Link
-	inventoryAt   Time
+	InventoryAt   wire.Time
 	// lastRoot sent the last answer.
-	lastRoot PeerID
+	lastRoot wire.PeerID
 	// inventoryDelay is the wait before the next inventory. It starts again when the root changes, because a root that has just changed often changes again.
 	inventoryDelay time.Duration
 	// token identifies this holding in its answers as the root. rootToken is that of the last answer
 	// received, and confirmedSequence the Inventory.Sequence up to which that root has every version.
 	token, rootToken, confirmedSequence uint64
 	// reportedAt is when another holder last reported to this peer as the root, or zero.
-	reportedAt Time
+	reportedAt wire.Time
 }
 
-// requestInventory makes an inventory due now, and repeats it until a root answers. h may be nil.
-func (h *holding) requestInventory(now Time) {
+// RequestInventory makes an inventory due now, and repeats it until a root answers. h may be nil.
+func (h *Holding) RequestInventory(now wire.Time) {
 	if h != nil {
-		h.confirmedRoot, h.inventoryDelay, h.maintainAt = 0, 0, min(h.maintainAt, now)
+		h.ConfirmedRoot, h.inventoryDelay, h.MaintainAt = 0, 0, min(h.MaintainAt, now)
 	}
 }
 
-// resendInventories makes every inventory due, because those of an isolated peer reached nobody.
-func (p *Peer) resendInventories() {
+// ResendInventories makes every inventory due, because those of an isolated peer reached nobody.
+func (p *Protocol) ResendInventories() {
 	for _, entry := range p.feeds.Entries {
-		feedOf(entry.Feed).holding.requestInventory(p.env.Now)
+		FeedOf(entry.Feed).Holding.RequestInventory(p.Now)
 		p.feeds.Schedule(entry.Feed)
 	}
 }
 
 // sendDueInventory also runs on a root to which no holder reports, with a route around itself: a router
 // that cannot link to the closer ones takes itself for the root, and may be a version's last holder.
-func (p *Peer) sendDueInventory(f *feedState) {
-	h, next := f.holding, p.network.SelectNextHop(uint64(f.ID), 0)
-	if next == nil && f.root == nil {
-		p.reviewFeed(f)
+func (p *Protocol) sendDueInventory(f *Feed) {
+	h, next := f.Holding, p.network.SelectNextHop(uint64(f.ID), 0)
+	if next == nil && f.Root == nil {
+		p.handler.ReviewFeed(f)
 	}
-	if next == nil && h.reportedAt != 0 && p.env.Now-h.reportedAt <= knownHolderLifetime {
+	if next == nil && h.reportedAt != 0 && p.Now-h.reportedAt <= knownHolderLifetime {
 		return
 	}
 	interval := h.inventoryDelay
 	switch {
 	case next != h.inventoryLink:
 		interval, h.inventoryDelay = 0, 0
-	case h.confirmedRoot != 0 && (next == nil || h.confirmedRoot == next.Peer):
+	case h.ConfirmedRoot != 0 && (next == nil || h.ConfirmedRoot == next.Peer):
 		interval = neighborInventoryInterval
 	}
-	if dueAt := h.inventoryAt + interval; p.env.Now < dueAt {
-		h.maintainAt = min(h.maintainAt, dueAt)
+	if dueAt := h.InventoryAt + interval; p.Now < dueAt {
+		h.MaintainAt = min(h.MaintainAt, dueAt)
 		return
 	}
-	if h.inventoryLink != nil && h.inventoryLink.Peer == h.confirmedRoot && next != h.inventoryLink {
-		h.confirmedRoot = 0
+	if h.inventoryLink != nil && h.inventoryLink.Peer == h.ConfirmedRoot && next != h.inventoryLink {
+		h.ConfirmedRoot = 0
 	}
-	h.inventoryLink, h.inventoryAt, h.inventoryDelay = next, p.env.Now, min(max(h.inventoryDelay*5/4, holderWatchInterval), inventoryInterval)
-	p.reportRestoredLedger(f, minHeldRequestCount)
-	sent, hasVersion := h.history.BuildInventory(p.env.Now+inventoryCutoff, h.confirmedSequence)
+	h.inventoryLink, h.InventoryAt, h.inventoryDelay = next, p.Now, min(max(h.inventoryDelay*5/4, holderWatchInterval), inventoryInterval)
+	p.handler.ReportRestoredLedger(f, MinHeldRequestCount)
+	sent, hasVersion := h.History.BuildInventory(p.Now+inventoryCutoff, h.confirmedSequence)
 	if !hasVersion {
 		return
 	}
 	w := wire.Writer{Bytes: make([]byte, 0, 160)}
 	feed.PutDescriptor(&w, f.Descriptor)
 	w.PutUint64(h.rootToken)
-	w.PutFlags(h.history.IsSuperseded(), h.confirmedRoot == 0, h.confirmedSequence == 0, h.history.IsIdle(p.env.Now))
+	w.PutFlags(h.History.IsSuperseded(), h.ConfirmedRoot == 0, h.confirmedSequence == 0, h.History.IsIdle(p.Now))
 	for _, value := range [...]uint64{sent.Sequence, sent.MinVersion, sent.MaxVersion - sent.MinVersion, sent.MaxRevision} {
 		w.PutUvarint(value)
 	}
@@ -127,58 +132,58 @@ type inventory struct {
 }
 
 // readInventory notes m's origin as a known holder, and returns nil if m is malformed or this peer's own.
-func (p *Peer) readInventory(m *network.Routed) *inventory {
+func (p *Protocol) readInventory(m *network.Routed) *inventory {
 	r := &wire.Reader{Bytes: m.Payload}
 	received := &inventory{descriptor: r.GetBytes(), rootToken: r.GetUint64()}
 	r.GetFlags(&received.isSuperseded, &received.needsAnswer, &received.isFull, &received.isIdle)
 	received.Sequence, received.MinVersion = r.GetUvarint(), r.GetUvarint()
 	received.MaxVersion, received.MaxRevision, received.Last = received.MinVersion+r.GetUvarint(), r.GetUvarint(), store.ReadID(r)
 	received.Added = store.ReadIDs(r, store.MaxVersionCount)
-	if r.HasFailed || m.Origin.Peer == p.env.ID {
+	if r.HasFailed || m.Origin.Peer == p.ID {
 		return nil
 	}
-	known := knownHolder{address: m.Origin, feed: m.Feed, seenAt: p.env.Now, first: received.MinVersion, last: received.MaxVersion}
-	p.knownHolders = slices.DeleteFunc(p.knownHolders, func(k knownHolder) bool {
-		return (k.feed == known.feed && k.Peer == known.Peer) || p.env.Now-k.seenAt > knownHolderLifetime
+	known := KnownHolder{Address: m.Origin, Feed: m.Feed, seenAt: p.Now, first: received.MinVersion, last: received.MaxVersion}
+	p.KnownHolders = slices.DeleteFunc(p.KnownHolders, func(k KnownHolder) bool {
+		return (k.Feed == known.Feed && k.Peer == known.Peer) || p.Now-k.seenAt > knownHolderLifetime
 	})
-	p.knownHolders = driver.AppendBounded(p.knownHolders, known, maxKnownHolders)
+	p.KnownHolders = driver.AppendBounded(p.KnownHolders, known, maxKnownHolders)
 	return received
 }
 
-// forwardInventory also notes the holder if this router is on the last hops to the root.
-func (p *Peer) forwardInventory(m *network.Routed) {
+// ForwardInventory also notes the holder if this router is on the last hops to the root.
+func (p *Protocol) ForwardInventory(m *network.Routed) {
 	if p.network.Role == network.RoleRouter && !p.network.Table.ExpectsRouterNear(m.Key) && !p.network.IsDestination(m) {
 		p.readInventory(m)
 	}
 	p.network.ForwardRouted(m)
 }
 
-// handleInventory compares a holder's versions with the root's, and requests the missing ones.
-func (p *Peer) handleInventory(m *network.Routed) {
+// HandleInventory compares a holder's versions with the root's, and requests the missing ones.
+func (p *Protocol) HandleInventory(m *network.Routed) {
 	received := p.readInventory(m)
 	if received == nil || p.network.SelectNextHop(uint64(m.Feed), 0) != nil {
 		return
 	}
-	if f := feedOf(p.feeds.GetPublic(m.Feed)); (f == nil || f.holding == nil) && !p.mayRequestCopies(f, received.isIdle) {
+	if f := FeedOf(p.feeds.GetPublic(m.Feed)); (f == nil || f.Holding == nil) && !p.mayRequestCopies(f, received.isIdle) {
 		return
 	}
-	f := feedOf(p.feeds.Open(m.Feed, received.descriptor, false))
+	f := FeedOf(p.feeds.Open(m.Feed, received.descriptor, false))
 	if f == nil {
 		return
 	}
-	h := p.openHolding(f)
-	if f.root == nil {
-		p.reviewFeed(f)
+	h := p.OpenHolding(f)
+	if f.Root == nil {
+		p.handler.ReviewFeed(f)
 	}
-	if f.root == nil {
+	if f.Root == nil {
 		return
 	}
-	h.reportedAt = p.env.Now
+	h.reportedAt = p.Now
 	isUsable := received.isFull || received.rootToken == h.token
 	var requested, replaced []store.ID
 	for _, id := range received.Added {
-		switch v := h.history.Get(id); {
-		case v == nil && (!h.history.HasExpired(id, p.env.Now) || (id == received.Last && !received.isSuperseded)):
+		switch v := h.History.Get(id); {
+		case v == nil && (!h.History.HasExpired(id, p.Now) || (id == received.Last && !received.isSuperseded)):
 			// Only the provider's times in a holder's last record can show that this root's revisions are from a fast clock.
 			requested = append(requested, id)
 		case v != nil && store.GetID(v.Record).GetDigest() != id.GetDigest():
@@ -192,7 +197,7 @@ func (p *Peer) handleInventory(m *network.Routed) {
 			return
 		}
 	}
-	h.openedAt = p.env.Now
+	h.openedAt = p.Now
 	isBehind := !isReplica && p.isHolderBehind(f, received)
 	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || isBehind != received.isSuperseded {
 		w := network.NewWriter()
@@ -209,11 +214,11 @@ func (p *Peer) handleInventory(m *network.Routed) {
 }
 
 // isHolderBehind reports whether the sender of received may let its last version expire.
-func (p *Peer) isHolderBehind(f *feedState, received *inventory) bool {
-	history := f.holding.history
+func (p *Protocol) isHolderBehind(f *Feed, received *inventory) bool {
+	history := f.Holding.History
 	if !history.Supersedes(&received.Inventory) {
 		// A new root may not have the later version yet.
-		return received.isSuperseded && p.env.Now-f.root.startedAt < knownHolderLifetime
+		return received.isSuperseded && p.Now-f.Root.StartedAt < knownHolderLifetime
 	}
 	if f.Descriptor.Proof == nil {
 		return true
@@ -222,26 +227,26 @@ func (p *Peer) isHolderBehind(f *feedState, received *inventory) bool {
 	return isChecked && last != nil && received.Last.CompareVersion(store.GetID(last.Record)) < 0
 }
 
-// handleWant takes the root's answer to an inventory.
-func (p *Peer) handleWant(m *network.Routed, r *wire.Reader) {
+// HandleWant takes the root's answer to an inventory.
+func (p *Protocol) HandleWant(m *network.Routed, r *wire.Reader) {
 	var isBehind, isUsable, isCaughtUp bool
 	r.GetFlags(&isBehind, &isUsable, &isCaughtUp)
 	token, sequence := r.GetUint64(), r.GetUvarint()
 	requested := store.ReadIDs(r, maxCopyCount)
-	f := feedOf(p.feeds.GetPublic(m.Feed))
-	if r.HasFailed || f == nil || f.holding == nil || sequence > p.store.GetSequence() {
+	f := FeedOf(p.feeds.GetPublic(m.Feed))
+	if r.HasFailed || f == nil || f.Holding == nil || sequence > p.Store.GetSequence() {
 		return
 	}
-	h := f.holding
+	h := f.Holding
 	if !isBehind {
-		h.history.ClearSuperseded()
-	} else if !h.history.HasAddedSince(sequence) {
+		h.History.ClearSuperseded()
+	} else if !h.History.HasAddedSince(sequence) {
 		// Otherwise the later version that the root meant may be this holder's last by now.
-		h.history.MarkSuperseded(p.env.Now)
+		h.History.MarkSuperseded(p.Now)
 	}
 	// An answer that has waited through a pause or a cut says nothing about that time.
-	if isCaughtUp && p.env.Now-m.Stamp < holderWatchInterval {
-		h.witnessUntil = m.Stamp + witnessLifetime
+	if isCaughtUp && p.Now-m.Stamp < holderWatchInterval {
+		h.WitnessUntil = m.Stamp + witnessLifetime
 	}
 	if h.lastRoot != m.Origin.Peer {
 		h.lastRoot, h.inventoryDelay = m.Origin.Peer, holderWatchInterval
@@ -251,49 +256,49 @@ func (p *Peer) handleWant(m *network.Routed, r *wire.Reader) {
 	}
 	switch {
 	case !isUsable:
-		h.requestInventory(p.env.Now)
+		h.RequestInventory(p.Now)
 		p.feeds.Schedule(f.AsFeed())
 	case len(requested) > 0:
-		h.confirmedRoot = 0
+		h.ConfirmedRoot = 0
 	default:
-		h.confirmedRoot, h.confirmedSequence = m.Origin.Peer, max(h.confirmedSequence, sequence)
+		h.ConfirmedRoot, h.confirmedSequence = m.Origin.Peer, max(h.confirmedSequence, sequence)
 	}
 	p.sendCopies(f, m.Origin, p.limitCopies(h, m.Origin.Peer, requested))
 }
 
 // sendCopies sends the newest of the ascending ids, unless earlier copies are still queued.
-func (p *Peer) sendCopies(f *feedState, to address, ids []store.ID) {
+func (p *Protocol) sendCopies(f *Feed, to wire.Address, ids []store.ID) {
 	if len(ids) == 0 || !p.network.Transport.HasBackgroundRoom() {
 		return
 	}
 	size := 0
 	for _, id := range slices.Backward(ids[max(0, len(ids)-maxCopyCount):]) {
-		if v := f.holding.history.Get(id); v != nil && size < maxCopyBytes {
+		if v := f.Holding.History.Get(id); v != nil && size < maxCopyBytes {
 			w := wire.Writer{}
-			w.PutDuration(p.env.Now - v.StoredAt)
+			w.PutDuration(p.Now - v.StoredAt)
 			p.network.SendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, v.Record.Encoded)
 			size += len(v.Record.Encoded)
 		}
 	}
 }
 
-// handleCopy stores a version that this peer has requested from another holder.
-func (p *Peer) handleCopy(m *network.Routed, r *wire.Reader) {
-	age := min(max(r.GetDuration(), 0), p.env.Options.Config.Retention+retentionSlack)
-	f := feedOf(p.feeds.GetPublic(m.Feed))
-	if r.HasFailed || f == nil || f.holding == nil {
+// HandleCopy stores a version that this peer has requested from another holder.
+func (p *Protocol) HandleCopy(m *network.Routed, r *wire.Reader) {
+	age := min(max(r.GetDuration(), 0), p.Options.Config.Retention+RetentionSlack)
+	f := FeedOf(p.feeds.GetPublic(m.Feed))
+	if r.HasFailed || f == nil || f.Holding == nil {
 		return
 	}
 	received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer)
 	if received == nil {
-		p.reportUnverified(f, m)
-	} else if f.holding.history.HasExpired(store.GetID(received), p.env.Now) {
+		p.ReportUnverified(f, m)
+	} else if f.Holding.History.HasExpired(store.GetID(received), p.Now) {
 		// A holder's last record stays only if it is a candidate for the latest.
-		age = p.env.Options.Config.Retention + retentionSlack
+		age = p.Options.Config.Retention + RetentionSlack
 	}
-	if received == nil || !received.HasContent || !p.storeRecord(f, received, m.Stamp-age) {
+	if received == nil || !received.HasContent || !p.StoreRecord(f, received, m.Stamp-age) {
 		return
 	}
-	p.replicate(f)
+	p.Replicate(f)
 	p.feeds.Schedule(f.AsFeed())
 }

@@ -1,4 +1,4 @@
-package core
+package replication
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -27,15 +28,15 @@ const GetTimeout = 30 * time.Second
 // After a mass failure a route can end short of its key, in either direction. So every second attempt is answered along its path,
 // and every fourth is also flooded by the first peer with a damaged table. That needs only a connected graph, and costs floodBudget messages at most.
 const (
-	// getRetryInterval applies for getTimeLimit, which is the promised time.
-	getRetryInterval     = time.Second
-	getTimeLimit         = 10 * time.Second
+	// GetRetryInterval applies for GetTimeLimit, which is the promised time.
+	GetRetryInterval     = time.Second
+	GetTimeLimit         = 10 * time.Second
 	slowGetRetryInterval = 3 * time.Second
-	// A call returns a record that no caught-up root has confirmed only after settleTime, in which every holder reports to a new root,
+	// A call returns a record that no caught-up root has confirmed only after SettleTime, in which every holder reports to a new root,
 	// and after minSettleTime since the peer joined or its links began to work.
 	minSettleTime = 2500 * time.Millisecond
-	// getPollInterval applies to an attempt that waits for a link or a repair token.
-	getPollInterval   = 200 * time.Millisecond
+	// GetPollInterval applies to an attempt that waits for a link or a repair token.
+	GetPollInterval   = 200 * time.Millisecond
 	maxAskedHolders   = 6
 	maxAskedNeighbors = 3
 	// minAskedHolders applies to a first attempt, and at a peer that has answered.
@@ -54,7 +55,7 @@ const (
 	sweepAttempt   = 2
 	sweepCount     = 6
 	minSweepPeriod = 8
-	maxPendingGets = 256
+	MaxPendingGets = 256
 	// From minSpreadGets pending calls on, a leaf has the answers sent through all of its routers, because one lossy link carries about 50 KB/s.
 	minSpreadGets = 64
 	// maxRecentAnswers bounds the answers that a holder remembers.
@@ -66,24 +67,24 @@ var ErrClosed = errors.New("the peer is closed")
 
 type pendingGet struct {
 	id           driver.RequestID
-	feed         FeedID
-	descriptor   *Descriptor
+	feed         wire.FeedID
+	descriptor   *record.Descriptor
 	version      uint64
-	attemptCount uint8
-	retryAt      Time
-	startedAt    Time
+	AttemptCount uint8
+	retryAt      wire.Time
+	startedAt    wire.Time
 	// proxies are the neighbors that attempts have left through, since the last time that all had been used.
-	proxies []PeerID
+	proxies []wire.PeerID
 	// lookupAt is when the peer next looks for the version among its own.
-	lookupAt Time
+	lookupAt wire.Time
 	getCandidate
 }
 
-// getQuery is the payload of an attempt, and of its answer.
-type getQuery struct {
-	requester    PeerID
-	version      uint64
-	attemptCount int
+// GetQuery is the payload of an attempt, and of its answer.
+type GetQuery struct {
+	Requester    wire.PeerID
+	Version      uint64
+	AttemptCount int
 	// firstCall and lastCall bound the requester's pending calls of version when the attempt left.
 	firstCall, lastCall driver.RequestID
 	// knownDigest is the store.ID.GetDigest of the content that the requester has or is being sent, or zero.
@@ -101,12 +102,12 @@ type getQuery struct {
 	reached []uint16
 }
 
-// encode returns the payload of a MsgGet.
-func (q getQuery) encode() []byte {
+// Encode returns the payload of a MsgGet.
+func (q GetQuery) Encode() []byte {
 	w := network.NewWriter()
-	w.PutUint64(uint64(q.requester))
-	w.PutUvarint(q.version)
-	w.PutByte(byte(q.attemptCount))
+	w.PutUint64(uint64(q.Requester))
+	w.PutUvarint(q.Version)
+	w.PutByte(byte(q.AttemptCount))
 	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsReceipt)
 	w.PutUvarint(uint64(q.firstCall))
 	w.PutUvarint(uint64(q.lastCall))
@@ -122,9 +123,9 @@ func (q getQuery) encode() []byte {
 	return w.Bytes
 }
 
-func decodeGetQuery(m *network.Routed) (q getQuery, isValid bool) {
+func decodeGetQuery(m *network.Routed) (q GetQuery, isValid bool) {
 	r := wire.Reader{Bytes: m.Payload}
-	q = getQuery{requester: PeerID(r.GetUint64()), version: r.GetUvarint(), attemptCount: int(r.GetByte())}
+	q = GetQuery{Requester: wire.PeerID(r.GetUint64()), Version: r.GetUvarint(), AttemptCount: int(r.GetByte())}
 	var hasConfirmation bool
 	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsReceipt)
 	q.firstCall, q.lastCall, q.knownDigest = driver.RequestID(r.GetUvarint()), driver.RequestID(r.GetUvarint()), r.GetUvarint()
@@ -135,126 +136,126 @@ func decodeGetQuery(m *network.Routed) (q getQuery, isValid bool) {
 	if hasConfirmation {
 		q.confirmation = decodeConfirmation(&r)
 	}
-	return q, !r.HasFailed && q.requester != 0
+	return q, !r.HasFailed && q.Requester != 0
 }
 
 // recentAnswer is an answer of several packets, or to a flood, that may still be on its way until expiresAt.
 type recentAnswer struct {
-	requester PeerID
+	requester wire.PeerID
 	call      driver.RequestID
-	record    *Record
-	expiresAt Time
+	record    *record.Record
+	expiresAt wire.Time
 }
 
-// validateGet returns an error if descriptor is invalid or no further Get may start.
-func (p *Peer) validateGet(descriptor *Descriptor) error {
+// ValidateGet returns an error if descriptor is invalid or no further Get may start.
+func (p *Protocol) ValidateGet(descriptor *record.Descriptor) error {
 	if err := descriptor.Validate(); err != nil {
 		return err
 	}
-	if len(p.gets) >= maxPendingGets {
-		return errors.New("the peer already has its limit of " + strconv.Itoa(maxPendingGets) + " pending gets")
+	if len(p.Gets) >= MaxPendingGets {
+		return errors.New("the peer already has its limit of " + strconv.Itoa(MaxPendingGets) + " pending gets")
 	}
 	return nil
 }
 
-// startGet adds a pending Get, whose first attempt is due at once.
-func (p *Peer) startGet(descriptor *Descriptor, version uint64) driver.RequestID {
-	p.env.LastRequestID++
+// StartGet adds a pending Get, whose first attempt is due at once.
+func (p *Protocol) StartGet(descriptor *record.Descriptor, version uint64) driver.RequestID {
+	p.LastRequestID++
 	get := &pendingGet{
-		id: p.env.LastRequestID, feed: descriptor.ComputeID(p.env.Options.Namespace), descriptor: descriptor,
-		version: version, startedAt: p.env.Now, getCandidate: getCandidate{settleAt: p.env.Now + settleTime},
+		id: p.LastRequestID, feed: descriptor.ComputeID(p.Options.Namespace), descriptor: descriptor,
+		version: version, startedAt: p.Now, getCandidate: getCandidate{settleAt: p.Now + SettleTime},
 	}
-	p.gets = append(p.gets, get)
-	p.getAt = p.env.Now
+	p.Gets = append(p.Gets, get)
+	p.GetAt = p.Now
 	return get.id
 }
 
-// cancelGet forgets the pending Get with id.
-func (p *Peer) cancelGet(id driver.RequestID) {
-	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool { return get.id == id })
+// CancelGet forgets the pending Get with id.
+func (p *Protocol) CancelGet(id driver.RequestID) {
+	p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool { return get.id == id })
 }
 
-// retryGets completes what the peer can answer itself, and sends the due attempts, those of the calls with the fewest first.
+// RetryGets completes what the peer can answer itself, and sends the due attempts, those of the calls with the fewest first.
 // A call that has failed often probably has no holder, and must not take the token of another's first retry. See getTokenRank for the exception.
-func (p *Peer) retryGets() {
-	p.getAt = never
-	slices.SortStableFunc(p.gets, func(a, b *pendingGet) int {
-		return cmp.Or(cmp.Compare(p.getTokenRank(a), p.getTokenRank(b)), cmp.Compare(a.attemptCount, b.attemptCount), cmp.Compare(a.retryAt, b.retryAt))
+func (p *Protocol) RetryGets() {
+	p.GetAt = wire.Never
+	slices.SortStableFunc(p.Gets, func(a, b *pendingGet) int {
+		return cmp.Or(cmp.Compare(p.getTokenRank(a), p.getTokenRank(b)), cmp.Compare(a.AttemptCount, b.AttemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
 	isBusy := p.hasCompetingGets()
-	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
+	p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
 		if get.needsReceipt = get.needsReceipt || isBusy; p.expectsLinks(get) {
-			get.settleAt = max(get.settleAt, min(p.env.Now+minSettleTime, get.startedAt+GetTimeout-minSettleTime))
+			get.settleAt = max(get.settleAt, min(p.Now+minSettleTime, get.startedAt+GetTimeout-minSettleTime))
 		}
-		if p.env.Now >= get.lookupAt {
-			get.lookupAt = p.env.Now + getPollInterval
+		if p.Now >= get.lookupAt {
+			get.lookupAt = p.Now + GetPollInterval
 			p.addOwnCandidate(get)
 		}
 		return p.completeGet(get)
 	})
 	isCutOff := p.isGetCutOff()
-	for _, get := range p.gets {
-		switch f := feedOf(p.feeds.Get(get.feed)); {
+	for _, get := range p.Gets {
+		switch f := FeedOf(p.feeds.Get(get.feed)); {
 		case isCutOff || (f != nil && f.IsPrivate):
 			// The attempts so far may have reached nobody, so the next one is a first attempt again.
-			get.attemptCount, get.retryAt = 0, 0
-		case p.env.Now >= get.retryAt && (get.attemptCount == 0 || p.takeGetToken()):
-			if get.attemptCount == 0 {
+			get.AttemptCount, get.retryAt = 0, 0
+		case p.Now >= get.retryAt && (get.AttemptCount == 0 || p.takeGetToken()):
+			if get.AttemptCount == 0 {
 				p.extendSettleTime(get, minSettleTime)
 			}
 			p.sendGet(get)
 			p.scheduleRetry(get)
 		}
-		p.getAt = min(p.getAt, max(get.retryAt, p.env.Now+getPollInterval), get.startedAt+GetTimeout)
-		if get.settleAt > p.env.Now {
-			p.getAt = min(p.getAt, get.settleAt)
+		p.GetAt = min(p.GetAt, max(get.retryAt, p.Now+GetPollInterval), get.startedAt+GetTimeout)
+		if get.settleAt > p.Now {
+			p.GetAt = min(p.GetAt, get.settleAt)
 		} else if p.awaitsConfirmedContent(get) {
-			p.getAt = min(p.getAt, get.startedAt+receiptTimeout)
+			p.GetAt = min(p.GetAt, get.startedAt+ReceiptTimeout)
 		}
 	}
 }
 
 // isGetCutOff reports whether a Get waits while no link answers. The peer keeps those links, in case the
 // fault is its own, but the time limit of a Get does not let it wait for them before it asks the tracker for others.
-func (p *Peer) isGetCutOff() bool {
-	return len(p.gets) > 0 && !p.hasWorkingLink()
+func (p *Protocol) isGetCutOff() bool {
+	return len(p.Gets) > 0 && !p.hasWorkingLink()
 }
 
 // scheduleRetry follows an attempt, which serves every pending Get of its version.
-func (p *Peer) scheduleRetry(sent *pendingGet) {
-	sent.attemptCount++
-	for _, get := range p.gets {
+func (p *Protocol) scheduleRetry(sent *pendingGet) {
+	sent.AttemptCount++
+	for _, get := range p.Gets {
 		if get.feed != sent.feed || get.version != sent.version {
 			continue
 		}
-		get.attemptCount, get.retryAt = sent.attemptCount, p.env.Now+getRetryInterval
-		if get.content != nil && int(get.attemptCount) > sweepAttempt {
+		get.AttemptCount, get.retryAt = sent.AttemptCount, p.Now+GetRetryInterval
+		if get.Content != nil && int(get.AttemptCount) > sweepAttempt {
 			// The call only waits for a root to settle.
-			get.retryAt += getRetryInterval
+			get.retryAt += GetRetryInterval
 		}
-		if get.retryAt >= get.startedAt+getTimeLimit {
-			get.retryAt = p.env.Now + slowGetRetryInterval
+		if get.retryAt >= get.startedAt+GetTimeLimit {
+			get.retryAt = p.Now + slowGetRetryInterval
 		}
 	}
 }
 
 // sendGet sends one attempt.
-func (p *Peer) sendGet(get *pendingGet) {
-	q := getQuery{requester: p.env.ID, version: get.version, attemptCount: int(get.attemptCount), firstCall: get.id, lastCall: p.env.LastRequestID, knownDigest: get.getDigest(), needsReceipt: get.needsReceipt}
-	for _, other := range p.gets {
+func (p *Protocol) sendGet(get *pendingGet) {
+	q := GetQuery{Requester: p.ID, Version: get.version, AttemptCount: int(get.AttemptCount), firstCall: get.id, lastCall: p.LastRequestID, knownDigest: get.getDigest(), needsReceipt: get.needsReceipt}
+	for _, other := range p.Gets {
 		if other.feed == get.feed && other.version == get.version {
 			if q.firstCall = min(q.firstCall, other.id); other.getDigest() != q.knownDigest {
 				q.knownDigest = 0
 			}
 		}
 	}
-	m := p.network.NewRouted(wire.MsgGet, get.feed, q.encode())
-	if q.attemptCount < sweepAttempt {
+	m := p.network.NewRouted(wire.MsgGet, get.feed, q.Encode())
+	if q.AttemptCount < sweepAttempt {
 		p.askRemainingNeighbors(*m)
 	}
-	if m.IsScattered = q.attemptCount > 0; !m.IsScattered {
+	if m.IsScattered = q.AttemptCount > 0; !m.IsScattered {
 		get.proxies = append(get.proxies[:0], m.Origin.Gateway)
-		if routers := p.network.Table.ListRouters(); p.network.Role != network.RoleRouter && len(p.gets) >= minSpreadGets && len(routers) > 0 {
+		if routers := p.network.Table.ListRouters(); p.network.Role != network.RoleRouter && len(p.Gets) >= minSpreadGets && len(routers) > 0 {
 			if r := routers[uint64(get.id)%uint64(len(routers))]; !r.IsAvoided && !r.Link.IsSilent() {
 				m.Origin.Gateway = r.Peer
 			}
@@ -274,14 +275,14 @@ func (p *Peer) sendGet(get *pendingGet) {
 
 // askRemainingNeighbors passes an early attempt to every neighbor of a peer that has lost all but a few. Its routes
 // still lead to the others, and its dials and the calls for lost versions may leave no token for a later attempt.
-func (p *Peer) askRemainingNeighbors(m network.Routed) {
+func (p *Protocol) askRemainingNeighbors(m network.Routed) {
 	for _, l := range p.listRemainingLinks() {
-		p.forwardGet(m, address{Peer: l.Peer, Gateway: l.Peer})
+		p.forwardGet(m, wire.Address{Peer: l.Peer, Gateway: l.Peer})
 	}
 }
 
 // listRemainingLinks returns the working links of a peer that has lost all but a few, and otherwise nil.
-func (p *Peer) listRemainingLinks() []*network.Link {
+func (p *Protocol) listRemainingLinks() []*network.Link {
 	if !p.hasLostLinks() {
 		return nil
 	}
@@ -292,7 +293,7 @@ func (p *Peer) listRemainingLinks() []*network.Link {
 }
 
 // selectProxy returns a random neighbor that can route and that get has not used yet, or nil if none can route.
-func (p *Peer) selectProxy(get *pendingGet) *network.Link {
+func (p *Protocol) selectProxy(get *pendingGet) *network.Link {
 	links := slices.DeleteFunc(slices.Clone(p.network.Links.All), func(l *network.Link) bool {
 		return !l.IsUsable() || l.IsSilent() || (l.DeclaredRole != network.RoleRouter && !l.HasRouter)
 	})
@@ -304,64 +305,66 @@ func (p *Peer) selectProxy(get *pendingGet) *network.Link {
 	} else if get.proxies = nil; len(links) == 0 {
 		return nil
 	}
-	proxy := links[p.env.DrawIndex(len(links))]
+	proxy := links[p.DrawIndex(len(links))]
 	get.proxies = append(get.proxies, proxy.Peer)
 	return proxy
 }
 
 // noteRetry makes a leaf look for more neighbors if the attempts before q have failed, because all of its own may withhold records.
-func (p *Peer) noteRetry(q getQuery) {
-	if q.knownDigest == 0 && q.attemptCount >= stalledAttempt && q.attemptCount < int(getTimeLimit/getRetryInterval) && p.network.Role == network.RoleLeaf {
-		p.network.GetStalledUntil = p.env.Now + slowGetRetryInterval
+func (p *Protocol) noteRetry(q GetQuery) {
+	if q.knownDigest == 0 && q.AttemptCount >= stalledAttempt && q.AttemptCount < int(GetTimeLimit/GetRetryInterval) && p.network.Role == network.RoleLeaf {
+		p.network.GetStalledUntil = p.Now + slowGetRetryInterval
 		p.network.InvalidateTable()
 	}
 }
 
 // sweepNeighbors passes an attempt to its part of the neighbors, those closest to the feed first. In a small mesh whose routes are broken, a holder is probably one of them.
-func (p *Peer) sweepNeighbors(m *network.Routed, q getQuery) {
-	attemptCount := q.attemptCount
+func (p *Protocol) sweepNeighbors(m *network.Routed, q GetQuery) {
+	attemptCount := q.AttemptCount
 	isRepeated := attemptCount >= sweepAttempt+minSweepPeriod
 	if attemptCount < sweepAttempt || p.network.IsCongested() || (isRepeated && p.hasCompleteTable()) || p.awaitsOnlyConfirmation(q) {
 		return
 	}
 	links := slices.DeleteFunc(slices.Clone(p.network.Links.All), func(l *network.Link) bool { return !l.IsUsable() })
-	slices.SortStableFunc(links, func(a, b *network.Link) int { return cmp.Compare(a.Peer^PeerID(m.Feed), b.Peer^PeerID(m.Feed)) })
+	slices.SortStableFunc(links, func(a, b *network.Link) int {
+		return cmp.Compare(a.Peer^wire.PeerID(m.Feed), b.Peer^wire.PeerID(m.Feed))
+	})
 	start := (attemptCount - sweepAttempt) % max((len(links)+sweepCount-1)/sweepCount, minSweepPeriod) * sweepCount
 	for _, l := range links[min(start, len(links)):min(start+sweepCount, len(links))] {
-		p.forwardGet(*m, address{Peer: l.Peer, Gateway: l.Peer})
+		p.forwardGet(*m, wire.Address{Peer: l.Peer, Gateway: l.Peer})
 	}
 }
 
 // awaitsOnlyConfirmation reports whether q's requester has a record, and this peer has no reason to think that its routes miss a holder.
-func (p *Peer) awaitsOnlyConfirmation(q getQuery) bool {
+func (p *Protocol) awaitsOnlyConfirmation(q GetQuery) bool {
 	return q.knownDigest != 0 && !p.hasLostLinks()
 }
 
-func (p *Peer) hasLostLinks() bool {
-	return p.network.HasManySilentLinks() || p.env.Now-p.network.Table.LostAt[damagedLossCount-1] < tableRepairTime
+func (p *Protocol) hasLostLinks() bool {
+	return p.network.HasManySilentLinks() || p.Now-p.network.Table.LostAt[damagedLossCount-1] < tableRepairTime
 }
 
-func (p *Peer) hasCompleteTable() bool {
-	return len(p.network.Table.ListRouters()) >= overlay.NearCount && p.env.Now-p.network.Table.LostAt[damagedLossCount-1] >= tableRepairTime
+func (p *Protocol) hasCompleteTable() bool {
+	return len(p.network.Table.ListRouters()) >= overlay.NearCount && p.Now-p.network.Table.LostAt[damagedLossCount-1] >= tableRepairTime
 }
 
 // startFlood floods m if its attempt is due for that and this peer's routes may be broken, and marks m so that no later hop does.
-func (p *Peer) startFlood(m *network.Routed, q getQuery) {
-	if q.isFlooded || q.attemptCount%floodPeriod != sweepAttempt || (!p.hasLostLinks() && (q.knownDigest != 0 || p.network.Role != network.RoleRouter || p.hasCompleteTable())) {
+func (p *Protocol) startFlood(m *network.Routed, q GetQuery) {
+	if q.isFlooded || q.AttemptCount%floodPeriod != sweepAttempt || (!p.hasLostLinks() && (q.knownDigest != 0 || p.network.Role != network.RoleRouter || p.hasCompleteTable())) {
 		return
 	}
 	q.isFlooded = true
-	m.Payload = q.encode()
+	m.Payload = q.Encode()
 	copied := *m
 	if copied.IsScattered = false; len(m.Path) == 0 {
-		copied.Path = []PeerID{p.env.ID}
+		copied.Path = []wire.PeerID{p.ID}
 	}
-	q.isFinal, q.budget, q.reached = true, floodBudget, []uint16{uint16(p.env.ID)}
+	q.isFinal, q.budget, q.reached = true, floodBudget, []uint16{uint16(p.ID)}
 	p.floodGet(copied, q)
 }
 
 // floodGet passes m to the neighbors that it has not reached, and divides the rest of its budget among them.
-func (p *Peer) floodGet(m network.Routed, q getQuery) {
+func (p *Protocol) floodGet(m network.Routed, q GetQuery) {
 	var links []*network.Link
 	for _, l := range p.network.Links.All {
 		if len(links) < q.budget && l.IsUsable() && !l.IsSilent() && !slices.Contains(q.reached, uint16(l.Peer)) {
@@ -372,16 +375,16 @@ func (p *Peer) floodGet(m network.Routed, q getQuery) {
 		return
 	}
 	q.budget = q.budget/len(links) - 1
-	m.Payload = q.encode()
+	m.Payload = q.Encode()
 	for _, l := range links {
-		p.network.SendRoutedOver(l, m.AddressTo(address{Peer: l.Peer, Gateway: l.Peer}))
+		p.network.SendRoutedOver(l, m.AddressTo(wire.Address{Peer: l.Peer, Gateway: l.Peer}))
 	}
 }
 
-// findVersion returns the latest stored or relayed record of version, or nil. f may be nil.
-func (f *feedState) findVersion(version uint64) (found *Record) {
-	if f != nil && f.holding != nil {
-		found = f.holding.history.Find(version)
+// FindVersion returns the latest stored or relayed record of version, or nil. f may be nil.
+func (f *Feed) FindVersion(version uint64) (found *record.Record) {
+	if f != nil && f.Holding != nil {
+		found = f.Holding.History.Find(version)
 	}
 	if f != nil && f.Record != nil && f.Record.Version == version && f.Record.IsServedAfter(found) {
 		found = f.Record
@@ -391,19 +394,19 @@ func (f *feedState) findVersion(version uint64) (found *Record) {
 
 // isOffloadingRoot reports whether the peer sends its large record of version in place of the root, which then only confirms it.
 // A former holder does not, nor any peer in a feed with reorgs, because the transfer of a withdrawn record would be wasted.
-func (p *Peer) isOffloadingRoot(f *feedState, version uint64) bool {
-	if f == nil || f.Descriptor.Contract.HasReorgs || (f.holding != nil && !p.isCurrentHolder(f.holding)) {
+func (p *Protocol) isOffloadingRoot(f *Feed, version uint64) bool {
+	if f == nil || f.Descriptor.Contract.HasReorgs || (f.Holding != nil && !p.IsCurrentHolder(f.Holding)) {
 		return false
 	}
-	found := f.findVersion(version)
+	found := f.FindVersion(version)
 	return found != nil && len(found.Encoded) > network.MaxBodyBytes
 }
 
 // answerGet sends the requester this peer's record unless it has that content, and reports whether the peer has one.
-func (p *Peer) answerGet(m *network.Routed, q getQuery) bool {
-	found := feedOf(p.feeds.GetPublic(m.Feed)).findVersion(q.version)
-	if found == nil || q.requester == p.env.ID {
-		return found != nil // retryGets takes the peer's own record.
+func (p *Protocol) answerGet(m *network.Routed, q GetQuery) bool {
+	found := FeedOf(p.feeds.GetPublic(m.Feed)).FindVersion(q.Version)
+	if found == nil || q.Requester == p.ID {
+		return found != nil // RetryGets takes the peer's own record.
 	}
 	if p.noteRetry(q); q.knownDigest == store.GetID(found).GetDigest() {
 		return true
@@ -413,51 +416,51 @@ func (p *Peer) answerGet(m *network.Routed, q getQuery) bool {
 		p.sendAnswer(m, q, found.Announcement, true)
 	}
 	if p.admitAnswer(q, found) {
-		p.sendAnswer(m, q, found.Encoded, estimateTransferTime(found) < getRetryInterval/2)
+		p.sendAnswer(m, q, found.Encoded, EstimateTransferTime(found) < GetRetryInterval/2)
 	}
 	return true
 }
 
 // admitAnswer reports whether to send found, which is not the case while an earlier answer to the same call may be on its way.
-func (p *Peer) admitAnswer(q getQuery, found *Record) bool {
+func (p *Protocol) admitAnswer(q GetQuery, found *record.Record) bool {
 	if len(found.Encoded) <= network.MaxBodyBytes && len(q.reached) == 0 {
 		return true
 	}
 	if slices.ContainsFunc(p.recentAnswers, func(a recentAnswer) bool {
-		return a.requester == q.requester && a.call >= q.firstCall && a.record == found && p.env.Now < a.expiresAt
+		return a.requester == q.Requester && a.call >= q.firstCall && a.record == found && p.Now < a.expiresAt
 	}) {
 		return false
 	}
-	transferTime := estimateTransferTime(found)
-	answer := recentAnswer{q.requester, q.lastCall, found, p.env.Now + transferTime + min(max(3*transferTime, getRetryInterval/2), 2*getRetryInterval)}
+	transferTime := EstimateTransferTime(found)
+	answer := recentAnswer{q.Requester, q.lastCall, found, p.Now + transferTime + min(max(3*transferTime, GetRetryInterval/2), 2*GetRetryInterval)}
 	p.recentAnswers = driver.AppendBounded(p.recentAnswers, answer, maxRecentAnswers)
 	return true
 }
 
-func (p *Peer) sendAnswer(m *network.Routed, q getQuery, encoded []byte, isSmall bool) {
+func (p *Protocol) sendAnswer(m *network.Routed, q GetQuery, encoded []byte, isSmall bool) {
 	q.reached, q.knownDigest = nil, 0
-	reply := p.network.NewReply(m, wire.MsgGot, q.encode())
+	reply := p.network.NewReply(m, wire.MsgGot, q.Encode())
 	reply.Record, reply.IsScattered = encoded, m.IsScattered
-	p.forwardAnswer(reply)
-	if q.attemptCount >= stalledAttempt && isSmall && !p.network.IsCongested() {
+	p.ForwardAnswer(reply)
+	if q.AttemptCount >= stalledAttempt && isSmall && !p.network.IsCongested() {
 		// This may be the only holder that answers, and the path of m is the same for all.
 		copied := p.network.NewRouted(wire.MsgGot, m.Feed, reply.Payload).AddressTo(m.Origin)
 		copied.Record, copied.IsScattered = encoded, true
-		p.forwardAnswer(copied)
+		p.ForwardAnswer(copied)
 	}
 }
 
-// interceptGet lets a peer on the route answer, and reports whether m is malformed.
+// InterceptGet lets a peer on the route answer, and reports whether m is malformed.
 // Every attempt travels on, because only the root can confirm an answer.
-func (p *Peer) interceptGet(m *network.Routed) bool {
+func (p *Protocol) InterceptGet(m *network.Routed) bool {
 	q, isValid := decodeGetQuery(m)
 	if !isValid || q.confirmation != nil {
 		return true
 	}
-	if m.IsScattered && m.Origin.Peer == q.requester {
+	if m.IsScattered && m.Origin.Peer == q.Requester {
 		// This peer is the proxy.
-		if m.Origin = p.network.GetAddress(p.env.Random.Uint64()); q.attemptCount%2 == 0 {
-			m.Path = []PeerID{p.env.ID}
+		if m.Origin = p.network.GetAddress(p.Random.Uint64()); q.AttemptCount%2 == 0 {
+			m.Path = []wire.PeerID{p.ID}
 		}
 	}
 	p.startFlood(m, q)
@@ -465,15 +468,15 @@ func (p *Peer) interceptGet(m *network.Routed) bool {
 	if next == nil || (m.IsScattered && next.IsSilent() && p.network.Role == network.RoleRouter) {
 		if next != nil {
 			// A retry does not wait for the verdict on the only closer neighbor.
-			p.handleGet(m)
+			p.HandleGet(m)
 		}
-		return false // handleGet answers.
+		return false // HandleGet answers.
 	}
 	if !m.IsScattered {
-		if f := feedOf(p.feeds.GetPublic(m.Feed)); q.knownDigest == 0 && p.isOffloadingRoot(f, q.version) {
+		if f := FeedOf(p.feeds.GetPublic(m.Feed)); q.knownDigest == 0 && p.isOffloadingRoot(f, q.Version) {
 			p.answerGet(m, q)
-			q.knownDigest = store.GetID(f.findVersion(q.version)).GetDigest()
-			m.Payload = q.encode()
+			q.knownDigest = store.GetID(f.FindVersion(q.Version)).GetDigest()
+			m.Payload = q.Encode()
 		}
 	} else if !p.answerGet(m, q) {
 		p.askKnownHolders(*m, q)
@@ -481,8 +484,8 @@ func (p *Peer) interceptGet(m *network.Routed) bool {
 	return false
 }
 
-// handleGet answers or passes on a Get at the end of its route.
-func (p *Peer) handleGet(m *network.Routed) {
+// HandleGet answers or passes on a Get at the end of its route.
+func (p *Protocol) HandleGet(m *network.Routed) {
 	q, isValid := decodeGetQuery(m)
 	if !isValid {
 		return
@@ -512,41 +515,41 @@ func (p *Peer) handleGet(m *network.Routed) {
 	}
 	if isFound && !m.IsScattered {
 		// Only a holder with other content has to answer too.
-		q.knownDigest = store.GetID(feedOf(p.feeds.GetPublic(m.Feed)).findVersion(q.version)).GetDigest()
-		m.Payload = q.encode()
+		q.knownDigest = store.GetID(FeedOf(p.feeds.GetPublic(m.Feed)).FindVersion(q.Version)).GetDigest()
+		m.Payload = q.Encode()
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
 	asked, askedCount := p.askKnownHolders(*m, q), 1
-	isSettled := p.hasCompleteTable() && p.env.Now-max(p.network.Table.NearChangedAt, p.network.Table.NearLostAt) >= getTimeLimit
-	if !isAnswered && m.Excluded == 0 && !p.network.IsCongested() && (q.attemptCount < sweepAttempt || !p.awaitsOnlyConfirmation(q)) {
-		if q.attemptCount < sweepAttempt || !isSettled {
+	isSettled := p.hasCompleteTable() && p.Now-max(p.network.Table.NearChangedAt, p.network.Table.NearLostAt) >= GetTimeLimit
+	if !isAnswered && m.Excluded == 0 && !p.network.IsCongested() && (q.AttemptCount < sweepAttempt || !p.awaitsOnlyConfirmation(q)) {
+		if q.AttemptCount < sweepAttempt || !isSettled {
 			askedCount = maxAskedNeighbors
 		}
-		if q.requester != p.env.ID {
+		if q.Requester != p.ID {
 			p.sweepNeighbors(m, q)
 		}
 	}
 	// A new root has not heard from the holders yet. They are most likely its closest neighbors.
-	for _, r := range selectRoundRobin(p.network.Table.ListClosest(uint64(m.Feed), replicaCount*askedCount), q.attemptCount, askedCount) {
-		if holder := (address{Peer: r.Peer, Gateway: r.Peer}); !slices.Contains(asked, holder) {
+	for _, r := range selectRoundRobin(p.network.Table.ListClosest(uint64(m.Feed), ReplicaCount*askedCount), q.AttemptCount, askedCount) {
+		if holder := (wire.Address{Peer: r.Peer, Gateway: r.Peer}); !slices.Contains(asked, holder) {
 			p.forwardGet(*m, holder)
 		}
 	}
 	// A router that cannot link to the feed's holders takes itself for the root.
-	if !isAnswered && m.IsScattered && m.Excluded == 0 && (q.attemptCount%2 == 1 || (!p.awaitsOnlyConfirmation(q) && (q.requester == p.env.ID || !isSettled))) {
+	if !isAnswered && m.IsScattered && m.Excluded == 0 && (q.AttemptCount%2 == 1 || (!p.awaitsOnlyConfirmation(q) && (q.Requester == p.ID || !isSettled))) {
 		p.routeAroundSelf(*m)
 	}
 }
 
 // askKnownHolders passes m to holders that have reported its version to this peer, and returns them.
-func (p *Peer) askKnownHolders(m network.Routed, q getQuery) []address {
+func (p *Protocol) askKnownHolders(m network.Routed, q GetQuery) []wire.Address {
 	count := maxAskedHolders
-	if q.attemptCount == 0 || feedOf(p.feeds.GetPublic(m.Feed)).findVersion(q.version) != nil {
+	if q.AttemptCount == 0 || FeedOf(p.feeds.GetPublic(m.Feed)).FindVersion(q.Version) != nil {
 		count = minAskedHolders
 	}
-	holders := selectRoundRobin(p.listKnownHolders(m.Feed, q.version), q.attemptCount, count)
+	holders := selectRoundRobin(p.listKnownHolders(m.Feed, q.Version), q.AttemptCount, count)
 	q.isFinal = true
-	m.Payload = q.encode()
+	m.Payload = q.Encode()
 	for _, holder := range holders {
 		p.forwardGet(m, holder)
 	}
@@ -554,10 +557,10 @@ func (p *Peer) askKnownHolders(m network.Routed, q getQuery) []address {
 }
 
 // listKnownHolders returns the holders whose last inventory covers version, the most recently heard first.
-func (p *Peer) listKnownHolders(id FeedID, version uint64) (holders []address) {
-	for _, k := range slices.Backward(p.knownHolders) {
-		if k.feed == id && k.first <= version && version <= k.last && p.env.Now-k.seenAt <= knownHolderLifetime {
-			holders = append(holders, k.address)
+func (p *Protocol) listKnownHolders(id wire.FeedID, version uint64) (holders []wire.Address) {
+	for _, k := range slices.Backward(p.KnownHolders) {
+		if k.Feed == id && k.first <= version && version <= k.last && p.Now-k.seenAt <= knownHolderLifetime {
+			holders = append(holders, k.Address)
 		}
 	}
 	return holders
@@ -572,42 +575,70 @@ func selectRoundRobin[T any](candidates []T, attemptCount, count int) (selected 
 }
 
 // routeAroundSelf routes m toward its key from a random neighbor, on a route that does not pass this router.
-func (p *Peer) routeAroundSelf(m network.Routed) {
+func (p *Protocol) routeAroundSelf(m network.Routed) {
 	if firstHop := p.network.SelectRandomRouter(); firstHop != nil {
-		m.Excluded = p.env.ID
+		m.Excluded = p.ID
 		p.network.SendRoutedOver(firstHop, &m)
 	}
 }
 
-func (p *Peer) forwardGet(m network.Routed, holder address) {
+func (p *Protocol) forwardGet(m network.Routed, holder wire.Address) {
 	if holder.Peer != m.Origin.Peer {
 		p.network.ForwardRouted(m.AddressTo(holder))
 	}
 }
 
-// redirectAnswer addresses an answer that has reached its proxy to the requester.
-func (p *Peer) redirectAnswer(m *network.Routed) {
-	if q, isValid := decodeGetQuery(m); isValid && q.requester != p.env.ID && p.network.IsDestination(m) {
-		m.AddressTo(address{Peer: q.requester, Gateway: q.requester})
+// RedirectAnswer addresses an answer that has reached its proxy to the requester.
+func (p *Protocol) RedirectAnswer(m *network.Routed) {
+	if q, isValid := decodeGetQuery(m); isValid && q.Requester != p.ID && p.network.IsDestination(m) {
+		m.AddressTo(wire.Address{Peer: q.Requester, Gateway: q.Requester})
 		m.Path, m.IsScattered = nil, false
 	}
 }
 
-// forwardAnswer passes an answer to a Get toward its caller.
-func (p *Peer) forwardAnswer(m *network.Routed) {
-	p.redirectAnswer(m)
+// ForwardAnswer passes an answer to a Get toward its caller.
+func (p *Protocol) ForwardAnswer(m *network.Routed) {
+	p.RedirectAnswer(m)
 	p.network.ForwardRouted(m)
 }
 
-// takeGetToken pays for one retry. One per getPollInterval may overdraw the bucket, so that neither other repairs nor
+// takeGetToken pays for one retry. One per GetPollInterval may overdraw the bucket, so that neither other repairs nor
 // calls that cannot succeed stop all retries. The others leave half of the tokens to the links and trees that they need.
-func (p *Peer) takeGetToken() bool {
+func (p *Protocol) takeGetToken() bool {
 	if p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
 		return true
 	}
-	if p.env.Now < p.getOverdraftAt || !p.network.Transport.TakeRepairTokens(1, transport.UrgencyDeadline) {
+	if p.Now < p.getOverdraftAt || !p.network.Transport.TakeRepairTokens(1, transport.UrgencyDeadline) {
 		return false
 	}
-	p.getOverdraftAt = p.env.Now + getPollInterval
+	p.getOverdraftAt = p.Now + GetPollInterval
 	return true
+}
+
+// NeedsRoutersForGet reports whether a Get's time limit runs while the peer loses its links. A link through the tracker
+// takes a third of that limit, so a stalled Get asks for one before the last router has fallen silent.
+func (p *Protocol) NeedsRoutersForGet() bool {
+	if j := &p.network.Join; j.JoinedAt == 0 || len(p.Gets) == 0 {
+		return j.JoinedAt == 0 && slices.ContainsFunc(p.Gets, func(get *pendingGet) bool { return get.startedAt < j.IsolatedAt })
+	}
+	workingCount := 0
+	for _, r := range p.network.Table.ListRouters() {
+		workingCount += driver.CompareBools(!r.Link.IsSilent(), false)
+	}
+	// A lost link counts after it has closed, as it does when its peer answers one of the offers.
+	hasSilentLink := slices.ContainsFunc(p.network.Links.All, (*network.Link).IsSilent)
+	isStalled := slices.ContainsFunc(p.Gets, func(get *pendingGet) bool {
+		return p.Now-get.startedAt >= GetRetryInterval/2 && (hasSilentLink || p.network.Table.LostAt[0] >= get.startedAt)
+	})
+	return p.isGetCutOff() || (isStalled && workingCount < overlay.AttachmentCount)
+}
+
+// HasPendingGets reports whether the application waits for a Get.
+func (p *Protocol) HasPendingGets() bool { return len(p.Gets) > 0 }
+
+// FailGets ends every pending Get without a result.
+func (p *Protocol) FailGets() {
+	for _, get := range p.Gets {
+		p.Host.CompleteGet(get.id, nil)
+	}
 }

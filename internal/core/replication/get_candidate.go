@@ -1,4 +1,4 @@
-package core
+package replication
 
 import (
 	"slices"
@@ -7,117 +7,119 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // getCandidate is what the answers to one Get have shown so far. Any holder may have missed a replacement,
 // so the call returns once a root and its replicas have confirmed its content, or else at settleAt with the latest record of all answers.
 type getCandidate struct {
 	// latest is the record or announcement that the provider served last, and content is a record with that content. Either may be nil.
-	latest, content *Record
+	latest, Content *record.Record
 	// confirmedDigest is that of the last confirmation, or zero.
 	confirmedDigest uint64
 	hasOwnRecord    bool
-	settleAt        Time
+	settleAt        wire.Time
 	receiptState
 }
 
-// getDigest returns the value of getQuery.knownDigest.
+// getDigest returns the value of GetQuery.knownDigest.
 func (c *getCandidate) getDigest() uint64 {
-	if c.content == nil {
+	if c.Content == nil {
 		return 0
 	}
-	return store.GetID(c.content).GetDigest()
+	return store.GetID(c.Content).GetDigest()
 }
 
-// addRecord takes in one holder's answer.
-func (c *getCandidate) addRecord(answer *Record) {
+// AddRecord takes in one holder's answer.
+func (c *getCandidate) AddRecord(answer *record.Record) {
 	c.noteDigest(store.GetID(answer).GetDigest())
 	// A later revision of the same content outranks more of the other contents.
 	if answer.IsServedAfter(c.latest) || (answer.Hash == c.latest.Hash && answer.Revision > c.latest.Revision) {
 		c.latest = answer
 	}
-	if answer.HasContent && (c.content == nil || answer == c.latest || (answer.Hash == c.latest.Hash && c.content.Hash != answer.Hash)) {
-		c.content = answer
+	if answer.HasContent && (c.Content == nil || answer == c.latest || (answer.Hash == c.latest.Hash && c.Content.Hash != answer.Hash)) {
+		c.Content = answer
 	}
 }
 
-func (p *Peer) hasWorkingLink() bool {
+func (p *Protocol) hasWorkingLink() bool {
 	return slices.ContainsFunc(p.network.Links.All, func(l *network.Link) bool { return l.IsUsable() && !l.IsSilent() })
 }
 
-// noteCutOff records that the peer has lately had a link, and none answers now.
-func (p *Peer) noteCutOff() {
+// NoteCutOff records that the peer has lately had a link, and none answers now.
+func (p *Protocol) NoteCutOff() {
 	if p.hasWorkingLink() {
-		p.linkedAt = p.env.Now
-	} else if p.env.Now-p.linkedAt < tableRepairTime {
-		p.cutOffAt = p.env.Now
+		p.linkedAt = p.Now
+	} else if p.Now-p.linkedAt < tableRepairTime {
+		p.cutOffAt = p.Now
 	}
 }
 
 // expectsLinks reports whether get waits for holders that the peer is about to reach: it has not joined yet, or it was cut off
 // a moment ago and may have nothing but its own record. A peer that is offline does not wait, nor one that no other router answers through the tracker.
-func (p *Peer) expectsLinks(get *pendingGet) bool {
+func (p *Protocol) expectsLinks(get *pendingGet) bool {
 	switch j := &p.network.Join; {
 	case j.Tracker.IsUnreachable():
 		return false
 	case !p.network.Share.WasJoined:
 		return j.JoinFailureCount == 0
 	default:
-		return get.hasOwnRecord && p.env.Now-p.cutOffAt < settleTime && j.RouterSeenAt > min(p.linkedAt, p.cutOffAt-driver.TickInterval)
+		return get.hasOwnRecord && p.Now-p.cutOffAt < SettleTime && j.RouterSeenAt > min(p.linkedAt, p.cutOffAt-driver.TickInterval)
 	}
 }
 
 // extendSettleTime gives the holders delay to answer, if the time limit of get allows.
-func (p *Peer) extendSettleTime(get *pendingGet, delay time.Duration) {
-	get.settleAt = max(get.settleAt, min(p.env.Now+delay, get.startedAt+getTimeLimit-getRetryInterval/2))
+func (p *Protocol) extendSettleTime(get *pendingGet, delay time.Duration) {
+	get.settleAt = max(get.settleAt, min(p.Now+delay, get.startedAt+GetTimeLimit-GetRetryInterval/2))
 }
 
-func (p *Peer) addOwnCandidate(get *pendingGet) {
-	f := feedOf(p.feeds.GetPublic(get.feed))
-	own := f.findVersion(get.version)
+func (p *Protocol) addOwnCandidate(get *pendingGet) {
+	f := FeedOf(p.feeds.GetPublic(get.feed))
+	own := f.FindVersion(get.version)
 	if own != nil && get.descriptor.Proof != nil {
 		// Its signers may have been removed since it was stored.
-		own, _ = p.env.Options.VerifyRecord(get.feed, get.descriptor, own.Encoded)
+		own, _ = p.Options.VerifyRecord(get.feed, get.descriptor, own.Encoded)
 	}
 	if own != nil {
 		get.hasOwnRecord = true
-		get.addRecord(own)
+		get.AddRecord(own)
 	}
 }
 
 // completeGet reports whether get has ended. It never returns a record that it knows to be replaced.
-func (p *Peer) completeGet(get *pendingGet) bool {
-	hasTimedOut := p.env.Now-get.startedAt >= GetTimeout
+func (p *Protocol) completeGet(get *pendingGet) bool {
+	hasTimedOut := p.Now-get.startedAt >= GetTimeout
 	isConfirmed := get.confirmedDigest == get.getDigest()
-	if !hasTimedOut && (get.content == nil || (!isConfirmed && p.env.Now < get.settleAt)) {
+	if !hasTimedOut && (get.Content == nil || (!isConfirmed && p.Now < get.settleAt)) {
 		return false
 	}
-	var found *Record
+	var found *record.Record
 	switch {
-	case get.content == nil || get.content.Hash != get.latest.Hash || (!isConfirmed && p.awaitsReceipt(get)):
+	case get.Content == nil || get.Content.Hash != get.latest.Hash || (!isConfirmed && p.awaitsReceipt(get)):
 		if !hasTimedOut {
 			return false
 		}
-	case get.latest.Compare(get.content) == 0:
-		found = get.content
+	case get.latest.Compare(get.Content) == 0:
+		found = get.Content
 	default:
-		found, _ = p.env.Options.VerifyRecord(get.feed, get.descriptor, feed.EncodeWithContent(get.latest, get.content))
+		found, _ = p.Options.VerifyRecord(get.feed, get.descriptor, feed.EncodeWithContent(get.latest, get.Content))
 	}
-	p.env.Host.CompleteGet(get.id, found)
+	p.Host.CompleteGet(get.id, found)
 	return true
 }
 
-// handleGot verifies an answer once, and only if a call waits for its version.
-func (p *Peer) handleGot(m *network.Routed) {
+// HandleGot verifies an answer once, and only if a call waits for its version.
+func (p *Protocol) HandleGot(m *network.Routed) {
 	q, isValid := decodeGetQuery(m)
-	isWaiting := func(get *pendingGet) bool { return get.feed == m.Feed && get.version == q.version }
-	index := slices.IndexFunc(p.gets, isWaiting)
+	isWaiting := func(get *pendingGet) bool { return get.feed == m.Feed && get.version == q.Version }
+	index := slices.IndexFunc(p.Gets, isWaiting)
 	if !isValid || index < 0 {
 		return
 	}
 	if q.confirmation != nil {
-		p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
+		p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
 			// A confirmation says nothing about a replacement between its attempt and a later call.
 			if !isWaiting(get) || get.id > q.lastCall {
 				return false
@@ -132,26 +134,26 @@ func (p *Peer) handleGot(m *network.Routed) {
 		})
 		return
 	}
-	answer, err := p.env.Options.VerifyRecord(m.Feed, p.gets[index].descriptor, m.Record)
-	if err != nil || answer.Version != q.version {
+	answer, err := p.Options.VerifyRecord(m.Feed, p.Gets[index].descriptor, m.Record)
+	if err != nil || answer.Version != q.Version {
 		return
 	}
-	if answered := p.gets[index]; answered.content == nil && len(m.Record) > network.MaxBodyBytes {
+	if answered := p.Gets[index]; answered.Content == nil && len(m.Record) > network.MaxBodyBytes {
 		p.postponeRetries(answered)
 	}
-	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
+	p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
 		if !isWaiting(get) {
 			return false
 		}
 		if get.latest == nil {
 			// Other holders may answer the same attempt.
-			if p.extendSettleTime(get, getRetryInterval); p.env.Now > get.startedAt+getTimeLimit {
+			if p.extendSettleTime(get, GetRetryInterval); p.Now > get.startedAt+GetTimeLimit {
 				// The call is late in any case, and the first holder to answer may be outdated.
-				get.settleAt = min(p.env.Now+slowGetRetryInterval+getRetryInterval, get.startedAt+GetTimeout-getRetryInterval/2)
+				get.settleAt = min(p.Now+slowGetRetryInterval+GetRetryInterval, get.startedAt+GetTimeout-GetRetryInterval/2)
 			}
-			p.getAt = min(p.getAt, max(get.settleAt, p.env.Now))
+			p.GetAt = min(p.GetAt, max(get.settleAt, p.Now))
 		}
-		get.addRecord(answer)
+		get.AddRecord(answer)
 		p.addOwnCandidate(get)
 		return p.completeGet(get)
 	})
@@ -159,10 +161,10 @@ func (p *Peer) handleGot(m *network.Routed) {
 
 // postponeRetries follows the first answer of several packets to a call. The answers to the calls that began with it
 // are probably queued behind that one, and a retry would add copies to the same queue. Three retries fit in the rest of the time limit.
-func (p *Peer) postponeRetries(answered *pendingGet) {
-	for _, get := range p.gets {
-		if get != answered && get.content == nil && get.attemptCount == 1 && (get.startedAt-answered.startedAt).Abs() < getRetryInterval/2 {
-			get.retryAt = max(get.retryAt, min(p.env.Now+getRetryInterval/2, get.startedAt+getTimeLimit-3*getRetryInterval))
+func (p *Protocol) postponeRetries(answered *pendingGet) {
+	for _, get := range p.Gets {
+		if get != answered && get.Content == nil && get.AttemptCount == 1 && (get.startedAt-answered.startedAt).Abs() < GetRetryInterval/2 {
+			get.retryAt = max(get.retryAt, min(p.Now+GetRetryInterval/2, get.startedAt+GetTimeLimit-3*GetRetryInterval))
 		}
 	}
 }

@@ -1,0 +1,44 @@
+package core
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+)
+
+// replicationHandler passes the calls of package replication to the protocols after it.
+type replicationHandler Peer
+
+func (h *replicationHandler) IsFeedInUse(f *replication.Feed) bool {
+	return (*Peer)(h).isFeedInUse(feedOf(f.AsFeed()))
+}
+
+func (h *replicationHandler) ReviewFeed(f *replication.Feed) {
+	(*Peer)(h).reviewFeed(feedOf(f.AsFeed()))
+}
+
+func (h *replicationHandler) ReportRestoredLedger(f *replication.Feed, minRequestCount int) {
+	(*Peer)(h).reportRestoredLedger(feedOf(f.AsFeed()), minRequestCount)
+}
+
+func (h *replicationHandler) DelaysSpares(f *replication.Feed) bool {
+	return (*Peer)(h).delaysSpares(feedOf(f.AsFeed()))
+}
+
+func (h *replicationHandler) IsLiteral() bool { return (*Peer)(h).isLiteral() }
+
+func (h *replicationHandler) HasChild(f *replication.Feed, l *network.Link) bool {
+	return feedOf(f.AsFeed()).hasChild(l)
+}
+
+func (h *replicationHandler) IsCopiedToReplicas(f *replication.Feed, size int, reachedTops []PeerID) bool {
+	return (*Peer)(h).isCopiedToReplicas(feedOf(f.AsFeed()), size, reachedTops)
+}
+
+func (h *replicationHandler) AdoptPendingResult(f *replication.Feed) {
+	(*Peer)(h).adoptPendingResult(feedOf(f.AsFeed()))
+}
+
+func (h *replicationHandler) RestoreLedger(entry store.Entry) bool {
+	return (*Peer)(h).restoreLedger(entry)
+}
