@@ -230,7 +230,7 @@ func (p *Peer) buildItemView(group *feedState, item *batch.Item, descriptor *Des
 		record: item.GetKnown(content, descriptor.IsSigned()), plan: item.Plan, evidence: item.Evidence, responseTime: e.responseTime,
 	}}
 	if watched := feedOf(p.feeds.Find(item.Feed, group.IsPrivate)); watched != nil {
-		view.Record, view.acceptedAt, view.Displayed, view.DisplayedAt = watched.Record, watched.acceptedAt, watched.Displayed, watched.DisplayedAt
+		view.Record, view.AcceptedAt, view.Displayed, view.DisplayedAt = watched.Record, watched.AcceptedAt, watched.Displayed, watched.DisplayedAt
 	}
 	return view
 }
@@ -346,8 +346,8 @@ func (p *Peer) publishItem(group *feedState, outcome *itemOutcome, dueAt Time) {
 		}
 	}
 	// A private item that its table no longer lists was requested for an earlier subscription.
-	if f := feedOf(p.feeds.Find(view.ID, group.IsPrivate)); f != nil && f.isCarried() && (!f.IsPrivate || group.getTable().Find(f.ID) == outcome.item) {
-		p.acceptAnnouncement(f, current, n, driver.OriginProvider)
+	if f := feedOf(p.feeds.Find(view.ID, group.IsPrivate)); f != nil && f.IsCarried() && (!f.IsPrivate || group.getTable().Find(f.ID) == outcome.item) {
+		p.delivery.AcceptAnnouncement(f.AsDelivery(), current, n, driver.OriginProvider)
 	}
 }
 

@@ -87,7 +87,7 @@ func (p *Peer) openEnvelope(m *network.Routed, r *wire.Reader) (*feedState, enve
 	}
 	e := p.openElection(f)
 	if e.isHolder = e.isHolder || header.isForHolder; header.isForHolder && m.Mode == network.RouteToKey && f.Root == nil {
-		p.reviewFeed(f)
+		p.delivery.ReviewFeed(f.AsDelivery())
 	}
 	if header.isRelayed {
 		p.setHolderView(f, header.holderView)
@@ -101,7 +101,7 @@ func (p *Peer) openEnvelope(m *network.Routed, r *wire.Reader) (*feedState, enve
 func (p *Peer) getHolderView(f *feedState) *holderView {
 	e := f.election
 	if f.Root != nil {
-		p.setHolderView(f, holderView{append([]PeerID{p.env.ID}, p.listOtherHolders(f)...), f.sumWeights(), f.listTops(), e.unansweredCallCount})
+		p.setHolderView(f, holderView{append([]PeerID{p.env.ID}, p.listOtherHolders(f)...), f.SumWeights(), f.ListTops(), e.unansweredCallCount})
 	}
 	return &e.holderView
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
@@ -17,7 +18,7 @@ func (n *testNetwork) findRelayedLeaf(descriptor *Descriptor) (child, parent *te
 		child = n.addTab(driver.Options{IsReceiveOnly: true})
 		id := child.subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(15 * time.Second)
-		l := feedOf(child.peer.feeds.Get(id)).parent
+		l := feedOf(child.peer.feeds.Get(id)).Parent
 		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.env.ID == l.Peer })]; feedOf(parent.peer.feeds.Get(id)).Root == nil {
 			return child, parent
 		}
@@ -59,7 +60,7 @@ func TestParentThatWithholdsBehindItsNoticesIsBypassed(t *testing.T) {
 				parent.runAction(func(p *Peer) {
 					var w wire.Writer
 					sent.CheckedAt, sent.LeaseAt, sent.DueAt = p.env.Now, p.env.Now+sent.LeaseAt, p.env.Now+sent.DueAt
-					p.putUpdateHead(&w, feedOf(p.feeds.Get(id)), &sent, p.env.Now)
+					p.delivery.PutUpdateHead(&w, delivery.FeedOf(p.feeds.Get(id)), &sent, p.env.Now)
 					if l := p.network.Links.GetByPeer(child.peer.env.ID); l != nil && encoded != nil {
 						p.network.Send(l, network.Message{Kind: wire.MsgUpdate, Head: w.Bytes, Record: encoded})
 					}

@@ -53,10 +53,10 @@ func computeRelayBytes(f *feedState) (size int) {
 
 // getUseTime returns when f last had an update. A root keeps the election of a feed with watchers active by itself.
 func getUseTime(f *feedState) Time {
-	if f.election != nil && !f.hasChildren() {
-		return max(f.OpenedAt, f.acceptedAt, f.election.activeAt)
+	if f.election != nil && !f.HasChildren() {
+		return max(f.OpenedAt, f.AcceptedAt, f.election.activeAt)
 	}
-	return max(f.OpenedAt, f.acceptedAt)
+	return max(f.OpenedAt, f.AcceptedAt)
 }
 
 // relayUsage is the state that one neighbor's subscriptions keep or, if child is nil, the state without a subscriber.
@@ -69,7 +69,7 @@ type relayUsage struct {
 // listRelayUsage divides each feed's bytes among its children.
 func (p *Peer) listRelayUsage() (usages []*relayUsage) {
 	for _, entry := range p.feeds.Entries {
-		size, children := computeRelayBytes(feedOf(entry.Feed)), feedOf(entry.Feed).node.ListChildren()
+		size, children := computeRelayBytes(feedOf(entry.Feed)), feedOf(entry.Feed).Node.ListChildren()
 		if len(children) == 0 {
 			children = []tree.Child[*network.Link]{{}}
 		}
@@ -105,7 +105,7 @@ func (p *Peer) limitRelayState() {
 		excess = min(excess, largest.size/2+1)
 		for index := 0; excess > 0 && index < len(largest.feeds); index++ {
 			f := largest.feeds[index]
-			excess -= computeRelayBytes(f) / max(len(f.node.ListChildren()), 1)
+			excess -= computeRelayBytes(f) / max(len(f.Node.ListChildren()), 1)
 			p.releaseRelayState(f, largest.child)
 		}
 		p.removeIdleFeeds()
@@ -114,11 +114,11 @@ func (p *Peer) limitRelayState() {
 
 // releaseRelayState ends the subscription of child, which may be nil. Without another, f keeps only its held versions.
 func (p *Peer) releaseRelayState(f *feedState, child *network.Link) {
-	if f.node.RemoveChild(child); !f.hasChildren() {
-		if f.Record, f.holdingUntil = nil, 0; f.Holding.GetLatest() == nil {
+	if f.Node.RemoveChild(child); !f.HasChildren() {
+		if f.Record, f.HoldingUntil = nil, 0; f.Holding.GetLatest() == nil {
 			p.replication.DropHolding(f.AsReplication())
 		}
 		p.forgetTimes(f)
 	}
-	p.reviewFeed(f)
+	p.delivery.ReviewFeed(f.AsDelivery())
 }

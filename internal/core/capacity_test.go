@@ -203,7 +203,7 @@ func TestInventedSubscriptionsGiveWayToOtherNeighbors(t *testing.T) {
 	relayed := feedOf(target.peer.feeds.GetPublic(id))
 	floodTab(visitor, target, maxRelayBytes/relayEntryBytes+2000, func(index int) network.Message {
 		var w wire.Writer
-		visitor.peer.encodeChild(&w, newTestFeed(func(f *feedState) { f.ID = describeInvented(index).ComputeID("test") }), visitor.peer.network.Links.All[0])
+		visitor.peer.delivery.EncodeChild(&w, newTestFeed(func(f *feedState) { f.ID = describeInvented(index).ComputeID("test") }).AsDelivery(), visitor.peer.network.Links.All[0])
 		w.PutFlags()
 		feed.PutDescriptor(&w, describeInvented(index))
 		return network.Message{Kind: wire.MsgSubscribe, Head: w.Bytes}

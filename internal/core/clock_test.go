@@ -57,7 +57,7 @@ func TestRelayCannotExtendASignedLeaseWithoutAsOfBeyondThePeriod(t *testing.T) {
 	f := feedOf(peer.feeds.Get(id))
 	forged := f.Notice
 	forged.CheckedAt, forged.LeaseAt = peer.env.Now+time.Second, peer.env.Now+time.Hour
-	peer.acceptUpdate(f, f.Announcement, forged, nil, driver.OriginPeer, peer.env.Now)
+	peer.delivery.AcceptUpdate(f.AsDelivery(), f.Announcement, forged, nil, driver.OriginPeer, peer.env.Now)
 	if remaining := f.StaleAt - peer.env.Now; remaining > descriptor.Contract.Period+driver.FreshnessBound {
 		t.Errorf("the feed is live for another %v, expected at most the period and 5 s", remaining)
 	}

@@ -49,7 +49,7 @@ func (p *Peer) updateCooldown(q *request, o *observation) {
 	own.failedAt, own.failureCount = p.env.Now, min(own.failureCount+1, 100)
 	own.status = o.getFailureStatus()
 	o.failure.MayLackSigners = o.hasUnknownSigners
-	if p.mayHaveOutdatedSigners(q.feed) {
+	if p.delivery.MayHaveOutdatedSigners(q.feed.AsDelivery()) {
 		o.failure.MayLackSigners = true
 		// The failure shows little about the provider, and the member resigns as after a second one.
 		o.failure.IsProven, o.failure.IsProviderWide, own.failureCount = false, false, max(own.failureCount, 2)

@@ -27,7 +27,7 @@ func TestHeavySubtreeDisplacesOnlyALightChildWhoseLinkHasNoOtherUse(t *testing.T
 		l, f, other := &network.Link{}, p.allocateFeed(), p.allocateFeed()
 		p.network.Role, l.IsForSlot, p.feeds.Entries = network.RoleLeaf, true, []feed.Entry{{Feed: f.AsFeed()}, {Feed: other.AsFeed()}}
 		for target, weight := range map[*feedState]uint32{f: test.childWeight, other: test.otherFeedWeight} {
-			target.node.SetChild(tree.Child[*network.Link]{Link: l, Report: tree.Report{Weight: weight}})
+			target.Node.SetChild(tree.Child[*network.Link]{Link: l, Report: tree.Report{Weight: weight}})
 		}
 		switch {
 		case test.isRouter:
@@ -35,9 +35,9 @@ func TestHeavySubtreeDisplacesOnlyALightChildWhoseLinkHasNoOtherUse(t *testing.T
 		case test.isPinned:
 			l.PinnedUntil = never
 		case test.isParent:
-			other.placed = l
+			other.Placed = l
 		}
-		if isDisplaced := p.selectDisplacedChild(f, test.weight) == l; isDisplaced != test.expected {
+		if isDisplaced := p.delivery.SelectDisplacedChild(f.AsDelivery(), test.weight) == l; isDisplaced != test.expected {
 			t.Errorf("%s: isDisplaced is %t, expected %t", name, isDisplaced, test.expected)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
@@ -46,18 +47,18 @@ func (p *Peer) runEnrollment(f *feedState) Time {
 	isNew := p.isNewRoot(f)
 	if own.enrollAt == 0 && f.Notice.Group.Level == 0 && (isNew || f.Root.WasHolder) {
 		// The next watchers to subscribe will tell the level. An enrollment without it gives the feed a second group.
-		own.enrollAt = p.env.Now + p.getBackupDelay()
+		own.enrollAt = p.env.Now + p.delivery.GetBackupDelay()
 	}
 	if p.env.Now >= own.enrollAt && own.level == 0 && (own.enrollCount > 0 || isNew) && !p.isConfirmedRoot(f) {
 		// The group's answers may be going to a closer router, which has the feed in another group.
-		own.enrollAt = p.env.Now + p.getBackupDelay()
+		own.enrollAt = p.env.Now + p.delivery.GetBackupDelay()
 	}
 	if p.env.Now >= own.enrollAt {
 		if own.stored != nil {
 			// The fetcher has crashed after storing it.
 			p.announceStoredItem(f)
 		}
-		own.enrollAt = p.env.Now + min(p.env.AddJitter(2*p.getBackupDelay())<<min(own.enrollCount/2, 4), maxEnrollmentInterval)
+		own.enrollAt = p.env.Now + min(p.env.AddJitter(2*p.delivery.GetBackupDelay())<<min(own.enrollCount/2, 4), maxEnrollmentInterval)
 		own.enrollCount = min(own.enrollCount+1, 100)
 		p.enroll(f, f.Record, &f.Notice)
 	}
@@ -77,7 +78,7 @@ func (p *Peer) computeGroupID(descriptor *Descriptor, id FeedID, level uint8) Fe
 func (p *Peer) enroll(f *feedState, latest *Record, n *feed.Notice) {
 	var w wire.Writer
 	w.PutUint64(uint64(p.env.ID))
-	w.PutByte(uint8(bits.Len32(f.sumWeights())))
+	w.PutByte(uint8(bits.Len32(f.SumWeights())))
 	f.calls.hasEnrolled = true
 	if p.getRestoredCount(f).Encode(&w, p.env.Now); latest != nil {
 		p.putEnrolledVersion(&w, latest, n)
@@ -156,7 +157,7 @@ func (p *Peer) enrollItem(m *network.Routed, id FeedID, r *wire.Reader) (group *
 	e := p.openElection(group)
 	if isFirstHolder {
 		e.isHolder, capacity = true, batch.GetCapacity(group.Descriptor)
-		p.reviewFeed(group)
+		p.delivery.ReviewFeed(group.AsDelivery())
 	}
 	item := e.group.table.Find(id)
 	isCountOnly := tree.Root == 0 && len(state.Bytes) > 0
@@ -201,7 +202,7 @@ func (p *Peer) enrollItem(m *network.Routed, id FeedID, r *wire.Reader) (group *
 // noteGroup takes in that the group at level lists f, and reports whether it should. Otherwise it withdraws f from that group.
 func (p *Peer) noteGroup(f *feedState, level uint8) bool {
 	own := &f.calls.enrollment
-	if f.sumWeights() > 0 {
+	if f.SumWeights() > 0 {
 		own.unwatchedAt = 0
 	} else if own.unwatchedAt == 0 {
 		own.unwatchedAt = p.env.Now
@@ -223,7 +224,7 @@ func (p *Peer) noteGroup(f *feedState, level uint8) bool {
 // noteGroupAnswer postpones the next enrollment until the request that is due at dueAt is overdue.
 func (p *Peer) noteGroupAnswer(f *feedState, dueAt Time) {
 	own := &f.calls.enrollment
-	own.enrollAt, own.enrollCount = min(max(dueAt, p.env.Now), p.env.Now+maxRepairInterval+f.Descriptor.Contract.Period)+3*p.getBackupDelay(), 0
+	own.enrollAt, own.enrollCount = min(max(dueAt, p.env.Now), p.env.Now+delivery.MaxRepairInterval+f.Descriptor.Contract.Period)+3*p.delivery.GetBackupDelay(), 0
 	f.calls.actAt = min(f.calls.actAt, own.enrollAt)
 }
 
@@ -232,7 +233,7 @@ func (p *Peer) noteItemPublication(f *feedState, published *Record, n feed.Notic
 	if f.Root == nil || n.Group.Level == 0 || !f.Descriptor.IsBatched() {
 		return
 	}
-	if p.isLiteral() && published.HasContent {
+	if p.delivery.IsLiteral() && published.HasContent {
 		f.calls.stored, f.calls.storedNotice = published, n
 	}
 	// The next enrollment asks for content that is missing, and tells the group of a later record.
@@ -240,8 +241,8 @@ func (p *Peer) noteItemPublication(f *feedState, published *Record, n feed.Notic
 		p.noteGroupAnswer(f, n.DueAt)
 	}
 	// The request of a withdrawn group counts toward the version's limit in the other. A popularity may be off by one, so that it does not flap.
-	excess := bits.Len32(f.sumWeights()) - int(n.Group.Popularity)
-	if f.sumWeights() > 0 && (n.Group.Level != f.calls.level || n.Group.RootTag != uint8(p.env.ID) || excess*excess > 1) {
+	excess := bits.Len32(f.SumWeights()) - int(n.Group.Popularity)
+	if f.SumWeights() > 0 && (n.Group.Level != f.calls.level || n.Group.RootTag != uint8(p.env.ID) || excess*excess > 1) {
 		p.enroll(f, published, &n)
 	}
 }
@@ -253,7 +254,7 @@ func (p *Peer) announceStoredItem(f *feedState) {
 		// The root may have fetched the version itself, and has then not forwarded it.
 		f.Announcement = nil
 	}
-	p.acceptAnnouncement(f, stored, f.calls.storedNotice, driver.OriginPeer)
+	p.delivery.AcceptAnnouncement(f.AsDelivery(), stored, f.calls.storedNotice, driver.OriginPeer)
 }
 
 // itemMessage is what a group tells the root of one of its feeds besides versions. The zero value confirms an enrollment.
@@ -308,7 +309,7 @@ func (p *Peer) handleItem(m *network.Routed, r *wire.Reader) {
 		f.calls.level, f.calls.enrollAt, f.calls.actAt = min(received.Level+1, batch.MaxLevel), p.env.Now, p.env.Now
 	case received.isCall:
 		// Only a shortlist that is nearly empty takes any watcher of a small tree.
-		watcherCount := p.network.DistortEstimate(float64(f.sumWeights()))
+		watcherCount := p.network.DistortEstimate(float64(f.SumWeights()))
 		if received.memberCount >= minGroupMemberCount {
 			watcherCount = max(watcherCount, election.ShortlistSize+1)
 		}
@@ -329,5 +330,5 @@ func (p *Peer) spreadItemFailure(f *feedState, received *itemMessage) {
 	}
 	n := f.Notice
 	n.Failure, n.DueAt = received.failure, max(p.env.Now+received.retryDelay, n.DueAt+3*feed.ConfirmationSpacing)
-	p.acceptAnnouncement(f, f.Announcement, n, driver.OriginPeer)
+	p.delivery.AcceptAnnouncement(f.AsDelivery(), f.Announcement, n, driver.OriginPeer)
 }

@@ -415,7 +415,7 @@ func TestOlderRecordOfAHigherOrderIsNotDisplayed(t *testing.T) {
 				tab.call(func(now Time) {
 					p.HandleTimer(now)
 					received := feed.Notice{CheckedAt: p.env.Now - period, LeaseAt: p.env.Now - period/2 + test.leaseExcess, DueAt: p.env.Now}
-					p.acceptUpdate(f, p.feeds.VerifyRecord(f.AsFeed(), older.Encode(), signer.env.ID), received, nil, driver.OriginPeer, p.env.Now)
+					p.delivery.AcceptUpdate(f.AsDelivery(), p.feeds.VerifyRecord(f.AsFeed(), older.Encode(), signer.env.ID), received, nil, driver.OriginPeer, p.env.Now)
 				})
 				if status, _ := p.display.EvaluateLease(f.AsDisplay()); status != driver.StatusLive || f.Record.Compare(older) != 0 {
 					t.Fatalf("tab %d has the record %+v as %v, expected %+v as live", tab.index, f.Record.GetPosition(), status, older.GetPosition())

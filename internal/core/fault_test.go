@@ -207,7 +207,7 @@ func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
 	descriptor.Contract.Period = 10 * time.Second
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
-	relay := n.findTab(feedOf(n.listRoots(id)[0].peer.feeds.Get(id)).node.ListChildren()[0].Peer)
+	relay := n.findTab(feedOf(n.listRoots(id)[0].peer.feeds.Get(id)).Node.ListChildren()[0].Peer)
 	relay.peer.SetFaults(driver.Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
 		return append(slices.Clone(encoded[:len(encoded)-1]), encoded[len(encoded)-1]^1)
 	}})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
@@ -14,17 +15,13 @@ import (
 
 // feedState is a feed with the state of the protocols in this package.
 type feedState struct {
-	replication.Feed
-	subscription
+	delivery.Feed
 	publications publications
-	childPull    childPull
 	election     *electionState // Set on the feed's members and holders.
 	membership   *membership    // Set on the feed's shortlist.
 	calls        *rootCalls     // Set while root is.
 	// volunteerAt is the earliest time of the next registration.
 	volunteerAt Time
-	// passedOnAt is the time of the last passOnUnverified that sent anything.
-	passedOnAt Time
 	// spareUntil follows a refused registration.
 	spareUntil   Time
 	cooldown     cooldown
@@ -55,18 +52,18 @@ func (p *Peer) runFeedTimers() {
 		if f.StaleAt != 0 && p.env.Now >= f.StaleAt {
 			p.display.UpdateStatus(f.AsDisplay())
 		}
-		if f.reviewAt != 0 && p.env.Now >= f.reviewAt {
-			f.reviewAt = 0
-			p.reviewFeed(f)
+		if f.ReviewAt != 0 && p.env.Now >= f.ReviewAt {
+			f.ReviewAt = 0
+			p.delivery.ReviewFeed(f.AsDelivery())
 		}
-		if f.probeAt != 0 && p.env.Now >= f.probeAt {
-			p.probeQuietParent(f)
+		if f.ProbeAt != 0 && p.env.Now >= f.ProbeAt {
+			p.delivery.ProbeQuietParent(f.AsDelivery())
 		}
-		if f.repairAt != 0 && p.env.Now >= f.repairAt {
-			p.repairFeed(f)
+		if f.RepairAt != 0 && p.env.Now >= f.RepairAt {
+			p.delivery.RepairFeed(f.AsDelivery())
 		}
-		if f.childPull.at != 0 && p.env.Now >= f.childPull.at {
-			p.pullFromChild(f)
+		if f.ChildPull.At != 0 && p.env.Now >= f.ChildPull.At {
+			p.delivery.PullFromChild(f.AsDelivery())
 		}
 		if f.election != nil && p.env.Now >= f.election.actAt {
 			p.runElectionTimer(f)
@@ -87,7 +84,7 @@ func (p *Peer) runFeedTimers() {
 func (p *Peer) reviewAllFeeds() {
 	// A review can add a group.
 	for index := 0; index < len(p.feeds.Entries); index++ {
-		p.reviewFeed(feedOf(p.feeds.Entries[index].Feed))
+		p.delivery.ReviewFeed(delivery.FeedOf(p.feeds.Entries[index].Feed))
 	}
 }
 
@@ -96,7 +93,7 @@ func (p *Peer) removeIdleFeeds() {
 		s.HasIdle = false
 		s.Entries = slices.DeleteFunc(s.Entries, func(entry feed.Entry) bool {
 			f := feedOf(entry.Feed)
-			return !f.isCarried() && f.parent == nil && f.Holding == nil && (f.election == nil || (!f.election.isHolder && !f.IsGroup()))
+			return !f.IsCarried() && f.Parent == nil && f.Holding == nil && (f.election == nil || (!f.election.isHolder && !f.IsGroup()))
 		})
 		s.Deadline = 0
 	}
@@ -136,7 +133,7 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options driver.Subscr
 	// A descriptor from another peer or from storage can differ in the fields that the id does not cover.
 	f.Descriptor, f.resolveItem, f.capKey = descriptor, options.ResolveItem, options.CapKey
 	p.display.StartDisplay(f.AsDisplay(), &options)
-	p.reviewFeed(f)
+	p.delivery.ReviewFeed(f.AsDelivery())
 	return id, nil
 }
 
@@ -150,7 +147,7 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 		p.display.NoteUnsubscribedItem(f.AsDisplay())
 		p.resign(f)
 		f.IsWatched, f.State, f.resolveItem = false, display.State{}, nil
-		p.reviewFeed(f)
+		p.delivery.ReviewFeed(f.AsDelivery())
 		if p.leaveGroups(); f.IsPrivate {
 			p.removePrivateFeed(f, group)
 		}
@@ -169,7 +166,7 @@ func (p *Peer) forgetTimes(f *feedState) {
 
 // computeDeadline returns the earliest of f's timers.
 func (p *Peer) computeDeadline(f *feedState) Time {
-	deadline := min(cmp.Or(f.StaleAt, never), cmp.Or(f.probeAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never), cmp.Or(f.childPull.at, never))
+	deadline := min(cmp.Or(f.StaleAt, never), cmp.Or(f.ProbeAt, never), cmp.Or(f.RepairAt, never), cmp.Or(f.ReviewAt, never), cmp.Or(f.ChildPull.At, never))
 	if f.membership != nil {
 		deadline = min(deadline, f.membership.actAt)
 	}
@@ -189,6 +186,6 @@ func (p *Peer) computeDeadline(f *feedState) Time {
 func (p *Peer) allocateFeed() *feedState {
 	f := &feedState{}
 	f.Owner = f
-	f.Status, f.deliveryDelay = driver.StatusUnconfirmed, p.getBackupDelay()
+	f.Status, f.DeliveryDelay = driver.StatusUnconfirmed, p.delivery.GetBackupDelay()
 	return f
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -105,7 +106,7 @@ func TestRecordFromBeforeAClockCorrectionDoesNotLowerTheVersion(t *testing.T) {
 			// The other side of a split has the last record from before the provider set its clock back by 55 s.
 			earlier.PublishedAt, earlier.AsOf = earlier.PublishedAt+55_000, earlier.AsOf+55_000
 			watcher.runAction(func(p *Peer) {
-				p.acceptUpdate(feedOf(p.feeds.Get(id)), &earlier, earlierNotice, nil, driver.OriginPeer, p.env.Now)
+				p.delivery.AcceptUpdate(delivery.FeedOf(p.feeds.Get(id)), &earlier, earlierNotice, nil, driver.OriginPeer, p.env.Now)
 			})
 			if version := watcher.values[id].Record.Version; version < shown.Version {
 				t.Errorf("the watcher shows version %d after %d", version, shown.Version)

@@ -27,7 +27,17 @@ func (h *networkHandler) IsReplicaLink(l *network.Link) bool { return h.replicat
 
 func (h *networkHandler) IsHolderOrRoot() bool { return h.replication.IsHolderOrRoot() }
 
-func (h *networkHandler) IsDataLink(l *network.Link) bool { return (*Peer)(h).isDataLink(l) }
+func (h *networkHandler) IsDataLink(l *network.Link) bool { return h.delivery.IsDataLink(l) }
+
+func (h *networkHandler) GreetNeighbor(l *network.Link) { h.delivery.GreetNeighbor(l) }
+
+func (h *networkHandler) RemoveChild(l *network.Link) { h.delivery.RemoveChild(l) }
+
+func (h *networkHandler) ReviewChild(l *network.Link) { h.delivery.ReviewChild(l) }
+
+func (h *networkHandler) CountRootedFeeds() (count int) { return h.delivery.CountRootedFeeds() }
+
+func (h *networkHandler) MayServeChildren() bool { return h.delivery.MayServeChildren() }
 
 func (h *networkHandler) HandleRootProbe(id FeedID, isClosest bool, firstHop *network.Link) {
 	(*Peer)(h).handleRootProbe(id, isClosest, firstHop)
@@ -43,10 +53,6 @@ func (h *networkHandler) MergeBudgets(r *wire.Reader) { (*Peer)(h).mergeBudgets(
 
 func (h *networkHandler) IsRouteInUse(l *network.Link) bool { return (*Peer)(h).isRouteInUse(l) }
 
-func (h *networkHandler) GreetNeighbor(l *network.Link) { (*Peer)(h).greetNeighbor(l) }
-
-func (h *networkHandler) RemoveChild(l *network.Link) { (*Peer)(h).removeChild(l) }
-
 func (h *networkHandler) DispatchMessage(from *network.Link, kind wire.MessageType, body []byte) {
 	(*Peer)(h).dispatchMessage(from, kind, body)
 }
@@ -55,10 +61,6 @@ func (h *networkHandler) DispatchFirstFragment(from *network.Link, kind wire.Mes
 	(*Peer)(h).dispatchFirstFragment(from, kind, a)
 }
 
-func (h *networkHandler) ReviewChild(l *network.Link) { (*Peer)(h).reviewChild(l) }
-
-func (h *networkHandler) CountRootedFeeds() (count int) { return (*Peer)(h).countRootedFeeds() }
-
 func (h *networkHandler) SetMemberOrigin(m *network.Routed) { (*Peer)(h).setMemberOrigin(m) }
 
 func (h *networkHandler) InterceptRouted(m *network.Routed) bool {
@@ -66,5 +68,3 @@ func (h *networkHandler) InterceptRouted(m *network.Routed) bool {
 }
 
 func (h *networkHandler) DeliverRouted(m *network.Routed) { (*Peer)(h).deliverRouted(m) }
-
-func (h *networkHandler) MayServeChildren() bool { return (*Peer)(h).mayServeChildren() }

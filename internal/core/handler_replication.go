@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -9,30 +10,30 @@ import (
 // replicationHandler passes the calls of package replication to the protocols after it.
 type replicationHandler Peer
 
+func (h *replicationHandler) ReviewFeed(f *replication.Feed) {
+	h.delivery.ReviewFeed(delivery.FeedOf(f.AsFeed()))
+}
+
+func (h *replicationHandler) DelaysSpares(f *replication.Feed) bool {
+	return h.delivery.DelaysSpares(delivery.FeedOf(f.AsFeed()))
+}
+
+func (h *replicationHandler) IsLiteral() bool { return h.delivery.IsLiteral() }
+
+func (h *replicationHandler) HasChild(f *replication.Feed, l *network.Link) bool {
+	return delivery.FeedOf(f.AsFeed()).HasChild(l)
+}
+
+func (h *replicationHandler) IsCopiedToReplicas(f *replication.Feed, size int, reachedTops []PeerID) bool {
+	return h.delivery.IsCopiedToReplicas(delivery.FeedOf(f.AsFeed()), size, reachedTops)
+}
+
 func (h *replicationHandler) IsFeedInUse(f *replication.Feed) bool {
 	return (*Peer)(h).isFeedInUse(feedOf(f.AsFeed()))
 }
 
-func (h *replicationHandler) ReviewFeed(f *replication.Feed) {
-	(*Peer)(h).reviewFeed(feedOf(f.AsFeed()))
-}
-
 func (h *replicationHandler) ReportRestoredLedger(f *replication.Feed, minRequestCount int) {
 	(*Peer)(h).reportRestoredLedger(feedOf(f.AsFeed()), minRequestCount)
-}
-
-func (h *replicationHandler) DelaysSpares(f *replication.Feed) bool {
-	return (*Peer)(h).delaysSpares(feedOf(f.AsFeed()))
-}
-
-func (h *replicationHandler) IsLiteral() bool { return (*Peer)(h).isLiteral() }
-
-func (h *replicationHandler) HasChild(f *replication.Feed, l *network.Link) bool {
-	return feedOf(f.AsFeed()).hasChild(l)
-}
-
-func (h *replicationHandler) IsCopiedToReplicas(f *replication.Feed, size int, reachedTops []PeerID) bool {
-	return (*Peer)(h).isCopiedToReplicas(feedOf(f.AsFeed()), size, reachedTops)
 }
 
 func (h *replicationHandler) AdoptPendingResult(f *replication.Feed) {

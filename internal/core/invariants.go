@@ -56,7 +56,7 @@ func (p *Peer) checkElectionInvariants() error {
 func (p *Peer) checkPrivateFeeds() error {
 	for _, entry := range p.feeds.Entries {
 		f, e := feedOf(entry.Feed), feedOf(entry.Feed).election
-		if f.IsPrivate && (f.parent != nil || f.backup != nil || f.placed != nil || f.hasChildren() || f.Root != nil || f.Holding != nil ||
+		if f.IsPrivate && (f.Parent != nil || f.Backup != nil || f.Placed != nil || f.HasChildren() || f.Root != nil || f.Holding != nil ||
 			(f.membership != nil && !f.membership.isAlone) || (e != nil && (e.isHolder || len(e.holders) > 0 || len(e.shortlist.ListMembers()) > 1))) {
 			return fmt.Errorf("private feed %x has a link, a holder or another member, expected none", f.ID)
 		}

@@ -12,6 +12,6 @@ func (p *Peer) isRouteInUse(l *network.Link) bool {
 	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
 		f := feedOf(entry.Feed)
 		return (f.membership != nil && f.membership.gateway == l.Peer) ||
-			((f.parent == l || f.backup == l) && (!l.IsSpare || p.env.Now-l.SpareSince < network.HandoverTimeout))
+			((f.Parent == l || f.Backup == l) && (!l.IsSpare || p.env.Now-l.SpareSince < network.HandoverTimeout))
 	})
 }

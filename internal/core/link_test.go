@@ -56,7 +56,7 @@ func TestLateRouterIsRoutedAroundUntilItRecovers(t *testing.T) {
 		}
 		for _, tab := range others {
 			f := feedOf(tab.peer.feeds.Get(id))
-			if f.parent != nil && f.parent.Peer == late.peer.env.ID {
+			if f.Parent != nil && f.Parent.Peer == late.peer.env.ID {
 				t.Fatalf("tab %d has the late router as its parent at %v", tab.index, n.now)
 			}
 			if f.Root != nil && slices.ContainsFunc(f.Root.Replicas[:], func(r replication.Replica) bool { return r.Link.Peer == late.peer.env.ID }) {

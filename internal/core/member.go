@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
@@ -25,8 +26,9 @@ const (
 	reregistrationDelay = time.Minute
 	// maxCongestedMembershipCount keeps the shortlists of large content filled, whose watchers can all be congested.
 	maxCongestedMembershipCount = 8
-	// popularWeight is the number of watchers from which a member also links to the replicas.
-	popularWeight  = 32
+)
+
+const (
 	maxPinnedLinks = 24
 	pinInterval    = 30 * time.Second
 )
@@ -193,7 +195,7 @@ func (p *Peer) shouldResign(f *feedState) bool {
 		return false
 	case p.env.Now < f.volunteerAt:
 		return len(members) > 1
-	case f.countWatchers() >= popularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.env.ID) && p.isPoorFetcher(f):
+	case f.countWatchers() >= delivery.PopularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.env.ID) && p.isPoorFetcher(f):
 		return p.env.Now-own.confirmedAt > minMemberTerm
 	}
 	return p.env.Now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.env.ID
@@ -397,7 +399,7 @@ func (p *Peer) prepareToFetch(f *feedState) {
 	e := f.election
 	p.preconnect(f)
 	holders := e.holders
-	if (f.countWatchers() < popularWeight || len(e.tops) > 0) && !f.isStarved(p.env.Now) {
+	if (f.countWatchers() < delivery.PopularWeight || len(e.tops) > 0) && !f.IsStarved(p.env.Now) {
 		holders = holders[:min(1, len(holders))]
 	}
 	for _, holder := range holders {

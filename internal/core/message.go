@@ -18,21 +18,21 @@ func (p *Peer) dispatchMessage(from *network.Link, kind wire.MessageType, body [
 	case wire.MsgShare:
 		p.network.HandleShare(from, r)
 	case wire.MsgSubscribe:
-		p.handleSubscribe(from, r)
+		p.delivery.HandleSubscribe(from, r)
 	case wire.MsgUnsubscribe:
-		p.handleUnsubscribe(from, r)
+		p.delivery.HandleUnsubscribe(from, r)
 	case wire.MsgReport:
-		p.handleReport(from, r)
+		p.delivery.HandleReport(from, r)
 	case wire.MsgSlotQuery:
-		p.handleSlotQuery(from, r)
+		p.delivery.HandleSlotQuery(from, r)
 	case wire.MsgSlotOffer:
-		p.handleSlotOffer(from, r)
+		p.delivery.HandleSlotOffer(from, r)
 	case wire.MsgUpdate:
-		p.handleUpdate(from, r)
+		p.delivery.HandleUpdate(from, r)
 	case wire.MsgPull:
-		p.handlePull(from, r)
+		p.delivery.HandlePull(from, r)
 	case wire.MsgChildUpdate:
-		p.handleChildUpdate(from, r)
+		p.delivery.HandleChildUpdate(from, r)
 	case wire.MsgCall:
 		p.handleCall(from, r)
 	case wire.MsgStore:
@@ -95,7 +95,7 @@ func (p *Peer) deliverRouted(m *network.Routed) {
 	case wire.MsgGot:
 		p.replication.HandleGot(m)
 	case wire.MsgSlot:
-		p.handleSlot(m, r)
+		p.delivery.HandleSlot(m, r)
 	}
 }
 
@@ -103,11 +103,11 @@ func (p *Peer) deliverRouted(m *network.Routed) {
 func (p *Peer) dispatchFirstFragment(from *network.Link, kind wire.MessageType, a *transport.Assembly) {
 	switch kind {
 	case wire.MsgUpdate:
-		p.streamUpdate(from, a)
+		p.delivery.StreamUpdate(from, a)
 	case wire.MsgPublish:
-		p.streamPublication(from, a)
+		p.delivery.StreamPublication(from, a)
 	case wire.MsgGot:
-		p.streamAnswer(from, a)
+		p.delivery.StreamAnswer(from, a)
 	}
 }
 
@@ -125,9 +125,9 @@ func (p *Peer) interceptRouted(m *network.Routed) bool {
 	case (m.Kind == wire.MsgSearch || m.Kind == wire.MsgEntry) && p.network.IsCongested():
 		// A search is an optimization, which its origin repeats.
 	case m.Kind == wire.MsgEntry:
-		p.routeEntry(m)
+		p.delivery.RouteEntry(m)
 	case m.Kind == wire.MsgSearch:
-		p.routeSearch(m)
+		p.delivery.RouteSearch(m)
 	case m.Kind == wire.MsgPublish && p.network.IsDestination(m):
 		// Its stream can be accepted only while the transport delivers it.
 		p.deliverRouted(m)

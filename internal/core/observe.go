@@ -252,7 +252,7 @@ func (p *Peer) advanceRound(f *feedState, previous *round, current *Record, o *o
 // getLead returns how long before the due time a request must be sent.
 func (p *Peer) getLead(f *feedState) time.Duration {
 	lead := f.election.lead
-	if lead == 0 && (f.IsGroup() || f.isLarge()) {
+	if lead == 0 && (f.IsGroup() || f.IsLarge()) {
 		// All its responses may be too long to measure it.
 		lead = defaultLead
 	}

@@ -129,7 +129,7 @@ func TestRelayWithoutTheCurveBlamesNoSender(t *testing.T) {
 	f, sender := feedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), &network.Link{}
 	eventCount := len(n.tabs[0].events)
 	received := p.feeds.VerifyRecord(f.AsFeed(), (&Record{Signature: []byte{1}}).Encode(), n.tabs[1].peer.env.ID)
-	if p.distrustLink(f, sender); received != nil || sender.DistrustedUntil != 0 || len(n.tabs[0].events) > eventCount {
+	if p.delivery.DistrustLink(f.AsDelivery(), sender); received != nil || sender.DistrustedUntil != 0 || len(n.tabs[0].events) > eventCount {
 		t.Errorf("got the record %v, distrust until %v and the events %v", received, sender.DistrustedUntil, n.tabs[0].events[eventCount:])
 	}
 }

@@ -37,7 +37,7 @@ func (p *Peer) overspend(f *feedState) {
 	for _, m := range e.shortlist.ListMembers() {
 		recipients = append(recipients, m.Address)
 	}
-	for _, c := range f.node.ListChildren() {
+	for _, c := range f.Node.ListChildren() {
 		recipients = append(recipients, address{Peer: c.Peer, Gateway: p.env.ID})
 	}
 	for _, recipient := range slices.DeleteFunc(recipients, func(a address) bool { return a.Peer == p.env.ID }) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
@@ -28,8 +29,6 @@ type Peer struct {
 	storedLedgers storedLedgers
 	budgets       []budget
 	budgetIndex   int // The budget that was gossiped last.
-	uplinkLoad    float64
-	uplinkLoadAt  Time
 	steps         election.StepEstimator
 	caps          requestCaps
 	unstoredItems unstoredItems
@@ -38,6 +37,7 @@ type Peer struct {
 	network       network.Protocol
 	display       display.Protocol
 	replication   replication.Protocol
+	delivery      delivery.Protocol
 }
 
 // NewPeer returns a peer that starts to join the mesh at its first deadline. It calls no Host method.
@@ -53,6 +53,7 @@ func NewPeer(now Time, options driver.Options, host driver.Host) (*Peer, error) 
 	p.network.Init(&p.env, &p.feeds, (*networkHandler)(p))
 	p.display.Init(&p.env, &p.feeds, &p.network, (*displayHandler)(p))
 	p.replication.Init(&p.env, &p.feeds, &p.network, (*replicationHandler)(p))
+	p.delivery.Init(&p.env, &p.feeds, &p.network, &p.display, &p.replication, (*deliveryHandler)(p))
 	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))
 	p.env.ID = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
 	p.env.Random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
@@ -148,7 +149,7 @@ func (p *Peer) GetStats() driver.Stats {
 		f := feedOf(entry.Feed)
 		if f.IsWatched {
 			stats.WatchedFeedCount++
-		} else if f.hasChildren() {
+		} else if f.HasChildren() {
 			stats.RelayedFeedCount++
 		}
 		if f.Holding != nil {
@@ -230,9 +231,9 @@ func (p *Peer) finishCall() {
 
 func (p *Peer) runTick() {
 	p.network.TickNetwork()
-	p.releaseIdleLinks()
-	p.runPlacement()
-	p.bypassStaleParents()
+	p.delivery.ReleaseIdleLinks()
+	p.delivery.RunPlacement()
+	p.delivery.BypassStaleParents()
 	p.expireFetches()
 	p.holdUnstoredItems()
 	p.reviewSigners()

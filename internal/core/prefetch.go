@@ -111,15 +111,15 @@ func (h *Prefetcher) addFeed(f *feedState) {
 // LoadFeedReferences loads what the feeds point to.
 func (h *Prefetcher) LoadFeedReferences() {
 	for _, f := range h.feeds {
-		prefetch.Slice(f.node.ListChildren())
+		prefetch.Slice(f.Node.ListChildren())
 		prefetch.Value(f.Descriptor)
 		prefetch.Value(f.Record)
-		prefetch.Value(f.parent)
+		prefetch.Value(f.Parent)
 	}
 	if h.scansAll {
 		for _, entry := range h.peer.feeds.Entries {
-			if f := feedOf(entry.Feed); f.hasChildren() {
-				prefetch.Slice(f.node.ListChildren())
+			if f := feedOf(entry.Feed); f.HasChildren() {
+				prefetch.Slice(f.Node.ListChildren())
 				prefetch.Value(f.Descriptor)
 				prefetch.Value(f.Record)
 			}
@@ -130,8 +130,8 @@ func (h *Prefetcher) LoadFeedReferences() {
 // LoadChildren loads the links over which updates will be forwarded.
 func (h *Prefetcher) LoadChildren() {
 	for _, f := range h.feeds {
-		if f.reviewAt == 0 || f.reviewAt >= h.end {
-			for _, c := range f.node.ListChildren() {
+		if f.ReviewAt == 0 || f.ReviewAt >= h.end {
+			for _, c := range f.Node.ListChildren() {
 				prefetch.Value(c.Link)
 			}
 		}

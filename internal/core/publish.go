@@ -4,14 +4,12 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
-
-// isLiteral reports whether a version is announced only after the holders have stored it.
-func (p *Peer) isLiteral() bool { return p.env.Options.Config.Delivery == driver.DeliveryAnnouncePull }
 
 // buildRoundNotice returns the notice for the record of f's round, and false if there is none.
 func (p *Peer) buildRoundNotice(f *feedState) (feed.Notice, bool) {
@@ -41,7 +39,7 @@ func (p *Peer) sendVersion(f *feedState, n feed.Notice, hasContent, isRetry bool
 	w.PutPeers(reached)
 	feed.PutDescriptor(&w, f.Descriptor)
 	m.Payload = w.Bytes
-	isCopied := isRetry || p.isCopiedToReplicas(f, len(m.Record), reached)
+	isCopied := isRetry || p.delivery.IsCopiedToReplicas(f.AsDelivery(), len(m.Record), reached)
 	replicas, _ := p.listRecipients(f)
 	first := *m
 	// A group has few hot feeds, whose new versions go twice and ahead of the queue.
@@ -55,26 +53,15 @@ func (p *Peer) sendVersion(f *feedState, n feed.Notice, hasContent, isRetry bool
 	}
 }
 
-// isCopiedToReplicas reports whether a fetcher sends a record of size bytes to the replicas too.
-// Copies of large content would delay each other in the uplink, which only a large tree without tops makes up for.
-func (p *Peer) isCopiedToReplicas(f *feedState, size int, reachedTops []PeerID) bool {
-	return (size <= network.MaxBodyBytes || (f.countWatchers() >= popularWeight && len(reachedTops) == 0)) && !f.Descriptor.IsBatched()
-}
-
-// getPublishedNotice converts a notice from the fetcher's clock, whose reading is also in m.stamp.
-func (p *Peer) getPublishedNotice(m *network.Routed, r *wire.Reader) feed.Notice {
-	return p.feeds.GetNotice(r, r.GetUint32()-driver.ToStamp(m.Stamp))
-}
-
 // handlePublish stores a fetcher's version and forwards it down this holder's subtree.
 func (p *Peer) handlePublish(m *network.Routed, r *wire.Reader) {
-	n := p.getPublishedNotice(m, r)
+	n := p.delivery.GetPublishedNotice(m, r)
 	if !r.HasFailed && len(r.Bytes) == 0 {
-		p.acceptAtTop(m, n)
+		p.delivery.AcceptAtTop(m, n)
 		return
 	}
 	head := m.Payload[:len(m.Payload)-len(r.Bytes)]
-	reached, descriptor := r.GetPeers(maxListedTops), r.GetBytes()
+	reached, descriptor := r.GetPeers(delivery.MaxListedTops), r.GetBytes()
 	if r.HasFailed || p.network.Role != network.RoleRouter {
 		return
 	}
@@ -84,7 +71,7 @@ func (p *Peer) handlePublish(m *network.Routed, r *wire.Reader) {
 	}
 	received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer)
 	if received == nil {
-		p.passOnUnverified(f, m, head)
+		p.delivery.PassOnUnverified(f.AsDelivery(), m, head)
 		p.replication.ReportUnverified(f.AsReplication(), m)
 		return
 	}
@@ -92,7 +79,7 @@ func (p *Peer) handlePublish(m *network.Routed, r *wire.Reader) {
 	p.openElection(f).isHolder = true
 	if m.Mode == network.RouteToKey && f.Root == nil {
 		p.replication.OpenHolding(f.AsReplication())
-		p.reviewFeed(f)
+		p.delivery.ReviewFeed(f.AsDelivery())
 	}
 	if f.Root != nil {
 		f.Root.ReachedTops = reached
@@ -102,10 +89,10 @@ func (p *Peer) handlePublish(m *network.Routed, r *wire.Reader) {
 		// The tops have only the fetcher's copy.
 		received, f.Root.ReachedTops = rebased, nil
 	}
-	if !p.isLiteral() || rebased != nil || received.Compare(f.Record) <= 0 {
+	if !p.delivery.IsLiteral() || rebased != nil || received.Compare(f.Record) <= 0 {
 		n.CallLevel = p.computeCallLevel(f)
-		p.sampleFirstHop(f, m, received)
-		p.acceptAnnouncement(f, received, n, driver.OriginPeer)
+		p.delivery.SampleFirstHop(f.AsDelivery(), m, received)
+		p.delivery.AcceptAnnouncement(f.AsDelivery(), received, n, driver.OriginPeer)
 	}
 	if received.HasContent {
 		p.replication.HoldRecord(f.AsReplication(), received, m.Origin)
@@ -116,71 +103,15 @@ func (p *Peer) handlePublish(m *network.Routed, r *wire.Reader) {
 	p.adoptPendingResult(f)
 }
 
-// acceptAtTop forwards a version that a fetcher sent to this peer as a top.
-func (p *Peer) acceptAtTop(m *network.Routed, n feed.Notice) {
-	f := feedOf(p.feeds.GetPublic(m.Feed))
-	if f == nil || !f.isCarried() {
-		return
-	}
-	if received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); received != nil {
-		if f.isTop {
-			p.sampleFirstHop(f, m, received)
-			p.markDirect(f, n)
-		}
-		p.display.SampleUpdateClock(f.AsDisplay(), received, n)
-		p.acceptUpdate(f, received, n, nil, driver.OriginPeer, p.env.Now-f.node.GetArrival())
-	} else {
-		p.passOnUnverified(f, m, m.Payload)
-	}
-}
-
-// sampleFirstHop takes in how much later than a fetcher's first copy of a new version this peer's has arrived.
-func (p *Peer) sampleFirstHop(f *feedState, m *network.Routed, received *Record) {
-	if received.HasContent && received.Compare(f.Record) > 0 {
-		firstCopyTime := p.network.Transport.GetTypicalRoundTrip()/2 + p.network.Transport.EstimateSlowStart(len(received.Encoded)) + p.getCopyTime(f)
-		f.node.AddArrivalSample(p.env.Now - m.GetUnbiasedStamp() - firstCopyTime)
-	}
-}
-
-func (p *Peer) getNextUpdateDeadline(n feed.Notice) Time {
-	return max(n.DueAt, p.env.Now) + driver.FreshnessBound
-}
-
-func (p *Peer) markDirect(f *feedState, n feed.Notice) {
-	f.depth, f.directUntil = 0, p.getNextUpdateDeadline(n)
-	f.node.InitArrival()
-	p.scheduleReview(f, p.env.Now+reportDelay)
-}
-
 // announceRound passes the round's record to this peer's own subtree and display.
 func (p *Peer) announceRound(f *feedState, origin driver.Origin) {
 	n, isKnown := p.buildRoundNotice(f)
 	if isKnown {
 		n.CallLevel = p.computeCallLevel(f)
-		p.acceptAnnouncement(f, f.election.record, n, origin)
+		p.delivery.AcceptAnnouncement(f.AsDelivery(), f.election.record, n, origin)
 	} else if f.Record == nil && f.Notice.Failure != n.Failure {
 		p.spreadCall(f, 0, n.Failure)
 	}
-}
-
-// acceptAnnouncement is acceptUpdate for a record whose content may be in the store.
-func (p *Peer) acceptAnnouncement(f *feedState, announced *Record, n feed.Notice, origin driver.Origin) {
-	// A replica that gets fragmented content only from the root is an ordinary child, which is served in the order of its weight.
-	// The content of its own request says nothing about whether other fetchers send it a copy.
-	isDirect := f.Root != nil || (announced.HasContent && announced != f.Record) || !f.isLarge()
-	if content := f.FindContent(announced); !announced.HasContent && content.Compare(f.Record) > 0 {
-		if announced = p.feeds.VerifyRecord(f.AsFeed(), feed.EncodeWithContent(announced, content), p.env.ID); announced == nil {
-			return
-		}
-	}
-	if origin == driver.OriginPeer {
-		p.display.SampleUpdateClock(f.AsDisplay(), announced, n)
-		if f.holdingUntil = p.getNextUpdateDeadline(n); isDirect {
-			p.markDirect(f, n)
-		}
-	}
-	// A fetcher's own subtree gets the update early, which says nothing about its slots.
-	p.acceptUpdate(f, announced, n, nil, origin, p.env.Now-f.node.GetArrival())
 }
 
 // handleStored tells the fetcher that its version is on the holders. In the literal order it then announces.
@@ -191,7 +122,7 @@ func (p *Peer) handleStored(m *network.Routed, r *wire.Reader) {
 		return
 	}
 	p.env.Host.ReportEvent(driver.Event{Kind: driver.EventStored, Feed: m.Feed, Version: version})
-	if p.isLiteral() {
+	if p.delivery.IsLiteral() {
 		p.network.ForwardRouted(p.network.NewRouted(wire.MsgAnnounce, m.Feed, nil))
 	}
 }

@@ -212,7 +212,7 @@ func (s *orderedSource) storeOnAllTabs(stored Record) *Record {
 			p.feeds.SignRecord(f.AsFeed(), &stored)
 			p.replication.OpenHolding(f.AsReplication())
 			p.replication.StoreRecord(f.AsReplication(), p.feeds.VerifyRecord(f.AsFeed(), stored.Encode(), p.env.ID), p.env.Now)
-			p.reviewFeed(f)
+			p.delivery.ReviewFeed(f.AsDelivery())
 		})
 	}
 	return &stored

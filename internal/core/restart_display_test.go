@@ -74,7 +74,7 @@ func TestRequestThatOverlappedTheRestoredOneDoesNotReplaceIt(t *testing.T) {
 				tab.call(func(now Time) {
 					p, f := tab.peer, feedOf(tab.peer.feeds.Get(s.id))
 					p.HandleTimer(now)
-					p.acceptUpdate(f, p.feeds.VerifyRecord(f.AsFeed(), overlapping, p.env.ID), feed.Notice{CheckedAt: p.env.Now - age, LeaseAt: p.env.Now - age, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
+					p.delivery.AcceptUpdate(f.AsDelivery(), p.feeds.VerifyRecord(f.AsFeed(), overlapping, p.env.ID), feed.Notice{CheckedAt: p.env.Now - age, LeaseAt: p.env.Now - age, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 				})
 				return string(tab.values[s.id].Record.Content)
 			}

@@ -56,7 +56,7 @@ func (p *Peer) reportRestoredLedger(f *feedState, minRequestCount int) {
 
 // reportLedgerAfterUpdate follows an update with the version of f's restored ledger, whose count may lack those requests.
 func (p *Peer) reportLedgerAfterUpdate(f *feedState) {
-	if f.popularity <= maxReporterBits || f.membership != nil || p.env.Random.Uint64()>>(64+maxReporterBits-f.popularity) == 0 {
+	if f.Popularity <= maxReporterBits || f.membership != nil || p.env.Random.Uint64()>>(64+maxReporterBits-f.Popularity) == 0 {
 		p.reportRestoredLedger(f, 1)
 	}
 }

@@ -95,7 +95,7 @@ func TestReplayDoesNotReplaceARestoredSignedRecord(t *testing.T) {
 					p, f := tab.peer, feedOf(tab.peer.feeds.Get(id))
 					p.HandleTimer(now)
 					replayed := p.feeds.VerifyRecord(f.AsFeed(), encodeSigned(test.firstReplayedVersion+index, test.replayedAt), p.env.ID)
-					p.acceptUpdate(f, replayed, feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
+					p.delivery.AcceptUpdate(f.AsDelivery(), replayed, feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 				})
 			}
 			if value := tab.values[id]; value.Record.Version != 5000 || value.Status == driver.StatusLive {
@@ -209,7 +209,7 @@ func TestLaggingForkWithALaterRequestIsNotDisplayed(t *testing.T) {
 					tab.call(func(now Time) {
 						p, f := tab.peer, feedOf(tab.peer.feeds.Get(s.id))
 						p.HandleTimer(now)
-						p.acceptUpdate(f, p.feeds.VerifyRecord(f.AsFeed(), encoded, p.env.ID), feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
+						p.delivery.AcceptUpdate(f.AsDelivery(), p.feeds.VerifyRecord(f.AsFeed(), encoded, p.env.ID), feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 					})
 				}
 				if replacement := buildFork("replacement", 1, 0); isRestored {

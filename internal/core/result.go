@@ -150,7 +150,7 @@ func (p *Peer) resendResult(f *feedState) Time {
 	case sent.resendCount == maxResendCount || e.answeredAt != sent.round.answeredAt:
 		own.outbox = nil
 		return never
-	case f.isLarge() && p.network.Transport.GetUsage().TransferCount > 0 && p.env.Now < sent.servedAt+p.getDeliveryTimeout(sent.contentBytes):
+	case f.IsLarge() && p.network.Transport.GetUsage().TransferCount > 0 && p.env.Now < sent.servedAt+p.getDeliveryTimeout(sent.contentBytes):
 		// A second copy would only delay the first.
 		sent.resendAt = p.env.Now + p.getStep()
 	default:
@@ -244,7 +244,7 @@ func (p *Peer) handleResult(m *network.Routed, r *wire.Reader) {
 		p.storeHeldLedger(f)
 	}
 	if header.isForHolder && current.Compare(e.record) == 0 {
-		if !p.isLiteral() || current.Compare(f.Record) <= 0 {
+		if !p.delivery.IsLiteral() || current.Compare(f.Record) <= 0 {
 			p.announceRound(f, driver.OriginPeer)
 		}
 	}

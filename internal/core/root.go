@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
@@ -114,8 +115,8 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *network.Link
 		calls.confirmationCount = 0
 		calls.probeAt = min(calls.probeAt, p.env.Now+rootProbeRetry)
 		// A link to a closer router can take several failed dials. Until then the neighbor that has a route delivers.
-		if firstHop != nil && f.backup == nil && f.sumWeights() > 0 && p.network.TakeRepairToken() {
-			p.setBackup(f, firstHop, p.env.Now+backupInterval)
+		if firstHop != nil && f.Backup == nil && f.SumWeights() > 0 && p.network.TakeRepairToken() {
+			p.delivery.SetBackup(f.AsDelivery(), firstHop, p.env.Now+delivery.BackupInterval)
 		}
 	} else if calls.confirmationCount++; calls.confirmationCount == rootProbeCount {
 		calls.probeAt, calls.probeCount = p.env.Now+p.env.AddJitter(p.getRootProbeInterval()), 0
@@ -136,7 +137,7 @@ func (p *Peer) getRootProbeInterval() time.Duration {
 func (p *Peer) runRootTimer(f *feedState) {
 	calls := f.calls
 	calls.actAt = never
-	if f.sumWeights() == 0 && !f.hasWatchedItems() {
+	if f.SumWeights() == 0 && !f.hasWatchedItems() {
 		return
 	}
 	if p.env.Now >= calls.probeAt {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
@@ -33,7 +34,7 @@ func (v *holderView) encode(w *wire.Writer) {
 }
 
 func decodeHolderView(r *wire.Reader) holderView {
-	return holderView{r.GetPeers(driver.HolderCount), uint32(r.GetCount(tree.MaxWeight)), r.GetPeers(maxListedTops), int(r.GetByte())}
+	return holderView{r.GetPeers(driver.HolderCount), uint32(r.GetCount(tree.MaxWeight)), r.GetPeers(delivery.MaxListedTops), int(r.GetByte())}
 }
 
 // electionState is what a member or a holder knows of a feed's election. All of them keep the same state, by the same rules.
@@ -186,9 +187,9 @@ func (p *Peer) getLostRequestsEnd(f *feedState) Time {
 // countWatchers returns the best known number of f's watchers.
 func (f *feedState) countWatchers() uint32 {
 	if f.Root != nil || f.election == nil {
-		return f.sumWeights()
+		return f.SumWeights()
 	}
-	return max(f.election.watcherCount, f.sumWeights())
+	return max(f.election.watcherCount, f.SumWeights())
 }
 
 func (p *Peer) getStep() time.Duration {
@@ -197,5 +198,5 @@ func (p *Peer) getStep() time.Duration {
 
 // isFeedInUse reports whether f has a watcher below this peer, or an election that has lately been active.
 func (p *Peer) isFeedInUse(f *feedState) bool {
-	return f.isCarried() || (f.election != nil && p.env.Now-f.election.activeAt < replication.CurrentHolderInterval)
+	return f.IsCarried() || (f.election != nil && p.env.Now-f.election.activeAt < replication.CurrentHolderInterval)
 }

@@ -63,12 +63,12 @@ func TestCongestedTabRepeatsALostSubscription(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(15 * time.Second)
 	for _, tab := range n.tabs[:5] {
-		feedOf(tab.peer.feeds.Get(id)).node.RemoveChild(tab.peer.network.Links.GetByPeer(watcher.peer.env.ID))
+		feedOf(tab.peer.feeds.Get(id)).Node.RemoveChild(tab.peer.network.Links.GetByPeer(watcher.peer.env.ID))
 	}
 	// The network has no bandwidth limit, so long round trips keep the window full.
 	watcher.pathDelay = 250 * time.Millisecond
 	f := feedOf(watcher.peer.feeds.Get(id))
-	f.repairAt = watcher.peer.env.Now + 5*time.Second
+	f.RepairAt = watcher.peer.env.Now + 5*time.Second
 	watcher.peer.feeds.Schedule(f.AsFeed())
 	version := f.Record.Version
 	for second := range 30 {

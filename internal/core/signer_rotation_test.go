@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
@@ -38,7 +39,7 @@ func TestRecordWithRetiredSignersDoesNotKeepItsSenderFromHoldingOtherFeeds(t *te
 	}
 	for _, tab := range n.tabs {
 		for _, l := range tab.peer.network.Links.All {
-			tab.runAction(func(p *Peer) { p.distrustLink(feedOf(p.feeds.Get(id)), l) })
+			tab.runAction(func(p *Peer) { p.delivery.DistrustLink(delivery.FeedOf(p.feeds.Get(id)), l) })
 		}
 	}
 	version, unrelatedID := n.getVersion(unrelated), n.subscribeAll(unrelated)

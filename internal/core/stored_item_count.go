@@ -25,10 +25,10 @@ func (p *Peer) getRestoredCount(f *feedState) batch.RestoredCount {
 	if f.Announcement != nil || !f.Descriptor.IsBatched() {
 		return batch.RestoredCount{}
 	}
-	if own := p.findRestoredLedger(f.ID).buildCount(p.env.Now, &f.Descriptor.Contract); own.Supersedes(f.restoredCount) {
+	if own := p.findRestoredLedger(f.ID).buildCount(p.env.Now, &f.Descriptor.Contract); own.Supersedes(f.RestoredCount) {
 		return own
 	}
-	return f.restoredCount
+	return f.RestoredCount
 }
 
 // buildCount returns the zero value if s is nil.
@@ -45,8 +45,8 @@ func (p *Peer) noteRestoredCount(f *feedState, count batch.RestoredCount) {
 	if f.Announcement != nil || !f.Descriptor.IsBatched() || !count.Supersedes(p.getRestoredCount(f)) {
 		return
 	}
-	if f.restoredCount = count; f.parent != nil {
-		p.sendSubscribe(f, f.parent)
+	if f.RestoredCount = count; f.Parent != nil {
+		p.delivery.SendSubscribe(f.AsDelivery(), f.Parent)
 	} else if f.Root != nil && f.calls.hasEnrolled {
 		p.enroll(f, f.Record, &f.Notice)
 	}

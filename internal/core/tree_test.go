@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
@@ -57,9 +58,9 @@ func TestLeavesBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
 	n, descriptor, watchers := newLeafNetwork(t, 12, 300)
 	id := descriptor.ComputeID("test")
 	n.run(time.Second)
-	initialCount := len(n.listTabsWithFeed(id, (*feedState).isCarried))
+	initialCount := len(n.listTabsWithFeed(id, (*feedState).IsCarried))
 	n.run(30 * time.Second)
-	if count := len(n.listTabsWithFeed(id, (*feedState).isCarried)); count >= initialCount || count > len(watchers)+driver.HolderCount || n.countDataLinks() == 0 {
+	if count := len(n.listTabsWithFeed(id, (*feedState).IsCarried)); count >= initialCount || count > len(watchers)+driver.HolderCount || n.countDataLinks() == 0 {
 		t.Fatalf("%d tabs carry the feed after %d at first, with %d data links, expected only watchers and holders", count, initialCount, n.countDataLinks())
 	}
 	n.listRoots(id)[0].isStopped = true
@@ -69,7 +70,7 @@ func TestLeavesBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
 		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
 	}
 	n.run(5 * time.Second)
-	if count := len(n.listTabsWithFeed(id, func(f *feedState) bool { return f.placed != nil })); count != 0 {
+	if count := len(n.listTabsWithFeed(id, func(f *feedState) bool { return f.Placed != nil })); count != 0 {
 		t.Errorf("%d tabs keep a placed parent for a feed without watchers", count)
 	}
 	if n.run(8 * time.Second); n.countDataLinks() != 0 {
@@ -82,8 +83,8 @@ func TestWatchersStayLiveWhenAllTopsCrash(t *testing.T) {
 	n, descriptor, watchers := newLeafNetwork(t, 100, 300)
 	id := descriptor.ComputeID("test")
 	n.run(40 * time.Second)
-	tops := n.listTabsWithFeed(id, func(f *feedState) bool { return f.isTop })
-	if deep := n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsWatched && f.depth > 2 }); len(tops) < 2 || len(deep) > 5 {
+	tops := n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsTop })
+	if deep := n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsWatched && f.Depth > 2 }); len(tops) < 2 || len(deep) > 5 {
 		t.Fatalf("the tree has %d tops and %d watchers over 2 hops below them, expected at least 2 and at most 5", len(tops), len(deep))
 	}
 	for _, tab := range tops {
@@ -98,7 +99,7 @@ func TestWatchersStayLiveWhenAllTopsCrash(t *testing.T) {
 		}
 	}
 	n.requireLive(omitStopped(watchers), descriptor)
-	if count := len(n.listTabsWithFeed(id, func(f *feedState) bool { return f.isTop })); count == 0 {
+	if count := len(n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsTop })); count == 0 {
 		t.Error("the tree has no top 30 s after the crash")
 	}
 }
@@ -148,7 +149,7 @@ func TestReplicaGetsFragmentedContentOneHopAfterTheRoot(t *testing.T) {
 	n.run(40 * time.Second)
 	n.loss = 0
 	root := feedOf(n.listRoots(id)[0].peer.feeds.Get(id))
-	replicas := n.listTabsWithFeed(id, func(f *feedState) bool { return f.Root == nil && f.Holding != nil && f.holdingUntil != 0 })
+	replicas := n.listTabsWithFeed(id, func(f *feedState) bool { return f.Root == nil && f.Holding != nil && f.HoldingUntil != 0 })
 	if len(root.Root.ReachedTops) == 0 || len(replicas) != replication.ReplicaCount {
 		t.Fatalf("the fetcher reached %d tops and %d tabs are replicas, expected at least 1 and %d", len(root.Root.ReachedTops), len(replicas), replication.ReplicaCount)
 	}
@@ -179,9 +180,9 @@ func TestSubtreesReplaceACrashedParentBeforeTheNextUpdate(t *testing.T) {
 	n.run(3*period - n.now%period + 2*time.Second)
 	n.loss = 0
 	var orphans []*testTab
-	for _, parent := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.isTop && f.membership == nil }) {
+	for _, parent := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsTop && f.membership == nil }) {
 		parent.isStopped = true
-		orphans = append(orphans, n.listTabsWithFeed(id, func(f *feedState) bool { return f.isPlaced() && f.parent.Peer == parent.peer.env.ID })...)
+		orphans = append(orphans, n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsPlaced() && f.Parent.Peer == parent.peer.env.ID })...)
 	}
 	if len(orphans) < 10 {
 		t.Fatalf("%d tabs have lost their parent, expected at least 10", len(orphans))
@@ -241,7 +242,7 @@ func TestTopsReportTheDelayOfTheirFirstHop(t *testing.T) {
 	n, descriptor, _ := newLeafNetwork(t, 100, 300)
 	id := descriptor.ComputeID("test")
 	n.run(40 * time.Second)
-	tops := n.listTabsWithFeed(id, func(f *feedState) bool { return f.isTop && f.membership == nil })
+	tops := n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsTop && f.membership == nil })
 	if len(tops) < 2 {
 		t.Fatalf("%d tops are not members, expected at least 2", len(tops))
 	}
@@ -250,7 +251,7 @@ func TestTopsReportTheDelayOfTheirFirstHop(t *testing.T) {
 	}
 	n.run(8 * descriptor.Contract.Period)
 	for _, tab := range tops {
-		if arrival := feedOf(tab.peer.feeds.Get(id)).node.GetArrival(); arrival < extraDelay/3 {
+		if arrival := feedOf(tab.peer.feeds.Get(id)).Node.GetArrival(); arrival < extraDelay/3 {
 			t.Errorf("top %d reports an arrival of %v, expected at least %v", tab.index, arrival, extraDelay/3)
 		}
 	}
@@ -261,11 +262,11 @@ func TestRouterLimitsTheSearchesOfSubtrees(t *testing.T) {
 	n, descriptor, _ := newLeafNetwork(t, 12, 300)
 	id := descriptor.ComputeID("test")
 	n.run(time.Second)
-	relay := n.listTabsWithFeed(id, func(f *feedState) bool { return f.hasChildren() && f.Root == nil })[0].peer
+	relay := n.listTabsWithFeed(id, func(f *feedState) bool { return f.HasChildren() && f.Root == nil })[0].peer
 	for _, weight := range []uint32{2, tree.HeavyWeight} {
 		passedCount := 0
 		for range 100 {
-			if relay.admitSearch(feedOf(relay.feeds.Get(id)), &network.Routed{}, &tree.Search{Weight: weight, HasChildren: true}) {
+			if relay.delivery.AdmitSearch(delivery.FeedOf(relay.feeds.Get(id)), &network.Routed{}, &tree.Search{Weight: weight, HasChildren: true}) {
 				passedCount++
 			}
 		}

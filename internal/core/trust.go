@@ -95,7 +95,7 @@ func (p *Peer) reconcileResponse(f *feedState, fetched *Record, evidence *lease.
 	isBeyondRound := func(r *Record) bool {
 		return r != nil && (known == nil || r.GetPosition().Compare(known.GetPosition()) > 0)
 	}
-	if isBeyondRound(f.Record) && !evidence.History.Reconcile(contract, f.Record, fetched, f.acceptedAt, &response) {
+	if isBeyondRound(f.Record) && !evidence.History.Reconcile(contract, f.Record, fetched, f.AcceptedAt, &response) {
 		return false
 	}
 	// A restored value lends fetched its number only to raise it: other content may have come between the two.

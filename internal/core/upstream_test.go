@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
@@ -37,7 +38,7 @@ func TestWatcherWithAHigherEpochGetsLaterVersions(t *testing.T) {
 		p.feeds.SignRecord(f.AsFeed(), higher)
 		tab.call(func(now Time) {
 			p.HandleTimer(now)
-			p.acceptUpdate(f, p.feeds.VerifyRecord(f.AsFeed(), higher.Encode(), p.env.ID), f.Notice, nil, driver.OriginPeer, p.env.Now)
+			p.delivery.AcceptUpdate(f.AsDelivery(), p.feeds.VerifyRecord(f.AsFeed(), higher.Encode(), p.env.ID), f.Notice, nil, driver.OriginPeer, p.env.Now)
 		})
 		n.run(2 * time.Second)
 		s.requireRecovery(deliveryLimit)
@@ -76,7 +77,7 @@ func TestFirstValueIsNotFromBeforeARequestThatPrecededTheStart(t *testing.T) {
 			tab := n.addTab(driver.Options{})
 			tab.subscribe(s.descriptor, driver.SubscribeOptions{})
 			p, dueAt := tab.peer, tab.peer.env.Now-time.Second
-			p.acceptUpdate(feedOf(p.feeds.Get(id)), previous, feed.Notice{CheckedAt: dueAt - period, LeaseAt: dueAt, DueAt: dueAt}, nil, driver.OriginPeer, p.env.Now)
+			p.delivery.AcceptUpdate(delivery.FeedOf(p.feeds.Get(id)), previous, feed.Notice{CheckedAt: dueAt - period, LeaseAt: dueAt, DueAt: dueAt}, nil, driver.OriginPeer, p.env.Now)
 			if first := tab.values[id].Record; first != nil {
 				t.Errorf("the first value is version %d, expected %d", first.Version, s.getVersion())
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
@@ -21,8 +22,9 @@ const (
 	registrationSteps    = 3
 	// spareVolunteerDelay follows a refusal while the feed works, so that repeated calls cannot flood the holders.
 	spareVolunteerDelay = 10 * time.Second
-	// outdatedSignersInterval is how long a record that it cannot verify keeps a tab whose own request has failed from volunteering.
-	outdatedSignersInterval = 20 * time.Second
+)
+
+const (
 	// confirmingHolderCount holders must list a volunteer, so that no single peer can make watchers pay.
 	confirmingHolderCount = 2
 )
@@ -50,7 +52,7 @@ func (p *Peer) considerVolunteering(watched *feedState, level election.CallLevel
 	if p.env.AreTimersThrottled || p.env.Options.IsMobile || p.isPoorFetcher(f) {
 		ticket *= ticketPenalty
 	}
-	if p.isSlowFor(f) {
+	if p.delivery.IsSlowFor(f.AsDelivery()) {
 		ticket *= ticketPenalty
 	}
 	if f.IsGroup() {
@@ -60,7 +62,7 @@ func (p *Peer) considerVolunteering(watched *feedState, level election.CallLevel
 	isWaiting := (p.env.Now < f.volunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !watched.isOverdue(p.env.Now))
 	isWaiting = isWaiting || (p.env.Now < f.spareUntil && watched.isBeingFetched(p.env.Now))
 	// A tab with outdated signers finds the feed overdue while others fetch it.
-	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.env.Now-watched.RejectedAt < outdatedSignersInterval)
+	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.env.Now-watched.RejectedAt < delivery.OutdatedSignersInterval)
 	if (ticket >= threshold && !p.env.Faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.env.Now {
 		return
 	}
@@ -83,7 +85,7 @@ func (p *Peer) considerVolunteering(watched *feedState, level election.CallLevel
 
 // isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
 func (p *Peer) isPoorFetcher(f *feedState) bool {
-	return p.isSlowFor(f) || (p.network.Role == network.RoleRouter && p.network.Roles.TabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks ||
+	return p.delivery.IsSlowFor(f.AsDelivery()) || (p.network.Role == network.RoleRouter && p.network.Roles.TabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks ||
 		(p.network.Role == network.RoleLeaf && !p.network.HasLinkCapacity(network.ReservePinned))
 }
 
@@ -255,7 +257,7 @@ func (p *Peer) spreadCall(f *feedState, level election.CallLevel, failure driver
 	if f.Descriptor.IsBatched() {
 		f.Notice.Group.Encode(&w)
 	}
-	for _, c := range f.node.ListChildren() {
+	for _, c := range f.Node.ListChildren() {
 		if c.Weight > 0 && c.Link.IsUsable() {
 			p.network.Send(c.Link, network.Message{Kind: wire.MsgCall, Head: w.Bytes})
 		}
@@ -281,7 +283,7 @@ func (p *Peer) renewMembership(f *feedState) {
 // handleCall considers a call for volunteers, and passes it down the tree.
 func (p *Peer) handleCall(l *network.Link, r *wire.Reader) {
 	f, level, failure := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))), election.CallLevel(r.GetByte()), feed.GetFailure(r)
-	if !r.HasFailed && f != nil && l == f.parent && (f.node.FindChild(l) == nil || f.node.FindChild(l).Weight == 0) {
+	if !r.HasFailed && f != nil && l == f.Parent && (f.Node.FindChild(l) == nil || f.Node.FindChild(l).Weight == 0) {
 		if f.Descriptor.IsBatched() {
 			f.Notice.Group = feed.DecodeGroupNotice(r)
 		}

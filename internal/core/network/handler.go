@@ -30,6 +30,16 @@ type Handler interface {
 	// IsDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
 	// The side that dialed a link for a tree decides when to close it, unless the overlay can use it.
 	IsDataLink(l *Link) bool
+	// GreetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
+	GreetNeighbor(l *Link)
+	// RemoveChild ends all subscriptions of a closed link.
+	RemoveChild(l *Link)
+	// ReviewChild takes the subtrees behind l out of the reports while it is unresponsive.
+	ReviewChild(l *Link)
+	// CountRootedFeeds returns the number of trees whose root this peer is.
+	CountRootedFeeds() (count int)
+	// MayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
+	MayServeChildren() bool
 	// HandleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
 	HandleRootProbe(id wire.FeedID, isClosest bool, firstHop *Link)
 	// HasUnsentBudget reports whether this peer has made requests for a public provider that no neighbor has heard of.
@@ -40,25 +50,15 @@ type Handler interface {
 	MergeBudgets(r *wire.Reader)
 	// IsRouteInUse reports whether other members may address this peer through l, or a subscription still has time to leave it.
 	IsRouteInUse(l *Link) bool
-	// GreetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
-	GreetNeighbor(l *Link)
-	// RemoveChild ends all subscriptions of a closed link.
-	RemoveChild(l *Link)
 	// DispatchMessage handles a complete message from a neighbor. Unknown types are
 	// ignored, so that a later release can add some.
 	DispatchMessage(from *Link, kind wire.MessageType, body []byte)
 	// DispatchFirstFragment offers a message whose other fragments have not arrived for cut-through forwarding.
 	DispatchFirstFragment(from *Link, kind wire.MessageType, a *transport.Assembly)
-	// ReviewChild takes the subtrees behind l out of the reports while it is unresponsive.
-	ReviewChild(l *Link)
-	// CountRootedFeeds returns the number of trees whose root this peer is.
-	CountRootedFeeds() (count int)
 	// SetMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.
 	SetMemberOrigin(m *Routed)
 	// InterceptRouted reports whether the protocol that owns m has handled it at this hop, in place of plain forwarding.
 	InterceptRouted(m *Routed) bool
 	// DeliverRouted handles a routed message at its destination.
 	DeliverRouted(m *Routed)
-	// MayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
-	MayServeChildren() bool
 }

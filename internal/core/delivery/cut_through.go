@@ -1,4 +1,4 @@
-package core
+package delivery
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
@@ -8,36 +8,36 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// streamUpdate passes a parent's update on to the children as its fragments arrive.
-func (p *Peer) streamUpdate(from *network.Link, a *transport.Assembly) {
+// StreamUpdate passes a parent's update on to the children as its fragments arrive.
+func (p *Protocol) StreamUpdate(from *network.Link, a *transport.Assembly) {
 	r := &wire.Reader{Bytes: a.GetFirstFragment()}
 	id, n, last := p.getUpdateHead(from, r)
-	if f := feedOf(p.feeds.GetPublic(id)); !r.HasFailed && f != nil && from == f.parent {
+	if f := FeedOf(p.feeds.GetPublic(id)); !r.HasFailed && f != nil && from == f.Parent {
 		p.startStream(f, from, a, r.Bytes, n, last.originAt)
 	}
 }
 
-// streamPublication does that at a holder or a top, for what a fetcher sends.
-func (p *Peer) streamPublication(from *network.Link, a *transport.Assembly) {
+// StreamPublication does that at a holder or a top, for what a fetcher sends.
+func (p *Protocol) StreamPublication(from *network.Link, a *transport.Assembly) {
 	m := p.network.DecodeRouted(wire.MsgPublish, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
-	if m == nil || p.isLiteral() {
+	if m == nil || p.IsLiteral() {
 		return
 	}
 	r := &wire.Reader{Bytes: m.Payload}
-	n, f := p.getPublishedNotice(m, r), feedOf(p.feeds.GetPublic(m.Feed))
+	n, f := p.GetPublishedNotice(m, r), FeedOf(p.feeds.GetPublic(m.Feed))
 	if !r.HasFailed && f != nil && p.network.IsDestination(m) {
 		if len(r.Bytes) > 0 && f.Root != nil {
-			f.Root.ReachedTops = r.GetPeers(maxListedTops)
+			f.Root.ReachedTops = r.GetPeers(MaxListedTops)
 		}
-		f.node.InitArrival()
-		p.startStream(f, from, a, m.Record, n, p.env.Now+p.network.Transport.EstimateSlowStart(a.GetSizeLimit())-f.node.GetArrival())
+		f.Node.InitArrival()
+		p.startStream(f, from, a, m.Record, n, p.Now+p.network.Transport.EstimateSlowStart(a.GetSizeLimit())-f.Node.GetArrival())
 	}
 }
 
-// streamAnswer passes the answer to a Get on as its fragments arrive. Only the requester verifies it.
-func (p *Peer) streamAnswer(from *network.Link, a *transport.Assembly) {
+// StreamAnswer passes the answer to a Get on as its fragments arrive. Only the requester verifies it.
+func (p *Protocol) StreamAnswer(from *network.Link, a *transport.Assembly) {
 	m := p.network.DecodeRouted(wire.MsgGot, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
-	if m == nil || m.HopCount >= network.MaxHops || p.env.Faults.RewriteRecord != nil {
+	if m == nil || m.HopCount >= network.MaxHops || p.Faults.RewriteRecord != nil {
 		return
 	}
 	p.replication.RedirectAnswer(m)
@@ -49,19 +49,19 @@ func (p *Peer) streamAnswer(from *network.Link, a *transport.Assembly) {
 }
 
 // startStream verifies the announcement in the first fragment of a record. forwardUpdate releases the last fragment.
-func (p *Peer) startStream(f *feedState, from *network.Link, a *transport.Assembly, start []byte, n feed.Notice, originAt Time) {
-	if !f.hasChildren() || p.env.Faults.RewriteRecord != nil {
+func (p *Protocol) startStream(f *Feed, from *network.Link, a *transport.Assembly, start []byte, n feed.Notice, originAt wire.Time) {
+	if !f.HasChildren() || p.Faults.RewriteRecord != nil {
 		return
 	}
-	announcement, err := p.env.Options.VerifyRecord(f.ID, f.Descriptor, record.CutAnnouncement(start))
+	announcement, err := p.Options.VerifyRecord(f.ID, f.Descriptor, record.CutAnnouncement(start))
 	if err != nil || announcement.Compare(f.Record) <= 0 {
 		return
 	}
 	var w wire.Writer
-	p.putUpdateHead(&w, f, &n, originAt)
+	p.PutUpdateHead(&w, f, &n, originAt)
 	w.PutRaw(start)
 	var recipients []*transport.Link
-	for _, c := range f.node.ListChildren() {
+	for _, c := range f.Node.ListChildren() {
 		if c.Link != from && c.Link.IsUsable() && !f.hasOwnCopy(&c) {
 			recipients = append(recipients, &c.Link.Link)
 		}

@@ -1,4 +1,4 @@
-package core
+package delivery
 
 import (
 	"slices"
@@ -24,11 +24,11 @@ const (
 
 // searchGate is a router's state for the searches of one feed.
 type searchGate struct {
-	entries                                                     tree.Entries[address]
+	entries                                                     tree.Entries[wire.Address]
 	searchLimiter, lastHopLimiter, subtreeLimiter, entryLimiter tree.Limiter
 }
 
-func (f *feedState) openSearchGate() *searchGate {
+func (f *Feed) openSearchGate() *searchGate {
 	if f.gate == nil {
 		f.gate = &searchGate{}
 	}
@@ -36,23 +36,23 @@ func (f *feedState) openSearchGate() *searchGate {
 }
 
 // sendEntry tells the routers on f's route that this newly placed peer has slots.
-func (p *Peer) sendEntry(f *feedState) {
-	if slot := p.computeSlot(f, 1, false); f.popularity >= minEntryPopularity && slot < tree.NoSlot {
+func (p *Protocol) sendEntry(f *Feed) {
+	if slot := p.computeSlot(f, 1, false); f.Popularity >= minEntryPopularity && slot < tree.NoSlot {
 		w := network.NewWriter()
 		tree.PutTime(&w, slot)
 		p.network.SendToRoot(f.AsFeed(), wire.MsgEntry, w.Bytes, nil)
 	}
 }
 
-// routeEntry remembers an entry, and passes it on.
-func (p *Peer) routeEntry(m *network.Routed) {
+// RouteEntry remembers an entry, and passes it on.
+func (p *Protocol) RouteEntry(m *network.Routed) {
 	r := &wire.Reader{Bytes: m.Payload}
-	if slot, f := tree.GetTime(r), feedOf(p.feeds.GetPublic(m.Feed)); f != nil && !r.HasFailed {
+	if slot, f := tree.GetTime(r), FeedOf(p.feeds.GetPublic(m.Feed)); f != nil && !r.HasFailed {
 		gate, interval := f.openSearchGate(), passInterval
 		if p.isLastHop(f) {
 			interval = lastHopInterval
 		}
-		if gate.entries.Add(m.Origin, slot, p.env.Now); !gate.entryLimiter.Take(entrySpacingFactor*interval, p.env.Now) {
+		if gate.entries.Add(m.Origin, slot, p.Now); !gate.entryLimiter.Take(entrySpacingFactor*interval, p.Now) {
 			return
 		}
 	}
@@ -60,53 +60,53 @@ func (p *Peer) routeEntry(m *network.Routed) {
 }
 
 // isLastHop reports whether the next hop toward f is probably one of the routers closest to it.
-func (p *Peer) isLastHop(f *feedState) bool {
+func (p *Protocol) isLastHop(f *Feed) bool {
 	next := p.network.SelectNextHop(uint64(f.ID), 0)
 	return next != nil && uint64(next.Peer)^uint64(f.ID) < p.network.Table.GetNearDistance()
 }
 
-// admitSearch reports whether a search goes on: toward the root, or else to an entry.
-func (p *Peer) admitSearch(f *feedState, m *network.Routed, search *tree.Search) bool {
+// AdmitSearch reports whether a search goes on: toward the root, or else to an entry.
+func (p *Protocol) AdmitSearch(f *Feed, m *network.Routed, search *tree.Search) bool {
 	gate := f.openSearchGate()
 	switch {
-	case search.WasTop || (search.Weight >= tree.HeavyWeight && gate.subtreeLimiter.Take(passInterval, p.env.Now)):
+	case search.WasTop || (search.Weight >= tree.HeavyWeight && gate.subtreeLimiter.Take(passInterval, p.Now)):
 		return true
-	case p.isLastHop(f) && !gate.entries.IsEmpty(p.env.Now) && !gate.lastHopLimiter.Take(lastHopInterval, p.env.Now):
-	case gate.searchLimiter.Take(passInterval, p.env.Now):
+	case p.isLastHop(f) && !gate.entries.IsEmpty(p.Now) && !gate.lastHopLimiter.Take(lastHopInterval, p.Now):
+	case gate.searchLimiter.Take(passInterval, p.Now):
 		return true
 	}
-	entry, isFound := gate.entries.Take(p.env.Now)
+	entry, isFound := gate.entries.Take(p.Now)
 	m.AddressTo(entry)
 	return isFound
 }
 
-// routeSearch passes a search for a parent one step on, or grants it a slot.
-func (p *Peer) routeSearch(m *network.Routed) {
+// RouteSearch passes a search for a parent one step on, or grants it a slot.
+func (p *Protocol) RouteSearch(m *network.Routed) {
 	r := &wire.Reader{Bytes: m.Payload}
-	search, f := tree.DecodeSearch(r), feedOf(p.feeds.GetPublic(m.Feed))
+	search, f := tree.DecodeSearch(r), FeedOf(p.feeds.GetPublic(m.Feed))
 	switch {
 	case r.HasFailed:
 	case search.Phase == tree.PhaseRoute && !p.network.IsDestination(m):
-		if f == nil || m.Mode != network.RouteToKey || p.admitSearch(f, m, &search) {
+		if f == nil || m.Mode != network.RouteToKey || p.AdmitSearch(f, m, &search) {
 			p.network.ForwardRouted(m)
 		}
-	case f != nil && m.Origin.Peer != p.env.ID:
+	case f != nil && m.Origin.Peer != p.ID:
 		p.searchSubtree(f, m, &search)
 	}
 }
 
 // searchSubtree takes a search's step at a peer of the tree.
-func (p *Peer) searchSubtree(f *feedState, m *network.Routed, search *tree.Search) {
+func (p *Protocol) searchSubtree(f *Feed, m *network.Routed, search *tree.Search) {
 	isLinked := p.network.Links.GetUsable(m.Origin.Peer) != nil
-	if f.depth == 0 {
+	if f.Depth == 0 {
 		// The grant and the dial go through the routers, because the few peers at the top have no uplink to spare.
 		m.Path = nil
 	}
 	at := tree.Situation{
-		Self: p.env.ID, Origin: m.Origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.env.DrawFraction(),
-		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.env.Now, Depth: f.depth,
+		Self: p.ID, Origin: m.Origin.Peer, HasParent: f.Parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.DrawFraction(),
+		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.Now, Depth: f.Depth,
 	}
-	if search.MayBeTop && p.hasTopVacancy(f, search.WasTop) && (isLinked || p.network.MakeRoom(network.ReserveEssential)) && !slices.Contains(search.Excluded, p.env.ID) {
+	if search.MayBeTop && p.hasTopVacancy(f, search.WasTop) && (isLinked || p.network.MakeRoom(network.ReserveEssential)) && !slices.Contains(search.Excluded, p.ID) {
 		p.grantSlot(f, m, search.Weight, getTopSlot(at.Costs), true)
 		return
 	}
@@ -114,30 +114,30 @@ func (p *Peer) searchSubtree(f *feedState, m *network.Routed, search *tree.Searc
 		// The parent has raised its estimate for this subtree, and is told if that was wrong.
 		f.reported.BestSlot = search.SenderSlot + at.Costs.CopyTime
 	}
-	p.scheduleReview(f, p.env.Now+reportDelay)
+	p.scheduleReview(f, p.Now+reportDelay)
 	p.feeds.Schedule(f.AsFeed())
 	w := network.NewWriter()
-	action, child := f.node.Route(search, at)
+	action, child := f.Node.Route(search, at)
 	search.Encode(&w)
 	switch m.Payload = w.Bytes; action {
 	case tree.ActionGrant:
-		if l := p.selectDisplacedChild(f, search.Weight); l != nil && !isLinked && !p.network.HasLinkCapacity(reserveChild) {
+		if l := p.SelectDisplacedChild(f, search.Weight); l != nil && !isLinked && !p.network.HasLinkCapacity(reserveChild) {
 			p.network.CloseLink(l)
 		}
 		p.grantSlot(f, m, search.Weight, at.OwnSlot-at.Costs.Penalty, false)
 	case tree.ActionClimb:
 		f.reported.BestSlot = search.SenderSlot
-		p.network.SendRoutedOver(f.parent, m)
+		p.network.SendRoutedOver(f.Parent, m)
 	case tree.ActionDescend:
 		p.network.SendRoutedOver(child.Link, m)
 	}
 }
 
-func (p *Peer) grantSlot(f *feedState, search *network.Routed, weight uint32, slot time.Duration, isTop bool) {
-	f.node.Reserve(search.Origin.Peer, weight, isTop, p.env.Now+reservationTimeout, p.env.Now)
+func (p *Protocol) grantSlot(f *Feed, search *network.Routed, weight uint32, slot time.Duration, isTop bool) {
+	f.Node.Reserve(search.Origin.Peer, weight, isTop, p.Now+reservationTimeout, p.Now)
 	w := network.NewWriter()
 	tree.PutTime(&w, slot)
 	w.PutFlags(isTop)
-	w.PutByte(f.depth)
+	w.PutByte(f.Depth)
 	p.network.ForwardRouted(p.network.NewReply(search, wire.MsgSlot, w.Bytes))
 }

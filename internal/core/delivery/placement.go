@@ -1,4 +1,4 @@
-package core
+package delivery
 
 import (
 	"cmp"
@@ -50,47 +50,47 @@ const (
 
 // placement is the state of a peer's search for a better parent in one feed.
 type placement struct {
-	// placed is the link to the parent that the peer chose by its slot, or nil. It may still be opening.
-	placed      *network.Link
+	// Placed is the link to the parent that the peer chose by its slot, or nil. It may still be opening.
+	Placed      *network.Link
 	placedSlot  time.Duration
 	placedDepth uint8
 	// searchAt is the earliest time of the next search, and searchingUntil the timeout of the last.
-	searchAt, searchingUntil Time
+	searchAt, searchingUntil wire.Time
 	searchCount              uint8
 	// lateSince is when the peer's subtree was first seen to be late, or zero.
-	lateSince Time
+	lateSince wire.Time
 	// hasQueried means that the neighbors have been asked for a slot.
 	hasQueried bool
 	// entry is a neighbor that answered with a slot that is too late. A search can enter the tree there.
 	entry *network.Link
-	// isTop means that a root has accepted the peer as a top.
-	isTop    bool
-	excluded []PeerID
+	// IsTop means that a root has accepted the peer as a top.
+	IsTop    bool
+	excluded []wire.PeerID
 }
 
-// isPlaced reports whether f comes from the parent that the peer chose.
-func (f *feedState) isPlaced() bool { return f.parent != nil && f.parent == f.placed }
+// IsPlaced reports whether f comes from the parent that the peer chose.
+func (f *Feed) IsPlaced() bool { return f.Parent != nil && f.Parent == f.Placed }
 
 // isHub reports whether the peer has a lasting part in f's tree, unlike a relay on somebody's route.
-func (f *feedState) isHub() bool { return f.IsWatched || f.node.HasPlacedChild() }
+func (f *Feed) isHub() bool { return f.IsWatched || f.Node.HasPlacedChild() }
 
 func addPercent(value time.Duration, percent int) time.Duration {
 	return value * time.Duration(100+percent) / 100
 }
 
 // mayLeaveRoute reports whether f can have a placed parent. A holder's parent is the root.
-func (p *Peer) mayLeaveRoute(f *feedState) bool {
-	return f.isHub() && !p.feeds.IsFetchedLocally(f.AsFeed()) && (p.network.Role == network.RoleLeaf || (!p.isHolding(f) && (!f.isTop || p.hasTreeLinks(f))))
+func (p *Protocol) mayLeaveRoute(f *Feed) bool {
+	return f.isHub() && !p.feeds.IsFetchedLocally(f.AsFeed()) && (p.network.Role == network.RoleLeaf || (!p.isHolding(f) && (!f.IsTop || p.hasTreeLinks(f))))
 }
 
 // needsParent reports whether f should be taken off its route.
-func (p *Peer) needsParent(f *feedState) bool {
-	return f.placed == nil && f.parent != nil && p.mayLeaveRoute(f) &&
-		(p.network.Role == network.RoleLeaf || (!f.node.HasChildOnRoute() && (!p.hasFewLeaves() || f.isLarge())))
+func (p *Protocol) needsParent(f *Feed) bool {
+	return f.Placed == nil && f.Parent != nil && p.mayLeaveRoute(f) &&
+		(p.network.Role == network.RoleLeaf || (!f.Node.HasChildOnRoute() && (!p.hasFewLeaves() || f.IsLarge())))
 }
 
 // getParentReserve returns the number of links that a link to a parent must leave free.
-func (p *Peer) getParentReserve() int {
+func (p *Protocol) getParentReserve() int {
 	if p.network.Role == network.RoleLeaf {
 		return reserveParent
 	}
@@ -98,68 +98,68 @@ func (p *Peer) getParentReserve() int {
 }
 
 // isLate reports whether f's subtree gets its updates more than lateSlack after the frontier.
-func (f *feedState) isLate() bool {
-	mean := f.node.BuildReport(f.IsWatched, tree.NoSlot).MeanArrival
-	if f.hasChildren() {
+func (f *Feed) isLate() bool {
+	mean := f.Node.BuildReport(f.IsWatched, tree.NoSlot).MeanArrival
+	if f.HasChildren() {
 		mean = mean * 11 / 10
 	}
 	return f.frontier != 0 && mean < tree.NoSlot && mean > addPercent(f.frontier, lateSlack)
 }
 
-// runPlacement asks the neighbors for slots, and starts the searches that are due. Feeds with
+// RunPlacement asks the neighbors for slots, and starts the searches that are due. Feeds with
 // few watchers go first, because the parents that they find are likely to have the popular ones too.
-func (p *Peer) runPlacement() {
+func (p *Protocol) RunPlacement() {
 	if p.network.Join.JoinedAt == 0 || p.network.Role == network.RoleJoining {
 		return
 	}
 	p.releaseParentLink()
-	var due, unqueried []*feedState
+	var due, unqueried []*Feed
 	openCount := 0
 	for _, entry := range p.feeds.Entries {
-		f := feedOf(entry.Feed)
-		if !f.isHub() || f.parent == nil {
+		f := FeedOf(entry.Feed)
+		if !f.isHub() || f.Parent == nil {
 			continue
 		}
-		if f.placed != nil && f.placed.State == network.LinkClosed {
-			p.dropPlacement(f, f.placed != f.parent)
+		if f.Placed != nil && f.Placed.State == network.LinkClosed {
+			p.dropPlacement(f, f.Placed != f.Parent)
 		}
-		if p.mayServeChildren() && p.getUplinkLoad(f) > minMeasuredLoad {
+		if p.MayServeChildren() && p.getUplinkLoad(f) > minMeasuredLoad {
 			p.network.Transport.MeasureUplink()
 		}
 		needsParent := p.needsParent(f)
-		if !f.isPlaced() || !f.isLate() || p.isDirect(f) || f.isTop {
+		if !f.IsPlaced() || !f.isLate() || p.isDirect(f) || f.IsTop {
 			f.lateSince = 0
 		} else if f.lateSince == 0 {
-			f.lateSince = p.env.Now
+			f.lateSince = p.Now
 		}
-		isLate := f.lateSince != 0 && p.env.Now-f.lateSince >= lateSubtreeDelay/time.Duration(min(f.sumWeights()+1, 20))*2
+		isLate := f.lateSince != 0 && p.Now-f.lateSince >= lateSubtreeDelay/time.Duration(min(f.SumWeights()+1, 20))*2
 		switch {
-		case p.env.Now < f.searchingUntil || (f.placed != nil && f.placed.State < network.LinkReady):
+		case p.Now < f.searchingUntil || (f.Placed != nil && f.Placed.State < network.LinkReady):
 			openCount++
 		case f.needsRoot():
-			if p.env.Now >= f.searchAt {
+			if p.Now >= f.searchAt {
 				due = append(due, f)
 			}
 		case needsParent && !f.hasQueried && f.Announcement != nil && p.isWorthQuery(f):
 			f.hasQueried, unqueried = true, append(unqueried, f)
-			if f.node.HasPlacedChild() {
+			if f.Node.HasPlacedChild() {
 				due = append(due, f)
 			}
 		case needsParent && f.entry != nil && f.searchCount < maxEntrySearchCount:
 			due = append(due, f)
-		case (needsParent || isLate || p.mayFillTopVacancy(f)) && p.env.Now >= f.searchAt && f.Announcement != nil:
+		case (needsParent || isLate || p.mayFillTopVacancy(f)) && p.Now >= f.searchAt && f.Announcement != nil:
 			due = append(due, f)
 		}
 	}
 	for _, l := range p.network.Links.All {
 		p.querySlots(l, unqueried)
 	}
-	slices.SortStableFunc(due, func(a, b *feedState) int {
-		return cmp.Or(driver.CompareBools(b.isLarge(), a.isLarge()), cmp.Compare(b.sumWeights(), a.sumWeights()), cmp.Compare(a.popularity, b.popularity))
+	slices.SortStableFunc(due, func(a, b *Feed) int {
+		return cmp.Or(driver.CompareBools(b.IsLarge(), a.IsLarge()), cmp.Compare(b.SumWeights(), a.SumWeights()), cmp.Compare(a.Popularity, b.Popularity))
 	})
 	for _, f := range due[:max(0, min(len(due), max(minConcurrentSearches, (len(due)+openCount)/2)-openCount))] {
 		// A subtree needs its parent more than the peer needs its reserve.
-		reserve := (p.getParentReserve() + openCount) * driver.CompareBools(f.node.SumWeights() < tree.HeavyWeight, false)
+		reserve := (p.getParentReserve() + openCount) * driver.CompareBools(f.Node.SumWeights() < tree.HeavyWeight, false)
 		if p.network.HasLinkCapacity(reserve) && !p.network.IsCongested() && p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
 			p.searchParent(f)
 			openCount++
@@ -168,7 +168,7 @@ func (p *Peer) runPlacement() {
 }
 
 // releaseParentLink gives a router's link to a parent back to the overlay, if that needs it.
-func (p *Peer) releaseParentLink() {
+func (p *Protocol) releaseParentLink() {
 	if p.network.Role == network.RoleRouter && !p.network.HasLinkCapacity(minRouterFreeLinks) {
 		if index := slices.IndexFunc(p.network.Links.All, (*network.Link).IsParentLink); index >= 0 {
 			p.network.CloseLink(p.network.Links.All[index])
@@ -177,61 +177,61 @@ func (p *Peer) releaseParentLink() {
 }
 
 // estimateWatchedFraction returns the fraction of all tabs that watch f, or up to twice that.
-func (p *Peer) estimateWatchedFraction(f *feedState) float64 {
-	return float64(uint64(1)<<f.popularity) / p.network.EstimateTabCount()
+func (p *Protocol) estimateWatchedFraction(f *Feed) float64 {
+	return float64(uint64(1)<<f.Popularity) / p.network.EstimateTabCount()
 }
 
 // isWorthQuery reports whether enough tabs watch f that a neighbor may have an early slot.
-func (p *Peer) isWorthQuery(f *feedState) bool {
+func (p *Protocol) isWorthQuery(f *Feed) bool {
 	return p.estimateWatchedFraction(f)*queryRatio >= 1 || !p.network.HasLinkCapacity(p.getParentReserve())
 }
 
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
-func (p *Peer) dropPlacement(f *feedState, hasFailed bool) {
-	if f.isTop = f.isTop && p.hasTreeLinks(f) && f.isHub(); hasFailed {
-		f.excluded = driver.AppendBounded(f.excluded, f.placed.Peer, 3)
+func (p *Protocol) dropPlacement(f *Feed, hasFailed bool) {
+	if f.IsTop = f.IsTop && p.hasTreeLinks(f) && f.isHub(); hasFailed {
+		f.excluded = driver.AppendBounded(f.excluded, f.Placed.Peer, 3)
 	} else {
 		f.searchAt, f.searchCount = 0, 0
 	}
-	f.placed, f.hasQueried, f.searchingUntil = nil, false, 0
-	p.scheduleReview(f, p.env.Now)
+	f.Placed, f.hasQueried, f.searchingUntil = nil, false, 0
+	p.scheduleReview(f, p.Now)
 	p.feeds.Schedule(f.AsFeed())
 }
 
-func (p *Peer) searchParent(f *feedState) {
-	report := f.node.BuildReport(f.IsWatched, tree.NoSlot)
-	search := tree.Search{Weight: max(report.Weight, 1), HasChildren: f.node.HasPlacedChild(), Limit: tree.NoSlot, Excluded: f.excluded}
+func (p *Protocol) searchParent(f *Feed) {
+	report := f.Node.BuildReport(f.IsWatched, tree.NoSlot)
+	search := tree.Search{Weight: max(report.Weight, 1), HasChildren: f.Node.HasPlacedChild(), Limit: tree.NoSlot, Excluded: f.excluded}
 	if !search.HasChildren {
 		search.Weight = 1
 	}
-	if p.network.Role == network.RoleLeaf && f.isLarge() && !p.isSlowFor(f) && p.getCopyTime(f) < f.getCopyTime(transport.AssumedUplinkRate)/2 {
+	if p.network.Role == network.RoleLeaf && f.IsLarge() && !p.IsSlowFor(f) && p.getCopyTime(f) < f.getCopyTime(transport.AssumedUplinkRate)/2 {
 		// A fast uplink can carry a subtree, and is placed like one.
 		search.Weight = max(search.Weight, 2)
 	}
 	// A subtree's search starts at the root.
 	search.HasChildren, f.hasTopVacancy = search.HasChildren || p.mayFillTopVacancy(f), false
-	search.MayBeTop, search.WasTop = f.isTop || p.mayBeTop(f), f.isTop
-	if f.isTop = f.isTop && f.searchCount < maxTopSearchCount; report.Arrival < tree.NoSlot && !search.WasTop {
+	search.MayBeTop, search.WasTop = f.IsTop || p.mayBeTop(f), f.IsTop
+	if f.IsTop = f.IsTop && f.searchCount < maxTopSearchCount; report.Arrival < tree.NoSlot && !search.WasTop {
 		// The subtree takes as long to spread an update wherever it is.
 		search.Target = f.frontier - max(report.MeanArrival-report.Arrival, 0)
-		if f.placed != nil {
+		if f.Placed != nil {
 			search.Limit = report.Arrival - f.frontier*time.Duration(minGain)/100
 		}
 	}
-	f.searchingUntil = p.env.Now + max(searchTimeout, 12*p.network.Transport.GetTypicalRoundTrip())
+	f.searchingUntil = p.Now + max(searchTimeout, 12*p.network.Transport.GetTypicalRoundTrip())
 	backoff := f.searchCount
-	if f.placed == nil && (p.network.Role == network.RoleLeaf || f.popularity >= minEntryPopularity) {
+	if f.Placed == nil && (p.network.Role == network.RoleLeaf || f.Popularity >= minEntryPopularity) {
 		// Routers drop searches until a young tree has enough entries.
 		backoff, f.hasQueried = backoff/4, f.hasQueried && f.searchCount >= maxEntrySearchCount
 	}
-	f.searchAt = p.env.Now + p.env.AddJitter(min(searchTimeout<<min(backoff, 6), maxSearchInterval))
+	f.searchAt = p.Now + p.AddJitter(min(searchTimeout<<min(backoff, 6), maxSearchInterval))
 	f.searchCount = min(f.searchCount+1, 100)
 	w := network.NewWriter()
 	search.Encode(&w)
 	m := p.network.NewRouted(wire.MsgSearch, f.ID, w.Bytes)
 	if entry := f.takeSearchEntry(&search); entry != nil {
 		// The grant and the dial return along the search's path, so no router carries them.
-		m.AddressTo(address{Peer: entry.Peer}).Path = []PeerID{p.env.ID}
+		m.AddressTo(wire.Address{Peer: entry.Peer}).Path = []wire.PeerID{p.ID}
 	}
 	if next, _ := p.network.SelectRoute(m); next != nil {
 		p.network.SendRoutedOver(next, m)
@@ -239,25 +239,25 @@ func (p *Peer) searchParent(f *feedState) {
 }
 
 // takeSearchEntry returns a neighbor that is in f's tree and not below this peer, or nil.
-func (f *feedState) takeSearchEntry(search *tree.Search) *network.Link {
+func (f *Feed) takeSearchEntry(search *tree.Search) *network.Link {
 	entry := f.entry
 	switch f.entry = nil; {
 	case search.WasTop:
-	case f.isPlaced() && f.parent.IsUsable():
-		return f.parent
+	case f.IsPlaced() && f.Parent.IsUsable():
+		return f.Parent
 	case entry != nil && entry.IsUsable() && !search.HasChildren:
 		return entry
 	}
 	return nil
 }
 
-// handleSlot links to the peer that granted a slot.
-func (p *Peer) handleSlot(m *network.Routed, r *wire.Reader) {
-	slot, f := tree.GetTime(r), feedOf(p.feeds.GetPublic(m.Feed))
+// HandleSlot links to the peer that granted a slot.
+func (p *Protocol) HandleSlot(m *network.Routed, r *wire.Reader) {
+	slot, f := tree.GetTime(r), FeedOf(p.feeds.GetPublic(m.Feed))
 	var isTop bool
 	r.GetFlags(&isTop)
 	depth := min(r.GetByte(), network.MaxHops)
-	if r.HasFailed || f == nil || p.env.Now >= f.searchingUntil || m.Origin.Peer == p.env.ID {
+	if r.HasFailed || f == nil || p.Now >= f.searchingUntil || m.Origin.Peer == p.ID {
 		return
 	}
 	f.searchingUntil = 0
@@ -275,25 +275,25 @@ func (p *Peer) handleSlot(m *network.Routed, r *wire.Reader) {
 	p.place(f, l, slot, depth, isTop)
 }
 
-func (p *Peer) place(f *feedState, l *network.Link, slot time.Duration, parentDepth uint8, isTop bool) {
-	if f.isTop, f.isParentRoot = isTop, isTop; isTop {
+func (p *Protocol) place(f *Feed, l *network.Link, slot time.Duration, parentDepth uint8, isTop bool) {
+	if f.IsTop, f.isParentRoot = isTop, isTop; isTop {
 		f.searchAt, f.searchCount = 0, 0
 	}
-	f.placed, f.placedSlot, f.lateSince, f.searchingUntil = l, slot, 0, 0
+	f.Placed, f.placedSlot, f.lateSince, f.searchingUntil = l, slot, 0, 0
 	f.placedDepth = (parentDepth + 1) * uint8(driver.CompareBools(!isTop, false))
-	l.NoteSubscription(p.env.Now)
-	if l == f.parent {
-		p.sendSubscribe(f, l)
+	l.NoteSubscription(p.Now)
+	if l == f.Parent {
+		p.SendSubscribe(f, l)
 	}
-	p.reviewFeed(f)
+	p.ReviewFeed(f)
 }
 
-// greetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
-func (p *Peer) greetNeighbor(l *network.Link) {
-	var feeds []*feedState
+// GreetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
+func (p *Protocol) GreetNeighbor(l *network.Link) {
+	var feeds []*Feed
 	for _, entry := range p.feeds.Entries {
-		if f := feedOf(entry.Feed); f.placed == l {
-			p.reviewFeed(f)
+		if f := FeedOf(entry.Feed); f.Placed == l {
+			p.ReviewFeed(f)
 		} else if f.hasQueried && p.needsParent(f) {
 			feeds = append(feeds, f)
 		}
@@ -302,21 +302,21 @@ func (p *Peer) greetNeighbor(l *network.Link) {
 }
 
 // hasExclusiveLink reports whether the link to f's placed parent would close without f.
-func (p *Peer) hasExclusiveLink(f *feedState) bool {
-	l := f.parent
-	return f.isPlaced() && !f.isTop && l.SubscriptionCount == 1 && p.env.Now >= l.PinnedUntil && !l.IsKeptForOverlay()
+func (p *Protocol) hasExclusiveLink(f *Feed) bool {
+	l := f.Parent
+	return f.IsPlaced() && !f.IsTop && l.SubscriptionCount == 1 && p.Now >= l.PinnedUntil && !l.IsKeptForOverlay()
 }
 
 // querySlots asks l for slots in the unplaced feeds and, at growing intervals, in those whose own link it could replace.
-func (p *Peer) querySlots(l *network.Link, unplaced []*feedState) {
-	if !l.IsUsable() || l.Via != nil || l.IsMobile || l.IsAvoided(p.env.Now) || (p.network.Role != network.RoleLeaf && !p.hasFewLeaves() && l.DeclaredRole != network.RoleLeaf) {
+func (p *Protocol) querySlots(l *network.Link, unplaced []*Feed) {
+	if !l.IsUsable() || l.Via != nil || l.IsMobile || l.IsAvoided(p.Now) || (p.network.Role != network.RoleLeaf && !p.hasFewLeaves() && l.DeclaredRole != network.RoleLeaf) {
 		return
 	}
 	feeds := slices.Clip(unplaced)
-	if p.env.Now >= l.RequeryAt {
-		l.RequeryAt = p.env.Now + p.env.AddJitter(min(max(requeryFactor*(p.env.Now-l.ReadyAt), minRequeryInterval), maxRequeryInterval))
+	if p.Now >= l.RequeryAt {
+		l.RequeryAt = p.Now + p.AddJitter(min(max(requeryFactor*(p.Now-l.ReadyAt), minRequeryInterval), maxRequeryInterval))
 		for _, entry := range p.feeds.Entries {
-			if f := feedOf(entry.Feed); f.parent != l && p.hasExclusiveLink(f) {
+			if f := FeedOf(entry.Feed); f.Parent != l && p.hasExclusiveLink(f) {
 				feeds = append(feeds, f)
 			}
 		}
@@ -334,20 +334,20 @@ func (p *Peer) querySlots(l *network.Link, unplaced []*feedState) {
 	p.network.Transport.SendOnce(&l.Link, network.Message{Kind: wire.MsgSlotQuery, Head: w.Bytes}.ToTransport())
 }
 
-// handleSlotOffer takes a neighbor's slot, unless that neighbor may be in this peer's own subtree.
-func (p *Peer) handleSlotOffer(l *network.Link, r *wire.Reader) {
+// HandleSlotOffer takes a neighbor's slot, unless that neighbor may be in this peer's own subtree.
+func (p *Protocol) HandleSlotOffer(l *network.Link, r *wire.Reader) {
 	for len(r.Bytes) > 0 {
-		f, slot, depth := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64()))), tree.GetTime(r), min(r.GetByte(), network.MaxHops)
-		if r.HasFailed || f == nil || f.parent == nil || f.isTop || f.node.FindChild(l) != nil || slices.Contains(f.excluded, l.Peer) {
+		f, slot, depth := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))), tree.GetTime(r), min(r.GetByte(), network.MaxHops)
+		if r.HasFailed || f == nil || f.Parent == nil || f.IsTop || f.Node.FindChild(l) != nil || slices.Contains(f.excluded, l.Peer) {
 			continue
 		}
 		if slot >= tree.NoSlot {
 			f.entry = l
 			continue
 		}
-		isEarlier := f.placed != nil && slot < addPercent(f.placedSlot, -minOfferGain) && p.env.Now-f.parentSince < searchTimeout
+		isEarlier := f.Placed != nil && slot < addPercent(f.placedSlot, -minOfferGain) && p.Now-f.parentSince < searchTimeout
 		savesLink := p.hasExclusiveLink(f) && (l.SubscriptionCount > 0 || l.IsKeptForOverlay())
-		if (p.needsParent(f) || isEarlier || savesLink) && (!f.node.HasPlacedChild() || (depth < f.depth && slot <= f.node.GetArrival())) {
+		if (p.needsParent(f) || isEarlier || savesLink) && (!f.Node.HasPlacedChild() || (depth < f.Depth && slot <= f.Node.GetArrival())) {
 			p.place(f, l, slot, depth, false)
 		}
 	}

@@ -1,4 +1,4 @@
-package core
+package delivery
 
 import (
 	"time"
@@ -6,6 +6,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // The repair of a tree is timed by notices, which a parent can invent. A signed feed's lease is not,
@@ -21,47 +22,47 @@ const (
 // bypass is a watcher's own test of its parent.
 type bypass struct {
 	// liveAt and staleSeenAt are the last ticks at which the feed was live or tested, and at which it was not live.
-	liveAt, staleSeenAt Time
+	liveAt, staleSeenAt wire.Time
 	doublingCount       uint8
 	// isActive means that the backup was taken for this test, so only a new value from the parent ends it.
 	isActive bool
 }
 
-// bypassStaleParents runs on each tick.
-func (p *Peer) bypassStaleParents() {
+// BypassStaleParents runs on each tick.
+func (p *Protocol) BypassStaleParents() {
 	for _, entry := range p.feeds.Entries {
-		f, b := feedOf(entry.Feed), &feedOf(entry.Feed).bypass
-		if !f.IsWatched || f.parent == nil || !f.Descriptor.IsSigned() || p.mayAwaitSlowUpdate(f, f.DisplayedAt) {
+		f, b := FeedOf(entry.Feed), &FeedOf(entry.Feed).bypass
+		if !f.IsWatched || f.Parent == nil || !f.Descriptor.IsSigned() || p.mayAwaitSlowUpdate(f, f.DisplayedAt) {
 			continue
 		}
-		if b.isActive = b.isActive && f.backup != nil; (b.isActive && f.backupWinCount > 0) || p.env.Now-b.staleSeenAt > bypassResetTime {
+		if b.isActive = b.isActive && f.Backup != nil; (b.isActive && f.backupWinCount > 0) || p.Now-b.staleSeenAt > bypassResetTime {
 			b.doublingCount = 0
 		}
 		if f.Status != driver.StatusLive {
-			b.staleSeenAt = p.env.Now
+			b.staleSeenAt = p.Now
 		}
 		// From its second step on, the repair takes backups itself.
 		if f.Status == driver.StatusLive || f.Announcement == nil || f.repairCount > 1 || b.liveAt == 0 {
-			b.liveAt = p.env.Now
-		} else if p.env.Now-b.liveAt >= minBypassDelay<<b.doublingCount && !p.network.IsCongested() && p.network.TakeRepairToken() {
-			b.liveAt, b.doublingCount, b.isActive = p.env.Now, min(b.doublingCount+1, maxBypassDoublingCount), true
-			p.setBackup(f, p.selectBackup(f), p.env.Now+backupInterval)
+			b.liveAt = p.Now
+		} else if p.Now-b.liveAt >= minBypassDelay<<b.doublingCount && !p.network.IsCongested() && p.network.TakeRepairToken() {
+			b.liveAt, b.doublingCount, b.isActive = p.Now, min(b.doublingCount+1, maxBypassDoublingCount), true
+			p.SetBackup(f, p.selectBackup(f), p.Now+BackupInterval)
 			p.feeds.Schedule(f.AsFeed())
 		}
 	}
 }
 
 // isParentUnderTest reports whether an update with received from l must leave f's backup in place.
-func (f *feedState) isParentUnderTest(l *network.Link, received *Record) bool {
-	return l == f.parent && f.bypass.isActive && (f.Status != driver.StatusLive || !received.HasContent || received.Compare(f.Record) <= 0)
+func (f *Feed) isParentUnderTest(l *network.Link, received *record.Record) bool {
+	return l == f.Parent && f.bypass.isActive && (f.Status != driver.StatusLive || !received.HasContent || received.Compare(f.Record) <= 0)
 }
 
 // getMaxLeaseTime returns the latest time at which the contract lets the lease of a version that exists now start.
-func (p *Peer) getMaxLeaseTime(f *feedState) Time {
+func (p *Protocol) getMaxLeaseTime(f *Feed) wire.Time {
 	contract := &f.Descriptor.Contract
 	interval := max(contract.Period, contract.MinInterval)
 	if contract.Timing == record.TimingHint {
-		interval = max(interval, f.Announcement.GetHintDelay(p.env.GetWallClock()))
+		interval = max(interval, f.Announcement.GetHintDelay(p.GetWallClock()))
 	}
-	return p.env.Now + interval
+	return p.Now + interval
 }

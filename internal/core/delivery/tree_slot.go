@@ -1,4 +1,4 @@
-package core
+package delivery
 
 import (
 	"slices"
@@ -46,28 +46,28 @@ const (
 	minSlowCopyTime   = 50 * time.Millisecond
 )
 
-// mayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
-func (p *Peer) mayServeChildren() bool {
-	return p.network.Role == network.RoleRouter || (!p.env.Options.IsMobile && !p.env.Options.IsReceiveOnly)
+// MayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
+func (p *Protocol) MayServeChildren() bool {
+	return p.network.Role == network.RoleRouter || (!p.Options.IsMobile && !p.Options.IsReceiveOnly)
 }
 
 // hasFewLeaves reports whether the mesh is so small that most tabs are routers.
-func (p *Peer) hasFewLeaves() bool { return p.network.Roles.TabsPerRouter < minTabsPerRouter }
+func (p *Protocol) hasFewLeaves() bool { return p.network.Roles.TabsPerRouter < minTabsPerRouter }
 
 // hasTreeLinks reports whether the peer has links for placed children of f. A router
 // has only where leaves are few, and spends them only on what is costly to relay.
-func (p *Peer) hasTreeLinks(f *feedState) bool {
-	return p.network.Role == network.RoleLeaf || (p.network.Role == network.RoleRouter && p.hasFewLeaves() && f.isLarge())
+func (p *Protocol) hasTreeLinks(f *Feed) bool {
+	return p.network.Role == network.RoleLeaf || (p.network.Role == network.RoleRouter && p.hasFewLeaves() && f.IsLarge())
 }
 
 // isHolding reports whether the peer is one of f's holders.
-func (p *Peer) isHolding(f *feedState) bool { return f.Root != nil || p.env.Now < f.holdingUntil }
+func (p *Protocol) isHolding(f *Feed) bool { return f.Root != nil || p.Now < f.HoldingUntil }
 
 // isDirect reports whether the peer gets f's updates straight from the fetchers.
-func (p *Peer) isDirect(f *feedState) bool { return f.Root != nil || p.env.Now < f.directUntil }
+func (p *Protocol) isDirect(f *Feed) bool { return f.Root != nil || p.Now < f.directUntil }
 
 // getCopyTime returns how long one copy of f's update occupies an uplink of bytesPerSecond.
-func (f *feedState) getCopyTime(bytesPerSecond float64) time.Duration {
+func (f *Feed) getCopyTime(bytesPerSecond float64) time.Duration {
 	size := updateOverheadBytes
 	if f.Record != nil {
 		size += len(f.Record.Encoded) * 108 / 100
@@ -75,52 +75,52 @@ func (f *feedState) getCopyTime(bytesPerSecond float64) time.Duration {
 	return time.Duration(float64(size) / bytesPerSecond * float64(time.Second))
 }
 
-func (p *Peer) getCopyTime(f *feedState) time.Duration {
+func (p *Protocol) getCopyTime(f *Feed) time.Duration {
 	return f.getCopyTime(p.network.Transport.GetUplinkRate())
 }
 
-// isSlowFor reports whether one copy of f's update occupies the uplink for longer than a link's delay, and many tabs have a faster one.
-func (p *Peer) isSlowFor(f *feedState) bool {
-	return f.isLarge() && p.getCopyTime(f) > max(p.network.Transport.GetTypicalRoundTrip()/2, minSlowCopyTime) && p.network.Transport.GetUplinkRate() < maxSlowUplinkRate
+// IsSlowFor reports whether one copy of f's update occupies the uplink for longer than a link's delay, and many tabs have a faster one.
+func (p *Protocol) IsSlowFor(f *Feed) bool {
+	return f.IsLarge() && p.getCopyTime(f) > max(p.network.Transport.GetTypicalRoundTrip()/2, minSlowCopyTime) && p.network.Transport.GetUplinkRate() < maxSlowUplinkRate
 }
 
 // getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
-func (p *Peer) getUplinkLoad(added *feedState) float64 {
-	getLoad := func(f *feedState) float64 { return float64(p.getCopyTime(f)) / float64(f.getUpdateInterval()) }
-	if p.env.Now-p.uplinkLoadAt >= driver.TickInterval {
-		p.uplinkLoad, p.uplinkLoadAt = 0, p.env.Now
+func (p *Protocol) getUplinkLoad(added *Feed) float64 {
+	getLoad := func(f *Feed) float64 { return float64(p.getCopyTime(f)) / float64(f.GetUpdateInterval()) }
+	if p.Now-p.uplinkLoadAt >= driver.TickInterval {
+		p.uplinkLoad, p.uplinkLoadAt = 0, p.Now
 		for _, entry := range p.feeds.Entries {
-			if count := len(feedOf(entry.Feed).node.ListChildren()); count > 0 {
-				p.uplinkLoad += float64(count) * getLoad(feedOf(entry.Feed))
+			if count := len(FeedOf(entry.Feed).Node.ListChildren()); count > 0 {
+				p.uplinkLoad += float64(count) * getLoad(FeedOf(entry.Feed))
 			}
 		}
 	}
 	addedCount := 1
 	if p.saturatesUplink(added) {
 		// The children on the route leave only for a slot, so a holder that they fill must still offer one.
-		for _, c := range added.node.ListChildren() {
+		for _, c := range added.Node.ListChildren() {
 			addedCount -= driver.CompareBools(!c.IsPlaced, false)
 		}
 	}
 	return p.uplinkLoad + float64(addedCount)*getLoad(added)
 }
 
-// getUpdateInterval returns about the time between f's updates.
-func (f *feedState) getUpdateInterval() time.Duration {
+// GetUpdateInterval returns about the time between f's updates.
+func (f *Feed) GetUpdateInterval() time.Duration {
 	if period := f.Descriptor.Contract.Period; period != 0 {
 		return period
 	}
 	return max(f.Notice.DueAt-f.Notice.CheckedAt, f.Descriptor.Contract.MinInterval, time.Second)
 }
 
-func (p *Peer) getCosts(f *feedState) tree.Costs {
+func (p *Protocol) getCosts(f *Feed) tree.Costs {
 	hopTime := p.network.Transport.GetTypicalRoundTrip() / 2
-	youth := 1 - min(float64(p.env.Now-p.env.StartedAt)/float64(settledAge), 1)
+	youth := 1 - min(float64(p.Now-p.StartedAt)/float64(settledAge), 1)
 	costs := tree.Costs{HopTime: hopTime, CopyTime: p.getCopyTime(f)}
 	switch {
 	case !p.isHolding(f):
 		costs.Penalty = time.Duration(youth * float64(youthPenalty) / 100 * float64(hopTime))
-	case f.node.CountTops(p.env.Now) > 1 || (f.Root == nil && p.computeTopCount(f) > 1):
+	case f.Node.CountTops(p.Now) > 1 || (f.Root == nil && p.computeTopCount(f) > 1):
 		// A holder's subtree loses a hop when a closer router joins.
 		costs.Penalty = hopTime * time.Duration(holderPenalty) / 100
 	}
@@ -130,34 +130,34 @@ func (p *Peer) getCosts(f *feedState) tree.Costs {
 }
 
 // computeSlot returns this peer's slot for a subtree of weight, which needs a new link unless isLinked, or tree.NoSlot.
-func (p *Peer) computeSlot(f *feedState, weight uint32, isLinked bool) time.Duration {
+func (p *Protocol) computeSlot(f *Feed, weight uint32, isLinked bool) time.Duration {
 	reserve := reserveChild
 	switch {
-	case (!p.hasTreeLinks(f) || p.isHolding(f)) && !isLinked && (f.Root == nil || f.node.CountPlaced(p.env.Now) >= max(maxRootChildCount, f.node.CountTops(p.env.Now))):
+	case (!p.hasTreeLinks(f) || p.isHolding(f)) && !isLinked && (f.Root == nil || f.Node.CountPlaced(p.Now) >= max(maxRootChildCount, f.Node.CountTops(p.Now))):
 		// A router's links are for the overlay.
 		return tree.NoSlot
-	case f.isTop:
+	case f.IsTop:
 	case weight > 1 || f.Root != nil:
 		reserve = reserveSubtree + p.network.CountLinksKeptForLeaves()
 	}
-	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced() && p.hasTreeLinks(f))
-	if !isServing || f.Announcement == nil || !p.mayServeChildren() || p.network.Transport.IsSlow() ||
-		(!isLinked && !p.network.HasLinkCapacity(reserve+f.node.CountReservations(0, p.env.Now)) && p.selectDisplacedChild(f, weight) == nil) || p.getUplinkLoad(f) > maxUplinkLoad {
+	isServing := p.isHolding(f) || (f.isHub() && f.IsPlaced() && p.hasTreeLinks(f))
+	if !isServing || f.Announcement == nil || !p.MayServeChildren() || p.network.Transport.IsSlow() ||
+		(!isLinked && !p.network.HasLinkCapacity(reserve+f.Node.CountReservations(0, p.Now)) && p.SelectDisplacedChild(f, weight) == nil) || p.getUplinkLoad(f) > maxUplinkLoad {
 		return tree.NoSlot
 	}
-	return f.node.ComputeSlot(weight, p.getCosts(f), p.env.Now)
+	return f.Node.ComputeSlot(weight, p.getCosts(f), p.Now)
 }
 
-// selectDisplacedChild returns the link of a light child that should give way to a subtree of weight, or nil.
-func (p *Peer) selectDisplacedChild(f *feedState, weight uint32) *network.Link {
+// SelectDisplacedChild returns the link of a light child that should give way to a subtree of weight, or nil.
+func (p *Protocol) SelectDisplacedChild(f *Feed, weight uint32) *network.Link {
 	if weight < tree.HeavyWeight || p.network.Role != network.RoleLeaf {
 		return nil
 	}
-	for _, c := range slices.Backward(f.node.ListChildren()) {
-		if l := c.Link; c.Weight*displacementRatio <= weight && l.IsForSlot && !l.IsOfferer && p.env.Now >= l.PinnedUntil &&
+	for _, c := range slices.Backward(f.Node.ListChildren()) {
+		if l := c.Link; c.Weight*displacementRatio <= weight && l.IsForSlot && !l.IsOfferer && p.Now >= l.PinnedUntil &&
 			!slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
-				other := feedOf(entry.Feed).node.FindChild(l)
-				return feedOf(entry.Feed).placed == l || (other != nil && other.Weight*displacementRatio > weight)
+				other := FeedOf(entry.Feed).Node.FindChild(l)
+				return FeedOf(entry.Feed).Placed == l || (other != nil && other.Weight*displacementRatio > weight)
 			}) {
 			return l
 		}
@@ -165,33 +165,33 @@ func (p *Peer) selectDisplacedChild(f *feedState, weight uint32) *network.Link {
 	return nil
 }
 
-func (p *Peer) buildReport(f *feedState) tree.Report {
-	return f.node.BuildReport(f.IsWatched, p.computeSlot(f, 1, false))
+func (p *Protocol) buildReport(f *Feed) tree.Report {
+	return f.Node.BuildReport(f.IsWatched, p.computeSlot(f, 1, false))
 }
 
-// handleSlotQuery offers a neighbor the slots that are early enough to spare it a new link. tree.NoSlot offers an entry.
+// HandleSlotQuery offers a neighbor the slots that are early enough to spare it a new link. tree.NoSlot offers an entry.
 // The query lists the feeds without a placed parent first, and only those need an entry.
-func (p *Peer) handleSlotQuery(l *network.Link, r *wire.Reader) {
+func (p *Protocol) HandleSlotQuery(l *network.Link, r *wire.Reader) {
 	var takesAnySlot, hasSlot bool
 	var w wire.Writer
 	r.GetFlags(&takesAnySlot)
 	for unplacedCount := int(r.GetByte()); len(r.Bytes) > 0 && len(w.Bytes) < maxQueriedFeeds*11; unplacedCount-- {
-		f := feedOf(p.feeds.GetPublic(FeedID(r.GetUint64())))
-		if r.HasFailed || f == nil || f.parent == l || f.placed == l {
+		f := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64())))
+		if r.HasFailed || f == nil || f.Parent == l || f.Placed == l {
 			continue
 		}
 		slot := p.computeSlot(f, 1, true)
 		switch {
 		case slot < tree.NoSlot && ((takesAnySlot && unplacedCount > 0) || slot <= addPercent(f.frontier, reuseSlack)):
 			slot, hasSlot = slot-p.getCosts(f).Penalty, true
-		case unplacedCount > 0 && f.isPlaced() && p.mayServeChildren() && p.env.DrawFraction()*p.estimateWatchedFraction(f) < entryFraction:
+		case unplacedCount > 0 && f.IsPlaced() && p.MayServeChildren() && p.DrawFraction()*p.estimateWatchedFraction(f) < entryFraction:
 			slot = tree.NoSlot
 		default:
 			continue
 		}
 		w.PutUint64(uint64(f.ID))
 		tree.PutTime(&w, slot)
-		w.PutByte(f.depth)
+		w.PutByte(f.Depth)
 	}
 	if m := (network.Message{Kind: wire.MsgSlotOffer, Head: w.Bytes}); hasSlot {
 		p.network.Send(l, m)
@@ -200,25 +200,25 @@ func (p *Peer) handleSlotQuery(l *network.Link, r *wire.Reader) {
 	}
 }
 
-// isDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
+// IsDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
 // The side that dialed a link for a tree decides when to close it, unless the overlay can use it.
-func (p *Peer) isDataLink(l *network.Link) bool {
-	return p.env.Now < l.UsedUntil || (l.IsForSlot && !l.IsOfferer && (p.network.Role == network.RoleLeaf || l.DeclaredRole == network.RoleLeaf))
+func (p *Protocol) IsDataLink(l *network.Link) bool {
+	return p.Now < l.UsedUntil || (l.IsForSlot && !l.IsOfferer && (p.network.Role == network.RoleLeaf || l.DeclaredRole == network.RoleLeaf))
 }
 
-// releaseIdleLinks marks the links that the trees use, and closes those between two leaves that they do not.
-func (p *Peer) releaseIdleLinks() {
+// ReleaseIdleLinks marks the links that the trees use, and closes those between two leaves that they do not.
+func (p *Protocol) ReleaseIdleLinks() {
 	for _, l := range p.network.Links.All {
 		l.SubscriptionCount = 0
 	}
 	for _, entry := range p.feeds.Entries {
-		f := feedOf(entry.Feed)
-		if f.placed != nil {
-			f.placed.NoteSubscription(p.env.Now)
+		f := FeedOf(entry.Feed)
+		if f.Placed != nil {
+			f.Placed.NoteSubscription(p.Now)
 		}
-		for _, c := range f.node.ListChildren() {
+		for _, c := range f.Node.ListChildren() {
 			if c.IsPlaced {
-				c.Link.NoteSubscription(p.env.Now)
+				c.Link.NoteSubscription(p.Now)
 			}
 		}
 	}

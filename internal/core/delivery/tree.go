@@ -1,0 +1,421 @@
+package delivery
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// PopularWeight is the number of watchers from which a member also links to the replicas.
+	PopularWeight = 32
+)
+
+const (
+	// reportDelay batches the changes of a subtree.
+	reportDelay = 300 * time.Millisecond
+	// minReplicaWeight is the number of watchers from which the replicas serve subtrees of their own.
+	minReplicaWeight   = 6
+	parentHoldInterval = 6 * time.Second
+)
+
+// subscription is a peer's position in a feed's tree. Its parent is either placed, that is
+// chosen by its slot, or the next hop of the route to the feed's id.
+type subscription struct {
+	Node        tree.Node[*network.Link]
+	Parent      *network.Link
+	parentSince wire.Time
+	placement
+	gate *searchGate
+	// Backup is a second parent, kept until backupUntil or until the parent delivers.
+	Backup      *network.Link
+	backupUntil wire.Time
+	bypassed    wire.PeerID // The failed parent that the last subscriber named, or zero.
+	bypass      bypass
+	// backupWinCount counts the consecutive updates that the backup delivered before the parent.
+	backupWinCount uint8
+	// reported and reportedFlags are what the parent knows of this subtree.
+	reported      tree.Report
+	reportedFlags childFlags
+	repairCount   uint8
+	RepairAt      wire.Time
+	ProbeAt       wire.Time // When the parent may be probed ahead of the next update, or zero.
+	starvedAt     wire.Time // When the parent last failed to deliver.
+	AcceptedAt    wire.Time // When the last update was new.
+	ReviewAt      wire.Time
+	// directUntil is how long the peer expects its next update straight from a fetcher, and HoldingUntil how long as a holder.
+	directUntil, HoldingUntil wire.Time
+	// hasTopVacancy is what a parent that is the root last said.
+	hasTopVacancy, isParentRoot bool
+	// DeliveryDelay is the usual time from a request's due time to the arrival of its result.
+	DeliveryDelay time.Duration
+	// frontier is the slot that a new watcher gets, as the root last said, or zero.
+	frontier   time.Duration
+	Popularity uint8 // As in hop.
+	// Depth is the number of hops from a holder.
+	Depth uint8
+	// RestoredCount is the latest that a child has sent. See getRestoredCount.
+	RestoredCount batch.RestoredCount
+}
+
+// childFlags are the flags of a tree.Child.
+type childFlags struct{ isPlaced, isDirect, isTop, needsRoute bool }
+
+// HasChildren reports whether any neighbor has subscribed to f at this peer.
+func (f *Feed) HasChildren() bool { return len(f.Node.ListChildren()) > 0 }
+
+// IsCarried reports whether this peer needs f's updates, for itself or a child.
+func (f *Feed) IsCarried() bool { return f.IsWatched || f.HasChildren() }
+
+// IsLarge reports whether f's content takes several packets.
+func (f *Feed) IsLarge() bool { return f.Record != nil && len(f.Record.Encoded) > network.MaxBodyBytes }
+
+// SumWeights returns the reported number of watchers in f's subtree.
+func (f *Feed) SumWeights() uint32 {
+	if f.IsWatched {
+		return f.Node.SumWeights() + 1
+	}
+	return f.Node.SumWeights()
+}
+
+// ReviewFeed brings f's parent, root role and report in line with the links.
+func (p *Protocol) ReviewFeed(f *Feed) {
+	defer p.feeds.Schedule(f.AsFeed())
+	var route *network.Link
+	if !p.feeds.IsFetchedLocally(f.AsFeed()) {
+		route = p.network.SelectNextHop(uint64(f.ID), 0)
+	}
+	isCarried := f.HasChildren() || (f.IsWatched && (!p.network.Join.IsDeferring || p.feeds.IsFetchedLocally(f.AsFeed())))
+	if p.Now < f.HoldingUntil && !isCarried && p.handler.CountWatchers(f) >= minReplicaWeight && p.computeTopCount(f) == 0 {
+		isCarried = true
+		p.scheduleReview(f, f.HoldingUntil)
+	}
+	isClosest := !p.feeds.IsFetchedLocally(f.AsFeed()) && route == nil && p.network.Role == network.RoleRouter
+	p.handler.UpdateRoles(f, isClosest, isCarried)
+	best := p.selectParent(f, route)
+	if !isCarried {
+		best, f.RepairAt, f.placement, p.feeds.HasIdle = nil, 0, placement{}, true
+		p.SetBackup(f, nil, 0)
+	}
+	if f.Backup != nil && (f.Backup.State == network.LinkClosed || p.Now >= f.backupUntil) {
+		p.SetBackup(f, nil, 0)
+	}
+	if best != f.Parent {
+		p.changeParent(f, best)
+	} else if best != nil {
+		p.sendReport(f)
+	}
+	if f.Root != nil {
+		f.Depth = 0
+		f.Node.InitArrival()
+		f.frontier, f.Popularity = f.Node.ComputeFrontier(p.computeSlot(f, 1, false)), uint8(bits.Len32(f.SumWeights()))
+	}
+	if f.Backup != nil && p.Now < f.backupUntil {
+		p.scheduleReview(f, f.backupUntil)
+	}
+}
+
+// selectParent returns the placed parent while it works, and otherwise one on the route.
+func (p *Protocol) selectParent(f *Feed, route *network.Link) *network.Link {
+	switch l := f.Placed; {
+	case l == nil || l.State < network.LinkReady && l.State != network.LinkClosed:
+	case !p.mayLeaveRoute(f) || (route == nil && p.network.Role == network.RoleRouter):
+		p.dropPlacement(f, false)
+	case !l.IsUsable() && route != nil || l.State == network.LinkClosed || l.IsSlow() || p.Now < l.DistrustedUntil:
+		p.dropPlacement(f, l.State != network.LinkClosed || l != f.Parent)
+	case p.network.Role != network.RoleLeaf && f.Node.HasChildOnRoute() && !f.IsTop:
+	case !l.IsAvoided(p.Now) || route == nil:
+		return l
+	}
+	if route == f.Parent || route == nil || f.Parent == nil {
+		return route
+	}
+	if !f.reportedFlags.isPlaced && p.mayKeepParent(f) {
+		return f.Parent
+	}
+	if !f.reportedFlags.isPlaced && !p.takeParentChangeToken(f) {
+		p.scheduleReview(f, p.Now+p.AddJitter(driver.TickInterval/2))
+		return f.Parent
+	}
+	return route
+}
+
+// mayKeepParent reports whether f stays with a working parent for now, although a
+// better one exists: a growing table offers a better one every few milliseconds.
+func (p *Protocol) mayKeepParent(f *Feed) bool {
+	l := f.Parent
+	if l == nil || l.State != network.LinkReady || l.Role != network.RoleRouter || l.IsAvoided(p.Now) ||
+		uint64(l.Peer)^uint64(f.ID) >= p.network.GetProgressLimit(uint64(f.ID)) {
+		return false
+	}
+	if p.network.Role != network.RoleRouter {
+		return true
+	}
+	changeAt := max(f.parentSince+parentHoldInterval, p.network.Roles.ChangedAt+time.Duration(uint64(f.ID)%uint64(parentHoldInterval)))
+	if p.network.IsCongested() {
+		changeAt = p.Now + driver.TickInterval
+	}
+	if p.Now < changeAt {
+		p.scheduleReview(f, changeAt)
+	}
+	return p.Now < changeAt
+}
+
+func (p *Protocol) scheduleReview(f *Feed, at wire.Time) {
+	if f.ReviewAt == 0 || at < f.ReviewAt {
+		f.ReviewAt = at
+	}
+}
+
+func (p *Protocol) changeParent(f *Feed, parent *network.Link) {
+	former := f.Parent
+	f.Parent, f.parentSince, f.backupWinCount = parent, p.Now, 0
+	if f.isParentRoot = f.IsTop && f.IsPlaced(); f.IsPlaced() {
+		f.Depth = f.placedDepth
+		f.Node.SetArrival(f.placedSlot)
+	} else if parent == nil {
+		f.Node.ClearArrival()
+	}
+	if parent == f.Backup {
+		f.Backup = nil
+	}
+	if parent != nil {
+		if p.SendSubscribe(f, parent); f.IsPlaced() && !f.HasChildren() {
+			p.sendEntry(f)
+		}
+		if f.RepairAt == 0 {
+			f.RepairAt = p.Now + 2*p.GetBackupDelay() + p.getTransferTime(f)
+		}
+	}
+	if former == nil || former.State == network.LinkClosed {
+		return
+	}
+	if parent != nil && f.Backup == nil && (!f.IsLarge() || !f.IsPlaced()) {
+		// The former parent stays while the new one starts to deliver.
+		f.Backup, f.backupUntil = former, p.Now+2*p.GetBackupDelay()
+	} else {
+		p.sendUnsubscribe(f.ID, former)
+	}
+}
+
+// SetBackup replaces f's second parent with backup, which may be nil, until the time until.
+func (p *Protocol) SetBackup(f *Feed, backup *network.Link, until wire.Time) {
+	if f.Backup != nil && f.Backup != backup && f.Backup.State != network.LinkClosed {
+		p.sendUnsubscribe(f.ID, f.Backup)
+	}
+	f.Backup, f.backupUntil = backup, until
+	if backup != nil {
+		p.SendSubscribe(f, backup)
+		p.scheduleReview(f, until)
+	}
+}
+
+// EncodeChild writes what l should know of this peer as its child. A backup is told of no watchers and no slots.
+func (p *Protocol) EncodeChild(w *wire.Writer, f *Feed, l *network.Link) {
+	report, flags := tree.Report{Arrival: tree.NoSlot, MeanArrival: tree.NoSlot, BestSlot: tree.NoSlot}, p.getChildFlags(f, l)
+	if l == f.Parent {
+		report = p.buildReport(f)
+		f.reported, f.reportedFlags = report, flags
+	}
+	w.PutUint64(uint64(f.ID))
+	w.PutFlags(flags.isPlaced, flags.isDirect, flags.isTop, flags.needsRoute)
+	report.Encode(w)
+}
+
+func (p *Protocol) getChildFlags(f *Feed, l *network.Link) childFlags {
+	return childFlags{
+		isPlaced: l == f.Placed, isDirect: p.isDirect(f), isTop: l == f.Placed && f.IsTop,
+		needsRoute: l != f.Placed && (f.Node.HasPlacedChild() || f.Node.HasChildOnRoute()),
+	}
+}
+
+func decodeChild(l *network.Link, r *wire.Reader) (wire.FeedID, tree.Child[*network.Link]) {
+	id, child := wire.FeedID(r.GetUint64()), tree.Child[*network.Link]{Link: l, Peer: l.Peer}
+	r.GetFlags(&child.IsPlaced, &child.IsDirect, &child.IsTop, &child.NeedsRoute)
+	child.Report = tree.DecodeReport(r)
+	return id, child
+}
+
+// sendReport tells the parent of a change in this subtree that is large enough to matter.
+func (p *Protocol) sendReport(f *Feed) {
+	hasNewFlags := p.getChildFlags(f, f.Parent) != f.reportedFlags
+	if !hasNewFlags && !p.buildReport(f).Supersedes(f.reported, f.frontier, f.IsPlaced()) {
+		return
+	}
+	w, formerWeight := network.NewWriter(), f.reported.Weight
+	p.EncodeChild(&w, f, f.Parent)
+	if m := (network.Message{Kind: wire.MsgReport, Head: w.Bytes}); hasNewFlags || f.reported.Weight > 2*formerWeight || !p.network.Transport.HasRoom() {
+		p.network.Send(f.Parent, m)
+	} else {
+		// An acknowledgement would cost as much again, and a search corrects a report that was lost.
+		p.network.Transport.SendOnce(&f.Parent.Link, m.ToTransport())
+	}
+}
+
+// HandleReport takes in a child's report on its subtree.
+func (p *Protocol) HandleReport(l *network.Link, r *wire.Reader) {
+	id, child := decodeChild(l, r)
+	if f := FeedOf(p.feeds.GetPublic(id)); f != nil && !r.HasFailed && f.Node.FindChild(l) != nil {
+		f.Node.SetChild(child)
+		p.noteChildChange(f)
+	}
+}
+
+// SendSubscribe is the standing pull: it asks l for everything newer than what
+// the peer has, now and from now on. Repeating it tests the parent.
+func (p *Protocol) SendSubscribe(f *Feed, l *network.Link) {
+	w := wire.Writer{Bytes: make([]byte, 0, 128)}
+	p.EncodeChild(&w, f, l)
+	// A backup is told which parent failed, in case it has the same one. A peer that
+	// serves only backups takes none by itself, so it passes that id on to its parent.
+	var bypassed wire.PeerID
+	if l != f.Parent && f.Parent != nil {
+		bypassed = f.Parent.Peer
+	} else if f.SumWeights() == 0 {
+		bypassed = f.bypassed
+	}
+	restored := p.handler.GetRestoredCount(f)
+	if w.PutFlags(f.Record != nil, f.Announcement != nil, bypassed != 0, restored.RequestCount > 0); restored.RequestCount > 0 {
+		restored.Encode(&w, p.Now)
+	}
+	if bypassed != 0 {
+		w.PutUint64(uint64(bypassed))
+	}
+	if f.Record != nil {
+		f.Record.GetPosition().Encode(&w)
+		w.PutUint32(driver.ToStamp(p.LimitStampAge(f.Notice.CheckedAt)))
+	}
+	if feed.PutDescriptor(&w, f.Descriptor); f.Notice.Group.Level != 0 {
+		// A new root must enroll the feed in the group that it already has.
+		w.PutByte(f.Notice.Group.Level)
+	}
+	if m := (network.Message{Kind: wire.MsgSubscribe, Head: w.Bytes}); f.Record == nil && f.repairCount == 0 && p.network.MayDuplicate(m) {
+		// A user waits for the first value.
+		p.network.Transport.SendDuplicate(&l.Link, m.ToTransport(), p.network.SendNow(l, m))
+	} else {
+		p.network.Send(l, m)
+	}
+}
+
+// HandleSubscribe makes the sender a child, and sends it the latest version if it is behind.
+func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
+	id, child := decodeChild(l, r)
+	var hasRecord, hasProof, isBypass, hasRestoredCount bool
+	var restored batch.RestoredCount
+	var known record.Position
+	var checkedAt wire.Time
+	var bypassed wire.PeerID
+	if r.GetFlags(&hasRecord, &hasProof, &isBypass, &hasRestoredCount); hasRestoredCount {
+		// The time in transit makes its requests seem later, so they do not expire early.
+		restored = batch.DecodeRestoredCount(r, p.Now)
+	}
+	if isBypass {
+		bypassed = wire.PeerID(r.GetUint64())
+	}
+	if hasRecord {
+		known = record.DecodePosition(r)
+		checkedAt = p.FromStamp(r.GetUint32(), l.GetClockOffset())
+	}
+	descriptor := r.GetBytes()
+	if r.HasFailed || (child.IsPlaced && !p.MayServeChildren()) || (!child.IsPlaced && !p.network.MayRelayFor(l)) || ((child.Weight == 0 || FeedOf(p.feeds.GetPublic(id)) == nil) && !child.IsDirect && p.network.IsCongested()) {
+		return
+	}
+	f := FeedOf(p.feeds.Open(id, descriptor, false))
+	if f == nil || f.IsGroup() {
+		return
+	}
+	if f.Notice.Group.Level == 0 && len(r.Bytes) > 0 {
+		f.Notice.Group.Level = min(r.GetByte(), batch.MaxLevel)
+	}
+	f.Node.SetChild(child)
+	if child.IsPlaced && f.Placed == l && p.ID > l.Peer {
+		// The two have chosen each other.
+		p.dropPlacement(f, true)
+	}
+	if f.Announcement != nil && !p.network.Transport.IsUpdatePending(&l.Link, id) {
+		order := f.Record.GetPosition().Compare(known)
+		if !hasRecord || order > 0 {
+			m := p.buildCatchUp(f, true)
+			if sequence := p.sendUpdate(f, l, m); sequence != 0 && !hasRecord && p.network.MayDuplicate(m) {
+				p.network.Transport.SendDuplicate(&l.Link, m.ToTransport(), sequence)
+			}
+		} else if order == 0 && (!hasProof || f.Notice.CheckedAt > checkedAt+feed.ConfirmationSpacing) {
+			p.sendUpdate(f, l, p.buildCatchUp(f, false))
+		}
+	}
+	if hasRecord && hasProof {
+		p.noteChildPosition(f, l.Peer, &known)
+	} else if !hasRecord {
+		p.noteChildPosition(f, l.Peer, nil)
+	}
+	f.bypassed = bypassed
+	p.handler.NoteRestoredCount(f, restored)
+	p.noteChildChange(f)
+	if f.Parent != nil && f.Parent.Peer == bypassed && f.Backup == nil {
+		if next := p.network.SelectNextHop(uint64(id), bypassed); next != nil {
+			p.SetBackup(f, next, p.Now+BackupInterval)
+			p.feeds.Schedule(f.AsFeed())
+		}
+	}
+}
+
+// ReviewChild takes the subtrees behind l out of the reports while it is unresponsive.
+func (p *Protocol) ReviewChild(l *network.Link) {
+	for _, entry := range p.feeds.Entries {
+		if f := FeedOf(entry.Feed); f.Node.SuspendChild(l, !l.IsUsable()) {
+			p.scheduleReview(f, p.Now+reportDelay)
+			p.feeds.Schedule(f.AsFeed())
+		}
+	}
+}
+
+// RemoveChild ends all subscriptions of a closed link.
+func (p *Protocol) RemoveChild(l *network.Link) {
+	for _, entry := range p.feeds.Entries {
+		FeedOf(entry.Feed).Node.RemoveChild(l)
+	}
+	p.network.Table.HasChanged = true
+}
+
+func (p *Protocol) noteChildChange(f *Feed) {
+	if f.Parent == nil || f.reported.Weight == 0 || !f.IsCarried() || (!f.reportedFlags.needsRoute && f.Node.HasChildOnRoute()) {
+		p.ReviewFeed(f)
+	} else {
+		p.scheduleReview(f, p.Now+reportDelay)
+		p.feeds.Schedule(f.AsFeed())
+	}
+}
+
+func (p *Protocol) sendUnsubscribe(id wire.FeedID, l *network.Link) {
+	w := wire.Writer{}
+	w.PutUint64(uint64(id))
+	p.network.Send(l, network.Message{Kind: wire.MsgUnsubscribe, Head: w.Bytes})
+}
+
+// HandleUnsubscribe removes the sender from a feed's children.
+func (p *Protocol) HandleUnsubscribe(l *network.Link, r *wire.Reader) {
+	if f := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))); f != nil {
+		f.Node.RemoveChild(l)
+		p.noteChildChange(f)
+	}
+}
+
+// HasChild reports whether the neighbor on l has subscribed to f at this peer.
+func (f *Feed) HasChild(l *network.Link) bool { return f.Node.FindChild(l) != nil }
+
+// CountRootedFeeds returns the number of trees whose root this peer is.
+func (p *Protocol) CountRootedFeeds() (count int) {
+	for _, entry := range p.feeds.Entries {
+		if FeedOf(entry.Feed).Root != nil && FeedOf(entry.Feed).IsCarried() {
+			count++
+		}
+	}
+	return count
+}
