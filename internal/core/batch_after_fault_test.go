@@ -52,9 +52,9 @@ func TestRedirectedBatchOfSeveralFeedsIsNotPaced(t *testing.T) {
 		s.hasClock = true
 		for _, tab := range n.tabs {
 			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
-				for _, q := range tab.peer.fetcher.requests {
+				for _, q := range tab.peer.fetch.Fetcher.Requests {
 					for range test.hopCount {
-						tab.peer.CountExtraRequest(q.id)
+						tab.peer.CountExtraRequest(q.ID)
 					}
 				}
 				return result, 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 func TestHealthyFeedOfAReceiveOnlyWatcherLoadsBesideQuietOnes(t *testing.T) {
@@ -45,7 +46,7 @@ func TestOtherTabsNewFeedsPassATabsOwnLedgerAtABoundedRate(t *testing.T) {
 		n.run(duration / feedCount)
 	}
 	// The own ledger allows 23 by itself. Without the bound there are 44.
-	if count, limit := len(n.requestTimes), 23+maxForeignRequestCount+int(duration/foreignRequestInterval); count > limit {
+	if count, limit := len(n.requestTimes), 23+fetch.MaxForeignRequestCount+int(duration/fetch.ForeignRequestInterval); count > limit {
 		t.Errorf("%d requests were made for unknown feeds, expected at most %d", count, limit)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -18,8 +19,8 @@ func (n *testNetwork) findRelayedLeaf(descriptor *Descriptor) (child, parent *te
 		child = n.addTab(driver.Options{IsReceiveOnly: true})
 		id := child.subscribe(descriptor, driver.SubscribeOptions{})
 		n.run(15 * time.Second)
-		l := feedOf(child.peer.feeds.Get(id)).Parent
-		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.env.ID == l.Peer })]; feedOf(parent.peer.feeds.Get(id)).Root == nil {
+		l := fetch.FeedOf(child.peer.feeds.Get(id)).Parent
+		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.env.ID == l.Peer })]; fetch.FeedOf(parent.peer.feeds.Get(id)).Root == nil {
 			return child, parent
 		}
 	}
@@ -55,7 +56,7 @@ func TestParentThatWithholdsBehindItsNoticesIsBypassed(t *testing.T) {
 			var records []*Record
 			for start := n.now; n.now < start+21*time.Second; n.run(100 * time.Millisecond) {
 				response := n.buildResponse(descriptor)
-				records = append(records, parent.peer.parseResult(feedOf(parent.peer.feeds.Get(id)), &response))
+				records = append(records, parent.peer.fetch.ParseResult(fetch.FeedOf(parent.peer.feeds.Get(id)), &response))
 				encoded, sent := choose(records[0], records[len(records)-1], records[len(records)/4], n.now-start)
 				parent.runAction(func(p *Peer) {
 					var w wire.Writer

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
@@ -19,29 +20,27 @@ const (
 const (
 	// minCheckedFeedCount feeds can exceed maxRelayBytes.
 	minCheckedFeedCount = 32
-	// maxConnectionCount is the number of providers from which those that this peer has never used are forgotten.
-	maxConnectionCount = 256
 )
 
 // computeRelayBytes estimates the memory that f takes only for other peers, outside the store.
-func computeRelayBytes(f *feedState) (size int) {
-	if f.IsWatched || f.IsLocalGroup() || f.membership != nil {
+func computeRelayBytes(f *fetch.Feed) (size int) {
+	if f.IsWatched || f.IsLocalGroup() || f.Membership != nil {
 		return 0
 	}
 	if f.Holding.GetLatest() == nil {
 		size = relayEntryBytes
 	}
 	records := [4]*Record{f.Record, f.Announcement}
-	if e := f.election; e != nil {
-		if records[2] = e.record; e.pending != nil {
-			size += len(e.pending.Payload) + len(e.pending.Record)
+	if e := f.Election; e != nil {
+		if records[2] = e.Record; e.Pending != nil {
+			size += len(e.Pending.Payload) + len(e.Pending.Record)
 		}
-		if e.group != nil {
-			size += tableItemBytes * len(e.group.table.ListItems())
+		if e.Group != nil {
+			size += tableItemBytes * len(e.Group.Table.ListItems())
 		}
 	}
 	if f.Root != nil {
-		records[3] = f.calls.stored
+		records[3] = f.Calls.Stored
 	}
 	for index, kept := range records {
 		if kept != nil && len(kept.Encoded) > network.MaxBodyBytes && kept != f.Holding.GetLatest() && !slices.Contains(records[:index], kept) {
@@ -52,9 +51,9 @@ func computeRelayBytes(f *feedState) (size int) {
 }
 
 // getUseTime returns when f last had an update. A root keeps the election of a feed with watchers active by itself.
-func getUseTime(f *feedState) Time {
-	if f.election != nil && !f.HasChildren() {
-		return max(f.OpenedAt, f.AcceptedAt, f.election.activeAt)
+func getUseTime(f *fetch.Feed) Time {
+	if f.Election != nil && !f.HasChildren() {
+		return max(f.OpenedAt, f.AcceptedAt, f.Election.ActiveAt)
 	}
 	return max(f.OpenedAt, f.AcceptedAt)
 }
@@ -63,13 +62,13 @@ func getUseTime(f *feedState) Time {
 type relayUsage struct {
 	child *network.Link
 	size  int
-	feeds []*feedState
+	feeds []*fetch.Feed
 }
 
 // listRelayUsage divides each feed's bytes among its children.
 func (p *Peer) listRelayUsage() (usages []*relayUsage) {
 	for _, entry := range p.feeds.Entries {
-		size, children := computeRelayBytes(feedOf(entry.Feed)), feedOf(entry.Feed).Node.ListChildren()
+		size, children := computeRelayBytes(fetch.FeedOf(entry.Feed)), fetch.FeedOf(entry.Feed).Node.ListChildren()
 		if len(children) == 0 {
 			children = []tree.Child[*network.Link]{{}}
 		}
@@ -78,7 +77,7 @@ func (p *Peer) listRelayUsage() (usages []*relayUsage) {
 			if index < 0 {
 				index, usages = len(usages), append(usages, &relayUsage{child: c.Link})
 			}
-			usages[index].size, usages[index].feeds = usages[index].size+size/len(children), append(usages[index].feeds, feedOf(entry.Feed))
+			usages[index].size, usages[index].feeds = usages[index].size+size/len(children), append(usages[index].feeds, fetch.FeedOf(entry.Feed))
 		}
 	}
 	return usages
@@ -86,7 +85,7 @@ func (p *Peer) listRelayUsage() (usages []*relayUsage) {
 
 func (p *Peer) sumRelayBytes() (size int) {
 	for _, entry := range p.feeds.Entries {
-		size += computeRelayBytes(feedOf(entry.Feed))
+		size += computeRelayBytes(fetch.FeedOf(entry.Feed))
 	}
 	return size
 }
@@ -94,13 +93,13 @@ func (p *Peer) sumRelayBytes() (size int) {
 // limitRelayState runs on each tick. It takes from the neighbor that uses the most, and there from the feeds with the oldest updates.
 func (p *Peer) limitRelayState() {
 	p.replication.Store.WriteRunAges(p.env.Now)
-	p.limitConnections()
+	p.fetch.LimitConnections()
 	if p.feeds.OpenedCount = 0; len(p.feeds.Entries) < minCheckedFeedCount {
 		return
 	}
 	for excess := p.sumRelayBytes() - maxRelayBytes; excess > 0; excess = p.sumRelayBytes() - maxRelayBytes {
 		largest := slices.MaxFunc(p.listRelayUsage(), func(a, b *relayUsage) int { return cmp.Compare(a.size, b.size) })
-		slices.SortStableFunc(largest.feeds, func(a, b *feedState) int { return cmp.Compare(getUseTime(a), getUseTime(b)) })
+		slices.SortStableFunc(largest.feeds, func(a, b *fetch.Feed) int { return cmp.Compare(getUseTime(a), getUseTime(b)) })
 		// Another neighbor may use the most after that.
 		excess = min(excess, largest.size/2+1)
 		for index := 0; excess > 0 && index < len(largest.feeds); index++ {
@@ -113,7 +112,7 @@ func (p *Peer) limitRelayState() {
 }
 
 // releaseRelayState ends the subscription of child, which may be nil. Without another, f keeps only its held versions.
-func (p *Peer) releaseRelayState(f *feedState, child *network.Link) {
+func (p *Peer) releaseRelayState(f *fetch.Feed, child *network.Link) {
 	if f.Node.RemoveChild(child); !f.HasChildren() {
 		if f.Record, f.HoldingUntil = nil, 0; f.Holding.GetLatest() == nil {
 			p.replication.DropHolding(f.AsReplication())

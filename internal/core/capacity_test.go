@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
@@ -95,7 +96,7 @@ func TestInventedFeedsNeitherBlockNorEvictRealOnes(t *testing.T) {
 	floodTab(routers[1], target, store.MaxFeedCount+100, func(index int) network.Message { return buildStore(describeInvented(index), encoded) })
 	n.requireNewFeedsSaved(routers)
 	for _, event := range saved {
-		if feedOf(target.peer.feeds.GetPublic(id)).Holding.History.Find(event.Version) == nil {
+		if fetch.FeedOf(target.peer.feeds.GetPublic(id)).Holding.History.Find(event.Version) == nil {
 			t.Errorf("saved version %d was evicted", event.Version)
 		}
 	}
@@ -189,8 +190,8 @@ func TestRecordsOfInventedFeedsTakeBoundedMemory(t *testing.T) {
 			size += len(entry.Feed.Record.Encoded)
 		}
 	}
-	if count := len(target.peer.fetcher.connections); size == 0 || size > store.MaxBytes+maxRelayBytes || count > maxConnectionCount {
-		t.Errorf("the peer keeps %d bytes of records and %d connections, expected at most %d and %d", size, count, store.MaxBytes+maxRelayBytes, maxConnectionCount)
+	if count := len(target.peer.fetch.Fetcher.Connections); size == 0 || size > store.MaxBytes+maxRelayBytes || count > fetch.MaxConnectionCount {
+		t.Errorf("the peer keeps %d bytes of records and %d connections, expected at most %d and %d", size, count, store.MaxBytes+maxRelayBytes, fetch.MaxConnectionCount)
 	}
 }
 
@@ -200,10 +201,10 @@ func TestInventedSubscriptionsGiveWayToOtherNeighbors(t *testing.T) {
 	target, watcher, visitor := n.tabs[0], n.addTab(driver.Options{IsMobile: true}), n.addVisitor()
 	id := watcher.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(10 * time.Second)
-	relayed := feedOf(target.peer.feeds.GetPublic(id))
+	relayed := fetch.FeedOf(target.peer.feeds.GetPublic(id))
 	floodTab(visitor, target, maxRelayBytes/relayEntryBytes+2000, func(index int) network.Message {
 		var w wire.Writer
-		visitor.peer.delivery.EncodeChild(&w, newTestFeed(func(f *feedState) { f.ID = describeInvented(index).ComputeID("test") }).AsDelivery(), visitor.peer.network.Links.All[0])
+		visitor.peer.delivery.EncodeChild(&w, newTestFeed(func(f *fetch.Feed) { f.ID = describeInvented(index).ComputeID("test") }).AsDelivery(), visitor.peer.network.Links.All[0])
 		w.PutFlags()
 		feed.PutDescriptor(&w, describeInvented(index))
 		return network.Message{Kind: wire.MsgSubscribe, Head: w.Bytes}
@@ -214,7 +215,7 @@ func TestInventedSubscriptionsGiveWayToOtherNeighbors(t *testing.T) {
 	n.run(7 * time.Second)
 	n.requireLive([]*testTab{watcher}, descriptor)
 	n.requireLive([]*testTab{watcher, target}, late)
-	if count := len(target.peer.feeds.Entries); count < 8000 || count > 8200 || feedOf(target.peer.feeds.GetPublic(id)) != relayed {
+	if count := len(target.peer.feeds.Entries); count < 8000 || count > 8200 || fetch.FeedOf(target.peer.feeds.GetPublic(id)) != relayed {
 		t.Errorf("the peer has %d feeds, expected about 8,192 with the real one unchanged", count)
 	}
 }

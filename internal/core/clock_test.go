@@ -11,6 +11,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -54,7 +55,7 @@ func TestRelayCannotExtendASignedLeaseWithoutAsOfBeyondThePeriod(t *testing.T) {
 	n.run(30 * time.Second)
 	n.requireLive(n.tabs, descriptor)
 	peer := n.tabs[0].peer
-	f := feedOf(peer.feeds.Get(id))
+	f := fetch.FeedOf(peer.feeds.Get(id))
 	forged := f.Notice
 	forged.CheckedAt, forged.LeaseAt = peer.env.Now+time.Second, peer.env.Now+time.Hour
 	peer.delivery.AcceptUpdate(f.AsDelivery(), f.Announcement, forged, nil, driver.OriginPeer, peer.env.Now)
@@ -77,16 +78,16 @@ func TestTableThatASlowLinkDatedEarlyKeepsItsUpperBounds(t *testing.T) {
 	}
 	n.run(5 * time.Second)
 	peer := n.tabs[0].peer
-	index := slices.IndexFunc(peer.feeds.Entries, func(entry feed.Entry) bool { return feedOf(entry.Feed).getTable() != nil })
-	group := feedOf(peer.feeds.Entries[index].Feed)
+	index := slices.IndexFunc(peer.feeds.Entries, func(entry feed.Entry) bool { return fetch.FeedOf(entry.Feed).GetTable() != nil })
+	group := fetch.FeedOf(peer.feeds.Entries[index].Feed)
 	getUpperBound := func() Time {
-		return group.getTable().ListItems()[0].Evidence.GetPhase(&Record{PublishedAt: testEpoch}).FoundAt
+		return group.GetTable().ListItems()[0].Evidence.GetPhase(&Record{PublishedAt: testEpoch}).FoundAt
 	}
 	expected := getUpperBound()
 	var w wire.Writer
-	group.getTable().Encode(&w, peer.env.Now)
-	*group.getTable() = batch.Table{}
-	peer.handleTable(&network.Routed{Feed: group.ID, Stamp: peer.env.Now - dateError}, &wire.Reader{Bytes: w.Bytes})
+	group.GetTable().Encode(&w, peer.env.Now)
+	*group.GetTable() = batch.Table{}
+	peer.fetch.HandleTable(&network.Routed{Feed: group.ID, Stamp: peer.env.Now - dateError}, &wire.Reader{Bytes: w.Bytes})
 	if excess := getUpperBound() - expected; expected == 0 || excess < -time.Millisecond {
 		t.Errorf("the upper bound on the publication moved by %v, expected no earlier one", excess)
 	}

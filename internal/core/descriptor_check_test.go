@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -13,12 +14,12 @@ import (
 // sendGroupResult sends target, as a holder, a result of the group with descriptor whose ledger has found updates.
 func (tab *testTab) sendGroupResult(target *testTab, descriptor *Descriptor) {
 	tab.runAction(func(p *Peer) {
-		sent := result{observation: observation{id: 1, requestID: 3, sentAt: p.env.Now, servedAt: p.env.Now, readAt: p.env.Now}, round: round{answeredAt: p.env.Now}}
+		sent := fetch.Result{Observation: fetch.Observation{ID: 1, RequestID: 3, SentAt: p.env.Now, ServedAt: p.env.Now, ReadAt: p.env.Now}, Round: fetch.Round{AnsweredAt: p.env.Now}}
 		for id := range uint32(3) {
-			sent.ledger.SettleBatch(id+1, p.env.Now-time.Duration(3-id)*time.Second, 1, time.Second)
+			sent.Ledger.SettleBatch(id+1, p.env.Now-time.Duration(3-id)*time.Second, 1, time.Second)
 		}
-		group := newTestFeed(func(f *feedState) { f.Descriptor, f.election = descriptor, &electionState{} })
-		payload := p.buildEnvelope(group, envelope{isForHolder: true}, encodeResult(&sent, &election.Shortlist{}, p.env.Now))
+		group := newTestFeed(func(f *fetch.Feed) { f.Descriptor, f.Election = descriptor, &fetch.ElectionState{} })
+		payload := p.fetch.BuildEnvelope(group, fetch.Envelope{IsForHolder: true}, fetch.EncodeResult(&sent, &election.Shortlist{}, p.env.Now))
 		p.network.SendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, nil)
 	})
 }
@@ -31,7 +32,7 @@ func TestOnlyDerivedGroupDescriptorsAreOpened(t *testing.T) {
 	isOpened := func(group *Descriptor) bool {
 		visitor.sendGroupResult(target, group)
 		n.run(time.Second)
-		return feedOf(target.peer.feeds.GetPublic(group.ComputeID("test"))) != nil
+		return fetch.FeedOf(target.peer.feeds.GetPublic(group.ComputeID("test"))) != nil
 	}
 	for name, change := range map[string]func(group *Descriptor){
 		"MinInterval 0":        func(group *Descriptor) { group.Contract.MinInterval = 0 },

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 func TestThrottledDevicesDoNotStopAFeedForTheirRetryAfter(t *testing.T) {
@@ -17,7 +18,7 @@ func TestThrottledDevicesDoNotStopAFeedForTheirRetryAfter(t *testing.T) {
 		// The provider throttles the next devices that it hears from.
 		isThrottled := map[*testTab]bool{}
 		for _, tab := range n.tabs {
-			tab.peer.getConnection(feedOf(tab.peer.feeds.Get(descriptor.ComputeID("test")))).hasSucceeded = true
+			tab.peer.fetch.GetConnection(fetch.FeedOf(tab.peer.feeds.Get(descriptor.ComputeID("test")))).HasSucceeded = true
 			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				if isThrottled[tab] {
 					t.Errorf("tab %d made a request within its own Retry-After", tab.index)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
@@ -26,7 +27,7 @@ func TestHeavySubtreeDisplacesOnlyALightChildWhoseLinkHasNoOtherUse(t *testing.T
 		p, _ := NewPeer(0, driver.Options{Config: driver.DefaultConfig()}, nil)
 		l, f, other := &network.Link{}, p.allocateFeed(), p.allocateFeed()
 		p.network.Role, l.IsForSlot, p.feeds.Entries = network.RoleLeaf, true, []feed.Entry{{Feed: f.AsFeed()}, {Feed: other.AsFeed()}}
-		for target, weight := range map[*feedState]uint32{f: test.childWeight, other: test.otherFeedWeight} {
+		for target, weight := range map[*fetch.Feed]uint32{f: test.childWeight, other: test.otherFeedWeight} {
 			target.Node.SetChild(tree.Child[*network.Link]{Link: l, Report: tree.Report{Weight: weight}})
 		}
 		switch {

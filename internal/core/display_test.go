@@ -6,13 +6,14 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 func TestStaleReasonOfAJoinedPeerDoesNotReleaseAnOldValue(t *testing.T) {
-	for name, setStaleReason := range map[string]func(*Peer, *feedState){
-		"no share":        func(p *Peer, _ *feedState) { p.network.Share.IsJoined, p.network.Share.WasJoined = false, true },
-		"small share":     func(p *Peer, _ *feedState) { p.network.Share.IsJoined, p.network.Share.IsSmallSide = true, true },
-		"provider failed": func(_ *Peer, f *feedState) { f.Notice.Failure = driver.StatusProviderFailed },
+	for name, setStaleReason := range map[string]func(*Peer, *fetch.Feed){
+		"no share":        func(p *Peer, _ *fetch.Feed) { p.network.Share.IsJoined, p.network.Share.WasJoined = false, true },
+		"small share":     func(p *Peer, _ *fetch.Feed) { p.network.Share.IsJoined, p.network.Share.IsSmallSide = true, true },
+		"provider failed": func(_ *Peer, f *fetch.Feed) { f.Notice.Failure = driver.StatusProviderFailed },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNetwork(t, 8)
@@ -27,7 +28,7 @@ func TestStaleReasonOfAJoinedPeerDoesNotReleaseAnOldValue(t *testing.T) {
 			for tab.peer.network.Join.JoinedAt == 0 && n.now < deadline {
 				n.run(time.Millisecond)
 			}
-			setStaleReason(tab.peer, feedOf(tab.peer.feeds.Get(id)))
+			setStaleReason(tab.peer, fetch.FeedOf(tab.peer.feeds.Get(id)))
 			tab.peer.display.UpdateAllStatuses()
 			for tab.values[id].Record == nil && n.now < deadline {
 				n.run(time.Millisecond)

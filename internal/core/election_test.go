@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // listMembers returns the shortlist that observer knows, in rank order.
 func (n *testNetwork) listMembers(observer *testTab, id FeedID) (tabs []*testTab) {
-	for _, m := range feedOf(observer.peer.feeds.Get(id)).election.shortlist.ListMembers() {
+	for _, m := range fetch.FeedOf(observer.peer.feeds.Get(id)).Election.Shortlist.ListMembers() {
 		tabs = append(tabs, n.findTab(m.Peer))
 	}
 	return tabs
@@ -255,7 +256,7 @@ func TestRepeatedForgedResultsAndRepliesDoNotStopAFeed(t *testing.T) {
 	for range 400 {
 		root.call(func(now Time) {
 			root.peer.HandleTimer(now)
-			root.peer.overspend(feedOf(root.peer.feeds.Get(id)))
+			root.peer.fetch.Overspend(fetch.FeedOf(root.peer.feeds.Get(id)))
 			root.peer.HandleTimer(now)
 		})
 		n.run(50 * time.Millisecond)
@@ -274,11 +275,11 @@ func TestResultsForInventedRequestsNeitherStopAFeedNorRaiseItsCost(t *testing.T)
 		holders[0].call(func(now Time) {
 			p.HandleTimer(now)
 			for _, watcher := range watchers {
-				f, recipient, requestID := feedOf(p.feeds.Get(id)), watcher.peer.network.GetAddress(0), uint32(p.env.Random.Uint64())
-				state, list, _ := p.getSentState(f, recipient)
-				forged := result{observation: observation{id: requestID | 1, requestID: requestID, sentAt: p.env.Now, servedAt: p.env.Now, readAt: p.env.Now}, round: *state}
-				payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.env.Now))
-				p.network.SendToPeer(recipient, wire.MsgResult, id, payload, f.EncodeRecord(f.election.record, false))
+				f, recipient, requestID := fetch.FeedOf(p.feeds.Get(id)), watcher.peer.network.GetAddress(0), uint32(p.env.Random.Uint64())
+				state, list, _ := p.fetch.GetSentState(f, recipient)
+				forged := fetch.Result{Observation: fetch.Observation{ID: requestID | 1, RequestID: requestID, SentAt: p.env.Now, ServedAt: p.env.Now, ReadAt: p.env.Now}, Round: *state}
+				payload := p.fetch.BuildEnvelope(f, fetch.Envelope{IsRelayed: true}, fetch.EncodeResult(&forged, list, p.env.Now))
+				p.network.SendToPeer(recipient, wire.MsgResult, id, payload, f.EncodeRecord(f.Election.Record, false))
 			}
 			p.HandleTimer(now)
 		})

@@ -11,6 +11,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -245,7 +246,7 @@ func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 			}
 			tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode()})
 			n.run(time.Second)
-			f := feedOf(tab.peer.feeds.Get(id))
+			f := fetch.FeedOf(tab.peer.feeds.Get(id))
 			if status, _ := tab.peer.display.EvaluateLease(f.AsDisplay()); status != driver.StatusLive || f.Record.Epoch != test.meshEpoch || f.Record.Hash == restored.Hash {
 				t.Fatalf("the mesh's record is %v, expected an older live one of epoch %d", status, test.meshEpoch)
 			}
@@ -411,7 +412,7 @@ func TestOlderRecordOfAHigherOrderIsNotDisplayed(t *testing.T) {
 			signer := n.tabs[0].peer
 			signer.feeds.SignRecord(signer.feeds.Get(id), older)
 			for _, tab := range n.tabs {
-				p, f := tab.peer, feedOf(tab.peer.feeds.Get(id))
+				p, f := tab.peer, fetch.FeedOf(tab.peer.feeds.Get(id))
 				tab.call(func(now Time) {
 					p.HandleTimer(now)
 					received := feed.Notice{CheckedAt: p.env.Now - period, LeaseAt: p.env.Now - period/2 + test.leaseExcess, DueAt: p.env.Now}

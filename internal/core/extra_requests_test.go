@@ -27,8 +27,8 @@ func TestRedirectedFeedKeepsTheAverageCost(t *testing.T) {
 			}
 			for _, tab := range n.tabs {
 				tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
-					for _, q := range tab.peer.fetcher.requests {
-						tab.peer.CountExtraRequest(q.id)
+					for _, q := range tab.peer.fetch.Fetcher.Requests {
+						tab.peer.CountExtraRequest(q.ID)
 					}
 					return result, 0
 				}
@@ -67,9 +67,9 @@ func TestRedirectsDelayAFeedByItsMeanIntervalAndNotItsLongest(t *testing.T) {
 	redirectsEndAt := n.now + time.Minute
 	for _, tab := range n.tabs {
 		tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
-			for _, q := range tab.peer.fetcher.requests {
+			for _, q := range tab.peer.fetch.Fetcher.Requests {
 				if n.now < redirectsEndAt {
-					tab.peer.CountExtraRequest(q.id)
+					tab.peer.CountExtraRequest(q.ID)
 				}
 			}
 			return result, 0
@@ -87,7 +87,7 @@ func TestExtraRequestNeedsATokenOfThePeersCap(t *testing.T) {
 	var verdicts []bool
 	tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 		tab.call(func(now Time) {
-			verdicts = append(verdicts, tab.peer.AdmitExtraRequest(now, tab.peer.fetcher.requests[0].id))
+			verdicts = append(verdicts, tab.peer.AdmitExtraRequest(now, tab.peer.fetch.Fetcher.Requests[0].ID))
 		})
 		return result, 0
 	}
@@ -130,9 +130,9 @@ func checkCostOfRedirectedIrregularBatch(t *testing.T, hopCount int, minCost flo
 		}
 		for _, tab := range n.tabs {
 			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
-				for _, q := range tab.peer.fetcher.requests {
+				for _, q := range tab.peer.fetch.Fetcher.Requests {
 					for range hopCount {
-						tab.peer.CountExtraRequest(q.id)
+						tab.peer.CountExtraRequest(q.ID)
 					}
 				}
 				return result, 0
@@ -169,9 +169,9 @@ func TestRedirectedBatchWithQuietFeedsKeepsTheAverageCost(t *testing.T) {
 			}
 			for _, tab := range n.tabs {
 				tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
-					for _, q := range tab.peer.fetcher.requests {
+					for _, q := range tab.peer.fetch.Fetcher.Requests {
 						for range test.hopCount {
-							tab.peer.CountExtraRequest(q.id)
+							tab.peer.CountExtraRequest(q.ID)
 						}
 					}
 					return result, 0

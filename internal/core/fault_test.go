@@ -9,6 +9,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -117,7 +118,7 @@ func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
 	version := n.getVersion(descriptor) - 3
 	n.tabs[0].isStopped = true
 	listHolders := func() []*testTab {
-		return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).FindVersion(version) == nil })
+		return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return fetch.FeedOf(tab.peer.feeds.Get(id)).FindVersion(version) == nil })
 	}
 	for range 3 {
 		holders := listHolders()
@@ -189,7 +190,7 @@ func TestLargePayloadKeepsQueuesBoundedWhenANeighborStopsReading(t *testing.T) {
 	descriptor.Contract.Period = 10 * time.Second
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
-	stopped := slices.IndexFunc(n.tabs, func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).Root == nil })
+	stopped := slices.IndexFunc(n.tabs, func(tab *testTab) bool { return fetch.FeedOf(tab.peer.feeds.Get(id)).Root == nil })
 	n.tabs[stopped].isStopped = true
 	n.run(59*time.Second - n.now%descriptor.Contract.Period)
 	n.requireLive(n.listRunning(), descriptor)
@@ -207,7 +208,7 @@ func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
 	descriptor.Contract.Period = 10 * time.Second
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
-	relay := n.findTab(feedOf(n.listRoots(id)[0].peer.feeds.Get(id)).Node.ListChildren()[0].Peer)
+	relay := n.findTab(fetch.FeedOf(n.listRoots(id)[0].peer.feeds.Get(id)).Node.ListChildren()[0].Peer)
 	relay.peer.SetFaults(driver.Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
 		return append(slices.Clone(encoded[:len(encoded)-1]), encoded[len(encoded)-1]^1)
 	}})
@@ -242,7 +243,7 @@ func publishForgery(tab *testTab, id FeedID, version uint64) {
 	tab.call(func(now Time) {
 		p := tab.peer
 		p.beginCall(now)
-		f := feedOf(p.feeds.Get(id))
+		f := fetch.FeedOf(p.feeds.Get(id))
 		record := *f.Record
 		record.Version, record.Content, record.Hash = version, []byte("forged"), sha256.Sum256([]byte("forged"))
 		p.feeds.SignRecord(f.AsFeed(), &record)
@@ -325,21 +326,21 @@ func TestReplayingMemberIsDismissed(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	root := n.listRoots(id)[0]
-	f := feedOf(root.peer.feeds.Get(id))
+	f := fetch.FeedOf(root.peer.feeds.Get(id))
 	replayed := f.Record.Encoded
 	n.run(4 * time.Second)
 	attacker := slices.DeleteFunc(n.listMembers(root, id), func(tab *testTab) bool { return tab == root })[0]
 	attacker.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
 	for paidCount := attacker.peer.env.Stats.PaidRequestCount; attacker.peer.env.Stats.PaidRequestCount == paidCount; n.run(10 * time.Millisecond) {
-		if !f.election.shortlist.Contains(attacker.peer.env.ID) {
+		if !f.Election.Shortlist.Contains(attacker.peer.env.ID) {
 			t.Fatal("the member left the shortlist before its replay")
 		}
 	}
-	for answeredAt := f.election.answeredAt; f.election.answeredAt == answeredAt; {
+	for answeredAt := f.Election.AnsweredAt; f.Election.AnsweredAt == answeredAt; {
 		n.run(10 * time.Millisecond)
 	}
 	// It may volunteer again later, like any watcher.
-	if f.election.shortlist.Contains(attacker.peer.env.ID) {
+	if f.Election.Shortlist.Contains(attacker.peer.env.ID) {
 		t.Error("the member is still on the shortlist after its replay")
 	}
 	n.run(10 * time.Second)
@@ -390,7 +391,7 @@ func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
 			t.Errorf("version %d was requested %d times, expected at most 8", version, count)
 		}
 	}
-	if held := feedOf(root.peer.feeds.Get(id)).Holding.GetLatest().Version; held+1 < n.getVersion(descriptor) {
+	if held := fetch.FeedOf(root.peer.feeds.Get(id)).Holding.GetLatest().Version; held+1 < n.getVersion(descriptor) {
 		t.Errorf("the root holds version %d, expected %d", held, n.getVersion(descriptor))
 	}
 }

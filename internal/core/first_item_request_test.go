@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 // newIndebtedSource returns a source of feedCount feeds. The retries of the first 5, which the provider
@@ -37,8 +38,8 @@ func (n *testNetwork) countRequestsInDebt(duration time.Duration) (count int) {
 	for range duration / testLatency {
 		requestCount := p.env.Stats.PaidRequestCount
 		isInDebt := slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
-			f := feedOf(entry.Feed)
-			return f.IsGroup() && f.membership != nil && f.election.ledger.GetNextRequestTime(p.env.Now, &f.Descriptor.Contract, 1) > p.env.Now+2*driver.TickInterval
+			f := fetch.FeedOf(entry.Feed)
+			return f.IsGroup() && f.Membership != nil && f.Election.Ledger.GetNextRequestTime(p.env.Now, &f.Descriptor.Contract, 1) > p.env.Now+2*driver.TickInterval
 		})
 		if n.run(testLatency); isInDebt && p.env.Stats.PaidRequestCount > requestCount {
 			count++

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -23,7 +24,7 @@ func (s *orderedSource) writeDiskEntries(run uint64, last Record, interval time.
 		held.Version, held.HasContent, held.Content = last.Version-distance, true, fmt.Append(nil, "run ", run)
 		held.Revision -= min(held.Revision, distance)
 		held.Hash = sha256.Sum256(held.Content)
-		signer.feeds.SignRecord(newTestFeed(func(f *feedState) { f.ID = s.id }).AsFeed(), &held)
+		signer.feeds.SignRecord(newTestFeed(func(f *fetch.Feed) { f.ID = s.id }).AsFeed(), &held)
 		verified, err := signer.env.Options.VerifyRecord(s.id, s.descriptor, held.Encode())
 		if err != nil {
 			s.network.t.Fatal(err)
@@ -65,7 +66,7 @@ func requireLatestBesideOldDisk(t *testing.T, batchLimit int, layout string, old
 	n.tabs[0].call(func(now Time) { n.tabs[0].peer.Unsubscribe(now, s.id) })
 	n.run(n.config.Retention + 2*replication.RetentionSlack)
 	for _, tab := range n.tabs {
-		if f := feedOf(tab.peer.feeds.GetPublic(s.id)); f.FindVersion(latest.Version) != nil || f.FindVersion(old.Version) != nil {
+		if f := fetch.FeedOf(tab.peer.feeds.GetPublic(s.id)); f.FindVersion(latest.Version) != nil || f.FindVersion(old.Version) != nil {
 			t.Errorf("layout %s: tab %d holds version %d or %d after its retention", layout, tab.index, latest.Version, old.Version)
 		}
 	}
@@ -190,11 +191,11 @@ func TestRootKeepsNoExpiredVersionOfAReturningHolder(t *testing.T) {
 	getDisk(tabs[driver.HolderCount]).restoreEntries(s.writeDiskEntries(1, Record{Version: 100, Revision: uint64(earlierMeshTime), PublishedAt: earlierMeshTime}, time.Second))
 	n.run(30 * time.Second)
 	for _, tab := range tabs[:driver.HolderCount] {
-		if first := feedOf(tab.peer.feeds.GetPublic(s.id)).Holding.History.Versions()[0].Record; first.Version <= 100 {
+		if first := fetch.FeedOf(tab.peer.feeds.GetPublic(s.id)).Holding.History.Versions()[0].Record; first.Version <= 100 {
 			t.Errorf("tab %d holds the expired version %d", tab.index, first.Version)
 		}
 	}
-	if h := feedOf(tabs[driver.HolderCount].peer.feeds.GetPublic(s.id)).Holding; !h.History.IsSuperseded() || h.ConfirmedRoot == 0 {
+	if h := fetch.FeedOf(tabs[driver.HolderCount].peer.feeds.GetPublic(s.id)).Holding; !h.History.IsSuperseded() || h.ConfirmedRoot == 0 {
 		t.Error("the returning holder has no confirmed inventory, or is not superseded")
 	}
 }

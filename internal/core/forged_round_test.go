@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // buildOverdueRound returns a round whose request was due a minute before now.
-func buildOverdueRound(now Time) round {
-	overdue := round{answeredAt: now}
-	overdue.plan.SetDueTime(now - time.Minute)
+func buildOverdueRound(now Time) fetch.Round {
+	overdue := fetch.Round{AnsweredAt: now}
+	overdue.Plan.SetDueTime(now - time.Minute)
 	return overdue
 }
 
@@ -35,9 +36,9 @@ func (tab *testTab) sendForgedReply(target *testTab, id FeedID, encoded []byte, 
 func (tab *testTab) sendForgedResult(target *testTab, descriptor *Descriptor, encoded []byte, requestID uint32) {
 	tab.runAction(func(p *Peer) {
 		at := p.env.Now - time.Minute
-		sent := result{observation: observation{id: requestID, requestID: requestID, sentAt: at, servedAt: p.env.Now, readAt: at}, round: buildOverdueRound(p.env.Now)}
-		sent.ledger = buildRichLedger(requestID, p.env.Now)
-		payload := p.buildEnvelope(newTestFeed(func(f *feedState) { f.Descriptor = descriptor }), envelope{}, encodeResult(&sent, &election.Shortlist{}, p.env.Now))
+		sent := fetch.Result{Observation: fetch.Observation{ID: requestID, RequestID: requestID, SentAt: at, ServedAt: p.env.Now, ReadAt: at}, Round: buildOverdueRound(p.env.Now)}
+		sent.Ledger = buildRichLedger(requestID, p.env.Now)
+		payload := p.fetch.BuildEnvelope(newTestFeed(func(f *fetch.Feed) { f.Descriptor = descriptor }), fetch.Envelope{}, fetch.EncodeResult(&sent, &election.Shortlist{}, p.env.Now))
 		p.network.SendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, encoded)
 	})
 }
@@ -107,7 +108,7 @@ func TestForgedRoundsDoNotRaiseTheBill(t *testing.T) {
 func (n *testNetwork) forgeCurrentRecord(visitor *testTab, descriptor *Descriptor, change func(*Record)) []byte {
 	response := n.buildResponse(descriptor)
 	if descriptor.IsSigned() {
-		return visitor.peer.parseResult(newTestFeed(func(f *feedState) { f.ID, f.Descriptor = descriptor.ComputeID("test"), descriptor }), &response).Encoded
+		return visitor.peer.fetch.ParseResult(newTestFeed(func(f *fetch.Feed) { f.ID, f.Descriptor = descriptor.ComputeID("test"), descriptor }), &response).Encoded
 	}
 	forged := Record{Version: response.Version, PublishedAt: response.PublishedAt, AsOf: response.AsOf, Content: response.Content}
 	change(&forged)

@@ -9,6 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -16,7 +17,7 @@ import (
 )
 
 // forgeRepliesToAll sends every watcher of a new mesh, for a period, replies with the current record and the round and ledger of forge.
-func forgeRepliesToAll(t *testing.T, forge func(sent *round, ledger *schedule.Ledger, now Time)) (n *testNetwork, watchers []*testTab, descriptor *Descriptor) {
+func forgeRepliesToAll(t *testing.T, forge func(sent *fetch.Round, ledger *schedule.Ledger, now Time)) (n *testNetwork, watchers []*testTab, descriptor *Descriptor) {
 	n, descriptor = newTestNetwork(t, 4), newTestDescriptor("eth")
 	watchers, id := slices.Clone(n.tabs), n.subscribeAll(descriptor)
 	visitor := n.addVisitor()
@@ -24,7 +25,7 @@ func forgeRepliesToAll(t *testing.T, forge func(sent *round, ledger *schedule.Le
 	for range 100 {
 		encoded := n.forgeCurrentRecord(visitor, descriptor, nil)
 		visitor.runAction(func(p *Peer) {
-			sent, ledger := round{answeredAt: p.env.Now}, schedule.Ledger{}
+			sent, ledger := fetch.Round{AnsweredAt: p.env.Now}, schedule.Ledger{}
 			forge(&sent, &ledger, p.env.Now)
 			for _, target := range watchers {
 				p.network.SendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&sent, &ledger, p.env.Now), encoded)
@@ -36,20 +37,20 @@ func forgeRepliesToAll(t *testing.T, forge func(sent *round, ledger *schedule.Le
 	return n, watchers, descriptor
 }
 
-func encodeForgedReply(sent *round, ledger *schedule.Ledger, stamp Time) []byte {
+func encodeForgedReply(sent *fetch.Round, ledger *schedule.Ledger, stamp Time) []byte {
 	var w wire.Writer
 	w.PutUvarint(0)
 	w.PutFlags(true, true, false)
-	new(holderView).encode(&w)
+	new(fetch.HolderView).Encode(&w)
 	new(election.Shortlist).Encode(&w)
 	ledger.Encode(&w, stamp)
-	sent.encode(&w, stamp)
+	sent.Encode(&w, stamp)
 	return w.Bytes
 }
 
 func TestForgedDueTimeStopsAFeedNoLongerThanARetryAfterCan(t *testing.T) {
 	t.Parallel()
-	n, watchers, descriptor := forgeRepliesToAll(t, func(sent *round, _ *schedule.Ledger, now Time) { sent.plan.SetDueTime(now + 1000*time.Hour) })
+	n, watchers, descriptor := forgeRepliesToAll(t, func(sent *fetch.Round, _ *schedule.Ledger, now Time) { sent.Plan.SetDueTime(now + 1000*time.Hour) })
 	n.run(schedule.MaxRetryAfter + time.Minute)
 	n.requireLive(watchers, descriptor)
 }
@@ -90,7 +91,7 @@ func checkForgedTable(t *testing.T, forge func(item *batch.Item, known *Record, 
 				descriptor := newBatchedDescriptor(name)
 				item, _ := table.Enroll(descriptor.ComputeID("test"), descriptor, batch.Tree{}, batch.GetCapacity(descriptor), p.env.Now)
 				response := n.buildResponse(descriptor)
-				known := p.parseResult(newTestFeed(func(f *feedState) { f.Descriptor = descriptor }), &response)
+				known := p.fetch.ParseResult(newTestFeed(func(f *fetch.Feed) { f.Descriptor = descriptor }), &response)
 				forge(item, known, p.env.Now)
 				item.SetKnown(known)
 				item.Succeed(&batch.Answer{RequestID: 1, At: p.env.Now, ServedAt: p.env.Now, Share: 1}, 0)
@@ -113,7 +114,7 @@ func checkForgedTable(t *testing.T, forge func(item *batch.Item, known *Record, 
 
 func TestInventedRequestsDoNotStopASignedFeed(t *testing.T) {
 	knownbug.ExpectFailure(t, "K27", "expected live version", func(t *testing.T) {
-		n, watchers, descriptor := forgeRepliesToAll(t, func(_ *round, ledger *schedule.Ledger, now Time) {
+		n, watchers, descriptor := forgeRepliesToAll(t, func(_ *fetch.Round, ledger *schedule.Ledger, now Time) {
 			for id := range uint32(schedule.MaxRequestsPerVersion) {
 				ledger.Settle(id+1, now, schedule.Answer{Kind: schedule.AnswerSame})
 			}

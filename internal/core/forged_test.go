@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -33,7 +34,7 @@ func (n *testNetwork) addVisitor() *testTab {
 // signForged returns the encoding of forged with its content, signed by the tab's peer for a feed that trusts peers.
 func (tab *testTab) signForged(descriptor *Descriptor, forged Record) []byte {
 	forged.HasContent, forged.Hash = true, sha256.Sum256(forged.Content)
-	tab.peer.feeds.SignRecord(newTestFeed(func(f *feedState) { f.ID, f.Descriptor = descriptor.ComputeID("test"), descriptor }).AsFeed(), &forged)
+	tab.peer.feeds.SignRecord(newTestFeed(func(f *fetch.Feed) { f.ID, f.Descriptor = descriptor.ComputeID("test"), descriptor }).AsFeed(), &forged)
 	return forged.Encode()
 }
 

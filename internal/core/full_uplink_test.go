@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -31,7 +32,7 @@ func TestWatcherJoinsAMemberWhoseContentDoesNotArrive(t *testing.T) {
 		watcher, id := addWatcherOfMemberWithFullUplink(t, seed)
 		n, hasJoined := watcher.network, false
 		for end := n.now + 20*time.Second; n.now < end && !hasJoined; n.run(100 * time.Millisecond) {
-			hasJoined = feedOf(watcher.peer.feeds.GetPublic(id)).isConfirmedMember()
+			hasJoined = fetch.FeedOf(watcher.peer.feeds.GetPublic(id)).IsConfirmedMember()
 		}
 		if !hasJoined {
 			t.Errorf("seed %d: the watcher is no member after 20s", seed)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -31,7 +32,7 @@ func TestBusyCallerReturnsAVersionThatItHoldsIfNoRootAnswers(t *testing.T) {
 	knownbug.ExpectFailure(t, "soak-3", "returned no record", func(t *testing.T) {
 		n := newSavedNetwork(t, 1, 12, false, 300)
 		version, caller := n.waitUntilSaved(), n.listClosestTabs(n.id)[1]
-		if n.run(20 * time.Second); feedOf(caller.peer.feeds.Get(n.id)).FindVersion(version) == nil {
+		if n.run(20 * time.Second); fetch.FeedOf(caller.peer.feeds.Get(n.id)).FindVersion(version) == nil {
 			t.Fatal("the caller is no holder")
 		}
 		// The test network drops only whole packets, so each query is changed to one for another version.
@@ -62,7 +63,7 @@ func TestLostHolderIsReplacedAlthoughTheRootLacksTheSigners(t *testing.T) {
 		n.run(2 * time.Minute)
 		holderCount := 0
 		for _, tab := range watchers {
-			if h := feedOf(tab.peer.feeds.Get(id)).Holding; !tab.isStopped && h != nil && h.History.Find(saved.Version) != nil {
+			if h := fetch.FeedOf(tab.peer.feeds.Get(id)).Holding; !tab.isStopped && h != nil && h.History.Find(saved.Version) != nil {
 				holderCount++
 			}
 		}

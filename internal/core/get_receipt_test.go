@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -16,12 +17,12 @@ import (
 func startOutdatedHolder(t *testing.T, seed uint64) (n *savedNetwork, holder *testTab, version uint64) {
 	n = newSavedNetwork(t, seed, 8, false, 300)
 	version, holder = n.waitUntilSaved(), n.listClosestTabs(n.id)[7]
-	withdrawn := feedOf(n.listRoots(n.id)[0].peer.feeds.Get(n.id)).FindVersion(version)
+	withdrawn := fetch.FeedOf(n.listRoots(n.id)[0].peer.feeds.Get(n.id)).FindVersion(version)
 	n.nextVersion = version
 	n.waitUntilSaved()
 	n.run(20 * time.Second)
 	holder.runAction(func(p *Peer) {
-		f := feedOf(p.feeds.Get(n.id))
+		f := fetch.FeedOf(p.feeds.Get(n.id))
 		p.replication.DropHolding(f.AsReplication())
 		p.replication.OpenHolding(f.AsReplication()).History.Add(withdrawn, p.env.Now)
 		f.Holding.MaintainAt = never
@@ -100,7 +101,7 @@ func TestCallThatLacksOnlyAReceiptGetsTokensBesideNewerCalls(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		n, holder, version := startOutdatedHolder(t, seed)
-		caller, withdrawn := n.listClosestTabs(n.id)[6], feedOf(holder.peer.feeds.Get(n.id)).FindVersion(version)
+		caller, withdrawn := n.listClosestTabs(n.id)[6], fetch.FeedOf(holder.peer.feeds.Get(n.id)).FindVersion(version)
 		// The first retries of these calls need more than all tokens.
 		for index := range uint64(1000) {
 			n.after(time.Duration(index)*time.Second/20, func() {
@@ -126,7 +127,7 @@ func TestLateGetDoesNotReturnItsFirstAnswerAtOnce(t *testing.T) {
 	n.run(replication.GetTimeLimit + time.Second)
 	holder.runAction(func(p *Peer) {
 		answer := replication.GetQuery{Requester: caller.peer.env.ID, Version: version}
-		p.network.SendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.Encode(), feedOf(p.feeds.Get(n.id)).FindVersion(version).Encoded)
+		p.network.SendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.Encode(), fetch.FeedOf(p.feeds.Get(n.id)).FindVersion(version).Encoded)
 	})
 	n.run(replication.GetTimeout)
 }

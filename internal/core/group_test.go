@@ -9,6 +9,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -165,7 +166,7 @@ func TestUnwatchedFeedLeavesItsGroup(t *testing.T) {
 	n.run(20 * time.Second)
 	tab, id := n.tabs[0], newBatchedDescriptor("coin0").ComputeID("test")
 	tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
-	n.run(withdrawalDelay + 3*batchPeriod)
+	n.run(fetch.WithdrawalDelay + 3*batchPeriod)
 	before := n.parameterCounts["coin0"]
 	if n.run(5 * batchPeriod); n.parameterCounts["coin0"] != before {
 		t.Errorf("the unwatched feed was requested %d more times, expected 0", n.parameterCounts["coin0"]-before)
@@ -263,7 +264,7 @@ func TestGroupOutlivesItsMembersAndRoot(t *testing.T) {
 	n.run(30 * time.Second)
 	id := batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel).ComputeID("test")
 	for _, tab := range n.tabs {
-		if group := feedOf(tab.peer.feeds.Get(id)); group != nil && (group.membership != nil || group.Root != nil) {
+		if group := fetch.FeedOf(tab.peer.feeds.Get(id)); group != nil && (group.Membership != nil || group.Root != nil) {
 			tab.isStopped = true
 		}
 	}
@@ -283,18 +284,18 @@ func TestForgedTablesCannotRaiseATabsBill(t *testing.T) {
 		// The victim's shared state is replaced outright, which is more than any message can do.
 		victim.call(func(now Time) {
 			victim.peer.HandleTimer(now)
-			if group := feedOf(victim.peer.feeds.Get(groupID)); group.membership != nil && group.membership.request == nil {
-				item, e := group.getTable().Find(id), group.election
+			if group := fetch.FeedOf(victim.peer.feeds.Get(groupID)); group.Membership != nil && group.Membership.Request == nil {
+				item, e := group.GetTable().Find(id), group.Election
 				item.State = batch.State{}
-				e.ledger.SettleBatch(uint32(step), victim.peer.env.Now, 100, time.Millisecond)
-				e.answeredAt = 1
-				victim.peer.reviewGroup(group)
+				e.Ledger.SettleBatch(uint32(step), victim.peer.env.Now, 100, time.Millisecond)
+				e.AnsweredAt = 1
+				victim.peer.fetch.ReviewGroup(group)
 			}
 		})
 		sender.call(func(now Time) {
 			sender.peer.HandleTimer(now)
-			sender.peer.sendWithdrawal(groupID, id)
-			sender.peer.sendEnrollment(descriptor, id, batch.TopLevel, nil)
+			sender.peer.fetch.SendWithdrawal(groupID, id)
+			sender.peer.fetch.SendEnrollment(descriptor, id, batch.TopLevel, nil)
 			sender.peer.HandleTimer(now)
 		})
 		n.run(batchPeriod / 20)
@@ -334,8 +335,8 @@ func checkCountAfterLossOfTable(t *testing.T, n *batchNetwork) {
 	for _, tab := range n.tabs {
 		tab.call(func(Time) {
 			// A crash of exactly these tabs could pass for a split, which lowers the limit anyway.
-			if group := feedOf(tab.peer.feeds.Get(groupID)); group != nil && group.election != nil {
-				group.election.group.table = batch.Table{}
+			if group := fetch.FeedOf(tab.peer.feeds.Get(groupID)); group != nil && group.Election != nil {
+				group.Election.Group.Table = batch.Table{}
 			}
 		})
 	}
@@ -365,8 +366,8 @@ func TestPopularFeedsGetSmallGroupsAndDirectLinks(t *testing.T) {
 	n.requireListsLive()
 	for _, tab := range n.tabs {
 		for _, entry := range tab.peer.feeds.Entries {
-			if group := feedOf(entry.Feed); group.IsGroup() && group.isConfirmedMember() && group.election.shortlist.IsFirst(tab.peer.env.ID) {
-				for _, item := range group.getTable().ListItems() {
+			if group := fetch.FeedOf(entry.Feed); group.IsGroup() && group.IsConfirmedMember() && group.Election.Shortlist.IsFirst(tab.peer.env.ID) {
+				for _, item := range group.GetTable().ListItems() {
 					if root := n.listRoots(item.Feed)[0]; item.IsWatched() && root != tab && tab.peer.network.Links.GetUsable(root.peer.env.ID) == nil {
 						t.Errorf("the next fetcher, tab %d, has no link to the root of %s", tab.index, item.Parameter)
 					}

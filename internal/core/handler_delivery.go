@@ -5,6 +5,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 )
 
@@ -12,45 +13,45 @@ import (
 type deliveryHandler Peer
 
 func (h *deliveryHandler) CountWatchers(f *delivery.Feed) uint32 {
-	return feedOf(f.AsFeed()).countWatchers()
+	return fetch.FeedOf(f.AsFeed()).CountWatchers()
 }
 
 func (h *deliveryHandler) UpdateRoles(f *delivery.Feed, isClosest, isCarried bool) {
-	(*Peer)(h).updateRoles(feedOf(f.AsFeed()), isClosest, isCarried)
+	h.fetch.UpdateRoles(fetch.FeedOf(f.AsFeed()), isClosest, isCarried)
 }
 
 func (h *deliveryHandler) GetRestoredCount(f *delivery.Feed) batch.RestoredCount {
-	return (*Peer)(h).getRestoredCount(feedOf(f.AsFeed()))
+	return h.fetch.GetRestoredCount(fetch.FeedOf(f.AsFeed()))
 }
 
 func (h *deliveryHandler) NoteRestoredCount(f *delivery.Feed, count batch.RestoredCount) {
-	(*Peer)(h).noteRestoredCount(feedOf(f.AsFeed()), count)
+	h.fetch.NoteRestoredCount(fetch.FeedOf(f.AsFeed()), count)
 }
 
 func (h *deliveryHandler) Relay(m *network.Routed, to address, payload []byte) {
-	(*Peer)(h).relay(m, to, payload)
+	h.fetch.Relay(m, to, payload)
 }
 
 func (h *deliveryHandler) SpreadCall(f *delivery.Feed, level election.CallLevel, failure driver.Status) {
-	(*Peer)(h).spreadCall(feedOf(f.AsFeed()), level, failure)
+	h.fetch.SpreadCall(fetch.FeedOf(f.AsFeed()), level, failure)
 }
 
 func (h *deliveryHandler) NoteProviderStatus(f *delivery.Feed) {
-	(*Peer)(h).noteProviderStatus(feedOf(f.AsFeed()))
+	h.fetch.NoteProviderStatus(fetch.FeedOf(f.AsFeed()))
 }
 
 func (h *deliveryHandler) StoreRequestCount(f *delivery.Feed) {
-	(*Peer)(h).storeRequestCount(feedOf(f.AsFeed()))
+	h.fetch.StoreRequestCount(fetch.FeedOf(f.AsFeed()))
 }
 
 func (h *deliveryHandler) ConsiderVolunteering(watched *delivery.Feed, level election.CallLevel) {
-	(*Peer)(h).considerVolunteering(feedOf(watched.AsFeed()), level)
+	h.fetch.ConsiderVolunteering(fetch.FeedOf(watched.AsFeed()), level)
 }
 
 func (h *deliveryHandler) AdoptPendingResult(f *delivery.Feed) {
-	(*Peer)(h).adoptPendingResult(feedOf(f.AsFeed()))
+	h.fetch.AdoptPendingResult(fetch.FeedOf(f.AsFeed()))
 }
 
 func (h *deliveryHandler) HasUnacknowledgedResult(f *delivery.Feed) bool {
-	return feedOf(f.AsFeed()).hasUnacknowledgedResult()
+	return fetch.FeedOf(f.AsFeed()).HasUnacknowledgedResult()
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
 
@@ -10,17 +11,17 @@ import (
 type displayHandler Peer
 
 func (h *displayHandler) MergePause(c *display.ProviderClock, pause schedule.Pause) {
-	(*Peer)(h).mergePause(c, pause)
+	h.fetch.MergePause(c, pause)
 }
 
 func (h *displayHandler) NotePublication(f *display.Feed) {
-	(*Peer)(h).notePublication(feedOf(f.AsFeed()))
+	h.fetch.NotePublication(fetch.FeedOf(f.AsFeed()))
 }
 
 func (h *displayHandler) HasPrivateRegression(f *display.Feed) bool {
-	return feedOf(f.AsFeed()).hasPrivateRegression()
+	return fetch.FeedOf(f.AsFeed()).HasPrivateRegression()
 }
 
 func (h *displayHandler) GetOwnFailure(f *display.Feed) driver.Status {
-	return (*Peer)(h).getOwnFailure(feedOf(f.AsFeed()))
+	return h.fetch.GetOwnFailure(fetch.FeedOf(f.AsFeed()))
 }

@@ -40,18 +40,18 @@ func (h *networkHandler) CountRootedFeeds() (count int) { return h.delivery.Coun
 func (h *networkHandler) MayServeChildren() bool { return h.delivery.MayServeChildren() }
 
 func (h *networkHandler) HandleRootProbe(id FeedID, isClosest bool, firstHop *network.Link) {
-	(*Peer)(h).handleRootProbe(id, isClosest, firstHop)
+	h.fetch.HandleRootProbe(id, isClosest, firstHop)
 }
 
-func (h *networkHandler) HasUnsentBudget() bool { return (*Peer)(h).hasUnsentBudget() }
+func (h *networkHandler) HasUnsentBudget() bool { return h.fetch.HasUnsentBudget() }
 
-func (h *networkHandler) EncodeBudgets(w *wire.Writer, l *network.Link) {
-	(*Peer)(h).encodeBudgets(w, l)
-}
+func (h *networkHandler) EncodeBudgets(w *wire.Writer, l *network.Link) { h.fetch.EncodeBudgets(w, l) }
 
-func (h *networkHandler) MergeBudgets(r *wire.Reader) { (*Peer)(h).mergeBudgets(r) }
+func (h *networkHandler) MergeBudgets(r *wire.Reader) { h.fetch.MergeBudgets(r) }
 
-func (h *networkHandler) IsRouteInUse(l *network.Link) bool { return (*Peer)(h).isRouteInUse(l) }
+func (h *networkHandler) IsRouteInUse(l *network.Link) bool { return h.fetch.IsRouteInUse(l) }
+
+func (h *networkHandler) SetMemberOrigin(m *network.Routed) { h.fetch.SetMemberOrigin(m) }
 
 func (h *networkHandler) DispatchMessage(from *network.Link, kind wire.MessageType, body []byte) {
 	(*Peer)(h).dispatchMessage(from, kind, body)
@@ -60,8 +60,6 @@ func (h *networkHandler) DispatchMessage(from *network.Link, kind wire.MessageTy
 func (h *networkHandler) DispatchFirstFragment(from *network.Link, kind wire.MessageType, a *transport.Assembly) {
 	(*Peer)(h).dispatchFirstFragment(from, kind, a)
 }
-
-func (h *networkHandler) SetMemberOrigin(m *network.Routed) { (*Peer)(h).setMemberOrigin(m) }
 
 func (h *networkHandler) InterceptRouted(m *network.Routed) bool {
 	return (*Peer)(h).interceptRouted(m)

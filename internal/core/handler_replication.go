@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -29,17 +30,17 @@ func (h *replicationHandler) IsCopiedToReplicas(f *replication.Feed, size int, r
 }
 
 func (h *replicationHandler) IsFeedInUse(f *replication.Feed) bool {
-	return (*Peer)(h).isFeedInUse(feedOf(f.AsFeed()))
+	return h.fetch.IsFeedInUse(fetch.FeedOf(f.AsFeed()))
 }
 
 func (h *replicationHandler) ReportRestoredLedger(f *replication.Feed, minRequestCount int) {
-	(*Peer)(h).reportRestoredLedger(feedOf(f.AsFeed()), minRequestCount)
+	h.fetch.ReportRestoredLedger(fetch.FeedOf(f.AsFeed()), minRequestCount)
 }
 
 func (h *replicationHandler) AdoptPendingResult(f *replication.Feed) {
-	(*Peer)(h).adoptPendingResult(feedOf(f.AsFeed()))
+	h.fetch.AdoptPendingResult(fetch.FeedOf(f.AsFeed()))
 }
 
 func (h *replicationHandler) RestoreLedger(entry store.Entry) bool {
-	return (*Peer)(h).restoreLedger(entry)
+	return h.fetch.RestoreLedger(entry)
 }

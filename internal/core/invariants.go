@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 // CheckInvariants returns an error for each violated invariant of the peer's state. It
@@ -38,15 +39,15 @@ func (p *Peer) checkCallInvariants() error {
 // open request belongs to a member of a watched feed that announced it.
 func (p *Peer) checkElectionInvariants() error {
 	for _, entry := range p.feeds.Entries {
-		if e := feedOf(entry.Feed).election; e != nil {
-			if err := e.shortlist.CheckInvariants(e.getSeed(entry.ID)); err != nil {
+		if e := fetch.FeedOf(entry.Feed).Election; e != nil {
+			if err := e.Shortlist.CheckInvariants(e.GetSeed(entry.ID)); err != nil {
 				return fmt.Errorf("feed %x: %w", entry.ID, err)
 			}
 		}
 	}
-	for _, q := range p.fetcher.requests {
-		if f := q.feed; (!f.IsWatched && (!f.IsGroup() || p.findSourceFeed(f) == nil)) || f.membership == nil || f.membership.request != q || q.sentAt < q.permittedAt {
-			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.ID, q.sentAt, q.permittedAt)
+	for _, q := range p.fetch.Fetcher.Requests {
+		if f := q.Feed; (!f.IsWatched && (!f.IsGroup() || p.fetch.FindSourceFeed(f) == nil)) || f.Membership == nil || f.Membership.Request != q || q.SentAt < q.PermittedAt {
+			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.ID, q.SentAt, q.PermittedAt)
 		}
 	}
 	return nil
@@ -55,9 +56,9 @@ func (p *Peer) checkElectionInvariants() error {
 // checkPrivateFeeds checks that no private feed knows another peer or is held.
 func (p *Peer) checkPrivateFeeds() error {
 	for _, entry := range p.feeds.Entries {
-		f, e := feedOf(entry.Feed), feedOf(entry.Feed).election
+		f, e := fetch.FeedOf(entry.Feed), fetch.FeedOf(entry.Feed).Election
 		if f.IsPrivate && (f.Parent != nil || f.Backup != nil || f.Placed != nil || f.HasChildren() || f.Root != nil || f.Holding != nil ||
-			(f.membership != nil && !f.membership.isAlone) || (e != nil && (e.isHolder || len(e.holders) > 0 || len(e.shortlist.ListMembers()) > 1))) {
+			(f.Membership != nil && !f.Membership.IsAlone) || (e != nil && (e.IsHolder || len(e.Holders) > 0 || len(e.Shortlist.ListMembers()) > 1))) {
 			return fmt.Errorf("private feed %x has a link, a holder or another member, expected none", f.ID)
 		}
 	}

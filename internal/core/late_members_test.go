@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -43,7 +44,7 @@ func checkVersionLimitWithLateMembers(t *testing.T, seed uint64, delay time.Dura
 	}
 	if isNewFeed {
 		n.runUntil("a volunteer", func() bool {
-			return len(n.listTabsWithFeed(id, func(f *feedState) bool { return f.membership != nil })) > 0
+			return len(n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Membership != nil })) > 0
 		})
 	} else {
 		n.run(5*descriptor.Contract.Period*8 - n.now%(5*descriptor.Contract.Period) + descriptor.Contract.Period/2)
@@ -72,12 +73,12 @@ func TestRouterThatIsNoConfirmedRootStartsNoShortlist(t *testing.T) {
 		p.beginCall(now)
 		m := p.network.NewRouted(wire.MsgClaim, id, nil)
 		m.Origin = address{Peer: volunteer.peer.env.ID, Gateway: volunteer.peer.env.ID}
-		f := feedOf(p.feeds.Add(newTestDescriptor("btc").ComputeID("test"), newTestDescriptor("btc"), false))
-		if p.openElection(f); p.register(f, m) {
+		f := fetch.FeedOf(p.feeds.Add(newTestDescriptor("btc").ComputeID("test"), newTestDescriptor("btc"), false))
+		if p.fetch.OpenElection(f); p.fetch.Register(f, m) {
 			t.Error("register returned true for a feed without a shortlist or a confirmed root, expected false")
 		}
 		// The root has listed the volunteer, and sends it on.
-		if m.Excluded = tabs[0].peer.env.ID; !p.register(f, m) {
+		if m.Excluded = tabs[0].peer.env.ID; !p.fetch.Register(f, m) {
 			t.Error("register returned false for a second holder, expected true")
 		}
 	})

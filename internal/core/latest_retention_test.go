@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
@@ -60,12 +61,12 @@ func TestInventoryThatCrossesTheLatestVersionDoesNotExpireIt(t *testing.T) {
 	spare.sendDelay = 700 * time.Millisecond
 	spare.call(func(now Time) {
 		spare.peer.replication.ResendInventories()
-		feedOf(spare.peer.feeds.GetPublic(id)).Holding.InventoryAt = 0
+		fetch.FeedOf(spare.peer.feeds.GetPublic(id)).Holding.InventoryAt = 0
 		spare.peer.HandleTimer(now)
 	})
 	n.run(5 * time.Second)
 	spare.sendDelay = 0
-	if saved := n.listSaved(); saved[len(saved)-1].Version != last || feedOf(spare.peer.feeds.GetPublic(id)).Holding.History.IsSuperseded() {
+	if saved := n.listSaved(); saved[len(saved)-1].Version != last || fetch.FeedOf(spare.peer.feeds.GetPublic(id)).Holding.History.IsSuperseded() {
 		t.Errorf("version %d is the last saved, expected %d and not superseded on the spare", saved[len(saved)-1].Version, last)
 	}
 	requireOnDisksAfterRetention(n, descriptor, disks, last)
@@ -79,7 +80,7 @@ func TestSparesKeepTheLatestSavedVersionWhenItsSuccessorIsLost(t *testing.T) {
 	n.run(5 * time.Second)
 	// The root has answered that a later version exists, and crashes with its replicas before it has copied that.
 	for _, disk := range disks {
-		disk.tab.call(func(now Time) { feedOf(disk.tab.peer.feeds.GetPublic(id)).Holding.History.MarkSuperseded(now) })
+		disk.tab.call(func(now Time) { fetch.FeedOf(disk.tab.peer.feeds.GetPublic(id)).Holding.History.MarkSuperseded(now) })
 	}
 	for _, tab := range n.tabs {
 		tab.isStopped = tab.peer.env.IsVolatile
@@ -107,7 +108,7 @@ func TestRecordOfRemovedSignersDoesNotExpireTheLatestVersion(t *testing.T) {
 	}
 	n.run(n.config.Retention + 2*replication.RetentionSlack)
 	for _, tab := range n.tabs {
-		history := feedOf(tab.peer.feeds.GetPublic(id)).Holding.History
+		history := fetch.FeedOf(tab.peer.feeds.GetPublic(id)).Holding.History
 		if history.Get(store.GetID(latest)) == nil || len(history.Versions()) > 3 {
 			t.Errorf("tab %d holds %d versions, expected version %d among at most 3", tab.index, len(history.Versions()), latest.Version)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -55,7 +56,7 @@ func TestLateRouterIsRoutedAroundUntilItRecovers(t *testing.T) {
 			t.Fatalf("the feed has %d roots at %v, expected only the second closest router", len(roots), n.now)
 		}
 		for _, tab := range others {
-			f := feedOf(tab.peer.feeds.Get(id))
+			f := fetch.FeedOf(tab.peer.feeds.Get(id))
 			if f.Parent != nil && f.Parent.Peer == late.peer.env.ID {
 				t.Fatalf("tab %d has the late router as its parent at %v", tab.index, n.now)
 			}

@@ -15,7 +15,7 @@ func loseNextRequests(n *testNetwork, descriptor *Descriptor, count int) {
 	respond, lostCount := n.respond, 0
 	n.respond = func(requested *Descriptor) driver.FetchResult {
 		for _, tab := range n.listRunning() {
-			if len(tab.peer.fetcher.requests) > 0 && lostCount < count {
+			if len(tab.peer.fetch.Fetcher.Requests) > 0 && lostCount < count {
 				tab.call(func(now Time) { tab.peer.Unsubscribe(now, descriptor.ComputeID("test")) })
 				n.after(time.Second, func() { tab.subscribe(descriptor, driver.SubscribeOptions{}) })
 				lostCount++

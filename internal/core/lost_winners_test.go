@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // The longer delay makes the root take the links of live winners for failed.
 func TestWinnersThatAreDroppedAsUnresponsiveBuyAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
-	checkCostOfUnresponsiveWinners(t, electionLifetime)
+	checkCostOfUnresponsiveWinners(t, fetch.ElectionLifetime)
 }
 
 func TestEightUnresponsiveWinnersAreReplacedWithin150Seconds(t *testing.T) {
@@ -35,7 +36,7 @@ func checkCostOfUnresponsiveWinners(t *testing.T, timeout time.Duration) {
 		n.respond = func(descriptor *Descriptor) driver.FetchResult {
 			requestCounts[n.getVersion(descriptor)]++
 			for _, tab := range n.listRunning() {
-				if len(tab.peer.fetcher.requests) > 0 && leaveCount < 14 {
+				if len(tab.peer.fetch.Fetcher.Requests) > 0 && leaveCount < 14 {
 					tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
 					leaveCount++
 				}
@@ -125,7 +126,7 @@ func checkCostOfLostWinners(t *testing.T, duration time.Duration, stopTab func(*
 	n.respond = func(descriptor *Descriptor) driver.FetchResult {
 		requestCounts[n.getVersion(descriptor)]++
 		for _, tab := range n.listRunning() {
-			if len(tab.peer.fetcher.requests) > 0 && crashCount < 12 {
+			if len(tab.peer.fetch.Fetcher.Requests) > 0 && crashCount < 12 {
 				stopTab(tab)
 				crashCount++
 			}
@@ -155,7 +156,7 @@ func TestFetchersThatCrashInARowBuyAStoppedVersionAtMostEightTimes(t *testing.T)
 		respond := n.respond
 		n.respond = func(descriptor *Descriptor) driver.FetchResult {
 			for _, tab := range n.listRunning() {
-				tab.isStopped = len(tab.peer.fetcher.requests) > 0
+				tab.isStopped = len(tab.peer.fetch.Fetcher.Requests) > 0
 			}
 			return respond(descriptor)
 		}

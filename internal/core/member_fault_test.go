@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
 )
@@ -114,7 +115,7 @@ func TestOftenInvalidItemLeavesItsGroupSeveralMembers(t *testing.T) {
 			for range 120 {
 				memberCount := 0
 				for _, tab := range n.tabs {
-					if f := feedOf(tab.peer.feeds.GetPublic(group)); f != nil && f.isConfirmedMember() {
+					if f := fetch.FeedOf(tab.peer.feeds.GetPublic(group)); f != nil && f.IsConfirmedMember() {
 						memberCount++
 					}
 				}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 func (n *testNetwork) countRequests(duration time.Duration) int {
@@ -17,7 +18,7 @@ func (n *testNetwork) countRequests(duration time.Duration) int {
 
 func (n *testNetwork) listRoots(id FeedID) []*testTab {
 	return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool {
-		f := feedOf(tab.peer.feeds.Get(id))
+		f := fetch.FeedOf(tab.peer.feeds.Get(id))
 		return f == nil || f.Root == nil
 	})
 }

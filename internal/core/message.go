@@ -34,7 +34,7 @@ func (p *Peer) dispatchMessage(from *network.Link, kind wire.MessageType, body [
 	case wire.MsgChildUpdate:
 		p.delivery.HandleChildUpdate(from, r)
 	case wire.MsgCall:
-		p.handleCall(from, r)
+		p.fetch.HandleCall(from, r)
 	case wire.MsgStore:
 		p.replication.HandleStore(from, r)
 	case wire.MsgStoreAck:
@@ -64,26 +64,26 @@ func (p *Peer) deliverRouted(m *network.Routed) {
 	case wire.MsgAnswer:
 		p.network.HandleAnswer(m, r)
 	case wire.MsgClaim:
-		p.handleClaim(m, r)
+		p.fetch.HandleClaim(m, r)
 	case wire.MsgRound:
-		p.handleRound(m, r)
+		p.fetch.HandleRound(m, r)
 	case wire.MsgPublish:
-		p.handlePublish(m, r)
+		p.fetch.HandlePublish(m, r)
 	case wire.MsgStored:
-		p.handleStored(m, r)
+		p.fetch.HandleStored(m, r)
 	case wire.MsgUnverified:
 		p.replication.HandleUnverified(m)
-		p.markUnverifiedItems(m)
+		p.fetch.MarkUnverifiedItems(m)
 	case wire.MsgAnnounce:
-		p.handleAnnounce(m)
+		p.fetch.HandleAnnounce(m)
 	case wire.MsgResult:
-		p.handleResult(m, r)
+		p.fetch.HandleResult(m, r)
 	case wire.MsgEnroll:
-		p.handleEnroll(m, r)
+		p.fetch.HandleEnroll(m, r)
 	case wire.MsgTable:
-		p.handleTable(m, r)
+		p.fetch.HandleTable(m, r)
 	case wire.MsgItem:
-		p.handleItem(m, r)
+		p.fetch.HandleItem(m, r)
 	case wire.MsgInventory:
 		p.replication.HandleInventory(m)
 	case wire.MsgWant:
@@ -135,13 +135,4 @@ func (p *Peer) interceptRouted(m *network.Routed) bool {
 		return false
 	}
 	return true
-}
-
-// markUnverifiedItems records that a holder could not verify a publication of the feed that m names.
-func (p *Peer) markUnverifiedItems(m *network.Routed) {
-	for index := range p.unstoredItems.items {
-		if item := &p.unstoredItems.items[index]; item.feed == m.Feed && item.descriptor.Proof != nil {
-			item.isUnverified = true
-		}
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
@@ -37,12 +38,12 @@ func (s *stoppableSource) runWithCountCheck(t *testing.T, duration time.Duration
 	for range duration / step {
 		n.run(step)
 		for _, tab := range n.listRunning() {
-			f := feedOf(tab.peer.feeds.Get(id))
-			if f == nil || f.election == nil || f.election.record == nil {
+			f := fetch.FeedOf(tab.peer.feeds.Get(id))
+			if f == nil || f.Election == nil || f.Election.Record == nil {
 				continue
 			}
-			version := f.election.record.Version
-			if count, expected := f.election.ledger.CountAnswers(tab.peer.env.Now), len(s.requestTimes[version]); count > expected {
+			version := f.Election.Record.Version
+			if count, expected := f.Election.Ledger.CountAnswers(tab.peer.env.Now), len(s.requestTimes[version]); count > expected {
 				t.Fatalf("tab %d counts %d answers for version %d at %v, expected at most %d", tab.index, count, version, n.now, expected)
 			}
 		}
@@ -82,10 +83,10 @@ func TestHolderThatMissedAnUpdateDoesNotAddItsRequestsToTheNextVersion(t *testin
 			n.run(time.Minute)
 			s.stoppedAt = n.now
 			n.run(2 * time.Minute)
-			paused := map[*electionState]electionState{}
+			paused := map[*fetch.ElectionState]fetch.ElectionState{}
 			for _, tab := range n.tabs[1:] {
-				if f := feedOf(tab.peer.feeds.Get(id)); f != nil && f.election.hasRound() {
-					paused[f.election] = *f.election
+				if f := fetch.FeedOf(tab.peer.feeds.Get(id)); f != nil && f.Election.HasRound() {
+					paused[f.Election] = *f.Election
 				}
 			}
 			if len(paused) == 0 {
@@ -96,7 +97,7 @@ func TestHolderThatMissedAnUpdateDoesNotAddItsRequestsToTheNextVersion(t *testin
 			recoveredAt := n.now + 8*time.Second
 			watcher.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				for e, state := range paused {
-					e.round, e.ledger = state.round, state.ledger
+					e.Round, e.Ledger = state.Round, state.Ledger
 				}
 				if paused = nil; n.now >= recoveredAt {
 					return result, 0

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -159,7 +160,7 @@ func FuzzTable(f *testing.F) {
 	n.run(20 * time.Second)
 	var w wire.Writer
 	group, now := batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel), n.tabs[0].peer.env.Now
-	feedOf(n.tabs[0].peer.feeds.GetPublic(group.ComputeID("test"))).getTable().Encode(&w, now)
+	fetch.FeedOf(n.tabs[0].peer.feeds.GetPublic(group.ComputeID("test"))).GetTable().Encode(&w, now)
 	for seed := range uint64(300) {
 		f.Add(mutateBytes(rand.New(rand.NewPCG(seed, 4)), w.Bytes))
 	}

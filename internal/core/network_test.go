@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -368,8 +369,8 @@ func (tab *testTab) CompleteGet(request driver.RequestID, record *Record) { tab.
 func (tab *testTab) ReportEvent(event driver.Event) { tab.events = append(tab.events, event) }
 
 // newTestFeed returns a feed that is in no table.
-func newTestFeed(initialize func(f *feedState)) *feedState {
-	f := &feedState{}
+func newTestFeed(initialize func(f *fetch.Feed)) *fetch.Feed {
+	f := &fetch.Feed{}
 	f.Owner = f
 	initialize(f)
 	return f

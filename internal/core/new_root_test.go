@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
@@ -20,7 +21,7 @@ func TestWaitOfNewRootsCountsFromEachSplit(t *testing.T) {
 		t.Helper()
 		for _, tab := range n.tabs {
 			p := tab.peer
-			if isWaiting := p.mayHaveCompetingRoot(newTestFeed(func(f *feedState) { f.ID, f.Root = FeedID(p.env.ID), &replication.RootState{StartedAt: p.env.Now} })); isWaiting != expected {
+			if isWaiting := p.fetch.MayHaveCompetingRoot(newTestFeed(func(f *fetch.Feed) { f.ID, f.Root = FeedID(p.env.ID), &replication.RootState{StartedAt: p.env.Now} })); isWaiting != expected {
 				t.Fatalf("mayHaveCompetingRoot is %t for tab %d with a share of %.2f at %v, expected %t", isWaiting, tab.index, p.network.GetShare(), n.now, expected)
 			}
 		}
@@ -47,21 +48,21 @@ func TestExhaustedLedgerOfAReplacedVersionDoesNotStopAFeed(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	root := n.listRoots(id)[0]
-	outdated := feedOf(root.peer.feeds.Get(id)).election.record
+	outdated := fetch.FeedOf(root.peer.feeds.Get(id)).Election.Record
 	n.run(20*time.Second - n.now%descriptor.Contract.Period + descriptor.Contract.Period*3/4)
 	var names []election.Member
-	for _, tab := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.membership != nil }) {
+	for _, tab := range n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Membership != nil }) {
 		tab.isStopped = true
 		// No holder has a link to these ids, so only a timeout removes them.
 		names = append(names, election.Member{Address: address{Peer: tab.peer.env.ID + 2, Gateway: tab.peer.env.ID}, IsRanked: true})
 	}
-	for _, tab := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.election != nil }) {
-		p, e := tab.peer, feedOf(tab.peer.feeds.Get(id)).election
-		e.record, e.ledger, e.shortlist = outdated, schedule.Ledger{}, election.Shortlist{}
-		p.startRound(feedOf(p.feeds.Get(id)), e.round)
-		e.shortlist.Merge(names, false, p.env.Now)
+	for _, tab := range n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Election != nil }) {
+		p, e := tab.peer, fetch.FeedOf(tab.peer.feeds.Get(id)).Election
+		e.Record, e.Ledger, e.Shortlist = outdated, schedule.Ledger{}, election.Shortlist{}
+		p.fetch.StartRound(fetch.FeedOf(p.feeds.Get(id)), e.Round)
+		e.Shortlist.Merge(names, false, p.env.Now)
 		for index := range uint32(schedule.MaxRequestsPerVersion) {
-			e.ledger.Settle(index+1, p.env.Now-20*time.Second, schedule.Answer{Kind: min(schedule.AnswerNew+schedule.AnswerKind(index), schedule.AnswerSame), UpdateCount: 1})
+			e.Ledger.Settle(index+1, p.env.Now-20*time.Second, schedule.Answer{Kind: min(schedule.AnswerNew+schedule.AnswerKind(index), schedule.AnswerSame), UpdateCount: 1})
 		}
 	}
 	n.run(20 * time.Second)
@@ -96,17 +97,17 @@ func TestReplyPostponesADueRequestOnceForMissedFailures(t *testing.T) {
 	id := n.subscribeAll(newTestDescriptor("eth"))
 	n.run(20 * time.Second)
 	p := n.listRoots(id)[0].peer
-	f := feedOf(p.feeds.Get(id))
-	e := f.election
-	e.failures.Add(election.Failure{Device: 1, IsProven: true})
-	e.answeredAt = p.env.Now
-	e.plan.SetDueTime(p.env.Now)
-	reply, expected := roundReply{hasState: true, hasRound: true, round: e.round}, p.env.Now+5*time.Second
-	reply.round.failure = driver.StatusProviderFailed
+	f := fetch.FeedOf(p.feeds.Get(id))
+	e := f.Election
+	e.Failures.Add(election.Failure{Device: 1, IsProven: true})
+	e.AnsweredAt = p.env.Now
+	e.Plan.SetDueTime(p.env.Now)
+	reply, expected := fetch.RoundReply{HasState: true, HasRound: true, Round: e.Round}, p.env.Now+5*time.Second
+	reply.Round.Failure = driver.StatusProviderFailed
 	for index := range 2 {
-		reply.round.plan.SetDueTime(p.env.Now + 5*time.Second)
-		if p.mergeReply(f, &reply); e.getDueTime() != expected {
-			t.Fatalf("the due time after reply %d differs by %v from that of the first, expected 0", index+1, e.getDueTime()-expected)
+		reply.Round.Plan.SetDueTime(p.env.Now + 5*time.Second)
+		if p.fetch.MergeReply(f, &reply); e.GetDueTime() != expected {
+			t.Fatalf("the due time after reply %d differs by %v from that of the first, expected 0", index+1, e.GetDueTime()-expected)
 		}
 		p.env.Now = expected
 	}
@@ -123,7 +124,7 @@ func TestCountOfAQuietVersionOutlastsAllItsLedgers(t *testing.T) {
 		return n.signResponse(descriptor, version, publishedAt)
 	}
 	n.run(30 * time.Second)
-	for _, tab := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.election != nil && f.election.record.Compare(f.Record) == 0 }) {
+	for _, tab := range n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Election != nil && f.Election.Record.Compare(f.Record) == 0 }) {
 		tab.isStopped = true
 	}
 	earlierCount := requestCount

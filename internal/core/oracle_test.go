@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
@@ -126,7 +127,7 @@ func TestRelayWithoutTheCurveBlamesNoSender(t *testing.T) {
 	n := newTestNetwork(t, 2)
 	descriptor, p := n.serveOracle(0), n.tabs[0].peer
 	descriptor.Proof = &proof.Policy{Scheme: proof.FindScheme("pyth-hermes")}
-	f, sender := feedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), &network.Link{}
+	f, sender := fetch.FeedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), &network.Link{}
 	eventCount := len(n.tabs[0].events)
 	received := p.feeds.VerifyRecord(f.AsFeed(), (&Record{Signature: []byte{1}}).Encode(), n.tabs[1].peer.env.ID)
 	if p.delivery.DistrustLink(f.AsDelivery(), sender); received != nil || sender.DistrustedUntil != 0 || len(n.tabs[0].events) > eventCount {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 func TestOnlyWatcherFetchesAlthoughItsListAsAHolderIsFullOfCrashedMembers(t *testing.T) {
@@ -14,12 +15,12 @@ func TestOnlyWatcherFetchesAlthoughItsListAsAHolderIsFullOfCrashedMembers(t *tes
 		watcher := n.listClosestTabs(descriptor.ComputeID("test"))[1+seed%2]
 		id := watcher.subscribe(descriptor, driver.SubscribeOptions{})
 		watcher.runAction(func(p *Peer) {
-			e := p.openElection(feedOf(p.feeds.Get(id)))
-			e.isHolder = true
+			e := p.fetch.OpenElection(fetch.FeedOf(p.feeds.Get(id)))
+			e.IsHolder = true
 			for peer := PeerID(1); peer <= 5; peer++ {
-				e.shortlist.Hear(address{Peer: peer, Gateway: peer}, p.env.Now, p.env.Now)
+				e.Shortlist.Hear(address{Peer: peer, Gateway: peer}, p.env.Now, p.env.Now)
 			}
-			e.shortlist.RankAll()
+			e.Shortlist.RankAll()
 		})
 		n.run(20 * time.Second)
 		n.requireLive([]*testTab{watcher}, descriptor)

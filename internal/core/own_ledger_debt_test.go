@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
 
-// bill-8. After an outage the only member left has made failed requests alone, and the other watchers have resigned for reregistrationDelay.
+// bill-8. After an outage the only member left has made failed requests alone, and the other watchers have resigned for ReregistrationDelay.
 func TestMemberWhoseOwnLedgerRefusesLeavesItsGroupToOthers(t *testing.T) {
 	t.Parallel()
 	const tabCount = 3
@@ -23,13 +24,13 @@ func TestMemberWhoseOwnLedgerRefusesLeavesItsGroupToOthers(t *testing.T) {
 			descriptor := s.feeds[0].descriptor
 			groupID := batch.DescribeGroup(descriptor, descriptor.ComputeID("test"), batch.TopLevel).ComputeID("test")
 			for _, tab := range n.tabs {
-				p, group := tab.peer, feedOf(tab.peer.feeds.GetPublic(groupID))
+				p, group := tab.peer, fetch.FeedOf(tab.peer.feeds.GetPublic(groupID))
 				if tab.index != index {
-					group.volunteerAt, group.election.unansweredCallCount = p.env.Now+reregistrationDelay, 8
-					p.reviewElection(group)
+					group.VolunteerAt, group.Election.UnansweredCallCount = p.env.Now+fetch.ReregistrationDelay, 8
+					p.fetch.ReviewElection(group)
 					continue
 				}
-				ledger := &group.election.group.ownLedger
+				ledger := &group.Election.Group.OwnLedger
 				*ledger = schedule.Ledger{}
 				ledger.SettleBatch(1, p.env.Now-time.Minute, 1, time.Second)
 				for id := range uint32(30) {

@@ -8,8 +8,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
@@ -23,21 +23,15 @@ const (
 
 // Peer is the protocol state of one tab.
 type Peer struct {
-	deadline      Time
-	tickAt        Time
-	fetcher       fetcherState
-	storedLedgers storedLedgers
-	budgets       []budget
-	budgetIndex   int // The budget that was gossiped last.
-	steps         election.StepEstimator
-	caps          requestCaps
-	unstoredItems unstoredItems
-	env           driver.Env
-	feeds         feed.Table
-	network       network.Protocol
-	display       display.Protocol
-	replication   replication.Protocol
-	delivery      delivery.Protocol
+	deadline    Time
+	tickAt      Time
+	env         driver.Env
+	feeds       feed.Table
+	network     network.Protocol
+	display     display.Protocol
+	replication replication.Protocol
+	delivery    delivery.Protocol
+	fetch       fetch.Protocol
 }
 
 // NewPeer returns a peer that starts to join the mesh at its first deadline. It calls no Host method.
@@ -54,6 +48,7 @@ func NewPeer(now Time, options driver.Options, host driver.Host) (*Peer, error) 
 	p.display.Init(&p.env, &p.feeds, &p.network, (*displayHandler)(p))
 	p.replication.Init(&p.env, &p.feeds, &p.network, (*replicationHandler)(p))
 	p.delivery.Init(&p.env, &p.feeds, &p.network, &p.display, &p.replication, (*deliveryHandler)(p))
+	p.fetch.Init(&p.env, &p.feeds, &p.network, &p.display, &p.replication, &p.delivery, (*fetchHandler)(p))
 	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))
 	p.env.ID = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
 	p.env.Random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
@@ -90,9 +85,9 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	p.env.Options.WallClock = wallClock.Add(p.env.StartedAt - p.env.Now)
 	p.display.Reference = lease.ReferenceClock{}
 	p.display.ResetClocksAfterSleep(previousWallClock)
-	p.cancelFetches()
+	p.fetch.CancelFetches()
 	for _, entry := range p.feeds.Entries {
-		p.forgetTimes(feedOf(entry.Feed))
+		p.forgetTimes(fetch.FeedOf(entry.Feed))
 	}
 	p.network.Transport.ForgetClocks()
 	p.recoverFromPause(network.LongPause)
@@ -129,9 +124,9 @@ func (p *Peer) Close(now Time) {
 	if !p.beginCall(now) {
 		return
 	}
-	p.cancelFetches()
+	p.fetch.CancelFetches()
 	for _, entry := range p.feeds.Entries {
-		p.resign(feedOf(entry.Feed))
+		p.fetch.Resign(fetch.FeedOf(entry.Feed))
 	}
 	p.network.Transport.Flush()
 	p.env.IsClosed = true
@@ -146,7 +141,7 @@ func (p *Peer) GetStats() driver.Stats {
 	stats := p.env.Stats
 	p.network.AddNetworkStats(&stats)
 	for _, entry := range p.feeds.Entries {
-		f := feedOf(entry.Feed)
+		f := fetch.FeedOf(entry.Feed)
 		if f.IsWatched {
 			stats.WatchedFeedCount++
 		} else if f.HasChildren() {
@@ -181,15 +176,15 @@ func (p *Peer) beginCall(now Time) bool {
 
 // recoverFromPause discards what other peers have had time to invalidate.
 func (p *Peer) recoverFromPause(gap time.Duration) {
-	p.cancelFetches()
+	p.fetch.CancelFetches()
 	p.display.UpdateAllStatuses()
 	p.network.DiscardLinksAfterPause(gap)
 	for _, entry := range p.feeds.Entries {
-		f := feedOf(entry.Feed)
-		if f.Root, f.calls = nil, nil; f.Holding != nil {
+		f := fetch.FeedOf(entry.Feed)
+		if f.Root, f.Calls = nil, nil; f.Holding != nil {
 			f.Holding.WitnessUntil = 0
 		}
-		p.suspendMembership(f)
+		p.fetch.SuspendMembership(f)
 		p.feeds.Schedule(f.AsFeed())
 	}
 	p.network.VerifyLinksAfterPause(gap)
@@ -223,8 +218,8 @@ func (p *Peer) finishCall() {
 		}
 	}
 	p.network.Transport.Flush()
-	p.storeLastSplit()
-	p.removeExpiredLedgers()
+	p.fetch.StoreLastSplit()
+	p.fetch.RemoveExpiredLedgers()
 	p.replication.StartDueWrite()
 	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.network.Transport.GetDeadline(), p.network.Share.GetDeadline(), p.network.Table.MaintainAt, p.feeds.GetDeadline(), p.replication.GetAt, p.replication.Store.GetWriteTime()))
 }
@@ -234,9 +229,9 @@ func (p *Peer) runTick() {
 	p.delivery.ReleaseIdleLinks()
 	p.delivery.RunPlacement()
 	p.delivery.BypassStaleParents()
-	p.expireFetches()
-	p.holdUnstoredItems()
-	p.reviewSigners()
+	p.fetch.ExpireFetches()
+	p.fetch.HoldUnstoredItems()
+	p.fetch.ReviewSigners()
 	p.replication.NoteCutOff()
 	p.removeIdleFeeds()
 	p.limitRelayState()

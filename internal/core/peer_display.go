@@ -2,12 +2,13 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 // GetItemError returns why a watched, batched feed has StatusProviderRejected or StatusProviderFailed,
 // or ItemErrorNone if the whole request failed. A driver may call it from Host.SetStatus and Host.Display.
 func (p *Peer) GetItemError(id FeedID) driver.ItemError {
-	if f := feedOf(p.feeds.Get(id)); f != nil && f.Status >= driver.StatusProviderFailed {
+	if f := fetch.FeedOf(p.feeds.Get(id)); f != nil && f.Status >= driver.StatusProviderFailed {
 		return f.Notice.Group.ItemError
 	}
 	return driver.ItemErrorNone
@@ -15,7 +16,7 @@ func (p *Peer) GetItemError(id FeedID) driver.ItemError {
 
 // GetLatestRecord returns the latest record of a feed, which a restored value can keep from being displayed, or nil.
 func (p *Peer) GetLatestRecord(id FeedID) *Record {
-	if f := feedOf(p.feeds.Get(id)); f != nil {
+	if f := fetch.FeedOf(p.feeds.Get(id)); f != nil {
 		return f.Record
 	}
 	return nil
@@ -25,7 +26,7 @@ func (p *Peer) GetLatestRecord(id FeedID) *Record {
 // arrives, or zero if it is not live. It lets a driver mark the feed stale even
 // if it cannot run the Peer in time.
 func (p *Peer) GetStaleTime(id FeedID) Time {
-	if f := feedOf(p.feeds.Get(id)); f != nil && f.IsWatched && f.Status == driver.StatusLive {
+	if f := fetch.FeedOf(p.feeds.Get(id)); f != nil && f.IsWatched && f.Status == driver.StatusLive {
 		return f.StaleAt - driver.ClockBase
 	}
 	return 0

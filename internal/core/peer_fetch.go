@@ -7,7 +7,7 @@ import (
 // HandleFetchResult passes in a response or a heartbeat.
 func (p *Peer) HandleFetchResult(now Time, id driver.RequestID, result driver.FetchResult) {
 	if p.beginCall(now) {
-		p.handleFetchResult(id, result)
+		p.fetch.HandleFetchResult(id, result)
 		p.finishCall()
 	}
 }
@@ -16,7 +16,7 @@ func (p *Peer) HandleFetchResult(now Time, id driver.RequestID, result driver.Fe
 // may be a fraction or zero; positive infinity removes the cap.
 func (p *Peer) SetRequestCap(now Time, perMinute float64) {
 	if p.beginCall(now) {
-		p.setRequestCap(perMinute)
+		p.fetch.SetRequestCap(perMinute)
 		p.finishCall()
 	}
 }
@@ -25,14 +25,14 @@ func (p *Peer) SetRequestCap(now Time, perMinute float64) {
 // the SubscribeOptions.CapKey source and, if isTabWide, against that of SetRequestCap.
 func (p *Peer) ChargeRequest(now Time, source string, isTabWide bool) {
 	if p.beginCall(now) {
-		p.chargeRequest(source, isTabWide)
+		p.fetch.ChargeRequest(source, isTabWide)
 		p.finishCall()
 	}
 }
 
 // CountExtraRequest takes in that the open request id has needed a further HTTP request, such as the hop of a redirect.
 // Its result then charges the ledgers of all members for that. ChargeRequest charges the caps.
-func (p *Peer) CountExtraRequest(id driver.RequestID) { p.countExtraRequest(id) }
+func (p *Peer) CountExtraRequest(id driver.RequestID) { p.fetch.CountExtraRequest(id) }
 
 // AdmitExtraRequest is CountExtraRequest for a request that the driver has not sent yet. It reports whether the caps allow that, and charges them.
 func (p *Peer) AdmitExtraRequest(now Time, id driver.RequestID) (isAllowed bool) {
@@ -40,5 +40,5 @@ func (p *Peer) AdmitExtraRequest(now Time, id driver.RequestID) (isAllowed bool)
 		return false
 	}
 	defer p.finishCall()
-	return p.admitExtraRequest(id)
+	return p.fetch.AdmitExtraRequest(id)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -24,7 +25,7 @@ type Prefetcher struct {
 	// scansAll means that a tick or a change of the table is likely to visit all links and feeds.
 	scansAll bool
 	// feeds are those that a packet names or whose timer is due.
-	feeds []*feedState
+	feeds []*fetch.Feed
 }
 
 type comingPacket struct {
@@ -78,7 +79,7 @@ func (h *Prefetcher) LoadOwners() {
 		case kind == wire.MsgHello || kind == wire.MsgGossip:
 			scansLinks = true
 		case len(body) >= 8 && startsWithFeedID(kind):
-			if f := feedOf(p.feeds.Get(FeedID(binary.BigEndian.Uint64(body)))); f != nil {
+			if f := fetch.FeedOf(p.feeds.Get(FeedID(binary.BigEndian.Uint64(body)))); f != nil {
 				h.addFeed(f)
 			}
 		}
@@ -91,9 +92,9 @@ func (h *Prefetcher) LoadOwners() {
 	if h.scansAll || p.feeds.Deadline < h.end {
 		for _, entry := range p.feeds.Entries {
 			if entry.Deadline < h.end {
-				h.addFeed(feedOf(entry.Feed))
+				h.addFeed(fetch.FeedOf(entry.Feed))
 			} else if h.scansAll {
-				prefetch.Value(feedOf(entry.Feed))
+				prefetch.Value(fetch.FeedOf(entry.Feed))
 			}
 		}
 	}
@@ -103,7 +104,7 @@ func startsWithFeedID(kind wire.MessageType) bool {
 	return kind == wire.MsgUpdate || kind == wire.MsgReport || kind == wire.MsgSubscribe || kind == wire.MsgUnsubscribe
 }
 
-func (h *Prefetcher) addFeed(f *feedState) {
+func (h *Prefetcher) addFeed(f *fetch.Feed) {
 	h.feeds = append(h.feeds, f)
 	prefetch.Value(f)
 }
@@ -118,7 +119,7 @@ func (h *Prefetcher) LoadFeedReferences() {
 	}
 	if h.scansAll {
 		for _, entry := range h.peer.feeds.Entries {
-			if f := feedOf(entry.Feed); f.HasChildren() {
+			if f := fetch.FeedOf(entry.Feed); f.HasChildren() {
 				prefetch.Slice(f.Node.ListChildren())
 				prefetch.Value(f.Descriptor)
 				prefetch.Value(f.Record)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 // A private feed is an entry of its own in the Table, beside any public feed with its id, which the peer relays and holds
@@ -12,12 +13,12 @@ import (
 
 // removePrivateFeed follows the end of a private subscription to f, and its removal from group, which may be nil.
 // The next subscription may have other credentials, so it gets no record, response, version history or backoff of this one.
-func (p *Peer) removePrivateFeed(f, group *feedState) {
-	if group != nil && group.getTable() != nil {
-		group.getTable().Remove(f.ID)
+func (p *Peer) removePrivateFeed(f, group *fetch.Feed) {
+	if group != nil && group.GetTable() != nil {
+		group.GetTable().Remove(f.ID)
 	}
 	p.feeds.Entries = slices.DeleteFunc(p.feeds.Entries, func(entry feed.Entry) bool {
-		return feedOf(entry.Feed) == f || (feedOf(entry.Feed) == group && group.membership == nil)
+		return fetch.FeedOf(entry.Feed) == f || (fetch.FeedOf(entry.Feed) == group && group.Membership == nil)
 	})
 	p.feeds.Deadline = 0
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -70,7 +71,7 @@ func TestPublicationDoesNotReachALaterPrivateSubscription(t *testing.T) {
 		forged := visitor.signForged(descriptor, Record{Epoch: 1, Version: n.getVersion(descriptor) + 100, Content: []byte("forged")})
 		visitor.publishForged(owner, descriptor, forged, 24*time.Hour)
 		n.run(2 * time.Second)
-		if feedOf(owner.peer.feeds.GetPublic(descriptor.ComputeID("test"))) == nil {
+		if fetch.FeedOf(owner.peer.feeds.GetPublic(descriptor.ComputeID("test"))) == nil {
 			t.Fatal("the publication did not arrive")
 		}
 		id := subscribe(owner)
@@ -129,7 +130,7 @@ func TestPrivateSubscriptionGetsNothingOfThePreviousOne(t *testing.T) {
 		other.Name = "other-wallet"
 		id := subscribe(owner)
 		// This keeps the tab's own group alive.
-		owner.subscribe(&other, driver.SubscribeOptions{IsPrivate: true, ResolveItem: feedOf(owner.peer.feeds.Get(id)).resolveItem})
+		owner.subscribe(&other, driver.SubscribeOptions{IsPrivate: true, ResolveItem: fetch.FeedOf(owner.peer.feeds.Get(id)).ResolveItem})
 		n.run(10 * time.Second)
 		for requestCount := len(n.requestTimes); len(n.requestTimes) == requestCount; {
 			n.run(time.Millisecond)

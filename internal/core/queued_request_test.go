@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -31,7 +32,7 @@ func runOverlappingRequests(t *testing.T, isSlowRequestServedLast bool) {
 	}
 	var latest *Record
 	for _, tab := range n.tabs {
-		if f := feedOf(tab.peer.feeds.Get(s.id)); f != nil && f.Holding != nil && f.Holding.History.Find(version).IsServedAfter(latest) {
+		if f := fetch.FeedOf(tab.peer.feeds.Get(s.id)); f != nil && f.Holding != nil && f.Holding.History.Find(version).IsServedAfter(latest) {
 			latest = f.Holding.History.Find(version)
 		}
 	}

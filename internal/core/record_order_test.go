@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -107,7 +108,7 @@ func (s *orderedSource) requireStoredContent(version uint64, expected string) {
 	n.t.Helper()
 	var latest *Record
 	for _, tab := range n.listRunning() {
-		if f := feedOf(tab.peer.feeds.Get(s.id)); f != nil && f.Holding != nil {
+		if f := fetch.FeedOf(tab.peer.feeds.Get(s.id)); f != nil && f.Holding != nil {
 			held := f.Holding.History.Find(version)
 			if held != nil && string(held.Content) == expected {
 				holderCount++
@@ -205,9 +206,9 @@ func (s *orderedSource) storeOnAllTabs(stored Record) *Record {
 		tab.call(func(now Time) {
 			p := tab.peer
 			p.HandleTimer(now)
-			f := feedOf(p.feeds.Get(s.id))
+			f := fetch.FeedOf(p.feeds.Get(s.id))
 			if f == nil {
-				f = feedOf(p.feeds.Add(s.id, s.descriptor, false))
+				f = fetch.FeedOf(p.feeds.Add(s.id, s.descriptor, false))
 			}
 			p.feeds.SignRecord(f.AsFeed(), &stored)
 			p.replication.OpenHolding(f.AsReplication())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -38,8 +39,8 @@ func TestFeedResumesWhenOnlyANoticeWithALateDueTimeSurvives(t *testing.T) {
 	n.run(20*time.Second + descriptor.Contract.Period/2 - n.now%descriptor.Contract.Period)
 	for _, tab := range n.tabs {
 		tab.call(func(Time) {
-			f := feedOf(tab.peer.feeds.Get(id))
-			f.election, f.membership, f.Notice.DueAt = nil, nil, tab.peer.env.Now+9*time.Minute
+			f := fetch.FeedOf(tab.peer.feeds.Get(id))
+			f.Election, f.Membership, f.Notice.DueAt = nil, nil, tab.peer.env.Now+9*time.Minute
 		})
 	}
 	n.run(20 * time.Second)
@@ -47,7 +48,7 @@ func TestFeedResumesWhenOnlyANoticeWithALateDueTimeSurvives(t *testing.T) {
 }
 
 func TestCongestedMemberKeepsOnlyTheShortlistsThatNeedIt(t *testing.T) {
-	const sharedCount = 3 * maxCongestedMembershipCount
+	const sharedCount = 3 * fetch.MaxCongestedMembershipCount
 	n := newTestNetwork(t, 12)
 	slow, own := n.tabs[0], newTestDescriptor("own")
 	slow.subscribe(own, driver.SubscribeOptions{})
@@ -58,7 +59,7 @@ func TestCongestedMemberKeepsOnlyTheShortlistsThatNeedIt(t *testing.T) {
 	}
 	countMemberships := func() (count int) {
 		for _, entry := range slow.peer.feeds.Entries {
-			count += driver.CompareBools(feedOf(entry.Feed).isConfirmedMember(), false)
+			count += driver.CompareBools(fetch.FeedOf(entry.Feed).IsConfirmedMember(), false)
 		}
 		return count
 	}
@@ -73,8 +74,8 @@ func TestCongestedMemberKeepsOnlyTheShortlistsThatNeedIt(t *testing.T) {
 		})
 		n.run(100 * time.Millisecond)
 	}
-	if count := countMemberships(); count > maxCongestedMembershipCount+1 {
-		t.Errorf("the congested tab is on %d shortlists, expected at most %d", count, maxCongestedMembershipCount+1)
+	if count := countMemberships(); count > fetch.MaxCongestedMembershipCount+1 {
+		t.Errorf("the congested tab is on %d shortlists, expected at most %d", count, fetch.MaxCongestedMembershipCount+1)
 	}
 	n.run(20 * time.Second)
 	n.requireLive(n.tabs[:1], own)
@@ -110,7 +111,7 @@ func TestOutdatedRoundTripToTheProviderCostsOneEarlyRequest(t *testing.T) {
 	tab := n.tabs[0]
 	tab.subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(3*time.Minute + 10*time.Second - n.now%time.Minute)
-	tab.peer.getConnection(feedOf(tab.peer.feeds.Get(descriptor.ComputeID("test")))).roundTrip = 4 * time.Second
+	tab.peer.fetch.GetConnection(fetch.FeedOf(tab.peer.feeds.Get(descriptor.ComputeID("test")))).RoundTrip = 4 * time.Second
 	if count := n.countRequests(time.Minute); count > 2 {
 		t.Errorf("one update cost %d requests, expected at most 2", count)
 	}

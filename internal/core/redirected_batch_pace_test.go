@@ -24,9 +24,9 @@ func TestRedirectedBatchWithinTheCostLimitIsNotSlowed(t *testing.T) {
 		}
 		for _, tab := range n.tabs {
 			tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
-				for _, q := range tab.peer.fetcher.requests {
+				for _, q := range tab.peer.fetch.Fetcher.Requests {
 					for range hopCount {
-						tab.peer.CountExtraRequest(q.id)
+						tab.peer.CountExtraRequest(q.ID)
 					}
 				}
 				return result, 0

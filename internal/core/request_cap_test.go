@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 func TestFractionalCapsLimitAllPeersTogether(t *testing.T) {
@@ -13,11 +14,11 @@ func TestFractionalCapsLimitAllPeersTogether(t *testing.T) {
 	for _, perMinute := range []float64{0, 1000.0 / 150_000, 0.5, 1, 2.5} {
 		var counts [minuteCount]float64
 		for index := range peerCount {
-			var limit requestCap
-			limit.setLimit(driver.ClockBase, perMinute, (float64(index)+0.5)/peerCount)
+			var limit fetch.RequestCap
+			limit.SetLimit(driver.ClockBase, perMinute, (float64(index)+0.5)/peerCount)
 			for elapsed := time.Duration(0); elapsed < minuteCount*time.Minute; elapsed += time.Second {
-				if limit.hasToken(driver.ClockBase+elapsed, 0) {
-					limit.charge(driver.ClockBase + elapsed)
+				if limit.HasToken(driver.ClockBase+elapsed, 0) {
+					limit.Charge(driver.ClockBase + elapsed)
 					counts[elapsed/time.Minute]++
 				}
 			}
@@ -33,9 +34,9 @@ func TestFractionalCapsLimitAllPeersTogether(t *testing.T) {
 func TestIdlePeersDoNotCollectFractionalTokens(t *testing.T) {
 	holderCount := 0
 	for index := range 1500 {
-		var limit requestCap
-		limit.setLimit(driver.ClockBase, 1.0/150, (float64(index)+0.5)/1500)
-		if limit.hasToken(driver.ClockBase+24*time.Hour, 0) {
+		var limit fetch.RequestCap
+		limit.SetLimit(driver.ClockBase, 1.0/150, (float64(index)+0.5)/1500)
+		if limit.HasToken(driver.ClockBase+24*time.Hour, 0) {
 			holderCount++
 		}
 	}
@@ -47,24 +48,24 @@ func TestIdlePeersDoNotCollectFractionalTokens(t *testing.T) {
 func TestCapsCountTheDriversRequestsAndSpareThePrivateFeeds(t *testing.T) {
 	tab := newTestNetwork(t, 1).tabs[0]
 	p := tab.peer
-	capped := newTestFeed(func(f *feedState) { f.Descriptor, f.MaxRequestsPerMinute = &Descriptor{Source: "capped"}, 5 })
-	public, private := newTestFeed(func(f *feedState) { f.Descriptor = &Descriptor{Source: "public"} }), newTestFeed(func(f *feedState) { f.Descriptor, f.IsPrivate = &Descriptor{Source: "private"}, true })
-	takeTokens := func(f *feedState) (count int) {
-		for count < 100 && p.takeRequestToken(f) {
+	capped := newTestFeed(func(f *fetch.Feed) { f.Descriptor, f.MaxRequestsPerMinute = &Descriptor{Source: "capped"}, 5 })
+	public, private := newTestFeed(func(f *fetch.Feed) { f.Descriptor = &Descriptor{Source: "public"} }), newTestFeed(func(f *fetch.Feed) { f.Descriptor, f.IsPrivate = &Descriptor{Source: "private"}, true })
+	takeTokens := func(f *fetch.Feed) (count int) {
+		for count < 100 && p.fetch.TakeRequestToken(f) {
 			count++
 		}
 		return count
 	}
 
 	tab.call(func(now Time) { p.SetRequestCap(now, 10) })
-	p.takeRequestToken(capped)
+	p.fetch.TakeRequestToken(capped)
 	tab.call(func(now Time) { p.ChargeRequest(now, "capped", true) })
 	// The source keeps one of its 5 tokens for the application.
 	if counts, expected := [...]int{takeTokens(capped), takeTokens(public), takeTokens(private)}, [...]int{2, 6, 100}; counts != expected {
 		t.Errorf("the capped, public and private feeds got %v tokens, expected %v", counts, expected)
 	}
 	tab.call(func(now Time) { p.SetRequestCap(now, math.Inf(1)) })
-	if !p.hasRequestToken(public) {
+	if !p.fetch.HasRequestToken(public) {
 		t.Error("an infinite cap refuses a request")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -212,9 +213,9 @@ func TestStoredLedgerIsDeletedOnceItIsExpiredOrDamaged(t *testing.T) {
 		s := newStoppableSource(n, countedContracts["declared"], 4*time.Second)
 		n.restartAll(disks, s.descriptor)
 		n.run(20 * time.Second)
-		disk, key := disks[0], buildLedgerKey(s.descriptor.ComputeID("test"))
+		disk, key := disks[0], fetch.BuildLedgerKey(s.descriptor.ComputeID("test"))
 		disk.tab.isStopped = true
-		lifetime := electionLifetime
+		lifetime := fetch.ElectionLifetime
 		if isDamaged {
 			disk.entries[key], lifetime = disk.entries[key][:20], 0
 		}

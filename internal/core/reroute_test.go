@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 // listClosestTabs returns the running tabs, closest to the feed first.
@@ -46,7 +47,7 @@ func TestReportIsReroutedPastAReplayingRelay(t *testing.T) {
 	relay.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
 	for range 60 {
 		n.run(time.Second)
-		if held := feedOf(root.peer.feeds.Get(id)).Holding.GetLatest().Version; held+10 < n.getVersion(descriptor) {
+		if held := fetch.FeedOf(root.peer.feeds.Get(id)).Holding.GetLatest().Version; held+10 < n.getVersion(descriptor) {
 			t.Fatalf("the root holds version %d at %v, expected at least %d", held, n.now, n.getVersion(descriptor)-10)
 		}
 	}
@@ -84,7 +85,7 @@ func TestBackupBypassesAWithholdingParentTwoHopsAway(t *testing.T) {
 	root.subscribe(descriptor, driver.SubscribeOptions{})
 	for _, tab := range []*testTab{watcher, parent} {
 		// Only the root fetches.
-		feedOf(tab.peer.feeds.Get(tab.subscribe(descriptor, driver.SubscribeOptions{}))).volunteerAt = never
+		fetch.FeedOf(tab.peer.feeds.Get(tab.subscribe(descriptor, driver.SubscribeOptions{}))).VolunteerAt = never
 	}
 	n.run(6 * time.Second)
 	parent.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -66,13 +67,13 @@ func TestRequestThatOverlappedTheRestoredOneDoesNotReplaceIt(t *testing.T) {
 				if contract.IsUnversioned {
 					response.Version, response.Revision = fetchTime, 0
 				}
-				tab.peer.feeds.SignRecord(newTestFeed(func(f *feedState) { f.ID = s.id }).AsFeed(), response)
+				tab.peer.feeds.SignRecord(newTestFeed(func(f *fetch.Feed) { f.ID = s.id }).AsFeed(), response)
 				return response.Encode()
 			}
 			overlapping := encodeResponse("overlapping", 2*time.Second)
 			deliver := func(age time.Duration) string {
 				tab.call(func(now Time) {
-					p, f := tab.peer, feedOf(tab.peer.feeds.Get(s.id))
+					p, f := tab.peer, fetch.FeedOf(tab.peer.feeds.Get(s.id))
 					p.HandleTimer(now)
 					p.delivery.AcceptUpdate(f.AsDelivery(), p.feeds.VerifyRecord(f.AsFeed(), overlapping, p.env.ID), feed.Notice{CheckedAt: p.env.Now - age, LeaseAt: p.env.Now - age, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 				})

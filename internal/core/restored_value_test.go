@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -92,7 +93,7 @@ func TestReplayDoesNotReplaceARestoredSignedRecord(t *testing.T) {
 			for index := range uint64(15) {
 				n.run(2 * time.Second)
 				tab.call(func(now Time) {
-					p, f := tab.peer, feedOf(tab.peer.feeds.Get(id))
+					p, f := tab.peer, fetch.FeedOf(tab.peer.feeds.Get(id))
 					p.HandleTimer(now)
 					replayed := p.feeds.VerifyRecord(f.AsFeed(), encodeSigned(test.firstReplayedVersion+index, test.replayedAt), p.env.ID)
 					p.delivery.AcceptUpdate(f.AsDelivery(), replayed, feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
@@ -202,12 +203,12 @@ func TestLaggingForkWithALaterRequestIsNotDisplayed(t *testing.T) {
 				buildFork := func(content string, revision uint64, age time.Duration) []byte {
 					fork := &Record{Version: 100, Revision: revision, HasContent: true, Content: []byte(content), Hash: sha256.Sum256([]byte(content))}
 					*map[string]*int64{"publishedAt": &fork.PublishedAt, "asOf": &fork.AsOf}[field] = testEpoch + (n.now - age).Milliseconds()
-					tab.peer.feeds.SignRecord(newTestFeed(func(f *feedState) { f.ID = s.id }).AsFeed(), fork)
+					tab.peer.feeds.SignRecord(newTestFeed(func(f *fetch.Feed) { f.ID = s.id }).AsFeed(), fork)
 					return fork.Encode()
 				}
 				deliver := func(encoded []byte) {
 					tab.call(func(now Time) {
-						p, f := tab.peer, feedOf(tab.peer.feeds.Get(s.id))
+						p, f := tab.peer, fetch.FeedOf(tab.peer.feeds.Get(s.id))
 						p.HandleTimer(now)
 						p.delivery.AcceptUpdate(f.AsDelivery(), p.feeds.VerifyRecord(f.AsFeed(), encoded, p.env.ID), feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 					})

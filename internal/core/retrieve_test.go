@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -19,7 +20,7 @@ import (
 func (n *testNetwork) storeOnlyCopy(holder *testTab, descriptor *Descriptor) {
 	var encoded wire.Writer
 	feed.PutDescriptor(&encoded, descriptor)
-	f := feedOf(holder.peer.feeds.Open(descriptor.ComputeID("test"), (&wire.Reader{Bytes: encoded.Bytes}).GetBytes(), false))
+	f := fetch.FeedOf(holder.peer.feeds.Open(descriptor.ComputeID("test"), (&wire.Reader{Bytes: encoded.Bytes}).GetBytes(), false))
 	result := n.signResponse(descriptor, 1, 0)
 	record := Record{
 		Version: 1, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Signature: result.Signature,
@@ -106,11 +107,11 @@ func TestFormerHolderReportsToANewRootWithinTheTimeLimit(t *testing.T) {
 		closest := n.listClosestTabs(id)
 		former, requester := closest[len(closest)-1], closest[len(closest)/2]
 		n.storeOnlyCopy(former, descriptor)
-		feedOf(former.peer.feeds.Get(id)).Holding.RequestInventory(former.peer.env.Now)
+		fetch.FeedOf(former.peer.feeds.Get(id)).Holding.RequestInventory(former.peer.env.Now)
 		former.peer.feeds.Schedule(former.peer.feeds.Get(id))
 		n.run(30*time.Second + time.Duration(seed)*1500*time.Millisecond)
 		for _, tab := range n.tabs {
-			tab.isStopped = tab != former && feedOf(tab.peer.feeds.Get(id)).FindVersion(1) != nil
+			tab.isStopped = tab != former && fetch.FeedOf(tab.peer.feeds.Get(id)).FindVersion(1) != nil
 		}
 		n.requireGet(requester, descriptor, 1, 10*time.Second)
 	}
@@ -223,7 +224,7 @@ func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
 		}
 		if isLeafTheHolder {
 			n.storeOnlyCopy(leaf, descriptor)
-			feedOf(leaf.peer.feeds.Get(id)).Holding.RequestInventory(leaf.peer.env.Now)
+			fetch.FeedOf(leaf.peer.feeds.Get(id)).Holding.RequestInventory(leaf.peer.env.Now)
 			leaf.peer.feeds.Schedule(leaf.peer.feeds.Get(id))
 			requester, version = n.listClosestTabs(id)[20], 1
 		}
@@ -242,13 +243,13 @@ func TestGetFindsAFormerHolderThatOnlyTheHopsBeforeACrashedRootKnow(t *testing.T
 	closest := n.listClosestTabs(id)
 	former, requester := closest[len(closest)-1], closest[len(closest)/2]
 	n.storeOnlyCopy(former, descriptor)
-	h := feedOf(former.peer.feeds.Get(id)).Holding
+	h := fetch.FeedOf(former.peer.feeds.Get(id)).Holding
 	h.RequestInventory(former.peer.env.Now)
 	former.peer.feeds.Schedule(former.peer.feeds.Get(id))
 	n.run(5 * time.Second)
 	h.MaintainAt = never
 	for _, tab := range n.tabs {
-		tab.isStopped = tab != former && feedOf(tab.peer.feeds.Get(id)).FindVersion(1) != nil
+		tab.isStopped = tab != former && fetch.FeedOf(tab.peer.feeds.Get(id)).FindVersion(1) != nil
 	}
 	n.requireGet(requester, descriptor, 1, 8*time.Second)
 }
@@ -292,7 +293,7 @@ func checkLargeAnswerIsPassedOn(t *testing.T, isHolderSettled bool, timeLimit ti
 	holder := closest[0]
 	n.storeOnlyCopy(holder, descriptor)
 	if isHolderSettled {
-		feedOf(holder.peer.feeds.Get(id)).Holding.RequestInventory(holder.peer.env.Now)
+		fetch.FeedOf(holder.peer.feeds.Get(id)).Holding.RequestInventory(holder.peer.env.Now)
 		holder.peer.feeds.Schedule(holder.peer.feeds.Get(id))
 		// By then the holder is a root that is caught up, and its replicas leave the answer to it.
 		n.run(2 * replication.CurrentHolderInterval)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -12,12 +13,12 @@ import (
 func TestReceivedTimesCannotMakeAPeerForgetThatItHasARound(t *testing.T) {
 	const stamp = driver.ClockBase + time.Hour
 	var w wire.Writer
-	new(observation).encode(&w, stamp)
-	new(round).encode(&w, stamp)
+	new(fetch.Observation).Encode(&w, stamp)
+	new(fetch.Round).Encode(&w, stamp)
 	r := wire.Reader{Bytes: w.Bytes}
-	o := decodeObservation(&r, stamp)
-	var e electionState
-	if e.decode(&r, stamp, 0); r.HasFailed || !e.hasRound() || o.servedAt == 0 {
-		t.Errorf("got answeredAt %v and servedAt %v, expected that neither is zero; has failed: %t", e.answeredAt, o.servedAt, r.HasFailed)
+	o := fetch.DecodeObservation(&r, stamp)
+	var e fetch.ElectionState
+	if e.Decode(&r, stamp, 0); r.HasFailed || !e.HasRound() || o.ServedAt == 0 {
+		t.Errorf("got answeredAt %v and servedAt %v, expected that neither is zero; has failed: %t", e.AnsweredAt, o.ServedAt, r.HasFailed)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -117,7 +118,7 @@ func (n *savedNetwork) hasPublication(disk *testDisk, index int) bool {
 
 func (n *savedNetwork) checkSaved(root *testTab, event driver.Event) {
 	index := -1
-	for _, v := range feedOf(root.peer.feeds.Get(n.id)).Holding.History.Versions() {
+	for _, v := range fetch.FeedOf(root.peer.feeds.Get(n.id)).Holding.History.Versions() {
 		if v.IsSaved && v.Record.Version == event.Version {
 			index = max(index, n.findPublication(v.Record.Content))
 		}

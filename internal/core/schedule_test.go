@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
@@ -215,7 +216,7 @@ func TestForgedSavingsDoNotRaiseTheBillOfBlindFeeds(t *testing.T) {
 	var forge func()
 	forge = func() {
 		for _, tab := range n.tabs {
-			tab.peer.getBudget(tab.peer.feeds.Get(id).Provider).pool = schedule.Pool{Offered: 1000, Demanded: 1}
+			tab.peer.fetch.GetBudget(tab.peer.feeds.Get(id).Provider).Pool = schedule.Pool{Offered: 1000, Demanded: 1}
 		}
 		n.after(time.Second, forge)
 	}
@@ -319,8 +320,8 @@ func TestEndOfAPauseWakesFeedsWithOtherWatchers(t *testing.T) {
 				// The other feed's next request happens to come now.
 				tab.call(func(now Time) {
 					tab.peer.beginCall(now)
-					tab.peer.wakeFeeds(tab.peer.feeds.Get(newTestDescriptor("other").ComputeID("test")).Provider, func(e *electionState) bool {
-						e.plan.SetDueTime(tab.peer.env.Now)
+					tab.peer.fetch.WakeFeeds(tab.peer.feeds.Get(newTestDescriptor("other").ComputeID("test")).Provider, func(e *fetch.ElectionState) bool {
+						e.Plan.SetDueTime(tab.peer.env.Now)
 						return true
 					})
 					tab.peer.finishCall()

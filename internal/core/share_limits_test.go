@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -63,11 +64,11 @@ func TestCongestedTabRepeatsALostSubscription(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(15 * time.Second)
 	for _, tab := range n.tabs[:5] {
-		feedOf(tab.peer.feeds.Get(id)).Node.RemoveChild(tab.peer.network.Links.GetByPeer(watcher.peer.env.ID))
+		fetch.FeedOf(tab.peer.feeds.Get(id)).Node.RemoveChild(tab.peer.network.Links.GetByPeer(watcher.peer.env.ID))
 	}
 	// The network has no bandwidth limit, so long round trips keep the window full.
 	watcher.pathDelay = 250 * time.Millisecond
-	f := feedOf(watcher.peer.feeds.Get(id))
+	f := fetch.FeedOf(watcher.peer.feeds.Get(id))
 	f.RepairAt = watcher.peer.env.Now + 5*time.Second
 	watcher.peer.feeds.Schedule(f.AsFeed())
 	version := f.Record.Version

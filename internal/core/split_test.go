@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -317,12 +318,12 @@ func TestRoundThatIsRebuiltFromAnOldNoticeIsDueAtOnce(t *testing.T) {
 	n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	p := n.tabs[0].peer
-	f := feedOf(p.feeds.Get(descriptor.ComputeID("test")))
+	f := fetch.FeedOf(p.feeds.Get(descriptor.ComputeID("test")))
 	// A minute ago, a fetcher with a small share postponed the next request by 10 minutes.
-	p.openElection(f)
+	p.fetch.OpenElection(f)
 	f.Notice.CheckedAt, f.Notice.LeaseAt, f.Notice.DueAt = p.env.Now-time.Minute, p.env.Now-time.Minute, p.env.Now+9*time.Minute
-	if rebuilt := p.rebuildRound(f); rebuilt.getDueTime() > p.env.Now {
-		t.Errorf("the round is due in %v, expected it to be overdue", rebuilt.getDueTime()-p.env.Now)
+	if rebuilt := p.fetch.RebuildRound(f); rebuilt.GetDueTime() > p.env.Now {
+		t.Errorf("the round is due in %v, expected it to be overdue", rebuilt.GetDueTime()-p.env.Now)
 	}
 }
 

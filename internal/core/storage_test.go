@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
@@ -262,7 +263,7 @@ func TestPrivateFeedNeverReachesStorage(t *testing.T) {
 	if status := disk.tab.values[id].Status; status != driver.StatusLive {
 		t.Errorf("the feed is %v, expected live", status)
 	}
-	delete(expected, buildLedgerKey(id))
+	delete(expected, fetch.BuildLedgerKey(id))
 	if !maps.EqualFunc(disk.entries, expected, bytes.Equal) {
 		t.Errorf("the disk has %d entries, expected only the %d public versions from before", len(disk.entries), len(expected))
 	}
@@ -274,10 +275,10 @@ func TestPrivateFeedNeverReachesStorage(t *testing.T) {
 func TestRestoredVersionIsReportedHeldBeforeItIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	n, _, id := newDiskNetwork(t, 1, 6)
-	disk := getDisk(n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return feedOf(tab.peer.feeds.Get(id)).Holding != nil })])
+	disk := getDisk(n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return fetch.FeedOf(tab.peer.feeds.Get(id)).Holding != nil })])
 	disk.tab.isStopped = true
 	disk.start(n, driver.Options{})
-	f := feedOf(disk.tab.peer.feeds.Get(id))
+	f := fetch.FeedOf(disk.tab.peer.feeds.Get(id))
 	disk.tab.peer.replication.AcknowledgeStored(f.AsReplication())
 	if version := f.Holding.GetLatest().Version; !slices.Contains(disk.tab.events, driver.Event{Kind: driver.EventHeld, Feed: id, Version: version}) {
 		t.Errorf("got the events %v, expected EventHeld for version %d", disk.tab.events, version)

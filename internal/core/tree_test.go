@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
@@ -31,9 +32,9 @@ func newLeafNetwork(t *testing.T, watcherCount, contentBytes int) (*testNetwork,
 	return n, descriptor, leaves[:watcherCount]
 }
 
-func (n *testNetwork) listTabsWithFeed(id FeedID, isMatch func(*feedState) bool) []*testTab {
+func (n *testNetwork) listTabsWithFeed(id FeedID, isMatch func(*fetch.Feed) bool) []*testTab {
 	return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool {
-		f := feedOf(tab.peer.feeds.Get(id))
+		f := fetch.FeedOf(tab.peer.feeds.Get(id))
 		return f == nil || !isMatch(f)
 	})
 }
@@ -58,9 +59,9 @@ func TestLeavesBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
 	n, descriptor, watchers := newLeafNetwork(t, 12, 300)
 	id := descriptor.ComputeID("test")
 	n.run(time.Second)
-	initialCount := len(n.listTabsWithFeed(id, (*feedState).IsCarried))
+	initialCount := len(n.listTabsWithFeed(id, (*fetch.Feed).IsCarried))
 	n.run(30 * time.Second)
-	if count := len(n.listTabsWithFeed(id, (*feedState).IsCarried)); count >= initialCount || count > len(watchers)+driver.HolderCount || n.countDataLinks() == 0 {
+	if count := len(n.listTabsWithFeed(id, (*fetch.Feed).IsCarried)); count >= initialCount || count > len(watchers)+driver.HolderCount || n.countDataLinks() == 0 {
 		t.Fatalf("%d tabs carry the feed after %d at first, with %d data links, expected only watchers and holders", count, initialCount, n.countDataLinks())
 	}
 	n.listRoots(id)[0].isStopped = true
@@ -70,7 +71,7 @@ func TestLeavesBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
 		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
 	}
 	n.run(5 * time.Second)
-	if count := len(n.listTabsWithFeed(id, func(f *feedState) bool { return f.Placed != nil })); count != 0 {
+	if count := len(n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Placed != nil })); count != 0 {
 		t.Errorf("%d tabs keep a placed parent for a feed without watchers", count)
 	}
 	if n.run(8 * time.Second); n.countDataLinks() != 0 {
@@ -83,8 +84,8 @@ func TestWatchersStayLiveWhenAllTopsCrash(t *testing.T) {
 	n, descriptor, watchers := newLeafNetwork(t, 100, 300)
 	id := descriptor.ComputeID("test")
 	n.run(40 * time.Second)
-	tops := n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsTop })
-	if deep := n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsWatched && f.Depth > 2 }); len(tops) < 2 || len(deep) > 5 {
+	tops := n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsTop })
+	if deep := n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsWatched && f.Depth > 2 }); len(tops) < 2 || len(deep) > 5 {
 		t.Fatalf("the tree has %d tops and %d watchers over 2 hops below them, expected at least 2 and at most 5", len(tops), len(deep))
 	}
 	for _, tab := range tops {
@@ -99,7 +100,7 @@ func TestWatchersStayLiveWhenAllTopsCrash(t *testing.T) {
 		}
 	}
 	n.requireLive(omitStopped(watchers), descriptor)
-	if count := len(n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsTop })); count == 0 {
+	if count := len(n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsTop })); count == 0 {
 		t.Error("the tree has no top 30 s after the crash")
 	}
 }
@@ -128,7 +129,7 @@ func TestLeafMembersDoNotDependOnTheRootToHearEachOther(t *testing.T) {
 	id := descriptor.ComputeID("test")
 	n.run(time.Minute)
 	root, rootGatewayCount := n.listRoots(id)[0], 0
-	members := feedOf(root.peer.feeds.Get(id)).election.shortlist.ListMembers()
+	members := fetch.FeedOf(root.peer.feeds.Get(id)).Election.Shortlist.ListMembers()
 	for _, m := range members {
 		rootGatewayCount += driver.CompareBools(m.Gateway == root.peer.env.ID, false)
 	}
@@ -148,8 +149,8 @@ func TestReplicaGetsFragmentedContentOneHopAfterTheRoot(t *testing.T) {
 	id := descriptor.ComputeID("test")
 	n.run(40 * time.Second)
 	n.loss = 0
-	root := feedOf(n.listRoots(id)[0].peer.feeds.Get(id))
-	replicas := n.listTabsWithFeed(id, func(f *feedState) bool { return f.Root == nil && f.Holding != nil && f.HoldingUntil != 0 })
+	root := fetch.FeedOf(n.listRoots(id)[0].peer.feeds.Get(id))
+	replicas := n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Root == nil && f.Holding != nil && f.HoldingUntil != 0 })
 	if len(root.Root.ReachedTops) == 0 || len(replicas) != replication.ReplicaCount {
 		t.Fatalf("the fetcher reached %d tops and %d tabs are replicas, expected at least 1 and %d", len(root.Root.ReachedTops), len(replicas), replication.ReplicaCount)
 	}
@@ -159,7 +160,7 @@ func TestReplicaGetsFragmentedContentOneHopAfterTheRoot(t *testing.T) {
 		}
 		n.run(testLatency * 3 / 2)
 		for _, tab := range replicas {
-			if stored := feedOf(tab.peer.feeds.Get(id)).Holding.GetLatest(); stored.Compare(root.Record) != 0 {
+			if stored := fetch.FeedOf(tab.peer.feeds.Get(id)).Holding.GetLatest(); stored.Compare(root.Record) != 0 {
 				t.Fatalf("replica %d holds version %d, expected %d", tab.index, stored.Version, root.Record.Version)
 			}
 		}
@@ -180,9 +181,9 @@ func TestSubtreesReplaceACrashedParentBeforeTheNextUpdate(t *testing.T) {
 	n.run(3*period - n.now%period + 2*time.Second)
 	n.loss = 0
 	var orphans []*testTab
-	for _, parent := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsTop && f.membership == nil }) {
+	for _, parent := range n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsTop && f.Membership == nil }) {
 		parent.isStopped = true
-		orphans = append(orphans, n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsPlaced() && f.Parent.Peer == parent.peer.env.ID })...)
+		orphans = append(orphans, n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsPlaced() && f.Parent.Peer == parent.peer.env.ID })...)
 	}
 	if len(orphans) < 10 {
 		t.Fatalf("%d tabs have lost their parent, expected at least 10", len(orphans))
@@ -221,8 +222,8 @@ func TestFetcherSendsFragmentedContentBeforeItsResult(t *testing.T) {
 	n.run(40 * time.Second)
 	firstKinds := map[uint64]wire.MessageType{}
 	n.onPacket = func(from, _ *testTab, packet []byte) {
-		if f := feedOf(from.peer.feeds.Get(id)); f != nil && f.membership != nil && f.membership.outbox == nil && f.election.record.Compare(f.Record) > 0 && f.election.record.HasContent {
-			firstKinds[f.election.record.Version] = cmp.Or(firstKinds[f.election.record.Version], wire.MessageType(packet[0]))
+		if f := fetch.FeedOf(from.peer.feeds.Get(id)); f != nil && f.Membership != nil && f.Membership.Outbox == nil && f.Election.Record.Compare(f.Record) > 0 && f.Election.Record.HasContent {
+			firstKinds[f.Election.Record.Version] = cmp.Or(firstKinds[f.Election.Record.Version], wire.MessageType(packet[0]))
 		}
 	}
 	n.run(5 * descriptor.Contract.Period)
@@ -242,16 +243,16 @@ func TestTopsReportTheDelayOfTheirFirstHop(t *testing.T) {
 	n, descriptor, _ := newLeafNetwork(t, 100, 300)
 	id := descriptor.ComputeID("test")
 	n.run(40 * time.Second)
-	tops := n.listTabsWithFeed(id, func(f *feedState) bool { return f.IsTop && f.membership == nil })
+	tops := n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsTop && f.Membership == nil })
 	if len(tops) < 2 {
 		t.Fatalf("%d tops are not members, expected at least 2", len(tops))
 	}
-	for _, tab := range n.listTabsWithFeed(id, func(f *feedState) bool { return f.membership != nil }) {
+	for _, tab := range n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Membership != nil }) {
 		tab.sendDelay = extraDelay
 	}
 	n.run(8 * descriptor.Contract.Period)
 	for _, tab := range tops {
-		if arrival := feedOf(tab.peer.feeds.Get(id)).Node.GetArrival(); arrival < extraDelay/3 {
+		if arrival := fetch.FeedOf(tab.peer.feeds.Get(id)).Node.GetArrival(); arrival < extraDelay/3 {
 			t.Errorf("top %d reports an arrival of %v, expected at least %v", tab.index, arrival, extraDelay/3)
 		}
 	}
@@ -262,7 +263,7 @@ func TestRouterLimitsTheSearchesOfSubtrees(t *testing.T) {
 	n, descriptor, _ := newLeafNetwork(t, 12, 300)
 	id := descriptor.ComputeID("test")
 	n.run(time.Second)
-	relay := n.listTabsWithFeed(id, func(f *feedState) bool { return f.HasChildren() && f.Root == nil })[0].peer
+	relay := n.listTabsWithFeed(id, func(f *fetch.Feed) bool { return f.HasChildren() && f.Root == nil })[0].peer
 	for _, weight := range []uint32{2, tree.HeavyWeight} {
 		passedCount := 0
 		for range 100 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
@@ -172,7 +173,7 @@ func (s *orderedSource) restartRound(fetchers []*testTab) {
 	for _, tab := range s.network.tabs {
 		tab.runAction(func(p *Peer) {
 			for _, entry := range slices.Clone(p.feeds.Entries) {
-				p.forgetTimes(feedOf(entry.Feed))
+				p.forgetTimes(fetch.FeedOf(entry.Feed))
 				p.delivery.ReviewFeed(delivery.FeedOf(entry.Feed))
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 )
 
@@ -18,7 +19,7 @@ func TestBatchedVersionIsSavedAlthoughItsRootCrashesDuringTheRequest(t *testing.
 	buyer := closest[len(closest)-1]
 	id := buyer.subscribeItem(descriptor.Name, false)
 	n.run(30 * time.Second)
-	if feedOf(buyer.peer.feeds.Get(id)).Holding != nil {
+	if fetch.FeedOf(buyer.peer.feeds.Get(id)).Holding != nil {
 		t.Fatal("the buyer is a holder although every version was confirmed")
 	}
 	// The provider serves one more version, and then only later ones.

@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 // subscribeTabs subscribes tabs to the feed of s, which is batched unless batchLimit is zero.
@@ -33,7 +34,7 @@ func TestWatcherWithAHigherEpochGetsLaterVersions(t *testing.T) {
 		tab := n.addTab(driver.Options{IsReceiveOnly: true})
 		id := s.subscribeTabs(batchLimit, n.tabs...)
 		n.run(time.Minute)
-		p, f := tab.peer, feedOf(tab.peer.feeds.Get(id))
+		p, f := tab.peer, fetch.FeedOf(tab.peer.feeds.Get(id))
 		higher := &Record{Epoch: 1, Version: f.Record.Version, PublishedAt: f.Record.PublishedAt, HasContent: true, Content: f.Record.Content, Hash: sha256.Sum256(f.Record.Content)}
 		p.feeds.SignRecord(f.AsFeed(), higher)
 		tab.call(func(now Time) {
@@ -53,7 +54,7 @@ func TestNewcomerGetsTheVersionThatOnlyWatchersHave(t *testing.T) {
 	n.run(20 * time.Second)
 	n.respondToBatch = func([]driver.FetchItem) driver.FetchResult { return driver.FetchResult{Outcome: driver.OutcomeFailed} }
 	for _, tab := range n.tabs[3:] {
-		tab.isStopped = feedOf(tab.peer.feeds.Get(id)) != nil
+		tab.isStopped = fetch.FeedOf(tab.peer.feeds.Get(id)) != nil
 	}
 	n.run(25 * time.Second)
 	tab := n.addTab(driver.Options{IsReceiveOnly: true})
@@ -96,7 +97,7 @@ func TestCountOfAPausedVersionOutlastsItsMembersAndHolders(t *testing.T) {
 	n.respond = func(*Descriptor) driver.FetchResult { return paused }
 	n.run(40 * time.Second)
 	for _, tab := range n.tabs {
-		tab.isStopped = feedOf(tab.peer.feeds.Get(id)).election.hasRound()
+		tab.isStopped = fetch.FeedOf(tab.peer.feeds.Get(id)).Election.HasRound()
 	}
 	n.run(9 * time.Minute)
 	if count := len(n.requestTimes) - previousCount; count < 7 || count > 8 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -133,7 +134,7 @@ func TestRootThatHasRelayedAReplacementDoesNotReportTheWithdrawnContentSaved(t *
 	t.Parallel()
 	n := newSavedNetwork(t, 1, 5, false, 300)
 	root := n.listClosestTabs(n.id)[0]
-	f, version := feedOf(root.peer.feeds.Get(n.id)), n.waitUntilSaved()+1
+	f, version := fetch.FeedOf(root.peer.feeds.Get(n.id)), n.waitUntilSaved()+1
 	for _, disk := range n.disks {
 		disk.writeDelay = 800 * time.Millisecond
 	}
@@ -156,7 +157,7 @@ func TestSavedContentIsStillOnEveryHolderThatAcknowledgedIt(t *testing.T) {
 		n := newSavedNetwork(t, 1, 5, false, 300)
 		closest := n.listClosestTabs(n.id)
 		root, fast := closest[0], closest[1]
-		f, version := feedOf(root.peer.feeds.Get(n.id)), n.waitUntilSaved()+1
+		f, version := fetch.FeedOf(root.peer.feeds.Get(n.id)), n.waitUntilSaved()+1
 		getDisk(closest[2]).writeDelay = 800 * time.Millisecond
 		n.runUntil("a replica has acknowledged the next version", func() bool {
 			held := f.Holding.History.Find(version)
@@ -170,7 +171,7 @@ func TestSavedContentIsStillOnEveryHolderThatAcknowledgedIt(t *testing.T) {
 			fast.peer.replication.StoreRecord(replication.FeedOf(fast.peer.feeds.Get(n.id)), &replacement, fast.peer.env.Now)
 		})
 		n.run(time.Second)
-		isReplaced := feedOf(fast.peer.feeds.Get(n.id)).Holding.History.Find(version) == &replacement
+		isReplaced := fetch.FeedOf(fast.peer.feeds.Get(n.id)).Holding.History.Find(version) == &replacement
 		if isReplaced && slices.ContainsFunc(root.events, func(event driver.Event) bool {
 			return event.Kind == driver.EventSaved && event.Version == version && slices.Contains(event.Holders[:], fast.peer.env.ID)
 		}) {

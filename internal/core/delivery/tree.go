@@ -61,7 +61,7 @@ type subscription struct {
 	Popularity uint8 // As in hop.
 	// Depth is the number of hops from a holder.
 	Depth uint8
-	// RestoredCount is the latest that a child has sent. See getRestoredCount.
+	// RestoredCount is the latest that a child has sent. See GetRestoredCount.
 	RestoredCount batch.RestoredCount
 }
 

@@ -50,13 +50,13 @@ type Handler interface {
 	MergeBudgets(r *wire.Reader)
 	// IsRouteInUse reports whether other members may address this peer through l, or a subscription still has time to leave it.
 	IsRouteInUse(l *Link) bool
+	// SetMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.
+	SetMemberOrigin(m *Routed)
 	// DispatchMessage handles a complete message from a neighbor. Unknown types are
 	// ignored, so that a later release can add some.
 	DispatchMessage(from *Link, kind wire.MessageType, body []byte)
 	// DispatchFirstFragment offers a message whose other fragments have not arrived for cut-through forwarding.
 	DispatchFirstFragment(from *Link, kind wire.MessageType, a *transport.Assembly)
-	// SetMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.
-	SetMemberOrigin(m *Routed)
 	// InterceptRouted reports whether the protocol that owns m has handled it at this hop, in place of plain forwarding.
 	InterceptRouted(m *Routed) bool
 	// DeliverRouted handles a routed message at its destination.

@@ -21,7 +21,7 @@ type Protocol struct {
 	getOverdraftAt     wire.Time     // See takeGetToken.
 	linkedAt, cutOffAt wire.Time     // See NoteCutOff.
 	Store              *store.Store
-	// SignersRevision is the last proof.Verifier.GetRevision for which reviewSigners has run.
+	// SignersRevision is the last proof.Verifier.GetRevision for which ReviewSigners has run.
 	SignersRevision uint32
 	recentAnswers   []recentAnswer
 }

@@ -1,0 +1,374 @@
+package fetch
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// maxItemBudget is the most requests per update that the plan of a batched feed aims at.
+	maxItemBudget = schedule.MaxRequestsPerVersion / 2
+	// silenceSteps separate the members for the last requests of a version.
+	silenceSteps = 4
+	// mergeSettleTime is the time after a split within which duplicate groups and shortlists are resolved.
+	mergeSettleTime = time.Minute
+)
+
+// batchRequest is the part of a request that only groups have.
+type batchRequest struct {
+	// source is a watched feed of the group's source.
+	source wire.FeedID
+	items  []*batch.Item
+	// descriptors are those of items, by this peer's own declaration.
+	descriptors []*record.Descriptor
+	// share is the one that allowed the request. A later dip must not slow all the group's plans.
+	share float64
+}
+
+// batchObservation is the part of an observation that only groups have.
+type batchObservation struct {
+	updateCount int
+	// digest is that of the table after the response, and is never zero.
+	digest uint64
+	// asOf is the provider's time in the response, or zero.
+	asOf int64
+	// hasRefusedItem means that the fetcher's own checks may have failed an item that another member would accept. It does not travel.
+	hasRefusedItem bool
+}
+
+// selectBatch returns what this member would request for group now, or nil if nothing.
+func (p *Protocol) selectBatch(group *Feed) *batchRequest {
+	e, source := group.Election, p.FindSourceFeed(group)
+	if source == nil {
+		return nil
+	}
+	table := &e.Group.Table
+	descriptors := map[wire.FeedID]*record.Descriptor{}
+	for _, item := range table.ListItems() {
+		if !item.IsWatched() {
+			continue
+		}
+		descriptor := p.resolveItem(source, item)
+		if item.IsRefused = descriptor == nil; !item.IsRefused {
+			descriptors[item.Feed] = descriptor
+			p.postponeRestoredItem(group, item)
+		} else if !item.HasKnownVersion() {
+			// No member has accepted it, so it gives up its slot until its root enrolls it again.
+			table.Withdraw(item.Feed, p.Now)
+		}
+	}
+	selected := &batchRequest{source: source.ID, share: p.getElectionShare(group)}
+	selected.items = table.Select(&batch.Request{
+		SentAt: p.Now, ArrivesAt: p.Now + p.getLead(group), Share: selected.share, Limit: group.Descriptor.Batch.Limit,
+		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group), IsInDebt: p.isGroupInDebt(group),
+	})
+	for _, item := range selected.items {
+		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
+	}
+	if len(selected.items) == 0 {
+		return nil
+	}
+	return selected
+}
+
+// resolveItem returns the descriptor of item if the declaration of the watched feed source allows its parameter, and otherwise nil.
+func (p *Protocol) resolveItem(source *Feed, item *batch.Item) *record.Descriptor {
+	resolved := source.ResolveItem(item.Parameter)
+	if resolved == nil || item.Contract.AreSlotTimesImplied != resolved.Contract.AreSlotTimesImplied {
+		return nil
+	}
+	// The feed's watchers may declare other intervals. They are part of its id.
+	descriptor := *resolved
+	if descriptor.Contract = item.Contract; !batch.IsSameSource(&descriptor, source.Descriptor) || descriptor.ComputeID(p.Options.Namespace) != item.Feed {
+		return nil
+	}
+	return &descriptor
+}
+
+// countUnseenRequests returns how many requests other members may be making: one for each member that ranks before this one, less one for
+// each silenceSteps that this one has waited, and all that a new version has to spare if no peer has been heard from since this one's last result.
+func (p *Protocol) countUnseenRequests(group *Feed) int {
+	e, own := group.Election, group.Membership
+	if !own.IsAlone && e.repliedAt < e.Group.resultAt && e.AnsweredAt <= e.Group.resultAt {
+		own.renewAt = min(own.renewAt, p.Now+driver.TickInterval)
+		return schedule.MaxRequestsPerVersion - 2
+	}
+	aheadCount := slices.IndexFunc(e.Shortlist.ListMembers(), func(m election.Member) bool { return m.Peer == p.ID })
+	return max(aheadCount-int((p.Now-own.attemptAt)/(silenceSteps*p.getStep())), 0)
+}
+
+// isRoundIrregular is batch.Request.IsIrregular for this member's next request.
+func (p *Protocol) isRoundIrregular(group *Feed) bool {
+	e := group.Election
+	return !group.Membership.IsAlone && (!e.Shortlist.IsFirst(p.ID) || group.lacksTable() || e.isUnconfirmed() || p.Now > e.GetDueTime()+p.getStep())
+}
+
+// listTags returns nil if b is.
+func (b *batchRequest) listTags() (tags []batch.Tag) {
+	if b != nil {
+		for _, item := range b.items {
+			tags = append(tags, batch.GetTag(item.Feed))
+		}
+	}
+	return tags
+}
+
+func putTags(w *wire.Writer, tags []batch.Tag) {
+	for _, tag := range tags {
+		w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, tag)
+	}
+}
+
+// getTags reads the rest of r.
+func getTags(r *wire.Reader) (tags []batch.Tag) {
+	for len(r.Bytes) >= 2 && len(tags) < batch.MaxItemCount {
+		tags = append(tags, binary.BigEndian.Uint16(r.GetRaw(2)))
+	}
+	return tags
+}
+
+// startBatch counts q in the peer's own ledger, and returns it as the driver gets it.
+func (p *Protocol) startBatch(q *request) driver.FetchRequest {
+	q.Feed.Election.Group.OwnLedger.AddRequest(q.ledgerID, p.Now, 1)
+	p.endFirstRequests(q.Feed)
+	fetch := driver.FetchRequest{ID: q.ID, Feed: q.batch.source}
+	for _, item := range q.batch.items {
+		fetch.Items = append(fetch.Items, driver.FetchItem{Feed: item.Feed, Parameter: item.Parameter})
+	}
+	return fetch
+}
+
+// itemOutcome is what one response has to tell the watchers of one feed.
+type itemOutcome struct {
+	item *batch.Item
+	// view is set if the response had the feed's latest record, which is then view.election.record.
+	view           *Feed
+	isNew, isFirst bool
+	failure        driver.Status
+	itemError      driver.ItemError
+}
+
+// completeBatch is completeFetch for a group. It sends the next round to the holders and the other members, each feed's record to its root, and then the table.
+func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
+	group, e := q.Feed, q.Feed.Election
+	o := p.buildObservation(q, result)
+	p.endRequest(q)
+	answer := &batch.Answer{
+		RequestID: q.ledgerID, At: o.ReadAt, ServedAt: o.ServedAt, Share: max(q.batch.share, p.getElectionShare(group)), Spacing: batch.GetSpacing(group.Descriptor), WatchedCount: e.Group.Table.CountWatched(),
+	}
+	answer.Date, answer.MayHaveDuplicates = result.Date, !group.IsLocalGroup() && p.Now-p.network.Share.ReducedAt < mergeSettleTime
+	var outcomes []itemOutcome
+	ownUpdateCount := 0
+	switch {
+	case result.Outcome == driver.OutcomeRejected && result.ItemError != driver.ItemErrorNone:
+		o.outcome = driver.OutcomeContent
+		if culprit := batch.Bisect(q.batch.items, answer); culprit != nil {
+			outcomes = append(outcomes, p.failItem(group, culprit, result, answer))
+		}
+	case result.Outcome == driver.OutcomeContent && len(result.Items) == len(q.batch.items):
+		result.IsOutdated = e.Group.Table.ObserveVersions(q.batch.listReadings(result), p.Now)
+		outage := e.Group.Table.FindOutage()
+		for index, item := range q.batch.items {
+			outcome := p.observeItem(q, index, result, &o, answer)
+			if outcome.view != nil && item.NoteOwnResponse(outcome.view.Election.Record, p.Now) {
+				ownUpdateCount++
+			}
+			if outcome.itemError == driver.ItemErrorInvalid && item.Plan.GetFailureCount() <= election.ShortlistSize && !group.IsLocalGroup() {
+				o.batch.hasRefusedItem = true
+			}
+			outcomes = append(outcomes, outcome)
+		}
+		e.Group.Table.SettleExcess(answer)
+		e.Group.Table.EndOutage(outage, answer)
+	default:
+		if !o.hasFailed() || o.outcome > driver.OutcomeRejected {
+			o.outcome = driver.OutcomeFailed
+		}
+		batch.FailRequest(q.batch.items, answer, o.hasTimedOut)
+	}
+	e.Group.Table.CountUnseenRequests(answer)
+	e.Group.OwnLedger.SettleBatch(q.ledgerID, o.ServedAt, ownUpdateCount, group.Descriptor.Contract.MinInterval)
+	e.Group.resultAt, o.batch.digest = p.Now, e.Group.Table.ComputeDigest()|1
+	p.updateCooldown(q, &o)
+	volunteerAt := group.VolunteerAt
+	// The result is one packet, which the other members wait for.
+	if p.publishResult(group, &o, nil, q.isOvertaken); o.batch.hasRefusedItem {
+		// The member ranks last but stays, because the item may be invalid for every member.
+		group.VolunteerAt = volunteerAt
+	}
+	p.publishItems(group, outcomes)
+	p.storeLedger(group)
+	if !group.IsLocalGroup() {
+		p.moveSurplusItems(group, outcomes)
+		p.sendTable(group)
+	}
+	if o.hasFailed() && (e.Failure != driver.StatusLive || group.IsLocalGroup()) {
+		for _, item := range q.batch.items {
+			p.sendItemMessage(group, item.Feed, itemMessage{failure: o.getFailureStatus(), retryDelay: e.GetDueTime() - p.Now})
+		}
+	}
+}
+
+// buildItemView returns a feed that is in no Table, through which the functions for unbatched feeds read an item's state.
+func (p *Protocol) buildItemView(group *Feed, item *batch.Item, descriptor *record.Descriptor, content []byte) *Feed {
+	e := group.Election
+	view := &Feed{}
+	view.Owner = view
+	view.ID, view.Descriptor, view.Provider, view.Clock, view.IsPrivate = item.Feed, descriptor, group.Provider, group.Clock, group.IsPrivate
+	view.Election = &ElectionState{Shortlist: e.Shortlist, Round: Round{
+		Record: item.GetKnown(content, descriptor.IsSigned()), Plan: item.Plan, evidence: item.Evidence, responseTime: e.responseTime,
+	}}
+	if watched := FeedOf(p.feeds.Find(item.Feed, group.IsPrivate)); watched != nil {
+		view.Record, view.AcceptedAt, view.Displayed, view.DisplayedAt = watched.Record, watched.AcceptedAt, watched.Displayed, watched.DisplayedAt
+	}
+	return view
+}
+
+// observeItem applies the rules of unbatched feeds to one item of a response. whole is the observation of the request.
+func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult, whole *Observation, answer *batch.Answer) itemOutcome {
+	group, item, part := q.Feed, q.batch.items[index], result.Items[index]
+	if part.Outcome != driver.OutcomeContent {
+		return p.failItem(group, item, &part, answer)
+	}
+	part.Age, part.HasAge, part.MaxAge, part.Date, part.IsOutdated = result.Age, result.HasAge, result.MaxAge, result.Date, result.IsOutdated
+	if q.batch.descriptors[index].IsSigned() {
+		item.DropUnconfirmed(part.Version, part.PublishedAt, p.GetWallClock(), p.Now)
+	}
+	view, o := p.buildItemView(group, item, q.batch.descriptors[index], part.Content), *whole
+	previous := view.Election.Round
+	current, isValid := p.judgeResult(&request{Feed: view, SentAt: q.SentAt}, &part, &o)
+	if !isValid {
+		return p.failItem(group, item, &driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}, answer)
+	}
+	o.input = p.buildPlanInput(view, &part, current, o.ReadAt)
+	o.input.terms = schedule.Terms{}
+	if answer.WatchedCount > 2 {
+		// The feed may have to wait for the others.
+		o.input.freshGap -= answer.Spacing / 2
+	}
+	observed := p.buildPlanObservation(view, &previous, current, &o)
+	if observed.Share = answer.Share; item.MayPollOften(answer, o.verdict) {
+		observed.Budget = min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
+	}
+	// Only an older item can show that a lasting lag of its batch has ended, so it does not back off while the others are sampled.
+	observed.HasSampledSibling = result.IsOutdated && item.HasLastingRegression(p.Now) && slices.ContainsFunc(q.batch.items, (*batch.Item).IsSampledWithoutRegression)
+	foundAt, updateCount := item.Ledger.GetFoundTime(), item.Plan.CountUpdates(&item.Contract, &observed)
+	isRestored, hasEarlierRun := isRestoredItemVersion(view, item, current), item.GetRestoredKey() != 0
+	item.Ledger.CopyBalance(&group.Election.Ledger)
+	item.Plan.Observe(&item.Contract, &item.Ledger, q.ledgerID, &observed)
+	if item.Evidence = o.evidence; current != previous.Record {
+		item.SetKnown(current)
+	}
+	item.RetryIfEarly(answer, current, o.verdict)
+	if item.Succeed(answer, o.verdict); o.verdict == record.VerdictHeld {
+		whole.verdict = o.verdict
+	}
+	if c := p.display.FindClock(group.Clock); c != nil && c.Replicas.HasLag(p.Now) {
+		item.PostponeOverdueRequest(answer, o.verdict)
+	}
+	if overdueAt := item.Plan.GetOverdueTime(); hasEarlierRun && overdueAt != wire.Never && o.verdict.IsAccepted() && group.Election.Ledger.HasExcess() {
+		// The earlier runs' searches for the phase are not paid yet.
+		item.Postpone(overdueAt)
+	}
+	if item.NoteOutcome(o.verdict, 0); item.Ledger.GetFoundTime() != foundAt && !isRestored {
+		item.NoteOutcome(o.verdict, max(updateCount, 1))
+		whole.batch.updateCount = min(whole.batch.updateCount+max(updateCount, 1), batch.MaxItemCount)
+		if previous.Record != nil && schedule.IsPause(&item.Contract, p.Now-foundAt, 0) {
+			group.GetTable().Wake(schedule.Pause{StartedAt: foundAt, EndedAt: p.Now}, p.Now)
+		}
+	}
+	if current == previous.Record {
+		return itemOutcome{item: item}
+	}
+	outcome := itemOutcome{item: item, view: view, isNew: current.Compare(previous.Record) > 0, isFirst: item.NeedsContent}
+	whole.batch.asOf = max(whole.batch.asOf, current.AsOf)
+	item.NeedsContent, view.Election.Record, view.Election.evidence = false, current, o.evidence
+	return outcome
+}
+
+func (p *Protocol) failItem(group *Feed, item *batch.Item, part *driver.FetchResult, answer *batch.Answer) itemOutcome {
+	outcome := itemOutcome{item: item, failure: driver.StatusProviderFailed, itemError: min(max(part.ItemError, driver.ItemErrorUnknown), driver.ItemErrorInvalid)}
+	if part.Outcome == driver.OutcomeRejected {
+		outcome.failure = driver.StatusProviderRejected
+	}
+	item.Ledger.CopyBalance(&group.Election.Ledger)
+	item.Fail(answer, part.Outcome == driver.OutcomeRejected, p.DrawFraction())
+	return outcome
+}
+
+// publishItems sends each feed's outcome to its root: new versions first, and of those the ones with the most watchers per byte.
+func (p *Protocol) publishItems(group *Feed, outcomes []itemOutcome) {
+	getRank := func(outcome *itemOutcome) int {
+		if outcome.isNew || outcome.isFirst {
+			// Twice the watchers make up for twice the bytes.
+			return bits.Len(uint(len(outcome.view.Election.Record.Encoded))) - int(outcome.item.Tree.Popularity)
+		}
+		return math.MaxUint8
+	}
+	slices.SortStableFunc(outcomes, func(a, b itemOutcome) int { return getRank(&a) - getRank(&b) })
+	share, spacing := p.getElectionShare(group), batch.GetSpacing(group.Descriptor)
+	groupDueAt := max(p.getTableDueTime(group, share), p.Now)
+	for _, outcome := range outcomes {
+		dueAt := outcome.item.PredictRequestTime(groupDueAt, share, spacing)
+		if outcome.view != nil {
+			p.publishItem(group, &outcome, dueAt)
+		} else if outcome.failure != driver.StatusLive {
+			p.sendItemMessage(group, outcome.item.Feed, itemMessage{GroupNotice: feed.GroupNotice{ItemError: outcome.itemError}, failure: outcome.failure, retryDelay: dueAt - p.Now})
+		}
+	}
+}
+
+// publishItem sends a feed's record to its root and, if this peer is in its tree, down its own subtree.
+func (p *Protocol) publishItem(group *Feed, outcome *itemOutcome, dueAt wire.Time) {
+	view, current := outcome.view, outcome.view.Election.Record
+	if outcome.isNew {
+		p.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: view.ID, Version: current.Version})
+	}
+	n, _ := view.Election.buildNotice(&view.Descriptor.Contract)
+	if n.DueAt = dueAt; !group.IsLocalGroup() {
+		item := outcome.item
+		n.RequestCount = item.CountLastingRequests(p.Now)
+		n.Group = feed.GroupNotice{Level: group.Descriptor.Batch.GroupLevel, RootTag: uint8(item.Tree.Root), Popularity: item.Tree.Popularity}
+		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
+		if outcome.isNew {
+			p.awaitStoredItem(view, current)
+		}
+	}
+	// A private item that its table no longer lists was requested for an earlier subscription.
+	if f := FeedOf(p.feeds.Find(view.ID, group.IsPrivate)); f != nil && f.IsCarried() && (!f.IsPrivate || group.GetTable().Find(f.ID) == outcome.item) {
+		p.delivery.AcceptAnnouncement(f.AsDelivery(), current, n, driver.OriginProvider)
+	}
+}
+
+// moveSurplusItems sends feeds on to the next level if the group is too large, as after two tables have merged or its feeds have gained watchers.
+// It takes the least popular of those with a new version, whose leases leave time for the move.
+func (p *Protocol) moveSurplusItems(group *Feed, outcomes []itemOutcome) {
+	table, capacity := group.GetTable(), batch.GetCapacity(group.Descriptor)
+	if !table.Exceeds(capacity, 1) {
+		return
+	}
+	for _, outcome := range slices.Backward(outcomes) {
+		if table.Exceeds(capacity, 0) && outcome.isNew && table.Withdraw(outcome.item.Feed, p.Now) {
+			p.sendItemMessage(group, outcome.item.Feed, itemMessage{isMoved: true})
+		}
+	}
+}
+
+// isOwnItem reports whether this peer is a member of a group that lists the feed with id.
+func (p *Protocol) isOwnItem(id wire.FeedID) bool {
+	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		group := FeedOf(entry.Feed)
+		return group.Membership != nil && !group.Membership.IsAlone && group.GetTable() != nil && group.GetTable().Find(id) != nil
+	})
+}

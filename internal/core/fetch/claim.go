@@ -1,0 +1,452 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// maxTransitSteps bounds the delay of a message that still gives its sender a place on the shortlist.
+const maxTransitSteps = 4
+
+// intentSteps is the time from a claimIntent to its request.
+const intentSteps = 2
+
+// claimKind is what a peer says about itself. No claim asks for or gives a permission.
+type claimKind uint8
+
+const (
+	// claimRegister asks the holders to list a volunteer.
+	claimRegister claimKind = iota
+	// claimRead asks a holder for its round.
+	claimRead
+	// claimJoin says that the holders have listed the member. It is repeated while the member sends nothing else.
+	claimJoin
+	// claimRequest announces a request, before it is sent and again while it is open.
+	claimRequest
+	// claimDefer says that the member cannot pay for some time.
+	claimDefer
+	claimResign
+	// claimIntent precedes one of a version's last requests. Of two members that send it, the higher ticket waits.
+	claimIntent
+	// claimRestored precedes the ledger of an earlier run.
+	claimRestored
+)
+
+type claim struct {
+	kind claimKind
+	// needsContent asks for the content of the round's version.
+	needsContent bool
+	// hasRound says that the sender could answer a read.
+	hasRound   bool
+	needsReply bool
+	requestID  uint32
+	// duration is how long the others should wait for the request, or the member defers. elapsed is the request's age.
+	duration, elapsed time.Duration
+	// share is the sender's, which sets the cost of its request in all ledgers.
+	share float64
+	// listDigest identifies the ranked members to which the sender has sent the claim.
+	listDigest uint16
+	// tags name the feeds of a group's request.
+	tags []batch.Tag
+}
+
+func (c claim) encode() []byte {
+	w := network.NewWriter()
+	w.PutByte(byte(c.kind))
+	w.PutFlags(c.needsContent, c.hasRound, c.needsReply)
+	w.PutUvarint(uint64(c.requestID))
+	w.PutDuration(c.duration)
+	w.PutDuration(c.elapsed)
+	share.EncodeShare(&w, c.share)
+	w.PutUvarint(uint64(c.listDigest))
+	putTags(&w, c.tags)
+	return w.Bytes
+}
+
+func decodeClaim(r *wire.Reader) claim {
+	c := claim{kind: claimKind(r.GetByte())}
+	r.GetFlags(&c.needsContent, &c.hasRound, &c.needsReply)
+	c.requestID, c.duration, c.elapsed = uint32(r.GetUvarint()), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
+	c.share, c.listDigest = share.DecodeShare(r), uint16(r.GetUvarint())
+	if c.requestID != 0 {
+		c.tags = getTags(r)
+	}
+	return c
+}
+
+func (p *Protocol) broadcastClaim(f *Feed, c claim) {
+	c.share, c.listDigest = p.getElectionShare(f), f.Election.Shortlist.ComputeDigest()
+	p.broadcast(f, wire.MsgClaim, c.encode(), nil)
+}
+
+// askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
+func (p *Protocol) askHolders(f *Feed, kind claimKind, excluded wire.PeerID) {
+	e := f.Election
+	if e.askedAt = p.Now; kind == claimRegister {
+		p.ReportRestoredLedger(f, resumedRequestCount)
+	}
+	w := wire.Writer{Bytes: claim{kind: kind, hasRound: e.HasRound()}.encode()}
+	if kind == claimRead && e.Record != nil {
+		// The reader may come from the other side of a split, with requests that the holders have not heard of.
+		e.Record.GetPosition().Encode(&w)
+		e.Ledger.Encode(&w, p.Now)
+	}
+	m := p.network.NewFeedMessage(wire.MsgClaim, f.AsFeed(), p.BuildEnvelope(f, Envelope{IsForHolder: true}, w.Bytes))
+	own := f.Membership
+	m.Excluded, m.IsScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
+	if closest := p.network.Table.ListClosest(uint64(f.ID), 1); excluded == p.ID && len(closest) > 0 {
+		m.AddressTo(wire.Address{Peer: closest[0].Peer, Gateway: closest[0].Peer})
+	}
+	p.network.ForwardRouted(m)
+}
+
+// readFromOtherHolders gets the round for a new root. The holders before it are most likely its neighbors.
+func (p *Protocol) readFromOtherHolders(f *Feed) {
+	if f.Descriptor.IsBatched() {
+		return
+	}
+	if e := p.OpenElection(f); !e.HasRound() || f.Announcement == nil || p.Now >= e.GetDueTime() {
+		for _, r := range p.network.Table.ListClosest(uint64(f.ID), driver.HolderCount) {
+			p.readFrom(f, wire.Address{Peer: r.Peer, Gateway: r.Peer})
+		}
+	}
+}
+
+func (p *Protocol) readFrom(f *Feed, peer wire.Address) {
+	f.Election.askedAt, f.Election.IsHolder = p.Now, true
+	p.network.SendToPeer(peer, wire.MsgClaim, f.ID, p.BuildEnvelope(f, Envelope{}, claim{kind: claimRead, needsContent: f.Announcement == nil}.encode()), nil)
+}
+
+// HandleClaim handles a member's registration, read or announced request.
+func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
+	f, header := p.openEnvelope(m, r)
+	body := r.Bytes
+	c := decodeClaim(r)
+	if f == nil || r.HasFailed {
+		return
+	}
+	defer p.ReviewElection(f)
+	e, sender := f.Election, m.Origin.Peer
+	isFirstHolder := m.Mode == network.RouteToKey && f.Root != nil
+	if isFirstHolder && c.hasRound && (!e.HasRound() || (f.Announcement == nil && (!f.IsGroup() || f.lacksTable()))) && sender != p.ID {
+		p.readFrom(f, m.Origin)
+	}
+	hasMoved := slices.ContainsFunc(e.Shortlist.ListMembers(), func(member election.Member) bool { return member.Peer == sender && member.Address != m.Origin })
+	switch c.kind {
+	case claimRestored:
+		if sender == p.ID {
+			p.addRestoredAnswers(f, p.findRestoredLedger(f.ID))
+		} else if !p.handleLedgerReport(f, m, r) {
+			return
+		}
+		if isFirstHolder {
+			p.relayToMembers(f, m, body, func(wire.PeerID) bool { return true })
+			p.relayToHolders(f, m, body, nil)
+		}
+		return
+	case claimRegister:
+		if !header.IsForHolder {
+			return
+		}
+		p.sendRestoredLedger(f, m.Origin)
+		isMember := p.Register(f, m)
+		if p.sendRound(f, m.Origin, RoundReply{HasState: isMember, hasTable: isFirstHolder}, false); !isMember {
+			return
+		}
+	case claimRead:
+		p.mergeReaderLedger(f, m, r)
+		p.sendRestoredLedger(f, m.Origin)
+		if e.HasRound() || e.Shortlist.CountAvailable(p.Now) > 0 {
+			p.sendRound(f, m.Origin, RoundReply{HasState: true, hasTable: true}, c.needsContent)
+		}
+	case claimJoin:
+		if header.IsForHolder && !isFirstHolder && e.Shortlist.IsOverfullWithout(sender, p.Now) && !p.Faults.IsOverspending {
+			// The holders that have listed the sender may list every volunteer.
+			p.sendRound(f, m.Origin, RoundReply{}, false)
+			return
+		}
+		if p.hearMember(f, m); isFirstHolder && c.needsReply {
+			p.sendRound(f, m.Origin, RoundReply{HasState: true}, false)
+		}
+	case claimRequest:
+		if sender != p.ID {
+			p.hearMember(f, m)
+			p.noteRequest(f, sender, &c, m.Stamp)
+		}
+	case claimIntent:
+		if sender != p.ID {
+			p.hearMember(f, m)
+			p.noteIntent(f, sender)
+		}
+	case claimDefer:
+		e.Shortlist.Defer(sender, m.Stamp+min(c.duration, schedule.MaxRetryAfter), p.Now)
+	case claimResign:
+		if sender != p.ID {
+			if c.requestID != 0 {
+				// The resignation can overtake the announcement of the request that it abandons.
+				p.noteRequest(f, sender, &c, m.Stamp)
+			}
+			e.Shortlist.Remove(sender, m.Stamp, p.Now)
+		}
+	}
+	switch {
+	case !isFirstHolder:
+	case c.kind <= claimRead:
+		p.relayToHolders(f, m, body, nil)
+	default:
+		// The sender may not know the newest members, or their gateways if its own has failed.
+		isListDifferent := (c.kind == claimRequest || c.kind == claimIntent) && c.listDigest != e.Shortlist.ComputeDigest()
+		// A tab that closes sends its resignation only once, and a leaf's own route to another leaf is twice as long as this one.
+		isUrgent := c.kind >= claimDefer || (c.kind == claimRequest && m.Origin.Gateway != m.Origin.Peer)
+		p.relayToMembers(f, m, body, func(peer wire.PeerID) bool {
+			return isListDifferent || hasMoved || !e.Shortlist.IsRanked(peer) || (isUrgent && p.network.Links.GetUsable(peer) != nil)
+		})
+		p.relayToHolders(f, m, body, header.Holders[min(1, len(header.Holders)):])
+	}
+}
+
+// mergeReaderLedger takes in the ledger that may follow a read, if it is for the round's version.
+func (p *Protocol) mergeReaderLedger(f *Feed, m *network.Routed, r *wire.Reader) {
+	e := f.Election
+	if len(r.Bytes) == 0 || e.Record == nil || m.Origin.Peer == p.ID {
+		return
+	}
+	if position := record.DecodePosition(r); position.Compare(e.Record.GetPosition()) != 0 && !isRenumbered(&f.Descriptor.Contract, e.Record, position) {
+		return
+	}
+	var ledger schedule.Ledger
+	if ledger.Decode(r, m.GetUnbiasedStamp()); !r.HasFailed {
+		p.mergeLedger(f, &ledger)
+	}
+}
+
+// Register adds a volunteer to the shortlist, and reports whether it is on it. A holder stores no more than a full list.
+func (p *Protocol) Register(f *Feed, m *network.Routed) bool {
+	e := f.Election
+	if !e.Shortlist.Contains(m.Origin.Peer) {
+		if !f.IsConfirmedMember() {
+			p.removeFailedMembers(f)
+		}
+		if m.Mode == network.RouteToKey && m.Excluded == 0 && !p.mayListFirst(f) && !p.Faults.IsOverspending {
+			return false
+		}
+		// An excluded watcher is better than none, once calls have found no other.
+		isExcluded := e.Shortlist.IsExcluded(m.Origin.Peer, p.Now) && (e.UnansweredCallCount < 2 || e.Shortlist.CountAvailable(p.Now) > 0)
+		isFull := e.Shortlist.CountAvailable(p.Now) >= election.ShortlistSize
+		if (isExcluded && f.Root != nil || isFull) && !p.Faults.IsOverspending {
+			return false
+		}
+		e.UnansweredCallCount = 0
+	}
+	return p.hearMember(f, m)
+}
+
+// hearMember notes a message from a member. A slow peer keeps no place that another could fill.
+func (p *Protocol) hearMember(f *Feed, m *network.Routed) bool {
+	list := &f.Election.Shortlist
+	if p.Now-m.Stamp > maxTransitSteps*p.getStep() && list.CountAvailable(p.Now) > driver.CompareBools(list.Contains(m.Origin.Peer), false) {
+		list.Remove(m.Origin.Peer, m.Stamp, p.Now)
+		return false
+	}
+	return list.Hear(m.Origin, m.Stamp, p.Now)
+}
+
+// noteRequest enters an announced request in the ledger, and makes the other members wait for it.
+func (p *Protocol) noteRequest(f *Feed, fetcher wire.PeerID, c *claim, announcedAt wire.Time) {
+	e := f.Election
+	if e.observationIDs.contains(c.requestID) {
+		// The result overtook the announcement.
+		return
+	}
+	deadline := announcedAt + min(c.duration, driver.RequestTimeout)
+	e.Shortlist.Announce(fetcher, p.ID, deadline, p.Now, p.getTiming(f))
+	if c.kind == claimRequest && f.Descriptor.Contract.Timing == record.TimingLongPoll {
+		e.lastPoll = announcedPoll{fetcher, c.requestID, announcedAt - c.elapsed, deadline}
+	}
+	if !e.isAnnouncedBy(fetcher, c.requestID) {
+		e.announcedIDs.add(c.requestID ^ uint32(fetcher))
+		e.Ledger.AddRequest(c.requestID, announcedAt-c.elapsed, c.share)
+		if e.Group != nil {
+			e.Group.Table.AddRequest(c.requestID, c.tags, announcedAt-c.elapsed, c.share)
+		}
+		if fetcher != p.ID {
+			p.steps.AddSample(p.Now-announcedAt, p.network.Transport.GetTypicalRoundTrip())
+		}
+	}
+	if f.Descriptor.Contract.Timing == record.TimingLongPoll {
+		e.Ledger.NoteOpenPoll(c.requestID, min(announcedAt, p.Now))
+	} else if c.kind == claimRequest && c.elapsed > 0 {
+		if e.Ledger.MarkSlow(c.requestID); e.Group != nil {
+			e.Group.Table.MarkSlow(c.requestID)
+		}
+	}
+}
+
+// noteIntent makes a member wait for another's request, unless it has declared its own with a lower ticket.
+func (p *Protocol) noteIntent(f *Feed, sender wire.PeerID) {
+	own, seed := f.Membership, election.NewSeed(f.ID, f.Election.Record)
+	if own != nil && own.Request == nil && (own.intentAt == 0 || seed.DrawTicket(sender) < seed.DrawTicket(p.ID)) {
+		own.intentAt, f.Election.blockedUntil = 0, p.Now+2*intentSteps*p.getStep()
+	}
+}
+
+// RoundReply is a holder's answer to a registration, a read or a result.
+type RoundReply struct {
+	// confirmedID is the observation whose version the holder has, or zero.
+	confirmedID uint32
+	// HasState means that the reply has the shortlist, and hasRound that it also has the round and the ledger.
+	HasState, HasRound bool
+	// isOverfull means that the holder lists too many members, and not the recipient.
+	isOverfull bool
+	HolderView
+	members []election.Member
+	Round   Round
+	ledger  schedule.Ledger
+	// hasTable asks for the table of a group, which is then table.
+	hasTable bool
+	table    *batch.Table
+}
+
+func (p *Protocol) sendRound(f *Feed, to wire.Address, reply RoundReply, hasContent bool) {
+	e := f.Election
+	reply.HasRound = reply.HasState && reply.confirmedID == 0 && e.HasRound()
+	state, list, ledger := p.GetSentState(f, to)
+	w := wire.Writer{Bytes: make([]byte, 0, 256)}
+	w.PutUvarint(uint64(reply.confirmedID))
+	w.PutFlags(reply.HasState, reply.HasRound, list.IsOverfullWithout(to.Peer, p.Now))
+	p.getHolderView(f).Encode(&w)
+	if reply.HasState {
+		list.Encode(&w)
+		ledger.Encode(&w, p.Now)
+	}
+	var encoded []byte
+	if reply.HasRound {
+		state.Encode(&w, p.Now)
+		encoded = f.EncodeRecord(e.Record, hasContent)
+	}
+	if e.Group != nil && reply.HasState && (reply.hasTable || !e.HasRound()) {
+		e.Group.Table.Encode(&w, p.Now)
+	}
+	p.network.SendToPeer(to, wire.MsgRound, f.ID, w.Bytes, encoded)
+}
+
+func decodeRoundReply(r *wire.Reader, stamp wire.Time, uncertainty time.Duration) RoundReply {
+	reply := RoundReply{confirmedID: uint32(r.GetUvarint())}
+	r.GetFlags(&reply.HasState, &reply.HasRound, &reply.isOverfull)
+	if reply.HolderView = decodeHolderView(r); reply.HasState {
+		reply.members = election.DecodeMembers(r)
+		reply.ledger.Decode(r, stamp)
+	}
+	if reply.HasRound {
+		reply.Round.Decode(r, stamp, uncertainty)
+	}
+	if len(r.Bytes) > 0 {
+		reply.table = batch.DecodeTable(r, stamp, uncertainty)
+	}
+	return reply
+}
+
+// HandleRound takes in a holder's reply. A reply that was not asked for is ignored.
+func (p *Protocol) HandleRound(m *network.Routed, r *wire.Reader) {
+	reply, f := decodeRoundReply(r, m.GetUnbiasedStamp(), m.StampUncertainty), FeedOf(p.feeds.GetPublic(m.Feed))
+	if r.HasFailed || f == nil || f.Election == nil || p.Now-f.Election.askedAt > 3*maxTransitSteps*p.getStep() {
+		return
+	}
+	if reply.HasRound && len(m.Record) > 0 {
+		if reply.Round.Record = p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); reply.Round.Record == nil {
+			// Its signers may have been retired. The holder's shortlist still counts, or nobody would fetch the version that replaces it.
+			reply.HasRound, reply.Round = false, Round{}
+		} else {
+			reply.Round.evidence.AllowForTransit(reply.Round.Record, p.Now-m.GetUnbiasedStamp())
+		}
+	}
+	if reply.table != nil {
+		reply.table.AllowForTransit(p.Now - m.GetUnbiasedStamp())
+	}
+	defer p.ReviewElection(f)
+	e, own := f.Election, f.Membership
+	e.repliedAt = p.Now
+	e.noteHolderReply(&reply, m.Stamp)
+	if len(reply.Holders) > 0 && reply.Holders[0] == m.Origin.Peer {
+		p.setHolderView(f, reply.HolderView)
+	}
+	if !m.IsLocal && (own != nil || e.IsHolder) {
+		p.MergeReply(f, &reply)
+		p.mergeTable(f, reply.table)
+	}
+	switch {
+	case own == nil || own.IsAlone:
+	case reply.isOverfull && p.isRefutedBy(f, m.Origin.Peer):
+		p.withdraw(f)
+	case reply.confirmedID == 0 && own.isConfirmed && own.Request == nil && !e.Shortlist.IsRanked(p.ID) &&
+		len(reply.Holders) > 0 && reply.Holders[0] == m.Origin.Peer && !isListed(reply.members, p.ID):
+		// No fetcher may know this member, and the first holder relays nothing to it.
+		p.SuspendMembership(f)
+	case reply.confirmedID == 0:
+		p.noteListing(f, m.Origin.Peer, isListed(reply.members, p.ID))
+	case own.Outbox != nil && own.Outbox.ID == reply.confirmedID:
+		if confirmed := own.Outbox.Round.Record; confirmed != nil {
+			p.confirmStoredItem(f.ID, confirmed.Version)
+		}
+		own.Outbox = nil
+	}
+}
+
+// MergeReply catches up with a holder. For a version that this peer knows, a reply can only postpone the next request.
+func (p *Protocol) MergeReply(f *Feed, reply *RoundReply) {
+	e := f.Election
+	defer p.limitReportedUpdate(f, e.takeSnapshot())
+	order := reply.Round.Record.Compare(e.Record)
+	if order > 0 && !isUpdate(&f.Descriptor.Contract, e.Record, reply.Round.Record) {
+		// Other content has the ledger and the due time of its version.
+		amended := e.Round
+		amended.Record, order = reply.Round.Record, 0
+		p.StartRound(f, amended)
+	}
+	if order > 0 {
+		// The members that seemed overdue were in a later round.
+		e.Shortlist.ForgetRemovals()
+	}
+	e.Shortlist.MergeReply(reply.members, p.ID, f.IsConfirmedMember(), p.Now)
+	if reply.confirmedID != 0 {
+		if own := f.Membership; own != nil && own.Outbox != nil && own.Outbox.ID == reply.confirmedID && own.Outbox.Round.Record.Compare(e.Record) == 0 {
+			p.mergeLedger(f, &reply.ledger)
+		}
+		return
+	}
+	if isSameLedger := hasSameLedger(&f.Descriptor.Contract, e.Record, reply.Round.Record); order >= 0 || isSameLedger {
+		if order > 0 && !isSameLedger {
+			// The entries of this peer's ledger are about an older version.
+			e.Ledger, reply.ledger = reply.ledger, schedule.Ledger{}
+		}
+		p.mergeLedger(f, &reply.ledger)
+	}
+	if !reply.HasRound {
+		return
+	}
+	// Only the members know that another feed has woken this one.
+	isWoken := e.Plan.WasWoken() && reply.Round.AnsweredAt < e.AnsweredAt+p.getStep()
+	// Only a later answer postpones a request that is due, or repeated replies would do so without limit.
+	isDue := p.Now >= e.GetDueTime() && reply.Round.AnsweredAt < e.AnsweredAt+p.getStep()/2
+	// A peer that has missed earlier failures takes the last one for its fetcher's own. The reply corrects that once.
+	hasMissedFailures := e.Failure == driver.StatusLive && e.Failures != (election.FailureLog{}) && reply.Round.Failure != driver.StatusLive &&
+		reply.Round.AnsweredAt > e.AnsweredAt-p.getStep()/2
+	if order > 0 || !e.HasRound() || (order == 0 && !isWoken && (!isDue || hasMissedFailures) && reply.Round.GetDueTime() > e.GetDueTime()+p.getStep()/2) {
+		p.StartRound(f, reply.Round)
+	}
+	if content := reply.Round.Record; order >= 0 && f.Root != nil {
+		if content != nil && content.HasContent {
+			p.replication.HoldRecord(f.AsReplication(), content, wire.Address{})
+		}
+		p.announceRound(f, driver.OriginPeer)
+	}
+}

@@ -1,0 +1,452 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	memberTerm = 4 * time.Minute
+	// minMemberTerm is that of a poor fetcher.
+	minMemberTerm = 10 * time.Second
+	// firstResponseTime is assumed for a feed that has had no response.
+	firstResponseTime = time.Second
+	// ReregistrationDelay keeps a member that failed or was too slow from volunteering for its own vacancy.
+	ReregistrationDelay = time.Minute
+	// MaxCongestedMembershipCount keeps the shortlists of large content filled, whose watchers can all be congested.
+	MaxCongestedMembershipCount = 8
+)
+
+const (
+	maxPinnedLinks = 24
+	pinInterval    = 30 * time.Second
+)
+
+// membership is a watcher's state while it may have to fetch.
+type membership struct {
+	registration
+	// IsAlone marks the membership of a feed that the peer buys for itself.
+	IsAlone bool
+	ActAt   wire.Time
+	termEnd wire.Time
+	// renewAt is when the others must hear from this member again.
+	renewAt wire.Time
+	// gateway is that of the address in this member's last message.
+	gateway wire.PeerID
+	// attemptAt is the planned time of its request, and notBefore a delay that it has added.
+	attemptAt, notBefore wire.Time
+	// hasRead and wasLate are the reasons for that delay, each of which applies once in a round.
+	hasRead, wasLate bool
+	// isIdle means that its attempt has passed while the table of its group had nothing to request.
+	isIdle bool
+	// deferredUntil is the end of the last deferral that it announced.
+	deferredUntil wire.Time
+	// intentAt is when it sent a claimIntent in this round, or zero.
+	intentAt wire.Time
+	// missingShare is the most that its share lacked while its version was polled or refused, since it last registered.
+	missingShare float64
+	Request      *request
+	progressAt   wire.Time
+	// Outbox is its last result, until a holder has confirmed it.
+	Outbox *outgoingResult
+}
+
+// IsConfirmedMember reports whether a holder has listed this peer on f's shortlist.
+func (f *Feed) IsConfirmedMember() bool { return f.Membership != nil && f.Membership.isConfirmed }
+
+// getMemberAddress returns the address under which the other members reach this one. A leaf's gateway is its router
+// farthest from the feed: the closest would be the root for all members, and its failure would cut them off from each other.
+func (p *Protocol) getMemberAddress(f *Feed) wire.Address {
+	if own := f.Membership; own != nil && own.gateway != 0 && !p.network.IsAddressOutdated(own.gateway) {
+		return wire.Address{Peer: p.ID, Gateway: own.gateway}
+	}
+	return p.network.GetAddress(^uint64(f.ID))
+}
+
+// reviewMembership starts or ends the membership of a feed that the peer buys alone.
+func (p *Protocol) reviewMembership(f *Feed) {
+	if f.Descriptor.IsBatched() {
+		p.reviewLocalGroup(f)
+		return
+	}
+	isAlone := (f.IsWatched || f.hasWatchedItems()) && p.feeds.IsFetchedLocally(f.AsFeed())
+	if f.Membership != nil && f.Membership.IsAlone != isAlone {
+		p.endMembership(f)
+	}
+	if own := f.Membership; own != nil && own.gateway != 0 && p.network.IsAddressOutdated(own.gateway) {
+		own.gateway, own.renewAt, own.ActAt = 0, p.Now, p.Now
+	}
+	if isAlone && f.Membership == nil {
+		e := p.OpenElection(f)
+		e.Shortlist = election.Shortlist{}
+		p.StartRound(f, e.Round)
+		e.Shortlist.Hear(wire.Address{Peer: p.ID, Gateway: p.ID}, p.Now, p.Now)
+		f.Membership = &membership{IsAlone: true, registration: registration{isConfirmed: true}, ActAt: p.Now, termEnd: wire.Never, renewAt: wire.Never}
+	}
+}
+
+// Resign leaves the shortlist, and tells the members and the holders.
+func (p *Protocol) Resign(f *Feed) {
+	if f.Membership == nil {
+		return
+	}
+	if !f.Membership.IsAlone && f.Election.askedAt != 0 {
+		c := claim{kind: claimResign}
+		if q := f.Membership.Request; q != nil {
+			c.requestID, c.elapsed, c.tags = q.ledgerID, p.Now-q.SentAt, q.batch.listTags()
+		}
+		p.broadcastClaim(f, c)
+	}
+	p.endMembership(f)
+}
+
+func (p *Protocol) endMembership(f *Feed) {
+	p.cancelFetch(f)
+	e := f.Election
+	f.Membership = nil
+	if e.IsHolder {
+		e.Shortlist.Remove(p.ID, p.Now, p.Now)
+		return
+	}
+	// The list would be out of date at the next registration. The ledger still holds.
+	e.Shortlist = election.Shortlist{}
+	p.StartRound(f, e.Round)
+}
+
+// SuspendMembership makes a member that may have missed rounds catch up with the holders before it pays.
+func (p *Protocol) SuspendMembership(f *Feed) {
+	if own := f.Membership; own != nil && !own.IsAlone {
+		own.registration, own.Outbox, own.ActAt = registration{askAt: p.Now}, nil, p.Now
+	}
+}
+
+// RunMember does what is due, and sets the time at which that can next change.
+func (p *Protocol) RunMember(f *Feed) {
+	own := f.Membership
+	own.ActAt = p.resendResult(f)
+	// A wait that was counted in steps ends early if the step has shrunk since, as after a time of high latency.
+	step := p.getStep()
+	own.askAt, own.notBefore = min(own.askAt, p.Now+registrationSteps*step), min(own.notBefore, p.Now+max(registrationSteps*step, gatherDelay))
+	if step > driver.TickInterval {
+		own.ActAt = min(own.ActAt, p.Now+driver.TickInterval)
+	}
+	switch {
+	case own.Request != nil:
+		if p.Now >= own.progressAt {
+			p.announceRequest(f)
+		}
+		own.ActAt = min(own.ActAt, own.progressAt)
+	case !own.isConfirmed:
+		p.runRegistration(f)
+	case own.missingShare > 1-p.getElectionShare(f)+share.Min:
+		// The share that has returned was another side's, which has its own members and requests.
+		own.missingShare = 0
+		p.askHolders(f, claimRead, 0)
+		p.SuspendMembership(f)
+	case own.Outbox == nil && p.shouldResign(f):
+		p.Resign(f)
+	default:
+		if p.Now >= own.renewAt {
+			f.Election.askedAt = p.Now
+			p.broadcastClaim(f, claim{kind: claimJoin, hasRound: f.Election.HasRound(), needsReply: true})
+		}
+		own.ActAt = min(own.ActAt, own.renewAt, p.runAttempt(f))
+		p.noteMissingShare(f)
+	}
+}
+
+// noteMissingShare makes a member whose version is overdue during a split watch for the return of its share.
+func (p *Protocol) noteMissingShare(f *Feed) {
+	own, e := f.Membership, f.Election
+	if p.Now < e.blockedUntil || e.Ledger.HasRepeatedRequest() {
+		own.missingShare = max(own.missingShare, 1-p.getElectionShare(f))
+	}
+	if own.missingShare > share.Min {
+		own.ActAt = min(own.ActAt, p.Now+driver.TickInterval)
+	}
+}
+
+// shouldResign reports whether the member should leave its place to another watcher.
+func (p *Protocol) shouldResign(f *Feed) bool {
+	own, list := f.Membership, &f.Election.Shortlist
+	members := list.ListMembers()
+	switch {
+	case own.IsAlone || len(members) == 0:
+		return false
+	case list.IsSurplus(p.ID):
+		return true
+	case p.isOverloaded() && !list.IsFirst(p.ID) && list.CountAvailable(p.Now) > 1:
+		f.VolunteerAt = max(f.VolunteerAt, p.Now+ReregistrationDelay)
+		return true
+	case f.IsGroup() && p.shouldLeaveGroup(f):
+		return true
+	case int(f.CountWatchers()) <= len(members) && !f.IsGroup():
+		return false
+	case p.Now < f.VolunteerAt:
+		return len(members) > 1
+	case f.CountWatchers() >= delivery.PopularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.ID) && p.isPoorFetcher(f):
+		return p.Now-own.confirmedAt > minMemberTerm
+	}
+	return p.Now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.ID
+}
+
+// isOverloaded reports whether the peer's uplink is congested while it is on many shortlists.
+func (p *Protocol) isOverloaded() bool {
+	if !p.network.IsCongested() {
+		return false
+	}
+	count := 0
+	for _, entry := range p.feeds.Entries {
+		if own := FeedOf(entry.Feed).Membership; own != nil && !own.IsAlone {
+			count++
+		}
+	}
+	return count > MaxCongestedMembershipCount
+}
+
+// runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
+func (p *Protocol) runAttempt(f *Feed) wire.Time {
+	own, e := f.Membership, f.Election
+	if !e.Shortlist.Hear(p.getMemberAddress(f), p.Now, p.Now) {
+		return p.Now + driver.TickInterval
+	}
+	if f.IsGroup() {
+		p.adoptGroupLedger(f)
+		p.deferWhileInDebt(f)
+	}
+	p.addRestoredAnswers(f, p.findRestoredLedger(f.ID))
+	timing := p.getTiming(f)
+	rankedAttemptAt := e.Shortlist.GetAttemptTime(p.ID, timing)
+	attemptAt := max(rankedAttemptAt, own.notBefore)
+	if !own.IsAlone && !e.Shortlist.IsRanked(p.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
+		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
+		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))
+	}
+	isLate := own.attemptAt == attemptAt && p.Now-attemptAt > timing.Step
+	own.attemptAt = attemptAt
+	rankedAt := e.Shortlist.GetEarliestAttemptTime(p.ID, timing.Step)
+	gateway, probeAt := p.getUnheardGateway(own, timing), attemptAt-timing.Step*3/4
+	switch cooldownEnd := p.getCooldownEnd(f); {
+	case p.Now < attemptAt && p.Now < e.blockedUntil:
+		return min(attemptAt, e.blockedUntil)
+	case p.Now < probeAt && gateway != nil:
+		return probeAt
+	case p.Now < attemptAt:
+		if gateway != nil {
+			p.network.ProbeLink(gateway)
+		}
+		return attemptAt
+	case cooldownEnd > p.Now && own.deferredUntil > p.Now:
+		return min(cooldownEnd, own.deferredUntil)
+	case cooldownEnd > p.Now:
+		own.deferredUntil = cooldownEnd
+		e.Shortlist.Defer(p.ID, cooldownEnd, p.Now)
+		p.broadcastClaim(f, claim{kind: claimDefer, duration: cooldownEnd - p.Now})
+		if cooldownEnd-p.Now >= capCooldown {
+			f.VolunteerAt = cooldownEnd
+		}
+		return p.Now + time.Millisecond
+	case p.needsConfirmation(f):
+		// The wait is not a late timer.
+		own.attemptAt = 0
+		return p.awaitConfirmation(f)
+	case f.Descriptor.Contract.Timing == record.TimingLongPoll && f.Record.Compare(e.Record) < 0 && p.Now < attemptAt+timing.Step/2:
+		// The round's version is still on its way down the tree. A poll that does not name it would return it again.
+		return p.Now + gatherDelay
+	case isLate && !own.wasLate && !own.IsAlone:
+		// The next member's announcement may be waiting behind this timer.
+		own.wasLate, own.notBefore = true, p.Now+timing.Step
+		return own.notBefore
+	case gateway != nil && gateway.GetWaitStart() != 0:
+		// The announcements of the members ahead may have been lost with the gateway.
+		own.hasRead, own.notBefore = true, p.Now+3*timing.Step
+		p.askHolders(f, claimRead, gateway.Peer)
+		return own.notBefore
+	case p.isBehind(f) && !own.hasRead && !own.IsAlone:
+		own.hasRead, own.notBefore = true, p.Now+2*timing.Step
+		p.askHolders(f, claimRead, 0)
+		return own.notBefore
+	case p.isBehindTree(f):
+		// The other members rank by the round that they have, so this one keeps its attempt if the next request is already due.
+		if p.restartFromTree(f); p.getTiming(f).StartAt > p.Now || e.Ledger.IsNearVersionLimit(p.Now, &f.Descriptor.Contract) {
+			return p.Now + time.Millisecond
+		}
+	}
+	var selected *batchRequest
+	if f.IsGroup() {
+		if selected = p.selectBatch(f); selected == nil {
+			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), true
+			return p.Now + max(timing.Step/2, gatherDelay)
+		}
+		if own.isIdle && !own.IsAlone && !e.Shortlist.IsFirst(p.ID) {
+			// The attempts of several members may have passed, and they must still be a step apart.
+			own.isIdle, e.blockedUntil = false, p.Now
+			return p.Now + time.Millisecond
+		}
+	}
+	isNearLimit := e.Ledger.IsNearVersionLimit(p.Now, &f.Descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.Now, selected.share))
+	// A split's side has a lower limit. A version's second request is exempt, because it is expected to find the next one.
+	isNearLimit = isNearLimit || (selected == nil && e.Ledger.CountAnswers(p.Now) >= max(p.getVersionLimit(f)-1, 2))
+	isNearLimit = isNearLimit || p.isNearRestoredLimit(f, selected) || (selected == nil && e.Ledger.IsNearLostRequestLimit(p.Now, &f.Descriptor.Contract))
+	if !own.IsAlone && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
+		// Members with different lists, as after a split, can each rank first.
+		own.intentAt, own.notBefore = p.Now, p.Now+intentSteps*timing.Step
+		p.broadcastClaim(f, claim{kind: claimIntent})
+		p.askHolders(f, claimRead, 0)
+		return own.notBefore
+	}
+	own.intentAt = 0
+	if p.TakeRequestToken(f); selected != nil {
+		p.takeForeignRequestToken(f)
+	}
+	p.startFetch(f, rankedAt, selected)
+	return own.progressAt
+}
+
+// getUnheardGateway returns the link to the gateway of a member that has two others ahead, if it has carried nothing in this round.
+// The leaves of a shortlist all have the root as their gateway, so its crash hides each one's request from the others.
+func (p *Protocol) getUnheardGateway(own *membership, timing election.Timing) *network.Link {
+	l := p.network.Links.GetByPeer(own.gateway)
+	if l == nil || own.hasRead || own.attemptAt < timing.StartAt+timing.Step*3/2 || l.GetHeardTime() >= timing.StartAt {
+		return nil
+	}
+	return l
+}
+
+// isBehind reports whether there are signs of a later round than the member's.
+func (p *Protocol) isBehind(f *Feed) bool {
+	e, step := f.Election, p.getStep()
+	if e.Failure != driver.StatusLive && !e.Shortlist.IsFirst(p.ID) {
+		// A failure sends no version down the tree, so a missed Retry-After has no other sign.
+		return true
+	}
+	if !e.Shortlist.IsRanked(p.ID) && p.Now-e.repliedAt > 2*step {
+		// The fetchers may not know of this member.
+		return true
+	}
+	return e.Pending != nil || f.lacksTable() || p.isBehindTree(f) || (f.Notice.CheckedAt > e.AnsweredAt+step && f.Notice.DueAt > p.Now+step)
+}
+
+// isBehindTree reports whether the tree has delivered a version, or answers with the same one, that the member's ledger lacks.
+func (p *Protocol) isBehindTree(f *Feed) bool {
+	e := f.Election
+	order := f.Record.Compare(e.Record)
+	return order > 0 || (order == 0 && f.Notice.CheckedAt > e.AnsweredAt+p.getStep() && int(f.Notice.RequestCount) > p.countRequests(f))
+}
+
+// restartFromTree continues from the displayed version when no holder has its round.
+func (p *Protocol) restartFromTree(f *Feed) {
+	defer p.limitReportedUpdate(f, f.Election.takeSnapshot())
+	previous, rebuilt := f.Election.Round, p.RebuildRound(f)
+	if f.Notice.RequestCount == schedule.MaxRequestsPerVersion-1 {
+		// The ledger lacks the times of those requests, so only the notice shows whether the last one is kept for a pause.
+		rebuilt.Plan.SetDueTime(f.Notice.DueAt)
+	}
+	p.StartRound(f, rebuilt)
+	// Somebody has paid for that version.
+	id := f.computeStandInID(f.Record)
+	p.settleRequest(f, &previous, f.Record, &Observation{RequestID: id, SentAt: f.Election.AnsweredAt, ServedAt: f.Election.AnsweredAt, ReadAt: f.Election.AnsweredAt})
+	f.Election.Ledger.AddStandIns(id, int(f.Notice.RequestCount)-p.countRequests(f))
+	if !f.Membership.IsAlone {
+		p.sendVersion(f, f.Notice, true, true)
+	}
+}
+
+// computeStandInID returns the id under which all peers count an unknown request that found version.
+func (f *Feed) computeStandInID(version *record.Record) uint32 {
+	return uint32(version.Version) ^ uint32(f.ID)
+}
+
+// announceRequest tells the members and the holders that a request is open, and for how long they should wait.
+// It repeats that until the request is far slower than usual. The next member then goes ahead.
+func (p *Protocol) announceRequest(f *Feed) {
+	own, e, q := f.Membership, f.Election, f.Membership.Request
+	usual := e.responseTime
+	if usual == 0 {
+		usual = firstResponseTime
+	}
+	elapsed := p.Now - q.SentAt
+	wait := max(usual*3/2, elapsed/2, p.getStep()/2)
+	own.progressAt = p.Now + wait
+	switch limit := lease.GetStallTime(usual); {
+	case q.isLongPoll && q.heartbeatAt != 0:
+		own.progressAt = wire.Never
+		return
+	case q.isLongPoll:
+		wait += schedule.HeartbeatInterval
+		own.progressAt += schedule.HeartbeatInterval
+	case elapsed+wait >= limit:
+		wait, own.progressAt = max(limit-elapsed, 0), wire.Never
+	}
+	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, share: p.getElectionShare(f), tags: q.batch.listTags()}
+	p.noteRequest(f, p.ID, &c, p.Now)
+	p.broadcastClaim(f, c)
+}
+
+// prepareToFetch opens the provider connection and, within the link budget, direct links to the holders.
+func (p *Protocol) prepareToFetch(f *Feed) {
+	e := f.Election
+	p.preconnect(f)
+	holders := e.Holders
+	if (f.CountWatchers() < delivery.PopularWeight || len(e.tops) > 0) && !f.IsStarved(p.Now) {
+		holders = holders[:min(1, len(holders))]
+	}
+	for _, holder := range holders {
+		p.pinLink(f, wire.Address{Peer: holder, Gateway: holder}, false)
+	}
+	p.linkToTops(f)
+	p.linkToGroup(f)
+}
+
+// pinLink opens or keeps a link until after f's next request.
+func (p *Protocol) pinLink(f *Feed, to wire.Address, mayBeLeaf bool) {
+	l, limit := p.network.Links.GetByPeer(to.Peer), maxPinnedLinks
+	if f.IsGroup() {
+		limit = batch.GroupSize
+	}
+	if l == nil && to.Peer != p.ID && p.network.Role != network.RoleJoining && p.network.HasLinkCapacity(network.ReservePinned) && p.network.FindUnreachable(to.Peer) == nil && p.countPinnedLinks() < limit &&
+		p.network.TakeDialTokens(transport.UrgencyIdle) {
+		l = p.network.Dial(to.Peer, p.network.NewRouted(wire.MsgOffer, 0, nil).AddressTo(to), network.OfferTerms{Reserve: 1, Purpose: network.PurposeSlot * network.Purpose(driver.CompareBools(mayBeLeaf, false))})
+	}
+	if l != nil && (l.PinnedUntil > p.Now || l.Setup != nil || p.countPinnedLinks() < limit) {
+		l.PinnedUntil = max(l.PinnedUntil, max(f.Election.GetDueTime(), p.Now)+pinInterval)
+	}
+}
+
+func (p *Protocol) countPinnedLinks() (count int) {
+	for _, l := range p.network.Links.All {
+		if l.PinnedUntil > p.Now {
+			count++
+		}
+	}
+	return count
+}
+
+// SetMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.
+func (p *Protocol) SetMemberOrigin(m *network.Routed) {
+	if f := FeedOf(p.feeds.GetPublic(m.Feed)); f != nil && f.IsConfirmedMember() {
+		m.Origin = p.getMemberAddress(f)
+	}
+}
+
+// IsRouteInUse reports whether other members may address this peer through l, or a subscription still has time to leave it.
+func (p *Protocol) IsRouteInUse(l *network.Link) bool {
+	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		f := FeedOf(entry.Feed)
+		return (f.Membership != nil && f.Membership.gateway == l.Peer) ||
+			((f.Parent == l || f.Backup == l) && (!l.IsSpare || p.Now-l.SpareSince < network.HandoverTimeout))
+	})
+}

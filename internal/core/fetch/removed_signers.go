@@ -1,0 +1,77 @@
+package fetch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// A signed time in the future outranks every valid record until it has passed, and a leaked key can sign any. After a change of its
+// signer sets a peer therefore drops such records unless they still verify. The next response replaces any other record of a removed set.
+
+func (p *Protocol) isInFuture(r *record.Record) bool {
+	return r != nil && r.PublishedAt > p.GetWallClock()+record.WallClockTolerance.Milliseconds()
+}
+
+// isRevoked reports whether r, which may be nil, has a time in the future and no accepted signers.
+func (p *Protocol) isRevoked(f *Feed, r *record.Record) bool {
+	if !p.isInFuture(r) {
+		return false
+	}
+	_, err := p.Options.VerifyRecord(f.ID, f.Descriptor, r.Encoded)
+	return err != nil
+}
+
+// dropUnprovenItem makes view forget the known record of a batched oracle feed if its time is in the future, and far after the response's
+// publishedAt. A table has no proofs, so any member that still accepts a removed set brings that record back. Trees keep it while it verifies.
+func (p *Protocol) dropUnprovenItem(view *Feed, publishedAt int64) {
+	e := view.Election
+	if view.Descriptor.Proof != nil && p.isInFuture(e.Record) && e.Record.PublishedAt > publishedAt+record.WallClockTolerance.Milliseconds() && !p.isInFuture(view.Record) {
+		e.Record, e.evidence = nil, lease.Evidence{}
+	}
+}
+
+// ReviewSigners drops the revoked records once after each change of the signer sets.
+func (p *Protocol) ReviewSigners() {
+	revision := p.Options.Proofs.GetRevision()
+	if revision == p.replication.SignersRevision {
+		return
+	}
+	p.replication.SignersRevision = revision
+	hasRevoked := false
+	for _, entry := range p.feeds.Entries {
+		f := FeedOf(entry.Feed)
+		if f.Descriptor.Proof == nil {
+			continue
+		}
+		if table := f.GetTable(); table != nil {
+			// A table has no proofs.
+			hasRevoked = hasRevoked || slices.ContainsFunc(table.ListItems(), func(item *batch.Item) bool { return p.isInFuture(item.GetKnown(nil, true)) })
+		}
+		hasRevoked = hasRevoked || (f.Election != nil && p.isRevoked(f, f.Election.Record))
+		if p.isRevoked(f, f.Record) {
+			f.Record, hasRevoked = nil, true
+		}
+		if p.isRevoked(f, f.Displayed) {
+			// It becomes a restored value, which a current record can overrule.
+			f.Floor = cmp.Or(f.Floor, &display.Floor{RestoredAt: p.Now})
+			f.Floor.IsSigned = false
+		}
+	}
+	if !hasRevoked {
+		return
+	}
+	// The rounds and the provider's clock rest on the revoked times.
+	p.display.Clocks = nil
+	p.CancelFetches()
+	for _, entry := range p.feeds.Entries {
+		if entry.Feed.Descriptor.Proof != nil {
+			p.handler.ForgetTimes(FeedOf(entry.Feed))
+		}
+	}
+	p.handler.RecoverFromPause(0)
+}

@@ -1,0 +1,110 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/display"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// These numbers of successes in a row show that a provider has recovered. One that throttles still serves many requests.
+const successCountAfterError, successCountAfterThrottle = 2, 8
+
+// publications is what a watcher has seen of a feed's intervals itself.
+type publications struct {
+	lastAt wire.Time
+	// checkedAt is that of the last update.
+	checkedAt    wire.Time
+	meanInterval time.Duration
+	sampleCount  uint8
+}
+
+// NotePublication follows the display of a new version of f. The end of a pause in f makes
+// the provider's other paused feeds due, because the cause is likely to be the same.
+func (p *Protocol) NotePublication(f *Feed) {
+	const maxSampleCount = 16
+	seen, previousAt := &f.publications, f.publications.lastAt
+	if seen.lastAt = p.Now; previousAt == 0 {
+		return
+	}
+	if schedule.IsPause(&f.Descriptor.Contract, p.Now-previousAt, seen.meanInterval) {
+		pause := schedule.Pause{StartedAt: previousAt, EndedAt: p.Now}
+		// A gap without unchanged answers can be this peer's own absence.
+		if schedule.HasStopped(&f.Descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
+			p.display.ChangeClock(f.Clock, func(c *display.ProviderClock) { c.Pause = pause })
+		}
+		p.wakeAfterPause(f.Provider, pause)
+		return
+	}
+	seen.sampleCount = min(seen.sampleCount+1, maxSampleCount)
+	seen.meanInterval += (p.Now - previousAt - seen.meanInterval) / time.Duration(seen.sampleCount)
+}
+
+// MergePause takes in a pause that a neighbor has seen or heard of. Few members watch a second feed that has paused.
+func (p *Protocol) MergePause(c *display.ProviderClock, pause schedule.Pause) {
+	if !pause.IsRecent(p.Now) || !pause.Follows(c.Pause) {
+		return
+	}
+	c.Pause = pause
+	if index := slices.IndexFunc(p.feeds.Entries, func(entry feed.Entry) bool { return entry.Feed.Clock == c.Provider }); index >= 0 {
+		p.wakeAfterPause(p.feeds.Entries[index].Feed.Provider, pause)
+	}
+}
+
+func (p *Protocol) wakeAfterPause(provider feed.ProviderKey, pause schedule.Pause) {
+	for _, entry := range p.feeds.Entries {
+		// The members learn of the pause at different times, and only the first may use a request for it.
+		if f, e := FeedOf(entry.Feed), FeedOf(entry.Feed).Election; f.Provider == provider && f.Membership != nil && !e.Ledger.HasWokenRequest() &&
+			e.Plan.Wake(pause, e.Ledger.GetWakeTime(&f.Descriptor.Contract, pause, p.Now)) {
+			p.restartWokenRound(f)
+		}
+	}
+	for _, entry := range p.feeds.Entries {
+		if group := FeedOf(entry.Feed); group.Provider == provider && group.Membership != nil && group.GetTable() != nil && group.GetTable().Wake(pause, p.Now) {
+			p.ReviewGroup(group)
+		}
+	}
+}
+
+// NoteProviderStatus follows an update of f. A provider's recovery makes its
+// feeds that are backing off due, so they need no requests to detect it.
+func (p *Protocol) NoteProviderStatus(f *Feed) {
+	f.publications.checkedAt = f.Notice.CheckedAt
+	switch c := p.GetConnection(f); {
+	case f.Notice.Failure == driver.StatusProviderFailed:
+		c.failedAt, c.missingSuccessCount = p.Now, successCountAfterError
+	case f.Notice.Failure == driver.StatusProviderThrottled:
+		c.failedAt, c.missingSuccessCount = p.Now, successCountAfterThrottle
+	case f.Notice.Failure == driver.StatusLive && c.missingSuccessCount > 0 && f.Notice.CheckedAt > c.failedAt-p.getStep():
+		if c.missingSuccessCount--; c.missingSuccessCount == 0 {
+			p.WakeFeeds(f.Provider, func(e *ElectionState) bool { return e.Plan.WakeAfterFailure(p.Now) })
+		}
+	}
+}
+
+// isProviderFailing reports whether f's provider has not recovered since another of its feeds failed with status.
+func (p *Protocol) isProviderFailing(f *Feed, status driver.Status) bool {
+	return p.GetConnection(f).missingSuccessCount > 0 && slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		return FeedOf(entry.Feed) != f && entry.Feed.Provider == f.Provider && entry.Feed.Notice.Failure == status
+	})
+}
+
+// WakeFeeds applies wake to the election of each feed of provider that this peer may have to fetch.
+func (p *Protocol) WakeFeeds(provider feed.ProviderKey, wake func(*ElectionState) bool) {
+	for _, entry := range p.feeds.Entries {
+		if f := FeedOf(entry.Feed); f.Provider == provider && f.Membership != nil && wake(f.Election) {
+			p.restartWokenRound(f)
+		}
+	}
+}
+
+// restartWokenRound follows a wake of f's plan.
+func (p *Protocol) restartWokenRound(f *Feed) {
+	f.Election.Ledger.Wake()
+	p.StartRound(f, f.Election.Round)
+	p.ReviewElection(f)
+}

@@ -1,0 +1,165 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// rootProbeCount lookups through distant neighbors must find no closer router before a root calls for volunteers.
+	rootProbeCount     = 2
+	rootProbeRetry     = 600 * time.Millisecond
+	burstProbeInterval = 2500 * time.Millisecond
+	rootProbeInterval  = 20 * time.Second
+	// splitRepairTime bounds the time in which the routers of a split's side replace their lost links.
+	splitRepairTime = 16 * time.Second
+)
+
+// rootCalls is the state of a root's probes and its calls for volunteers. It exists exactly while the RootState does.
+type rootCalls struct {
+	ActAt wire.Time
+	// confirmationCount counts the consecutive probes that found no closer router.
+	confirmationCount int
+	probeAt, probedAt wire.Time
+	probeCount        uint8
+	// callAt is the earliest time of the next call that no update carries.
+	callAt wire.Time
+	// vacancyCallAt is the same for a group that still has members.
+	vacancyCallAt wire.Time
+	enrollment
+}
+
+// UpdateRoles starts or ends the peer's membership and root role for f. isClosest means that no neighbor is closer to f.
+func (p *Protocol) UpdateRoles(f *Feed, isClosest, isCarried bool) {
+	p.reviewMembership(f)
+	p.updateRootRole(f, isClosest && (isCarried || f.Holding != nil || f.Root != nil || (f.GetTable() != nil && f.Election.IsHolder)))
+}
+
+// updateRootRole makes the peer f's root or ends that, and otherwise reacts to a changed table.
+func (p *Protocol) updateRootRole(f *Feed, isRoot bool) {
+	switch {
+	case !isRoot && f.Root != nil:
+		f.Holding.RequestInventory(p.Now)
+		if f.Root, f.Calls, p.feeds.HasIdle = nil, nil, true; f.Election.HasRound() && !p.feeds.IsFetchedLocally(f.AsFeed()) {
+			// The new root reads the round from a peer that shows that it has one.
+			p.askHolders(f, claimRead, 0)
+		}
+	case isRoot && f.Root == nil:
+		f.Root = &replication.RootState{StartedAt: p.Now, WasHolder: f.Holding != nil && p.replication.IsCurrentHolder(f.Holding)}
+		f.Calls = &rootCalls{}
+		fallthrough
+	case isRoot:
+		if p.replication.SelectReplicas(f.AsReplication()) {
+			p.replication.Replicate(f.AsReplication())
+			f.Holding.RequestInventory(p.Now)
+		}
+		f.Calls.ActAt = p.Now
+	}
+}
+
+// isConfirmedRoot reports whether the peer has reason to believe that no other
+// root has a shortlist for f, so that its call for volunteers does not start a second one.
+func (p *Protocol) isConfirmedRoot(f *Feed) bool {
+	// A router's hello brings its share before the link can carry a lookup, and the share still includes a slow router.
+	isAlone := len(p.network.Table.ListRouters()) == 0 && !slices.ContainsFunc(p.network.Links.All, func(l *network.Link) bool {
+		return l.DeclaredRole == network.RoleRouter && (l.State == network.LinkOpen || (l.State == network.LinkReady && l.Loss == nil && !l.IsSilent()))
+	})
+	return p.network.GetShare() > 0 && (isAlone || (f.Calls.confirmationCount >= rootProbeCount && !p.MayHaveCompetingRoot(f)))
+}
+
+// mayListFirst reports whether this router may be the first to list a volunteer. A route can end at any router whose table has a gap.
+// Each of those would start a shortlist, whose updates would call for more volunteers.
+func (p *Protocol) mayListFirst(f *Feed) bool {
+	if f.Root != nil && p.isConfirmedRoot(f) {
+		return true
+	}
+	return f.Election.Shortlist.CountAvailable(p.Now) > 0 && !p.network.IsNeighborhoodGrowing()
+}
+
+// MayHaveCompetingRoot reports whether a root of a split, merging or fast-growing mesh, in which
+// many tables have gaps, has a reason of its own to expect a closer router.
+func (p *Protocol) MayHaveCompetingRoot(f *Feed) bool {
+	if !f.Root.WasHolder && p.Now-f.Root.StartedAt < splitRepairTime && p.network.IsOverlayDamaged() {
+		// Lookups end at several routers, and each one's shortlist would spend the whole share. The former holders have links to each other.
+		return true
+	}
+	key, routers := uint64(f.ID), p.network.Table.ListRouters()
+	dialCount, isDialingCloser := 0, false
+	for _, l := range p.network.Links.All {
+		if l.State < network.LinkReady && l.FillsSlot() {
+			dialCount, isDialingCloser = dialCount+1, isDialingCloser || uint64(l.Peer)^key < uint64(p.ID)^key
+		}
+	}
+	if len(routers) < overlay.NearCount && (dialCount > len(routers) || slices.ContainsFunc(routers, func(r network.Router) bool { return r.Link.RouterCount > 4*overlay.NearCount })) {
+		// This router has only just met a larger overlay, and so may the few neighbors that answered its probes.
+		return true
+	}
+	// The neighbors of a new router are new too, and lookups end at the gaps that they share.
+	isNew := p.Now-p.network.Roles.ChangedAt < network.EstablishedAge
+	return p.network.IsNeighborhoodGrowing() && (isNew || isDialingCloser || p.network.LacksRouteTo(key) || overlay.GetBucket(uint64(p.ID)^key) < overlay.GetBucket(p.network.Table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
+}
+
+// HandleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
+func (p *Protocol) HandleRootProbe(id wire.FeedID, isClosest bool, firstHop *network.Link) {
+	f := FeedOf(p.feeds.GetPublic(id))
+	if f == nil || f.Root == nil {
+		return
+	}
+	calls := f.Calls
+	if !isClosest {
+		calls.confirmationCount = 0
+		calls.probeAt = min(calls.probeAt, p.Now+rootProbeRetry)
+		// A link to a closer router can take several failed dials. Until then the neighbor that has a route delivers.
+		if firstHop != nil && f.Backup == nil && f.SumWeights() > 0 && p.network.TakeRepairToken() {
+			p.delivery.SetBackup(f.AsDelivery(), firstHop, p.Now+delivery.BackupInterval)
+		}
+	} else if calls.confirmationCount++; calls.confirmationCount == rootProbeCount {
+		calls.probeAt, calls.probeCount = p.Now+p.AddJitter(p.getRootProbeInterval()), 0
+	}
+	calls.ActAt = p.Now
+	p.feeds.Schedule(f.AsFeed())
+}
+
+// getRootProbeInterval is short in a fast-growing mesh, when a closer router appears every few seconds.
+func (p *Protocol) getRootProbeInterval() time.Duration {
+	if p.network.IsMeshGrowing() {
+		return burstProbeInterval
+	}
+	return rootProbeInterval
+}
+
+// RunRootTimer sends a root's due probes and calls for volunteers.
+func (p *Protocol) RunRootTimer(f *Feed) {
+	calls := f.Calls
+	calls.ActAt = wire.Never
+	if f.SumWeights() == 0 && !f.hasWatchedItems() {
+		return
+	}
+	if p.Now >= calls.probeAt {
+		calls.probeAt, calls.probedAt = p.Now+p.AddJitter(p.getRootProbeInterval()), p.Now
+		for range max(1, rootProbeCount-calls.confirmationCount) {
+			p.network.SendFind(p.network.SelectRandomRouter(), uint64(f.ID), network.PrefixExact, f.ID)
+		}
+		if calls.confirmationCount < rootProbeCount {
+			calls.probeAt = p.Now + min(rootProbeRetry*time.Duration(2+calls.probeCount/2), maxCallInterval)
+			calls.probeCount = min(calls.probeCount+1, 100)
+			p.readFromOtherHolders(f)
+		}
+	}
+	var callAt wire.Time
+	switch {
+	case f.IsGroup():
+		callAt = p.runGroupCalls(f)
+	case f.Descriptor.IsBatched():
+		callAt = p.runEnrollment(f)
+	default:
+		callAt = p.runCalls(f)
+	}
+	calls.ActAt = min(calls.probeAt, callAt)
+}

@@ -1,0 +1,202 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// ElectionLifetime keeps the ledger of a feed that nobody requests for as long as its window.
+const ElectionLifetime = 11 * time.Minute
+
+// HolderView is what the holders know better than the members.
+type HolderView struct {
+	Holders             []wire.PeerID // The closest first.
+	watcherCount        uint32
+	tops                []wire.PeerID
+	UnansweredCallCount int
+}
+
+// Encode appends the view to w.
+func (v *HolderView) Encode(w *wire.Writer) {
+	w.PutPeers(v.Holders)
+	w.PutUvarint(uint64(v.watcherCount))
+	w.PutPeers(v.tops)
+	w.PutByte(byte(min(v.UnansweredCallCount, 100)))
+}
+
+func decodeHolderView(r *wire.Reader) HolderView {
+	return HolderView{r.GetPeers(driver.HolderCount), uint32(r.GetCount(tree.MaxWeight)), r.GetPeers(delivery.MaxListedTops), int(r.GetByte())}
+}
+
+// ElectionState is what a member or a holder knows of a feed's election. All of them keep the same state, by the same rules.
+type ElectionState struct {
+	Round
+	Shortlist election.Shortlist
+	Ledger    schedule.Ledger
+	HolderView
+	Group *groupState // Nil unless the feed is a group.
+	// Pending is a result whose content neither this peer nor a holder is known to have.
+	Pending      *network.Routed
+	pendingUntil wire.Time
+	// isPendingLarge means that its content has so many fragments that a full uplink sends others first.
+	isPendingLarge bool
+	// IsHolder means that members have sent this peer their messages as a holder.
+	IsHolder bool
+	// observationIDs and announcedIDs name the last results and announced requests.
+	observationIDs, announcedIDs recentIDs
+	// lastPoll is the last long poll that was announced.
+	lastPoll announcedPoll
+	// blockedUntil is the last time at which the ledger or the share was seen to allow no request.
+	blockedUntil wire.Time
+	knownTops    []top
+	// askedAt is when this peer last sent something that holders reply to, and repliedAt when one did.
+	askedAt, repliedAt wire.Time
+	ActiveAt, ActAt    wire.Time
+	// holderStateAt is when a holder last sent its ledger.
+	holderStateAt wire.Time
+	unconfirmed   ownRequest
+	rebase        replication.RebaseState
+}
+
+// announcedPoll is a long poll whose fetcher the others wait for until deadline.
+type announcedPoll struct {
+	fetcher          wire.PeerID
+	requestID        uint32
+	sentAt, deadline wire.Time
+}
+
+type recentIDs [8]uint32
+
+func (r *recentIDs) contains(id uint32) bool { return slices.Contains(r[:], id) }
+
+func (r *recentIDs) add(id uint32) {
+	copy(r[1:], r[:])
+	r[0] = id
+}
+
+// isAnnouncedBy reports whether fetcher itself has announced the request, so that no other peer can take over its id.
+func (e *ElectionState) isAnnouncedBy(fetcher wire.PeerID, requestID uint32) bool {
+	return e.announcedIDs.contains(requestID ^ uint32(fetcher))
+}
+
+// HasRound reports whether some request has had a result. e may be nil.
+func (e *ElectionState) HasRound() bool { return e != nil && e.AnsweredAt != 0 }
+
+// OpenElection returns f's state, which it creates if needed, and keeps it alive.
+func (p *Protocol) OpenElection(f *Feed) *ElectionState {
+	if f.Election == nil {
+		f.Election = &ElectionState{ActAt: p.Now + ElectionLifetime}
+		f.Election.Shortlist.StartRound(election.NewSeed(f.ID, nil), 0, p.Now)
+		if f.IsGroup() {
+			f.Election.Group = &groupState{}
+		}
+	}
+	f.Election.ActiveAt = p.Now
+	return f.Election
+}
+
+// StartRound replaces f's round, and ranks the members by the tickets for its record.
+func (p *Protocol) StartRound(f *Feed, next Round) {
+	e := f.Election
+	if next.Record.Compare(e.Record) > 0 {
+		// The kept result may be another fetcher's for the same version, with its own request and members.
+		p.AdoptPendingResult(f)
+		if f.Membership != nil {
+			f.Membership.missingShare = 0
+		}
+	}
+	e.Round, e.Pending = next, nil
+	e.Plan.LimitDueTime(&f.Descriptor.Contract, e.Record.GetHintDelay(p.GetWallClock()), p.Now)
+	e.Shortlist.StartRound(e.GetSeed(f.ID), e.GetDueTime(), p.Now)
+	e.Shortlist.RemoveSilent(p.ID, p.Now)
+	if own := f.Membership; own != nil {
+		own.hasRead, own.wasLate, own.isIdle, own.intentAt = false, false, false, 0
+	}
+}
+
+// ReviewElection makes the peer act on a change of f's state before the current call ends.
+func (p *Protocol) ReviewElection(f *Feed) {
+	if f.Membership != nil {
+		f.Membership.ActAt = p.Now
+	}
+	if f.Root != nil {
+		f.Calls.ActAt = p.Now
+	}
+	p.feeds.Schedule(f.AsFeed())
+}
+
+// RunElectionTimer runs the due timers of f's election.
+func (p *Protocol) RunElectionTimer(f *Feed) {
+	e := f.Election
+	if p.Now >= e.pendingUntil {
+		e.Pending = nil
+	}
+	// The content can also reach a holder's store, by replication.
+	p.AdoptPendingResult(f)
+	if e.ActAt = p.Now + ElectionLifetime/4; p.Now-e.ActiveAt >= ElectionLifetime && f.Membership == nil {
+		f.Election, p.feeds.HasIdle = nil, true
+	}
+}
+
+// getElectionShare returns the share of the budget with which this peer pays for f.
+func (p *Protocol) getElectionShare(f *Feed) float64 {
+	if p.feeds.IsFetchedLocally(f.AsFeed()) {
+		return 1
+	}
+	return p.network.GetShare()
+}
+
+// getVersionLimit returns the number of requests for one version of f that this peer's component may make.
+func (p *Protocol) getVersionLimit(f *Feed) int {
+	return schedule.ComputeVersionLimit(p.getElectionShare(f))
+}
+
+// getTiming returns when the first member may send its request, by the round, the contract, the ledger and the share.
+func (p *Protocol) getTiming(f *Feed) election.Timing {
+	e := f.Election
+	startAt := max(e.GetDueTime(), p.getEarliestUsefulTime(f))
+	// Without a third request per version, one that came too early would stop the feed.
+	if p.getVersionLimit(f) > 2 {
+		startAt -= p.getLead(f)
+	}
+	// The ledger of a replaced version says nothing about the next request. A member updates it before it pays.
+	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f), p.getLostRequestsEnd(f), p.getLastSplitEnd(f)); allowedAt > p.Now && f.Record.Compare(e.Record) <= 0 {
+		// The share can return at any time. The members must then still be a step apart.
+		e.blockedUntil, startAt = min(allowedAt, p.Now+driver.TickInterval), max(startAt, min(allowedAt, p.Now+ElectionLifetime))
+	}
+	return election.Timing{StartAt: max(startAt, e.blockedUntil), Step: p.getStep()}
+}
+
+// getLostRequestsEnd returns the time from which the requests of f whose fetchers fell silent allow another.
+func (p *Protocol) getLostRequestsEnd(f *Feed) wire.Time {
+	if f.IsGroup() || f.IsPrivate {
+		return p.Now
+	}
+	return f.Election.Ledger.GetLostRequestsEnd(p.Now, &f.Descriptor.Contract)
+}
+
+// CountWatchers returns the best known number of f's watchers.
+func (f *Feed) CountWatchers() uint32 {
+	if f.Root != nil || f.Election == nil {
+		return f.SumWeights()
+	}
+	return max(f.Election.watcherCount, f.SumWeights())
+}
+
+func (p *Protocol) getStep() time.Duration {
+	return p.steps.GetStep(p.network.Transport.GetTypicalRoundTrip())
+}
+
+// IsFeedInUse reports whether f has a watcher below this peer, or an election that has lately been active.
+func (p *Protocol) IsFeedInUse(f *Feed) bool {
+	return f.IsCarried() || (f.Election != nil && p.Now-f.Election.ActiveAt < replication.CurrentHolderInterval)
+}

@@ -1,0 +1,83 @@
+package fetch
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// A ledger lacks the requests whose announcements are late. So a member leaves room in the version's limit for each
+// request that another member may have made unheard, until a holder's reply shows what the others have announced.
+
+// ownRequest names this peer's last request until a holder is known to count it.
+type ownRequest struct{ requestID, observationID uint32 }
+
+// isUnconfirmed reports whether no holder is known to count this peer's last request, which still counts in its own ledger.
+func (e *ElectionState) isUnconfirmed() bool {
+	return e.unconfirmed.requestID != 0 && e.Ledger.HasRequest(e.unconfirmed.requestID)
+}
+
+// noteHolderReply takes in what reply, sent at stamp, shows of the holder's ledger.
+func (e *ElectionState) noteHolderReply(reply *RoundReply, stamp wire.Time) {
+	if own := e.unconfirmed; (reply.confirmedID != 0 && reply.confirmedID == own.observationID) || reply.ledger.HasRequest(own.requestID) {
+		e.unconfirmed = ownRequest{}
+	}
+	if reply.HasState {
+		e.holderStateAt = max(e.holderStateAt, stamp)
+	}
+}
+
+// countRemainingRequests returns what the ledger and the share leave of the limit of f's version.
+func (p *Protocol) countRemainingRequests(f *Feed) int {
+	return f.Election.Ledger.CountRemainingRequests(p.Now, &f.Descriptor.Contract, p.getElectionShare(f))
+}
+
+// countRequests returns the number of requests that count toward the limit of f's version.
+func (p *Protocol) countRequests(f *Feed) int {
+	return f.Election.Ledger.CountRequests(p.Now, &f.Descriptor.Contract)
+}
+
+// needsConfirmation reports whether this member has used its part of the version's limit while it may be cut off.
+// Each of the other members may then be doing the same.
+func (p *Protocol) needsConfirmation(f *Feed) bool {
+	if !f.Election.isUnconfirmed() || f.Membership.IsAlone || f.IsGroup() {
+		return false
+	}
+	memberCount := min(max(int(f.CountWatchers()), len(f.Election.Shortlist.ListMembers())), election.ShortlistSize)
+	return (memberCount-1)*(p.countRequests(f)+1) >= p.countRemainingRequests(f)
+}
+
+// awaitConfirmation reads the holders once the confirmation is late, and returns when to do so again.
+func (p *Protocol) awaitConfirmation(f *Feed) wire.Time {
+	e, step := f.Election, p.getStep()
+	if p.Now >= e.askedAt+step {
+		var excluded wire.PeerID
+		// Every second read avoids the root, which may be the peer that does not answer.
+		if f.Membership.hasRead = !f.Membership.hasRead; !f.Membership.hasRead && len(e.Holders) > 1 {
+			excluded = e.Holders[0]
+		}
+		p.askHolders(f, claimRead, excluded)
+	}
+	return e.askedAt + step
+}
+
+// mayFollowUnseenRequests reports whether the silent members ahead of this one can have used the rest of the version's limit.
+// attemptAt is this member's time by the ranking.
+func (p *Protocol) mayFollowUnseenRequests(f *Feed, attemptAt wire.Time) bool {
+	e := f.Election
+	return !f.IsGroup() && e.holderStateAt < attemptAt-p.getStep()/2 && e.Shortlist.CountSilentAhead(p.ID) >= max(p.countRemainingRequests(f), 1)
+}
+
+// mergeLedger takes in another peer's ledger for the version of f's round.
+func (p *Protocol) mergeLedger(f *Feed, other *schedule.Ledger) {
+	ledger := &f.Election.Ledger
+	// The ledger of a group or of a sampled feed may be about an earlier answer.
+	if ledger.Merge(other, p.Now); !f.IsGroup() && f.Descriptor.Contract.Timing != record.TimingSampled {
+		if ledger.AddAnswers(other, p.Now); f.Election.Record != nil {
+			ledger.RemoveStandIns(f.computeStandInID(f.Election.Record))
+		}
+	} else {
+		ledger.RemoveEarlierHang()
+	}
+}

@@ -1,0 +1,293 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab, and of a poor fetcher.
+	ticketPenalty = 4
+	// callInterval is the time after which an unanswered call widens its threshold.
+	callInterval         = 900 * time.Millisecond
+	maxCallInterval      = 5 * time.Second
+	maxRegistrationCount = 4
+	registrationSteps    = 3
+	// spareVolunteerDelay follows a refusal while the feed works, so that repeated calls cannot flood the holders.
+	spareVolunteerDelay = 10 * time.Second
+)
+
+const (
+	// confirmingHolderCount holders must list a volunteer, so that no single peer can make watchers pay.
+	confirmingHolderCount = 2
+)
+
+// registration is a volunteer's progress toward a place on the shortlist.
+type registration struct {
+	isConfirmed bool
+	confirmedAt wire.Time
+	askAt       wire.Time
+	askCount    int
+	// listedBy and unlistedBy are the holders whose replies did and did not have this peer on the shortlist.
+	listedBy, unlistedBy []wire.PeerID
+}
+
+// ConsiderVolunteering draws the watcher's ticket against the threshold that came with an update or a call.
+func (p *Protocol) ConsiderVolunteering(watched *Feed, level election.CallLevel) {
+	if level == 0 || !watched.IsWatched || p.Options.IsReceiveOnly || p.feeds.IsFetchedLocally(watched.AsFeed()) {
+		return
+	}
+	f := p.openElectionFeed(watched)
+	if f == nil || f.Membership != nil {
+		return
+	}
+	ticket, threshold := election.NewSeed(watched.ID, watched.Record).DrawTicket(p.ID), level.GetThreshold()
+	if p.AreTimersThrottled || p.Options.IsMobile || p.isPoorFetcher(f) {
+		ticket *= ticketPenalty
+	}
+	if p.delivery.IsSlowFor(f.AsDelivery()) {
+		ticket *= ticketPenalty
+	}
+	if f.IsGroup() {
+		ticket = p.penalizeGroupTicket(ticket, level)
+	}
+	// A tab that has failed, was refused or is overloaded stays out, unless nobody else volunteers.
+	isWaiting := (p.Now < f.VolunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !watched.isOverdue(p.Now))
+	isWaiting = isWaiting || (p.Now < f.spareUntil && watched.isBeingFetched(p.Now))
+	// A tab with outdated signers finds the feed overdue while others fetch it.
+	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.Now-watched.RejectedAt < delivery.OutdatedSignersInterval)
+	if (ticket >= threshold && !p.Faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.Now {
+		return
+	}
+	if f.IsGroup() {
+		// It would otherwise resign at once beside any other member, also one that cannot pay.
+		f.VolunteerAt = min(f.VolunteerAt, p.Now)
+	}
+	e := p.OpenElection(f)
+	if e.askedAt = 0; e.IsHolder && watched.isOverdue(p.Now) && !f.IsGroup() {
+		// A holder keeps its list when it volunteers, and would resign at once behind five members that have crashed.
+		p.removeFailedMembers(f)
+	}
+	// The lowest tickets register first, and so get the places.
+	askAt := p.Now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
+	f.Membership = &membership{registration: registration{askAt: askAt}, ActAt: askAt, termEnd: p.Now + p.AddJitter(memberTerm)}
+	if p.preconnect(f); f != watched {
+		p.feeds.Schedule(f.AsFeed())
+	}
+}
+
+// isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
+func (p *Protocol) isPoorFetcher(f *Feed) bool {
+	return p.delivery.IsSlowFor(f.AsDelivery()) || (p.network.Role == network.RoleRouter && p.network.Roles.TabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks ||
+		(p.network.Role == network.RoleLeaf && !p.network.HasLinkCapacity(network.ReservePinned))
+}
+
+// isBeingFetched reports whether the tree shows that some peer fetches f on time.
+func (f *Feed) isBeingFetched(now wire.Time) bool {
+	return f.Status == driver.StatusLive && now < f.Notice.DueAt+callInterval
+}
+
+func (f *Feed) isOverdue(now wire.Time) bool { return now > f.Notice.DueAt+maxCallInterval }
+
+// runRegistration registers with the holders until enough of them have answered.
+func (p *Protocol) runRegistration(f *Feed) {
+	own := f.Membership
+	switch {
+	case p.Now < own.askAt:
+	case own.askCount >= 2 && len(own.listedBy) > 0 && len(own.unlistedBy) == 0 && !f.isBeingFetched(p.Now):
+		// No second holder answers, on either of two routes. It may only be busy, so that counts only if nobody else fetches.
+		p.confirmRegistration(f)
+		return
+	case own.askCount >= maxRegistrationCount || (len(own.unlistedBy) > 0 && own.askCount >= 2):
+		p.withdraw(f)
+		return
+	default:
+		var excluded wire.PeerID
+		if len(own.listedBy) > 0 {
+			excluded = own.listedBy[0]
+		}
+		p.askHolders(f, claimRegister, excluded)
+		own.askCount++
+		own.askAt = p.Now + registrationSteps*p.getStep()
+	}
+	own.ActAt = min(own.ActAt, own.askAt)
+}
+
+// noteListing takes in whether a holder's reply lists this peer.
+func (p *Protocol) noteListing(f *Feed, holder wire.PeerID, isListed bool) {
+	own := f.Membership
+	if own.isConfirmed || own.askCount == 0 || slices.Contains(own.listedBy, holder) || slices.Contains(own.unlistedBy, holder) {
+		return
+	}
+	if isListed {
+		own.listedBy = append(own.listedBy, holder)
+	} else {
+		own.unlistedBy = append(own.unlistedBy, holder)
+	}
+	routerCount := len(p.network.Table.ListRouters()) + driver.CompareBools(p.network.Role == network.RoleRouter, false)
+	switch {
+	case len(own.listedBy) >= min(confirmingHolderCount, max(routerCount, 1)):
+		p.confirmRegistration(f)
+	case len(own.unlistedBy) > len(own.listedBy) && (len(own.unlistedBy) > 1 || len(f.Election.Holders) == 0 || holder == f.Election.Holders[0]):
+		p.withdraw(f)
+	}
+}
+
+// isRefutedBy reports whether the overfull shortlist of holder ends this peer's membership.
+// It does only while that is new and another peer fetches, so one holder cannot stop a feed.
+func (p *Protocol) isRefutedBy(f *Feed, holder wire.PeerID) bool {
+	own := f.Membership
+	isNew := !own.isConfirmed || (own.Request == nil && p.Now-own.confirmedAt < maxTransitSteps*p.getStep())
+	return isNew && f.isBeingFetched(p.Now) && slices.Contains(f.Election.Holders, holder)
+}
+
+func (p *Protocol) confirmRegistration(f *Feed) {
+	own := f.Membership
+	own.isConfirmed, own.confirmedAt, own.ActAt = true, p.Now, p.Now
+	// The holders' replies may be several steps old, and the members ahead may have been confirmed only now.
+	f.Election.Shortlist.RestartSteps(p.ID, p.Now)
+	p.broadcastClaim(f, claim{kind: claimJoin})
+	p.prepareToFetch(f)
+}
+
+// withdraw gives up a registration that the holders do not list.
+func (p *Protocol) withdraw(f *Feed) {
+	if len(f.Membership.listedBy) > 0 {
+		p.Resign(f)
+	} else {
+		p.endMembership(f)
+	}
+	f.VolunteerAt, f.spareUntil = max(f.VolunteerAt, p.Now+callInterval), p.Now+p.AddJitter(spareVolunteerDelay)
+}
+
+// computeCallLevel returns the threshold for volunteers that fills f's shortlist.
+func (p *Protocol) computeCallLevel(f *Feed) election.CallLevel {
+	e := f.Election
+	if e == nil || p.feeds.IsFetchedLocally(f.AsFeed()) || f.Descriptor.IsBatched() {
+		return 0
+	}
+	level := election.ComputeCallLevel(p.network.DistortEstimate(float64(f.CountWatchers())), e.Shortlist.CountAvailable(p.Now), e.UnansweredCallCount)
+	if p.Faults.IsOverspending {
+		return election.CallEveryone
+	}
+	return level
+}
+
+// removeFailedMembers takes off a holder's list the members whose link has failed, and all once their attempts are overdue.
+// It returns when that will be. Members keep their own lists, so this only opens places for volunteers.
+func (p *Protocol) removeFailedMembers(f *Feed) (overdueAt wire.Time) {
+	list := &f.Election.Shortlist
+	for _, m := range slices.Clone(list.ListMembers()) {
+		switch l := p.network.Links.GetByPeer(m.Peer); {
+		case l == nil || l.State != network.LinkReady || f.Membership != nil:
+		case !l.IsUsable():
+			list.Remove(m.Peer, p.Now, p.Now)
+		case f.Root != nil && p.Now-l.GetHeardTime() > election.RenewalInterval/3:
+			// Between rare updates nothing else would show that a member has crashed.
+			p.network.ProbeLink(l)
+		}
+	}
+	if f.Membership == nil && list.Contains(p.ID) {
+		// A message sent just before this peer resigned has listed it again. No timeout removes a peer from its own list.
+		list.Remove(p.ID, p.Now, p.Now)
+	}
+	list.RemoveSilent(p.ID, p.Now)
+	timing := p.getTiming(f)
+	if !list.HasRenewedMember(p.Now) {
+		// Members that wait for the ledger still renew. These names and the ledger may be from a former holder.
+		timing.StartAt = min(timing.StartAt, f.Election.GetDueTime())
+	}
+	if overdueAt = list.GetAttemptTime(0, timing); p.Now < overdueAt {
+		return overdueAt
+	}
+	if !p.isGroupIdle(f) {
+		list.RemoveAvailable(p.ID, p.Now)
+	}
+	return p.Now + driver.TickInterval
+}
+
+// runCalls calls for volunteers down the tree while no member is left to fetch an update that would carry the call.
+// It returns when to look again.
+func (p *Protocol) runCalls(f *Feed) wire.Time {
+	e, calls := p.OpenElection(f), f.Calls
+	p.announceOverdueVersion(f)
+	// The other holders, which the volunteers also ask, may count a longer step.
+	overdueAt := p.removeFailedMembers(f)
+	switch {
+	case e.Shortlist.CountAvailable(p.Now) > 0 && !p.lacksUploadingMember(f):
+		return min(overdueAt, p.Now+maxCallInterval)
+	case !p.isConfirmedRoot(f):
+		return p.Now + driver.TickInterval
+	case p.Now >= calls.callAt:
+		calls.callAt = p.Now + min(max(callInterval, 2*p.getStep())*time.Duration(1+e.UnansweredCallCount/4), maxCallInterval)
+		// The members may be sending their results to a closer router that this peer has no link to.
+		calls.probeAt = min(calls.probeAt, max(calls.probedAt+maxCallInterval, p.Now))
+		level := p.computeCallLevel(f)
+		e.UnansweredCallCount++
+		p.SpreadCall(f, level, e.Failure)
+	}
+	return calls.callAt
+}
+
+// lacksUploadingMember reports whether f's members send results whose large content does not arrive, while a watcher could join them.
+// No update then carries the call, and a member whose uplink is full stays listed by its short messages.
+func (p *Protocol) lacksUploadingMember(f *Feed) bool {
+	e := f.Election
+	return e.Pending != nil && e.isPendingLarge && e.Ledger.CountUnsettled() > 1 && f.isOverdue(p.Now) && e.Shortlist.CountAvailable(p.Now) < min(election.ShortlistSize, int(f.CountWatchers()))
+}
+
+// SpreadCall sends a call for volunteers down the tree, separately from any update.
+func (p *Protocol) SpreadCall(f *Feed, level election.CallLevel, failure driver.Status) {
+	if f.IsGroup() {
+		if level != 0 {
+			p.callThroughItems(f)
+		}
+		return
+	}
+	w := wire.Writer{}
+	w.PutUint64(uint64(f.ID))
+	w.PutRaw([]byte{byte(level), byte(failure)})
+	if f.Descriptor.IsBatched() {
+		f.Notice.Group.Encode(&w)
+	}
+	for _, c := range f.Node.ListChildren() {
+		if c.Weight > 0 && c.Link.IsUsable() {
+			p.network.Send(c.Link, network.Message{Kind: wire.MsgCall, Head: w.Bytes})
+		}
+	}
+	if f.Record == nil && f.Notice.Failure != failure {
+		f.Notice.Failure = failure
+		p.display.UpdateStatus(f.AsDisplay())
+	}
+	if level != 0 && f.IsWatched {
+		p.renewMembership(p.openElectionFeed(f))
+	}
+	p.ConsiderVolunteering(f, level)
+}
+
+// renewMembership answers a call, whose sender may not know of this member. f may be nil.
+func (p *Protocol) renewMembership(f *Feed) {
+	if f != nil && f.IsConfirmedMember() && p.Now-f.Election.askedAt > 3*p.getStep() && p.getCooldownEnd(f) <= p.Now {
+		f.Membership.renewAt, f.Membership.ActAt = p.Now, p.Now
+		p.feeds.Schedule(f.AsFeed())
+	}
+}
+
+// HandleCall considers a call for volunteers, and passes it down the tree.
+func (p *Protocol) HandleCall(l *network.Link, r *wire.Reader) {
+	f, level, failure := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))), election.CallLevel(r.GetByte()), feed.GetFailure(r)
+	if !r.HasFailed && f != nil && l == f.Parent && (f.Node.FindChild(l) == nil || f.Node.FindChild(l).Weight == 0) {
+		if f.Descriptor.IsBatched() {
+			f.Notice.Group = feed.DecodeGroupNotice(r)
+		}
+		p.SpreadCall(f, level, failure)
+		p.feeds.Schedule(f.AsFeed())
+	}
+}
