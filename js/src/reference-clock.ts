@@ -1,6 +1,7 @@
 // internal/refclock for a page, which measures UTC by the Date header of its own origin.
 import { readCacheHeaders } from './direct/headers.ts';
 import { toError, withTimeout } from './errors.ts';
+import { fetchFresh } from './fresh-fetch.ts';
 import { DRIFT_DIVISOR, RESOLUTION } from './lease/shortfall.ts';
 
 /** The width of the bounds, beyond a round trip, at which a series of samples ends. */
@@ -124,7 +125,7 @@ export class ReferenceClock {
   /** Sends one request. Any HTTP status will do. */
   async requestHeaders(method: 'HEAD' | 'OPTIONS', signal: AbortSignal): Promise<Pick<Response, 'headers' | 'type'>> {
     if (this.url === undefined && !/^https?:$/.test(location.protocol)) throw new Error(`a ${location.protocol} page has no server`);
-    const response = await fetch(this.getUrl(), { method, signal, cache: 'no-store' });
+    const response = await fetchFresh(this.getUrl(), { method, signal });
     response.body?.cancel().catch(() => undefined);
     return response;
   }

@@ -33,6 +33,8 @@ export class RolloutController {
   private isClosed = false;
   private readonly device: number;
   private readonly percentile: number;
+  /** The base URL when the mesh was created. A router's `pushState` changes the document's. */
+  private readonly baseUrl = document.baseURI;
   private readonly options: MeshOptions;
   private readonly onChange: () => void;
   private readonly onError: (error: Error) => void;
@@ -77,7 +79,7 @@ export class RolloutController {
 
   private async readConfig(url: string): Promise<void> {
     try {
-      const response = await fetchFresh(url, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+      const response = await fetchFresh(new URL(url, this.baseUrl).href, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
       if (!response.ok) throw new Error(`HTTP ${response.status}`);
       const text = await response.text();
       if (this.isClosed) return;

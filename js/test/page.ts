@@ -104,7 +104,7 @@ beforeEach(() => {
   vi.stubGlobal('indexedDB', new IDBFactory());
   vi.stubGlobal('Worker', FakeWorker);
   vi.stubGlobal('fetch', (url: string) => {
-    if (url === '/mesh.json') return Promise.resolve(new Response(JSON.stringify(server.remoteConfig), { status: server.remoteConfig ? 200 : 404 }));
+    if (url.endsWith('/mesh.json')) return Promise.resolve(new Response(JSON.stringify(server.remoteConfig), { status: server.remoteConfig ? 200 : 404 }));
     server.requestTimes.push(performance.now());
     return Promise.resolve(new Response(JSON.stringify({ version: server.version, price: server.price }), server));
   });
