@@ -23,6 +23,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/proof/secp256k1"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/refclock"
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
 	"github.com/fetchmesh/fetchmesh/internal/webrtc"
 )
@@ -44,6 +45,8 @@ type Options struct {
 	// Peer is passed to the core. New sets its WallClock, and its Seed and Proofs if they are zero.
 	Peer     driver.Options
 	Trackers []string
+	// ClockURL is refclock.Options.URL.
+	ClockURL string
 	// Network's Logger is set by New.
 	Network webrtc.Options
 	// StateDirectory keeps the last displayed version of each feed, and the versions held for the
@@ -56,7 +59,7 @@ type Options struct {
 
 	// The remaining fields are hooks, and may be nil.
 
-	// TrackerClient performs the WebSocket handshakes.
+	// TrackerClient performs the WebSocket handshakes, and the requests for the reference clock.
 	TrackerClient *http.Client
 	// GetClockOffset returns what is added to the system's wall clock.
 	GetClockOffset func() time.Duration
@@ -107,6 +110,11 @@ type Node struct {
 	requestTimes map[string][]core.Time
 	directCount  uint64
 	sleepCount   int
+	// cancelReferenceClock ends the sampling that restartReferenceClock has started.
+	cancelReferenceClock context.CancelFunc
+	// reference has the last bounds on UTC. hasReference is closed with the first, which may be from the system clock.
+	reference    refclock.Bounds
+	hasReference chan struct{}
 }
 
 // ValidateRequestCap returns an error unless limit is valid as Options.MaxRequestsPerMinute.
@@ -130,7 +138,7 @@ func New(options Options) (*Node, error) {
 			return nil, err
 		}
 	}
-	if err := ValidateRequestCap(options.MaxRequestsPerMinute); err != nil {
+	if err := errors.Join(refclock.ValidateURL(options.ClockURL), ValidateRequestCap(options.MaxRequestsPerMinute)); err != nil {
 		return nil, err
 	}
 	if options.Logger == nil {
@@ -149,6 +157,7 @@ func New(options Options) (*Node, error) {
 		transport:       newWarmTransport(),
 		startedAt:       startedAt,
 		hasPendingWrite: make(chan struct{}, 1),
+		hasReference:    make(chan struct{}),
 		wallClock:       options.Peer.WallClock,
 		links:           map[driver.LinkID]*webrtc.Link{},
 		fetches:         map[driver.RequestID]context.CancelFunc{},
@@ -182,6 +191,7 @@ func New(options Options) (*Node, error) {
 		return nil, errors.Join(err, n.store.close())
 	}
 	n.workers.Go(n.writePendingValues)
+	n.restartReferenceClock()
 	n.timer = time.AfterFunc(0, func() { n.call(func(core.Time) {}) })
 	return n, nil
 }
@@ -204,6 +214,7 @@ func (n *Node) call(action func(now core.Time)) bool {
 			w.liveUntil = 0
 		}
 		n.peer.HandleSleep(now, wallClock)
+		n.restartReferenceClock()
 	}
 	if now >= n.peer.NextDeadline() {
 		n.peer.HandleTimer(now)
