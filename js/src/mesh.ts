@@ -86,7 +86,7 @@ class PageMesh implements Mesh {
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
     const referenceClock = new ReferenceClock(options.clockUrl, () => engine.reportReferenceClock(), reportError);
     engine.getUtcOffsets = () => referenceClock.getOffsets();
-    this.context = { options, client, caps, engine, emit, referenceClock, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError), startEpoch: new StartEpoch(options.namespace) };
+    this.context = { options, client, caps, engine, emit, referenceClock, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError), startEpoch: new StartEpoch(options.namespace, referenceClock) };
     if (typeof document === 'undefined') return;
 
     deleteOldestFloors();

@@ -1,4 +1,5 @@
 import { readSetting, writeSetting } from './local-settings.ts';
+import type { ReferenceClock } from './reference-clock.ts';
 
 /** A stored epoch above this is damaged, and its successors would not be exact. */
 const MAX_STORED_EPOCH = 2 ** 52;
@@ -11,14 +12,19 @@ export class StartEpoch {
   private epoch = 0;
   private choosing: Promise<void> | undefined;
   private readonly namespace: string;
+  private readonly clock: ReferenceClock;
 
-  constructor(namespace: string) {
+  constructor(namespace: string, clock: ReferenceClock) {
+    this.clock = clock;
     this.namespace = namespace;
   }
 
-  /** Resolves when the epoch is chosen and stored. */
+  /** Resolves when the epoch is chosen and stored. The device's clock, which may have been set back with the storage, counts only without a reference clock. */
   choose(): Promise<void> {
-    return (this.choosing ??= Promise.resolve().then(() => this.raise(Date.now())));
+    return (this.choosing ??= Promise.resolve(this.clock.waitForSample()).then(() => {
+      const offsets = this.clock.getOffsets();
+      this.raise(offsets ? Math.floor(performance.now() + offsets.minOffset) : Date.now());
+    }));
   }
 
   /** Returns the epoch of a value with `withdrawalCount`. `choose` must have resolved. */

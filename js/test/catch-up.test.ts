@@ -4,7 +4,7 @@ import { beforeEach, expect, test, vi } from 'vitest';
 import type { DerivedFeed } from '../src/derived-feed.ts';
 import type { Feed, FeedState, Mesh, Mode } from '../src/index.ts';
 import { StartEpoch } from '../src/start-epoch.ts';
-import { advance, declarePrices, formatState, getWorker, openMesh, server, watchFeed } from './page.ts';
+import { advance, declarePrices, formatState, getWorker, openMesh, origin, server, setDeviceClockError, watchFeed } from './page.ts';
 import { copyStorage } from './stored-copy.ts';
 
 const MODES = ['direct', 'shadow', 'mesh'] as const;
@@ -79,13 +79,16 @@ test.for(['mesh', 'direct', 'private'] as const)('a copy from before a withdrawa
   for (let version = 100; version < 110; version++) await deliverVersion(mode, version, 1);
   expect(mesh.getState(feed)).toMatchObject({ epoch: firstEpoch + 1, version: 109n });
   mesh.close();
-  await advance(1000);
+  await advance(2000);
   await restoreCopy();
+  // A snapshot of a virtual machine also restores its clock.
+  setDeviceClockError(-3_600_000);
   expect((await runPage(mode, 5002, feed)).epoch).toBeGreaterThan(firstEpoch + 1);
 });
 
-test('the epoch rises although the clock was set back, or localStorage was cleared or damaged', async () => {
-  const changes = [() => undefined, () => localStorage.clear(), () => localStorage.setItem('fetchmesh/test/epoch', '1e300'), () => vi.setSystemTime(Date.now() - 3_600_000)];
+test('without a reference clock the epoch rises although localStorage was cleared or damaged, or the clock was set back', async () => {
+  origin.isReachable = false;
+  const changes = [() => undefined, () => localStorage.clear(), () => localStorage.setItem('fetchmesh/test/epoch', '1e300'), () => setDeviceClockError(-3_600_000)];
   let lastEpoch = 0;
   for (const applyChange of changes) {
     applyChange();
