@@ -1,4 +1,4 @@
-// Package proof verifies the signed updates of price oracles. Each scheme is one file, which calls register.
+// Package proof verifies the signed updates of price oracles and of the signing proxy. Each oracle's scheme is one file, which calls register.
 //
 // Invariant: every field of a Statement that Verifier.Verify returns is a function of bytes that a
 // threshold of accepted signers has signed, and those bytes name the feed that was asked for.
@@ -67,6 +67,9 @@ func register(scheme *Scheme) { schemes = append(schemes, scheme) }
 
 // FindScheme returns the scheme called name, or nil.
 func FindScheme(name string) *Scheme {
+	if name == ProxyScheme.Name {
+		return ProxyScheme
+	}
 	for _, scheme := range schemes {
 		if scheme.Name == name {
 			return scheme
@@ -75,7 +78,7 @@ func FindScheme(name string) *Scheme {
 	return nil
 }
 
-// ListSchemeNames returns the names of all schemes.
+// ListSchemeNames returns the names of the oracles' schemes.
 func ListSchemeNames() (names []string) {
 	for _, scheme := range schemes {
 		names = append(names, scheme.Name)

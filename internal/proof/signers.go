@@ -2,6 +2,7 @@ package proof
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -84,7 +85,7 @@ func DecodePolicy(r *wire.Reader) *Policy {
 	for p.Scheme != nil && len(keys.Bytes) > 0 {
 		p.Signers.Keys = append(p.Signers.Keys, string(keys.GetRaw(int(p.Scheme.Algorithm))))
 	}
-	if p.Scheme == nil || (p.Signers.Threshold+len(p.Signers.Keys) > 0 && p.Signers.Validate(p.Scheme.Algorithm) != nil) {
+	if p.Scheme == nil || ((p.IsProxy() || p.Signers.Threshold+len(p.Signers.Keys) > 0) && p.Signers.Validate(p.Scheme.Algorithm) != nil) {
 		r.Fail()
 	}
 	return p
@@ -92,10 +93,19 @@ func DecodePolicy(r *wire.Reader) *Policy {
 
 // Rotation replaces the initial signers of every feed of one source, and leaves the feeds' ids as they are.
 type Rotation struct {
-	// Source is the source's key.
+	// Source is the source's key or, for all sources of a signing proxy that have no rotation of their own, its initial key in hex.
 	Source string
 	// Sets are alternatives: a proof must satisfy one of them by itself.
 	Sets []SignerSet
+}
+
+// NamesProxy reports whether r.Source is the initial key of policy, and that is the policy of a signing proxy.
+func (r *Rotation) NamesProxy(policy *Policy) bool {
+	if !policy.IsProxy() {
+		return false
+	}
+	key, isHex := wire.DecodeHex(r.Source)
+	return isHex && slices.Contains(policy.Signers.Keys, string(key))
 }
 
 // buildSignerSet returns the set of the sorted keys in hex that text lists.

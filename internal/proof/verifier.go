@@ -67,7 +67,7 @@ func (v *Verifier) Prepare(scheme *Scheme) bool {
 	return scheme.Algorithm == Ed25519 || (v.curve != nil && v.curve.Load())
 }
 
-// Verify returns what proof says about the feed name of the source with the key source.
+// Verify returns what proof says about the feed name of the oracle source with the key source.
 func (v *Verifier) Verify(policy *Policy, source, name string, proof []byte) (Statement, error) {
 	scheme := policy.Scheme
 	if !v.Prepare(scheme) {
@@ -92,6 +92,11 @@ func (v *Verifier) Verify(policy *Policy, source, name string, proof []byte) (St
 func (v *Verifier) listSets(policy *Policy, source string) []SignerSet {
 	for _, rotation := range v.rotations {
 		if rotation.Source == source {
+			return rotation.Sets
+		}
+	}
+	for _, rotation := range v.rotations {
+		if rotation.NamesProxy(policy) {
 			return rotation.Sets
 		}
 	}

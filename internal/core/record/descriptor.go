@@ -48,7 +48,7 @@ type Contract struct {
 	// HasSlotTimes means that PublishedAt is the start of the version's period, and includes no Jitter. It applies to TimingDeclared.
 	HasSlotTimes bool
 	// AreSlotTimesImplied means that HasSlotTimes follows from the kind of the source. The feed id then covers neither field,
-	// so a peer takes both from its own declaration. It needs HasReorgs, which no signed source has.
+	// so a peer takes both from its own declaration. It needs HasReorgs, and no signed source has it.
 	AreSlotTimesImplied bool
 	// IsUnversioned means that responses have no version: the version is then
 	// the time, in Unix milliseconds, at which changed content was fetched.
@@ -72,7 +72,7 @@ type Descriptor struct {
 	Provider string
 	// PublicKey is the provider's Ed25519 key. Without it and Proof, the feed trusts peers.
 	PublicKey []byte
-	// Proof is set if the provider signs in a scheme of its own.
+	// Proof is set if the provider signs in a scheme of its own, or a signing proxy signs for it.
 	Proof    *proof.Policy
 	Contract Contract
 	// Endpoint is a hash of everything else that decides the provider's answer, so that
@@ -107,7 +107,9 @@ func (d *Descriptor) Validate() error {
 		return errors.New("PublicKey has " + strconv.Itoa(len(d.PublicKey)) + " bytes, expected 32")
 	case len(d.PublicKey) != 0 && d.Proof != nil:
 		return errors.New("both PublicKey and Proof are set")
-	case d.IsSigned() && (c.IsUnversioned || c.HasReorgs):
+	case d.IsSigned() && c.AreSlotTimesImplied:
+		return errors.New("AreSlotTimesImplied is set in a signed source, expected the feed id to cover its whole contract")
+	case d.IsSigned() && (c.IsUnversioned || c.HasReorgs && !d.Proof.IsProxy()):
 		return errors.New("a signed source must have one content per provider version")
 	}
 	return d.Batch.validate(c)

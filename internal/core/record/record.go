@@ -42,8 +42,8 @@ type Record struct {
 	Epoch   uint64
 	Version uint64
 	// Revision is the earliest time, on the feed's clock, at which the provider can have served the content to its
-	// fetcher. It orders the contents of one Version. It is zero if the provider signed, in an unversioned feed, where
-	// Version is that time, and in most records of earlier releases.
+	// fetcher. It orders the contents of one Version. It is AsOf if a signing proxy signed. It is zero if the provider
+	// signed, in an unversioned feed, where Version is that time, and in most records of earlier releases.
 	Revision    uint64
 	Hash        [sha256.Size]byte
 	PublishedAt int64
@@ -152,6 +152,12 @@ func VerifyProof(proofs *proof.Verifier, descriptor *Descriptor, encoded []byte)
 	if err != nil {
 		return nil, err
 	}
+	if descriptor.Proof.IsProxy() {
+		if err := proofs.VerifyProxy(descriptor.Proof, descriptor.Source, record.BuildProviderStatement(descriptor), record.Signature); err != nil {
+			return nil, err
+		}
+		return record, nil
+	}
 	statement, err := proofs.Verify(descriptor.Proof, descriptor.Source, descriptor.Name, record.Signature)
 	if err != nil {
 		return nil, err
@@ -171,7 +177,7 @@ func decodeForFeed(descriptor *Descriptor, encoded []byte) (*Record, error) {
 		return nil, err
 	case record.HasContent && sha256.Sum256(record.Content) != record.Hash:
 		return nil, ErrHashMismatch
-	case descriptor.IsSigned() && (record.Epoch != 0 || record.Revision != 0 || len(record.Signer) != 0):
+	case descriptor.IsSigned() && (record.Epoch != 0 || record.Revision != descriptor.GetSignedRevision(record.AsOf) || len(record.Signer) != 0):
 		return nil, ErrInvalidSignature
 	}
 	return record, nil

@@ -38,6 +38,15 @@ func (r *Record) BuildProviderStatement(descriptor *Descriptor) []byte {
 	return AppendStatement(nil, descriptor.Source, descriptor.Name, r.Version, r.Hash, r.PublishedAt, r.AsOf, r.NextAt)
 }
 
+// GetSignedRevision returns the only valid Revision of a signed record of d with asOf. A signing proxy can sign
+// several contents of one version, as in a reorg, and the one that it found to be current last is the later one.
+func (d *Descriptor) GetSignedRevision(asOf int64) uint64 {
+	if d.Proof.IsProxy() {
+		return uint64(asOf)
+	}
+	return 0
+}
+
 // BuildPeerStatement returns the bytes that a fetching peer signs under trustPeers. The feed id covers the source key and the name.
 func (r *Record) BuildPeerStatement(feed wire.FeedID) []byte {
 	w := wire.Writer{Bytes: AppendFormat1Statement(nil, "", r.Version, r.Hash, r.PublishedAt, r.AsOf, r.NextAt)}
