@@ -92,11 +92,13 @@ func TestEthereumSourcesAgainstAnvil(t *testing.T) {
 	// The first program is ArbSys on an Arbitrum chain, and the second a precompile that fails and uses up its gas.
 	for code, expected := range map[string]uint64{"0x6317d7840060005260206000f3": 400_000_000, "0xfe": 3} {
 		call("anvil_setCode", fmt.Sprintf("%q,%q", formatAddress(0x64), code))
-		value, err := FetchDirect(t.Context(), mesh, parseFeed(t, buildDocument(multicall+balances), FeedOptions[Balances]{}))
+		value, err := FetchDirect(t.Context(), mesh, parseFeed(t, buildDocument(multicall+balances+`,"token":"`+token+`"`), FeedOptions[Balances]{}))
 		if err != nil || value.Version != expected || value.Data.BlockNumber != expected {
 			t.Errorf("got version %d, error %v, expected %d", value.Version, err, expected)
 		}
 	}
+
+	call("anvil_setCode", fmt.Sprintf(`%q,"0x"`, formatAddress(0x64)))
 
 	call("anvil_setCoinbase", fmt.Sprintf("%q", echo)) // It makes the replacement blocks differ.
 	call("anvil_reorg", `2,[]`)

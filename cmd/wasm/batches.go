@@ -14,6 +14,18 @@ func (d *wasmDriver) handleBatchResponse(id uint32, r *request, response provide
 		d.finishRequest(id, result.GetCoreResult(), err.Error())
 		return
 	}
+	check := provider.BuildCheck(r.items, r.fetch, result.Items)
+	d.sendCheck(r, check, func(failure driver.FetchResult, err error) {
+		if err != nil && check.FailBatch(&result, failure, err) != nil {
+			d.finishRequest(id, failure, err.Error())
+		} else {
+			d.verifyItems(id, r, result)
+		}
+	})
+}
+
+// verifyItems checks the proofs of a successful batch, and has the page check its contents.
+func (d *wasmDriver) verifyItems(id uint32, r *request, result provider.BatchResult) {
 	needsCheck := r.feed.Source.HasApplicationContent()
 	for index, feed := range r.items {
 		if item := result.Items[index]; item.Outcome == driver.OutcomeContent {

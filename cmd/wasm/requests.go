@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -22,9 +23,10 @@ type request struct {
 	// items is set for a batch, and checkedIndexes has those of its items that the page is checking.
 	items          []*provider.Feed
 	checkedIndexes []int
-	// chainCheck is set while the request checks the node's chain. sendNext sends the next check, or else the feed's own request.
-	chainCheck *provider.Request
-	sendNext   func()
+	fetch          driver.FetchRequest
+	handle         uint32
+	// handleCheckResponse is set while the request of a provider.Check is open.
+	handleCheckResponse func(provider.Response)
 }
 
 // Preconnect implements driver.Host.
@@ -40,19 +42,20 @@ func (d *wasmDriver) Fetch(fetch driver.FetchRequest) {
 	if s == nil {
 		panic("the core fetched a feed that is not subscribed")
 	}
-	r := &request{feed: s.feed, items: s.feed.ResolveItems(fetch)}
-	if d.requests[fetch.ID] = r; len(r.items) > 0 {
-		sendRequest(uint32(fetch.ID), s.handle, provider.BuildBatchRequest(r.items, fetch))
-		return
-	}
-	r.sendNext = func() {
-		next, isCheck := r.feed.BuildChainRequest()
-		if r.chainCheck = &next; !isCheck {
-			r.chainCheck, next = nil, r.feed.BuildRequest(fetch)
+	r := &request{feed: s.feed, items: s.feed.ResolveItems(fetch), fetch: fetch, handle: s.handle}
+	id := uint32(fetch.ID)
+	d.requests[fetch.ID] = r
+	switch check := s.feed.TakeDeferredCheck(); {
+	case check != nil:
+		r.handleCheckResponse = func(response provider.Response) {
+			d.advanceRequest(id, func(*request) (driver.FetchResult, error) { return check.ParseDeferredResponse(fetch, response) })
 		}
-		sendRequest(uint32(fetch.ID), s.handle, next)
+		sendRequest(id, s.handle, check.Request)
+	case len(r.items) > 0:
+		sendRequest(id, s.handle, provider.BuildBatchRequest(r.items, fetch))
+	default:
+		sendRequest(id, s.handle, r.feed.BuildRequest(fetch))
 	}
-	r.sendNext()
 }
 
 func sendRequest(id, handle uint32, built provider.Request) {
@@ -98,11 +101,11 @@ func parseHeaders(text []byte) []provider.Header {
 func HandleResponse(nowMs float64, id, status uint32) {
 	d := beginCall(nowMs)
 	response := provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]}
-	if r := d.requests[driver.RequestID(id)]; r != nil && len(r.items) > 0 {
-		d.handleBatchResponse(id, r, response)
+	if r := d.requests[driver.RequestID(id)]; r != nil && r.handleCheckResponse != nil {
+		r.handleCheckResponse(response)
 		return
-	} else if r != nil && r.chainCheck != nil {
-		d.handleChainResponse(id, r, response)
+	} else if r != nil && len(r.items) > 0 {
+		d.handleBatchResponse(id, r, response)
 		return
 	}
 	d.advanceRequest(id, func(r *request) (driver.FetchResult, error) {
@@ -111,17 +114,18 @@ func HandleResponse(nowMs float64, id, status uint32) {
 	})
 }
 
-// handleChainResponse is HandleResponse for a check of the chain.
-func (d *wasmDriver) handleChainResponse(id uint32, r *request, response provider.Response) {
-	if result, err := r.feed.ParseChainResponse(*r.chainCheck, response); err != nil {
-		d.finishRequest(id, result, err.Error())
-		return
+// sendCheck sends the request of check, if there is one, and then calls finishCheck with the result of its ParseResponse.
+func (d *wasmDriver) sendCheck(r *request, check *provider.Check, finishCheck func(driver.FetchResult, error)) {
+	switch {
+	case check == nil:
+		finishCheck(driver.FetchResult{}, nil)
+	case d.peer.AdmitExtraRequest(d.now, r.fetch.ID, check.HasSkippedVersion):
+		r.handleCheckResponse = func(response provider.Response) { finishCheck(check.ParseResponse(response)) }
+		sendRequest(uint32(r.fetch.ID), r.handle, check.Request)
+	default:
+		check.Defer()
+		finishCheck(driver.FetchResult{Outcome: driver.OutcomeFailed}, errors.New("response needs a second request as a check: source has reached its maxRequestsPerMinute"))
 	}
-	if r.chainCheck = nil; !d.peer.AdmitExtraRequest(d.now, driver.RequestID(id)) {
-		d.finishRequest(id, driver.FetchResult{Outcome: driver.OutcomeFailed}, "the check of chainId has used the last request of maxRequestsPerMinute")
-		return
-	}
-	r.sendNext()
 }
 
 // CountRedirect enters the hop of a redirect in the feed's ledger. A browser hides the number of hops.
@@ -157,8 +161,15 @@ func (d *wasmDriver) advanceRequest(id uint32, parse func(*request) (driver.Fetc
 	case result.IsHeartbeat:
 		d.peer.HandleFetchResult(d.now, driver.RequestID(id), result)
 	case result.Outcome == driver.OutcomeContent:
-		r.unchecked, r.receivedAt = &result, d.now
-		hostCheckContent(id, viewBytes(result.Content))
+		r.receivedAt = d.now
+		d.sendCheck(r, provider.BuildCheck([]*provider.Feed{r.feed}, r.fetch, []driver.FetchResult{result}), func(failure driver.FetchResult, err error) {
+			if err != nil {
+				d.finishRequest(id, failure, err.Error())
+				return
+			}
+			r.unchecked = &result
+			hostCheckContent(id, viewBytes(result.Content))
+		})
 	default:
 		d.finishRequest(id, result, "")
 	}
@@ -188,9 +199,6 @@ func FailRequest(nowMs float64, id uint32, isOversized bool) {
 }
 
 func (d *wasmDriver) finishRequest(id uint32, result driver.FetchResult, message string) {
-	if r := d.requests[driver.RequestID(id)]; r != nil && r.chainCheck != nil {
-		r.feed.HandleChainFailure(*r.chainCheck, result.Outcome)
-	}
 	delete(d.requests, driver.RequestID(id))
 	hostFinishFetch(id, message)
 	d.peer.HandleFetchResult(d.now, driver.RequestID(id), result)

@@ -87,7 +87,7 @@ func TestExtraRequestNeedsATokenOfThePeersCap(t *testing.T) {
 	var verdicts []bool
 	tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 		tab.call(func(now Time) {
-			verdicts = append(verdicts, tab.peer.AdmitExtraRequest(now, tab.peer.fetch.Fetcher.Requests[0].ID))
+			verdicts = append(verdicts, tab.peer.AdmitExtraRequest(now, tab.peer.fetch.Fetcher.Requests[0].ID, false))
 		})
 		return result, 0
 	}
@@ -188,5 +188,30 @@ func TestRedirectedBatchWithQuietFeedsKeepsTheAverageCost(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestExtraRequestForASkippedVersionDoesNotSlowASampledFeed(t *testing.T) {
+	t.Parallel()
+	const period, blockTime, window = 2 * time.Second, time.Second, 10 * time.Minute
+	n := newTestNetwork(t, 8)
+	descriptor := newTestDescriptor("chain")
+	descriptor.Contract = Contract{Timing: record.TimingSampled, Period: period}
+	n.respond = func(*Descriptor) driver.FetchResult {
+		return n.signResponse(descriptor, uint64(n.now/blockTime)+1, n.now.Truncate(blockTime))
+	}
+	for _, tab := range n.tabs {
+		tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
+			for _, q := range tab.peer.fetch.Fetcher.Requests {
+				tab.call(func(now Time) { tab.peer.AdmitExtraRequest(now, q.ID, true) })
+			}
+			return result, 0
+		}
+		tab.subscribe(descriptor, driver.SubscribeOptions{})
+	}
+	n.run(window)
+	sampleCount := len(n.requestTimes)
+	if cost := 2 * float64(sampleCount) / float64(window/blockTime); sampleCount < int(window/period)*95/100 || cost > 1.5 {
+		t.Errorf("%d samples at %.2f requests per version, expected one every %v at a cost of at most 1.5", sampleCount, cost, period)
 	}
 }

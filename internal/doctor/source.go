@@ -118,7 +118,7 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		}
 		return response, err
 	}}
-	probe.AdmitExtraRequest = admitExtraRequest
+	probe.AdmitExtraRequest = func(bool) bool { return admitExtraRequest() }
 	interval := options.SampleInterval
 	if limit := feed.Source.MaxRequestsPerMinute; limit > 0 {
 		// A cap may be a fraction so small that its interval would overflow.
@@ -138,7 +138,7 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		c.PaidRequestCount++
 		result, err := probe.Request(ctx, driver.FetchRequest{}, nil)
 		if errors.Is(err, node.ErrRateLimited) {
-			c.add(LevelWarn, "observation ended after the check of chainId: maxRequestsPerMinute allows no request for a block")
+			c.add(LevelWarn, "observation ended: %v. Each such value is shown only after the next request that the cap allows, as stale", err)
 			break
 		}
 		if err != nil {

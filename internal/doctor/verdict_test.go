@@ -177,9 +177,10 @@ func TestRedirectsStayWithinTheCap(t *testing.T) {
 	}
 }
 
-// hooks-6.
-func TestCapThatAllowsOnlyTheCheckOfTheChainIsNoFailure(t *testing.T) {
-	url, requestCount := startCountingProvider(t, func(writer http.ResponseWriter, _ int64) { fmt.Fprint(writer, `{"result":"0x1"}`) })
+func TestCapThatAllowsNoCheckOfTheChainIsNoFailure(t *testing.T) {
+	url, requestCount := startCountingProvider(t, func(writer http.ResponseWriter, _ int64) {
+		fmt.Fprintf(writer, `{"result":{"number":"0x10","timestamp":"0x6b49d200","hash":"0x%064x","parentHash":"0x%064x"}}`, 2, 1)
+	})
 	source, err := provider.ParseSource([]byte(`{"kind":"ethereum","query":"block","chainId":1,"scope":"public","trust":"trustPeers","maxRequestsPerMinute":1,"url":"` + url + `"}`))
 	if err != nil {
 		t.Fatal(err)
@@ -189,7 +190,7 @@ func TestCapThatAllowsOnlyTheCheckOfTheChainIsNoFailure(t *testing.T) {
 		t.Fatal(err)
 	}
 	report := Run(t.Context(), Options{Feeds: []*provider.Feed{feed}, Origin: "http://app.test", SampleInterval: time.Second})
-	expectFindings(t, report, "warn: observation ended after the check of chainId")
+	expectFindings(t, report, "warn: observation ended: response needs a second request as a check")
 	if requestCount.Load() != 1 {
 		t.Errorf("sent %d requests, expected 1", requestCount.Load())
 	}

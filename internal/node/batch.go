@@ -13,10 +13,21 @@ func (f Feed) requestBatch(ctx context.Context, fetch driver.FetchRequest) (prov
 	feeds := f.ResolveItems(fetch)
 	var result provider.BatchResult
 	var err error
+	if check := f.TakeDeferredCheck(); check != nil {
+		result.FetchResult, err = f.sendRequest(ctx, check.Request, nil, func(response provider.Response) (driver.FetchResult, error) {
+			return check.ParseDeferredResponse(fetch, response)
+		})
+		return result, err
+	}
 	result.FetchResult, err = f.sendRequest(ctx, provider.BuildBatchRequest(feeds, fetch), nil, func(response provider.Response) (driver.FetchResult, error) {
 		result, err = provider.ParseBatchResponse(feeds, response)
 		return result.GetCoreResult(), err
 	})
+	if check := provider.BuildCheck(feeds, fetch, result.Items); check != nil {
+		if failure, checkErr := f.sendCheck(ctx, check); checkErr != nil {
+			err = check.FailBatch(&result, failure, checkErr)
+		}
+	}
 	for index, item := range result.Items {
 		if item.Outcome == driver.OutcomeContent {
 			// The core checks the signature too, but cannot explain a failure to the application.

@@ -37,8 +37,8 @@ type Feed struct {
 	CheckContent func(content []byte) error
 	// Proofs verifies the responses of an oracle. A Node sets it to that of its peer.
 	Proofs *proof.Verifier
-	// AdmitExtraRequest counts the request that follows a check of the chain, and reports whether the caps allow it.
-	AdmitExtraRequest func() bool
+	// AdmitExtraRequest counts the request of a provider.Check, and reports whether the caps allow it.
+	AdmitExtraRequest func(hasSkippedVersion bool) bool
 }
 
 // NewHTTPRequest converts request.
@@ -83,30 +83,29 @@ func RemoveURL(err error) error {
 	return err
 }
 
-// Request sends one paid request with f.Fetch, which must be set, after a check of the chain if one is due. It passes each heartbeat
-// to handleHeartbeat. The error explains an unsuccessful Outcome of the final result.
+// Request sends one paid request with f.Fetch, which must be set, and then a provider.Check if the response needs one. It passes
+// each heartbeat to handleHeartbeat. The error explains an unsuccessful Outcome of the final result.
 func (f Feed) Request(ctx context.Context, fetch driver.FetchRequest, handleHeartbeat func(driver.FetchResult)) (driver.FetchResult, error) {
 	if len(fetch.Items) > 0 {
 		result, err := f.requestBatch(ctx, fetch)
 		return result.FetchResult, err
 	}
-	for check, isNeeded := f.BuildChainRequest(); isNeeded; check, isNeeded = f.BuildChainRequest() {
-		parse := func(response provider.Response) (driver.FetchResult, error) {
-			return f.ParseChainResponse(check, response)
-		}
-		if result, err := f.sendRequest(ctx, check, nil, parse); err != nil {
-			f.HandleChainFailure(check, result.Outcome)
-			return result, err
-		}
-		if f.AdmitExtraRequest != nil && !f.AdmitExtraRequest() {
-			return driver.FetchResult{Outcome: driver.OutcomeFailed}, ErrRateLimited
+	request, parse := f.BuildRequest(fetch), f.ParseResponse
+	if check := f.TakeDeferredCheck(); check != nil {
+		request, parse = check.Request, func(response provider.Response) (driver.FetchResult, error) {
+			return check.ParseDeferredResponse(fetch, response)
 		}
 	}
-	result, err := f.sendRequest(ctx, f.BuildRequest(fetch), handleHeartbeat, f.ParseResponse)
+	result, err := f.sendRequest(ctx, request, handleHeartbeat, parse)
 	if result.Outcome != driver.OutcomeContent {
 		return result, err
 	}
 	receivedAt := time.Now()
+	if check := provider.BuildCheck([]*provider.Feed{f.Feed}, fetch, []driver.FetchResult{result}); check != nil {
+		if failure, err := f.sendCheck(ctx, check); err != nil {
+			return failure, err
+		}
+	}
 	// The core checks the signature too, but cannot explain a failure to the application.
 	if err = f.VerifySignature(result, f.Proofs); err == nil && f.CheckContent != nil {
 		err = f.CheckContent(result.Content)
@@ -116,6 +115,15 @@ func (f Feed) Request(ctx context.Context, fetch driver.FetchRequest, handleHear
 	}
 	result.ValidationTime = time.Since(receivedAt)
 	return result, nil
+}
+
+// sendCheck returns the result that replaces that of the fetch if check fails.
+func (f Feed) sendCheck(ctx context.Context, check *provider.Check) (driver.FetchResult, error) {
+	if f.AdmitExtraRequest != nil && !f.AdmitExtraRequest(check.HasSkippedVersion) {
+		check.Defer()
+		return driver.FetchResult{Outcome: driver.OutcomeFailed}, fmt.Errorf("response needs a second request as a check: %w", ErrRateLimited)
+	}
+	return f.sendRequest(ctx, check.Request, nil, check.ParseResponse)
 }
 
 // sendRequest passes a complete response to parse, and each heartbeat of a stream to handleHeartbeat.
@@ -190,7 +198,7 @@ func (n *Node) applyDefaultFetch(feed Feed, id driver.RequestID) Feed {
 			return n.transport.redirects.send(*n.transport.client, request, func() { n.countRedirect(source, id) })
 		}
 	}
-	feed.Proofs, feed.AdmitExtraRequest = n.options.Peer.Proofs, func() bool { return n.admitExtraRequest(source, id) }
+	feed.Proofs, feed.AdmitExtraRequest = n.options.Peer.Proofs, func(hasSkippedVersion bool) bool { return n.admitExtraRequest(source, id, hasSkippedVersion) }
 	return feed
 }
 
@@ -218,11 +226,13 @@ func (n *Node) admitDirectRequest(source *provider.Source) error {
 }
 
 // admitExtraRequest is Feed.AdmitExtraRequest for the request id.
-func (n *Node) admitExtraRequest(source *provider.Source, id driver.RequestID) (isAllowed bool) {
+func (n *Node) admitExtraRequest(source *provider.Source, id driver.RequestID, hasSkippedVersion bool) (isAllowed bool) {
 	if id == 0 {
 		return n.admitDirectRequest(source) == nil
 	}
-	n.call(func(now core.Time) { isAllowed = n.peer.AdmitExtraRequest(now, id) && n.countRequest(source, false) })
+	n.call(func(now core.Time) {
+		isAllowed = n.peer.AdmitExtraRequest(now, id, hasSkippedVersion) && n.countRequest(source, false)
+	})
 	return isAllowed
 }
 

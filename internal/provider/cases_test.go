@@ -37,30 +37,6 @@ type parsingCases struct {
 		Parameters map[string]string
 		Message    string
 	}
-	ChainChecks []struct {
-		Name, Body string
-		Status     int
-		Expected   caseOutcome
-	}
-	ChainSequences []struct {
-		Name                 string
-		MaxVersionsPerSecond int
-		Steps                []struct {
-			CheckStatus, ChainID, BlockStatus, Number int
-			IsAccepted                                bool
-		}
-	}
-	ChainCallBody string
-	ChainCalls    []struct {
-		Name    string
-		Fetches []struct {
-			Responses []struct {
-				Method, Body                       string
-				Status, ChainID, Number, Timestamp int
-			}
-			IsAccepted bool
-		}
-	}
 	SourcePairs []struct {
 		Name       string
 		IsSameFeed bool

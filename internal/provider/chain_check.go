@@ -6,242 +6,230 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
-	// maxBlockNumberSlack is how far two block numbers of one chain may differ beyond what their timestamps allow.
-	maxBlockNumberSlack = 64
-	// minRoundCount checks in a row must pass after a sign of another chain, each followed by a block that fits the previous one.
-	minRoundCount = 3
-	// maxDoublingCount bounds how often that count doubles because such a series fails, as it does at a URL that leads to several chains.
-	maxDoublingCount = 2
+	// maxKnownHashCount covers the blocks that lagging replicas return. An older block costs another check.
+	maxKnownHashCount = 32
+	// deferredAge is the age that a response is given once its check has been deferred, so that it counts as no sign of the current version.
+	deferredAge = time.Hour
 )
 
-// callSupport is what the checks have shown about the node's eth_call.
-type callSupport int
-
-const (
-	callUnknown callSupport = iota
-	// callFailed makes the next check an eth_chainId, which tells an outage from a proxy that fails this method alone.
-	callFailed
-	// callRetried follows callFailed once eth_chainId has passed. Another failure is a refusal.
-	callRetried
-	callRefused
-	callSupported
-)
-
-const chainIDRequestBody = `{"jsonrpc":"2.0","id":1,"method":"eth_chainId","params":[]}`
-
-// chainCheck is what a peer knows about the chain of its node, for the query "block". A block does not name its chain, so a check
-// precedes the first request, and the next one after a block that cannot be of the same chain as the last. The check is an eth_call
-// whose one response has the chain id and a block's position, because a URL can lead to several nodes. Without it, it is eth_chainId.
-type chainCheck struct {
-	mutex       sync.Mutex
-	call        callSupport
-	isConfirmed bool
-	// isDenied is set from a check that was denied until the next response, which shows whether that applied to the method alone.
-	isDenied                         bool
-	last                             *blockPosition
-	maxBlocksPerSecond               float64
-	pendingRoundCount, doublingCount int
+// chainEvidence is what the checks of one peer have shown about its node. The feeds built from one declaration share it.
+type chainEvidence struct {
+	mutex sync.Mutex
+	// knownHashes has recent blocks of the declared chain, oldest first. It is empty until a check has passed.
+	knownHashes []string
+	// lastNumber is the highest number of those blocks.
+	lastNumber uint64
+	// hasEqualBalance is set once the opcode BALANCE has equaled eth_getBalance. hasEqualUnit needs a balance other than zero.
+	hasEqualBalance, hasEqualUnit bool
+	deferred                      *Check
 }
 
-type blockPosition struct{ number, timestamp uint64 }
+// Check is a further request that must succeed before content is used, because the response does not say what it answers:
+//
+//   - A block does not name its chain, and each request to a URL can reach another node. Unless the block or its parent is a known block,
+//     an eth_call at its hash must return the declared chain id.
+//   - A native balance comes from the opcode BALANCE, whose unit is not that of eth_getBalance on every chain. The two must have been equal.
+type Check struct {
+	Request Request
+	// HasSkippedVersion means that the check is needed because a version was not fetched, and so replaces the request for that one.
+	HasSkippedVersion bool
 
-// isTooFar reports whether the two blocks cannot be of one chain, in which a higher number has no earlier timestamp.
-func (c *chainCheck) isTooFar(lower, higher blockPosition) bool {
-	if lower.number > higher.number {
-		lower, higher = higher, lower
-	}
-	// Timestamps count whole seconds.
-	seconds := float64(max(higher.timestamp, lower.timestamp)-lower.timestamp) + 1
-	return float64(higher.number-lower.number) > maxBlockNumberSlack+c.maxBlocksPerSecond*seconds
+	feed *Feed
+	// result is that of the fetch, if it was for one feed.
+	result driver.FetchResult
+	// subject completes the phrase "cannot confirm".
+	subject string
+	// indexes has the feeds whose content depends on the check.
+	indexes []int
+	// acceptResult takes in the JSON-RPC result.
+	acceptResult func(*node) (driver.Outcome, error)
 }
 
-// resetCallSupport makes the next check an eth_call. The caller holds the mutex.
-func (c *chainCheck) resetCallSupport() {
-	if c.call != callSupported {
-		c.call = callUnknown
+// BuildCheck returns the check that results, one for each of the feeds of fetch, still need, or nil.
+func BuildCheck(feeds []*Feed, fetch driver.FetchRequest, results []driver.FetchResult) *Check {
+	format := feeds[0].getEthereumFormat()
+	if format == nil || len(results) == 0 {
+		return nil
 	}
+	format.chain.mutex.Lock()
+	defer format.chain.mutex.Unlock()
+	var check *Check
+	if format.query == queryBlock && results[0].Outcome == driver.OutcomeContent {
+		check = format.buildBlockCheck(feeds[0], fetch.KnownContent, results[0].Content)
+	} else {
+		check = format.buildBalanceCheck(feeds, results)
+	}
+	if check != nil && len(fetch.Items) == 0 {
+		check.result = results[0]
+	}
+	return check
 }
 
-// revokeConfirmation takes in a sign of another chain. The caller holds the mutex.
-func (c *chainCheck) revokeConfirmation() {
-	if c.pendingRoundCount > 0 && c.last != nil {
-		c.doublingCount = min(c.doublingCount+1, maxDoublingCount)
-	}
-	c.isConfirmed, c.last, c.pendingRoundCount = false, nil, minRoundCount<<c.doublingCount
-	c.resetCallSupport()
+// Defer takes in that the caps allow no request for c. It then replaces the request of the next fetch, so that any cap lets it pass.
+func (c *Check) Defer() {
+	chain := c.feed.getEthereumFormat().chain
+	chain.mutex.Lock()
+	defer chain.mutex.Unlock()
+	chain.deferred = c
 }
 
-// handleFailure takes in that a response was a failure.
-func (c *chainCheck) handleFailure() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isDenied {
-		c.isConfirmed, c.isDenied = false, false
-		c.resetCallSupport()
+// TakeDeferredCheck returns the check to send in place of the request of the next fetch, or nil.
+func (f *Feed) TakeDeferredCheck() (check *Check) {
+	if format := f.getEthereumFormat(); format != nil {
+		format.chain.mutex.Lock()
+		defer format.chain.mutex.Unlock()
+		check, format.chain.deferred = format.chain.deferred, nil
 	}
+	return check
 }
 
-// getDueCheck returns whether a check is due, and whether it is an eth_call.
-func (c *chainCheck) getDueCheck() (isDue, isCall bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return !c.isConfirmed, c.call != callFailed && c.call != callRefused
+// ParseDeferredResponse is ParseResponse for a check that has replaced the request of fetch. Its result is that of the earlier fetch,
+// unless one of the two is for a batch, or fetch is not the core's and so needs a current value.
+func (c *Check) ParseDeferredResponse(fetch driver.FetchRequest, response Response) (driver.FetchResult, error) {
+	if failure, err := c.ParseResponse(response); err != nil {
+		return failure, err
+	} else if c.result.Content == nil || fetch.ID == 0 || len(fetch.Items) > 0 {
+		return driver.FetchResult{Outcome: driver.OutcomeFailed}, errors.New("the request that maxRequestsPerMinute allows was needed to confirm " + c.subject)
+	}
+	result := c.result
+	result.Age, result.AgeBound, result.HasAge, result.Date = deferredAge, deferredAge, true, 0
+	return result, nil
 }
 
-// refuseCall makes the next check an eth_chainId and returns true, unless an eth_call has passed before.
-func (c *chainCheck) refuseCall() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.call != callSupported {
-		c.call = callRefused
-	}
-	return c.call == callRefused
+func newCheck(feed *Feed, subject, method, parameters string) *Check {
+	request := feed.BuildRequest(driver.FetchRequest{})
+	request.Body = []byte(`{"jsonrpc":"2.0","id":1,"method":"` + method + `","params":[` + parameters + `]}`)
+	return &Check{Request: request, feed: feed, subject: subject}
 }
 
-// acceptBlock fails, and calls for a new check, if the block may not be of the chain that was confirmed.
-func (c *chainCheck) acceptBlock(number, timestamp uint64) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isDenied = false
-	if last := c.last; last != nil && c.isTooFar(*last, blockPosition{number, timestamp}) {
-		c.revokeConfirmation()
-		return errors.New("block " + strconv.FormatUint(number, 10) + " is too far from block " + strconv.FormatUint(last.number, 10) + ", so the next request checks chainId")
+// ParseResponse takes in the response to c.Request. With an error, the result replaces that of the fetch.
+func (c *Check) ParseResponse(response Response) (driver.FetchResult, error) {
+	var value *node
+	outcome, err := ClassifyErrorStatus(response.Status), errors.New("provider returned HTTP "+strconv.Itoa(response.Status))
+	if response.Status/100 == 2 {
+		value, outcome, err = parseRPCResponse(response.Body, c.feed.Source)
 	}
-	if c.isConfirmed {
-		c.last, c.pendingRoundCount = &blockPosition{number, timestamp}, max(c.pendingRoundCount-1, 0)
+	if err == nil {
+		chain := c.feed.getEthereumFormat().chain
+		chain.mutex.Lock()
+		defer chain.mutex.Unlock()
+		outcome, err = c.acceptResult(value)
 	}
-	if c.pendingRoundCount > 0 {
-		c.isConfirmed = false
-		return errors.New("the URL may lead to several chains, so " + strconv.Itoa(c.pendingRoundCount) + " more checks of chainId must pass")
+	if err != nil {
+		return driver.FetchResult{Outcome: outcome, RetryAfter: parseRetryAfter(response.Headers)}, errors.New("cannot confirm " + c.subject + ": " + err.Error())
 	}
-	c.doublingCount = 0
+	return driver.FetchResult{}, nil
+}
+
+// FailBatch takes in the failure of c for a batch, and returns the error of the whole request. A rejection fails only the feeds that depend on c.
+func (c *Check) FailBatch(batch *BatchResult, failure driver.FetchResult, err error) error {
+	if failure.Outcome != driver.OutcomeRejected {
+		*batch = BatchResult{FetchResult: failure}
+		return err
+	}
+	for _, index := range c.indexes {
+		batch.Items[index], batch.ItemErrors[index] = driver.FetchResult{Outcome: driver.OutcomeRejected, ItemError: driver.ItemErrorInvalid}, err
+	}
 	return nil
 }
 
-// BuildChainRequest returns the next request that must succeed, by ParseChainResponse, before that of BuildRequest is sent, and false if none is needed.
-func (f *Feed) BuildChainRequest() (Request, bool) {
-	format := f.getEthereumFormat()
-	if format == nil || format.query != queryBlock {
-		return Request{}, false
-	}
-	isDue, isCall := format.chain.getDueCheck()
-	if !isDue {
-		return Request{}, false
-	}
-	request := f.BuildRequest(driver.FetchRequest{})
-	if request.Body = []byte(chainIDRequestBody); isCall {
-		request.Body = []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_call","params":[` + new(callBatch).encodeTransaction() + `,"latest"]}`)
-	}
-	return request, true
+// blockLink is the part of the content of the query "block" that orders it in its chain.
+type blockLink struct {
+	number           uint64
+	hash, parentHash string
 }
 
-// ParseChainResponse takes in the response to a request of BuildChainRequest. With an error, the result is that of the whole fetch.
-func (f *Feed) ParseChainResponse(request Request, response Response) (driver.FetchResult, error) {
-	if string(request.Body) == chainIDRequestBody {
-		return f.parseChainID(response)
-	}
-	return f.parseChainCall(response)
+// parseBlockLink returns false for content that is not a block, which a peer can have forged.
+func parseBlockLink(content []byte) (blockLink, bool) {
+	document, _ := parseJSON(content)
+	number, err := strconv.ParseUint(document.findText("number"), 10, 64)
+	block := blockLink{number, document.findText("hash"), document.findText("parentHash")}
+	return block, err == nil && len(block.hash) == 2+2*wordBytes && len(block.parentHash) == len(block.hash)
 }
 
-// HandleChainFailure takes in that a request of BuildChainRequest has failed with outcome, with or without a response.
-func (f *Feed) HandleChainFailure(request Request, outcome driver.Outcome) {
-	c := f.getEthereumFormat().chain
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	switch {
-	case string(request.Body) == chainIDRequestBody:
-		c.resetCallSupport()
-	case outcome != driver.OutcomeFailed:
-	case c.call == callUnknown:
-		c.call = callFailed
-	case c.call == callRetried:
-		c.call = callRefused
-	}
-}
-
-func (f *Feed) parseChainCall(response Response) (driver.FetchResult, error) {
-	format := f.getEthereumFormat()
-	document, _ := parseResponseJSON(response.Body) // ParseBatchResponse reports invalid JSON.
-	failure, isSuccess := document.find("error"), response.Status/100 == 2
-	encoded, _ := wire.DecodeHex(document.findText("result"))
-	output, isValid := new(callBatch).decodeOutput(encoded)
-	c := format.chain
-	if !isSuccess || !failure.isAbsent() || !isValid {
-		// Nodes have no common code for a creation or an opcode that they lack. -32603 is an internal error.
-		isRefused := isUnsupportedMethod(failure, response.Status) || response.Status/100 == 4 && !isTransientStatus(response.Status) || isSuccess && !document.find("result").isAbsent() ||
-			isSuccess && !failure.isAbsent() && failure.findText("code") != "-32603" && classifyRPCError(failure) != driver.OutcomeThrottled
-		if isRefused && c.refuseCall() {
-			return driver.FetchResult{}, nil
-		} else if result, err := ParseBatchResponse([]*Feed{f}, response); err != nil {
-			return result.FetchResult, err
+func (c *chainEvidence) addBlock(block blockLink) {
+	for _, hash := range [...]string{block.parentHash, block.hash} {
+		// Every chain's first block has the parent zero.
+		if strings.Trim(hash, "0x") != "" && !slices.Contains(c.knownHashes, hash) {
+			c.knownHashes = append(c.knownHashes[max(len(c.knownHashes)+1-maxKnownHashCount, 0):], hash)
 		}
-		return driver.FetchResult{Outcome: driver.OutcomeFailed}, errors.New("eth_call result is malformed")
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if output.chainID != format.chainID {
-		c.revokeConfirmation()
-		return driver.FetchResult{Outcome: driver.OutcomeRejected}, format.buildChainError(output.chainID)
-	}
-	c.confirm(f.Source, false)
-	c.call, c.last, c.pendingRoundCount = callSupported, &blockPosition{output.blockNumber, output.timestamp}, 0
-	return driver.FetchResult{}, nil
+	c.lastNumber = max(c.lastNumber, block.number)
 }
 
-func (f *Feed) parseChainID(response Response) (driver.FetchResult, error) {
-	format := f.getEthereumFormat()
-	document, _ := parseResponseJSON(response.Body) // ParseResponse reports invalid JSON.
-	failure := document.find("error")
-	// A node or a proxy that does not offer the method cannot be checked. It may deny the method with the same status as a key.
-	isUnsupported := isUnsupportedMethod(failure, response.Status)
-	isDenied := !isUnsupported && (response.Status == 403 || response.Status == 405)
-	isChecked := !isUnsupported && !isDenied
-	if isChecked && (response.Status/100 != 2 || !failure.isAbsent() || document.find("result").isAbsent()) {
-		return f.ParseResponse(response)
+// buildBlockCheck counts knownContent, which another peer may have fetched and checked, only after a check of its own: that content can be from storage.
+func (f *ethereumFormat) buildBlockCheck(feed *Feed, knownContent, content []byte) *Check {
+	chain := f.chain
+	if known, ok := parseBlockLink(knownContent); ok && len(chain.knownHashes) > 0 {
+		chain.addBlock(known)
 	}
-	c := format.chain
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if chainID, err := formatHex.parse(document.findText("result")); isChecked && err == nil && chainID != format.chainID {
-		c.revokeConfirmation()
-		return driver.FetchResult{Outcome: driver.OutcomeRejected}, format.buildChainError(chainID)
+	block, _ := parseBlockLink(content)
+	if slices.Contains(chain.knownHashes, block.hash) || slices.Contains(chain.knownHashes, block.parentHash) {
+		chain.addBlock(block)
+		return nil
 	}
-	switch c.call {
-	case callFailed:
-		c.call = callRetried
-	case callRefused:
-		c.confirm(f.Source, isDenied)
+	subject := "the chain of block " + strconv.FormatUint(block.number, 10) + " with eth_call"
+	check := newCheck(feed, subject, "eth_call", f.batch.encodeTransaction()+`,{"blockHash":"`+block.hash+`"}`)
+	check.HasSkippedVersion = len(chain.knownHashes) > 0 && block.number > chain.lastNumber+1
+	check.acceptResult = func(value *node) (driver.Outcome, error) {
+		encoded, _ := wire.DecodeHex(value.text)
+		switch output, ok := f.batch.decodeOutput(encoded); {
+		case !ok:
+			return driver.OutcomeFailed, errors.New("eth_call result is malformed")
+		case output.chainID != f.chainID:
+			return driver.OutcomeRejected, f.buildChainError(output.chainID)
+		case output.blockNumber != block.number:
+			return driver.OutcomeFailed, errors.New("node ran the call in block " + strconv.FormatUint(output.blockNumber, 10))
+		}
+		chain.addBlock(block)
+		return driver.OutcomeContent, nil
 	}
-	return driver.FetchResult{}, nil
+	return check
 }
 
-// confirm admits requests for blocks. The caller holds the mutex.
-func (c *chainCheck) confirm(source *Source, isDenied bool) {
-	c.isConfirmed, c.isDenied, c.maxBlocksPerSecond = true, isDenied, float64(max(source.Contract.MaxVersionsPerSecond, maxBlocksPerSecond))
-}
-
-// isUnsupportedMethod reports whether failure has a code of JSON-RPC 2.0 or EIP-1474 for a method that the node does not offer, or a message that says so.
-// The message of a throttle or of an internal error can have the same words.
-func isUnsupportedMethod(failure *node, status int) bool {
-	code, message := failure.findText("code"), strings.ToLower(failure.findText("message"))
-	containsAny := func(words ...string) bool {
-		return slices.ContainsFunc(words, func(word string) bool { return strings.Contains(message, word) })
+// buildBalanceCheck compares the first native balance that is not zero, or else the first one.
+func (f *ethereumFormat) buildBalanceCheck(feeds []*Feed, results []driver.FetchResult) *Check {
+	if f.chain.hasEqualUnit {
+		return nil
 	}
-	isDescribed := containsAny("method", "eth_chainid") && containsAny("allow", "support", "whitelist", "permit", "found", "exist") &&
-		containsAny("not ", "n't", "only", "unsupported", "disallowed", "whitelist")
-	isTransient := isTransientStatus(status) || code == "-32603" || classifyRPCError(failure) == driver.OutcomeThrottled
-	return code == "-32601" || code == "-32004" || isDescribed && !isTransient
-}
-
-// isTransientStatus reports whether the HTTP status of a failure says nothing about the request itself.
-func isTransientStatus(status int) bool {
-	return status >= 500 || slices.Contains([]int{408, 418, 425, 429}, status)
+	var indexes []int
+	var compared *node
+	for index, result := range results {
+		if own := feeds[index].getEthereumFormat(); result.Outcome != driver.OutcomeContent || own.query != queryBalances || !own.batch.calls[0].isBalance {
+			continue
+		}
+		indexes = append(indexes, index)
+		document, _ := parseJSON(result.Content)
+		for _, balance := range document.find("balances").children {
+			if compared == nil || compared.text == "0" && balance.text != "0" {
+				compared = balance
+			}
+		}
+	}
+	if compared == nil || compared.text == "0" && f.chain.hasEqualBalance {
+		return nil
+	}
+	const subject = "the unit of native balances with eth_getBalance"
+	check := newCheck(feeds[0], subject, "eth_getBalance", `"`+compared.key+`","0x`+strconv.FormatUint(results[indexes[0]].Version, 16)+`"`)
+	check.indexes = indexes
+	check.acceptResult = func(value *node) (driver.Outcome, error) {
+		balance, ok := parseQuantity(value.text)
+		if !ok {
+			return driver.OutcomeFailed, errors.New("eth_getBalance result is malformed")
+		} else if text := formatDecimal(balance); text != compared.text {
+			return driver.OutcomeRejected, errors.New(compared.key + " has " + text + ", and " + compared.text + " by the opcode BALANCE")
+		}
+		f.chain.hasEqualBalance, f.chain.hasEqualUnit = true, f.chain.hasEqualUnit || compared.text != "0"
+		return driver.OutcomeContent, nil
+	}
+	return check
 }
 
 func (f *ethereumFormat) buildChainError(chainID uint64) error {

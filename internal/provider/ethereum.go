@@ -51,14 +51,14 @@ type ethereumFormat struct {
 	batch     callBatch
 	// lacksOverrides is set once the node has refused or ignored a state override. The feeds built from this one share it.
 	lacksOverrides *atomic.Bool
-	chain          *chainCheck
+	chain          *chainEvidence
 }
 
 func (s *Source) readEthereum(root section) *ethereumFormat {
 	if !root.has("query") {
 		root.fail("query", "is missing, expected one of: "+strings.Join(ethereumQueryNames, " "))
 	}
-	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...)), lacksOverrides: new(atomic.Bool), chain: new(chainCheck)}
+	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...)), lacksOverrides: new(atomic.Bool), chain: new(chainEvidence)}
 	root.checkKeys(commonKeys + "query chainId blockTimeMs blockTag multicall" + [...]string{"", " to data", " addresses token", " calls"}[f.query])
 	if f.chainID = root.getInteger("chainId", 0, 1<<53); f.chainID == 0 {
 		root.fail("chainId", "is missing: it keeps the feeds of different chains apart")
@@ -81,9 +81,10 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 	f.name = f.getNamePrefix()
 	if f.query != queryBlock {
 		f.name += "/" + hashName(f.readCalls(root))
-		if multicall := root.getString("multicall", multicall3Address); multicall != "deployless" {
-			f.batch.contract = parseAddress(root, "multicall", multicall)
-		}
+	}
+	// The check of a block needs no contract, unless one is declared.
+	if multicall := root.getString("multicall", multicall3Address); multicall != "deployless" && (f.query != queryBlock || root.has("multicall")) {
+		f.batch.contract = parseAddress(root, "multicall", multicall)
 	}
 	return f
 }
@@ -216,33 +217,49 @@ func (f *ethereumFormat) completeRequest(request *Request, feeds []*Feed, _ driv
 	request.Method, request.Body = "POST", []byte(`{"jsonrpc":"2.0","id":1,"method":`+f.encodeCall(feeds)+`}`)
 }
 
-func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader, driver.Outcome, error) {
-	document, err := parseResponseJSON(response.Body)
+// rpcError is the error member of a JSON-RPC response.
+type rpcError struct {
+	error
+	text string
+}
+
+// parseRPCResponse returns the result in the body of a response from source.
+func parseRPCResponse(body []byte, source *Source) (*node, driver.Outcome, error) {
+	document, err := parseResponseJSON(body)
 	if err != nil {
 		return nil, driver.OutcomeFailed, errors.New("response: " + err.Error())
 	}
 	if failure := document.find("error"); !failure.isAbsent() {
-		outcome, text := classifyRPCError(failure), string(failure.appendJSON(nil, nil))
-		switch err = errors.New("node returned the error " + quote(feeds[0].Source.Redact(text))); {
-		case outcome == driver.OutcomeThrottled:
-		case containsAny(text, "size length"):
-			err = itemError{err, driver.ItemErrorOversized}
-		case containsAny(text, "gas revert"):
-			err = itemError{err, driver.ItemErrorReverted}
-		case f.joinCalls(feeds).hasIsolatedCalls() && f.lacksOverrides.Load() && outcome == driver.OutcomeRejected: // A single feed needs no creation either.
-			err = itemError{err, driver.ItemErrorInvalid}
-		case f.joinCalls(feeds).hasIsolatedCalls() && containsAny(text, "override argument param"):
-			f.lacksOverrides.Store(true)
-			outcome = driver.OutcomeFailed
-		}
-		return nil, outcome, err
+		text := string(failure.appendJSON(nil, nil))
+		return nil, classifyRPCError(failure), rpcError{errors.New("node returned the error " + quote(source.Redact(text))), text}
 	}
 	value := document.find("result")
 	if value.isAbsent() {
 		return nil, driver.OutcomeFailed, errors.New("response has no JSON-RPC result")
 	}
+	return value, driver.OutcomeContent, nil
+}
+
+func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader, driver.Outcome, error) {
+	value, outcome, err := parseRPCResponse(response.Body, feeds[0].Source)
+	if err != nil {
+		failure, isRPCError := err.(rpcError) //nolint:errorlint // Nothing wraps it, and errors.As needs reflection.
+		switch {
+		case !isRPCError || outcome == driver.OutcomeThrottled:
+		case containsAny(failure.text, "size length"):
+			err = itemError{err, driver.ItemErrorOversized}
+		case containsAny(failure.text, "gas revert"):
+			err = itemError{err, driver.ItemErrorReverted}
+		case f.joinCalls(feeds).hasIsolatedCalls() && f.lacksOverrides.Load() && outcome == driver.OutcomeRejected: // A single feed needs no creation either.
+			err = itemError{err, driver.ItemErrorInvalid}
+		case f.joinCalls(feeds).hasIsolatedCalls() && containsAny(failure.text, "override argument param"):
+			f.lacksOverrides.Store(true)
+			outcome = driver.OutcomeFailed
+		}
+		return nil, outcome, err
+	}
 	if f.query == queryBlock {
-		return func(int) (driver.FetchResult, error) { return f.describeTimestamp(f.parseBlock(value)) }, driver.OutcomeContent, nil
+		return func(int) (driver.FetchResult, error) { return f.describeTimestamp(parseBlock(value)) }, driver.OutcomeContent, nil
 	}
 	return f.parseCallOutput(value, feeds)
 }
@@ -274,7 +291,7 @@ func buildBlockResult(numberKey string, number, timestamp uint64, members string
 }
 
 // parseBlock keeps a fixed set of fields, so that every node implementation gives the same content.
-func (f *ethereumFormat) parseBlock(block *node) (driver.FetchResult, error) {
+func parseBlock(block *node) (driver.FetchResult, error) {
 	number, numberErr := formatHex.parse(block.findText("number"))
 	timestamp, timestampErr := formatHex.parse(block.findText("timestamp"))
 	if numberErr != nil || timestampErr != nil {
@@ -282,12 +299,12 @@ func (f *ethereumFormat) parseBlock(block *node) (driver.FetchResult, error) {
 	}
 	members := ""
 	for index, key := range [...]string{"hash", "parentHash", "gasUsed", "gasLimit", "baseFeePerGas"} {
-		digits, isHash := wire.TrimHexPrefix(block.findText(key)), index < 2
-		if digits == "" && !isHash {
+		isHash := index < 2
+		if wire.TrimHexPrefix(block.findText(key)) == "" && !isHash {
 			continue
 		}
-		data, ok := wire.DecodeHex(strings.Repeat("0", len(digits)%2) + digits)
-		if !ok || len(data) > wordBytes || isHash && len(data) != wordBytes {
+		data, ok := parseQuantity(block.findText(key))
+		if !ok || isHash && len(data) != wordBytes {
 			return driver.FetchResult{}, errors.New("block has no valid " + key)
 		}
 		text := formatHexData(data)
@@ -296,7 +313,14 @@ func (f *ethereumFormat) parseBlock(block *node) (driver.FetchResult, error) {
 		}
 		members += `,"` + key + `":"` + text + `"`
 	}
-	return buildBlockResult("number", number, timestamp, members), f.chain.acceptBlock(number, timestamp)
+	return buildBlockResult("number", number, timestamp, members), nil
+}
+
+// parseQuantity returns the big-endian bytes of a hex number of at most 256 bits.
+func parseQuantity(text string) ([]byte, bool) {
+	digits := wire.TrimHexPrefix(text)
+	data, ok := wire.DecodeHex(strings.Repeat("0", len(digits)%2) + digits)
+	return data, ok && len(data) > 0 && len(data) <= wordBytes
 }
 
 var errBatchLacksGas error = itemError{errors.New("a call of the batch may have run out of gas"), driver.ItemErrorReverted}

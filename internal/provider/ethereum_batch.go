@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	defaultGasLimit = 30_000_000
-	minGasLimit     = 100_000
+	// undeclaredGasLimit stands for an absent gasLimit in feed ids. It is not sent, because some nodes refuse more gas than their cap.
+	undeclaredGasLimit = 30_000_000
+	minGasLimit        = 100_000
 )
 
 func (f *ethereumFormat) readBatch(root section, s *Source) {
@@ -23,10 +24,13 @@ func (f *ethereumFormat) readBatch(root section, s *Source) {
 		contracts = append(contracts, string(parseAddress(batch, "allowedContracts."+strconv.Itoa(index), text)))
 	}
 	s.batch.setAllowedValues(contracts)
-	if f.gasLimit = batch.getInteger("gasLimit", defaultGasLimit, 1<<32); f.gasLimit < minGasLimit {
-		batch.fail("gasLimit", "is "+strconv.FormatUint(f.gasLimit, 10)+", expected at least 100000")
+	gasLimit := batch.getInteger("gasLimit", undeclaredGasLimit, 1<<32)
+	if gasLimit < minGasLimit {
+		batch.fail("gasLimit", "is "+strconv.FormatUint(gasLimit, 10)+", expected at least 100000")
 	}
-	s.batch.addIdentity(strconv.FormatUint(f.gasLimit, 10))
+	if s.batch.addIdentity(strconv.FormatUint(gasLimit, 10)); batch.has("gasLimit") {
+		f.gasLimit = gasLimit
+	}
 }
 
 // joinCalls returns the calls of all feeds, in their order. Those that may write are isolated from the other feeds.

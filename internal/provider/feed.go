@@ -153,9 +153,6 @@ func ClassifyErrorStatus(status int) driver.Outcome {
 // core.Peer.HandleFetchResult; the error explains an unsuccessful Outcome.
 func (f *Feed) ParseResponse(response Response) (driver.FetchResult, error) {
 	result, err := ParseBatchResponse([]*Feed{f}, response)
-	if format := f.getEthereumFormat(); format != nil && format.query == queryBlock && (err != nil || result.ItemErrors[0] != nil) {
-		format.chain.handleFailure()
-	}
 	if err != nil {
 		return result.FetchResult, err
 	}

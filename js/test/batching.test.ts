@@ -111,13 +111,14 @@ test('calls and balances of one endpoint share one eth_call without a declaratio
   const mesh = openMesh({ mode: 'direct' });
   const formatWord = (value: number): string => value.toString(16).padStart(64, '0');
   const result = `0x${[7, 0, 1, ...listIds(40).flatMap((_, index) => [65, index]), 1].map(formatWord).join('')}`;
-  respond = () => Response.json({ result });
+  // The second request compares the first balance with eth_getBalance.
+  respond = () => Response.json({ result: requests.length === 2 ? '0x14' : result });
   const chain = ethereum({ scope: 'public', trust: 'trustPeers', url: 'https://rpc.test', chainId: 1, multicall: 'deployless' });
   const addresses = listIds(20).map((_, index) => `0x${formatWord(index).slice(24)}`);
   const [calls, balances] = [addresses.map((to) => chain.call({ to, data: '0x' })), addresses.map((address) => chain.balances([address]))];
   for (const feed of [...calls, ...balances]) mesh.subscribe<unknown>(feed, () => undefined);
   await advance(1500);
-  expect(requests).toHaveLength(1);
+  expect(requests).toHaveLength(2);
   expect(calls.map((feed) => Number(mesh.getState(feed).data?.result))).toEqual(addresses.map((_, index) => index));
   expect(balances.map((feed) => mesh.getState(feed).data?.balances)).toEqual(addresses.map((address, index) => ({ [address]: BigInt(20 + index) })));
 });

@@ -26,14 +26,6 @@ interface BatchCase extends Omit<ResponseCase, 'expected'> {
 export const PARSING_CASES = JSON.parse(readFileSync(new URL('../../testdata/parsing-cases.json', import.meta.url), 'utf8')) as {
   defaults: Record<'http' | 'ethereum', CaseSource>;
   batches: BatchCase[];
-  /** The request that checks the chain by eth_call. */
-  chainCallBody: string;
-  /** All requests of consecutive fetches of the query `block` of chain 1. `timestamp` is an offset in seconds. */
-  chainCalls: { name: string; fetches: { responses: { method: string; status?: number; body?: string; chainId?: number; number?: number; timestamp?: number }[]; isAccepted: boolean }[] }[];
-  /** Responses to eth_chainId for the query `block` of chain 1, from a node without eth_call. */
-  chainChecks: Omit<ResponseCase, 'source'>[];
-  /** Successive fetches of that query, with one timestamp. A step has `checkStatus` if a check is due. */
-  chainSequences: { name: string; maxVersionsPerSecond: number; steps: { checkStatus?: number; chainId?: number; blockStatus: number; number: number; isAccepted: boolean }[] }[];
   refusedSources: { source: CaseSource; parameters?: FeedParameters; message: string }[];
   sourcePairs: { name: string; isSameFeed: boolean; sources: CaseSource[] }[];
   responses: ResponseCase[];

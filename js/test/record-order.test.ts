@@ -5,6 +5,7 @@ import { PollJudge, ProviderStates } from '../src/direct/poll-judge.ts';
 import { ethereum } from '../src/index.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
 import { ValueStore, type Entry } from '../src/value-store.ts';
+import { encodeChainState } from './chain-state.ts';
 import { advance, declarePrices, getWorker, openMesh, watchFeed } from './page.ts';
 
 function buildEntry(version: number): Entry {
@@ -49,7 +50,8 @@ test('replayed records of a signed feed do not replace a polled version', async 
 
 test.for([0, 1_438_269_973])('the genesis block of a syncing node is never live and replaces no head (timestamp %i)', async (timestamp) => {
   let block = { number: 20_000_000, timestamp: Math.floor(Date.now() / 1000) };
-  const fetch = (): Promise<Response> => {
+  const fetch = (_: string, init: RequestInit): Promise<Response> => {
+    if ((init.body as string).includes('eth_call')) return Promise.resolve(Response.json({ result: encodeChainState(block.number, block.timestamp, 1) }));
     const [number, time] = [block.number, block.timestamp].map((value) => `0x${value.toString(16)}`);
     return Promise.resolve(Response.json({ jsonrpc: '2.0', id: 1, result: { number, timestamp: time, hash: `0x${'0'.repeat(64)}`, parentHash: `0x${'0'.repeat(64)}` } }));
   };

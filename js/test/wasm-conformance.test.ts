@@ -7,7 +7,7 @@ import type { WorkerMessage } from '../src/engine/messages.ts';
 import type { Feed } from '../src/index.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
 import { Driver } from '../src/worker/driver.ts';
-import { encodeChainState } from './chain-state.ts';
+import { encodeChainState, findBalanceResult } from './chain-state.ts';
 import { declareFeed, PARSING_CASES } from './parsing-cases.ts';
 
 const messages: WorkerMessage[] = [];
@@ -35,7 +35,7 @@ interface Reply {
 
 type Outcome = { content: string; version?: bigint; publishedAt?: number } | { failure: string };
 
-async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = {} }: Reply, chainId = 1): Promise<[unknown, Outcome]> {
+async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = {} }: Reply, { chainId = 1, nodeContent = '' } = {}): Promise<[unknown, Outcome]> {
   const { document, parameters, isVersioned } = getDefinition(feed);
   const handle = nextHandle++;
   messages.length = 0;
@@ -43,14 +43,16 @@ async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = 
   try {
     await waitForTask();
     expect(findMessage('subscription_failed')).toBeUndefined();
-    const first = await vi.waitUntil(() => findMessage('fetch'), { timeout: 20_000, interval: 2 });
-    if (first.httpRequest.body === PARSING_CASES.chainCallBody && document.includes('"query":"block"')) {
-      driver.handleMessage({ type: 'response', request: first.request, status: 200, headers: '', body: new TextEncoder().encode(JSON.stringify({ result: encodeChainState(0, 0, chainId) })) });
-      await waitForTask();
-    }
-    const { request, httpRequest } = findMessage('fetch') ?? first;
+    const { request, httpRequest } = await vi.waitUntil(() => findMessage('fetch'), { timeout: 20_000, interval: 2 });
     driver.handleMessage({ type: 'response', request, status, headers: Object.entries(headers).flat().join('\n'), body: new TextEncoder().encode(body) });
     await waitForTask();
+    const check = findMessage('fetch')?.httpRequest;
+    if (check?.body && check !== httpRequest) {
+      // The check of a block or of a native balance.
+      const result = findBalanceResult(check.body, nodeContent) ?? encodeChainState(Number(/"number":"(\w+)"/.exec(body)?.[1]), 0, chainId);
+      driver.handleMessage({ type: 'response', request, status: 200, headers: '', body: new TextEncoder().encode(JSON.stringify({ result })) });
+      await waitForTask();
+    }
     if (findMessage('check_content')) driver.handleMessage({ type: 'content_accepted', request });
     await waitForTask();
     const entry = findMessage('record')?.entry;
@@ -62,9 +64,13 @@ async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = 
   }
 }
 
-test('clients-12: the module requests no block from a node of another chain', { timeout: 30_000 }, async () => {
-  const feed = declareFeed({ kind: 'ethereum', key: 'other-chain', scope: 'private' });
-  expect(await runInModule(feed, { body: '' }, 31337)).toMatchObject([{ body: PARSING_CASES.chainCallBody }, { failure: 'provider_rejected' }]);
+test('the module shows no block of another chain, and no balance in another unit', { timeout: 30_000 }, async () => {
+  const hash = `0x${'ab'.repeat(32)}`;
+  const block = { body: JSON.stringify({ result: { number: '0x10', timestamp: '0x6b49d200', hash, parentHash: hash } }) };
+  expect((await runInModule(declareFeed({ kind: 'ethereum', key: 'other-chain', scope: 'private' }), block, { chainId: 31337 }))[1]).toEqual({ failure: 'provider_rejected' });
+  const balances = { body: JSON.stringify({ result: `0x${[16, 0x6b49d200, 1, 0x41, 250, 1].map((word) => word.toString(16).padStart(64, '0')).join('')}` }) };
+  const feed = declareFeed({ kind: 'ethereum', key: 'other-unit', scope: 'private', query: 'balances', addresses: [hash.slice(0, 42)], multicall: 'deployless' });
+  expect((await runInModule(feed, balances, { nodeContent: `"${hash.slice(0, 42)}":"2500000000000"` }))[1]).toEqual({ failure: 'provider_rejected' });
 });
 
 test('the Worker sends a request relative to the page, and aborts it on unsubscribe', { timeout: 30_000 }, async () => {
@@ -127,7 +133,7 @@ const declarePrivateFeed = (source: object, parameters = {}): Feed<unknown> => d
 test.for(PARSING_CASES.responses)('the module agrees with direct mode on $name', { timeout: 30_000 }, async (testCase) => {
   const feed = declarePrivateFeed(testCase.source, testCase.parameters);
   const { failure, content, version, publishedAt } = testCase.expected;
-  const [request, outcome] = await runInModule(feed, testCase);
+  const [request, outcome] = await runInModule(feed, testCase, { nodeContent: content });
   expect(request).toEqual(getDefinition(feed).format.buildRequest());
   expect(outcome).toEqual(failure ? { failure: `provider_${failure}` } : { content, version: version && BigInt(version), publishedAt });
 });

@@ -191,10 +191,12 @@ func (p *Protocol) CountExtraRequest(id driver.RequestID) {
 }
 
 // AdmitExtraRequest counts an extra request for the open request with id if the caps allow one, and reports whether they do.
-func (p *Protocol) AdmitExtraRequest(id driver.RequestID) (isAllowed bool) {
+func (p *Protocol) AdmitExtraRequest(id driver.RequestID, hasSkippedVersion bool) (isAllowed bool) {
 	if isAllowed = slices.ContainsFunc(p.Fetcher.Requests, func(q *request) bool { return q.ID == id && p.TakeRequestToken(q.Feed) }); isAllowed {
 		p.Stats.PaidRequestCount++
-		p.CountExtraRequest(id)
+		if !hasSkippedVersion {
+			p.CountExtraRequest(id)
+		}
 	}
 	return isAllowed
 }

@@ -1,11 +1,11 @@
-import { DEFAULT_GAS_LIMIT, MAX_CALL_COUNT } from '../sources/batch-options.ts';
-import type { EthereumCall, EthereumOptions } from '../sources/ethereum.ts';
-import type { BatchFormat, ChainRequest, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
+import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
+import type { EthereumBlock, EthereumCall, EthereumOptions } from '../sources/ethereum.ts';
+import type { BatchFormat, DirectFormat, HttpRequest, Reading, ResponseCheck } from '../sources/feed-definition.ts';
 import { quote } from '../sources/section.ts';
 import type { ChainCheck } from './chain-check.ts';
 import { readCacheHeaders } from './headers.ts';
 import { buildHttpRequest, parseNumber } from './http-format.ts';
-import { findNode, formatNode, parseTree, type JsonNode } from './json.ts';
+import { findNode, formatNode, parseJson, parseTree, type JsonNode } from './json.ts';
 import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, ISOLATOR_OVERRIDE, MissingIsolatorError, padAddress, wrapIsolatedCalls, type BatchOutput, type BatchStep, type ContractCall } from './multicall.ts';
 import { ProviderError, type FailureKind } from './provider-error.ts';
 import { redactCredentials } from './redact.ts';
@@ -29,39 +29,6 @@ const MAX_CODE_BYTES = 48_000;
 const BATCH_LACKS_GAS = 'a call of the batch may have run out of gas';
 /** The URLs of the nodes that have refused or ignored a state override. */
 const urlsWithoutOverrides = new Set<string>();
-/** The statuses with which a proxy denies a method, but also a key. */
-const DENIED_STATUSES = [403, 405];
-/** The statuses below 500 that say nothing about the request itself. */
-const TRANSIENT_STATUSES = [408, 418, 425, 429];
-const UNSUPPORTED_WORDS = /allow|support|whitelist|permit|found|exist/i;
-const NEGATION_WORDS = /not |n't|only|unsupported|disallowed|whitelist/i;
-
-/** Reports whether `body` is the error of JSON-RPC 2.0 or EIP-1474 for a method that the node does not offer, or one whose message says so. */
-function isUnsupportedMethod(body: Uint8Array, status: number): boolean {
-  try {
-    const document = parseTree(new TextDecoder().decode(body));
-    const [code = '', message = ''] = ['code', 'message'].map((key) => findNode(document, ['error', key])?.text);
-    const isDescribed = /method|eth_chainid/i.test(message) && UNSUPPORTED_WORDS.test(message) && NEGATION_WORDS.test(message);
-    // The message of a throttle or of an internal error can have the same words.
-    const isTransient = status >= 500 || TRANSIENT_STATUSES.includes(status) || code === '-32603';
-    return ['-32601', '-32004'].includes(code) || (isDescribed && !isTransient && classifyRpcError(findNode(document, ['error']) as JsonNode) !== 'throttled');
-  } catch {
-    return false; // The caller reports invalid JSON.
-  }
-}
-
-/** Reports whether a response without valid output refuses the `eth_call` that checks the chain. */
-function isCallRefused(body: Uint8Array, { ok, status }: Response): boolean {
-  if (isUnsupportedMethod(body, status) || (status >= 400 && status < 500 && !TRANSIENT_STATUSES.includes(status))) return true;
-  try {
-    const document = parseTree(new TextDecoder().decode(body));
-    const failure = findNode(document, ['error']);
-    // Nodes have no common code for a creation or an opcode that they lack. -32603 is an internal error.
-    return ok && (!!findNode(document, ['result']) || (!!failure && findNode(failure, ['code'])?.text !== '-32603' && classifyRpcError(failure) !== 'throttled'));
-  } catch {
-    return false; // The caller reports invalid JSON.
-  }
-}
 
 function classifyRpcError(failure: JsonNode): FailureKind {
   const [code = '', ...texts] = ['code', 'message', 'data'].map((key) => findNode(failure, [key])?.text ?? '');
@@ -143,27 +110,9 @@ export class EthereumFormat implements DirectFormat {
     };
   }
 
-  getChainRequest(chain: ChainCheck): ChainRequest | undefined {
-    if (chain.isConfirmed) return undefined;
-    if (chain.isCallDue) {
-      const request = this.buildRpcRequest('eth_call', [{ data: `0x${encodeCreationCode([])}` }, 'latest']);
-      return { request, isCall: true, confirmChain: (body, response) => this.confirmChainByCall(chain, body, response) };
-    }
-    const confirmChain = (body: Uint8Array, { ok, status }: Response): boolean => {
-      // A node or a proxy that does not offer the method cannot be checked.
-      const isUnsupported = isUnsupportedMethod(body, status);
-      const isDenied = !isUnsupported && DENIED_STATUSES.includes(status);
-      if (!isUnsupported && !isDenied) {
-        if (!ok) return false;
-        const [, digits] = /^(?:0x)?([0-9a-f]+)$/i.exec(parseRpcResult(this.options, body).text) ?? [];
-        const chainId = digits ? Number(`0x${digits}`) : this.options.chainId;
-        if (chainId !== this.options.chainId) chain.revokeConfirmation();
-        this.checkChainId(chainId);
-      }
-      chain.confirm(isDenied);
-      return true;
-    };
-    return { request: this.buildRpcRequest('eth_chainId', []), isCall: false, confirmChain };
+  buildCheck(chain: ChainCheck, formats: readonly DirectFormat[], readings: readonly (Reading | undefined)[]): ResponseCheck | undefined {
+    if (this.query.query === 'block') return this.buildBlockCheck(chain, parseJson((readings[0] as Reading).content) as EthereumBlock);
+    return this.buildBalanceCheck(chain, formats as EthereumFormat[], readings);
   }
 
   buildRequest(): HttpRequest {
@@ -174,20 +123,46 @@ export class EthereumFormat implements DirectFormat {
     return this.batch ? this.parseCallResponse([this], body, headers)(0) : { ...parseBlock(parseRpcResult(this.options, body)), ...readCacheHeaders(headers) };
   }
 
-  private confirmChainByCall(chain: ChainCheck, body: Uint8Array, response: Response): boolean {
-    let output: BatchOutput;
-    try {
-      if (!response.ok) return isCallRefused(body, response) && chain.refuseCall();
-      const encoded = parseRpcResult(this.options, body).text.toLowerCase();
-      output = decodeOutput(/^0x[0-9a-f]*$/.test(encoded) ? encoded.slice(2) : '', [], true);
-    } catch (error) {
-      if (isCallRefused(body, response) && chain.refuseCall()) return true;
-      throw error;
-    }
-    if (output.chainId !== this.options.chainId) chain.revokeConfirmation();
-    this.checkChainId(output.chainId);
-    chain.confirmPosition(output.blockNumber, output.timestamp);
-    return true;
+  private buildBlockCheck(chain: ChainCheck, block: EthereumBlock): ResponseCheck | undefined {
+    if (chain.isLinked(block)) return void chain.addBlock(block);
+    const { contract } = this;
+    const data = `0x${contract ? encodeAggregate(contract.slice(2), []) : encodeCreationCode([])}`;
+    return {
+      subject: `the chain of block ${block.number} with eth_call`,
+      request: this.buildRpcRequest('eth_call', [{ to: contract, data }, { blockHash: block.hash }]),
+      indexes: [0],
+      acceptResponse: (body) => {
+        const encoded = parseRpcResult(this.options, body).text.toLowerCase();
+        const { chainId, blockNumber } = decodeOutput(/^0x[0-9a-f]*$/.test(encoded) ? encoded.slice(2) : '', [], !contract);
+        this.checkChainId(chainId);
+        if (blockNumber !== block.number) throw new Error(`node ran the call in block ${blockNumber}`);
+        chain.addBlock(block);
+      },
+    };
+  }
+
+  /** Compares the first native balance that is not zero, or else the first one. */
+  private buildBalanceCheck(chain: ChainCheck, formats: EthereumFormat[], readings: readonly (Reading | undefined)[]): ResponseCheck | undefined {
+    const indexes = formats.flatMap(({ query }, index) => (query.query === 'balances' && !query.token && readings[index] ? [index] : []));
+    const balances = indexes.flatMap((index) => {
+      const content = parseJson((readings[index] as Reading).content) as { blockNumber: number; balances: Record<string, string> };
+      return Object.entries(content.balances).map(([address, text]) => ({ address, balance: BigInt(text), blockNumber: content.blockNumber }));
+    });
+    const compared = balances.find(({ balance }) => balance !== 0n) ?? balances[0];
+    if (!compared || chain.coversBalance(compared.balance)) return undefined;
+    const { address, balance, blockNumber } = compared;
+    return {
+      subject: 'the unit of native balances with eth_getBalance',
+      request: this.buildRpcRequest('eth_getBalance', [address, `0x${blockNumber.toString(16)}`]),
+      indexes,
+      acceptResponse: (body) => {
+        const [, digits] = /^(?:0x)?([0-9a-f]{1,64})$/i.exec(parseRpcResult(this.options, body).text) ?? [];
+        if (!digits) throw new Error('eth_getBalance result is malformed');
+        const expected = BigInt(`0x${digits}`);
+        if (balance !== expected) throw new ProviderError(`${address} has ${expected}, and ${balance} by the opcode BALANCE`, 'rejected');
+        chain.addEqualBalance(balance);
+      },
+    };
   }
 
   private checkChainId(chainId: number): void {
@@ -203,7 +178,7 @@ export class EthereumFormat implements DirectFormat {
     const calls = this.joinCalls(formats);
     const contract = calls.some(Array.isArray) && urlsWithoutOverrides.has(url) ? undefined : this.contract;
     const data = `0x${contract ? encodeAggregate(contract.slice(2), calls) : encodeCreationCode(this.contract ? wrapIsolatedCalls(this.contract.slice(2), calls) : calls)}`;
-    const gas = batch && `0x${(batch.gasLimit ?? DEFAULT_GAS_LIMIT).toString(16)}`;
+    const gas = batch?.gasLimit ? `0x${batch.gasLimit.toString(16)}` : undefined;
     return this.buildRpcRequest('eth_call', [{ to: contract, data, gas }, blockTag, ...(contract && calls.some(Array.isArray) ? [ISOLATOR_OVERRIDE] : [])]);
   }
 

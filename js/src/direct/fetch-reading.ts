@@ -1,7 +1,7 @@
 import { Deadline } from '../deadline.ts';
 import { toError, withTimeout } from '../errors.ts';
 import { readBody, type ProviderClient } from '../provider-client.ts';
-import type { ChainRequest, FeedDefinition, Reading } from '../sources/feed-definition.ts';
+import type { FeedDefinition, Reading, ResponseCheck } from '../sources/feed-definition.ts';
 import type { Entry } from '../value-store.ts';
 import type { BatchReadings } from './batch-versions.ts';
 import { ProviderError } from './provider-error.ts';
@@ -33,72 +33,116 @@ export interface DirectResult<T> extends PolledResponse {
 
 const toProviderError = (error: unknown): ProviderError => (error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed'));
 
-/** Sends one request for one feed without the mesh engine. The caller has a token of RequestCaps. */
+/** The parsed response for the feeds of one request, with the check that it still needs. */
+export interface UncheckedResponse {
+  feeds: FeedDefinition[];
+  items: (Reading | ProviderError)[];
+  times: Omit<PolledResponse, 'reading'>;
+  check: ResponseCheck | undefined;
+}
+
+/** Sends one request for the current value of one feed without the mesh engine. The caller has a token of RequestCaps. */
 export async function fetchReading<T>(client: ProviderClient, feed: FeedDefinition<T>, signal: AbortSignal, takeToken?: () => void): Promise<DirectResult<T>> {
-  const outcome = await (await fetchReadings(client, [feed], signal, takeToken))[0];
+  const outcome = await (await fetchReadings(client, [feed], signal, takeToken, true))[0];
   if (outcome instanceof Error) throw outcome;
   return outcome as DirectResult<T>;
 }
 
 /**
  * Sends one request for `feeds`, which have one `BatchFormat.key` if there are several. Rejects if it fails as a whole.
- * If a check of the chain has used the caller's token, `takeToken` takes another, or throws.
+ * If the response needs a check, `takeToken` takes the token for that request. If it throws, the check replaces the request of the next call,
+ * so that any cap lets it pass. That call returns the earlier response, with its times, unless it `needsCurrentValue`.
  */
-export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefinition<T>[], signal: AbortSignal, takeToken?: () => void): Promise<Promise<DirectResult<T> | ProviderError>[]> {
+export async function fetchReadings<T>(
+  client: ProviderClient,
+  feeds: FeedDefinition<T>[],
+  signal: AbortSignal,
+  takeToken?: () => void,
+  needsCurrentValue = false,
+): Promise<Promise<DirectResult<T> | ProviderError>[]> {
   const [first] = feeds as [FeedDefinition<T>];
-  const formats = feeds.map(({ format }) => format);
-  const { batch } = first.format;
-  const chain = first.format.getChainRequest && !batch ? client.getChainCheck(first) : undefined;
+  const chain = first.format.buildCheck && client.getChainCheck(first);
   const controller = new AbortController();
   const abort = (): void => controller.abort(signal.reason);
   let timer: ReturnType<typeof setTimeout> | undefined;
   let response: Response | undefined;
-  let check: ChainRequest | undefined;
-  signal.addEventListener('abort', abort);
-  try {
-    if (first.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, first.format.prepare());
-    signal.throwIfAborted();
-    timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
-    while ((check = chain && first.format.getChainRequest?.(chain))) {
-      response = await client.send(first, check.request, controller.signal);
-      let checkBody = new Uint8Array();
-      for await (checkBody of readBody(response, false));
-      if (!check.confirmChain(checkBody, response)) throw classifyStatus(response, checkBody);
-      response = check = undefined;
-      controller.signal.throwIfAborted();
-      takeToken?.();
-    }
+
+  async function requestItems(): Promise<UncheckedResponse> {
+    const formats = feeds.map(({ format }) => format);
+    const { batch } = first.format;
     const [sendTime, sentAt] = [Deadline.after(0), performance.now()];
     response = await client.send(first, batch?.buildRequest(formats) ?? first.format.buildRequest(), controller.signal);
     let body = new Uint8Array();
     if (response.ok || response.status === 403) for await (body of readBody(response, false));
     if (!response.ok) throw classifyStatus(response, body);
-    const [receivedAt, wallClock, isRedirected] = [performance.now(), Date.now(), response.redirected];
+    const times = { sentAt, sendTime, receivedAt: performance.now(), wallClock: Date.now(), isRedirected: response.redirected };
     const single = batch ? undefined : first.format.parseResponse(body, response.headers, client.signers);
-    if (single) chain?.acceptBlock(Number(single.version), Math.floor((single.publishedAt ?? 0) / 1000), first.options.maxVersionsPerSecond ?? 0);
     const readItem = batch?.parseResponse(formats, body, response.headers, client.signers) ?? ((): Reading => single as Reading);
-    // Every item is read before the first result is returned.
+    const items = feeds.map((_, index): Reading | ProviderError => {
+      try {
+        return readItem(index);
+      } catch (error) {
+        return toProviderError(error);
+      }
+    });
+    return { feeds, items, times, check: chain && first.format.buildCheck?.(chain, formats, items.map((item) => (item instanceof Error ? undefined : item))) };
+  }
+
+  signal.addEventListener('abort', abort);
+  try {
+    if (first.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, first.format.prepare());
+    signal.throwIfAborted();
+    timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
+    const deferred = chain?.deferred;
+    const unchecked = deferred ?? (await requestItems());
+    const { items, times, check } = unchecked;
+    if (chain && check) {
+      controller.signal.throwIfAborted();
+      chain.deferred = unchecked;
+      if (!deferred) takeToken?.();
+      chain.deferred = undefined;
+      response = await client.send(first, check.request, controller.signal);
+      const failure = await readCheck(check, response).then(() => undefined, toProviderError);
+      // A rejection fails only the feeds that depend on the check.
+      if (failure && (failure.kind !== 'rejected' || items.length === 1)) throw failure;
+      if (failure) for (const index of check.indexes) items[index] = failure;
+      const isAnswer = !deferred || (!needsCurrentValue && feeds.every(({ id }, index) => id === deferred.feeds[index]?.id));
+      if (!isAnswer) throw new Error(`the request that maxRequestsPerMinute allows was needed to confirm ${check.subject}`);
+    }
+    // Every item is added before the first result is returned.
     const batchReadings = new Map<string, Reading>();
     const decodeItem = async (feed: FeedDefinition<T>, index: number): Promise<DirectResult<T>> => {
-      const reading = readItem(index);
+      const reading = items[index] as Reading | ProviderError;
+      if (reading instanceof Error) throw reading;
       batchReadings.set(feed.id, reading);
       const { length } = reading.content;
       if (length > MAX_CONTENT_BYTES) throw new ProviderError(`content has ${length} bytes, expected at most ${MAX_CONTENT_BYTES}`, 'rejected');
-      return { reading, sentAt, receivedAt, wallClock, sendTime, isRedirected, batchReadings, data: await feed.decode(reading.content) };
+      return { reading, ...times, batchReadings, data: await feed.decode(reading.content) };
     };
     return feeds.map((feed, index) => decodeItem(feed, index).catch(toProviderError));
   } catch (error) {
     controller.abort();
-    if (response) chain?.handleFailure();
     // A JSON-RPC throttle has the status 200.
     const { message, kind, isDivisible } = toProviderError(error);
-    if (check && !signal.aborted) chain?.handleCheckFailure(check.isCall, kind);
     const failure = new ProviderError(message, kind, response ? parseRetryAfter(response.headers) : 0, isDivisible);
     for (const feed of feeds) client.retryDelays.add(feed, failure);
     throw failure;
   } finally {
     clearTimeout(timer);
     signal.removeEventListener('abort', abort);
+  }
+}
+
+/** Throws unless `response` passes `check`. A smaller batch would not change that. */
+async function readCheck(check: ResponseCheck, response: Response): Promise<void> {
+  try {
+    let body = new Uint8Array();
+    if (!response.ok) throw classifyStatus(response, body);
+    for await (body of readBody(response, false));
+    check.acceptResponse(body);
+  } catch (error) {
+    const { message, kind } = toProviderError(error);
+    throw new ProviderError(`cannot confirm ${check.subject}: ${message}`, kind);
   }
 }
 

@@ -26,7 +26,7 @@ export interface EthereumBatchOptions {
   limit?: number;
   /** The contracts and tokens whose calls are batched with those of other peers. */
   allowedContracts?: readonly string[];
-  /** The gas of one request. Default: 30,000,000. */
+  /** The gas of one request. Default: the node's own limit. */
   gasLimit?: number;
 }
 
@@ -39,7 +39,8 @@ export interface OracleBatchOptions {
 }
 
 export const MAX_CALL_COUNT = 256;
-export const DEFAULT_GAS_LIMIT = 30_000_000;
+/** Stands for an absent `gasLimit` in feed ids. It is not sent, because some nodes refuse more gas than their cap. */
+export const UNDECLARED_GAS_LIMIT = 30_000_000;
 const MAX_BATCH_LIMIT = 1000;
 const MIN_GAS_LIMIT = 100_000;
 const PATTERN_SYNTAX = /^(?:(?:[\w~:/@=,-]|\\[^\w\s]|\\[dw]|\[(?!\^)(?:[^[\]\\]|\\[^\w\s]|\\[dw])+\])(?:[?*+]|\{\d{1,3}(?:,\d{1,3})?\})?)+$/;

@@ -1,10 +1,9 @@
-import { MAX_BLOCKS_PER_SECOND } from '../direct/chain-check.ts';
 import { EthereumFormat, MULTICALL3_ADDRESS, type EthereumQuery } from '../direct/ethereum-format.ts';
 import { parseJson } from '../direct/json.ts';
 import { checkKeys, checkRange } from '../errors.ts';
 import type { ChainTiming } from '../lease/contract.ts';
 import type { Feed, Timing } from '../types.ts';
-import { DEFAULT_GAS_LIMIT, describeBatch, MAX_CALL_COUNT, type EthereumBatchOptions } from './batch-options.ts';
+import { describeBatch, MAX_CALL_COUNT, UNDECLARED_GAS_LIMIT, type EthereumBatchOptions } from './batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from './call-data.ts';
 import { checkEthereumDocument } from './check-document.ts';
 import { hashEndpoint } from './endpoint.ts';
@@ -43,7 +42,7 @@ export interface EthereumCallResult {
   result: string;
 }
 
-/** A call of a contract, or a read of an address's native balance. */
+/** A call of a contract, or the opcode BALANCE, whose unit is not wei on every chain. */
 export type EthereumCall = { to: string; data: string } | { balanceOf: string };
 
 export interface EthereumCallResults {
@@ -70,6 +69,8 @@ export interface Ethereum {
 }
 
 const MAINNET_BLOCK_TIME_MS = 12_000;
+/** Four times the rate of a chain with 250 ms blocks. */
+const MAX_BLOCKS_PER_SECOND = 16;
 
 /** The content of a feed with `T` as its data: integers that may exceed 2^53 are decimal strings. */
 type Content<T> = { [Key in keyof T]: bigint extends T[Key] ? string | undefined : T[Key] };
@@ -112,7 +113,7 @@ export function ethereum(declared: EthereumOptions): Ethereum {
   options.maxVersionsPerSecond ??= MAX_BLOCKS_PER_SECOND;
   if (options.multicall !== 'deployless') options.multicall = normalizeAddress('multicall', options.multicall ?? MULTICALL3_ADDRESS);
 
-  const batchIdentity = describeBatch(options.batch, { limit: MAX_CALL_COUNT, gasLimit: DEFAULT_GAS_LIMIT, allowedContracts: [] }, (text) => normalizeAddress('contract', text));
+  const batchIdentity = describeBatch(options.batch, { limit: MAX_CALL_COUNT, gasLimit: UNDECLARED_GAS_LIMIT, allowedContracts: [] }, (text) => normalizeAddress('contract', text));
 
   const defineQuery = <T>(query: EthereumQuery, convert: (json: never) => T): Feed<T> => {
     const identity = [options.chainId, options.blockTag ?? 'latest', query];
@@ -127,7 +128,8 @@ export function ethereum(declared: EthereumOptions): Ethereum {
       identity,
       format1Identity: identity,
       isVersioned: true,
-      format: new EthereumFormat(options, query),
+      // The check of a block needs no contract, unless one is declared.
+      format: new EthereumFormat(query.query === 'block' && !declared.multicall ? { ...options, multicall: 'deployless' } : options, query),
       parse: (content) => convert(parseJson(content) as never),
     });
   };

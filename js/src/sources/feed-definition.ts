@@ -61,21 +61,23 @@ export interface Reading {
   date?: number;
 }
 
-/** The request for a node's chain id. */
-export interface ChainRequest {
+/** A further request that must succeed before a response is used. provider.Check explains why. */
+export interface ResponseCheck {
+  /** Completes the phrase "cannot confirm". */
+  subject: string;
   request: HttpRequest;
-  /** Set for an `eth_call`. */
-  isCall: boolean;
-  /** Returns false for an HTTP error that says nothing about the method. Throws for another chain, or for an error inside a successful response. */
-  confirmChain(body: Uint8Array, response: Response): boolean;
+  /** The feeds of the response that depend on the check. */
+  indexes: number[];
+  /** Throws unless the body of a successful response passes the check. */
+  acceptResponse(body: Uint8Array): void;
 }
 
 /** Builds requests and parses responses in the page, with the same results as internal/provider. */
 export interface DirectFormat {
   /** Loads what the other methods need. Only an oracle has it. */
   prepare?(): Promise<void>;
-  /** Returns the next request that must succeed before that of `buildRequest`, if one is due. It applies only to a format without `batch`, which is the query `block`. */
-  getChainRequest?(chain: ChainCheck): ChainRequest | undefined;
+  /** Returns the check that the `readings` of one response still need. They are those of `formats`, or undefined for a feed that has failed. */
+  buildCheck?(chain: ChainCheck, formats: readonly DirectFormat[], readings: readonly (Reading | undefined)[]): ResponseCheck | undefined;
   buildRequest(): HttpRequest;
   parseResponse(body: Uint8Array, headers: Headers, signers?: string): Reading;
   /** Set if the feed can share a request with others. */
