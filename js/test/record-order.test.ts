@@ -12,7 +12,7 @@ function buildEntry(version: number): Entry {
   return { epoch: 0, version: BigInt(version), revision: 0n, content: new TextEncoder().encode(String(100 + version)), publishedAt: undefined, record: undefined };
 }
 
-test('the value of release 0.1.0 passes to one feed id', async () => {
+test('the value of release 0.1.0 passes to one feed id, also from a tab of that release that is still open', async () => {
   const store = new ValueStore(() => undefined);
   const [first, second] = [declarePrices(), declarePrices({ url: '/other-prices' })];
   const format1Key = `"test"${getDefinition(first).format1Id}`;
@@ -21,6 +21,9 @@ test('the value of release 0.1.0 passes to one feed id', async () => {
   await getWorker().display(17, 117);
   expect(await watchFeed(openMesh(), second)).toEqual(['loading']);
   expect(await store.read(format1Key)).toBeUndefined();
+
+  await store.write(format1Key, buildEntry(20));
+  expect((await watchFeed(openMesh(), first)).at(-1)).toBe('loading cached v20 120');
 });
 
 test.for([{ isVersioned: false }, { isVersioned: true }])('a poll that was sent before the mesh delivered other content does not replace it (%j)', ({ isVersioned }) => {
