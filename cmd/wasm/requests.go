@@ -72,6 +72,12 @@ func (d *wasmDriver) CancelFetch(id driver.RequestID) {
 	hostFinishFetch(uint32(id), "")
 }
 
+// ExpireFetch implements driver.TimeoutHost.
+func (d *wasmDriver) ExpireFetch(id driver.RequestID, err error) {
+	delete(d.requests, id)
+	hostFinishFetch(uint32(id), err.Error())
+}
+
 //go:wasmexport setRequestCap
 func SetRequestCap(nowMs, perMinute float64) {
 	d := beginCall(nowMs)

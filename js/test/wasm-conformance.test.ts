@@ -87,6 +87,17 @@ test('the Worker sends a request relative to the page, and aborts it on unsubscr
   expect(findMessage('fetch_sent')).toMatchObject({ handle });
 });
 
+test('a request that times out ends with an error', { timeout: 60_000 }, async () => {
+  const { document } = getDefinition(declareFeed({ key: 'unanswered', scope: 'private', url: 'https://api.test/' }));
+  const handle = nextHandle++;
+  messages.length = 0;
+  driver.handleMessage({ type: 'subscribe', handle, document, parameters: '{}', restored: undefined });
+  const { request } = await vi.waitUntil(() => findMessage('fetch'), { timeout: 20_000 });
+  const finish = await vi.waitUntil(() => messages.find((message) => message.type === 'finish_fetch' && message.request === request), { timeout: 30_000 });
+  driver.handleMessage({ type: 'unsubscribe', handle });
+  expect(finish).toMatchObject({ message: 'request timed out after 15000 ms' });
+});
+
 test('a second subscribe with the same handle replaces the headers of the next request', { timeout: 30_000 }, async () => {
   const handle = nextHandle++;
   const subscribeAs = (user: string): void => {

@@ -173,8 +173,12 @@ func (p *Protocol) CancelFetches() {
 // ExpireFetches completes the requests that have timed out as failures.
 func (p *Protocol) ExpireFetches() {
 	for _, q := range slices.Clone(p.Fetcher.Requests) {
-		if p.Now-max(q.SentAt, q.heartbeatAt) > driver.RequestTimeout && (!q.isLongPoll || q.heartbeatAt != 0 || p.Now-q.SentAt > 4*driver.RequestTimeout) {
-			p.Host.CancelFetch(q.ID)
+		timeout := driver.RequestTimeout
+		if q.isLongPoll && q.heartbeatAt == 0 {
+			timeout *= 4
+		}
+		if p.Now-max(q.SentAt, q.heartbeatAt) > timeout {
+			driver.ExpireFetch(p.Host, q.ID, timeout)
 			q.hasTimedOut = true
 			p.completeFetch(q, &driver.FetchResult{Outcome: driver.OutcomeFailed})
 		}
