@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,32 +43,14 @@ func isSameOrigin(feed *provider.Feed, origin string) bool {
 	return strings.HasPrefix(feed.BuildRequest(driver.FetchRequest{}).URL, origin+"/")
 }
 
-// checkHiddenHeaders checks the headers that a provider sends only at times: Age on a cache hit, and Retry-After on a failure.
-func (c *check) checkHiddenHeaders(headers []http.Header, origin string) {
-	isHidden := func(name string) bool {
-		return slices.ContainsFunc(headers, func(header http.Header) bool {
-			return header.Get(name) != "" && (!isOriginAllowed(header, origin) || !isExposed(header, name))
-		})
+// checkRetryAfter checks a header that a provider sends only with a failure.
+func (c *check) checkRetryAfter(headers []http.Header, origin string) {
+	isHidden := func(header http.Header) bool {
+		return header.Get("Retry-After") != "" && (!isOriginAllowed(header, origin) || !isExposed(header, "retry-after"))
 	}
-	if isHidden("age") {
-		c.add(LevelFail, "CORS hides the Age header, so a tab would show a cached response as current: add age to Access-Control-Expose-Headers")
-	} else if slices.ContainsFunc(headers, func(header http.Header) bool { return isCacheable(header) && !isExposed(header, "age") }) {
-		c.add(LevelWarn, "CORS: Cache-Control lets a shared cache answer, and Access-Control-Expose-Headers lacks age")
-	}
-	if isHidden("retry-after") {
+	if slices.ContainsFunc(headers, isHidden) {
 		c.add(LevelFail, "CORS hides the Retry-After header, so a tab would ask again too early: allow the origin and expose retry-after in errors too")
 	}
-}
-
-var (
-	cacheLifetimePattern = regexp.MustCompile(`(?i)(max-age|s-maxage)="?0*[1-9]`)
-	uncacheablePattern   = regexp.MustCompile(`(?i)private|no-store|no-cache`)
-)
-
-// isCacheable reports whether a shared cache may answer with the response for some time.
-func isCacheable(header http.Header) bool {
-	directives := strings.Join(header.Values("Cache-Control"), ",")
-	return cacheLifetimePattern.MatchString(directives) && !uncacheablePattern.MatchString(directives)
 }
 
 // checkRedirects checks the headers of the responses that led to the first successful one.
@@ -117,7 +98,7 @@ func (c *check) checkCORS(ctx context.Context, client *http.Client, feed *provid
 	}
 	if slices.Sort(unsafeNames); len(unsafeNames) > 0 {
 		c.checkPreflight(ctx, client, request, unsafeNames, origin)
-		// UncachedFetcher in js/src/http-cache.ts adds the header only to these requests.
+		// HttpCacheBypass in js/src/http-cache.ts adds the header only to these requests.
 		if request.Method == http.MethodGet && !isLongPolled(feed) && !c.HasFailure() && !slices.Contains(unsafeNames, "cache-control") {
 			c.checkCacheControlPreflight(ctx, client, request, unsafeNames, origin)
 		}

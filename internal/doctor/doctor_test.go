@@ -192,7 +192,8 @@ func TestHeadersThatCORSHidesAreReported(t *testing.T) {
 	}{
 		{200, "Age", "3", "Retry-After", "fail: CORS hides the Age header"},
 		{200, "Age", "3", "Age, Retry-After", "ok: CORS allows"},
-		{200, "Cache-Control", "public, s-maxage=30", "", "warn: CORS: Cache-Control lets a shared cache answer"},
+		{200, "Cache-Control", "public, s-maxage=30", "", "warn: Cache-Control lets a shared cache answer for 30s, and Access-Control-Expose-Headers lacks age"},
+		{200, "Cache-Control", "max-age=0, stale-if-error=60", "Age", "warn: Cache-Control lets a shared cache answer for 1m0s, and a response has no Age header"},
 		{200, "Cache-Control", "no-store", "", "warn: CORS: Access-Control-Expose-Headers lacks retry-after"},
 		{429, "Retry-After", "60", "Age", "fail: CORS hides the Retry-After header"},
 		{429, "Retry-After", "60", "*", "warn: observation ended"},

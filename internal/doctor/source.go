@@ -170,8 +170,9 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		case <-ctx.Done():
 		}
 	}
+	c.checkAgeBounds(feed, headers, samples, options.Origin)
 	if !isSameOrigin(feed, options.Origin) {
-		c.checkHiddenHeaders(headers, options.Origin)
+		c.checkRetryAfter(headers, options.Origin)
 	}
 	if isHTTP1 {
 		c.checkConnectionLimit(feed, options.Feeds)

@@ -54,7 +54,7 @@ func readCacheHeaders(result *driver.FetchResult, headers []Header) {
 		result.Date = int64(date)
 	}
 	var maxStale time.Duration
-	result.MaxAge, maxStale = parseCacheControl(findHeader(headers, "Cache-Control"))
+	result.MaxAge, maxStale = ParseCacheControl(findHeader(headers, "Cache-Control"))
 	if result.HasAge {
 		result.AgeBound = result.Age + time.Second
 	} else {
@@ -73,9 +73,9 @@ func ParseAge(values string) (maxAge time.Duration, hasAge bool) {
 	return maxAge, hasAge
 }
 
-// parseCacheControl returns a response's freshness lifetime in a shared cache, and the time after it
+// ParseCacheControl returns a response's freshness lifetime in a shared cache, and the time after it
 // for which that cache may serve the response stale (RFC 5861). A repeated directive has its largest value.
-func parseCacheControl(text string) (lifetime, maxStale time.Duration) {
+func ParseCacheControl(text string) (lifetime, maxStale time.Duration) {
 	var maxAge, sharedMaxAge time.Duration
 	hasSharedMaxAge := false
 	for directive := range strings.SplitSeq(strings.ToLower(text), ",") {

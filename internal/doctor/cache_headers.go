@@ -1,0 +1,49 @@
+package doctor
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+)
+
+// readAge returns the Age of a response, and its age bound for a peer that cannot read that header.
+func readAge(header http.Header) (age, boundWithoutAge time.Duration) {
+	age, _ = provider.ParseAge(strings.Join(header.Values("Age"), ","))
+	lifetime, maxStale := provider.ParseCacheControl(strings.Join(header.Values("Cache-Control"), ","))
+	return age, lifetime + maxStale
+}
+
+// checkAgeBounds reports the responses whose age a peer must take from Cache-Control, because they have no Age or a tab cannot read it.
+// checkStaleness covers a readable Age.
+func (c *check) checkAgeBounds(feed *provider.Feed, headers []http.Header, samples []sample, origin string) {
+	var longestBound time.Duration
+	isAgeHidden, isAlwaysOld := false, true
+	for _, header := range headers {
+		age, bound := readAge(header)
+		isReadable := isSameOrigin(feed, origin) || isOriginAllowed(header, origin) && isExposed(header, "age")
+		if header.Get("Age") != "" && isReadable {
+			bound = 0
+		} else if age > bound {
+			c.add(LevelFail, "CORS hides the Age header, which exceeds what Cache-Control allows, so a tab would show a cached response as current: add age to Access-Control-Expose-Headers")
+			return
+		}
+		longestBound, isAgeHidden = max(longestBound, bound), isAgeHidden || bound > 0 && !isReadable
+		isAlwaysOld = isAlwaysOld && bound > driver.FreshnessBound
+	}
+	if longestBound == 0 {
+		return
+	}
+	cause, advice := "a response has no Age header", "send Age, also 0 from the origin, or Cache-Control: no-cache"
+	if isAgeHidden {
+		cause, advice = "Access-Control-Expose-Headers lacks age", "send Age and expose it, or send Cache-Control: no-cache"
+	}
+	level := LevelWarn
+	// A source's own times can show that an old copy is current.
+	if isAlwaysOld && len(samples) > 0 && !samples[0].hasAsOf && samples[0].publishedAt == 0 && samples[0].nextAt == 0 {
+		level = LevelFail
+	}
+	c.add(level, "Cache-Control lets a shared cache answer for %v, and %s, so the response counts as that old: %s", longestBound, cause, advice)
+}
