@@ -6,7 +6,6 @@ import { RedirectMemory, splitQuery } from './redirects.ts';
 import { deleteStoredResponses, isConstructedResponse, isPageControlled } from './service-worker.ts';
 import type { HttpRequest } from './sources/feed-definition.ts';
 
-/** internal/doctor/cache_busting.go has the same name and statuses. */
 const NONCE_PARAMETER = '_fetchmesh';
 /** The statuses with which providers refuse an unknown parameter, or a signed URL that has changed. */
 const REFUSAL_STATUSES = [400, 401, 403, 404, 422];

@@ -33,7 +33,7 @@ export class ProviderClient {
 
   /** `onExtraRequest` is called for each paid request after the first. */
   async send(feed: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false, onExtraRequest?: () => void): Promise<Response> {
-    const { scope, fetch, cacheBusting } = feed.options as typeof feed.options & { cacheBusting?: boolean };
+    const { scope, fetch, cacheBusting } = feed.options;
     const countExtraRequest = (): void => {
       this.requestCount++;
       this.onRedirect?.(feed);

@@ -22,8 +22,8 @@ test.for(PARSING_CASES.responses)('direct mode reads $name', async ({ source, pa
   if (request) expect(feed.format.buildRequest()).toEqual(request);
   if (expected.failure === undefined) {
     const { content, version, ...times } = feed.format.parseResponse(new TextEncoder().encode(body), new Headers(headers));
-    // cache-headers.test.ts covers `ageBoundMs`.
-    expect({ content: new TextDecoder().decode(content), version: version?.toString(), ...times, ageBoundMs: undefined }).toEqual(expected);
+    // cache-headers.test.ts covers `ageBoundMs`, and only the core's schedule needs `maxAgeMs`.
+    expect({ content: new TextDecoder().decode(content), version: version?.toString(), ...times, ageBoundMs: undefined }).toEqual({ ...expected, maxAgeMs: undefined });
     return;
   }
   vi.stubGlobal('fetch', () => Promise.resolve(new Response(body, { status, headers })));

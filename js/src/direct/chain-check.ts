@@ -1,5 +1,4 @@
-import type { EthereumBlock } from '../sources/ethereum.ts';
-import type { UncheckedResponse } from './fetch-reading.ts';
+import type { EthereumBlock } from '../sources/ethereum-types.ts';
 
 /** Covers the blocks that lagging replicas return. An older block costs another check. */
 const MAX_KNOWN_HASH_COUNT = 32;
@@ -8,8 +7,6 @@ type BlockLink = Pick<EthereumBlock, 'hash' | 'parentHash'>;
 
 /** What the checks of a page have shown about its node, as provider.chainEvidence. provider.Check explains them. */
 export class ChainCheck {
-  /** The response whose check the caps did not allow. */
-  deferred: UncheckedResponse | undefined;
   /** Recent blocks of the declared chain, oldest first. */
   private knownHashes: string[] = [];
   /** Set once the opcode BALANCE has equaled eth_getBalance. */

@@ -1,5 +1,5 @@
 import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
-import type { EthereumBlock, EthereumCall, EthereumOptions } from '../sources/ethereum.ts';
+import type { EthereumBlock, EthereumCall, EthereumOptions } from '../sources/ethereum-types.ts';
 import type { BatchFormat, DirectFormat, HttpRequest, Reading, ResponseCheck } from '../sources/feed-definition.ts';
 import { quote } from '../sources/section.ts';
 import type { ChainCheck } from './chain-check.ts';

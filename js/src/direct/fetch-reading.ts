@@ -1,9 +1,11 @@
 import { Deadline } from '../deadline.ts';
 import { toError, withTimeout } from '../errors.ts';
+import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
 import { readBody, type ProviderClient } from '../provider-client.ts';
 import type { FeedDefinition, Reading, ResponseCheck } from '../sources/feed-definition.ts';
 import type { Entry } from '../value-store.ts';
 import type { BatchReadings } from './batch-versions.ts';
+import type { ChainCheck } from './chain-check.ts';
 import { ProviderError } from './provider-error.ts';
 import { parseRetryAfter } from './retry-after.ts';
 
@@ -34,17 +36,24 @@ export interface DirectResult<T> extends PolledResponse {
 const toProviderError = (error: unknown): ProviderError => (error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed'));
 
 /** The parsed response for the feeds of one request, with the check that it still needs. */
-export interface UncheckedResponse {
+interface UncheckedResponse {
   feeds: FeedDefinition[];
   items: (Reading | ProviderError)[];
   times: Omit<PolledResponse, 'reading'>;
   check: ResponseCheck | undefined;
 }
 
+/** For each node, the response whose check the caps did not allow. */
+const deferredResponses = new WeakMap<ChainCheck, UncheckedResponse>();
+
 /** Sends one request for the current value of one feed without the mesh engine. The caller has a token of RequestCaps. */
 export async function fetchReading<T>(client: ProviderClient, feed: FeedDefinition<T>, signal: AbortSignal, takeToken?: () => void): Promise<DirectResult<T>> {
   const outcome = await (await fetchReadings(client, [feed], signal, takeToken, true))[0];
   if (outcome instanceof Error) throw outcome;
+  const { ageBoundMs = 0 } = (outcome as DirectResult<T>).reading;
+  if (ageBoundMs > FRESHNESS_BOUND_MS) {
+    throw new ProviderError(`the response may be a cached copy that is ${ageBoundMs} ms old by its Age or Cache-Control header, expected at most ${FRESHNESS_BOUND_MS}`, 'failed');
+  }
   return outcome as DirectResult<T>;
 }
 
@@ -93,14 +102,14 @@ export async function fetchReadings<T>(
     if (first.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, first.format.prepare());
     signal.throwIfAborted();
     timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
-    const deferred = chain?.deferred;
+    const deferred = chain && deferredResponses.get(chain);
     const unchecked = deferred ?? (await requestItems());
     const { items, times, check } = unchecked;
     if (chain && check) {
       controller.signal.throwIfAborted();
-      chain.deferred = unchecked;
+      deferredResponses.set(chain, unchecked);
       if (!deferred) takeToken?.();
-      chain.deferred = undefined;
+      deferredResponses.delete(chain);
       response = await client.send(first, check.request, controller.signal);
       const failure = await readCheck(check, response).then(() => undefined, toProviderError);
       // A rejection fails only the feeds that depend on the check.

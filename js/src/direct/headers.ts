@@ -5,8 +5,6 @@ const MAX_DELTA_MS = 2 ** 31 * 1000;
 export interface CacheHeaders {
   /** The Age header, which counts whole seconds. It is a lower bound on the age. */
   ageMs?: number;
-  /** The lifetime in a shared cache that Cache-Control gives. */
-  maxAgeMs?: number;
   /**
    * The upper bound on the age when the request was sent: `ageMs` + 1,000, or without Age the longest time for which
    * Cache-Control lets a shared cache serve the response. Undefined means 0.
@@ -41,7 +39,6 @@ export function readCacheHeaders(headers: Headers): CacheHeaders {
   const date = headers.get('Date') ?? '';
   return {
     ageMs,
-    maxAgeMs: lifetimeMs || undefined,
     // CORS hides Age by default, and some caches omit it, so its absence does not show that the origin has answered.
     ageBoundMs: (ageMs === undefined ? lifetimeMs + maxStaleMs : ageMs + 1000) || undefined,
     date: (/^\w+, \d\d \w{3} \d{4} \d\d:\d\d:\d\d GMT$/.test(date) && Date.parse(date)) || undefined,

@@ -1,6 +1,6 @@
 import { toError } from '../errors.ts';
 import type { BatchFormat, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
-import type { HttpSourceOptions, NumberFormat, ResponseField, ResponseLayout } from '../sources/http-source.ts';
+import type { HttpSourceOptions, NumberFormat, ResponseField, ResponseLayout } from '../sources/http-options.ts';
 import { quote } from '../sources/section.ts';
 import { escapeComponent, expandTemplate, listPlaceholders } from '../sources/template.ts';
 import type { FeedParameters } from '../types.ts';

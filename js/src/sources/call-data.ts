@@ -1,4 +1,4 @@
-import type { EthereumCall } from './ethereum.ts';
+import type { EthereumCall } from './ethereum-types.ts';
 
 /** The most call data of one feed, as in internal/provider/ethereum.go. */
 export const MAX_CALL_DATA_BYTES = 16_384;

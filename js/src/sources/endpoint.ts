@@ -1,4 +1,4 @@
-import type { CommonSourceOptions } from './feed-definition.ts';
+import type { CommonSourceOptions } from './common-options.ts';
 
 type Location = Pick<CommonSourceOptions, 'url' | 'endpointGroup'>;
 

@@ -1,42 +1,16 @@
 import { isDerived } from '../derived-feed.ts';
 import type { ChainCheck } from '../direct/chain-check.ts';
+import type { CacheHeaders } from '../direct/headers.ts';
 import { checkVerdict, withTimeout } from '../errors.ts';
 import { buildContract, type ChainTiming, type Contract } from '../lease/contract.ts';
-import type { Feed, FeedParameters, PublishDelay, Timing, Trust } from '../types.ts';
+import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
 import { hasSchedule, openDocument } from './check-document.ts';
+import type { CommonSourceOptions } from './common-options.ts';
 import { resolveEndpointGroup } from './endpoint.ts';
 import { describeRequestSettings } from './request-settings.ts';
 import type { Section } from './section.ts';
 
-/** The options of every kind of source. docs/sources.md specifies those that are not functions. */
-export interface CommonSourceOptions {
-  /** A `private` source is fetched by this tab alone, and never reaches the Worker or a peer. */
-  scope: 'public' | 'private';
-  /** Names the user of a private source, such as an account id. Each owner has its own state and its own stored versions. */
-  owner?: string | undefined;
-  /** Required for a public source. */
-  trust?: Trust;
-  /** Part of the identity of the feeds: tabs with different URLs do not share. */
-  url: string;
-  /** Replaces `url` in the identity of the feeds. It declares that different URLs give the same answers. */
-  endpointGroup?: string;
-  headers?: Readonly<Record<string, string>>;
-  /** The values of the placeholders that are credentials. Tabs with different values share feeds. */
-  secrets?: Readonly<Record<string, string>>;
-  /** Names the account that is billed. Default: the key. */
-  provider?: string;
-  timing?: Timing | PublishDelay;
-  /** The time between requests in `direct` and `shadow` mode. Default: the period, at most 4,000 unless sampled. */
-  pollIntervalMs?: number;
-  /** A hard cap on this tab's requests for all feeds of the source, in every mode. */
-  maxRequestsPerMinute?: number;
-  maxVersionsPerSecond?: number;
-  /** Replaces the global `fetch`, for example to add a short-lived token. */
-  fetch?: (url: string, init: RequestInit) => Promise<Response>;
-}
-
-/** Makes `trust` required for a public source. */
-export type Sharing = { scope: 'private' } | { trust: Trust };
+export type { CommonSourceOptions };
 
 export interface HttpRequest {
   method: string;
@@ -46,19 +20,13 @@ export interface HttpRequest {
 }
 
 /** A parsed response. Times are Unix milliseconds on the provider's clock. */
-export interface Reading {
+export interface Reading extends CacheHeaders {
   /** Undefined if the source has no versions. */
   version: bigint | undefined;
   content: Uint8Array;
   publishedAt?: number;
   asOf?: number;
   nextAt?: number;
-  /** The Age header, which counts whole seconds: the response is less than 1,000 ms older than this. */
-  ageMs?: number;
-  /** The lifetime in a shared cache that Cache-Control gives. */
-  maxAgeMs?: number;
-  /** The Date header, which counts whole seconds. */
-  date?: number;
 }
 
 /** A further request that must succeed before a response is used. provider.Check explains why. */

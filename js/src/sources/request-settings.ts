@@ -1,5 +1,12 @@
+import type { CommonSourceOptions } from './common-options.ts';
 import { sortMembers } from './endpoint.ts';
-import type { CommonSourceOptions, FeedDefinition } from './feed-definition.ts';
+
+/** The members of a FeedDefinition that identify its requests. */
+interface RequestIdentity {
+  id: string;
+  requestSettings: string;
+  options: CommonSourceOptions;
+}
 
 const functionIds = new WeakMap<object, number>();
 let functionCount = 0;
@@ -14,12 +21,12 @@ export function describeRequestSettings({ url, headers = {}, secrets = {}, pollI
  * Returns a key that is equal for feeds that may share one state. A public feed has the same data for all credentials.
  * A private feed does not, and its `fetch` function may add credentials.
  */
-export function getSubscriptionKey(feed: FeedDefinition): string {
+export function getSubscriptionKey(feed: RequestIdentity): string {
   return feed.options.scope === 'public' ? feed.id : feed.id + getCredentialsKey(feed);
 }
 
 /** Returns a key that is equal for requests with the same URL template and credentials, of which a private feed's `fetch` is one. */
-export function getCredentialsKey({ requestSettings, options: { scope, fetch } }: FeedDefinition): string {
+export function getCredentialsKey({ requestSettings, options: { scope, fetch } }: RequestIdentity): string {
   if (scope === 'public' || !fetch) return requestSettings;
   if (!functionIds.has(fetch)) functionIds.set(fetch, ++functionCount);
   return `${requestSettings}${functionIds.get(fetch)}`;
