@@ -41,6 +41,8 @@ type OracleSource struct {
 	// Signers replaces the provider's production signers, and is part of the feeds' identity. Rotate with Options.Signers.
 	Signers  SignerSet `json:"signers,omitzero"`
 	Provider string    `json:"provider,omitempty"`
+	// Proxy replaces URL and Headers, so that only the proxy has the API key.
+	Proxy Proxy `json:"proxy,omitzero"`
 	// URL is the base of the provider's API.
 	URL     string            `json:"url,omitempty"`
 	Headers map[string]string `json:"headers,omitempty"`

@@ -23,12 +23,22 @@ const (
 	ScopePrivate Scope = "private"
 )
 
-// Trust says why content from another peer can be believed. A public source sets exactly one field.
+// Trust says why content from another peer can be believed. A public source sets exactly one field, or has a Proxy instead.
 type Trust struct {
 	// PublicKey is the provider's Ed25519 key.
 	PublicKey []byte `json:"publicKey,omitempty"`
 	// TrustPeers accepts that any peer can forge the content.
 	TrustPeers bool `json:"trustPeers,omitempty"`
+}
+
+// Proxy sends a source's requests to `fetchmesh proxy`, which adds the provider's credentials and signs the results.
+// It takes the place of Trust. The source then needs no URL, and its Body, Headers and Secrets are not used.
+type Proxy struct {
+	// URLs has the base URL of each instance, in the order in which they are tried.
+	URLs []string `json:"url,omitempty"`
+	// PublicKey is what `fetchmesh proxy keygen` has printed. It is part of the feeds' identity: rotate with Options.Signers.
+	// An OracleSource needs none.
+	PublicKey string `json:"publicKey,omitempty"`
 }
 
 // TimingMode is what a source knows about its publish times.
@@ -136,12 +146,13 @@ type HTTPBatch struct {
 	AllowedPattern string `json:"allowedPattern,omitempty"`
 }
 
-// HTTPSource describes a JSON API. Key, Scope, URL and, for a public source, Trust are required.
+// HTTPSource describes a JSON API. Key, Scope, URL and, for a public source, Trust are required; Proxy replaces the last two.
 // Feed, URL, the strings in Body and the paths in Response may have {name} placeholders.
 type HTTPSource struct {
 	Key      string            `json:"key,omitempty"`
 	Scope    Scope             `json:"scope,omitempty"`
 	Trust    Trust             `json:"trust,omitzero"`
+	Proxy    Proxy             `json:"proxy,omitzero"`
 	Provider string            `json:"provider,omitempty"`
 	Feed     string            `json:"feed,omitempty"`
 	URL      string            `json:"url,omitempty"`
@@ -184,13 +195,14 @@ type EthereumBatch struct {
 }
 
 // EthereumSource describes one read from a JSON-RPC node, versioned by block number.
-// Query, ChainID, Scope, URL and, for a public source, Trust are required.
+// Query, ChainID, Scope, URL and, for a public source, Trust are required; Proxy replaces the last two.
 type EthereumSource struct {
 	Query    EthereumQuery     `json:"query,omitempty"`
 	ChainID  uint64            `json:"chainId,omitempty"`
 	Key      string            `json:"key,omitempty"`
 	Scope    Scope             `json:"scope,omitempty"`
 	Trust    Trust             `json:"trust,omitzero"`
+	Proxy    Proxy             `json:"proxy,omitzero"`
 	Provider string            `json:"provider,omitempty"`
 	URL      string            `json:"url,omitempty"`
 	Headers  map[string]string `json:"headers,omitempty"`

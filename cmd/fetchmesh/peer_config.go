@@ -79,8 +79,10 @@ type configuredFeed struct {
 	parameters map[string]string
 }
 
-// loadPeerConfig reads standard input for the path "-". Its error makes the command exit with exitBadInput.
-func loadPeerConfig(path string) (*peerConfig, error) {
+func loadPeerConfig(path string) (*peerConfig, error) { return loadConfig(path, parsePeerConfig) }
+
+// loadConfig reads standard input for the path "-". Its error makes the command exit with exitBadInput.
+func loadConfig[Config any](path string, parse func(input io.Reader, directory string) (*Config, error)) (*Config, error) {
 	file := os.Stdin
 	if path != "-" {
 		var err error
@@ -89,7 +91,7 @@ func loadPeerConfig(path string) (*peerConfig, error) {
 		}
 		defer file.Close()
 	}
-	config, err := parsePeerConfig(file, filepath.Dir(path))
+	config, err := parse(file, filepath.Dir(path))
 	if err != nil {
 		return nil, newBadInputError(fmt.Errorf("%s: %w", path, err))
 	}
@@ -136,8 +138,7 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 	for _, server := range file.ICEServers {
 		options.ICEServers = append(options.ICEServers, fetchmesh.ICEServer{URLs: server.URLs, Username: server.Username, Credential: server.Credential})
 	}
-	signers, _ := json.Marshal(file.Signers) // Strings and integers always encode.
-	rotations, err := provider.ParseRotations(signers)
+	rotations, err := file.parseRotations()
 	if err != nil {
 		return nil, err
 	}
@@ -185,30 +186,53 @@ func decodeConfigFile(input io.Reader) (*configFile, error) {
 	return file, err
 }
 
+func (f *configFile) parseRotations() ([]proof.Rotation, error) {
+	signers, _ := json.Marshal(f.Signers) // Strings and integers always encode.
+	return provider.ParseRotations(signers)
+}
+
 // resolveFeeds returns the entries of feeds, then the one feed of each source that has no entry.
 func (f *configFile) resolveFeeds() ([]configuredFeed, error) {
+	sources, feeds, err := f.resolveEntries()
+	isUsed := map[*provider.Source]bool{}
+	for _, feed := range feeds {
+		isUsed[feed.Source] = true
+	}
+	for index, source := range sources {
+		if !isUsed[source] {
+			feed, err := newConfiguredFeed(source, f.Sources[index], nil)
+			if err != nil {
+				return nil, fmt.Errorf("sources[%d] needs an entry in feeds: %w", index, err)
+			}
+			feeds = append(feeds, feed)
+		}
+	}
+	return feeds, err
+}
+
+func newConfiguredFeed(source *provider.Source, document, encodedParameters []byte) (feed configuredFeed, err error) {
+	feed.document = document
+	if feed.parameters, err = provider.ParseParameters(encodedParameters); err == nil {
+		feed.Feed, err = source.NewFeed(feed.parameters)
+	}
+	return feed, err
+}
+
+// resolveEntries returns the sources and the entries of feeds. It appends the documents inside feeds to f.Sources, which then has one for each source.
+func (f *configFile) resolveEntries() ([]*provider.Source, []configuredFeed, error) {
 	sources := make([]*provider.Source, len(f.Sources))
 	indexByKey := map[string]int{}
 	for index, document := range f.Sources {
 		source, err := provider.ParseSource(document)
 		if err != nil {
-			return nil, fmt.Errorf("sources[%d]: %w", index, err)
+			return nil, nil, fmt.Errorf("sources[%d]: %w", index, err)
 		}
 		if _, isKnown := indexByKey[source.Key]; isKnown {
-			return nil, fmt.Errorf("sources[%d]: key %q appears twice", index, source.Key)
+			return nil, nil, fmt.Errorf("sources[%d]: key %q appears twice", index, source.Key)
 		}
 		sources[index], indexByKey[source.Key] = source, index
 	}
 	var feeds []configuredFeed
-	isUsed := make([]bool, len(sources))
-	addFeed := func(index int, encodedParameters []byte) (err error) {
-		feed := configuredFeed{document: f.Sources[index]}
-		if feed.parameters, err = provider.ParseParameters(encodedParameters); err == nil {
-			feed.Feed, err = sources[index].NewFeed(feed.parameters)
-		}
-		feeds, isUsed[index] = append(feeds, feed), true
-		return err
-	}
 	// Equal documents inside feeds are one source. Unlike the elements of sources, different ones may share a key.
 	indexByDocument := map[string]int{}
 	findSource := func(reference json.RawMessage) (int, error) {
@@ -225,24 +249,19 @@ func (f *configFile) resolveFeeds() ([]configuredFeed, error) {
 		}
 		source, err := provider.ParseSource(reference)
 		indexByDocument[string(reference)] = len(sources)
-		sources, f.Sources, isUsed = append(sources, source), append(f.Sources, reference), append(isUsed, true)
+		sources, f.Sources = append(sources, source), append(f.Sources, reference)
 		return len(sources) - 1, err
 	}
 	for position, entry := range f.Feeds {
+		var feed configuredFeed
 		index, err := findSource(entry.Source)
 		if err == nil {
-			err = addFeed(index, entry.Parameters)
+			feed, err = newConfiguredFeed(sources[index], f.Sources[index], entry.Parameters)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("feeds[%d]: %w", position, err)
+			return nil, nil, fmt.Errorf("feeds[%d]: %w", position, err)
 		}
+		feeds = append(feeds, feed)
 	}
-	for index := range sources {
-		if !isUsed[index] {
-			if err := addFeed(index, nil); err != nil {
-				return nil, fmt.Errorf("sources[%d] needs an entry in feeds: %w", index, err)
-			}
-		}
-	}
-	return feeds, nil
+	return sources, feeds, nil
 }

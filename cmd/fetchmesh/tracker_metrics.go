@@ -1,28 +1,20 @@
 package main
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
 )
 
-const (
-	metricPrefix = "fetchmesh_tracker_"
-	// maxScrapeCount bounds concurrent requests for /metrics, which is on the public port.
-	maxScrapeCount = 4
-)
+const trackerMetricPrefix = "fetchmesh_tracker_"
 
 func registerTrackerMetrics(registry *prometheus.Registry, server *tracker.Server, maxConnectionCount int) {
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	addGauge := func(name, help string, getValue func() int) {
-		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: trackerMetricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	addCounter := func(name, help string, getValue func() uint64) {
-		promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
+		promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{Name: trackerMetricPrefix + name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	addGauge("connections", "Open WebSocket connections.", func() int { return server.GetStats().ConnectionCount })
 	addGauge("max_connections", "Open connections from which new ones are refused.", func() int { return maxConnectionCount })
@@ -30,9 +22,4 @@ func registerTrackerMetrics(registry *prometheus.Registry, server *tracker.Serve
 	addCounter("received_messages_total", "Messages from peers.", func() uint64 { return server.GetStats().ReceivedCount })
 	addCounter("sent_messages_total", "Messages to peers.", func() uint64 { return server.GetStats().SentCount })
 	addCounter("refused_total", "Connections and messages that were invalid or over a limit.", func() uint64 { return server.GetStats().RefusedCount })
-}
-
-func registerCertificateMetric(registry *prometheus.Registry, certificates *certificateReloader) {
-	options := prometheus.GaugeOpts{Name: metricPrefix + "certificate_expiry_timestamp_seconds", Help: "Unix time at which the served certificate expires."}
-	promauto.With(registry).NewGaugeFunc(options, func() float64 { return float64(certificates.getCertificate(time.Now()).Leaf.NotAfter.Unix()) })
 }

@@ -99,7 +99,7 @@ func TestTrackerAnswersAndWarnsAtItsDescriptorLimit(t *testing.T) {
 	}
 	metrics := fetchText(t, http.DefaultClient, "http://"+address+"/metrics")
 	for _, expected := range []string{"connections 32", "max_connections 32", "refused_total 96"} {
-		if !strings.Contains(metrics, "\n"+metricPrefix+expected+"\n") {
+		if !strings.Contains(metrics, "\n"+trackerMetricPrefix+expected+"\n") {
 			t.Errorf("/metrics lacks %q:\n%s", expected, metrics)
 		}
 	}

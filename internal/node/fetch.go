@@ -35,8 +35,10 @@ type Feed struct {
 	Fetch func(*http.Request) (*http.Response, error)
 	// CheckContent makes a response fail, so that its content is not shared.
 	CheckContent func(content []byte) error
-	// Proofs verifies the responses of an oracle. A Node sets it to that of its peer.
+	// Proofs verifies the responses of an oracle or a signing proxy. A Node sets it to that of its peer.
 	Proofs *proof.Verifier
+	// Failover chooses among the instances of a signing proxy. Without it only the first is asked.
+	Failover *ProxyFailover
 	// AdmitExtraRequest counts the request of a provider.Check, and reports whether the caps allow it.
 	AdmitExtraRequest func(hasSkippedVersion bool) bool
 }
@@ -90,6 +92,14 @@ func (f Feed) Request(ctx context.Context, fetch driver.FetchRequest, handleHear
 		result, err := f.requestBatch(ctx, fetch)
 		return result.FetchResult, err
 	}
+	f, finish := f.addFailover()
+	result, err := f.requestSingle(ctx, fetch, handleHeartbeat)
+	finish(&result, err)
+	return result, err
+}
+
+// requestSingle is Request for a fetch without items.
+func (f Feed) requestSingle(ctx context.Context, fetch driver.FetchRequest, handleHeartbeat func(driver.FetchResult)) (driver.FetchResult, error) {
 	request, parse := f.BuildRequest(fetch), f.ParseResponse
 	if check := f.TakeDeferredCheck(); check != nil {
 		request, parse = check.Request, func(response provider.Response) (driver.FetchResult, error) {
@@ -198,6 +208,7 @@ func (n *Node) applyDefaultFetch(feed Feed, id driver.RequestID) Feed {
 			return n.transport.redirects.send(*n.transport.client, request, func() { n.countRedirect(source, id) })
 		}
 	}
+	feed.Failover = n.transport.failover
 	feed.Proofs, feed.AdmitExtraRequest = n.options.Peer.Proofs, func(hasSkippedVersion bool) bool { return n.admitExtraRequest(source, id, hasSkippedVersion) }
 	return feed
 }

@@ -27,6 +27,8 @@ type warmTransport struct {
 	pool   *http.Transport
 	// redirects is used with client.
 	redirects redirectTargets
+	// failover also applies to an application's own Fetch.
+	failover *ProxyFailover
 	// ctx ends at close, which waits for dials.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -49,7 +51,7 @@ type warmConnection struct {
 }
 
 func newWarmTransport() *warmTransport {
-	t := &warmTransport{origins: map[string]*warmOrigin{}, pool: &http.Transport{
+	t := &warmTransport{origins: map[string]*warmOrigin{}, failover: NewProxyFailover(), pool: &http.Transport{
 		Proxy: selectProxy, ForceAttemptHTTP2: true, IdleConnTimeout: warmIdleTimeout, MaxIdleConnsPerHost: maxWarmConnectionCount,
 		// A request that is canceled leaves an HTTP/2 connection open, so only a ping detects a dead one.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 15 * time.Second, PingTimeout: 5 * time.Second},

@@ -96,6 +96,9 @@ func (r *batchRules) addIdentity(texts ...string) {
 // BuildBatchRequest returns one HTTP request for feeds. If there are several, they differ only in the batched parameter or calls.
 func BuildBatchRequest(feeds []*Feed, fetch driver.FetchRequest) Request {
 	source := feeds[0].Source
+	if source.proxy != nil {
+		return buildProxyRequest(feeds)
+	}
 	request := Request{URL: source.url.expand(feeds[0].parameters, true), Headers: slices.Clone(source.headers)}
 	source.format.completeRequest(&request, feeds, fetch)
 	if request.Body != nil && findHeader(request.Headers, "Content-Type") == "" {
@@ -107,6 +110,10 @@ func BuildBatchRequest(feeds []*Feed, fetch driver.FetchRequest) Request {
 // ParseBatchResponse classifies the complete response to BuildBatchRequest. The error explains an unsuccessful Outcome of the request.
 func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, err error) {
 	var readItem itemReader
+	if failure := feeds[0].Source.findProxyError(response); failure != nil {
+		result.Outcome, result.ItemError, result.RetryAfter = failure.Outcome, failure.Cause, failure.RetryAfter
+		return result, failure
+	}
 	switch status := response.Status; {
 	case status < 200 || status > 299:
 		result.Outcome, err = ClassifyErrorStatus(status), errors.New("provider returned HTTP "+strconv.Itoa(status))
@@ -117,7 +124,7 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 	case len(response.Body) > MaxResponseBytes:
 		result.Outcome, result.ItemError, err = driver.OutcomeFailed, driver.ItemErrorOversized, errors.New("response has more than 2097152 bytes")
 	default:
-		readItem, result.Outcome, err = feeds[0].Source.format.parseBody(response, feeds)
+		readItem, result.Outcome, err = feeds[0].Source.parseBody(response, feeds)
 		result.ItemError = getItemError(err, driver.ItemErrorNone)
 	}
 	if err != nil {

@@ -55,7 +55,7 @@ type Check struct {
 // BuildCheck returns the check that results, one for each of the feeds of fetch, still need, or nil.
 func BuildCheck(feeds []*Feed, fetch driver.FetchRequest, results []driver.FetchResult) *Check {
 	format := feeds[0].getEthereumFormat()
-	if format == nil || len(results) == 0 {
+	if format == nil || len(results) == 0 || feeds[0].Source.proxy != nil { // A proxy makes the checks before it signs.
 		return nil
 	}
 	format.chain.mutex.Lock()

@@ -49,6 +49,8 @@ type ethereumFormat struct {
 	gasLimit  uint64   // Zero leaves it to the node.
 	addresses []string // In lower case, sorted.
 	batch     callBatch
+	// isolatesTokens makes joinCalls isolate balanceOf too. A signing proxy sets it, because its caller chooses the other feeds of a batch.
+	isolatesTokens bool
 	// lacksOverrides is set once the node has refused or ignored a state override. The feeds built from this one share it.
 	lacksOverrides *atomic.Bool
 	chain          *chainEvidence

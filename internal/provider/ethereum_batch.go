@@ -37,13 +37,18 @@ func (f *ethereumFormat) readBatch(root section, s *Source) {
 func (f *ethereumFormat) joinCalls(feeds []*Feed) *callBatch {
 	joined := &callBatch{contract: f.batch.contract}
 	for _, feed := range feeds {
-		if own := feed.getEthereumFormat(); own.query != queryBalances && len(own.batch.calls) > 0 && len(feeds) > 1 {
+		if own := feed.getEthereumFormat(); own.mayWrite() && len(feeds) > 1 {
 			joined.calls = append(joined.calls, contractCall{isolated: own.batch.calls})
 		} else {
 			joined.calls = append(joined.calls, own.batch.calls...)
 		}
 	}
 	return joined
+}
+
+// mayWrite reports whether f's calls need isolation in a batch.
+func (f *ethereumFormat) mayWrite() bool {
+	return len(f.batch.calls) > 0 && (f.query != queryBalances || f.isolatesTokens && !f.batch.calls[0].isBalance)
 }
 
 // convertToCreation returns b for a node without state overrides. Isolated calls still go through Multicall3, so that their caller is the same.
@@ -73,8 +78,7 @@ func mayLackGas(feeds []*Feed, outputs []batchOutput) bool {
 }
 
 func (f *Feed) getEthereumFormat() *ethereumFormat {
-	format, _ := f.Source.format.(*ethereumFormat)
-	return format
+	return f.Source.getEthereumFormat()
 }
 
 // encodeCall returns the method and the parameters of the JSON-RPC request for feeds.

@@ -160,9 +160,11 @@ func (f *Feed) ParseResponse(response Response) (driver.FetchResult, error) {
 }
 
 // VerifySignature checks a result with content that does not pass through a
-// core.Peer. It succeeds if the source has no public key and is no oracle. Only an oracle needs proofs.
+// core.Peer. It succeeds if the source is not signed. Only an oracle or a proxy needs proofs.
 func (f *Feed) VerifySignature(result driver.FetchResult, proofs *proof.Verifier) error {
-	if d := f.Descriptor; d.Proof != nil {
+	if d := f.Descriptor; d.Proof.IsProxy() {
+		return f.verifyProxySignature(&result, proofs)
+	} else if d.Proof != nil {
 		_, err := proofs.Verify(d.Proof, d.Source, d.Name, result.Signature)
 		return err
 	}

@@ -21,7 +21,7 @@ const MaxSourceBytes = 128 << 10
 
 const minPeriod = 100 * time.Millisecond
 
-const commonKeys = "kind key scope trust provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond batch "
+const commonKeys = "kind key scope trust proxy provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond batch "
 
 // Source is a validated source document. It is immutable.
 type Source struct {
@@ -47,6 +47,8 @@ type Source struct {
 	secrets   map[string]string
 	format    format
 	batch     batchRules
+	// proxy is set if requests go to a signing proxy. url and headers are then unused.
+	proxy *proxySettings
 
 	hasEndpointGroup bool
 }
@@ -88,6 +90,19 @@ func ParseSource(document []byte) (*Source, error) {
 	if object.kind != jsonparser.Object {
 		return nil, errors.New("source has type " + object.kind.String() + ", expected object")
 	}
+	if !object.find("proxy").isAbsent() {
+		return parseProxyClient(object)
+	}
+	return parseSourceObject(object)
+}
+
+func describeSourceError(key string, err error) error {
+	return errors.New("source " + quote(key) + ": " + err.Error())
+}
+
+// parseSourceObject is ParseSource for a document without a proxy.
+func parseSourceObject(object *node) (*Source, error) {
+	var err error
 	root := section{object: object, err: &err}
 	source := &Source{Key: root.getString("key", "")}
 	source.readSecrets(root)
@@ -137,13 +152,13 @@ func ParseSource(document []byte) (*Source, error) {
 		err = source.buildDescriptor("").Validate()
 	}
 	if err != nil {
-		return nil, errors.New("source " + quote(source.Key) + ": " + err.Error())
+		return nil, describeSourceError(source.Key, err)
 	}
 	return source, nil
 }
 
 func (s *Source) buildDescriptor(name string) *record.Descriptor {
-	return &record.Descriptor{Source: s.Key, Name: name, Provider: s.provider, PublicKey: s.publicKey, Proof: s.policy, Contract: s.Contract, Endpoint: s.Endpoint}
+	return &record.Descriptor{Source: s.Key, Name: name, Provider: s.provider, PublicKey: s.publicKey, Proof: s.getPolicy(), Contract: s.Contract, Endpoint: s.Endpoint}
 }
 
 // addTemplate parses text and records its placeholders as parameters of s.

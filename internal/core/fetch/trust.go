@@ -35,7 +35,7 @@ func (p *Protocol) ParseResult(f *Feed, result *driver.FetchResult) *record.Reco
 	if !f.Descriptor.IsSigned() {
 		return fetched
 	}
-	fetched.Signature = result.Signature
+	fetched.Signature, fetched.Revision = result.Signature, f.Descriptor.GetSignedRevision(fetched.AsOf)
 	return p.feeds.VerifyRecord(f.AsFeed(), fetched.Encode(), p.ID)
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A tenth of the file descriptors, and at least minReservedDescriptorCount, is kept for
-// refusals, health checks and certificate files, so that a full tracker still answers.
+// refusals, health checks and certificate files, so that a full server still answers.
 const (
 	reservedDescriptorDivisor  = 10
 	minReservedDescriptorCount = 32

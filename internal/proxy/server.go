@@ -1,0 +1,262 @@
+// Package proxy is the signing proxy: an HTTP server that requests allowed feeds from a provider and signs the results.
+// docs/proxy.md specifies it. It stores nothing, and its instances share only a key.
+//
+// Invariant: a signed statement says that the provider returned that content for that source key and feed name, and
+// that nothing which this instance knows shows it to have been replaced before its AsOf.
+package proxy
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/node"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+)
+
+const (
+	// maxRequestBytes fits 1,000 feeds with parameters of 512 bytes.
+	maxRequestBytes = 1 << 20
+	// headerDelay is when a response's headers are sent at the latest, so that a caller can tell a slow provider from a lost instance.
+	headerDelay = provider.ProxyHeaderTimeout / 4
+	// transferTimeout bounds reading a request, and writing a response once it is known.
+	transferTimeout = 10 * time.Second
+	idleTimeout     = 90 * time.Second
+	// maxIdleUpstreamCount is the number of idle HTTP/1.1 connections that are kept to one provider.
+	maxIdleUpstreamCount = 1024
+)
+
+// Options configures a Server.
+type Options struct {
+	Catalog *provider.ProxyCatalog
+	// Key may be nil if the catalog has only oracles.
+	Key ed25519.PrivateKey
+	// AllowedOrigins has the origins whose pages may call the proxy. Empty means all.
+	AllowedOrigins []string
+	// ClientAddressHeader names the header whose last element is the caller's address. Empty means the connection's address.
+	ClientAddressHeader string
+	// MaxConnectionCount and MaxConnectionsPerAddress bound the open connections. Zero means no bound.
+	MaxConnectionCount, MaxConnectionsPerAddress int
+	// Registerer gets the server's metrics, unless it is nil. Metrics answers /metrics, unless it is nil.
+	Registerer prometheus.Registerer
+	Metrics    http.Handler
+	// Transport and Logger replace the defaults.
+	Transport http.RoundTripper
+	Logger    *slog.Logger
+}
+
+// Server is one instance of the proxy. It is safe for concurrent use.
+type Server struct {
+	options   Options
+	metrics   *metrics
+	upstreams map[*provider.Upstream]*upstream
+}
+
+// NewServer returns a server for options.Catalog.
+func NewServer(options Options) *Server {
+	if options.Transport == nil {
+		options.Transport = node.NewSingleAttemptTransport(maxIdleUpstreamCount)
+	}
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	s := &Server{options: options, metrics: newMetrics(options.Registerer), upstreams: map[*provider.Upstream]*upstream{}}
+	caps, heads := map[string]*requestCap{}, map[string]*chainHead{}
+	for _, declared := range options.Catalog.ListUpstreams() {
+		if caps[declared.CapKey] == nil {
+			caps[declared.CapKey] = newRequestCap(declared.Source.MaxRequestsPerMinute)
+		}
+		if declared.Chain != "" && heads[declared.Chain] == nil {
+			heads[declared.Chain] = &chainHead{}
+		}
+		s.upstreams[declared] = newUpstream(declared, &s.options, caps[declared.CapKey], heads[declared.Chain], s.metrics.selectSource(declared.Source.Key))
+	}
+	return s
+}
+
+// Serve serves listener until ctx ends, and then finishes the open requests.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	connections := newConnectionLimit(s.options.MaxConnectionCount, s.options.MaxConnectionsPerAddress, s.metrics)
+	server := &http.Server{
+		Handler: s, ConnState: connections.handleState, MaxHeaderBytes: 16 << 10,
+		ReadTimeout: transferTimeout, WriteTimeout: upstreamTimeout + 2*transferTimeout, IdleTimeout: idleTimeout,
+		// Any client can cause a line here, such as for a failed TLS handshake.
+		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), provider.ProxyHeaderTimeout)
+	defer cancel()
+	if server.Shutdown(ctx) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+// ServeHTTP answers provider.ProxyPath, /healthz and /metrics.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	switch path := request.URL.Path; {
+	case path == provider.ProxyPath:
+		s.serveFeeds(&responder{ResponseWriter: writer}, request)
+	case path == "/healthz":
+		// A failing provider does not count: a restart would not help, and the other instances have the same one.
+		_, _ = io.WriteString(writer, "ok\n")
+	case path == "/metrics" && s.options.Metrics != nil:
+		s.options.Metrics.ServeHTTP(writer, request)
+	default:
+		http.Error(writer, "path is unknown, expected "+provider.ProxyPath+", /healthz or /metrics", http.StatusNotFound)
+	}
+}
+
+// writeCORSHeaders reports whether the request's origin is allowed. A request without one is not from a page of another origin.
+func (s *Server) writeCORSHeaders(header http.Header, request *http.Request) bool {
+	allowed, origin := "*", request.Header.Get("Origin")
+	if len(s.options.AllowedOrigins) > 0 {
+		if header.Set("Vary", "Origin"); !slices.Contains(s.options.AllowedOrigins, origin) {
+			return origin == ""
+		}
+		allowed = origin
+	}
+	header.Set("Access-Control-Allow-Origin", allowed)
+	header.Set("Access-Control-Expose-Headers", "Date, Retry-After")
+	if request.Method == http.MethodOptions {
+		header.Set("Access-Control-Allow-Methods", "POST")
+		header.Set("Access-Control-Allow-Headers", "*")
+		header.Set("Access-Control-Max-Age", "86400")
+	}
+	return true
+}
+
+func (s *Server) serveFeeds(writer *responder, request *http.Request) {
+	refuse := func(status int, failure *provider.ProxyError) {
+		s.metrics.invalidRequests.Inc()
+		writer.writeError(status, failure)
+	}
+	header := writer.Header()
+	header.Set("Cache-Control", "no-store")
+	header.Set("Content-Type", "application/json")
+	header.Set("X-Content-Type-Options", "nosniff")
+	switch {
+	case !s.writeCORSHeaders(header, request):
+		refuse(http.StatusForbidden, &provider.ProxyError{Outcome: driver.OutcomeRejected, Message: "origin is not one of --allow-origin"})
+		return
+	case request.Method == http.MethodOptions:
+		writer.WriteHeader(http.StatusNoContent)
+		return
+	case request.Method != http.MethodPost:
+		header.Set("Allow", "POST, OPTIONS")
+		refuse(http.StatusMethodNotAllowed, &provider.ProxyError{Outcome: driver.OutcomeRejected, Message: "method is not POST"})
+		return
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(writer.ResponseWriter, request.Body, maxRequestBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		refuse(http.StatusRequestEntityTooLarge, &provider.ProxyError{Outcome: driver.OutcomeRejected, Cause: driver.ItemErrorOversized, Message: "body has more than 1048576 bytes"})
+		return
+	} else if err != nil {
+		refuse(http.StatusBadRequest, &provider.ProxyError{Outcome: driver.OutcomeFailed, Message: "body is incomplete"})
+		return
+	}
+	parsed, refusal := s.options.Catalog.ParseRequest(body)
+	if refusal != nil {
+		refuse(http.StatusBadRequest, refusal)
+		return
+	}
+	s.serveParsedRequest(writer, request, parsed)
+}
+
+func (s *Server) serveParsedRequest(writer *responder, request *http.Request, parsed *provider.ProxyRequest) {
+	u := s.upstreams[parsed.Upstream]
+	u.metrics.requests.Inc()
+	feeds := slices.DeleteFunc(slices.Clone(parsed.Feeds), func(feed *provider.Feed) bool { return feed == nil })
+	u.metrics.refusedFeeds.Add(float64(len(parsed.Feeds) - len(feeds)))
+	if isOracle := u.Policy == nil; isOracle && len(feeds) < len(parsed.Feeds) {
+		// An oracle's response has no place for the error of one feed.
+		writer.writeError(http.StatusBadRequest, parsed.Refusals[slices.Index(parsed.Feeds, nil)])
+		return
+	}
+	result := &flightResult{}
+	if len(feeds) > 0 {
+		flight, refusal := u.joinFlight(feeds, findCaller(request, s.options.ClientAddressHeader))
+		if refusal != nil {
+			writer.writeError(http.StatusTooManyRequests, refusal)
+			return
+		}
+		if !writer.waitUntilDone(request.Context(), flight.done) {
+			return
+		}
+		result = &flight.flightResult
+	}
+	switch {
+	case result.failure != nil && result.failure.Outcome == driver.OutcomeThrottled:
+		writer.writeError(http.StatusTooManyRequests, result.failure)
+	case result.failure != nil:
+		// A status from 500 would send the caller to another instance, and so double the requests of an outage.
+		writer.writeError(http.StatusFailedDependency, result.failure)
+	case u.Policy == nil:
+		writer.writeBody(http.StatusOK, result.oracleBody)
+	default:
+		body := []byte(`{"feeds":[`)
+		for index, feed := range parsed.Feeds {
+			if feed == nil {
+				body = append(parsed.Refusals[index].AppendJSON(body), ',')
+			} else {
+				body = append(append(body, result.items[feed.Descriptor.Name]...), ',')
+			}
+		}
+		writer.writeBody(http.StatusOK, append(body[:len(body)-1], "]}"...))
+	}
+}
+
+// responder writes one response, whose headers may precede its result.
+type responder struct {
+	http.ResponseWriter
+	hasSentHeaders bool
+}
+
+// waitUntilDone reports false if ctx has ended before done.
+func (r *responder) waitUntilDone(ctx context.Context, done <-chan struct{}) bool {
+	timer := time.NewTimer(headerDelay)
+	defer timer.Stop()
+	for {
+		select {
+		case <-done:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-timer.C:
+			r.hasSentHeaders = true
+			_ = http.NewResponseController(r.ResponseWriter).Flush() // It fails only if the caller has left.
+		}
+	}
+}
+
+func (r *responder) writeError(status int, failure *provider.ProxyError) {
+	if failure.RetryAfter > 0 {
+		r.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(failure.RetryAfter.Seconds()))))
+	}
+	r.writeBody(status, failure.AppendJSON(nil))
+}
+
+func (r *responder) writeBody(status int, body []byte) {
+	if !r.hasSentHeaders {
+		r.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		r.WriteHeader(status)
+	}
+	_, _ = r.Write(body) // It fails only if the caller has left.
+}

@@ -1,0 +1,316 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
+)
+
+func declarePrice(t testing.TB, document, coin string) *provider.Feed {
+	return declareFeed(t, document, map[string]string{"coin": coin})
+}
+
+func TestSignatureCoversEveryField(t *testing.T) {
+	document := buildPricesSource(sampledMembers)
+	feed := declarePrice(t, document, "eth")
+	valid := startTestProxy(t, servePrice, document).requireResult(feed)
+	for name, change := range map[string]func(*driver.FetchResult){
+		"version": func(r *driver.FetchResult) { r.Version++ }, "content": func(r *driver.FetchResult) { r.Content = []byte(`{"price":2}`) },
+		"publishedAt": func(r *driver.FetchResult) { r.PublishedAt++ }, "asOf": func(r *driver.FetchResult) { r.AsOf++ }, "nextAt": func(r *driver.FetchResult) { r.NextAt++ },
+	} {
+		changed := valid
+		if change(&changed); !errors.Is(feed.VerifySignature(changed, proof.NewVerifier(nil)), proof.ErrNotSigned) {
+			t.Errorf("a result with another %s verifies", name)
+		}
+	}
+	for _, other := range []*provider.Feed{declarePrice(t, document, "btc"), declarePrice(t, strings.Replace(document, `"prices"`, `"volumes"`, 1), "eth")} {
+		if !errors.Is(other.VerifySignature(valid, proof.NewVerifier(nil)), proof.ErrNotSigned) {
+			t.Errorf("the result verifies for source %q and feed %q", other.Source.Key, other.Descriptor.Name)
+		}
+	}
+}
+
+func TestCallerCannotChooseTheRequest(t *testing.T) {
+	const token, other = "0x00000000000000000000000000000000000000aa", "0x00000000000000000000000000000000000000bb"
+	chain := `{"kind":"ethereum","query":"block","chainId":1,"scope":"public","proxy":{` + proxyMembers + `},"url":"http://node.test",` +
+		`"maxRequestsPerMinute":600,"batch":{"allowedContracts":["` + token + `"]}}`
+	p := startTestProxy(t, servePrice, buildPricesSource(sampledMembers), chain)
+	buildBody := func(members string) string {
+		return string(declareFeed(t, strings.Replace(chain, `"query":"block"`, members, 1), nil).BuildRequest(driver.FetchRequest{}).Body)
+	}
+	call := buildBody(`"query":"call","to":"` + token + `","data":"0x01"`)
+	for body, expected := range map[string]string{
+		`[`:                                    "not a JSON object",
+		`{"source":"prices"}`:                  "feeds is missing",
+		buildPriceBody("a&b"):                  "declarations differ",
+		buildPriceBody("ETH"):                  "does not allow",
+		buildPriceBody(".."):                   "would change the URL",
+		strings.Repeat(" ", maxRequestBytes+1): "more than 1048576 bytes",
+		strings.Replace(buildPriceBody("eth"), `"prices"`, `"other"`, 1):                                             "has no source",
+		strings.Replace(buildPriceBody("eth"), `"feeds"`, `"url":"x","feeds"`, 1):                                    "url is an unknown key",
+		strings.Replace(buildPriceBody("eth"), `{"coin"`, `{"apiKey":"x","coin"`, 1):                                 `apiKey\" is unknown`,
+		strings.Replace(buildPriceBody("eth"), `price/eth`, `price/btc`, 1):                                          "declarations differ",
+		strings.Replace(call, `"to"`, `"blockTag":"pending","to"`, 1):                                                "blockTag is an unknown key",
+		strings.Replace(call, `"to"`, `"stateOverride":{},"to"`, 1):                                                  "stateOverride is an unknown key",
+		strings.Replace(call, `"0x01"`, `"0x02"`, 1):                                                                 "declarations differ",
+		buildBody(`"query":"block","blockTag":"safe"`):                                                               "has no source",
+		buildBody(`"query":"call","to":"` + other + `","data":"0x01"`):                                               "does not allow",
+		buildBody(`"query":"balances","addresses":["` + token + `"],"token":"` + other + `"`):                        "does not allow",
+		buildBody(`"query":"calls","calls":[{"to":"` + token + `","data":"0x"},{"to":"` + other + `","data":"0x"}]`): "does not allow",
+	} {
+		if response := p.post("192.0.2.1", body).Body.String(); !strings.Contains(response, expected) || strings.Contains(response, "signature") {
+			t.Errorf("body %.200s: response is %s, expected an error with %q", body, response, expected)
+		}
+	}
+	if len(p.requests) != 0 {
+		t.Errorf("the provider got %q, expected no request", p.requests)
+	}
+}
+
+func TestRefusedItemLeavesTheOthersOfItsBatch(t *testing.T) {
+	document := buildPricesSource(sampledMembers + `,"response":{"content":"{coin}"},"batch":{"parameter":"coin","limit":3,"allowedPattern":"[a-z]{3}"}`)
+	p := startTestProxy(t, func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, map[string]int{"eth": 1}) }, document)
+	eth := declarePrice(t, document, "eth")
+	result, err := p.requestBatch(declarePrice(t, document, "NOT-ALLOWED"), eth, declarePrice(t, document, "xyz"))
+	if err != nil || string(result.Items[1].Content) != "1" || result.Items[0].ItemError != driver.ItemErrorUnknown || result.Items[2].ItemError != driver.ItemErrorUnknown {
+		t.Fatalf("result is %+v, error %v", result, err)
+	}
+	if expected := "http://provider.test/price?coin=eth,xyz&key=" + testSecret + " "; len(p.requests) != 1 || p.requests[0] != expected {
+		t.Errorf("requests are %q, expected %q", p.requests, expected)
+	}
+	if result, err = p.requestBatch(eth, eth, eth, eth); err == nil || result.ItemError != driver.ItemErrorOversized {
+		t.Errorf("a batch over the limit gives %+v and %v, expected a cause that divides it", result, err)
+	}
+}
+
+func TestMergedAnswersHaveTheStartOfTheUpstreamRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		document, delay := buildPricesSource(sampledMembers), 1500*time.Millisecond
+		p := startTestProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+			time.Sleep(delay)
+			servePrice(writer, request)
+		}, document)
+		feed, startedAt := declarePrice(t, document, "eth"), time.Now()
+		var callers sync.WaitGroup
+		for index := range 10 {
+			callers.Go(func() {
+				time.Sleep(time.Duration(index) * 100 * time.Millisecond)
+				if result, err := p.requestFeed(feed); err != nil || result.AsOf != startedAt.UnixMilli() {
+					t.Errorf("caller %d: asOf is %d ms after the start, error %v", index, result.AsOf-startedAt.UnixMilli(), err)
+				}
+			})
+		}
+		if callers.Wait(); p.countRequests() != 1 {
+			t.Errorf("the provider got %d requests, expected 1", p.countRequests())
+		}
+		delay, startedAt = 0, time.Now()
+		for _, test := range []struct{ at, expectedAsOf time.Duration }{{0, 0}, {mergeWindow - time.Millisecond, 0}, {mergeWindow, mergeWindow}} {
+			time.Sleep(time.Until(startedAt.Add(test.at)))
+			if asOf := p.requireResult(feed).AsOf - startedAt.UnixMilli(); asOf != test.expectedAsOf.Milliseconds() {
+				t.Errorf("at %v asOf is %d ms, expected %v", test.at, asOf, test.expectedAsOf)
+			}
+		}
+	})
+}
+
+func TestFloodStaysUnderTheCapAndStarvesNoOtherCaller(t *testing.T) {
+	for name, getFlooder := range map[string]func(int) string{
+		"one address":     func(int) string { return "192.0.2.1" },
+		"three addresses": func(index int) string { return fmt.Sprint("192.0.2.", index%3) },
+		"one IPv6 site":   func(index int) string { return fmt.Sprintf("[2001:db8:1:%x::1]", index) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const limit = 300
+				var times []time.Time
+				p := startTestProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+					times = append(times, time.Now())
+					servePrice(writer, request)
+				}, buildPricesSource(`"maxRequestsPerMinute":300`))
+				for index := range 3 * 60 * 50 {
+					p.post(getFlooder(index), buildPriceBody(fmt.Sprint("f", index)))
+					// The other caller starts when the flood has taken all that it can, and uses a tenth of the cap.
+					if index > 1000 && index%100 == 0 {
+						if response := p.post("198.51.100.1", buildPriceBody("eth")); response.Code != http.StatusOK {
+							t.Fatalf("request %d of the other caller: %s", index/100, response.Body)
+						}
+					}
+					time.Sleep(20 * time.Millisecond)
+				}
+				for index := limit; index < len(times); index++ {
+					if span := times[index].Sub(times[index-limit]); span < time.Minute {
+						t.Fatalf("%d requests in %v, expected at most %d a minute", limit+1, span, limit)
+					}
+				}
+				if len(times) < 3*limit/2 {
+					t.Errorf("%d requests in 3 minutes, expected over half of the cap", len(times))
+				}
+			})
+		})
+	}
+}
+
+func TestRedirectsCountTowardTheCap(t *testing.T) {
+	document := buildPricesSource(`"maxRequestsPerMinute":3`)
+	p := startTestProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		http.Redirect(writer, request, "/price", http.StatusFound)
+	}, document)
+	result, err := p.requestFeed(declarePrice(t, document, "eth"))
+	if requireErrorText(t, err, "maxRequestsPerMinute"); result.Outcome != driver.OutcomeThrottled || result.RetryAfter < 50*time.Second || len(p.requests) != 2 {
+		t.Errorf("result is %+v after %d requests, expected a throttle after 2", result, len(p.requests))
+	}
+}
+
+func TestCallerIsTheLastForwardedAddress(t *testing.T) {
+	request := httptest.NewRequest(http.MethodPost, "/", nil)
+	request.Header["X-Forwarded-For"] = []string{"203.0.113.1", "203.0.113.2, 203.0.113.3"}
+	for header, expected := range map[string]string{"X-Forwarded-For": "203.0.113.3", "": request.RemoteAddr} {
+		if findCaller(request, header) != parseCaller(expected) {
+			t.Errorf("header %q: caller is not %s", header, expected)
+		}
+	}
+}
+
+func TestNoSecretReachesAResponseOrTheLog(t *testing.T) {
+	document := buildPricesSource(sampledMembers + `,"headers":{"Authorization":"Bearer header-credential"},"response":{"error":"error"}`)
+	for name, test := range map[string]struct {
+		status         int
+		body, expected string
+		outcome        driver.Outcome
+	}{
+		"refused key":       {401, `{"error":"bad key ` + testSecret + `"}`, "provider returned HTTP 401", driver.OutcomeRejected},
+		"throttle":          {429, testSecret, "provider returned HTTP 429", driver.OutcomeThrottled},
+		"error in the body": {200, `{"error":"bad key ` + testSecret + ` header-credential"}`, "see the proxy's log", driver.OutcomeFailed},
+		"URL in content":    {200, `{"self":"/price?key=` + testSecret + `"}`, "contains a credential", driver.OutcomeFailed},
+		"header in content": {200, `{"user":"header-credential"}`, "contains a credential", driver.OutcomeFailed},
+	} {
+		p := startTestProxy(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(test.status)
+			_, _ = io.WriteString(writer, test.body)
+		}, document)
+		result, err := p.requestFeed(declarePrice(t, document, "eth"))
+		requireErrorText(t, err, test.expected)
+		visible := p.post("192.0.2.1", buildPriceBody("btc")).Body.String() + p.log.String()
+		if result.Outcome != test.outcome || p.log.Len() == 0 || strings.Contains(visible, testSecret) || strings.Contains(visible, "header-credential") {
+			t.Errorf("%s: outcome is %d, response and log are %s", name, result.Outcome, visible)
+		}
+	}
+}
+
+func TestOracleGetsOnlyTheAPIKey(t *testing.T) {
+	routes := http.NewServeMux()
+	new(mockoracle.Server).AddRoutes(routes)
+	signers := mockoracle.Generation(0).ListSigners()["pyth-pro-ed25519"]
+	client := `{"kind":"oracle","scheme":"pyth-pro-ed25519","scope":"public","proxy":{"url":"http://proxy.test"},"signers":{"threshold":1,"keys":["` + signers.Keys[0] + `"]}`
+	p := startTestProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Authorization") != "Bearer "+testSecret {
+			writer.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		routes.ServeHTTP(writer, request)
+	}, client+`,"url":"http://oracle.test","headers":{"Authorization":"Bearer `+testSecret+`"},"maxRequestsPerMinute":60,"batch":{"limit":10,"allowedValues":["1","2"]}}`)
+	declareID := func(id string) *provider.Feed { return declareFeed(t, client+"}", map[string]string{"id": id}) }
+	result, err := p.requestBatch(declareID("1"), declareID("2"))
+	if err != nil || errors.Join(result.ItemErrors...) != nil || !strings.HasPrefix(string(result.Items[1].Content), `{"price":"2`) {
+		t.Errorf("result is %+v, error %v", result, err)
+	}
+	_, err = p.requestFeed(declareID("3"))
+	requireErrorText(t, err, "does not allow")
+}
+
+func TestCORSHealthAndMetrics(t *testing.T) {
+	p := startTestProxy(t, servePrice, buildPricesSource(sampledMembers))
+	send := func(method, path, origin string) *httptest.ResponseRecorder {
+		request, recorder := httptest.NewRequest(method, path, strings.NewReader(buildPriceBody("eth"))), httptest.NewRecorder()
+		request.Header.Set("Origin", origin)
+		p.ServeHTTP(recorder, request)
+		return recorder
+	}
+	if header := send("POST", provider.ProxyPath, "https://a.example").Header(); header.Get("Access-Control-Allow-Origin") != "*" || header.Get("Cache-Control") != "no-store" {
+		t.Errorf("headers are %v", header)
+	}
+	p.options.AllowedOrigins = []string{"https://a.example"}
+	for _, test := range []struct {
+		method, path, origin string
+		status               int
+		allowed              string
+	}{
+		{"OPTIONS", provider.ProxyPath, "https://a.example", 204, "https://a.example"}, {"GET", provider.ProxyPath, "https://a.example", 405, "https://a.example"},
+		{"POST", provider.ProxyPath, "https://b.example", 403, ""}, {"GET", "/healthz", "", 200, ""}, {"GET", "/other", "", 404, ""},
+	} {
+		if response := send(test.method, test.path, test.origin); response.Code != test.status || response.Header().Get("Access-Control-Allow-Origin") != test.allowed {
+			t.Errorf("%+v: status %d, headers %v", test, response.Code, response.Header())
+		}
+	}
+	if text := send("GET", "/metrics", "").Body.String(); !strings.Contains(text, `fetchmesh_proxy_upstream_requests_total{source="prices"} 1`+"\n") {
+		t.Errorf("metrics lack the upstream request:\n%s", text)
+	}
+}
+
+// serveOnLoopback returns the address of p.
+func (p *testProxy) serveOnLoopback() string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	served := make(chan error)
+	go func() { served <- p.Serve(ctx, listener) }()
+	p.t.Cleanup(func() {
+		if cancel(); <-served != nil {
+			p.t.Error("Serve failed")
+		}
+	})
+	return listener.Addr().String()
+}
+
+func TestHeadersPrecedeTheResultOfASlowProvider(t *testing.T) {
+	document, release := buildPricesSource(sampledMembers), make(chan struct{})
+	p := startTestProxy(t, func(writer http.ResponseWriter, _ *http.Request) {
+		<-release
+		writer.Header().Set("Retry-After", "7")
+		writer.WriteHeader(http.StatusTooManyRequests)
+	}, document)
+	response, err := http.Post("http://"+p.serveOnLoopback()+provider.ProxyPath, "text/plain", strings.NewReader(buildPriceBody("eth")))
+	if close(release); err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	result, err := declarePrice(t, document, "eth").ParseResponse(provider.Response{Status: response.StatusCode, Body: body})
+	if response.StatusCode != http.StatusOK || result.Outcome != driver.OutcomeThrottled || result.RetryAfter != 7*time.Second {
+		t.Errorf("status is %d, result %+v, error %v; expected 200 with a throttle of 7 s", response.StatusCode, result, err)
+	}
+}
+
+func TestConnectionsOfOneAddressAreLimited(t *testing.T) {
+	p := startTestProxy(t, servePrice, buildPricesSource(sampledMembers))
+	p.options.MaxConnectionsPerAddress = 1
+	address := p.serveOnLoopback()
+	isServed := func() bool {
+		client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+		response, err := client.Get("http://" + address + "/healthz")
+		return err == nil && response.Body.Close() == nil
+	}
+	idle, err := net.Dial("tcp", address)
+	if err != nil || isServed() {
+		t.Fatalf("a second connection is served, or the first has failed: %v", err)
+	}
+	idle.Close()
+	meshtest.WaitUntil(t, "a connection is served", isServed)
+}
