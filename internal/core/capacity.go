@@ -15,9 +15,6 @@ const (
 	relayEntryBytes = 8 << 10
 	// tableItemBytes is about the memory of one batch.Item.
 	tableItemBytes = 2 << 10
-)
-
-const (
 	// minCheckedFeedCount feeds can exceed maxRelayBytes.
 	minCheckedFeedCount = 32
 )

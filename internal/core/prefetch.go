@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -25,7 +26,7 @@ type Prefetcher struct {
 	// scansAll means that a tick or a change of the table is likely to visit all links and feeds.
 	scansAll bool
 	// feeds are those that a packet names or whose timer is due.
-	feeds []*fetch.Feed
+	feeds []*feed.Feed
 }
 
 type comingPacket struct {
@@ -79,7 +80,7 @@ func (h *Prefetcher) LoadOwners() {
 		case kind == wire.MsgHello || kind == wire.MsgGossip:
 			scansLinks = true
 		case len(body) >= 8 && startsWithFeedID(kind):
-			if f := fetch.FeedOf(p.feeds.Get(FeedID(binary.BigEndian.Uint64(body)))); f != nil {
+			if f := p.feeds.Get(FeedID(binary.BigEndian.Uint64(body))); f != nil {
 				h.addFeed(f)
 			}
 		}
@@ -92,9 +93,9 @@ func (h *Prefetcher) LoadOwners() {
 	if h.scansAll || p.feeds.Deadline < h.end {
 		for _, entry := range p.feeds.Entries {
 			if entry.Deadline < h.end {
-				h.addFeed(fetch.FeedOf(entry.Feed))
+				h.addFeed(entry.Feed)
 			} else if h.scansAll {
-				prefetch.Value(fetch.FeedOf(entry.Feed))
+				prefetch.Outer[fetch.Feed](entry.Feed)
 			}
 		}
 	}
@@ -104,14 +105,15 @@ func startsWithFeedID(kind wire.MessageType) bool {
 	return kind == wire.MsgUpdate || kind == wire.MsgReport || kind == wire.MsgSubscribe || kind == wire.MsgUnsubscribe
 }
 
-func (h *Prefetcher) addFeed(f *fetch.Feed) {
+func (h *Prefetcher) addFeed(f *feed.Feed) {
 	h.feeds = append(h.feeds, f)
-	prefetch.Value(f)
+	prefetch.Outer[fetch.Feed](f)
 }
 
 // LoadFeedReferences loads what the feeds point to.
 func (h *Prefetcher) LoadFeedReferences() {
-	for _, f := range h.feeds {
+	for _, loaded := range h.feeds {
+		f := fetch.FeedOf(loaded)
 		prefetch.Slice(f.Node.ListChildren())
 		prefetch.Value(f.Descriptor)
 		prefetch.Value(f.Record)
@@ -130,7 +132,8 @@ func (h *Prefetcher) LoadFeedReferences() {
 
 // LoadChildren loads the links over which updates will be forwarded.
 func (h *Prefetcher) LoadChildren() {
-	for _, f := range h.feeds {
+	for _, loaded := range h.feeds {
+		f := fetch.FeedOf(loaded)
 		if f.ReviewAt == 0 || f.ReviewAt >= h.end {
 			for _, c := range f.Node.ListChildren() {
 				prefetch.Value(c.Link)

@@ -21,3 +21,10 @@ func Slice[T any](slice []T) {
 
 // Appendable loads the elements of slice, and the memory of up to count more.
 func Appendable[T any](slice []T, count int) { Slice(slice[:min(len(slice)+count, cap(slice))]) }
+
+// Outer loads the value of type T that starts with *first, without reading first to find it.
+func Outer[T, F any](first *F) {
+	if first != nil {
+		load(unsafe.Pointer(first), unsafe.Sizeof(*new(T)))
+	}
+}

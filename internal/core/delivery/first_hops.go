@@ -24,7 +24,8 @@ const (
 	minTopLimit = 2
 	// minTopFreeLinks is the room for children that a top must have.
 	minTopFreeLinks = 24
-	MaxListedTops   = 12
+	// MaxListedTops bounds the tops in a message, former ones included.
+	MaxListedTops = 12
 )
 
 // computeTopCount returns the number of tops that the root wants.

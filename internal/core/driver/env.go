@@ -10,19 +10,14 @@ import (
 )
 
 const (
+	// RequestTimeout is how long a request may stay without an answer or a heartbeat.
 	RequestTimeout = 15 * time.Second
-)
-
-const (
 	// maxStampAge leaves a margin below 2^31 ms, at which the difference of two stamps changes its sign.
 	maxStampAge = 20 * 24 * time.Hour
-)
-
-const (
 	// ClockBase is added to the driver's clock, so that zero means "unset" and
 	// times before the peer's start are positive.
 	ClockBase = 10000 * time.Hour
-
+	// TickInterval is the period of the work that has no deadline of its own.
 	TickInterval = time.Second
 )
 

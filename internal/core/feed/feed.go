@@ -8,20 +8,20 @@ import (
 
 // Feed is what all protocols know about one feed that a peer watches, relays or holds.
 type Feed struct {
+	// Owner is the outermost struct that embeds this one. Each protocol's FeedOf finds its own state through it.
+	Owner           any
 	ID              wire.FeedID
 	Descriptor      *record.Descriptor
 	Provider, Clock ProviderKey
 	IsWatched       bool
 	IsPrivate       bool
 	OpenedAt        wire.Time
-	// Record is the newest version with content; proof is its latest announcement.
+	// Record is the newest version with content; Announcement is its latest announcement.
 	Record, Announcement *record.Record
 	Notice               Notice
 	// RejectedAt is when another peer last sent an oracle's record that this one could not verify, or zero.
 	RejectedAt           wire.Time
 	MaxRequestsPerMinute float64
-	// Owner is the outermost struct that embeds this one. Each protocol's FeedOf finds its own state through it.
-	Owner any
 }
 
 // AsFeed returns f. Called on a later protocol's Feed, it returns the part that package feed takes.

@@ -12,7 +12,10 @@ import (
 // A tab's own ledger yields once to each feed that the tab watches. Any peer can enroll feeds, so it yields to all others only at a bounded rate.
 
 // Up to MaxForeignRequestCount first requests for other tabs' feeds pass a tab's own ledger at once, and then one per ForeignRequestInterval.
-const MaxForeignRequestCount, ForeignRequestInterval = 4, 150 * time.Second
+const (
+	MaxForeignRequestCount = 4
+	ForeignRequestInterval = 150 * time.Second
+)
 
 // hasForeignRequestToken reports whether this tab's own ledger yields to the first request of a feed that it does not watch.
 func (p *Protocol) hasForeignRequestToken(group *Feed) bool {

@@ -12,8 +12,8 @@ import (
 // neighbor share that connection's congestion window, and a router with several cannot replicate what it holds.
 // So the end with the lower id dials again. The new connection takes over the relayed link with all its state, and a failure changes nothing.
 
+// The interval after an answered dial is the age of the relayed link, within these bounds. After an unanswered one it is the lower bound.
 const (
-	// The interval after an answered dial is the age of the relayed link, within these bounds. After an unanswered one it is the lower bound.
 	minDirectDialInterval = 5 * time.Second
 	MaxDirectDialInterval = 5 * time.Minute
 )

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	// MaxBodyBytes is the size of the largest message that fits in one packet.
 	MaxBodyBytes = transport.MaxBodyBytes
 	// dialTokenCount pays for the routed offer and answer, the handshake and the hellos.
 	dialTokenCount = 12

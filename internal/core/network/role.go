@@ -18,6 +18,7 @@ const (
 	RoleLeaf role = iota
 	// RoleJoining is a leaf that is building a routing table.
 	RoleJoining
+	// RoleRouter has a routing table, and can be a holder or a root.
 	RoleRouter
 )
 

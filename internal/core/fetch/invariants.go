@@ -1,0 +1,33 @@
+//go:build !wasm
+
+package fetch
+
+import "fmt"
+
+// CheckInvariants returns an error unless every shortlist is ranked by its tickets, no private feed has a holder or
+// another member, and each open request belongs to a member of a watched feed that has announced it.
+func (p *Protocol) CheckInvariants() error {
+	for _, entry := range p.feeds.Entries {
+		f := FeedOf(entry.Feed)
+		if (f.Root == nil) != (f.Calls == nil) {
+			return fmt.Errorf("feed %x has only one of a root's two states, expected both or neither", f.ID)
+		}
+		e := f.Election
+		if f.IsPrivate && (f.Root != nil || f.Holding != nil || (f.Membership != nil && !f.Membership.IsAlone) ||
+			(e != nil && (e.IsHolder || len(e.Holders) > 0 || len(e.Shortlist.ListMembers()) > 1))) {
+			return fmt.Errorf("private feed %x has a holder or another member, expected none", f.ID)
+		}
+		if e == nil {
+			continue
+		}
+		if err := e.Shortlist.CheckInvariants(e.GetSeed(f.ID)); err != nil {
+			return fmt.Errorf("feed %x: %w", f.ID, err)
+		}
+	}
+	for _, q := range p.Fetcher.Requests {
+		if f := q.Feed; (!f.IsWatched && (!f.IsGroup() || p.FindSourceFeed(f) == nil)) || f.Membership == nil || f.Membership.Request != q || q.SentAt < q.PermittedAt {
+			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.ID, q.SentAt, q.PermittedAt)
+		}
+	}
+	return nil
+}
