@@ -119,15 +119,6 @@ func (f *Feed[T]) decodeValue(record *core.Record, origin driver.Origin) (Value[
 	return value, nil
 }
 
-// Get asks the holders for one version of a public feed, and never pays.
-func Get[T any](ctx context.Context, mesh *Mesh, feed *Feed[T], version uint64) (Value[T], error) {
-	record, err := mesh.node.Get(ctx, feed.inner.Feed, version)
-	if err != nil {
-		return Value[T]{}, err
-	}
-	return feed.decodeValue(record, driver.OriginPeer)
-}
-
 // FetchDirect sends one paid request from this peer, for example before an order. It does not change any subscription.
 func FetchDirect[T any](ctx context.Context, mesh *Mesh, feed *Feed[T]) (Value[T], error) {
 	result, err := mesh.node.FetchDirect(ctx, feed.inner)

@@ -8,6 +8,7 @@ package fetchmesh
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -27,8 +28,8 @@ const eventQueueLength = 1024
 var (
 	// ErrClosed means that the mesh or the subscription is closed.
 	ErrClosed = node.ErrClosed
-	// ErrNotFound means that no holder answered Get within 30 seconds.
-	ErrNotFound = node.ErrNotFound
+	// ErrNotFound means that no holder answered Get or GetByHash within 30 seconds.
+	ErrNotFound = errors.New("no holder returned the version in time")
 	// ErrRateLimited means that FetchDirect would exceed the source's MaxRequestsPerMinute.
 	ErrRateLimited = node.ErrRateLimited
 )

@@ -1,6 +1,7 @@
 package fetchmesh
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"sync"
@@ -33,7 +34,9 @@ func TestStateOfRelease020OpensWhole(t *testing.T) {
 	var calls sync.WaitGroup
 	for version := uint64(1); version <= 5; version++ {
 		calls.Go(func() {
-			if value, err := Get(t.Context(), mesh, feeds["public"], version); err != nil || string(value.Data) != fmt.Sprintf(`{"v":%d}`, version) {
+			content := fmt.Sprintf(`{"v":%d}`, version)
+			hash := fmt.Sprintf("%x", sha256.Sum256([]byte(content)))
+			if value, err := GetByHash(t.Context(), mesh, feeds["public"], version, hash); err != nil || string(value.Data) != content {
 				t.Errorf("held version %d: got %s with error %v", version, value.Data, err)
 			}
 		})

@@ -1,6 +1,7 @@
 // A tab that is a holder keeps the saved versions in IndexedDB.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import type { UnconfirmedVersionError } from 'fetchmesh';
 import type { Browser } from 'puppeteer-core';
 import { firefoxPath, launchChromium, launchFirefox } from './harness/browser.ts';
 import { startMockDeployment, type Deployment } from './harness/deployment.ts';
@@ -11,30 +12,35 @@ import { waitUntil } from './harness/wait.ts';
 
 const SAVED_COUNT = 3;
 
-async function listSavedVersions(peers: Peer[]): Promise<number[]> {
+/** A saved version and its hash. */
+type Saved = [version: number, hash: string];
+
+async function listSavedVersions(peers: Peer[]): Promise<Saved[]> {
   const events = await Promise.all(peers.map((peer) => peer.listEventsOfType('saved')));
-  return [...new Set(events.flat().map(({ version }) => version ?? NaN))];
+  return [...new Map(events.flat().map(({ version, hash }) => [version ?? NaN, hash ?? '']))];
 }
 
-/** Returns the version of each result of `get`. */
-function getVersions(tab: Tab, versions: number[]): Promise<number[]> {
-  return tab.page.evaluate((numbers) => {
+/** Returns the results of `get` for each version, with its hash or without. An `UnconfirmedVersionError` gives its values. */
+function getVersions(tab: Tab, versions: Saved[], isByHash: boolean): Promise<Saved[]> {
+  return tab.page.evaluate(async (saved, isByHash) => {
     const feeds = probe.config.sources.map((source) => probe.createFeed(source));
-    return Promise.all(feeds.flatMap((feed) => numbers.map(async (version) => Number((await probe.mesh.get(feed, version))?.version))));
-  }, versions);
+    const calls = feeds.flatMap((feed) => saved.map(([version, hash]) => probe.mesh.get(feed, version, isByHash ? { hash } : {})));
+    const results = await Promise.all(calls.map((call) => (isByHash ? call : call.catch((error: UnconfirmedVersionError) => error.values))));
+    return results.flat().map((value): Saved => [Number(value?.version), value?.hash ?? '']);
+  }, versions, isByHash);
 }
 
 /** Saves versions on `holder` and two native peers, kills those, and returns the versions. */
-async function leaveLastHolder(deployment: Deployment, holder: Tab): Promise<number[]> {
+async function leaveLastHolder(deployment: Deployment, holder: Tab): Promise<Saved[]> {
   const nativePeers = deployment.startNativePeers(2);
   await waitUntil('versions are saved', async () => (await listSavedVersions([holder, ...nativePeers])).length >= SAVED_COUNT);
   await Promise.all(nativePeers.map((peer) => peer.killProcess()));
   return listSavedVersions([holder, ...nativePeers]);
 }
 
-async function assertRetrievable(deployment: Deployment, browser: Browser, versions: number[]): Promise<void> {
+async function assertRetrievable(deployment: Deployment, browser: Browser, versions: Saved[]): Promise<void> {
   const requester = await deployment.openTab(browser, { options: { receiveOnly: true } });
-  assert.deepEqual(await getVersions(requester, versions), versions);
+  assert.deepEqual(await Promise.all([getVersions(requester, versions, true), getVersions(requester, versions, false)]), [versions, versions]);
   await requester.page.close();
 }
 

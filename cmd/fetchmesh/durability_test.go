@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"maps"
 	"os"
 	"os/exec"
@@ -25,7 +26,8 @@ type processMesh struct {
 	peers    []*peerProcess
 
 	mutex sync.Mutex
-	saved map[uint64]bool
+	// saved has the hash of each saved version.
+	saved map[uint64]string
 }
 
 type peerProcess struct {
@@ -35,7 +37,7 @@ type peerProcess struct {
 }
 
 func startProcessMesh(t *testing.T, peerCount, savedCount int) *processMesh {
-	m := &processMesh{t: t, provider: meshtest.StartProvider(t), tracker: meshtest.StartTracker(t), saved: map[uint64]bool{}}
+	m := &processMesh{t: t, provider: meshtest.StartProvider(t), tracker: meshtest.StartTracker(t), saved: map[uint64]string{}}
 	for range peerCount {
 		peer := &peerProcess{configPath: writePeerConfig(t, m.tracker, m.provider.BuildSource(meshtest.DeclaredFeed))}
 		m.peers = append(m.peers, peer)
@@ -61,7 +63,7 @@ func (m *processMesh) start(peer *peerProcess) {
 				peer.isLive.Store(line.Status == fetchmesh.StatusLive)
 			case "saved":
 				m.mutex.Lock()
-				m.saved[*line.Version] = true
+				m.saved[*line.Version] = line.Hash
 				m.mutex.Unlock()
 			}
 		}
@@ -102,9 +104,20 @@ func (m *processMesh) startRequester(calls *sync.WaitGroup) (startGets func(vers
 	meshtest.WaitUntil(m.t, "the requester has joined", func() bool { return mesh.Stats().IsJoined })
 	return func(versions []uint64) {
 		for _, version := range versions {
+			m.mutex.Lock()
+			hash, expected := m.saved[version], m.provider.Model.BuildContent(meshtest.DeclaredFeed, version)
+			m.mutex.Unlock()
+			calls.Go(func() {
+				if value, err := fetchmesh.GetByHash(m.t.Context(), mesh, feed, version, hash); err != nil || !bytes.Equal(value.Data, expected) {
+					m.t.Errorf("GetByHash of the saved version %d returned %q, %v", version, value.Data, err)
+				}
+			})
 			calls.Go(func() {
 				value, err := fetchmesh.Get(m.t.Context(), mesh, feed, version)
-				if err != nil || !bytes.Equal(value.Data, m.provider.Model.BuildContent(meshtest.DeclaredFeed, version)) {
+				if unconfirmed, isUnconfirmed := errors.AsType[*fetchmesh.UnconfirmedVersionError[json.RawMessage]](err); isUnconfirmed && len(unconfirmed.Values) == 1 {
+					value, err = unconfirmed.Values[0], nil
+				}
+				if err != nil || !bytes.Equal(value.Data, expected) {
 					m.t.Errorf("Get of the saved version %d returned %q, %v", version, value.Data, err)
 				}
 			})

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -98,7 +99,7 @@ func Unsubscribe(nowMs float64, handle uint32) {
 	}
 }
 
-// Get takes the arguments source document and parameters.
+// Get takes the arguments source document, parameters and hash, which is empty in a call by version alone.
 //
 //go:wasmexport get
 func Get(nowMs float64, handle uint32, version uint64) {
@@ -109,7 +110,11 @@ func Get(nowMs float64, handle uint32, version uint64) {
 		if deferUntilVerifiable(feed) {
 			return
 		}
-		id, err = d.peer.Get(d.now, feed.Descriptor, version)
+		if hash := arguments[2]; len(hash) == sha256.Size {
+			id, err = d.peer.GetByHash(d.now, feed.Descriptor, version, [sha256.Size]byte(hash))
+		} else {
+			id, err = d.peer.Get(d.now, feed.Descriptor, version)
+		}
 	}
 	if err != nil {
 		hostFailGet(handle, err.Error())
@@ -119,12 +124,19 @@ func Get(nowMs float64, handle uint32, version uint64) {
 }
 
 // CompleteGet implements driver.Host.
-func (d *wasmDriver) CompleteGet(id driver.RequestID, record *core.Record) {
+func (d *wasmDriver) CompleteGet(id driver.RequestID, result driver.GetResult) {
 	handle := d.gets[id]
 	delete(d.gets, id)
-	if record == nil {
+	records := result.Unconfirmed
+	switch {
+	case result.Record != nil:
+		records = []*core.Record{result.Record}
+	case len(records) > 0:
+		hostReportUnconfirmed(handle, uint32(len(records)))
+	default:
 		hostFailGet(handle, "")
-	} else {
+	}
+	for _, record := range records {
 		deliverRecord(handle, record.Epoch, record, driver.OriginPeer)
 	}
 }
@@ -179,6 +191,11 @@ func hostReportFreshness(handle uint32, status, itemError string, staleTimeMs fl
 
 //go:wasmimport fetchmesh failSubscription
 func hostFailSubscription(handle uint32, message string)
+
+// hostReportUnconfirmed precedes the count records that end a Get by version without a confirmed single content.
+//
+//go:wasmimport fetchmesh reportUnconfirmed
+func hostReportUnconfirmed(handle, count uint32)
 
 // hostFailGet ends a Get. An empty message means that the version was not found.
 //

@@ -27,6 +27,7 @@ function recordEvent(event: MeshEvent): void {
     key: 'key' in event ? event.key : undefined,
     feedId: 'feedId' in event ? event.feedId : undefined,
     version: 'version' in event ? Number(event.version) : undefined,
+    hash: 'hash' in event ? event.hash : undefined,
     message: 'error' in event ? event.error?.message : undefined,
   });
 }

@@ -33,6 +33,7 @@ export interface ObservedEvent {
   key?: string;
   feedId?: string;
   version?: number;
+  hash?: string;
   message?: string;
 }
 

@@ -53,7 +53,8 @@ func buildStore(descriptor *Descriptor, encoded []byte) network.Message {
 	var w wire.Writer
 	w.PutUint64(uint64(descriptor.ComputeID("test")))
 	feed.PutDescriptor(&w, descriptor)
-	w.PutDuration(0)
+	w.PutUint32(0)
+	store.Times{StoredAt: 1}.Encode(&w, 1)
 	return network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}
 }
 
@@ -96,7 +97,7 @@ func TestInventedFeedsNeitherBlockNorEvictRealOnes(t *testing.T) {
 	floodTab(routers[1], target, store.MaxFeedCount+100, func(index int) network.Message { return buildStore(describeInvented(index), encoded) })
 	n.requireNewFeedsSaved(routers)
 	for _, event := range saved {
-		if fetch.FeedOf(target.peer.feeds.GetPublic(id)).Holding.History.Find(event.Version) == nil {
+		if findHeldVersion(fetch.FeedOf(target.peer.feeds.GetPublic(id)).Holding, event.Version) == nil {
 			t.Errorf("saved version %d was evicted", event.Version)
 		}
 	}
@@ -111,7 +112,7 @@ func TestFullStorageOpensWholeAndWorks(t *testing.T) {
 	held, _ := record.Decode(encodeInvented(1))
 	previous := store.New(store.Options{HasStorage: true, Retention: time.Hour})
 	for index := range store.MaxIdleFeedCount {
-		previous.Open(describeInvented(index).ComputeID("test"), describeInvented(index)).Add(held, time.Hour)
+		addCurrentRecord(previous.Open(describeInvented(index).ComputeID("test"), describeInvented(index)), held, time.Hour)
 	}
 	for batch := previous.StartWrite(0); batch != nil; batch = previous.StartWrite(0) {
 		for _, entry := range batch.Puts {
@@ -151,7 +152,7 @@ func TestFullHoldersAreSilentAndSaveWatchedFeeds(t *testing.T) {
 		tab.runAction(func(p *Peer) {
 			for index := range 2 * store.MaxBytes / record.MaxContentBytes {
 				descriptor := describeInvented(tab.index*1000 + index)
-				p.replication.HoldRecord(replication.FeedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), large, address{})
+				p.replication.HoldRecord(replication.FeedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), large, p.env.Now, address{})
 			}
 		})
 	}

@@ -139,7 +139,7 @@ func TestLaggingReplicaStartsNoEpoch(t *testing.T) {
 	}
 }
 
-func TestGetReturnsTheVersionOfTheLatestEpoch(t *testing.T) {
+func TestGetFindsTheVersionOfTheLatestEpoch(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 12)
 	s := newTestSource(n, 2*time.Second, "times")

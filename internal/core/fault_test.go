@@ -118,7 +118,7 @@ func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
 	version := n.getVersion(descriptor) - 3
 	n.tabs[0].isStopped = true
 	listHolders := func() []*testTab {
-		return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return fetch.FeedOf(tab.peer.feeds.Get(id)).FindVersion(version) == nil })
+		return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return findVersion(fetch.FeedOf(tab.peer.feeds.Get(id)), version) == nil })
 	}
 	for range 3 {
 		holders := listHolders()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // Release 0.2.0 wrote the records whose revision is a count.
@@ -58,7 +57,7 @@ func TestGetFollowsAReorgOfAnEarlierReleasesRecord(t *testing.T) {
 // The case "rollback" of TestPublishTimesOrderForksOfDifferentReleases has the same two records, and needs the opposite order.
 func TestGetFollowsAReorgOfAnEarlierReleasesRecordToAnEarlierTime(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "history-3", `Get returned "0 stored"`, func(t *testing.T) { requireReorgOfCountedRevision(t, 0, -1000) })
+	requireReorgOfCountedRevision(t, 0, -1000)
 }
 
 func TestEpochOfAnotherRoundDoesNotLowerARestoredVersion(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // writeDiskEntries returns the storage of a run that received last and the two versions before it, with interval between them.
@@ -29,7 +28,7 @@ func (s *orderedSource) writeDiskEntries(run uint64, last Record, interval time.
 		if err != nil {
 			s.network.t.Fatal(err)
 		}
-		history.Add(verified, time.Hour-time.Duration(distance)*interval)
+		addCurrentRecord(history, verified, time.Hour-time.Duration(distance)*interval)
 	}
 	return versions.StartWrite(0).Puts
 }
@@ -66,7 +65,7 @@ func requireLatestBesideOldDisk(t *testing.T, batchLimit int, layout string, old
 	n.tabs[0].call(func(now Time) { n.tabs[0].peer.Unsubscribe(now, s.id) })
 	n.run(n.config.Retention + 2*replication.RetentionSlack)
 	for _, tab := range n.tabs {
-		if f := fetch.FeedOf(tab.peer.feeds.GetPublic(s.id)); f.FindVersion(latest.Version) != nil || f.FindVersion(old.Version) != nil {
+		if f := fetch.FeedOf(tab.peer.feeds.GetPublic(s.id)); findVersion(f, latest.Version) != nil || findVersion(f, old.Version) != nil {
 			t.Errorf("layout %s: tab %d holds version %d or %d after its retention", layout, tab.index, latest.Version, old.Version)
 		}
 	}
@@ -112,17 +111,13 @@ func TestDiskOfAFastClockDoesNotExpireTheLatestVersionWithoutTimes(t *testing.T)
 // The disks are the same if the numbering up to version 521 was the later one.
 func TestDiskOfAnOverlappingNumberingWithoutRevisionsDoesNotExpireTheLatestVersion(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "admin-3", "Get of version 520 returned no record", func(t *testing.T) {
-		requireLatestBesideOldDisk(t, 0, "lllo", Record{Version: 521}, Record{Version: 520})
-	})
+	requireLatestBesideOldDisk(t, 0, "lllo", Record{Version: 521}, Record{Version: 520})
 }
 
 func TestDiskFromBeforeAProvidersClockCorrectionDoesNotReplaceARepeatedVersion(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "backups-2", `Get returned "run 1"`, func(t *testing.T) {
-		old := Record{Version: 520, Revision: uint64(earlierMeshTime), PublishedAt: testEpoch + 3_600_000}
-		requireLatestBesideOldDisk(t, 0, "lllo", old, Record{Version: 520, Revision: uint64(laterMeshTime), PublishedAt: laterMeshTime})
-	})
+	old := Record{Version: 520, Revision: uint64(earlierMeshTime), PublishedAt: testEpoch + 3_600_000}
+	requireLatestBesideOldDisk(t, 0, "lllo", old, Record{Version: 520, Revision: uint64(laterMeshTime), PublishedAt: laterMeshTime})
 }
 
 // writeSignedEntries returns the storage of a run that received the provider's records of lastVersion and the two before it.
@@ -137,7 +132,7 @@ func (s *orderedSource) writeSignedEntries(run, lastVersion uint64, publishedAt 
 		if err != nil {
 			s.network.t.Fatal(err)
 		}
-		history.Add(verified, time.Hour-time.Duration(distance)*time.Second)
+		addCurrentRecord(history, verified, time.Hour-time.Duration(distance)*time.Second)
 	}
 	return versions.StartWrite(0).Puts
 }
@@ -178,7 +173,7 @@ func (d *testDisk) restoreEntries(entries []store.Entry) {
 	d.tab.call(func(now Time) { d.tab.peer.RestoreHeld(now, entries) })
 }
 
-func TestRootKeepsNoExpiredVersionOfAReturningHolder(t *testing.T) {
+func TestRootOfAFetchedFeedKeepsNoExpiredVersionOfAReturningHolder(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 0)
 	s := newOrderedSource(n, Contract{}, 0)
@@ -187,8 +182,16 @@ func TestRootKeepsNoExpiredVersionOfAReturningHolder(t *testing.T) {
 	}
 	n.run(10 * time.Second)
 	tabs := n.listClosestTabs(s.id)
-	getDisk(tabs[0]).restoreEntries(s.writeDiskEntries(2, Record{Version: 520, Revision: uint64(laterMeshTime), PublishedAt: laterMeshTime}, 6*time.Minute))
-	getDisk(tabs[driver.HolderCount]).restoreEntries(s.writeDiskEntries(1, Record{Version: 100, Revision: uint64(earlierMeshTime), PublishedAt: earlierMeshTime}, time.Second))
+	s.subscribe(tabs[:1])
+	s.publish(520)
+	n.run(20 * time.Second)
+	s.publish(521)
+	n.run(n.config.Retention + 2*replication.RetentionSlack)
+	s.publish(522)
+	n.run(5 * time.Second)
+	getDisk(tabs[driver.HolderCount]).restoreEntries(s.writeDiskEntries(1, Record{Version: 100, Revision: uint64(earlierMeshTime)}, time.Second))
+	n.run(5 * time.Second)
+	s.publish(523)
 	n.run(30 * time.Second)
 	for _, tab := range tabs[:driver.HolderCount] {
 		if first := fetch.FeedOf(tab.peer.feeds.GetPublic(s.id)).Holding.History.Versions()[0].Record; first.Version <= 100 {
@@ -200,8 +203,8 @@ func TestRootKeepsNoExpiredVersionOfAReturningHolder(t *testing.T) {
 	}
 }
 
-// These disks also result if the provider's clock was fast for run 2, and run 1 came after its correction (backups-2).
-func TestContentThatAMeshWithASlowClockFetchedLaterReplacesTheEarlierOne(t *testing.T) {
+// These disks also result if the provider's clock was fast for run 2, and run 1 came after its correction.
+func TestContentThatAMeshWithASlowClockFetchedLaterIsKept(t *testing.T) {
 	t.Parallel()
 	old := Record{Version: 520, Revision: uint64(earlierMeshTime + 60_000), PublishedAt: earlierMeshTime + 60_000}
 	requireLatestBesideOldDisk(t, 0, "lllo", old, Record{Version: 520, Revision: uint64(earlierMeshTime), PublishedAt: laterMeshTime})

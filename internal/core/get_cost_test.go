@@ -67,7 +67,7 @@ func TestFirstAttemptReachesTheOtherSurvivorsOfAMassCrash(t *testing.T) {
 	// The route leads to a tab whose crash nobody has noticed yet.
 	nextHop.isStopped = true
 	requester.call(func(now Time) { _, _ = requester.peer.Get(now, descriptor, 1) })
-	if n.run(replication.GetRetryInterval / 2); requester.peer.replication.Gets[0].Content == nil {
+	if n.run(replication.GetRetryInterval / 2); len(requester.peer.replication.Gets[0].Contents) == 0 {
 		t.Error("the first attempt had no answer")
 	}
 }

@@ -29,28 +29,23 @@ func TestGetIsOnTimeAfterACommonPause(t *testing.T) {
 
 func TestBusyCallerReturnsAVersionThatItHoldsIfNoRootAnswers(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "soak-3", "returned no record", func(t *testing.T) {
-		n := newSavedNetwork(t, 1, 12, false, 300)
-		version, caller := n.waitUntilSaved(), n.listClosestTabs(n.id)[1]
-		if n.run(20 * time.Second); fetch.FeedOf(caller.peer.feeds.Get(n.id)).FindVersion(version) == nil {
-			t.Fatal("the caller is no holder")
+	n := newSavedNetwork(t, 1, 12, false, 300)
+	version, caller := n.waitUntilSaved(), n.listClosestTabs(n.id)[1]
+	if n.run(20 * time.Second); findVersion(fetch.FeedOf(caller.peer.feeds.Get(n.id)), version) == nil {
+		t.Fatal("the caller is no holder")
+	}
+	// The test network drops only whole packets, so each query is changed to one for another version.
+	query := binary.AppendUvarint(replication.GetQuery{Requester: caller.peer.env.ID}.Encode()[:8], version)
+	n.onPacket = func(from, _ *testTab, packet []byte) {
+		for index := bytes.Index(packet, query); from == caller && index >= 0; index = bytes.Index(packet, query) {
+			packet[index+8] ^= 0x40
 		}
-		// The test network drops only whole packets, so each query is changed to one for another version.
-		query := binary.AppendUvarint(replication.GetQuery{Requester: caller.peer.env.ID}.Encode()[:8], version)
-		n.onPacket = func(from, _ *testTab, packet []byte) {
-			for index := bytes.Index(packet, query); from == caller && index >= 0; index = bytes.Index(packet, query) {
-				packet[index+8] ^= 0x40
-			}
-		}
-		for index := range uint64(100) {
-			caller.call(func(now Time) { _, _ = caller.peer.Get(now, n.descriptor, 1000+index) })
-		}
-		var request driver.RequestID
-		caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
-		if n.run(replication.GetTimeout + time.Second); caller.gets[request] == nil {
-			t.Errorf("Get of the held version %d returned no record", version)
-		}
-	})
+	}
+	for index := range uint64(100) {
+		caller.call(func(now Time) { _, _ = caller.peer.Get(now, n.descriptor, 1000+index) })
+	}
+	n.checkGet(caller, version, replication.GetTimeLimit)
+	n.run(replication.GetTimeLimit + time.Second)
 }
 
 func TestLostHolderIsReplacedAlthoughTheRootLacksTheSigners(t *testing.T) {
@@ -63,7 +58,7 @@ func TestLostHolderIsReplacedAlthoughTheRootLacksTheSigners(t *testing.T) {
 		n.run(2 * time.Minute)
 		holderCount := 0
 		for _, tab := range watchers {
-			if h := fetch.FeedOf(tab.peer.feeds.Get(id)).Holding; !tab.isStopped && h != nil && h.History.Find(saved.Version) != nil {
+			if h := fetch.FeedOf(tab.peer.feeds.Get(id)).Holding; !tab.isStopped && h != nil && findHeldVersion(h, saved.Version) != nil {
 				holderCount++
 			}
 		}

@@ -99,6 +99,7 @@ type testTab struct {
 	descriptors      map[FeedID]*Descriptor
 	values           map[FeedID]driver.Value
 	gets             map[driver.RequestID]*Record
+	unconfirmed      map[driver.RequestID][]*Record
 	events           []driver.Event
 	// alterResponse replaces and delays the provider's responses to this tab.
 	alterResponse func(driver.FetchResult) (driver.FetchResult, time.Duration)
@@ -127,6 +128,7 @@ func (n *testNetwork) addTab(options driver.Options) *testTab {
 	tab := &testTab{
 		network: n, index: len(n.tabs), origin: n.now - time.Duration(n.random.Int64N(int64(time.Hour))),
 		remotes: map[driver.LinkID]testEnd{}, descriptors: map[FeedID]*Descriptor{}, values: map[FeedID]driver.Value{}, gets: map[driver.RequestID]*Record{},
+		unconfirmed: map[driver.RequestID][]*Record{},
 	}
 	options.Config, options.Namespace, options.WallClock = n.config, "test", time.UnixMilli(testEpoch).Add(n.now)
 	binary.BigEndian.PutUint64(options.Seed[:], n.random.Uint64())
@@ -364,7 +366,9 @@ func (tab *testTab) SetStatus(feed FeedID, status driver.Status) {
 	tab.values[feed] = value
 }
 
-func (tab *testTab) CompleteGet(request driver.RequestID, record *Record) { tab.gets[request] = record }
+func (tab *testTab) CompleteGet(request driver.RequestID, result driver.GetResult) {
+	tab.gets[request], tab.unconfirmed[request] = result.Record, result.Unconfirmed
+}
 
 func (tab *testTab) ReportEvent(event driver.Event) { tab.events = append(tab.events, event) }
 

@@ -39,33 +39,27 @@ func TestDiskOfAFastClockThatResemblesAContinuationDoesNotExpireTheLatestVersion
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.ExpectFailure(t, "upgrade-10", "Get of version 520 returned no record", func(t *testing.T) {
-				s := newOrderedSource(newTestNetwork(t, 0), test.contract, 0)
-				records := map[uint64]Record{1: {Version: 1010, Revision: test.oldRevision}, 2: {Version: 520, Revision: latestRevision}}
-				s.requireVersionAfterRetention(520, func(run uint64) []store.Entry { return s.writeDiskEntries(run, records[run], time.Second) })
-			})
+			s := newOrderedSource(newTestNetwork(t, 0), test.contract, 0)
+			records := map[uint64]Record{1: {Version: 1010, Revision: test.oldRevision}, 2: {Version: 520, Revision: latestRevision}}
+			s.requireVersionAfterRetention(520, func(run uint64) []store.Entry { return s.writeDiskEntries(run, records[run], time.Second) })
 		})
 	}
 }
 
 func TestDiskFromBeforeASmallClockCorrectionDoesNotExpireTheLatestSignedVersion(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "upgrade-10", "Get of version 520 returned no record", func(t *testing.T) {
-		s := &orderedSource{network: newTestNetwork(t, 0), descriptor: newTestDescriptor("eth")}
-		s.id = s.descriptor.ComputeID("test")
-		records := map[uint64]Record{1: {Version: 1010, PublishedAt: laterMeshTime + 300_000}, 2: {Version: 520, PublishedAt: laterMeshTime}}
-		s.requireVersionAfterRetention(520, func(run uint64) []store.Entry {
-			return s.writeSignedEntries(run, records[run].Version, records[run].PublishedAt)
-		})
+	s := &orderedSource{network: newTestNetwork(t, 0), descriptor: newTestDescriptor("eth")}
+	s.id = s.descriptor.ComputeID("test")
+	records := map[uint64]Record{1: {Version: 1010, PublishedAt: laterMeshTime + 300_000}, 2: {Version: 520, PublishedAt: laterMeshTime}}
+	s.requireVersionAfterRetention(520, func(run uint64) []store.Entry {
+		return s.writeSignedEntries(run, records[run].Version, records[run].PublishedAt)
 	})
 }
 
 // Release 0.2.0 wrote neither a time nor a revision, so only the earlier numbering's epoch orders the two contents.
 func TestDiskOfAnOverlappingNumberingWithoutRevisionsDoesNotReplaceARepeatedVersion(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "admin-3", `Get returned "run 1"`, func(t *testing.T) {
-		requireLatestBesideOldDisk(t, 0, "lllo", Record{Epoch: 1, Version: 520}, Record{Version: 520})
-	})
+	requireLatestBesideOldDisk(t, 0, "lllo", Record{Epoch: 1, Version: 520}, Record{Version: 520})
 }
 
 func TestForgedVersionOfAnUnsignedFeedIsNotFollowedByALowerOne(t *testing.T) {

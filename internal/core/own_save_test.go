@@ -58,7 +58,7 @@ func TestVersionsOfAnOutdatedRootAreSavedOnThreeDisksAndRetrieved(t *testing.T) 
 			for _, event := range saved {
 				for _, holder := range event.Holders {
 					tab := n.findTab(holder)
-					held := fetch.FeedOf(tab.peer.feeds.Get(id)).Holding.History.Find(event.Version)
+					held := findHeldVersion(fetch.FeedOf(tab.peer.feeds.Get(id)).Holding, event.Version)
 					if held == nil || !slices.ContainsFunc(slices.Collect(maps.Values(getDisk(tab).entries)), func(value []byte) bool { return bytes.HasSuffix(value, held.Encoded) }) {
 						t.Errorf("version %d was reported saved, but is not on the disk of tab %d", event.Version, tab.index)
 					}
@@ -142,7 +142,7 @@ func TestRootThatGetsTheNewSignersCopiesWhatTheFetchersSaved(t *testing.T) {
 	n.rotateOracle(descriptor, n.tabs)
 	n.run(40 * time.Second)
 	for _, event := range saved {
-		if fetch.FeedOf(n.listRoots(id)[0].peer.feeds.Get(id)).Holding.History.Find(event.Version) == nil {
+		if findHeldVersion(fetch.FeedOf(n.listRoots(id)[0].peer.feeds.Get(id)).Holding, event.Version) == nil {
 			t.Errorf("the root lacks version %d", event.Version)
 		}
 	}

@@ -90,6 +90,7 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 		p.forgetTimes(fetch.FeedOf(entry.Feed))
 	}
 	p.network.Transport.ForgetClocks()
+	p.replication.Store.NoteSleep(p.env.Now)
 	p.recoverFromPause(network.LongPause)
 	p.finishCall()
 }

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"crypto/sha256"
+
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -25,9 +27,18 @@ func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
 	}
 }
 
-// Get asks the holders of a public feed for the content of version that the provider served last, and never pays.
+// Get asks the holders of a public feed for the only content of version, and never pays.
 // Host.CompleteGet is called once, by a later call, unless CancelGet precedes that.
 func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (driver.RequestID, error) {
+	return p.startGet(now, descriptor, version, nil)
+}
+
+// GetByHash is Get for the content of version that has hash. The first valid answer completes it.
+func (p *Peer) GetByHash(now Time, descriptor *Descriptor, version uint64, hash [sha256.Size]byte) (driver.RequestID, error) {
+	return p.startGet(now, descriptor, version, &hash)
+}
+
+func (p *Peer) startGet(now Time, descriptor *Descriptor, version uint64, hash *[sha256.Size]byte) (driver.RequestID, error) {
 	if err := p.replication.ValidateGet(descriptor); err != nil {
 		return 0, err
 	}
@@ -36,7 +47,7 @@ func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (driver.Req
 	}
 	p.finishCall()
 	p.deadline = p.env.Now
-	return p.replication.StartGet(descriptor, version), nil
+	return p.replication.StartGet(descriptor, version, hash), nil
 }
 
 // CancelGet ends a pending Get without calling Host.CompleteGet. It does nothing for a call that has completed.

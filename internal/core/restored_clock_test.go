@@ -17,7 +17,7 @@ func TestFullHolderThatRestartsWithAFastClockDropsNoVersion(t *testing.T) {
 	held, _ = record.Decode(held.Encode())
 	previous := store.New(store.Options{HasStorage: true, Retention: time.Hour})
 	for index := range store.MaxIdleFeedCount + 1 {
-		previous.Open(describeInvented(index).ComputeID("test"), describeInvented(index)).Add(held, time.Hour)
+		addCurrentRecord(previous.Open(describeInvented(index).ComputeID("test"), describeInvented(index)), held, time.Hour)
 	}
 	for batch := previous.StartWrite(0); batch != nil; batch = previous.StartWrite(0) {
 		for _, entry := range batch.Puts {
@@ -30,7 +30,7 @@ func TestFullHolderThatRestartsWithAFastClockDropsNoVersion(t *testing.T) {
 	n.run(2 * time.Second)
 	disk.tab.runAction(func(p *Peer) {
 		descriptor := describeInvented(-1)
-		p.replication.HoldRecord(replication.FeedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), held, address{})
+		p.replication.HoldRecord(replication.FeedOf(p.feeds.Add(descriptor.ComputeID("test"), descriptor, false)), held, p.env.Now, address{})
 	})
 	if count := disk.tab.peer.GetStats().HeldVersionCount; count != store.MaxIdleFeedCount+2 {
 		t.Errorf("the peer holds %d versions, expected the %d restored ones and a new one", count, store.MaxIdleFeedCount+1)

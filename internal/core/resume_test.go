@@ -173,7 +173,7 @@ func TestRejoinedHolderReportsToTheRootAtOnce(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(10 * time.Second)
 	version := n.getVersion(descriptor) - 2
-	holders := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return fetch.FeedOf(tab.peer.feeds.Get(id)).FindVersion(version) == nil })
+	holders := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return findVersion(fetch.FeedOf(tab.peer.feeds.Get(id)), version) == nil })
 	n.isTrackerDown = true
 	n.pauseTabs(40*time.Second, holders...)
 	n.run(15 * time.Second)

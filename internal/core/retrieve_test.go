@@ -11,9 +11,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // storeOnlyCopy makes holder the only tab with version 1. It sends no inventory afterwards.
@@ -27,7 +27,7 @@ func (n *testNetwork) storeOnlyCopy(holder *testTab, descriptor *Descriptor) {
 		Hash: sha256.Sum256(result.Content), HasContent: true, Content: result.Content,
 	}
 	holder.peer.replication.OpenHolding(f.AsReplication()).MaintainAt = never
-	holder.peer.replication.StoreRecord(f.AsReplication(), holder.peer.feeds.VerifyRecord(f.AsFeed(), record.Encode(), 0), holder.peer.env.Now)
+	holder.peer.replication.StoreRecord(f.AsReplication(), holder.peer.feeds.VerifyRecord(f.AsFeed(), record.Encode(), 0), store.Times{StoredAt: holder.peer.env.Now})
 }
 
 func (n *testNetwork) requireGet(requester *testTab, descriptor *Descriptor, version uint64, timeout time.Duration) {
@@ -35,8 +35,23 @@ func (n *testNetwork) requireGet(requester *testTab, descriptor *Descriptor, ver
 	var request driver.RequestID
 	requester.call(func(now Time) { request, _ = requester.peer.Get(now, descriptor, version) })
 	n.run(timeout)
-	if got := requester.gets[request]; got == nil || got.Hash != sha256.Sum256(n.signResponse(descriptor, version, 0).Content) {
-		n.t.Errorf("Get returned %v after %v, expected version %d", got, timeout, version)
+	found := listContentTexts(requester.listFound(request))
+	if !slices.Contains(found, string(n.signResponse(descriptor, version, 0).Content)) || (len(found) == 1) != (requester.gets[request] != nil) {
+		n.t.Errorf("Get returned %v after %v and found %d contents, expected version %d, confirmed or among several", requester.gets[request], timeout, len(found), version)
+	}
+}
+
+// requireGetByHash is requireGet where no root can confirm the content. Given the time limit, a Get beside it must find the content too.
+func (n *testNetwork) requireGetByHash(requester *testTab, descriptor *Descriptor, version uint64, timeout time.Duration) {
+	n.t.Helper()
+	content := n.signResponse(descriptor, version, 0).Content
+	byVersion, byHash := requester.startGets(descriptor, version, content)
+	if n.run(timeout); requester.gets[byHash] == nil || requester.gets[byHash].Hash != sha256.Sum256(content) {
+		n.t.Errorf("GetByHash returned %v after %v, expected version %d", requester.gets[byHash], timeout, version)
+	}
+	n.run(max(replication.GetTimeLimit-timeout, 0))
+	if found := requester.listFound(byVersion); len(found) != 1 || found[0].Hash != sha256.Sum256(content) {
+		n.t.Errorf("Get found %d contents, expected that of version %d", len(found), version)
 	}
 }
 
@@ -47,7 +62,7 @@ func TestGetFindsAFormerHolderThatTheRootDoesNotKnow(t *testing.T) {
 	n.run(10 * time.Second)
 	routers := n.listRoots(id)[0].peer.network.Table.ListClosest(uint64(id), len(n.tabs))
 	n.storeOnlyCopy(n.findTab(routers[len(routers)-1].Peer), descriptor)
-	n.requireGet(n.findTab(routers[0].Peer), descriptor, 1, 10*time.Second)
+	n.requireGetByHash(n.findTab(routers[0].Peer), descriptor, 1, 10*time.Second)
 }
 
 func TestGetFindsAFormerHolderThatIsALeaf(t *testing.T) {
@@ -59,7 +74,7 @@ func TestGetFindsAFormerHolderThatIsALeaf(t *testing.T) {
 		t.Fatalf("the phone has role %d, expected a leaf", phone.peer.network.Role)
 	}
 	n.storeOnlyCopy(phone, descriptor)
-	n.requireGet(n.findTab(phone.peer.network.Table.ListRouters()[0].Peer), descriptor, 1, 10*time.Second)
+	n.requireGetByHash(n.findTab(phone.peer.network.Table.ListRouters()[0].Peer), descriptor, 1, 10*time.Second)
 }
 
 func TestGetPassesARouterThatTakesItselfForTheRoot(t *testing.T) {
@@ -111,9 +126,9 @@ func TestFormerHolderReportsToANewRootWithinTheTimeLimit(t *testing.T) {
 		former.peer.feeds.Schedule(former.peer.feeds.Get(id))
 		n.run(30*time.Second + time.Duration(seed)*1500*time.Millisecond)
 		for _, tab := range n.tabs {
-			tab.isStopped = tab != former && fetch.FeedOf(tab.peer.feeds.Get(id)).FindVersion(1) != nil
+			tab.isStopped = tab != former && findVersion(fetch.FeedOf(tab.peer.feeds.Get(id)), 1) != nil
 		}
-		n.requireGet(requester, descriptor, 1, 10*time.Second)
+		n.requireGetByHash(requester, descriptor, 1, 10*time.Second)
 	}
 }
 
@@ -181,7 +196,7 @@ func TestGetIsOnTimeWhileMostTabsArePaused(t *testing.T) {
 		if requester == holder {
 			requester = n.listRunning()[1]
 		}
-		n.requireGet(requester, descriptor, version, 10*time.Second)
+		n.requireGetByHash(requester, descriptor, version, 10*time.Second)
 	}
 }
 
@@ -228,7 +243,7 @@ func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
 			leaf.peer.feeds.Schedule(leaf.peer.feeds.Get(id))
 			requester, version = n.listClosestTabs(id)[20], 1
 		}
-		n.requireGet(requester, descriptor, version, 8*time.Second)
+		n.requireGetByHash(requester, descriptor, version, 8*time.Second)
 		if n.run(time.Minute); len(leaf.peer.network.Table.ListRouters()) > 3 {
 			t.Errorf("the leaf has %d routers a minute later, expected at most 3", len(leaf.peer.network.Table.ListRouters()))
 		}
@@ -249,9 +264,9 @@ func TestGetFindsAFormerHolderThatOnlyTheHopsBeforeACrashedRootKnow(t *testing.T
 	n.run(5 * time.Second)
 	h.MaintainAt = never
 	for _, tab := range n.tabs {
-		tab.isStopped = tab != former && fetch.FeedOf(tab.peer.feeds.Get(id)).FindVersion(1) != nil
+		tab.isStopped = tab != former && findVersion(fetch.FeedOf(tab.peer.feeds.Get(id)), 1) != nil
 	}
-	n.requireGet(requester, descriptor, 1, 8*time.Second)
+	n.requireGetByHash(requester, descriptor, 1, 8*time.Second)
 }
 
 func TestGetCrossesAChainOfLinksThatNoRouteFollows(t *testing.T) {
@@ -272,19 +287,15 @@ func TestGetCrossesAChainOfLinksThatNoRouteFollows(t *testing.T) {
 		return min(fromIndex, toIndex) < 0 || max(fromIndex-toIndex, toIndex-fromIndex) > 1
 	}
 	n.storeOnlyCopy(chain[len(chain)-1], descriptor)
-	n.requireGet(chain[0], descriptor, 1, replication.GetTimeout-time.Second)
+	n.requireGetByHash(chain[0], descriptor, 1, replication.GetTimeout-time.Second)
 }
 
 func TestRoutersPassALargeAnswerOnBeforeItIsComplete(t *testing.T) {
-	t.Run("settled root", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, true, 3*time.Second) })
-	t.Run("new holder", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, false, 10*time.Second) })
-	t.Run("new holder, speed target", func(t *testing.T) {
-		// A holder that may have missed a replacement waits before it answers.
-		knownbug.ExpectFailure(t, "K12", "Get returned <nil>", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, false, 3*time.Second) })
-	})
+	t.Run("settled root", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, true) })
+	t.Run("new holder", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, false) })
 }
 
-func checkLargeAnswerIsPassedOn(t *testing.T, isHolderSettled bool, timeLimit time.Duration) {
+func checkLargeAnswerIsPassedOn(t *testing.T, isHolderSettled bool) {
 	n := newTestNetwork(t, 100)
 	n.loss, n.contentBytes = 0, 64<<10
 	descriptor := newTestDescriptor("eth")
@@ -311,7 +322,11 @@ func checkLargeAnswerIsPassedOn(t *testing.T, isHolderSettled bool, timeLimit ti
 			}
 		}
 	}
-	n.requireGet(requester, descriptor, 1, timeLimit)
+	if isHolderSettled {
+		n.requireGet(requester, descriptor, 1, 3*time.Second)
+	} else {
+		n.requireGetByHash(requester, descriptor, 1, 3*time.Second)
+	}
 	if relayStartAt == 0 || relayStartAt >= holderEndAt {
 		t.Errorf("the first relay started at %v, expected before the holder's last fragment at %v", relayStartAt, holderEndAt)
 	}

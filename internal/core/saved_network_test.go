@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -43,7 +42,7 @@ type savedHost struct {
 
 func (h savedHost) ReportEvent(event driver.Event) {
 	if h.testTab.ReportEvent(event); event.Kind == driver.EventSaved && event.Feed == h.observer.id {
-		h.observer.checkSaved(h.testTab, event)
+		h.observer.checkSaved(event)
 	}
 }
 
@@ -108,21 +107,15 @@ func (n *savedNetwork) findPublication(content []byte) int {
 	return slices.IndexFunc(n.publications, func(result driver.FetchResult) bool { return bytes.Equal(result.Content, content) })
 }
 
-// hasPublication reports whether disk has the publication with index, or a later one of the same version number.
+// hasPublication reports whether disk has the publication with index.
 func (n *savedNetwork) hasPublication(disk *testDisk, index int) bool {
-	values := slices.Collect(maps.Values(disk.entries))
-	return slices.ContainsFunc(n.publications[index:], func(result driver.FetchResult) bool {
-		return result.Version == n.publications[index].Version && slices.ContainsFunc(values, func(value []byte) bool { return bytes.HasSuffix(value, result.Content) })
-	})
+	return slices.ContainsFunc(slices.Collect(maps.Values(disk.entries)), func(value []byte) bool { return bytes.HasSuffix(value, n.publications[index].Content) })
 }
 
-func (n *savedNetwork) checkSaved(root *testTab, event driver.Event) {
-	index := -1
-	for _, v := range fetch.FeedOf(root.peer.feeds.Get(n.id)).Holding.History.Versions() {
-		if v.IsSaved && v.Record.Version == event.Version {
-			index = max(index, n.findPublication(v.Record.Content))
-		}
-	}
+func (n *savedNetwork) checkSaved(event driver.Event) {
+	index := slices.IndexFunc(n.publications, func(result driver.FetchResult) bool {
+		return result.Version == event.Version && sha256.Sum256(result.Content) == event.Hash
+	})
 	for _, holder := range event.Holders {
 		// A holder that has restarted may have another disk, and the root cannot know that yet.
 		if tab := n.findTab(holder); getDisk(tab).tab == tab && !n.hasPublication(getDisk(tab), index) {
@@ -132,19 +125,26 @@ func (n *savedNetwork) checkSaved(root *testTab, event driver.Event) {
 	n.isSaved[index], n.savedIndexes[event.Version] = true, max(n.savedIndexes[event.Version], index)
 }
 
-// checkGet fails unless a Get that starts now returns the latest saved publication of version, or a later one, within timeout.
-// A caller that stops or pauses meanwhile only has to return no earlier publication.
+// checkGet starts a GetByHash and a Get for the latest saved publication of version. Within timeout the first must return it, and
+// the second must return it or a later one, or list it as unconfirmed. With GetTimeout, or for a caller that stops, only a wrong record fails.
 func (n *savedNetwork) checkGet(caller *testTab, version uint64, timeout time.Duration) {
 	expected, startedAt := n.savedIndexes[version], n.now
-	var request driver.RequestID
-	caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
+	byVersion, byHash := caller.startGets(n.descriptor, version, n.publications[expected].Content)
 	n.after(timeout, func() {
-		switch got := caller.gets[request]; {
-		case got == nil && (timeout == replication.GetTimeout || caller.isStopped):
-		case got == nil:
-			n.t.Errorf("Get of version %d by tab %d at %v has no result after %v", version, caller.index, startedAt, timeout)
-		case n.findPublication(got.Content) < expected:
-			n.t.Errorf("Get of version %d by tab %d at %v returned publication %d, expected %d", version, caller.index, startedAt, n.findPublication(got.Content), expected)
+		for request, name := range map[driver.RequestID]string{byVersion: "Get", byHash: "GetByHash"} {
+			var indexes []int
+			for _, found := range caller.listFound(request) {
+				indexes = append(indexes, n.findPublication(found.Content))
+			}
+			switch isConfirmed := caller.gets[request] != nil; {
+			case isConfirmed && (indexes[0] < expected || (request == byHash && indexes[0] != expected)):
+				n.t.Errorf("%s of version %d by tab %d at %v returned publication %d, expected %d", name, version, caller.index, startedAt, indexes[0], expected)
+			case isConfirmed || timeout == replication.GetTimeout || caller.isStopped:
+			case len(indexes) == 0:
+				n.t.Errorf("%s of version %d by tab %d at %v has no result after %v", name, version, caller.index, startedAt, timeout)
+			case request == byHash || !slices.Contains(indexes, expected):
+				n.t.Errorf("%s of version %d by tab %d at %v listed the publications %v, expected %d", name, version, caller.index, startedAt, indexes, expected)
+			}
 		}
 	})
 }
@@ -157,10 +157,10 @@ func (n *savedNetwork) waitUntilSaved() uint64 {
 	return n.publications[index].Version
 }
 
-// requireHolders fails unless every saved publication that is the latest of its version is on the disks of three running tabs.
+// requireHolders fails unless every saved publication is on the disks of three running tabs.
 func (n *savedNetwork) requireHolders() {
 	n.t.Helper()
-	for _, index := range slices.Sorted(maps.Values(n.savedIndexes)) {
+	for _, index := range slices.Sorted(maps.Keys(n.isSaved)) {
 		holders := slices.DeleteFunc(slices.Clone(n.disks), func(disk *testDisk) bool { return disk.tab.isStopped || !n.hasPublication(disk, index) })
 		if len(holders) < driver.HolderCount {
 			n.t.Errorf("publication %d (version %d) has %d holders at %v, expected %d", index, n.publications[index].Version, len(holders), n.now, driver.HolderCount)

@@ -2,7 +2,6 @@ package core
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"maps"
 	"slices"
 	"testing"
@@ -85,20 +84,21 @@ func (n *testNetwork) listSaved() []driver.Event {
 	return events
 }
 
-// startGets asks for every saved version. The result checks the answers, and must be called 10 s later.
+// startGets asks for every saved version, by hash and by version. The result checks the answers, and must be called 10 s later.
 func (n *testNetwork) startGets(requester *testTab, descriptor *Descriptor) (check func()) {
 	saved := n.listSaved()
 	if len(saved) < 5 {
 		n.t.Fatalf("%d versions are saved, expected at least 5", len(saved))
 	}
-	requests := make([]driver.RequestID, len(saved))
+	byVersion, byHash := make([]driver.RequestID, len(saved)), make([]driver.RequestID, len(saved))
 	for index, event := range saved {
-		requester.call(func(now Time) { requests[index], _ = requester.peer.Get(now, descriptor, event.Version) })
+		byVersion[index], byHash[index] = requester.startGets(descriptor, event.Version, n.signResponse(descriptor, event.Version, 0).Content)
 	}
 	return func() {
 		for index, event := range saved {
-			if got := requester.gets[requests[index]]; got == nil || got.Hash != sha256.Sum256(n.signResponse(descriptor, event.Version, 0).Content) {
-				n.t.Errorf("Get of the saved version %d returned %v by %v", event.Version, got, n.now)
+			got, found := requester.gets[byHash[index]], requester.listFound(byVersion[index])
+			if got == nil || got.Hash != event.Hash || len(found) != 1 || found[0].Hash != event.Hash {
+				n.t.Errorf("GetByHash of the saved version %d returned %v by %v, and Get found %d contents", event.Version, got, n.now, len(found))
 			}
 		}
 	}
@@ -280,7 +280,7 @@ func TestRestoredVersionIsReportedHeldBeforeItIsAcknowledged(t *testing.T) {
 	disk.start(n, driver.Options{})
 	f := fetch.FeedOf(disk.tab.peer.feeds.Get(id))
 	disk.tab.peer.replication.AcknowledgeStored(f.AsReplication())
-	if version := f.Holding.GetLatest().Version; !slices.Contains(disk.tab.events, driver.Event{Kind: driver.EventHeld, Feed: id, Version: version}) {
-		t.Errorf("got the events %v, expected EventHeld for version %d", disk.tab.events, version)
+	if latest := f.Holding.GetLatest(); !slices.Contains(disk.tab.events, driver.Event{Kind: driver.EventHeld, Feed: id, Version: latest.Version, Hash: latest.Hash}) {
+		t.Errorf("got the events %v, expected EventHeld for version %d", disk.tab.events, latest.Version)
 	}
 }

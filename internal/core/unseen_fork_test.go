@@ -10,38 +10,35 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-// requireRetrievedContent fails unless Get of version returns the expected content on every tab.
+// requireRetrievedContent fails unless, on every tab and within the time limit, GetByHash returns the expected content of version,
+// and Get returns it too or lists it among several.
 func (s *orderedSource) requireRetrievedContent(version uint64, expected string) {
 	n := s.network
 	n.t.Helper()
 	for _, tab := range n.listRunning() {
-		var request driver.RequestID
-		tab.call(func(now Time) { request, _ = tab.peer.Get(now, s.descriptor, version) })
-		if n.run(replication.GetTimeout); tab.gets[request] == nil {
-			n.t.Fatalf("Get of version %d returned no record on tab %d", version, tab.index)
+		byVersion, byHash := tab.startGets(s.descriptor, version, []byte(expected))
+		if n.run(replication.GetTimeLimit); tab.gets[byHash] == nil || string(tab.gets[byHash].Content) != expected {
+			n.t.Fatalf("GetByHash of version %d returned %q on tab %d, expected %q", version, listContentTexts(tab.listFound(byHash)), tab.index, expected)
 		}
-		if content := string(tab.gets[request].Content); content != expected {
-			n.t.Fatalf("Get returned %q on tab %d, expected %q", content, tab.index, expected)
+		if found := listContentTexts(tab.listFound(byVersion)); !slices.Contains(found, expected) || (len(found) == 1) != (tab.gets[byVersion] != nil) {
+			n.t.Fatalf("Get of version %d found %q on tab %d, expected %q alone and confirmed, or among several", version, found, tab.index, expected)
 		}
 	}
 }
 
 func TestLaggingForkWithoutTimesDoesNotReplaceAStoredFork(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "history-3", `Get returned "0 of version 100"`, func(t *testing.T) {
-		n := newTestNetwork(t, 6)
-		s := newOrderedSource(n, Contract{HasReorgs: true}, 0)
-		stored := s.storeOnAllTabs(Record{Version: 100, Revision: uint64(testEpoch + 3000)})
-		// The new round's first responses come from a replica that still has the withdrawn fork.
-		s.subscribe(n.tabs)
-		n.run(10 * time.Second)
-		s.publish(105)
-		n.run(20 * time.Second)
-		s.requireRetrievedContent(100, string(stored.Content))
-	})
+	n := newTestNetwork(t, 6)
+	s := newOrderedSource(n, Contract{HasReorgs: true}, 0)
+	stored := s.storeOnAllTabs(Record{Version: 100, Revision: uint64(testEpoch + 3000)})
+	// The new round's first responses come from a replica that still has the withdrawn fork.
+	s.subscribe(n.tabs)
+	n.run(10 * time.Second)
+	s.publish(105)
+	n.run(20 * time.Second)
+	s.requireRetrievedContent(100, string(stored.Content))
 }
 
 // TestGetFollowsAnUnseenReorgWithoutTimes gives every peer the inputs of the previous test, and needs the opposite answer.
@@ -107,11 +104,9 @@ func TestStuckNodeDoesNotReplaceAStoredFork(t *testing.T) {
 // The case "no as_of" of the previous test has the same inputs, and needs the opposite answer.
 func TestGetFollowsAnUnseenReorgToAnEarlierPublishTimeWithoutAsOf(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "history-3", `Get returned "0 stored"`, func(t *testing.T) {
-		s := newOrderedSource(newTestNetwork(t, 6), Contract{HasReorgs: true}, 0)
-		_, canonical := serveEarlierFork(s, Record{Revision: uint64(testEpoch + 3000)}, nil)
-		s.requireRetrievedContent(100, canonical)
-	})
+	s := newOrderedSource(newTestNetwork(t, 6), Contract{HasReorgs: true}, 0)
+	_, canonical := serveEarlierFork(s, Record{Revision: uint64(testEpoch + 3000)}, nil)
+	s.requireRetrievedContent(100, canonical)
 }
 
 // awaitRequest runs the network until a tab has made a request.
@@ -219,23 +214,21 @@ func TestReplacedForkReturnsOnlyIfItLasts(t *testing.T) {
 // A reorg back to the first fork has the same inputs, and needs the opposite answer: see testdata/lease-cases.json.
 func TestStuckNodeWithoutAsOfDoesNotReplaceARunningRoundsFork(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "history-3", `Get returned "1 of version 101"`, func(t *testing.T) {
-		n := newTestNetwork(t, 6)
-		s := newOrderedSource(n, Contract{HasReorgs: true}, 0)
-		s.publishedAt = testEpoch
-		s.subscribe(n.tabs)
-		n.run(10 * time.Second)
-		s.publish(101)
-		orphan := *s
-		n.run(6 * time.Second)
-		canonical := s.publish(101)
-		n.run(6 * time.Second)
-		*s = orphan
-		n.run(20 * time.Second)
-		s.publish(102)
-		n.run(10 * time.Second)
-		s.requireRetrievedContent(101, canonical)
-	})
+	n := newTestNetwork(t, 6)
+	s := newOrderedSource(n, Contract{HasReorgs: true}, 0)
+	s.publishedAt = testEpoch
+	s.subscribe(n.tabs)
+	n.run(10 * time.Second)
+	s.publish(101)
+	orphan := *s
+	n.run(6 * time.Second)
+	canonical := s.publish(101)
+	n.run(6 * time.Second)
+	*s = orphan
+	n.run(20 * time.Second)
+	s.publish(102)
+	n.run(10 * time.Second)
+	s.requireRetrievedContent(101, canonical)
 }
 
 // The second content has the first one's publish time, so it is a wrong response and no reorg.

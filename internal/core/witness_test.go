@@ -10,7 +10,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestGetDoesNotWaitForANewRootToCatchUp(t *testing.T) {
@@ -129,53 +128,33 @@ func TestWitnessDoesNotConfirmThroughPeersThatWereNoSpares(t *testing.T) {
 	}
 }
 
-// A watcher that becomes the root can have relayed a replacement of which it is no holder.
-func TestRootThatHasRelayedAReplacementDoesNotReportTheWithdrawnContentSaved(t *testing.T) {
-	t.Parallel()
-	n := newSavedNetwork(t, 1, 5, false, 300)
-	root := n.listClosestTabs(n.id)[0]
-	f, version := fetch.FeedOf(root.peer.feeds.Get(n.id)), n.waitUntilSaved()+1
-	for _, disk := range n.disks {
-		disk.writeDelay = 800 * time.Millisecond
-	}
-	n.runUntil("the root holds the next version", func() bool { return f.Holding.History.Find(version) != nil })
-	n.isHalted = true
-	replacement := *f.Holding.History.Find(version)
-	replacement.Revision, replacement.AsOf, replacement.PublishedAt = replacement.Revision+1, replacement.AsOf+1, replacement.PublishedAt+1
-	replacement.Hash[0]++
-	f.Record = &replacement
-	n.runUntil("three holders have written it", func() bool { return f.Holding.History.Get(f.Holding.Newest).IsSaved })
-	if slices.ContainsFunc(root.events, func(event driver.Event) bool { return event.Kind == driver.EventSaved && event.Version == version }) {
-		t.Errorf("version %d was reported saved for its withdrawn content", version)
-	}
-}
-
-// queue-2. The root cannot know what a replica has stored since its acknowledgement.
+// The root cannot know what a replica has stored since its acknowledgement.
 func TestSavedContentIsStillOnEveryHolderThatAcknowledgedIt(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "queue-2", "a replica has only its replacement", func(t *testing.T) {
-		n := newSavedNetwork(t, 1, 5, false, 300)
-		closest := n.listClosestTabs(n.id)
-		root, fast := closest[0], closest[1]
-		f, version := fetch.FeedOf(root.peer.feeds.Get(n.id)), n.waitUntilSaved()+1
-		getDisk(closest[2]).writeDelay = 800 * time.Millisecond
-		n.runUntil("a replica has acknowledged the next version", func() bool {
-			held := f.Holding.History.Find(version)
-			return held != nil && slices.Contains(f.Holding.History.Get(store.GetID(held)).Holders, fast.peer.env.ID)
-		})
-		n.isHalted, n.isCut = true, func(from, _ *testTab) bool { return from == fast }
-		replacement := *f.Holding.History.Find(version)
-		replacement.Revision, replacement.AsOf, replacement.PublishedAt = replacement.Revision+1, replacement.AsOf+1, replacement.PublishedAt+1
-		replacement.Hash[0]++
-		fast.call(func(Time) {
-			fast.peer.replication.StoreRecord(replication.FeedOf(fast.peer.feeds.Get(n.id)), &replacement, fast.peer.env.Now)
-		})
-		n.run(time.Second)
-		isReplaced := fetch.FeedOf(fast.peer.feeds.Get(n.id)).Holding.History.Find(version) == &replacement
-		if isReplaced && slices.ContainsFunc(root.events, func(event driver.Event) bool {
-			return event.Kind == driver.EventSaved && event.Version == version && slices.Contains(event.Holders[:], fast.peer.env.ID)
-		}) {
-			t.Errorf("version %d was reported saved, and a replica has only its replacement", version)
-		}
+	n := newSavedNetwork(t, 1, 5, false, 300)
+	closest := n.listClosestTabs(n.id)
+	root, fast := closest[0], closest[1]
+	f, version := fetch.FeedOf(root.peer.feeds.Get(n.id)), n.waitUntilSaved()+1
+	getDisk(closest[2]).writeDelay = 800 * time.Millisecond
+	n.runUntil("a replica has acknowledged the next version", func() bool {
+		held := findHeldVersion(f.Holding, version)
+		return held != nil && slices.Contains(f.Holding.History.Get(store.GetID(held)).Holders, fast.peer.env.ID)
 	})
+	n.isHalted, n.isCut = true, func(from, _ *testTab) bool { return from == fast }
+	acknowledged := findHeldVersion(f.Holding, version)
+	replacement := *acknowledged
+	replacement.Revision, replacement.AsOf, replacement.PublishedAt = replacement.Revision+1, replacement.AsOf+1, replacement.PublishedAt+1
+	replacement.Hash[0]++
+	fast.call(func(Time) {
+		fast.peer.replication.StoreRecord(replication.FeedOf(fast.peer.feeds.Get(n.id)), &replacement, store.Times{StoredAt: fast.peer.env.Now})
+	})
+	n.run(time.Second)
+	if !slices.ContainsFunc(root.events, func(event driver.Event) bool {
+		return event.Kind == driver.EventSaved && event.Hash == acknowledged.Hash && slices.Contains(event.Holders[:], fast.peer.env.ID)
+	}) {
+		t.Fatalf("version %d was not reported saved on the replica", version)
+	}
+	if history := fetch.FeedOf(fast.peer.feeds.Get(n.id)).Holding.History; history.Get(store.GetID(acknowledged)) == nil || history.Get(store.GetID(&replacement)) == nil {
+		t.Errorf("the replica lacks a content of version %d, expected the saved one and its replacement", version)
+	}
 }

@@ -32,7 +32,7 @@ func buildVersionBatch(t *testing.T, namespace string, count int) *held.Batch {
 		content := bytes.Repeat([]byte{byte(version)}, 300)
 		decoded, err := record.Decode((&record.Record{Version: uint64(version), Hash: sha256.Sum256(content), HasContent: true, Content: content}).Encode())
 		requireSuccess(t, err)
-		history.Add(decoded, 0)
+		history.Add(decoded, held.Times{}, 0)
 	}
 	return versions.StartWrite(0)
 }

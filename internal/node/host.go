@@ -111,10 +111,10 @@ func (h host) AnswerThroughTracker(answer driver.Signal) {
 	}
 }
 
-func (h host) CompleteGet(request driver.RequestID, record *core.Record) {
-	if result := h.gets[request]; result != nil {
+func (h host) CompleteGet(request driver.RequestID, result driver.GetResult) {
+	if results := h.gets[request]; results != nil {
 		delete(h.gets, request)
-		result <- record
+		results <- result
 	}
 }
 

@@ -34,11 +34,8 @@ const sleepThreshold = time.Second
 // maxRequestCap is the limit of Options.MaxRequestsPerMinute, and that of a source's cap.
 const maxRequestCap = 1 << 20
 
-// Errors of a Node's methods.
-var (
-	ErrClosed   = errors.New("mesh or subscription is closed")
-	ErrNotFound = errors.New("no holder returned the version in time")
-)
+// ErrClosed is returned by the methods of a closed Node.
+var ErrClosed = errors.New("mesh or subscription is closed")
 
 // Options configures a Node.
 type Options struct {
@@ -105,7 +102,7 @@ type Node struct {
 	tracker      *tracker.Client
 	links        map[driver.LinkID]*webrtc.Link
 	fetches      map[driver.RequestID]context.CancelFunc
-	gets         map[driver.RequestID]chan *core.Record
+	gets         map[driver.RequestID]chan driver.GetResult
 	watches      map[core.FeedID]*watch
 	requestTimes map[string][]core.Time
 	directCount  uint64
@@ -161,7 +158,7 @@ func New(options Options) (*Node, error) {
 		wallClock:       options.Peer.WallClock,
 		links:           map[driver.LinkID]*webrtc.Link{},
 		fetches:         map[driver.RequestID]context.CancelFunc{},
-		gets:            map[driver.RequestID]chan *core.Record{},
+		gets:            map[driver.RequestID]chan driver.GetResult{},
 		watches:         map[core.FeedID]*watch{},
 		requestTimes:    map[string][]core.Time{},
 	}
@@ -248,41 +245,6 @@ func (n *Node) SetFaults(faults driver.Faults) {
 // SetTimersThrottled passes on what a browser would report of a hidden tab.
 func (n *Node) SetTimersThrottled(isThrottled bool) {
 	n.call(func(now core.Time) { n.peer.SetTimersThrottled(now, isThrottled) })
-}
-
-// Get asks the holders for one version, and never pays.
-func (n *Node) Get(ctx context.Context, feed *provider.Feed, version uint64) (*core.Record, error) {
-	if feed.Source.IsPrivate {
-		return nil, errors.New("a private feed has no holders, and asking for it would reveal its name")
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	var request driver.RequestID
-	result, err := make(chan *core.Record, 1), ErrClosed
-	n.call(func(now core.Time) {
-		if request, err = n.peer.Get(now, feed.Descriptor, version); err == nil {
-			n.gets[request] = result
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	select {
-	case record := <-result:
-		if record == nil {
-			return nil, ErrNotFound
-		}
-		return record, nil
-	case <-ctx.Done():
-		n.call(func(core.Time) {
-			n.peer.CancelGet(request)
-			delete(n.gets, request)
-		})
-		return nil, ctx.Err()
-	case <-n.ctx.Done():
-		return nil, ErrClosed
-	}
 }
 
 // Close leaves the mesh, waits for the sockets to close and unlocks the state directory.

@@ -1,5 +1,6 @@
 export { ProviderError, type FailureKind } from './direct/provider-error.ts';
 export { exportConfig } from './export-config.ts';
+export { UnconfirmedVersionError } from './get.ts';
 export { createMesh } from './mesh.ts';
 export type { EthereumBatchOptions, HttpBatchOptions, OracleBatchOptions } from './sources/batch-options.ts';
 export { ethereum } from './sources/ethereum.ts';

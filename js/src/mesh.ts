@@ -6,6 +6,7 @@ import { callListener, checkKeys, checkRange, toError } from './errors.ts';
 import { FeedController, LOADING_STATE, type FeedContext } from './feed-controller.ts';
 import { buildValue } from './feed-display.ts';
 import { deleteOldestFloors } from './floor-store.ts';
+import { buildUnconfirmedError, checkGetArguments } from './get.ts';
 import { watchLifecycle } from './page-lifecycle.ts';
 import { ProviderClient } from './provider-client.ts';
 import { ReferenceClock } from './reference-clock.ts';
@@ -17,7 +18,8 @@ import { getDefinition, type FeedDefinition } from './sources/feed-definition.ts
 import { getSubscriptionKey } from './sources/request-settings.ts';
 import { parseSigners } from './sources/signers.ts';
 import { StartEpoch } from './start-epoch.ts';
-import type { Feed, FeedState, FeedValue, Mesh, MeshEvent, MeshOptions, MeshStats, Mode } from './types.ts';
+import type { Feed, FeedState, FeedValue, GetOptions, Mesh, MeshEvent, MeshOptions, MeshStats, Mode } from './types.ts';
+import type { Entry } from './value-store.ts';
 import { ValueStore } from './value-store.ts';
 
 /** A public feed stays subscribed this long after its last listener, so that a remount costs no request. */
@@ -153,10 +155,9 @@ class PageMesh implements Mesh {
     return deriveState(feed, this.subscriptions.get(getSubscriptionKey(getDefinition(feed)))?.controller.getState() ?? LOADING_STATE);
   }
 
-  async get<T>(feed: Feed<T>, version: bigint | number): Promise<FeedValue<T> | undefined> {
+  async get<T>(feed: Feed<T>, version: bigint | number, options: GetOptions = {}): Promise<FeedValue<T> | undefined> {
     const definition = getDefinition(feed);
-    const isInteger = typeof version === 'bigint' || Number.isSafeInteger(version);
-    if (!isInteger || version < 0 || version >= 2n ** 64n) throw new RangeError(`version is ${version}, expected an integer from 0 to 2^64 - 1`);
+    checkGetArguments(version, options);
     this.abortController.signal.throwIfAborted();
     if (!this.rollout) throw new Error('get needs a browser');
 
@@ -170,8 +171,11 @@ class PageMesh implements Mesh {
       this.abortController.signal.throwIfAborted();
       const mode = this.getMode(definition);
       if (!needsEngine(mode)) throw new Error(`get needs the mesh, but source "${feed.key}" is private or in ${mode} mode`);
-      const entry = await this.context.engine.get(definition, BigInt(version));
-      return entry && deriveValue(feed, buildValue({ ...entry, epoch: this.getEpoch(definition) }, await definition.decode(entry.content), 'peer'));
+      const found = await this.context.engine.get(definition, BigInt(version), options.hash);
+      const decodeEntry = async (entry: Entry): Promise<FeedValue<T>> =>
+        deriveValue(feed, buildValue({ ...entry, epoch: this.getEpoch(definition) }, await definition.decode(entry.content), 'peer'));
+      if (Array.isArray(found)) throw await buildUnconfirmedError(BigInt(version), found.map(decodeEntry));
+      return found && (await decodeEntry(found));
     } finally {
       this.pendingGets.delete(pending);
       this.applyModes([]);

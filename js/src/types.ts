@@ -193,13 +193,21 @@ export interface MeshOptions {
   onEvent?: (event: MeshEvent) => void;
 }
 
+export interface GetOptions {
+  /** The `hash` of a value or of a `saved` event. The first holder that has this content ends the call. */
+  hash?: string | undefined;
+}
+
 export interface Mesh {
   /** Calls `listener` with the current state, and then with each change. Returns the function that unsubscribes. */
   subscribe<T>(feed: Feed<T>, listener: (state: FeedState<T>) => void): () => void;
   /** Returns the current state of a feed; `loading` if it has no subscriber. */
   getState<T>(feed: Feed<T>): FeedState<T>;
-  /** Asks the holders for one version, and never pays. Resolves to undefined if it is not found in 30 s. */
-  get<T>(feed: Feed<T>, version: bigint | number): Promise<FeedValue<T> | undefined>;
+  /**
+   * Asks the holders for one version, and never pays. Resolves to undefined if it is not found in 30 s.
+   * Without `hash` it rejects with an `UnconfirmedVersionError` unless the holders confirm that the version has one content.
+   */
+  get<T>(feed: Feed<T>, version: bigint | number, options?: GetOptions): Promise<FeedValue<T> | undefined>;
   /** Sends one paid request from this tab, in any mode. */
   fetchDirect<T>(feed: Feed<T>): Promise<FeedValue<T>>;
   getStats(): MeshStats;

@@ -195,7 +195,7 @@ func (p *Protocol) advanceDisplay(f *Feed, isLive bool) bool {
 		return false
 	case order == 0:
 		if f.Floor = nil; f.forks != nil {
-			f.forks.timer, f.forks.isSettled = ForkTimer{}, f.forks.isSettled || f.Notice.CheckedAt-f.DisplayedAt >= record.ContradictionTime
+			f.forks.timer, f.forks.isSettled = forkTimer{}, f.forks.isSettled || f.Notice.CheckedAt-f.DisplayedAt >= record.ContradictionTime
 		}
 		if f.catchUpUntil == 0 {
 			return false

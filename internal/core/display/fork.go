@@ -9,12 +9,13 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-const (
-	maxForkCount = 8
-)
+// Invariant: a fork that a reorg has withdrawn replaces a successor that has lasted only if the provider keeps returning it. A fetcher that knows
+// both applies that rule itself, and then raises the epoch. The watchers apply it for a fetcher that has started since.
 
-// ForkTimer measures how long consecutive responses have returned one record.
-type ForkTimer struct {
+const maxForkCount = 8
+
+// forkTimer measures how long consecutive responses have returned one record.
+type forkTimer struct {
 	position  record.Position
 	startedAt wire.Time
 }
@@ -22,13 +23,13 @@ type ForkTimer struct {
 // displayedForks has the contents that a watcher has shown for the displayed version, besides the displayed one.
 type displayedForks struct {
 	hashes [][sha256.Size]byte
-	timer  ForkTimer
+	timer  forkTimer
 	// isSettled means that a request has confirmed the displayed content record.ContradictionTime after its display.
 	isSettled bool
 }
 
-// MeasureDuration returns the time from the first response with fork to the one at checkedAt.
-func (t *ForkTimer) MeasureDuration(fork *record.Record, checkedAt wire.Time) time.Duration {
+// measureDuration returns the time from the first response with fork to the one at checkedAt.
+func (t *forkTimer) measureDuration(fork *record.Record, checkedAt wire.Time) time.Duration {
 	if position := fork.GetPosition(); position != t.position {
 		t.position, t.startedAt = position, checkedAt
 	}
@@ -54,5 +55,5 @@ func (f *Feed) deferReturningFork() bool {
 	if f.forks == nil || !f.forks.isSettled || f.Announcement == nil || f.Record.Epoch > f.Displayed.Epoch || !slices.Contains(f.forks.hashes, f.Record.Hash) {
 		return false
 	}
-	return record.IsUntimedFork(&f.Descriptor.Contract, f.Displayed, f.Announcement) && f.forks.timer.MeasureDuration(f.Record, f.Notice.CheckedAt) < record.ContradictionTime
+	return record.IsUntimedFork(&f.Descriptor.Contract, f.Displayed, f.Announcement) && f.forks.timer.measureDuration(f.Record, f.Notice.CheckedAt) < record.ContradictionTime
 }

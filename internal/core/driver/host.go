@@ -72,10 +72,18 @@ type Host interface {
 	Display(value Value)
 	// SetStatus reports a change of status with no change of version.
 	SetStatus(feed wire.FeedID, status Status)
-	// CompleteGet ends a Get. record is nil if the version was not found in time.
-	CompleteGet(request RequestID, record *record.Record)
+	// CompleteGet ends a Get or a GetByHash.
+	CompleteGet(request RequestID, result GetResult)
 	// ReportEvent passes telemetry to the application.
 	ReportEvent(event Event)
+}
+
+// GetResult is the end of a Get. Both fields are empty if no content was found in time.
+type GetResult struct {
+	// Record has the requested hash or, in a call without one, the only content of the version.
+	Record *record.Record
+	// Unconfirmed has a record for each content that was found, if there are several or no root has confirmed that there is only one.
+	Unconfirmed []*record.Record
 }
 
 // Signal is an offer or an answer that travels through a tracker.

@@ -342,7 +342,7 @@ func (p *Protocol) publishItem(group *Feed, outcome *itemOutcome, dueAt wire.Tim
 		n.Group = feed.GroupNotice{Level: group.Descriptor.Batch.GroupLevel, RootTag: uint8(item.Tree.Root), Popularity: item.Tree.Popularity}
 		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
 		if outcome.isNew {
-			p.awaitStoredItem(view, current)
+			p.awaitStoredItem(view, current, n.CheckedAt)
 		}
 	}
 	// A private item that its table no longer lists was requested for an earlier subscription.

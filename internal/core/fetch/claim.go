@@ -11,6 +11,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -395,7 +396,7 @@ func (p *Protocol) HandleRound(m *network.Routed, r *wire.Reader) {
 		p.noteListing(f, m.Origin.Peer, isListed(reply.members, p.ID))
 	case own.Outbox != nil && own.Outbox.ID == reply.confirmedID:
 		if confirmed := own.Outbox.Round.Record; confirmed != nil {
-			p.confirmStoredItem(f.ID, confirmed.Version)
+			p.confirmStoredContent(f.ID, confirmed.Version, store.GetDigest(confirmed.Hash))
 		}
 		own.Outbox = nil
 	}
@@ -445,7 +446,7 @@ func (p *Protocol) MergeReply(f *Feed, reply *RoundReply) {
 	}
 	if content := reply.Round.Record; order >= 0 && f.Root != nil {
 		if content != nil && content.HasContent {
-			p.replication.HoldRecord(f.AsReplication(), content, wire.Address{})
+			p.replication.HoldRecord(f.AsReplication(), content, reply.Round.evidence.CheckedAt, wire.Address{})
 		}
 		p.announceRound(f, driver.OriginPeer)
 	}

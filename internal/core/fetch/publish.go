@@ -95,7 +95,7 @@ func (p *Protocol) HandlePublish(m *network.Routed, r *wire.Reader) {
 		p.delivery.AcceptAnnouncement(f.AsDelivery(), received, n, driver.OriginPeer)
 	}
 	if received.HasContent {
-		p.replication.HoldRecord(f.AsReplication(), received, m.Origin)
+		p.replication.HoldRecord(f.AsReplication(), received, n.CheckedAt, m.Origin)
 	}
 	if p.noteItemPublication(f, received, n); rebased != nil && f.Descriptor.IsBatched() {
 		p.enroll(f, rebased, &n)

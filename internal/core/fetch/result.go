@@ -113,7 +113,7 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 	}
 	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.IsAlone && !sent.isOvertaken {
 		if p.sendVersion(f, n, isNew, false); isNew && current.HasContent && !f.IsGroup() {
-			p.awaitStoredItem(f, current)
+			p.awaitStoredItem(f, current, n.CheckedAt)
 		}
 		// All watchers wait for these copies, so they precede the result and the copies for this peer's own children.
 		p.network.Transport.Flush()
@@ -257,7 +257,7 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 	case current == nil || f.Holding.GetLatest().Compare(current) >= 0:
 		p.sendRound(f, m.Origin, RoundReply{confirmedID: received.ID, HasState: e.hasUnlistedMember(received.members) || e.Ledger.HasRequestBesides(&received.Ledger)}, false)
 	case hasContent:
-		p.replication.HoldRecord(f.AsReplication(), f.FindContent(current), m.Origin)
+		p.replication.HoldRecord(f.AsReplication(), f.FindContent(current), received.Round.evidence.CheckedAt, m.Origin)
 		p.sendRound(f, m.Origin, RoundReply{confirmedID: received.ID}, false)
 	}
 	if f.Root != nil && !p.Faults.IsOverspending {

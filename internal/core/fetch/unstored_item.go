@@ -26,7 +26,8 @@ type unstoredItem struct {
 	feed       wire.FeedID
 	descriptor *record.Descriptor
 	record     *record.Record
-	sentAt     wire.Time
+	// checkedAt is that of the record's notice.
+	checkedAt, sentAt wire.Time
 	// isUnverified means that the root cannot verify the feed's records.
 	isUnverified bool
 }
@@ -37,9 +38,9 @@ type unstoredItems struct {
 	size  int
 }
 
-func (p *Protocol) awaitStoredItem(view *Feed, fetched *record.Record) {
+func (p *Protocol) awaitStoredItem(view *Feed, fetched *record.Record, checkedAt wire.Time) {
 	if u := &p.unstoredItems; len(u.items) < maxUnstoredCount && u.size < maxUnstoredBytes {
-		u.items, u.size = append(u.items, unstoredItem{feed: view.ID, descriptor: view.Descriptor, record: fetched, sentAt: p.Now}), u.size+len(fetched.Encoded)
+		u.items, u.size = append(u.items, unstoredItem{feed: view.ID, descriptor: view.Descriptor, record: fetched, checkedAt: checkedAt, sentAt: p.Now}), u.size+len(fetched.Encoded)
 	}
 }
 
@@ -53,19 +54,10 @@ func (u *unstoredItems) removeItems(isRemoved func(item *unstoredItem) bool) {
 	})
 }
 
-// confirmStoredItem covers every content of version, so the confirmation must be of the last one that this peer has bought.
-func (p *Protocol) confirmStoredItem(id wire.FeedID, version uint64) {
-	p.unstoredItems.removeItems(func(item *unstoredItem) bool { return item.feed == id && item.record.Version == version })
-}
-
-// confirmStoredContent keeps the other contents of version, which this peer may have bought while the holders wrote the one with digest.
+// confirmStoredContent keeps the other contents of version.
 func (p *Protocol) confirmStoredContent(id wire.FeedID, version, digest uint64) {
-	isFound := false
 	p.unstoredItems.removeItems(func(item *unstoredItem) bool {
-		// A content can return, with another in between.
-		isFirst := !isFound && item.feed == id && item.record.Version == version && store.GetID(item.record).GetDigest() == digest
-		isFound = isFound || isFirst
-		return isFirst
+		return item.feed == id && item.record.Version == version && store.GetDigest(item.record.Hash) == digest
 	})
 }
 
@@ -80,7 +72,7 @@ func (p *Protocol) HoldUnstoredItems() {
 		item.descriptor.Encode(&descriptor)
 		if f := FeedOf(p.feeds.Open(item.feed, descriptor.Bytes, false)); f != nil {
 			p.replication.OpenHolding(f.AsReplication())
-			if p.replication.StoreRecord(f.AsReplication(), item.record, item.sentAt) {
+			if p.replication.StoreRecord(f.AsReplication(), item.record, store.Times{StoredAt: item.sentAt, CurrentAt: item.checkedAt}) {
 				f.Holding.RequestInventory(p.Now)
 			}
 			if item.isUnverified {

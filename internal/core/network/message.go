@@ -5,7 +5,7 @@ import (
 )
 
 // ProtocolVersion is sent in every hello. Peers with different values do not link.
-const ProtocolVersion = 6
+const ProtocolVersion = 7
 
 // Message is a type and a body in two immutable parts, so that one record is
 // shared by the copies sent to all children.

@@ -12,8 +12,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// A replacement is saved without a holder only while another router is the root. So a router that has been the root, without
-// doubt, for long enough to hear from every holder, and has what they listed, knows the latest content.
+// A content is saved without a holder only while another router is the root. So a router that has been the root, without
+// doubt, for long enough to hear from every holder, and has what they listed, knows every saved content.
 //
 // A new root need not wait for that if it or one of its replicas is a witness: a holder that had everything of a caught-up root a
 // moment ago, and has since been one of the three closest routers, without a pause or a cut. Every later save has involved it or the two others.
@@ -63,7 +63,7 @@ func (p *Protocol) reviewSettlement(f *Feed) {
 	}
 }
 
-// isCaughtUp reports whether the peer is a root that has the latest saved content of the version numbers from first to last.
+// isCaughtUp reports whether the peer is a root that has every saved content of the version numbers from first to last.
 func (p *Protocol) isCaughtUp(f *Feed, first, last uint64) bool {
 	h := f.Holding
 	if f.Root == nil || h == nil || p.network.SelectNextHop(uint64(f.ID), 0) != nil {

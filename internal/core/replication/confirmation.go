@@ -1,36 +1,34 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
-	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// confirmation tells the caller of a Get that one content is the latest. The root starts it, and each replica
-// must agree: a version can be saved without the root during a pause or a cut that is too short for the root to notice.
+// confirmation tells the caller of a Get which contents its version has. The root starts it, and each replica
+// adds its own: a content can be saved without the root during a pause or a cut that is too short for the root to notice.
 type confirmation struct {
-	// digest is zero until a peer on the way has the version.
-	digest uint64
-	// isWitnessed means that the root is caught up, or that a witness with that content has agreed.
+	// digests is empty until a peer on the way has the version.
+	digests []uint64
+	// isWitnessed means that the root is caught up, or that a witness with the version has added its contents.
 	isWitnessed bool
-	// replicas are those that have yet to agree.
+	// replicas are those that have yet to add theirs.
 	replicas []wire.PeerID
 	// closest has the root, and its neighbors that are no further from the feed than its replicas.
 	closest []wire.PeerID
 }
 
 func (c *confirmation) encode(w *wire.Writer) {
-	w.PutUint64(c.digest)
+	putDigests(w, c.digests)
 	w.PutFlags(c.isWitnessed)
 	w.PutPeers(c.replicas)
 	w.PutPeers(c.closest)
 }
 
 func decodeConfirmation(r *wire.Reader) *confirmation {
-	c := &confirmation{digest: r.GetUint64()}
+	c := &confirmation{digests: readDigests(r)}
 	r.GetFlags(&c.isWitnessed)
 	c.replicas, c.closest = r.GetPeers(ReplicaCount), r.GetPeers(1+maxReplicaCandidates)
 	return c
@@ -39,13 +37,16 @@ func decodeConfirmation(r *wire.Reader) *confirmation {
 // startConfirmation reports whether the peer is a root that has q's version and is caught up. Another root may still find a witness.
 func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp bool) {
 	f := FeedOf(p.feeds.GetPublic(m.Feed))
-	own := f.FindVersion(q.Version)
-	if isCaughtUp = own != nil && p.isCaughtUp(f, q.Version, q.Version); !isCaughtUp && (m.Mode != network.RouteToKey || !p.mayAskWitness(f, q.Version)) {
+	own, isComplete := f.ListContents(q.Version, 0)
+	if !isComplete {
+		return false
+	}
+	if isCaughtUp = len(own) > 0 && p.isCaughtUp(f, q.Version, q.Version); !isCaughtUp && (m.Mode != network.RouteToKey || !p.mayAskWitness(f, q.Version)) {
 		return false
 	}
 	c := &confirmation{closest: []wire.PeerID{p.ID}}
-	if own != nil {
-		c.digest, c.isWitnessed = store.GetID(own).GetDigest(), isCaughtUp || p.reviewWitness(f)
+	if len(own) > 0 {
+		c.digests, c.isWitnessed = mergeDigests(nil, own), isCaughtUp || p.reviewWitness(f)
 	}
 	var maxDistance uint64
 	for _, r := range f.Root.Replicas {
@@ -63,7 +64,7 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 	return isCaughtUp
 }
 
-// reviewConfirmation passes a confirmation on, unless this replica has other content or knows a closer router that the root does not.
+// reviewConfirmation passes a confirmation on, unless this replica has refused a content, or knows a closer router that the root does not.
 // That router may be a second root, or a holder that reports to one.
 func (p *Protocol) reviewConfirmation(m *network.Routed, q GetQuery) {
 	c := q.confirmation
@@ -71,17 +72,19 @@ func (p *Protocol) reviewConfirmation(m *network.Routed, q GetQuery) {
 		return
 	}
 	f := FeedOf(p.feeds.GetPublic(m.Feed))
-	if own := f.FindVersion(q.Version); own != nil {
-		if c.digest = cmp.Or(c.digest, store.GetID(own).GetDigest()); store.GetID(own).GetDigest() != c.digest {
-			q.confirmation = nil
-			p.answerGet(m, q)
-			return
-		}
-		c.isWitnessed = c.isWitnessed || p.reviewWitness(f)
+	own, isComplete := f.ListContents(q.Version, 0)
+	if digests := mergeDigests(c.digests, own); len(c.digests) > 0 && len(digests) > len(c.digests) {
+		answer := q
+		answer.confirmation, answer.knownDigests = nil, slices.Concat(q.knownDigests, c.digests)
+		p.answerGet(m, answer)
 	}
+	if !isComplete {
+		return
+	}
+	c.digests, c.isWitnessed = mergeDigests(c.digests, own), c.isWitnessed || (len(own) > 0 && p.reviewWitness(f))
 	for _, r := range p.network.Table.ListClosest(uint64(m.Feed), maxReplicaCandidates) {
 		if uint64(r.Peer)^uint64(m.Feed) < uint64(p.ID)^uint64(m.Feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
-			q.confirmation, q.knownDigest = nil, c.digest
+			q.confirmation, q.knownDigests = nil, c.digests
 			m.Payload = q.Encode()
 			p.forwardGet(*m, wire.Address{Peer: r.Peer, Gateway: r.Peer})
 			return

@@ -5,43 +5,63 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// getCandidate is what the answers to one Get have shown so far. Any holder may have missed a replacement,
-// so the call returns once a root and its replicas have confirmed its content, or else at settleAt with the latest record of all answers.
+// getCandidate is what the answers to one Get have shown so far. Any holder may lack a content, so a call that
+// needs a confirmation ends once it has all that a root and its replicas have listed, or else at settleAt.
 type getCandidate struct {
-	// latest is the record or announcement that the provider served last, and content is a record with that content. Either may be nil.
-	latest, Content *record.Record
-	// confirmedDigest is that of the last confirmation, or zero.
-	confirmedDigest uint64
-	hasOwnRecord    bool
-	settleAt        wire.Time
-	receiptState
+	// Contents has one record for each content, and at most store.MaxContentCount.
+	Contents []*record.Record
+	// confirmedDigests are those of the last confirmation, or nil.
+	confirmedDigests []uint64
+	hasOwnRecord     bool
+	settleAt         wire.Time
 }
 
-// getDigest returns the value of GetQuery.knownDigest.
-func (c *getCandidate) getDigest() uint64 {
-	if c.Content == nil {
+// appendContent appends added unless contents has its hash, or store.MaxContentCount elements.
+func appendContent(contents []*record.Record, added *record.Record) []*record.Record {
+	if len(contents) == store.MaxContentCount || slices.ContainsFunc(contents, func(known *record.Record) bool { return known.Hash == added.Hash }) {
+		return contents
+	}
+	return append(contents, added)
+}
+
+// mergeDigests returns digests and those of contents, up to store.MaxContentCount. It does not modify digests.
+func mergeDigests(digests []uint64, contents []*record.Record) []uint64 {
+	for _, content := range contents {
+		if digest := store.GetDigest(content.Hash); len(digests) < store.MaxContentCount && !slices.Contains(digests, digest) {
+			digests = append(slices.Clip(digests), digest)
+		}
+	}
+	return digests
+}
+
+func (get *pendingGet) AddRecord(answer *record.Record) {
+	if get.hash == nil || answer.Hash == *get.hash {
+		get.Contents = appendContent(get.Contents, answer)
+	}
+}
+
+// needsConfirmation is false if the first valid answer ends get. An oracle signs one content per version.
+func (get *pendingGet) needsConfirmation() bool {
+	return get.hash == nil && get.descriptor.Proof == nil
+}
+
+// getDigest returns the value of GetQuery.digest.
+func (get *pendingGet) getDigest() uint64 {
+	if get.hash == nil {
 		return 0
 	}
-	return store.GetID(c.Content).GetDigest()
+	return store.GetDigest(*get.hash)
 }
 
-// AddRecord takes in one holder's answer.
-func (c *getCandidate) AddRecord(answer *record.Record) {
-	c.noteDigest(store.GetID(answer).GetDigest())
-	// A later revision of the same content outranks more of the other contents.
-	if answer.IsServedAfter(c.latest) || (answer.Hash == c.latest.Hash && answer.Revision > c.latest.Revision) {
-		c.latest = answer
-	}
-	if answer.HasContent && (c.Content == nil || answer == c.latest || (answer.Hash == c.latest.Hash && c.Content.Hash != answer.Hash)) {
-		c.Content = answer
-	}
+// sharesAttempts reports whether get and other ask for the same.
+func (get *pendingGet) sharesAttempts(other *pendingGet) bool {
+	return get.feed == other.feed && get.version == other.version && get.getDigest() == other.getDigest()
 }
 
 func (p *Protocol) hasWorkingLink() bool {
@@ -76,37 +96,31 @@ func (p *Protocol) extendSettleTime(get *pendingGet, delay time.Duration) {
 }
 
 func (p *Protocol) addOwnCandidate(get *pendingGet) {
-	f := FeedOf(p.feeds.GetPublic(get.feed))
-	own := f.FindVersion(get.version)
-	if own != nil && get.descriptor.Proof != nil {
-		// Its signers may have been removed since it was stored.
-		own, _ = p.Options.VerifyRecord(get.feed, get.descriptor, own.Encoded)
-	}
-	if own != nil {
-		get.hasOwnRecord = true
-		get.AddRecord(own)
+	contents, _ := FeedOf(p.feeds.GetPublic(get.feed)).ListContents(get.version, get.getDigest())
+	for _, own := range contents {
+		if get.descriptor.Proof != nil {
+			// Its signers may have been removed since it was stored.
+			own, _ = p.Options.VerifyRecord(get.feed, get.descriptor, own.Encoded)
+		}
+		if own != nil {
+			get.hasOwnRecord = true
+			get.AddRecord(own)
+		}
 	}
 }
 
-// completeGet reports whether get has ended. It never returns a record that it knows to be replaced.
+// completeGet reports whether get has ended.
 func (p *Protocol) completeGet(get *pendingGet) bool {
-	hasTimedOut := p.Now-get.startedAt >= GetTimeout
-	isConfirmed := get.confirmedDigest == get.getDigest()
-	if !hasTimedOut && (get.Content == nil || (!isConfirmed && p.Now < get.settleAt)) {
+	isComplete := len(get.Contents) > 0 && (!get.needsConfirmation() ||
+		(len(get.confirmedDigests) > 0 && len(get.Contents) >= len(mergeDigests(get.confirmedDigests, get.Contents))))
+	switch {
+	case isComplete && len(get.Contents) == 1:
+		p.Host.CompleteGet(get.id, driver.GetResult{Record: get.Contents[0]})
+	case isComplete || (len(get.Contents) > 0 && p.Now >= get.settleAt) || p.Now-get.startedAt >= GetTimeout:
+		p.Host.CompleteGet(get.id, driver.GetResult{Unconfirmed: get.Contents})
+	default:
 		return false
 	}
-	var found *record.Record
-	switch {
-	case get.Content == nil || get.Content.Hash != get.latest.Hash || (!isConfirmed && p.awaitsReceipt(get)):
-		if !hasTimedOut {
-			return false
-		}
-	case get.latest.Compare(get.Content) == 0:
-		found = get.Content
-	default:
-		found, _ = p.Options.VerifyRecord(get.feed, get.descriptor, feed.EncodeWithContent(get.latest, get.Content))
-	}
-	p.Host.CompleteGet(get.id, found)
 	return true
 }
 
@@ -120,35 +134,33 @@ func (p *Protocol) HandleGot(m *network.Routed) {
 	}
 	if q.confirmation != nil {
 		p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
-			// A confirmation says nothing about a replacement between its attempt and a later call.
-			if !isWaiting(get) || get.id > q.lastCall {
+			// A confirmation says nothing about a content that was saved between its attempt and a later call.
+			if !isWaiting(get) || get.id > q.lastCall || !q.confirmation.isWitnessed {
 				return false
 			}
-			if q.confirmation.isWitnessed {
-				get.confirmedDigest = q.confirmation.digest
-			} else {
-				get.hasReceipt, get.rootDigest = true, q.confirmation.digest
-			}
+			get.confirmedDigests = q.confirmation.digests
+			// The listed contents may be in transit.
+			p.extendSettleTime(get, GetTimeLimit)
 			p.addOwnCandidate(get)
 			return p.completeGet(get)
 		})
 		return
 	}
 	answer, err := p.Options.VerifyRecord(m.Feed, p.Gets[index].descriptor, m.Record)
-	if err != nil || answer.Version != q.Version {
+	if err != nil || answer.Version != q.Version || !answer.HasContent {
 		return
 	}
-	if answered := p.Gets[index]; answered.Content == nil && len(m.Record) > network.MaxBodyBytes {
+	if answered := p.Gets[index]; len(answered.Contents) == 0 && len(m.Record) > network.MaxBodyBytes {
 		p.postponeRetries(answered)
 	}
 	p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
 		if !isWaiting(get) {
 			return false
 		}
-		if get.latest == nil {
+		if len(get.Contents) == 0 {
 			// Other holders may answer the same attempt.
 			if p.extendSettleTime(get, GetRetryInterval); p.Now > get.startedAt+GetTimeLimit {
-				// The call is late in any case, and the first holder to answer may be outdated.
+				// The call is late in any case, and the next attempt may be confirmed.
 				get.settleAt = min(p.Now+slowGetRetryInterval+GetRetryInterval, get.startedAt+GetTimeout-GetRetryInterval/2)
 			}
 			p.GetAt = min(p.GetAt, max(get.settleAt, p.Now))
@@ -163,7 +175,7 @@ func (p *Protocol) HandleGot(m *network.Routed) {
 // are probably queued behind that one, and a retry would add copies to the same queue. Three retries fit in the rest of the time limit.
 func (p *Protocol) postponeRetries(answered *pendingGet) {
 	for _, get := range p.Gets {
-		if get != answered && get.Content == nil && get.AttemptCount == 1 && (get.startedAt-answered.startedAt).Abs() < GetRetryInterval/2 {
+		if get != answered && len(get.Contents) == 0 && get.AttemptCount == 1 && (get.startedAt-answered.startedAt).Abs() < GetRetryInterval/2 {
 			get.retryAt = max(get.retryAt, min(p.Now+GetRetryInterval/2, get.startedAt+GetTimeLimit-3*GetRetryInterval))
 		}
 	}

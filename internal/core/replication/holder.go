@@ -66,7 +66,6 @@ func (p *Protocol) OpenHolding(f *Feed) *Holding {
 	if f.Holding == nil {
 		f.Holding = &Holding{History: p.Store.Open(f.ID, f.Descriptor), openedAt: p.Now, MaintainAt: p.Now + p.AddJitter(holderWatchInterval/4)}
 		f.Holding.token, f.Holding.unsettledAt = uint64(p.ID)^uint64(p.Now), p.Now
-		f.Holding.History.SetOpenWallClock(p.GetWallClock())
 	}
 	return f.Holding
 }
@@ -79,19 +78,18 @@ func (p *Protocol) DropHolding(f *Feed) {
 	}
 }
 
-// HoldRecord makes the peer a holder of a verified record with content. Once three
-// holders have it in storage, the root reports it saved and tells publisher, unless that is zero.
-func (p *Protocol) HoldRecord(f *Feed, held *record.Record, publisher wire.Address) {
+// HoldRecord makes the peer a holder of a verified record with content, which the provider served after checkedAt.
+// Once three holders have it in storage, the root reports it saved and tells publisher, unless that is zero.
+func (p *Protocol) HoldRecord(f *Feed, held *record.Record, checkedAt wire.Time, publisher wire.Address) {
 	if f.IsPrivate {
 		return
 	}
 	h := p.activateHolding(f)
 	id := store.GetID(held)
-	known := h.History.GetAnyRevision(id)
-	if (known == nil || held.Compare(known.Record) > 0) && (h.publisher.Peer == 0 || held.Compare(h.GetLatest()) > 0) {
+	if h.History.Get(id) == nil && (h.publisher.Peer == 0 || held.Compare(h.GetLatest()) > 0) {
 		h.publisher, h.published = publisher, id
 	}
-	if p.StoreRecord(f, held, p.Now) {
+	if p.StoreRecord(f, held, store.Times{StoredAt: p.Now, CurrentAt: checkedAt}) {
 		p.Replicate(f)
 	}
 	p.feeds.Schedule(f.AsFeed())
@@ -109,15 +107,14 @@ func (p *Protocol) activateHolding(f *Feed) *Holding {
 }
 
 // StoreRecord adds a verified record with content to the history of a public feed, and reports whether it is new.
-func (p *Protocol) StoreRecord(f *Feed, held *record.Record, storedAt wire.Time) bool {
+func (p *Protocol) StoreRecord(f *Feed, held *record.Record, times store.Times) bool {
 	h := f.Holding
-	h.History.SetStoredWallClock(p.GetWallClock() - (p.Now - storedAt).Milliseconds())
-	if !h.History.Admit(held, storedAt, p.Now) || !h.History.Add(held, storedAt) {
+	if !h.History.Add(held, times, p.Now) {
 		return false
 	}
 	h.verified = store.GetID(held)
-	if newest := h.History.Get(h.Newest); newest == nil || storedAt >= newest.StoredAt {
-		h.Newest = store.GetID(held)
+	if newest := h.History.Get(h.newest); newest == nil || times.StoredAt >= newest.StoredAt {
+		h.newest = store.GetID(held)
 	}
 	if p.Options.Storage == nil {
 		p.noteDurable(f, held)
@@ -196,11 +193,6 @@ func (p *Protocol) mayRequestCopies(f *Feed, isIdle bool) bool {
 		history = f.Holding.History
 	}
 	return p.Store.MakeRoom(history, isIdle, p.Now)
-}
-
-// listReplacements returns those of ids of which h has an earlier revision. A full store takes them too.
-func (h *Holding) listReplacements(ids []store.ID) []store.ID {
-	return slices.DeleteFunc(ids, func(id store.ID) bool { return h.History.GetAnyRevision(id) == nil })
 }
 
 // EncodeRecord returns announced, with its content if that is asked for and known. It is nil if announced is.

@@ -110,11 +110,7 @@ func (p *Protocol) sendDueInventory(f *Feed) {
 	feed.PutDescriptor(&w, f.Descriptor)
 	w.PutUint64(h.rootToken)
 	w.PutFlags(h.History.IsSuperseded(), h.ConfirmedRoot == 0, h.confirmedSequence == 0, h.History.IsIdle(p.Now))
-	for _, value := range [...]uint64{sent.Sequence, sent.MinVersion, sent.MaxVersion - sent.MinVersion, sent.MaxRevision} {
-		w.PutUvarint(value)
-	}
-	store.PutID(&w, sent.Last)
-	store.PutIDs(&w, sent.Added)
+	sent.Encode(&w, p.Now)
 	if m := p.network.NewRouted(wire.MsgInventory, f.ID, w.Bytes); next != nil {
 		p.network.ForwardRouted(m)
 	} else {
@@ -136,9 +132,7 @@ func (p *Protocol) readInventory(m *network.Routed) *inventory {
 	r := &wire.Reader{Bytes: m.Payload}
 	received := &inventory{descriptor: r.GetBytes(), rootToken: r.GetUint64()}
 	r.GetFlags(&received.isSuperseded, &received.needsAnswer, &received.isFull, &received.isIdle)
-	received.Sequence, received.MinVersion = r.GetUvarint(), r.GetUvarint()
-	received.MaxVersion, received.MaxRevision, received.Last = received.MinVersion+r.GetUvarint(), r.GetUvarint(), store.ReadID(r)
-	received.Added = store.ReadIDs(r, store.MaxVersionCount)
+	received.Inventory = store.DecodeInventory(r, m.GetUnbiasedStamp())
 	if r.HasFailed || m.Origin.Peer == p.ID {
 		return nil
 	}
@@ -180,22 +174,11 @@ func (p *Protocol) HandleInventory(m *network.Routed) {
 	}
 	h.reportedAt = p.Now
 	isUsable := received.isFull || received.rootToken == h.token
-	var requested, replaced []store.ID
-	for _, id := range received.Added {
-		switch v := h.History.Get(id); {
-		case v == nil && (!h.History.HasExpired(id, p.Now) || (id == received.Last && !received.isSuperseded)):
-			// Only the provider's times in a holder's last record can show that this root's revisions are from a fast clock.
-			requested = append(requested, id)
-		case v != nil && store.GetID(v.Record).GetDigest() != id.GetDigest():
-			replaced = append(replaced, id)
-		}
-	}
+	requested := p.listMissing(f, received)
 	isReplica := p.noteInventory(f, m.Origin.Peer, received, requested, isUsable)
 	if len(requested) > 0 && !p.mayRequestCopies(f, received.isIdle) {
 		// An answer without a request would confirm that this root has every version.
-		if requested = h.listReplacements(requested); len(requested) == 0 {
-			return
-		}
+		return
 	}
 	h.openedAt = p.Now
 	isBehind := !isReplica && p.isHolderBehind(f, received)
@@ -208,23 +191,32 @@ func (p *Protocol) HandleInventory(m *network.Routed) {
 		p.network.ForwardRouted(p.network.NewReply(m, wire.MsgWant, w.Bytes))
 	}
 	if !isReplica {
-		// A former holder may outlive the others.
-		p.sendCopies(f, m.Origin, replaced)
+		// A former holder may outlive the others, and would then take its content for the only one.
+		p.sendCopies(f, m.Origin, h.History.ListForks(received.Added))
 	}
 }
 
-// isHolderBehind reports whether the sender of received may let its last version expire.
+// listMissing returns the ids of received that the root lacks. It leaves out those below its own expired versions, unless they may be
+// the latest of a feed that nobody fetches: every holder that returns from a long stop lists some. That holder still serves them.
+func (p *Protocol) listMissing(f *Feed, received *inventory) (missing []store.ID) {
+	h := f.Holding
+	needsLatest := !received.isSuperseded && !p.IsCurrentHolder(h)
+	for _, id := range received.Added {
+		isOutdated := h.History.HasExpired(id) && id.Compare(h.newest) < 0 && (!needsLatest || id.GetVersion() < received.MinUnsupersededVersion)
+		if !isOutdated && h.History.Get(id) == nil && !h.History.IsVersionFull(id) {
+			missing = append(missing, id)
+		}
+	}
+	return missing
+}
+
+// isHolderBehind reports whether the sender of received may let all its versions expire.
 func (p *Protocol) isHolderBehind(f *Feed, received *inventory) bool {
-	history := f.Holding.History
-	if !history.Supersedes(&received.Inventory) {
+	if !p.reviewLastVerified(f) || !f.Holding.History.Supersedes(&received.Inventory) {
 		// A new root may not have the later version yet.
 		return received.isSuperseded && p.Now-f.Root.StartedAt < knownHolderLifetime
 	}
-	if f.Descriptor.Proof == nil {
-		return true
-	}
-	isChecked, last := p.reviewLastVerified(f), history.GetLastServed()
-	return isChecked && last != nil && received.Last.CompareVersion(store.GetID(last.Record)) < 0
+	return true
 }
 
 // HandleWant takes the root's answer to an inventory.
@@ -275,7 +267,7 @@ func (p *Protocol) sendCopies(f *Feed, to wire.Address, ids []store.ID) {
 	for _, id := range slices.Backward(ids[max(0, len(ids)-maxCopyCount):]) {
 		if v := f.Holding.History.Get(id); v != nil && size < maxCopyBytes {
 			w := wire.Writer{}
-			w.PutDuration(p.Now - v.StoredAt)
+			v.Times.Encode(&w, p.Now)
 			p.network.SendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, v.Record.Encoded)
 			size += len(v.Record.Encoded)
 		}
@@ -284,7 +276,7 @@ func (p *Protocol) sendCopies(f *Feed, to wire.Address, ids []store.ID) {
 
 // HandleCopy stores a version that this peer has requested from another holder.
 func (p *Protocol) HandleCopy(m *network.Routed, r *wire.Reader) {
-	age := min(max(r.GetDuration(), 0), p.Options.Config.Retention+RetentionSlack)
+	times := store.DecodeTimes(r, m.Stamp, m.GetUnbiasedStamp())
 	f := FeedOf(p.feeds.GetPublic(m.Feed))
 	if r.HasFailed || f == nil || f.Holding == nil {
 		return
@@ -292,11 +284,8 @@ func (p *Protocol) HandleCopy(m *network.Routed, r *wire.Reader) {
 	received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer)
 	if received == nil {
 		p.ReportUnverified(f, m)
-	} else if f.Holding.History.HasExpired(store.GetID(received), p.Now) {
-		// A holder's last record stays only if it is a candidate for the latest.
-		age = p.Options.Config.Retention + RetentionSlack
 	}
-	if received == nil || !received.HasContent || !p.StoreRecord(f, received, m.Stamp-age) {
+	if received == nil || !received.HasContent || !p.StoreRecord(f, received, times) {
 		return
 	}
 	p.Replicate(f)

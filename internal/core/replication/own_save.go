@@ -13,7 +13,7 @@ import (
 
 // A root that lacks an oracle's new signers can neither hold a version nor count its holders. It tells the fetcher, which then
 // sends the version to its own neighbors until enough of them have acknowledged it. The root still hears from those holders, and passes a Get to them.
-// That is safe without a root's confirmation only because an oracle never replaces the content of a version.
+// That is safe without a root's confirmation only because an oracle signs one content per version.
 
 // maxOwnSaveCount bounds the versions of one feed that a fetcher replicates at a time.
 const maxOwnSaveCount = 16
@@ -68,7 +68,7 @@ func (p *Protocol) countOwnSaveAcks(f *Feed, from *network.Link, stored []store.
 		return
 	}
 	for _, id := range stored {
-		if v := f.Holding.History.GetAnyRevision(id); v != nil && id.Covers(store.GetID(v.Record)) && !slices.Contains(v.Holders, from.Peer) {
+		if v := f.Holding.History.Get(id); v != nil && !slices.Contains(v.Holders, from.Peer) {
 			v.Holders = driver.AppendBounded(v.Holders, from.Peer, ReplicaCount+maxSpareCount)
 		}
 	}

@@ -1,11 +1,9 @@
 package replication
 
 import (
-	"time"
-
-	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -13,39 +11,26 @@ import (
 // wall clock, and a holder can return at any time with the records of an earlier one. The root therefore renumbers a fresh
 // record that a stored one outranks, and the fetchers continue from that as from any later record in the tree.
 
-// clockTolerance covers the errors of link offsets in a feed's clock.
-const clockTolerance = time.Second
-
 // RebaseState is a root's judgment of fresh records against its latest stored one.
 type RebaseState struct {
 	held    record.Position
 	history record.History
 	// checkedAt is that of the last judged record, so that copies of one response count once.
 	checkedAt wire.Time
-	// fork is the fresh record that the stored content of its version outranks.
-	fork display.ForkTimer
 }
 
 // RebaseOnStorage returns published, which a fetcher has just sent with n, renumbered at or after the latest stored record.
 // It returns nil if that is not needed, or if published may be from a lagging replica.
 func (p *Protocol) RebaseOnStorage(f *Feed, s *RebaseState, published *record.Record, n *feed.Notice) *record.Record {
 	held, content := f.Holding.GetLatest(), f.FindContent(published)
-	if f.Root == nil || f.Descriptor.IsSigned() || content == nil || held == nil {
+	if f.Root == nil || f.Descriptor.IsSigned() || content == nil || held.Compare(published) <= 0 {
 		return nil
-	}
-	if rebased, isWithdrawn := p.reviewFork(f, &s.fork, published, content, n); isWithdrawn {
-		return p.SignRebased(f, rebased, content)
-	}
-	// reviewFork may have renumbered it.
-	if held = f.Holding.GetLatest(); held.Compare(published) <= 0 {
-		return p.SignRebased(f, f.advanceClock(published, n), content)
 	}
 	// The tree brings its own record to the fetchers, but not a later revision of a content that they have.
 	if held.Compare(f.Record) <= 0 && (held.Epoch != published.Epoch || held.Version != published.Version) {
 		return nil
 	}
-	versions := f.Holding.History.Versions()
-	if n.CheckedAt < versions[len(versions)-1].StoredAt || n.CheckedAt < s.checkedAt+feed.ConfirmationSpacing {
+	if n.CheckedAt < f.Holding.History.Get(store.GetID(held)).StoredAt || n.CheckedAt < s.checkedAt+feed.ConfirmationSpacing {
 		return nil
 	}
 	if s.checkedAt = n.CheckedAt; s.held != held.GetPosition() {
@@ -57,23 +42,6 @@ func (p *Protocol) RebaseOnStorage(f *Feed, s *RebaseState, published *record.Re
 		n.RedateRebased(rebased, published, held)
 	}
 	return p.SignRebased(f, rebased, content)
-}
-
-// advanceClock returns an unsigned copy of published with a revision after all stored ones, or nil unless the fetchers' clock is behind
-// them. The copy has the next epoch, because a record that differs only in its revision is no news to the fetchers.
-func (f *Feed) advanceClock(published *record.Record, n *feed.Notice) *record.Record {
-	last := f.Holding.History.GetLastServed()
-	if last == nil || published.Revision == 0 || published.Compare(f.Record) < 0 || n.CheckedAt < last.StoredAt || last.Record.Revision >= record.MaxClockReading {
-		return nil
-	}
-	if published.Revision+uint64(max(n.RecordAge+clockTolerance, 0).Milliseconds()) >= last.Record.Revision {
-		return nil
-	}
-	n.RecordAge = 0
-	return &record.Record{
-		Epoch: published.Epoch + 1, Version: published.Version, Revision: last.Record.Revision + 1, Hash: published.Hash,
-		PublishedAt: published.PublishedAt, AsOf: published.AsOf, NextAt: published.NextAt,
-	}
 }
 
 // SignRebased returns rebased with the content of original, or nil if rebased is.

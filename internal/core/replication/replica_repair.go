@@ -45,7 +45,7 @@ func (p *Protocol) listOverdue(h *Holding, isMatch func(v *store.Version) bool) 
 	versions := h.History.Versions()
 	for index := len(versions) - 1; index >= 0 && len(ids) < maxCopyCount; index-- {
 		if v := &versions[index]; isMatch(v) && p.isOverdue(v) && h.History.GetExpiry(index) > p.Now+3*inventoryCutoff/2 {
-			ids = append(ids, store.GetID(v.Record))
+			ids = append(ids, v.ID)
 		}
 	}
 	slices.Reverse(ids)
@@ -128,7 +128,7 @@ func (p *Protocol) HandleStoreQuery(l *network.Link, r *wire.Reader) {
 	}
 	var stored, missing []store.ID
 	f := FeedOf(p.feeds.GetPublic(id))
-	isDelivered := f != nil && f.Record != nil && slices.ContainsFunc(queried, store.GetID(f.Record).Covers)
+	isDelivered := f != nil && f.Record != nil && slices.Contains(queried, store.GetID(f.Record))
 	if !isDelivered && (f == nil || f.Holding == nil) {
 		if p.mayRequestCopies(f, isIdle) {
 			p.sendStoreAck(l, id, nil, queried)
@@ -140,17 +140,17 @@ func (p *Protocol) HandleStoreQuery(l *network.Link, r *wire.Reader) {
 		h.RequestInventory(p.Now)
 	}
 	if isDelivered {
-		p.StoreRecord(f, f.Record, p.Now)
+		p.StoreRecord(f, f.Record, store.Times{StoredAt: p.Now, CurrentAt: f.Notice.CheckedAt})
 	}
 	for _, queriedID := range queried {
-		if v := h.History.Get(queriedID); v == nil {
+		if v := h.History.Get(queriedID); v == nil && !h.History.IsVersionFull(queriedID) {
 			missing = append(missing, queriedID)
-		} else if v.IsDurable() {
-			stored = append(stored, store.GetID(v.Record))
+		} else if v != nil && v.IsDurable() {
+			stored = append(stored, v.ID)
 		}
 	}
 	if len(missing) > 0 && !p.mayRequestCopies(f, isIdle) {
-		missing = h.listReplacements(missing)
+		missing = nil
 	}
 	p.reportRestored(f)
 	p.sendStoreAck(l, id, stored, missing)

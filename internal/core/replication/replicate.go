@@ -81,8 +81,8 @@ func (p *Protocol) countVolatileHolders(f *Feed) int {
 
 // replication is what a holder keeps about the saving of new versions.
 type replication struct {
-	// Newest is the version that a holder received last. A provider that restarts its numbering can put it before others.
-	Newest store.ID
+	// newest is the version that a holder received last. A provider that restarts its numbering can put it before others.
+	newest store.ID
 	// publisher waits to hear that published is stored, or is zero.
 	publisher wire.Address
 	published store.ID
@@ -200,7 +200,7 @@ func isSlowToCopy(v *store.Version) bool { return EstimateTransferTime(v.Record)
 // sendNewest sends a new version to r once, or asks whether r has it.
 func (p *Protocol) sendNewest(f *Feed, r *Replica) {
 	h := f.Holding
-	v := h.History.Get(h.Newest)
+	v := h.History.Get(h.newest)
 	if v == nil || r.sent == v.Record || r.hasAcknowledged(v) || p.Now-v.StoredAt >= SavedReportWindow {
 		return
 	}
@@ -211,7 +211,7 @@ func (p *Protocol) sendNewest(f *Feed, r *Replica) {
 			return
 		}
 		r.sent, r.queryAt = v.Record, max(r.queryAt, p.Now+minQueryDelay)
-		p.sendQuery(f, r, []store.ID{store.GetID(v.Record)}, false)
+		p.sendQuery(f, r, []store.ID{v.ID}, false)
 		return
 	}
 	// In the literal order every watcher waits for the save, which is worth a second copy.
@@ -235,7 +235,8 @@ func (p *Protocol) sendStore(f *Feed, r *Replica, v *store.Version, class transp
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	w.PutUint64(uint64(f.ID))
 	feed.PutDescriptor(&w, f.Descriptor)
-	w.PutDuration(p.Now - v.StoredAt)
+	w.PutUint32(driver.ToStamp(p.Now))
+	v.Times.Encode(&w, p.Now)
 	if encoded := p.network.RewriteRecord(f.ID, v.Record.Encoded); encoded != nil {
 		p.network.Transport.Send(&r.Link.Link, network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}.ToTransport(), class)
 	}
@@ -259,7 +260,7 @@ func (p *Protocol) reviewSpares(f *Feed) {
 		return (isStalled || (!v.IsSaved && !v.IsRestored && p.Now-v.StoredAt < SavedReportWindow)) && p.countDurableHolders(v, replicas) < driver.HolderCount
 	})
 	if len(overdue) == 0 {
-		if v := h.History.Get(h.Newest); len(h.spares) > 0 && !isStalled && v != nil && countHolders(v, replicas[:len(replicas)-len(h.spares)]) == driver.HolderCount {
+		if v := h.History.Get(h.newest); len(h.spares) > 0 && !isStalled && v != nil && countHolders(v, replicas[:len(replicas)-len(h.spares)]) == driver.HolderCount {
 			h.spares = nil
 		}
 		return
@@ -302,7 +303,12 @@ func (p *Protocol) countRefusingSpares(f *Feed) (count int) {
 
 // HandleStore stores a version that a root has sent to this peer as a replica.
 func (p *Protocol) HandleStore(l *network.Link, r *wire.Reader) {
-	id, descriptor, age := wire.FeedID(r.GetUint64()), r.GetBytes(), max(r.GetDuration(), 0)
+	id, descriptor := wire.FeedID(r.GetUint64()), r.GetBytes()
+	sentAt := min(p.FromStamp(r.GetUint32(), l.GetClockOffset())-l.GetClockUncertainty(), p.Now)
+	times := store.DecodeTimes(r, sentAt, p.Now)
+	if !l.HasClock() {
+		times.CurrentAt = 0
+	}
 	if r.HasFailed || p.network.Role != network.RoleRouter {
 		return
 	}
@@ -312,7 +318,7 @@ func (p *Protocol) HandleStore(l *network.Link, r *wire.Reader) {
 	}
 	if received := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.Peer); received != nil && received.HasContent {
 		p.activateHolding(f).source = l
-		if !p.StoreRecord(f, received, p.Now-min(age, p.Options.Config.Retention+RetentionSlack)) {
+		if !p.StoreRecord(f, received, times) {
 			p.AcknowledgeStored(f, received)
 		}
 		// This replica's subtree waits for the content.
@@ -327,7 +333,7 @@ func (p *Protocol) AcknowledgeStored(f *Feed, records ...*record.Record) {
 	ids := h.History.ListDurable(repeatedAckCount)
 	for _, held := range records[:min(len(records), maxCopyCount-repeatedAckCount)] {
 		if v := h.History.Get(store.GetID(held)); v != nil && v.IsDurable() {
-			ids = append(ids, store.GetID(v.Record))
+			ids = append(ids, v.ID)
 		}
 	}
 	if len(ids) == 0 {
@@ -388,15 +394,15 @@ func (p *Protocol) HandleStoreAck(l *network.Link, r *wire.Reader) {
 	p.feeds.Schedule(f.AsFeed())
 }
 
-// countAck counts r as a holder of the root's record of id's version, if id has the same content.
+// countAck counts r as a holder of id, if the root has it.
 func (r *Replica) countAck(h *Holding, id store.ID) {
-	v := h.History.GetAnyRevision(id)
-	if v == nil || !id.Covers(store.GetID(v.Record)) || r.hasAcknowledged(v) {
+	v := h.History.Get(id)
+	if v == nil || r.hasAcknowledged(v) {
 		return
 	}
 	// The limit drops the acknowledgements of former replicas, or else causes one more query.
 	v.Holders = driver.AppendBounded(v.Holders, r.Link.Peer, ReplicaCount+max(maxSpareCount, len(h.spares)))
-	if id.CompareVersion(r.oldestQueried) == 0 {
+	if id == r.oldestQueried {
 		r.queryAt, r.queryDelay = 0, 0
 	}
 }
@@ -417,10 +423,7 @@ func (p *Protocol) reportSaved(f *Feed) {
 			h.History.GetExpiry(index) < p.Now+p.Options.Config.Retention+inventoryCutoff {
 			continue
 		}
-		// The event names only the version number, so it would count for the content that has replaced this one.
-		if v.IsSaved = true; h.History.Find(v.Record.Version) != v.Record || f.FindVersion(v.Record.Version).Hash != v.Record.Hash {
-			continue
-		}
+		v.IsSaved = true
 		holders := make([]wire.PeerID, 0, 1+len(replicas))
 		if v.IsDurable() && !p.IsVolatile {
 			holders = append(holders, p.ID)

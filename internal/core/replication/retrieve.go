@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"strconv"
@@ -32,11 +33,12 @@ const (
 	GetRetryInterval     = time.Second
 	GetTimeLimit         = 10 * time.Second
 	slowGetRetryInterval = 3 * time.Second
-	// A call returns a record that no caught-up root has confirmed only after SettleTime, in which every holder reports to a new root,
+	// A call ends without a confirmation only after confirmationTimeout, in which a new root catches up and answers one more attempt,
 	// and after minSettleTime since the peer joined or its links began to work.
-	minSettleTime = 2500 * time.Millisecond
-	// GetPollInterval applies to an attempt that waits for a link or a repair token.
-	GetPollInterval   = 200 * time.Millisecond
+	confirmationTimeout = SettleTime + 2*GetRetryInterval
+	minSettleTime       = 2500 * time.Millisecond
+	// getPollInterval applies to an attempt that waits for a link or a repair token.
+	getPollInterval   = 200 * time.Millisecond
 	maxAskedHolders   = 6
 	maxAskedNeighbors = 3
 	// minAskedHolders applies to a first attempt, and at a peer that has answered.
@@ -66,10 +68,12 @@ const (
 var ErrClosed = errors.New("the peer is closed")
 
 type pendingGet struct {
-	id           driver.RequestID
-	feed         wire.FeedID
-	descriptor   *record.Descriptor
-	version      uint64
+	id         driver.RequestID
+	feed       wire.FeedID
+	descriptor *record.Descriptor
+	version    uint64
+	// hash is nil in a call by version alone.
+	hash         *[sha256.Size]byte
 	AttemptCount uint8
 	retryAt      wire.Time
 	startedAt    wire.Time
@@ -87,16 +91,18 @@ type GetQuery struct {
 	AttemptCount int
 	// firstCall and lastCall bound the requester's pending calls of version when the attempt left.
 	firstCall, lastCall driver.RequestID
-	// knownDigest is the store.ID.GetDigest of the content that the requester has or is being sent, or zero.
-	knownDigest uint64
+	// digest is the store.GetDigest of the requested content, or zero for all contents of version.
+	digest uint64
+	// knownDigests are those of the contents that the requester has or is being sent.
+	knownDigests []uint64
 	// confirmation is set on the way from a root through its replicas to the requester.
 	confirmation *confirmation
 	// isFinal marks an attempt that is sent to a known holder, which does not pass it on.
 	isFinal bool
 	// isFlooded marks an attempt that a peer has flooded, and its copies.
 	isFlooded bool
-	// needsReceipt asks the root to say which content it has.
-	needsReceipt bool
+	// needsConfirmation is false if any one answer ends the call.
+	needsConfirmation bool
 	// budget is the number of messages that may follow from a flooded copy, and reached has the low bits of the ids of peers that have one.
 	budget  int
 	reached []uint16
@@ -108,10 +114,11 @@ func (q GetQuery) Encode() []byte {
 	w.PutUint64(uint64(q.Requester))
 	w.PutUvarint(q.Version)
 	w.PutByte(byte(q.AttemptCount))
-	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsReceipt)
+	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsConfirmation)
 	w.PutUvarint(uint64(q.firstCall))
 	w.PutUvarint(uint64(q.lastCall))
-	w.PutUvarint(q.knownDigest)
+	w.PutUvarint(q.digest)
+	putDigests(&w, q.knownDigests)
 	w.PutUvarint(uint64(q.budget))
 	w.PutUvarint(uint64(len(q.reached)))
 	for _, id := range q.reached {
@@ -127,8 +134,9 @@ func decodeGetQuery(m *network.Routed) (q GetQuery, isValid bool) {
 	r := wire.Reader{Bytes: m.Payload}
 	q = GetQuery{Requester: wire.PeerID(r.GetUint64()), Version: r.GetUvarint(), AttemptCount: int(r.GetByte())}
 	var hasConfirmation bool
-	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsReceipt)
-	q.firstCall, q.lastCall, q.knownDigest = driver.RequestID(r.GetUvarint()), driver.RequestID(r.GetUvarint()), r.GetUvarint()
+	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsConfirmation)
+	q.firstCall, q.lastCall = driver.RequestID(r.GetUvarint()), driver.RequestID(r.GetUvarint())
+	q.digest, q.knownDigests = r.GetUvarint(), readDigests(&r)
 	q.budget = int(min(r.GetUvarint(), floodBudget))
 	for range r.GetCount(floodBudget + 1) {
 		q.reached = append(q.reached, uint16(r.GetUvarint()))
@@ -137,6 +145,20 @@ func decodeGetQuery(m *network.Routed) (q GetQuery, isValid bool) {
 		q.confirmation = decodeConfirmation(&r)
 	}
 	return q, !r.HasFailed && q.Requester != 0
+}
+
+func putDigests(w *wire.Writer, digests []uint64) {
+	w.PutUvarint(uint64(len(digests)))
+	for _, digest := range digests {
+		w.PutUint64(digest)
+	}
+}
+
+func readDigests(r *wire.Reader) (digests []uint64) {
+	for range r.GetCount(store.MaxContentCount) {
+		digests = append(digests, r.GetUint64())
+	}
+	return digests
 }
 
 // recentAnswer is an answer of several packets, or to a flood, that may still be on its way until expiresAt.
@@ -159,11 +181,11 @@ func (p *Protocol) ValidateGet(descriptor *record.Descriptor) error {
 }
 
 // StartGet adds a pending Get, whose first attempt is due at once.
-func (p *Protocol) StartGet(descriptor *record.Descriptor, version uint64) driver.RequestID {
+func (p *Protocol) StartGet(descriptor *record.Descriptor, version uint64, hash *[sha256.Size]byte) driver.RequestID {
 	p.LastRequestID++
 	get := &pendingGet{
 		id: p.LastRequestID, feed: descriptor.ComputeID(p.Options.Namespace), descriptor: descriptor,
-		version: version, startedAt: p.Now, getCandidate: getCandidate{settleAt: p.Now + SettleTime},
+		version: version, hash: hash, startedAt: p.Now, getCandidate: getCandidate{settleAt: p.Now + confirmationTimeout},
 	}
 	p.Gets = append(p.Gets, get)
 	p.GetAt = p.Now
@@ -176,19 +198,18 @@ func (p *Protocol) CancelGet(id driver.RequestID) {
 }
 
 // RetryGets completes what the peer can answer itself, and sends the due attempts, those of the calls with the fewest first.
-// A call that has failed often probably has no holder, and must not take the token of another's first retry. See getTokenRank for the exception.
+// A call that has failed often probably has no holder, and must not take the token of another's first retry.
 func (p *Protocol) RetryGets() {
 	p.GetAt = wire.Never
 	slices.SortStableFunc(p.Gets, func(a, b *pendingGet) int {
-		return cmp.Or(cmp.Compare(p.getTokenRank(a), p.getTokenRank(b)), cmp.Compare(a.AttemptCount, b.AttemptCount), cmp.Compare(a.retryAt, b.retryAt))
+		return cmp.Or(cmp.Compare(a.AttemptCount, b.AttemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
-	isBusy := p.hasCompetingGets()
 	p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
-		if get.needsReceipt = get.needsReceipt || isBusy; p.expectsLinks(get) {
+		if p.expectsLinks(get) {
 			get.settleAt = max(get.settleAt, min(p.Now+minSettleTime, get.startedAt+GetTimeout-minSettleTime))
 		}
 		if p.Now >= get.lookupAt {
-			get.lookupAt = p.Now + GetPollInterval
+			get.lookupAt = p.Now + getPollInterval
 			p.addOwnCandidate(get)
 		}
 		return p.completeGet(get)
@@ -206,11 +227,9 @@ func (p *Protocol) RetryGets() {
 			p.sendGet(get)
 			p.scheduleRetry(get)
 		}
-		p.GetAt = min(p.GetAt, max(get.retryAt, p.Now+GetPollInterval), get.startedAt+GetTimeout)
+		p.GetAt = min(p.GetAt, max(get.retryAt, p.Now+getPollInterval), get.startedAt+GetTimeout)
 		if get.settleAt > p.Now {
 			p.GetAt = min(p.GetAt, get.settleAt)
-		} else if p.awaitsConfirmedContent(get) {
-			p.GetAt = min(p.GetAt, get.startedAt+ReceiptTimeout)
 		}
 	}
 }
@@ -221,15 +240,15 @@ func (p *Protocol) isGetCutOff() bool {
 	return len(p.Gets) > 0 && !p.hasWorkingLink()
 }
 
-// scheduleRetry follows an attempt, which serves every pending Get of its version.
+// scheduleRetry follows an attempt, which serves every pending Get that asks for the same.
 func (p *Protocol) scheduleRetry(sent *pendingGet) {
 	sent.AttemptCount++
 	for _, get := range p.Gets {
-		if get.feed != sent.feed || get.version != sent.version {
+		if !get.sharesAttempts(sent) {
 			continue
 		}
 		get.AttemptCount, get.retryAt = sent.AttemptCount, p.Now+GetRetryInterval
-		if get.Content != nil && int(get.AttemptCount) > sweepAttempt {
+		if len(get.Contents) > 0 && int(get.AttemptCount) > sweepAttempt {
 			// The call only waits for a root to settle.
 			get.retryAt += GetRetryInterval
 		}
@@ -241,12 +260,13 @@ func (p *Protocol) scheduleRetry(sent *pendingGet) {
 
 // sendGet sends one attempt.
 func (p *Protocol) sendGet(get *pendingGet) {
-	q := GetQuery{Requester: p.ID, Version: get.version, AttemptCount: int(get.AttemptCount), firstCall: get.id, lastCall: p.LastRequestID, knownDigest: get.getDigest(), needsReceipt: get.needsReceipt}
+	q := GetQuery{Requester: p.ID, Version: get.version, AttemptCount: int(get.AttemptCount), firstCall: get.id, lastCall: p.LastRequestID}
+	q.digest, q.needsConfirmation, q.knownDigests = get.getDigest(), get.needsConfirmation(), mergeDigests(nil, get.Contents)
 	for _, other := range p.Gets {
-		if other.feed == get.feed && other.version == get.version {
-			if q.firstCall = min(q.firstCall, other.id); other.getDigest() != q.knownDigest {
-				q.knownDigest = 0
-			}
+		if other.sharesAttempts(get) {
+			otherDigests := mergeDigests(nil, other.Contents)
+			q.firstCall = min(q.firstCall, other.id)
+			q.knownDigests = slices.DeleteFunc(q.knownDigests, func(digest uint64) bool { return !slices.Contains(otherDigests, digest) })
 		}
 	}
 	m := p.network.NewRouted(wire.MsgGet, get.feed, q.Encode())
@@ -312,7 +332,7 @@ func (p *Protocol) selectProxy(get *pendingGet) *network.Link {
 
 // noteRetry makes a leaf look for more neighbors if the attempts before q have failed, because all of its own may withhold records.
 func (p *Protocol) noteRetry(q GetQuery) {
-	if q.knownDigest == 0 && q.AttemptCount >= stalledAttempt && q.AttemptCount < int(GetTimeLimit/GetRetryInterval) && p.network.Role == network.RoleLeaf {
+	if len(q.knownDigests) == 0 && q.AttemptCount >= stalledAttempt && q.AttemptCount < int(GetTimeLimit/GetRetryInterval) && p.network.Role == network.RoleLeaf {
 		p.network.GetStalledUntil = p.Now + slowGetRetryInterval
 		p.network.InvalidateTable()
 	}
@@ -337,7 +357,7 @@ func (p *Protocol) sweepNeighbors(m *network.Routed, q GetQuery) {
 
 // awaitsOnlyConfirmation reports whether q's requester has a record, and this peer has no reason to think that its routes miss a holder.
 func (p *Protocol) awaitsOnlyConfirmation(q GetQuery) bool {
-	return q.knownDigest != 0 && !p.hasLostLinks()
+	return len(q.knownDigests) > 0 && !p.hasLostLinks()
 }
 
 func (p *Protocol) hasLostLinks() bool {
@@ -350,7 +370,7 @@ func (p *Protocol) hasCompleteTable() bool {
 
 // startFlood floods m if its attempt is due for that and this peer's routes may be broken, and marks m so that no later hop does.
 func (p *Protocol) startFlood(m *network.Routed, q GetQuery) {
-	if q.isFlooded || q.AttemptCount%floodPeriod != sweepAttempt || (!p.hasLostLinks() && (q.knownDigest != 0 || p.network.Role != network.RoleRouter || p.hasCompleteTable())) {
+	if q.isFlooded || q.AttemptCount%floodPeriod != sweepAttempt || (!p.hasLostLinks() && (len(q.knownDigests) > 0 || p.network.Role != network.RoleRouter || p.hasCompleteTable())) {
 		return
 	}
 	q.isFlooded = true
@@ -381,42 +401,44 @@ func (p *Protocol) floodGet(m network.Routed, q GetQuery) {
 	}
 }
 
-// FindVersion returns the latest stored or relayed record of version, or nil. f may be nil.
-func (f *Feed) FindVersion(version uint64) (found *record.Record) {
-	if f != nil && f.Holding != nil {
-		found = f.Holding.History.Find(version)
+// ListContents returns a record for each held or relayed content of version or, unless digest is zero, for that one.
+// isComplete is false if the peer has seen a content that it does not hold. f may be nil.
+func (f *Feed) ListContents(version, digest uint64) (contents []*record.Record, isComplete bool) {
+	if f == nil {
+		return nil, true
 	}
-	if f != nil && f.Record != nil && f.Record.Version == version && f.Record.IsServedAfter(found) {
-		found = f.Record
+	var records []*record.Record
+	if isComplete = true; f.Holding != nil {
+		records, isComplete = f.Holding.History.ListRecords(version)
 	}
-	return found
+	if f.Record != nil && f.Record.Version == version {
+		records = append(records, f.Record)
+	}
+	for _, known := range records {
+		if digest == 0 || store.GetDigest(known.Hash) == digest {
+			contents = appendContent(contents, known)
+		}
+	}
+	return contents, isComplete
 }
 
-// isOffloadingRoot reports whether the peer sends its large record of version in place of the root, which then only confirms it.
-// A former holder does not, nor any peer in a feed with reorgs, because the transfer of a withdrawn record would be wasted.
-func (p *Protocol) isOffloadingRoot(f *Feed, version uint64) bool {
-	if f == nil || f.Descriptor.Contract.HasReorgs || (f.Holding != nil && !p.IsCurrentHolder(f.Holding)) {
-		return false
-	}
-	found := f.FindVersion(version)
-	return found != nil && len(found.Encoded) > network.MaxBodyBytes
+// listRequested returns this peer's records of the contents that q asks for.
+func (p *Protocol) listRequested(m *network.Routed, q GetQuery) []*record.Record {
+	contents, _ := FeedOf(p.feeds.GetPublic(m.Feed)).ListContents(q.Version, q.digest)
+	return contents
 }
 
-// answerGet sends the requester this peer's record unless it has that content, and reports whether the peer has one.
+// answerGet sends the requester the requested contents that it lacks, and reports whether the peer has any of the requested ones.
 func (p *Protocol) answerGet(m *network.Routed, q GetQuery) bool {
-	found := FeedOf(p.feeds.GetPublic(m.Feed)).FindVersion(q.Version)
-	if found == nil || q.Requester == p.ID {
-		return found != nil // RetryGets takes the peer's own record.
+	contents := p.listRequested(m, q)
+	if len(contents) == 0 || q.Requester == p.ID {
+		return len(contents) > 0 // RetryGets takes the peer's own records.
 	}
-	if p.noteRetry(q); q.knownDigest == store.GetID(found).GetDigest() {
-		return true
-	}
-	if len(found.Encoded) > network.MaxBodyBytes && q.knownDigest != 0 {
-		// The announcement keeps the requester from returning its other record while this one is in transit.
-		p.sendAnswer(m, q, found.Announcement, true)
-	}
-	if p.admitAnswer(q, found) {
-		p.sendAnswer(m, q, found.Encoded, EstimateTransferTime(found) < GetRetryInterval/2)
+	p.noteRetry(q)
+	for _, found := range contents {
+		if !slices.Contains(q.knownDigests, store.GetDigest(found.Hash)) && p.admitAnswer(q, found) {
+			p.sendAnswer(m, q, found.Encoded, EstimateTransferTime(found) < GetRetryInterval/2)
+		}
 	}
 	return true
 }
@@ -438,7 +460,7 @@ func (p *Protocol) admitAnswer(q GetQuery, found *record.Record) bool {
 }
 
 func (p *Protocol) sendAnswer(m *network.Routed, q GetQuery, encoded []byte, isSmall bool) {
-	q.reached, q.knownDigest = nil, 0
+	q.reached, q.knownDigests, q.digest = nil, nil, 0
 	reply := p.network.NewReply(m, wire.MsgGot, q.Encode())
 	reply.Record, reply.IsScattered = encoded, m.IsScattered
 	p.ForwardAnswer(reply)
@@ -450,8 +472,8 @@ func (p *Protocol) sendAnswer(m *network.Routed, q GetQuery, encoded []byte, isS
 	}
 }
 
-// InterceptGet lets a peer on the route answer, and reports whether m is malformed.
-// Every attempt travels on, because only the root can confirm an answer.
+// InterceptGet lets a peer on the route answer, and reports whether m ends here.
+// A retry always travels on, and so does an attempt that needs a confirmation, which only the root can give.
 func (p *Protocol) InterceptGet(m *network.Routed) bool {
 	q, isValid := decodeGetQuery(m)
 	if !isValid || q.confirmation != nil {
@@ -472,14 +494,18 @@ func (p *Protocol) InterceptGet(m *network.Routed) bool {
 		}
 		return false // HandleGet answers.
 	}
-	if !m.IsScattered {
-		if f := FeedOf(p.feeds.GetPublic(m.Feed)); q.knownDigest == 0 && p.isOffloadingRoot(f, q.Version) {
-			p.answerGet(m, q)
-			q.knownDigest = store.GetID(f.FindVersion(q.Version)).GetDigest()
-			m.Payload = q.Encode()
+	switch contents := p.listRequested(m, q); {
+	case m.IsScattered:
+		if !p.answerGet(m, q) {
+			p.askKnownHolders(*m, q)
 		}
-	} else if !p.answerGet(m, q) {
-		p.askKnownHolders(*m, q)
+	case !q.needsConfirmation:
+		return q.Requester != p.ID && p.answerGet(m, q)
+	case len(q.knownDigests) == 0 && len(contents) > 0 && len(contents[0].Encoded) > network.MaxBodyBytes:
+		// This peer sends the large content in place of the root, which then only confirms it.
+		p.answerGet(m, q)
+		q.knownDigests = mergeDigests(nil, contents)
+		m.Payload = q.Encode()
 	}
 	return false
 }
@@ -496,7 +522,10 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 	}
 	isFound := p.answerGet(m, q)
 	// A root that is caught up has nobody else to ask, unless an earlier attempt has failed.
-	isAnswered := p.startConfirmation(m, q)
+	isAnswered := isFound
+	if q.needsConfirmation {
+		isAnswered = p.startConfirmation(m, q)
+	}
 	if m.Mode != network.RouteToKey {
 		if !isAnswered && q.budget > 0 {
 			p.floodGet(*m, q)
@@ -509,13 +538,9 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 	if isAnswered && !m.IsScattered {
 		return
 	}
-	if q.needsReceipt && m.Excluded == 0 {
-		// A replica can stop or lose the confirmation of a root that is caught up.
-		p.sendReceipt(m, q)
-	}
 	if isFound && !m.IsScattered {
 		// Only a holder with other content has to answer too.
-		q.knownDigest = store.GetID(FeedOf(p.feeds.GetPublic(m.Feed)).FindVersion(q.Version)).GetDigest()
+		q.knownDigests = mergeDigests(q.knownDigests, p.listRequested(m, q))
 		m.Payload = q.Encode()
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
@@ -544,7 +569,7 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 // askKnownHolders passes m to holders that have reported its version to this peer, and returns them.
 func (p *Protocol) askKnownHolders(m network.Routed, q GetQuery) []wire.Address {
 	count := maxAskedHolders
-	if q.AttemptCount == 0 || FeedOf(p.feeds.GetPublic(m.Feed)).FindVersion(q.Version) != nil {
+	if q.AttemptCount == 0 || len(p.listRequested(&m, q)) > 0 {
 		count = minAskedHolders
 	}
 	holders := selectRoundRobin(p.listKnownHolders(m.Feed, q.Version), q.AttemptCount, count)
@@ -602,7 +627,7 @@ func (p *Protocol) ForwardAnswer(m *network.Routed) {
 	p.network.ForwardRouted(m)
 }
 
-// takeGetToken pays for one retry. One per GetPollInterval may overdraw the bucket, so that neither other repairs nor
+// takeGetToken pays for one retry. One per getPollInterval may overdraw the bucket, so that neither other repairs nor
 // calls that cannot succeed stop all retries. The others leave half of the tokens to the links and trees that they need.
 func (p *Protocol) takeGetToken() bool {
 	if p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
@@ -611,7 +636,7 @@ func (p *Protocol) takeGetToken() bool {
 	if p.Now < p.getOverdraftAt || !p.network.Transport.TakeRepairTokens(1, transport.UrgencyDeadline) {
 		return false
 	}
-	p.getOverdraftAt = p.Now + GetPollInterval
+	p.getOverdraftAt = p.Now + getPollInterval
 	return true
 }
 
@@ -639,6 +664,6 @@ func (p *Protocol) HasPendingGets() bool { return len(p.Gets) > 0 }
 // FailGets ends every pending Get without a result.
 func (p *Protocol) FailGets() {
 	for _, get := range p.Gets {
-		p.Host.CompleteGet(get.id, nil)
+		p.Host.CompleteGet(get.id, driver.GetResult{})
 	}
 }

@@ -29,7 +29,7 @@ func (p *Protocol) reviewLastVerified(f *Feed) bool {
 	h.refused = slices.DeleteFunc(h.refused, func(id store.ID) bool { return h.History.Get(id) == nil })
 	checkCount := 0
 	for _, v := range slices.Backward(h.History.Versions()) {
-		id := store.GetID(v.Record)
+		id := v.ID
 		if slices.Contains(h.refused, id) {
 			continue
 		}
@@ -43,7 +43,7 @@ func (p *Protocol) reviewLastVerified(f *Feed) bool {
 			}
 		}
 		h.verified = id
-		h.History.SetLastServed(id)
+		h.History.SetLastValid(id)
 		break
 	}
 	return true

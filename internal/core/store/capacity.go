@@ -8,11 +8,15 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// A holder cannot tell a real feed from an invented one. So no version gives way to another feed within its retention, and a
-// full store refuses instead, which leaves the new version unsaved. Only an idle history gives way: one that has had no version for that long.
+// A holder cannot tell a real feed or content from an invented one. So no version gives way to another within its retention, and a
+// full store refuses instead, which leaves the new one unsaved. Only an idle history gives way: one that has had no version for that long.
 //
 // The last part of the capacity is kept for feeds that change, which a feed shows with its second version.
 const (
+	// MaxContentCount bounds the contents of one version, MaxVersionCount the contents of one feed, and MaxBytes the records of all feeds.
+	MaxContentCount = 16
+	MaxVersionCount = 8192
+	MaxBytes        = 96 << 20
 	// Idle histories give way from MaxIdleFeedCount histories on. MaxFeedCount bounds all.
 	MaxIdleFeedCount = 8192
 	MaxFeedCount     = 12288
@@ -42,23 +46,20 @@ func (h *History) MarkUsed(now wire.Time) { h.usedAt = now }
 // IsIdle reports whether h has had no version within the retention.
 func (h *History) IsIdle(now wire.Time) bool { return now-h.newestAt >= h.store.retention }
 
-// Admit precedes Add. It makes room for added, and reports whether the store has enough.
-func (h *History) Admit(added *record.Record, storedAt, now wire.Time) bool {
-	s, id, size := h.store, GetID(added), len(added.Encoded)
-	switch old := h.GetAnyRevision(id); {
-	case h.Get(id) != nil:
-		return true
-	case old != nil:
-		// The withdrawn content must not stay, so the feed's own versions give way too.
-		s.makeRoom(h, size-len(old.Record.Encoded), MaxBytes, now)
-		for h.GetAnyRevision(id) != nil && s.size+size-len(h.GetAnyRevision(id).Record.Encoded) > MaxBytes {
-			h.dropOldest(1)
-		}
-		return h.GetAnyRevision(id) != nil || s.size+size <= MaxBytes
-	case s.admitSize(h, size, now-storedAt, h.refused != (ID{}) && h.refused != id, now):
+// IsVersionFull reports whether h has MaxContentCount contents of id's version.
+func (h *History) IsVersionFull(id ID) bool {
+	id[digestIndex] = 0
+	first, _ := h.search(id)
+	last := first + MaxContentCount - 1
+	return last < len(h.versions) && h.versions[last].ID.CompareVersion(id) == 0
+}
+
+// admit makes room for v, which h lacks, and reports whether the store has enough. It removes nothing from h.
+func (h *History) admit(v *Version, now wire.Time) bool {
+	if !h.IsVersionFull(v.ID) && h.store.admitSize(h, len(v.Record.Encoded), now-v.StoredAt, h.refused != (ID{}) && h.refused != v.ID, now) {
 		return true
 	}
-	h.refused = cmp.Or(h.refused, id)
+	h.refused = cmp.Or(h.refused, v.ID)
 	return false
 }
 
@@ -82,6 +83,8 @@ func (s *Store) admitSize(h *History, size int, age time.Duration, hasChanged bo
 	isEmpty := len(h.versions) == 0
 	maxBytes, maxCount := MaxBytes, MaxFeedCount
 	switch {
+	case len(h.versions) >= MaxVersionCount:
+		return false
 	case age >= s.retention && (isEmpty || h.IsIdle(now)):
 		// Holders whose idle histories displaced each other would copy them without end.
 		return s.size+size <= sharedBytes && (!isEmpty || s.feedCount < MaxIdleFeedCount)

@@ -14,11 +14,11 @@ var (
 	largeRecord = newRecord(testID{}, record.MaxContentBytes-100)
 )
 
-// offerVersion admits and adds a copy of template with version, and reports whether h has taken it.
+// offerVersion adds a copy of template with version, and reports whether h has taken it.
 func offerVersion(h *History, template *record.Record, version uint64, storedAt, now wire.Time) bool {
 	offered := *template
 	offered.Version = version
-	return h.Admit(&offered, storedAt, now) && h.Add(&offered, storedAt)
+	return h.Add(&offered, Times{StoredAt: storedAt, CurrentAt: storedAt}, now)
 }
 
 // fillWithFeeds adds feeds with one version until the store refuses one, or has taken maxCount.
@@ -52,7 +52,8 @@ func TestNoVersionGivesWayToAnotherFeedWithinItsRetention(t *testing.T) {
 				taken = append(taken, offer{h, version, now})
 			}
 			for index := len(taken) - 1; version%100 == 0 && index >= 0 && now-taken[index].at < testRetention; index-- {
-				if o := taken[index]; o.history.Find(o.version) == nil {
+				o := taken[index]
+				if records, _ := o.history.ListRecords(o.version); len(records) == 0 {
 					t.Fatalf("seed %d: version %d was dropped after %v, expected at least %v", seed, o.version, now-o.at, testRetention)
 				}
 			}
@@ -93,17 +94,42 @@ func TestIdleFeedsGiveWayToNewVersionsButNotToEachOther(t *testing.T) {
 	}
 }
 
-func TestFullStoreTakesAReplacementFromItsOwnFeed(t *testing.T) {
+func TestFloodOfContentsOrVersionsEvictsNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		getID         func(index uint64) testID
+		expectedCount int
+	}{
+		"contents": {func(index uint64) testID { return testID{Version: 1, Revision: index} }, MaxContentCount},
+		"epochs":   {func(index uint64) testID { return testID{Epoch: index, Version: 1} }, MaxVersionCount},
+	} {
+		h, now := New(Options{Retention: testRetention}).Open(1, nil), time.Hour
+		times := Times{StoredAt: now, CurrentAt: now}
+		for index := range uint64(test.expectedCount + 10) {
+			h.Add(newRecord(test.getID(index), 0), times, now)
+		}
+		h.DropExpired(now + 2*testRetention)
+		if _, isComplete := h.ListRecords(1); isComplete || len(h.versions) != test.expectedCount || h.Get(test.getID(0).toID()) == nil {
+			t.Fatalf("%s: %d are held and isComplete is %t, expected the first %d and false", name, len(h.versions), isComplete, test.expectedCount)
+		}
+		// The full history refuses the next version, which starts the retention all the same.
+		next := testID{Epoch: 1 << 20, Version: 2}
+		h.Add(newRecord(next, 0), times, now)
+		h.DropExpired(now + testRetention)
+		if h.Add(newRecord(next, 0), times, now+testRetention); h.Get(next.toID()) == nil {
+			t.Errorf("%s: the next version is refused after the retention", name)
+		}
+	}
+}
+
+func TestFullStoreRefusesAnotherContentAndKeepsTheSavedOne(t *testing.T) {
 	s, now := New(Options{Retention: testRetention}), time.Hour
 	h := s.Open(0, nil)
-	offerVersion(h, largeRecord, 1, now, now)
 	offerVersion(h, smallRecord, 2, now, now)
 	for s.size+len(largeRecord.Encoded) <= MaxBytes {
-		s.Open(1, nil).Add(largeRecord, now)
+		s.Open(1, nil).addCurrent(largeRecord, now)
 	}
-	feedCount, replacement := s.feedCount, *largeRecord
-	replacement.Revision = 1
-	if !offerVersion(h, &replacement, 2, now, now) || h.Find(2).Revision != 1 || s.feedCount != feedCount {
-		t.Errorf("version 2 has revision %d and %d feeds remain, expected 1 and %d", h.Find(2).Revision, s.feedCount, feedCount)
+	isTaken := offerVersion(h, largeRecord, 2, now, now)
+	if records, isComplete := h.ListRecords(2); isTaken || isComplete || len(records) != 1 || records[0].Hash != smallRecord.Hash {
+		t.Errorf("isTaken is %t and isComplete %t with %d contents, expected false, false and the first content", isTaken, isComplete, len(records))
 	}
 }

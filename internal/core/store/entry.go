@@ -11,20 +11,27 @@ import (
 
 const checksumBytes = 8
 
-// Key is the feed id, epoch, version and revision of an entry, as big-endian integers. A signed publish time takes the
-// place of the revision, which is zero in such a record. Earlier releases wrote that zero.
+// Key is the feed id, epoch, version and digest of an entry, as big-endian integers. A signed publish time takes the place
+// of the epoch, which is zero in such a record. Up to release 0.3.0 the last field was the revision or that time.
 type Key [32]byte
 
-// Entry is one row of storage. Its value is immutable, and has: a checksum, the
-// writer's Options.Run, Version.StoredAt on that run's clock, the descriptor and the record.
+// Entry is one row of storage. Its value is immutable, and has: a checksum; the writer's Options.Run; Times.StoredAt on that
+// run's clock; a zero byte; Times.CurrentAt; Times.SupersededAt and, unless that is zero, the run whose clock it is on; the
+// descriptor; the record. Up to release 0.3.0 the descriptor, whose length is never zero, followed StoredAt.
 type Entry struct {
 	Key   Key
 	Value []byte
 }
 
+// writtenTimes has the Times of an entry on the clock of the run that first wrote it.
+type writtenTimes struct {
+	run                 uint64
+	storedAt, currentAt wire.Time
+}
+
 func buildKey(feed wire.FeedID, id ID) (key Key) {
 	w := wire.Writer{Bytes: key[:0]}
-	for _, field := range [...]uint64{uint64(feed), id[epochIndex], id[versionIndex], id.getTime()} {
+	for _, field := range [...]uint64{uint64(feed), max(id[epochIndex], id[signedTimeIndex]), id[versionIndex], id[digestIndex]} {
 		w.PutUint64(field)
 	}
 	return key
@@ -37,33 +44,51 @@ func computeChecksum(key Key, value []byte, held *record.Record) []byte {
 	return sum[:checksumBytes]
 }
 
-func (h *History) encodeEntry(v *Version) Entry {
+func (h *History) encodeEntry(key Key, v *Version) Entry {
+	written := v.written
+	if !v.IsRestored {
+		// The entries from before a sleep still have their CurrentAt.
+		written = writtenTimes{h.store.run, max(v.StoredAt, h.store.resumedAt), v.CurrentAt}
+	}
 	var descriptor wire.Writer
 	h.descriptor.Encode(&descriptor)
-	w := wire.Writer{Bytes: make([]byte, checksumBytes, 32+len(descriptor.Bytes)+len(v.Record.Encoded))}
-	w.PutUint64(h.store.run)
-	w.PutUint64(uint64(v.StoredAt))
+	w := wire.Writer{Bytes: make([]byte, checksumBytes, 64+len(descriptor.Bytes)+len(v.Record.Encoded))}
+	w.PutUint64(written.run)
+	w.PutUint64(uint64(written.storedAt))
+	w.PutByte(0)
+	w.PutUvarint(uint64(written.currentAt))
+	if w.PutUvarint(uint64(v.SupersededAt)); v.SupersededAt != 0 {
+		w.PutUint64(h.store.run)
+	}
 	w.PutBytes(descriptor.Bytes)
 	w.PutRaw(v.Record.Encoded)
-	key := buildKey(h.feed, GetID(v.Record))
 	copy(w.Bytes, computeChecksum(key, w.Bytes, v.Record))
 	return Entry{key, w.Bytes}
 }
 
 type decodedEntry struct {
-	key        Key
-	feed       wire.FeedID
-	run        uint64
-	storedAt   wire.Time
-	descriptor []byte
-	record     *record.Record
+	key  Key
+	feed wire.FeedID
+	writtenTimes
+	// supersededAt is on the clock of supersededRun, or zero.
+	supersededRun uint64
+	supersededAt  wire.Time
+	descriptor    []byte
+	record        *record.Record
 }
 
 // decodeEntry checks no signature: the record was verified before it was written, and the checksum shows that it is unchanged.
 func decodeEntry(entry Entry) (decoded decodedEntry, isIntact bool) {
 	key, r := wire.Reader{Bytes: entry.Key[:]}, wire.Reader{Bytes: entry.Value}
 	checksum := r.GetRaw(checksumBytes)
-	decoded = decodedEntry{key: entry.Key, feed: wire.FeedID(key.GetUint64()), run: r.GetUint64(), storedAt: wire.Time(r.GetUint64()), descriptor: r.GetBytes()}
+	decoded = decodedEntry{key: entry.Key, feed: wire.FeedID(key.GetUint64()), writtenTimes: writtenTimes{run: r.GetUint64(), storedAt: wire.Time(r.GetUint64())}}
+	if decoded.descriptor = r.GetBytes(); len(decoded.descriptor) == 0 {
+		decoded.currentAt = wire.Time(r.GetUvarint())
+		if decoded.supersededAt = wire.Time(r.GetUvarint()); decoded.supersededAt != 0 {
+			decoded.supersededRun = r.GetUint64()
+		}
+		decoded.descriptor = r.GetBytes()
+	}
 	held, err := record.Decode(r.Bytes)
 	decoded.record = held
 	return decoded, err == nil && held.HasContent && sha256.Sum256(held.Content) == held.Hash &&
@@ -94,6 +119,9 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 		} else if decoded, isIntact := decodeEntry(entry); isIntact {
 			intact = append(intact, decoded)
 			s.mergeRunAge(runAge{run: decoded.run, lastTime: decoded.storedAt, reachedAt: now})
+			if decoded.supersededAt != 0 {
+				s.mergeRunAge(runAge{run: decoded.supersededRun, lastTime: decoded.supersededAt, reachedAt: now})
+			}
 		} else {
 			s.deletes = append(s.deletes, entry.Key)
 		}
@@ -106,21 +134,18 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 		}
 	}
 	for _, entry := range intact {
-		id := GetID(entry.record)
 		h := openHistory(entry.feed, entry.descriptor)
 		if h == nil {
 			s.queueDeletes(entry.key)
 			continue
 		}
-		age := s.findRunAge(entry.run)
-		storedAt := max(age.reachedAt-min(age.lastTime-entry.storedAt, s.retention), now-s.retention)
-		v := Version{Record: entry.record, StoredAt: storedAt, IsRestored: true, state: stateDurable}
-		if entry.key != buildKey(entry.feed, id) {
-			v.replaced = []Key{entry.key}
+		v := Version{ID: GetID(entry.record), Record: entry.record, IsRestored: true, state: stateDurable, written: entry.writtenTimes}
+		if v.StoredAt = s.convertTime(entry.run, entry.storedAt, now); entry.supersededAt != 0 {
+			v.SupersededAt = s.convertTime(entry.supersededRun, entry.supersededAt, now)
 		}
-		if !h.insert(v) {
-			later := h.GetAnyRevision(id)
-			later.replaced = append(later.replaced, entry.key)
+		if entry.key != buildKey(entry.feed, v.ID) {
+			v.otherKeys = []Key{entry.key}
 		}
+		h.insert(v)
 	}
 }

@@ -11,10 +11,17 @@ func (s *Store) CheckInvariants() error {
 		if len(h.versions) > MaxVersionCount {
 			return fmt.Errorf("feed %x has %d versions, expected at most %d", h.feed, len(h.versions), MaxVersionCount)
 		}
+		unsupersededCount := 0
 		for _, v := range h.versions {
+			if v.SupersededAt == 0 {
+				unsupersededCount++
+			}
 			if (v.state == statePending && !h.isDirty) || (v.state == stateWriting && s.batch == nil) {
 				return fmt.Errorf("version %d of feed %x is not durable, and no write will contain it", v.Record.Version, h.feed)
 			}
+		}
+		if unsupersededCount != h.unsupersededCount {
+			return fmt.Errorf("feed %x has %d versions that are not superseded and counts %d, expected equal", h.feed, unsupersededCount, h.unsupersededCount)
 		}
 		size += h.size
 	}

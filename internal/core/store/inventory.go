@@ -1,81 +1,70 @@
 package store
 
 import (
+	"math"
 	"slices"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// ID names one held record of a feed, including its content.
-type ID record.Position
-
-// The fields of an ID. Those before revisionIndex name a version, of which a history keeps one record.
-const (
-	epochIndex = iota
-	signedTimeIndex
-	versionIndex
-	revisionIndex
-	digestIndex
-)
-
-// GetID returns the id of held.
-func GetID(held *record.Record) ID { return ID(held.GetPosition()) }
-
-// GetVersion returns the version number of id's record.
-func (id ID) GetVersion() uint64 { return id[versionIndex] }
-
-// GetDigest returns the first 8 bytes of the hash of id's content.
-func (id ID) GetDigest() uint64 { return id[digestIndex] }
-
-// getTime returns the signed publish time or the revision, of which a record has at most one.
-func (id ID) getTime() uint64 { return max(id[signedTimeIndex], id[revisionIndex]) }
-
-// Compare orders ids like their records. It also orders the revisions of one content, so that the order is total.
-func (id ID) Compare(other ID) int { return slices.Compare(id[:], other[:]) }
-
-// CompareVersion is Compare without the revision and the content.
-func (id ID) CompareVersion(other ID) int {
-	return slices.Compare(id[:revisionIndex], other[:revisionIndex])
+// Inventory describes the versions of a history that are not about to expire.
+type Inventory struct {
+	// MinVersion and MaxVersion bound their version numbers, over all epochs.
+	MinVersion, MaxVersion uint64
+	// MinUnsupersededVersion is at most the number of any of them that may be the feed's latest.
+	MinUnsupersededVersion uint64
+	// Last is the highest of their ids, and NewestAt the latest of their Times.StoredAt.
+	Last     ID
+	NewestAt wire.Time
+	// Added has the ascending ids of those that were added since an earlier inventory.
+	Added []ID
+	// Sequence identifies this state of the history for a later BuildInventory.
+	Sequence uint64
 }
 
-// Covers reports whether a holder of id has the content of other, and accepts no content that other replaces.
-func (id ID) Covers(other ID) bool {
-	return id.GetDigest() == other.GetDigest() && id.CompareVersion(other) == 0 && id[revisionIndex] >= other[revisionIndex]
-}
-
-// PutID writes id in 12 to 48 bytes.
-func PutID(w *wire.Writer, id ID) { record.Position(id).Encode(w) }
-
-// ReadID reads what PutID wrote.
-func ReadID(r *wire.Reader) ID { return ID(record.DecodePosition(r)) }
-
-// PutIDs writes the number of ids, and for each its digest and the differences of its other fields from the previous id's.
-func PutIDs(w *wire.Writer, ids []ID) {
-	w.PutUvarint(uint64(len(ids)))
-	var previous ID
-	for _, id := range ids {
-		for index := range digestIndex {
-			w.PutVarint(int64(id[index] - previous[index]))
+// BuildInventory describes the versions that expire after until, and reports whether there is one.
+// sinceSequence is the Sequence of an earlier inventory, or zero to list all of them.
+func (h *History) BuildInventory(until wire.Time, sinceSequence uint64) (inventory Inventory, hasVersion bool) {
+	inventory = Inventory{MinVersion: math.MaxUint64, MinUnsupersededVersion: math.MaxUint64, Sequence: h.store.sequence}
+	for index := range h.versions {
+		v := &h.versions[index]
+		if h.GetExpiry(index) <= until {
+			continue
 		}
-		w.PutUint64(id.GetDigest())
-		previous = id
+		number := v.ID.GetVersion()
+		inventory.MinVersion, inventory.MaxVersion = min(inventory.MinVersion, number), max(inventory.MaxVersion, number)
+		inventory.Last, inventory.NewestAt, hasVersion = v.ID, max(inventory.NewestAt, v.StoredAt), true
+		if v.SupersededAt == 0 {
+			inventory.MinUnsupersededVersion = min(inventory.MinUnsupersededVersion, number)
+		}
+		if v.sequence > sinceSequence {
+			inventory.Added = append(inventory.Added, v.ID)
+		}
 	}
+	inventory.MinUnsupersededVersion = min(inventory.MinUnsupersededVersion, inventory.Last.GetVersion())
+	return inventory, hasVersion
 }
 
-// ReadIDs reads at most limit ids that PutIDs wrote. It fails r unless they are ascending.
-func ReadIDs(r *wire.Reader, limit int) []ID {
-	var ids []ID
-	var id ID
-	for count := r.GetCount(limit); len(ids) < count && !r.HasFailed; {
-		for index := range digestIndex {
-			id[index] += uint64(r.GetVarint())
-		}
-		id[digestIndex] = r.GetUint64()
-		ids = append(ids, id)
+// HasAddedSince reports whether h has a record that was added after the inventory with sequence was built.
+func (h *History) HasAddedSince(sequence uint64) bool {
+	return slices.ContainsFunc(h.versions, func(v Version) bool { return v.sequence > sequence })
+}
+
+// Encode writes i with its time relative to now.
+func (i *Inventory) Encode(w *wire.Writer, now wire.Time) {
+	for _, value := range [...]uint64{i.Sequence, i.MinVersion, i.MaxVersion - i.MinVersion, i.MaxVersion - i.MinUnsupersededVersion} {
+		w.PutUvarint(value)
 	}
-	if !slices.IsSortedFunc(ids, ID.Compare) {
-		r.Fail()
-	}
-	return ids
+	w.PutDuration(now - i.NewestAt)
+	putID(w, i.Last, ID{})
+	PutIDs(w, i.Added)
+}
+
+// DecodeInventory reads what Inventory.Encode wrote at sentAt.
+func DecodeInventory(r *wire.Reader, sentAt wire.Time) (i Inventory) {
+	i.Sequence, i.MinVersion = r.GetUvarint(), r.GetUvarint()
+	i.MaxVersion = i.MinVersion + r.GetUvarint()
+	i.MinUnsupersededVersion, i.NewestAt = i.MaxVersion-r.GetUvarint(), sentAt-max(r.GetDuration(), 0)
+	i.Last, i.Added = readID(r, ID{}), ReadIDs(r, MaxVersionCount)
+	return i
 }

@@ -77,12 +77,39 @@ func (r *runAges) mergeRunAge(age runAge) {
 	}
 }
 
-// WriteRunAges records the age of the restored entries when that is due. A small store does without those writes.
+// convertTime returns a time by which the clock of a restored run had reached at. It is at most the retention before now.
+func (s *Store) convertTime(run uint64, at, now wire.Time) wire.Time {
+	age := s.findRunAge(run)
+	return max(age.reachedAt-min(age.lastTime-at, s.retention), now-s.retention)
+}
+
+// writeSupersessions rewrites up to maxBatchBytes of the restored entries that a publication of this run has superseded.
+// No later run could tell that, so it would start their retention again.
+func (s *Store) writeSupersessions() {
+	size := 0
+	for _, h := range s.histories {
+		for index := 0; index < len(h.versions) && size < maxBatchBytes; index++ {
+			if v := &h.versions[index]; v.hasUnwrittenSupersession {
+				key := buildKey(h.feed, v.ID)
+				if len(v.otherKeys) > 0 {
+					key = v.otherKeys[0]
+				}
+				s.otherPuts = append(s.otherPuts, h.encodeEntry(key, v))
+				v.hasUnwrittenSupersession, size = false, size+len(v.Record.Encoded)
+			}
+		}
+	}
+}
+
+// WriteRunAges records the age of the restored entries, and which of them are superseded, when that is due. A small store does without those writes.
 func (s *Store) WriteRunAges(now wire.Time) {
 	if now < s.agesDueAt || (s.size <= largeHistoryBytes && s.feedCount < MaxIdleFeedCount/8) {
 		return
 	}
 	s.agesDueAt = now + runAgeInterval
+	if len(s.ages) > 0 && s.batch == nil {
+		s.writeSupersessions()
+	}
 	for index := range s.ages {
 		if a := &s.ages[index]; a.storedAge < s.retention && now-a.reachedAt >= a.storedAge+runAgeInterval {
 			a.storedAge = now - a.reachedAt

@@ -17,7 +17,7 @@ type fullDisk map[Key]Entry
 func newFullDisk() fullDisk {
 	disk, s := fullDisk{}, New(Options{Retention: testRetention, HasStorage: true, Run: 1})
 	for feed := range wire.FeedID(MaxFeedCount) {
-		s.Open(feed, &record.Descriptor{}).Add(newRecord(testID{}, sha256.Size), time.Hour)
+		s.Open(feed, &record.Descriptor{}).addCurrent(newRecord(testID{}, sha256.Size), time.Hour)
 	}
 	disk.applyWrites(s, time.Hour)
 	return disk
@@ -73,7 +73,7 @@ func TestRestoredFeedsGiveWayOnlyAfterRunsThatAddUpToTheRetention(t *testing.T) 
 func TestRunAgeDoesNotApplyToLaterEntriesOfThatRun(t *testing.T) {
 	disk, writer := newFullDisk(), New(Options{Retention: testRetention, HasStorage: true, Run: 1})
 	disk.runStores(1, 2*testRetention)
-	writer.Open(MaxFeedCount, &record.Descriptor{}).Add(newRecord(testID{}, sha256.Size), time.Hour+time.Second)
+	writer.Open(MaxFeedCount, &record.Descriptor{}).addCurrent(newRecord(testID{}, sha256.Size), time.Hour+time.Second)
 	disk.applyWrites(writer, time.Hour+time.Second)
 	s, now := disk.runStores(1, 0)
 	if h := s.histories[slices.IndexFunc(s.histories, func(h *History) bool { return h.feed == MaxFeedCount })]; h.newestAt != now {

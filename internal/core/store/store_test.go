@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,24 @@ func newRecord(id testID, contentBytes int) *record.Record {
 		panic(err)
 	}
 	return decoded
+}
+
+// addCurrent adds a record that the provider served at now, whatever the limits.
+func (h *History) addCurrent(added *record.Record, now wire.Time) {
+	v := Version{ID: GetID(added), Record: added, Times: Times{StoredAt: now, CurrentAt: now}}
+	if !h.store.hasStorage {
+		v.state = stateDurable
+	}
+	h.insert(v)
+}
+
+// listContents returns the held contents in the order of their ids, separated by commas.
+func (h *History) listContents() string {
+	var contents []string
+	for _, v := range h.versions {
+		contents = append(contents, string(v.Record.Content))
+	}
+	return strings.Join(contents, ",")
 }
 
 // testPeer is a store, its storage and its clock.
@@ -125,7 +144,7 @@ func TestDurableVersionsSurviveCrashesAndFailedWrites(t *testing.T) {
 					id = testID{id.Epoch, id.Version + 1 + random.Uint64N(2), 0}
 				}
 				latest[feed] = id
-				p.getHistory(feed).Add(newRecord(id, 0), p.now)
+				p.getHistory(feed).addCurrent(newRecord(id, 0), p.now)
 			case draw < 60:
 				p.getHistory(feed).DropExpired(p.now)
 			case draw < 98 && batch != nil:
@@ -158,7 +177,7 @@ func TestDurableVersionsSurviveCrashesAndFailedWrites(t *testing.T) {
 				return isSuperseded && elapsed >= at+testRetention
 			})
 			for _, v := range acknowledged {
-				if held := p.getHistory(v.feed).GetAnyRevision(v.id.toID()); held == nil || held.Record.Revision < v.id.Revision {
+				if p.getHistory(v.feed).Get(v.id.toID()) == nil {
 					t.Fatalf("seed %d, step %d: the acknowledged version %+v is lost", seed, step, v)
 				}
 			}
@@ -170,13 +189,13 @@ func TestDurableVersionsSurviveCrashesAndFailedWrites(t *testing.T) {
 			p.FinishWrite(p.now, false)
 		}
 		p.restart(time.Hour)
-		p.now += testRetention
-		for _, h := range p.histories {
-			h.DropExpired(p.now)
+		for feed, h := range p.histories {
+			h.addCurrent(newRecord(testID{Epoch: latest[feed].Epoch + 1, Version: 1 << 20}, 0), p.now)
+			h.DropExpired(p.now + testRetention)
 		}
 		p.flush()
-		if len(p.disk) > 2*len(latest) {
-			t.Errorf("seed %d: storage has %d entries after the retention, expected about one per feed", seed, len(p.disk))
+		if len(p.disk) != len(latest) {
+			t.Errorf("seed %d: storage has %d entries after the retention, expected one per feed", seed, len(p.disk))
 		}
 	}
 }
@@ -184,10 +203,10 @@ func TestDurableVersionsSurviveCrashesAndFailedWrites(t *testing.T) {
 func TestVersionIsDurableOnlyAfterItsWrite(t *testing.T) {
 	p := newTestPeer()
 	h := p.getHistory(1)
-	h.Add(newRecord(testID{Version: 1}, 0), p.now)
+	h.addCurrent(newRecord(testID{Version: 1}, 0), p.now)
 	p.StartWrite(p.now)
-	h.Add(newRecord(testID{Version: 2}, 0), p.now)
-	h.Add(newRecord(testID{Version: 3}, 0), p.now)
+	h.addCurrent(newRecord(testID{Version: 2}, 0), p.now)
+	h.addCurrent(newRecord(testID{Version: 3}, 0), p.now)
 	if ids := h.ListDurable(MaxVersionCount); len(ids) != 0 || p.StartWrite(p.now) != nil {
 		t.Fatalf("versions %v are durable, or a second write has started, during the first write", ids)
 	}
@@ -203,9 +222,9 @@ func TestVersionIsDurableOnlyAfterItsWrite(t *testing.T) {
 func TestFullStorageGetsItsDeletesWithoutPuts(t *testing.T) {
 	p := newTestPeer()
 	h := p.getHistory(1)
-	h.Add(newRecord(testID{Version: 1}, 0), p.now)
+	h.addCurrent(newRecord(testID{Version: 1}, 0), p.now)
 	p.flush()
-	h.Add(newRecord(testID{Version: 2}, 0), p.now)
+	h.addCurrent(newRecord(testID{Version: 2}, 0), p.now)
 	p.StartWrite(p.now)
 	p.FinishWrite(p.now, false)
 	if p.StartWrite(p.now) != nil {
@@ -224,8 +243,8 @@ func TestFullStorageGetsItsDeletesWithoutPuts(t *testing.T) {
 
 func TestDamagedEntryIsDeletedAndOthersAreRestored(t *testing.T) {
 	p := newTestPeer()
-	p.getHistory(1).Add(newRecord(testID{Version: 1}, 0), p.now)
-	p.getHistory(1).Add(newRecord(testID{Version: 2}, 0), p.now)
+	p.getHistory(1).addCurrent(newRecord(testID{Version: 1}, 0), p.now)
+	p.getHistory(1).addCurrent(newRecord(testID{Version: 2}, 0), p.now)
 	p.flush()
 	key := buildKey(1, testID{Version: 2}.toID())
 	value := p.disk[key]
@@ -243,26 +262,10 @@ func TestDamagedEntryIsDeletedAndOthersAreRestored(t *testing.T) {
 	}
 }
 
-func TestFindPrefersTheLatestEpochAndRevision(t *testing.T) {
-	p := newTestPeer()
-	h := p.getHistory(1)
-	for _, id := range []testID{{2, 5, 7}, {0, 5, 4}, {0, 900, 0}, {2, 5, 3}, {3, 1, 0}} {
-		h.Add(newRecord(id, 0), p.now)
-	}
-	for version, expected := range map[uint64]testID{5: {2, 5, 7}, 900: {0, 900, 0}, 1: {3, 1, 0}} {
-		if found := getTestID(h.Find(version)); found != expected {
-			t.Errorf("Find(%d) returned %v, expected %v", version, found, expected)
-		}
-	}
-	if h.Find(6) != nil {
-		t.Error("Find(6) returned a record, expected nil")
-	}
-}
-
 func TestLatestVersionExpiresOnlyOnceItIsSuperseded(t *testing.T) {
 	p := newTestPeer()
 	h := p.getHistory(1)
-	h.Add(newRecord(testID{Version: 1}, 0), p.now)
+	h.addCurrent(newRecord(testID{Version: 1}, 0), p.now)
 	p.now += 1000 * time.Hour
 	h.MarkSuperseded(p.now)
 	if h.DropExpired(p.now + testRetention - 1); h.GetLatest() == nil {
@@ -273,47 +276,16 @@ func TestLatestVersionExpiresOnlyOnceItIsSuperseded(t *testing.T) {
 	}
 }
 
-func TestOnlyVersionsThatPrecedeAFullHistoryInTimeHaveExpired(t *testing.T) {
-	p := newTestPeer()
-	h := p.getHistory(1)
-	h.Add(newRecord(testID{Epoch: 1, Version: 20, Revision: record.MinTimedRevision + 500}, 0), p.now)
-	for id, expected := range map[testID]bool{{1, 19, 400}: true, {0, 90, 300}: true, {0, 90, 600}: false, {1, 3, 600}: false, {1, 21, 499}: false} {
-		id.Revision += record.MinTimedRevision
-		if h.HasExpired(id.toID(), p.now+testRetention-1) || h.HasExpired(id.toID(), p.now+testRetention) != expected {
-			t.Errorf("HasExpired(%v) is true within the retention, or not %t after it", id, expected)
-		}
-	}
-}
-
-func TestLastServedVersionOutlivesAnOlderOneOfAHigherEpoch(t *testing.T) {
-	p := newTestPeer()
-	h, latest := p.getHistory(1), testID{Version: 31, Revision: 900}
-	for _, id := range []testID{{1, 19, 100}, {1, 20, 200}, {0, 30, 800}, latest} {
-		h.Add(newRecord(id, 0), p.now)
-	}
-	if h.DropExpired(p.now + 2*testRetention); len(h.Versions()) != 2 || h.Get(latest.toID()) == nil {
-		t.Fatalf("versions %v remain, expected the last of each epoch", h.ListDurable(MaxVersionCount))
-	}
-	if h.Supersedes(&Inventory{Last: testID{0, 32, 950}.toID(), MaxRevision: 950}) {
-		t.Error("an older version of a higher epoch supersedes a later one")
-	}
-	p.now += 3 * testRetention
-	h.Add(newRecord(testID{2, 32, 1000}, 0), p.now)
-	if expiry := h.GetExpiry(0); expiry != p.now+testRetention {
-		t.Errorf("the superseded version expires after %v, expected %v", expiry-p.now, testRetention)
-	}
-}
-
-func TestLimitsEvictTheOldestVersionsOfTheLargestFeed(t *testing.T) {
+func TestRestoredExcessEvictsTheOldestVersionsOfTheLargestFeed(t *testing.T) {
 	s := New(Options{Retention: testRetention})
 	small, large := s.Open(1, nil), s.Open(2, nil)
 	content := newRecord(testID{}, record.MaxContentBytes-100)
 	for version := range uint64(MaxVersionCount + 10) {
-		small.Add(newRecord(testID{Version: version}, 0), time.Hour)
+		small.addCurrent(newRecord(testID{Version: version}, 0), time.Hour)
 		if version < 500 {
 			added := *content
 			added.Version = version
-			large.Add(&added, time.Hour)
+			large.addCurrent(&added, time.Hour)
 		}
 	}
 	if first := small.Versions()[0]; first.Record.Version != 10 || !first.IsDurable() {

@@ -107,8 +107,7 @@ func (h *History) addPending(batch *Batch, maxBytes int) (size int) {
 			h.markDirty()
 			break
 		}
-		batch.Deletes = append(batch.Deletes, v.replaced...)
-		batch.Puts = append(batch.Puts, h.encodeEntry(v))
+		batch.Puts = append(batch.Puts, h.encodeEntry(buildKey(h.feed, v.ID), v))
 		written.Records = append(written.Records, v.Record)
 		v.state = stateWriting
 		size += len(v.Record.Encoded)
@@ -141,14 +140,14 @@ func (s *Store) FinishWrite(now wire.Time, isSuccess bool) (durable []Written) {
 	return durable
 }
 
-// finishVersion reports whether held has become durable. It may have been dropped or replaced during the write.
+// finishVersion reports whether held has become durable. It may have been dropped during the write.
 func (h *History) finishVersion(held *record.Record, isSuccess bool) bool {
 	v := h.Get(GetID(held))
-	if v == nil || v.Record != held || v.state != stateWriting {
+	if v == nil || v.state != stateWriting {
 		return false
 	}
 	if isSuccess {
-		v.state, v.replaced = stateDurable, nil
+		v.state = stateDurable
 	} else {
 		v.state = statePending
 		h.markDirty()

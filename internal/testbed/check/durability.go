@@ -23,9 +23,10 @@ type sideChange struct {
 }
 
 type probe struct {
-	startedAt int64
-	feed      int
-	version   uint64
+	startedAt   int64
+	feed        int
+	version     uint64
+	isByVersion bool
 }
 
 // life is what the verdict on a probe needs to know about one tab.
@@ -68,13 +69,18 @@ func (l *life) getSide(now int64) (side int) {
 	return side
 }
 
+// probeTotals covers the probes since the start of the measurement.
+type probeTotals struct {
+	probeCount, failedProbeCount, skippedProbeCount int64
+	// versionProbeCount counts the probes by version, and unconfirmedProbeCount those that ended in an error with contents.
+	versionProbeCount, unconfirmedProbeCount int64
+	hashProbeTime, versionProbeTime          histogram
+}
+
 type durability struct {
-	lives             map[int]*life
-	partitionTimes    []int64
-	probeCount        int64
-	failedProbeCount  int64
-	skippedProbeCount int64
-	probeTime         histogram
+	lives          map[int]*life
+	partitionTimes []int64
+	probeTotals
 	// The counts are of the opened tabs with and without Event.ReportsHeld.
 	reportingTabCount, unreportingTabCount int
 	// isSeparated may be nil.
@@ -110,6 +116,14 @@ func (d *durability) observeReload(now int64, event *Event) {
 func (o *Observer) IsSaved(feed int, number uint64) bool {
 	v := o.getFeed(feed).getVersion(number)
 	return v != nil && v.savedAt != never
+}
+
+// GetHash returns the hash of a published version, or zero.
+func (o *Observer) GetHash(feed int, number uint64) Hash {
+	if v := o.getFeed(feed).getVersion(number); v != nil {
+		return v.hash
+	}
+	return Hash{}
 }
 
 // SaveTimeout is the time from its fetch within which a version must be saved, if that is after KindMeasureEnd.
@@ -180,7 +194,7 @@ func (o *Observer) observeDurability(now int64, event *Event) {
 		o.observeSaved(now, event)
 	case KindProbe:
 		l := d.getLife(event.Tab)
-		l.probes = append(l.probes, probe{now, event.Feed, event.Version})
+		l.probes = append(l.probes, probe{now, event.Feed, event.Version, event.IsByVersion})
 	case KindSkippedProbe:
 		d.skippedProbeCount++
 	case KindRetrieve:
@@ -197,8 +211,8 @@ func (d *durability) isVerifiable(tab int) bool {
 func (o *Observer) observeSaved(now int64, event *Event) {
 	sample := Sample{TimeMicroseconds: now, Tab: event.Tab, Feed: event.Feed, Version: event.Version}
 	v := o.getFeed(event.Feed).getVersion(event.Version)
-	if v == nil {
-		o.violations[falseSaved].add(sample, "the provider has not published this version")
+	if v == nil || (event.Hash != (Hash{}) && event.Hash != v.hash) {
+		o.violations[falseSaved].add(sample, "the provider has not published this version, or not with this content")
 		return
 	}
 	for _, holder := range event.Holders {
@@ -219,18 +233,28 @@ func (o *Observer) observeSaved(now int64, event *Event) {
 func (o *Observer) observeRetrieve(now int64, event *Event) {
 	d := &o.durability
 	l := d.getLife(event.Tab)
-	p := probe{now - event.Elapsed.Microseconds(), event.Feed, event.Version}
-	if index := slices.IndexFunc(l.probes, func(other probe) bool { return other.feed == p.feed && other.version == p.version }); index >= 0 {
+	p := probe{now - event.Elapsed.Microseconds(), event.Feed, event.Version, event.IsByVersion}
+	if index := slices.IndexFunc(l.probes, func(other probe) bool {
+		return other.feed == p.feed && other.version == p.version && other.isByVersion == p.isByVersion
+	}); index >= 0 {
 		p = l.probes[index]
 		l.probes = slices.Delete(l.probes, index, index+1)
 		event.Elapsed = time.Duration(now-p.startedAt) * time.Microsecond
 	}
+	retrieved, published := event.Unconfirmed, o.GetHash(p.feed, p.version)
 	if event.IsOK && event.Hash != (Hash{}) {
-		if v := o.getFeed(p.feed).getVersion(p.version); v == nil || v.hash != event.Hash {
-			event.IsOK = false
-			o.violations[hashMismatch].add(Sample{TimeMicroseconds: now, Tab: event.Tab, Feed: p.feed, Version: p.version},
-				"the retrieved content differs from what the provider published")
-		}
+		retrieved = []Hash{event.Hash}
+	}
+	if slices.ContainsFunc(retrieved, func(hash Hash) bool { return hash != published }) {
+		o.violations[hashMismatch].add(Sample{TimeMicroseconds: now, Tab: event.Tab, Feed: p.feed, Version: p.version},
+			"the retrieved content differs from what the provider published")
+	}
+	if len(retrieved) > 0 {
+		// An error that carries the saved content keeps the promise of a call by version, and of no other.
+		event.IsOK = slices.Contains(retrieved, published) && (p.isByVersion || len(event.Unconfirmed) == 0)
+	}
+	if len(event.Unconfirmed) > 0 && p.startedAt >= o.start {
+		d.unconfirmedProbeCount++
 	}
 	if event.Probe == nil {
 		event.Probe = o.findProbeConditions(now, event.Tab, p)
@@ -244,7 +268,7 @@ func (o *Observer) abandonProbes(now int64, tab int, l *life) (overdue []Event) 
 		if conditions := o.findProbeConditions(now, tab, p); now-p.startedAt > conditions.TimeLimitMicroseconds {
 			o.countProbe(now, tab, p, false, conditions)
 			overdue = append(overdue, Event{
-				Time: time.Duration(now) * time.Microsecond, Kind: KindRetrieve, Tab: tab, Feed: p.feed, Version: p.version,
+				Time: time.Duration(now) * time.Microsecond, Kind: KindRetrieve, Tab: tab, Feed: p.feed, Version: p.version, IsByVersion: p.isByVersion,
 				Elapsed: time.Duration(now-p.startedAt) * time.Microsecond, Probe: conditions,
 			})
 		}
@@ -288,8 +312,13 @@ func (o *Observer) countProbe(now int64, tab int, p probe, isOK bool, conditions
 	d, elapsed := &o.durability, now-p.startedAt
 	if p.startedAt >= o.start {
 		d.probeCount++
+		times := &d.hashProbeTime
+		if p.isByVersion {
+			times = &d.versionProbeTime
+			d.versionProbeCount++
+		}
 		if isOK {
-			d.probeTime.addMicroseconds(elapsed, fineDigits)
+			times.addMicroseconds(elapsed, fineDigits)
 		} else {
 			d.failedProbeCount++
 		}
@@ -302,6 +331,6 @@ func (o *Observer) countProbe(now int64, tab int, p probe, isOK bool, conditions
 			}
 		}
 		o.violations[savedUnretrievable].add(Sample{TimeMicroseconds: p.startedAt, Tab: tab, Feed: p.feed, Version: p.version},
-			"ok=%t after %d ms; running or reloaded holders %v", isOK, elapsed/1000, running)
+			"by_version=%t ok=%t after %d ms; running or reloaded holders %v", p.isByVersion, isOK, elapsed/1000, running)
 	}
 }

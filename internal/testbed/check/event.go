@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
@@ -36,11 +37,11 @@ const (
 	KindDisplay
 	// KindStatus uses Tab, Feed and Status.
 	KindStatus
-	// KindSaved uses Feed, Version and Holders, which is the reporting tab's claim. The
+	// KindSaved uses Feed, Version, optionally Hash, and Holders, which is the reporting tab's claim. The
 	// Observer replaces it with the tabs of the KindHeld events and those that it cannot verify.
 	KindSaved
-	// KindRetrieve is the end of a probe: Tab, Feed, Version, IsOK and optionally
-	// Hash. The Observer sets Elapsed and Probe.
+	// KindRetrieve is the end of a probe: Tab, Feed, Version, IsByVersion, IsOK and optionally Hash or Unconfirmed.
+	// The Observer sets Elapsed and Probe, and IsOK if Unconfirmed has the saved content.
 	KindRetrieve
 	// KindMeasureStart starts the measurement. Without it, the first event does.
 	KindMeasureStart
@@ -48,7 +49,7 @@ const (
 	KindMeasureEnd
 	// KindHeld is driver.EventHeld: Tab, Feed, Version.
 	KindHeld
-	// KindProbe is the start of a probe: Tab, Feed, Version.
+	// KindProbe is the start of a probe: Tab, Feed, Version, IsByVersion.
 	KindProbe
 
 	// KindFetched is driver.EventFetched: Tab, Feed, Version.
@@ -92,6 +93,8 @@ type Event struct {
 	IsOwnFetch bool
 	// IsBatchPart marks each feed of a request but the first. It counts toward the limit of its version, and is not paid again.
 	IsBatchPart bool
+	// IsByVersion marks a probe that does not name the hash.
+	IsByVersion bool
 	// Tab is never reused. Feed is an index that counts from 0.
 	Tab, Feed      int
 	PreviousTab    int
@@ -104,9 +107,37 @@ type Event struct {
 	Rank           int
 	Side           int
 	Holders        []int
-	Probe          *ProbeConditions
+	// Unconfirmed has the hashes of the contents in the error that ended a probe by version.
+	Unconfirmed []Hash
+	Probe       *ProbeConditions
 	// OverdueProbes has a failed KindRetrieve for each probe over its time limit that this event has ended. The Observer sets it.
 	OverdueProbes []Event
+}
+
+// SetGetResult sets IsOK, Hash and Unconfirmed of a KindRetrieve event.
+func (e *Event) SetGetResult(result driver.GetResult, hashContent func(*core.Record) Hash) {
+	if e.IsOK = result.Record != nil; e.IsOK {
+		e.Hash = hashContent(result.Record)
+	}
+	for _, found := range result.Unconfirmed {
+		e.Unconfirmed = append(e.Unconfirmed, hashContent(found))
+	}
+}
+
+// Probe is one retrieval of a saved version.
+type Probe struct {
+	Feed    int
+	Version uint64
+	// Hash is zero in a probe by version.
+	Hash Hash
+}
+
+// IsByVersion reports whether p names no hash.
+func (p Probe) IsByVersion() bool { return p.Hash == Hash{} }
+
+// BuildEvent returns the event of p with kind.
+func (p Probe) BuildEvent(kind Kind) Event {
+	return Event{Kind: kind, Feed: p.Feed, Version: p.Version, IsByVersion: p.IsByVersion()}
 }
 
 // ProbeConditions is what decides whether a failed or slow probe is a violation.

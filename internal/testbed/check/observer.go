@@ -131,7 +131,7 @@ func (o *Observer) ObserveGlobal(event *Event) {
 			shard.totals = totals{}
 		}
 		d := &o.durability
-		d.probeCount, d.failedProbeCount, d.skippedProbeCount, d.probeTime = 0, 0, 0, histogram{}
+		d.probeTotals = probeTotals{}
 	case KindMeasureEnd:
 		event.OverdueProbes = o.endRun(now)
 	default:

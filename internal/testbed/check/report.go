@@ -26,15 +26,18 @@ type Report struct {
 	// Names maps "tab N" and "feed N" of the samples to their names in a trace, where those differ.
 	Names map[string]string `json:"names,omitempty"`
 
-	SavedFraction         float64          `json:"saved_fraction"`
-	SavedByEndFraction    float64          `json:"saved_by_end_fraction"`
-	UnsavedVersions       UnsavedVersions  `json:"unsaved_versions"`
-	SaveMilliseconds      Percentiles      `json:"save_ms"`
-	RetrievalProbes       int64            `json:"retrieval_probes"`
-	FailedProbes          int64            `json:"failed_probes"`
-	SkippedProbes         int64            `json:"skipped_probes"`
-	RetrievalMilliseconds Percentiles      `json:"retrieval_ms"`
-	EventCounts           map[string]int64 `json:"event_counts"`
+	SavedFraction                float64          `json:"saved_fraction"`
+	SavedByEndFraction           float64          `json:"saved_by_end_fraction"`
+	UnsavedVersions              UnsavedVersions  `json:"unsaved_versions"`
+	SaveMilliseconds             Percentiles      `json:"save_ms"`
+	RetrievalProbes              int64            `json:"retrieval_probes"`
+	FailedProbes                 int64            `json:"failed_probes"`
+	SkippedProbes                int64            `json:"skipped_probes"`
+	RetrievalMilliseconds        Percentiles      `json:"retrieval_ms"`
+	VersionProbes                int64            `json:"by_version_probes"`
+	UnconfirmedProbes            int64            `json:"unconfirmed_probes"`
+	VersionRetrievalMilliseconds Percentiles      `json:"by_version_retrieval_ms"`
+	EventCounts                  map[string]int64 `json:"event_counts"`
 	Load
 	SignalingConnections *Maximum                 `json:"signaling_connections,omitempty"`
 	UploadByMessage      map[string]MessageUpload `json:"upload_by_message,omitempty"`

@@ -37,8 +37,8 @@ func (r *Report) FormatSummary() string {
 	if len(r.StaleTimeByStatus) > 0 {
 		addLine("stale\t%s", formatEntries(r.StaleTimeByStatus, func(fraction float64) string { return fmt.Sprintf("%.3f%%", 100*fraction) }))
 	}
-	addLine("replicated\t%.2f%% of fetched versions, p99 %.0f ms; %d probes, %d failed, %d skipped, p99 %.0f ms", 100*r.SavedFraction, r.SaveMilliseconds.P99,
-		r.RetrievalProbes, r.FailedProbes, r.SkippedProbes, r.RetrievalMilliseconds.P99)
+	addLine("replicated\t%.2f%% of fetched versions, p99 %.0f ms; %d probes, %d failed, %d skipped, p99 %.0f ms by hash; %d of %d by version unconfirmed", 100*r.SavedFraction, r.SaveMilliseconds.P99,
+		r.RetrievalProbes, r.FailedProbes, r.SkippedProbes, r.RetrievalMilliseconds.P99, r.UnconfirmedProbes, r.VersionProbes)
 	addLine("first value\tp50 %.0f ms, p99 %.0f ms; after subscribe p50 %.0f ms, p99 %.0f ms", r.FirstValueMilliseconds.P50,
 		r.FirstValueMilliseconds.P99, r.SubscribeMilliseconds.P50, r.SubscribeMilliseconds.P99)
 	if r.NetworkLoad != nil {

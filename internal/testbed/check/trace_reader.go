@@ -70,6 +70,8 @@ type traceLine struct {
 	Probe             *ProbeConditions `json:"probe"`
 	ReportsHeld       bool             `json:"reports_held"`
 	BatchPart         bool             `json:"batch_part"`
+	ByVersion         bool             `json:"by_version"`
+	Unconfirmed       []string         `json:"unconfirmed"`
 	WrongAnnouncement bool             `json:"wrong_announcement"`
 }
 
@@ -235,7 +237,7 @@ func (n *traceNames) parseEvent(text []byte) (Event, error) {
 	event := Event{
 		Time: time.Duration(*line.Time) * time.Microsecond, Kind: Kind(kind), Class: line.Class, NAT: line.NAT,
 		IsBatchPart: line.BatchPart, ReportsHeld: line.ReportsHeld, Epoch: line.Epoch, Group: line.Group, Rank: line.Rank, Elapsed: time.Duration(line.Elapsed) * time.Microsecond, Probe: line.Probe,
-		HasWrongAnnouncement: line.WrongAnnouncement, IsOK: line.OK != nil && *line.OK, IsReload: isPresent(line.PreviousTab),
+		HasWrongAnnouncement: line.WrongAnnouncement, IsOK: line.OK != nil && *line.OK, IsReload: isPresent(line.PreviousTab), IsByVersion: line.ByVersion,
 	}
 	if required&keyTab != 0 {
 		event.Tab = n.getTab(line.Tab)
@@ -255,17 +257,31 @@ func (n *traceNames) parseEvent(text []byte) (Event, error) {
 	if required&keyStale != 0 && *line.Stale {
 		event.Status = parseReason(line.Reason)
 	}
-	if required&keyHash != 0 {
-		hash, err := hex.DecodeString(*line.Hash)
-		if err != nil || len(hash) != len(event.Hash) {
-			return Event{}, fmt.Errorf("hash is %.80q, expected 64 hexadecimal digits", *line.Hash)
+	if line.Hash != nil && (required&keyHash != 0 || event.Kind == KindSaved || event.Kind == KindRetrieve) {
+		var err error
+		if event.Hash, err = parseHash("hash", *line.Hash); err != nil {
+			return Event{}, err
 		}
-		event.Hash = Hash(hash)
+	}
+	for _, text := range line.Unconfirmed {
+		hash, err := parseHash("an element of unconfirmed", text)
+		if err != nil {
+			return Event{}, err
+		}
+		event.Unconfirmed = append(event.Unconfirmed, hash)
 	}
 	if required&keyHolders != 0 {
 		return event, n.parseHolders(line.Holders, &event)
 	}
 	return event, nil
+}
+
+func parseHash(key, text string) (Hash, error) {
+	hash, err := hex.DecodeString(text)
+	if err != nil || len(hash) != len(Hash{}) {
+		return Hash{}, fmt.Errorf("%s is %.80q, expected 64 hexadecimal digits", key, text)
+	}
+	return Hash(hash), nil
 }
 
 func parseReason(reason string) driver.Status {

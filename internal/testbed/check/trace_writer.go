@@ -53,9 +53,12 @@ func (w *TraceWriter) Write(event *Event) {
 			w.addName("reason", getStatusName(event.Status))
 		}
 	}
-	if required&keyHash != 0 {
+	if required&keyHash != 0 || (event.Hash != Hash{} && (event.Kind == KindSaved || event.Kind == KindRetrieve)) {
 		w.addKey("hash")
 		w.line = append(hex.AppendEncode(append(w.line, '"'), event.Hash[:]), '"')
+	}
+	if event.IsByVersion {
+		w.addBoolean("by_version", true)
 	}
 	w.addSpecificKeys(event)
 	w.line = append(w.line, "}\n"...)
@@ -96,6 +99,13 @@ func (w *TraceWriter) addSpecificKeys(event *Event) {
 	case KindRetrieve:
 		w.addBoolean("ok", event.IsOK)
 		w.addInteger("elapsed_us", event.Elapsed.Microseconds())
+		if len(event.Unconfirmed) > 0 {
+			hashes := make([]string, len(event.Unconfirmed))
+			for index, hash := range event.Unconfirmed {
+				hashes[index] = hex.EncodeToString(hash[:])
+			}
+			w.addValue("unconfirmed", hashes)
+		}
 		if event.Probe != nil {
 			w.addValue("probe", event.Probe)
 		}

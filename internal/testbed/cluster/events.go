@@ -144,6 +144,7 @@ func (s *supervisor) crashHolders(entry *versionEntry) {
 		for _, victim := range holders[:victimCount] {
 			s.closeTab(victim, true)
 		}
-		s.probeVersion(entry.versionKey)
+		s.probeVersion(entry, false)
+		s.probeVersion(entry, true)
 	}
 }

@@ -34,6 +34,7 @@ type versionEntry struct {
 	holders []*supervisedTab
 	isSaved bool
 	savedAt time.Duration
+	hash    check.Hash
 }
 
 // versionLog has the versions that this host's tabs hold or have reported saved.
@@ -44,6 +45,8 @@ type versionLog struct {
 	// tabIDs maps the peers of all slots, in generations below generationCount, to their tabs.
 	tabIDs          map[core.PeerID]int
 	generationCount int
+	// probeCount counts the probes of random versions, of which every second is by version.
+	probeCount int
 }
 
 func (l *versionLog) getEntry(event check.Event) *versionEntry {
@@ -66,7 +69,7 @@ func (l *versionLog) markSaved(event check.Event) *versionEntry {
 	if entry.isSaved {
 		return nil
 	}
-	entry.isSaved, entry.savedAt, l.saved = true, event.Time, append(l.saved, entry)
+	entry.isSaved, entry.savedAt, entry.hash, l.saved = true, event.Time, event.Hash, append(l.saved, entry)
 	return entry
 }
 
@@ -116,12 +119,13 @@ func (s *supervisor) probeRandomVersion() {
 		}
 	}
 	if len(log.saved) > 0 {
-		s.probeVersion(log.saved[s.random.IntN(len(log.saved))].versionKey)
+		log.probeCount++
+		s.probeVersion(log.saved[s.random.IntN(len(log.saved))], log.probeCount%2 == 0)
 	}
 }
 
 // probeVersion makes a random counted tab retrieve a version.
-func (s *supervisor) probeVersion(key versionKey) {
+func (s *supervisor) probeVersion(saved *versionEntry, isByVersion bool) {
 	tabs := slices.DeleteFunc(s.listOpenTabs(), func(tab *supervisedTab) bool {
 		return tab.isPaused || tab.isMisbehaving || tab.Class.NAT == scenario.NATBlocked
 	})
@@ -129,6 +133,10 @@ func (s *supervisor) probeVersion(key versionKey) {
 		return
 	}
 	tab := tabs[s.random.IntN(len(tabs))]
-	s.recordTabEvent(tab, check.Event{Kind: check.KindProbe, Feed: key.feed, Version: key.version})
-	tab.sendCommand(command{Kind: commandProbe, Feed: key.feed, Version: key.version, StartedAt: s.clock.getTime()})
+	probe := check.Probe{Feed: saved.feed, Version: saved.version}
+	if !isByVersion {
+		probe.Hash = saved.hash
+	}
+	s.recordTabEvent(tab, probe.BuildEvent(check.KindProbe))
+	tab.sendCommand(command{Kind: commandProbe, Probe: probe, StartedAt: s.clock.getTime()})
 }

@@ -32,7 +32,7 @@ type commandKind int
 const (
 	// commandApplyEvent applies the workload's event at EventIndex to the tab.
 	commandApplyEvent commandKind = iota
-	// commandProbe retrieves Feed and Version. The result counts its time from StartedAt.
+	// commandProbe runs Probe. The result counts its time from StartedAt.
 	commandProbe
 	// commandResume follows SIGCONT. The tab answers with check.KindResume.
 	commandResume
@@ -43,8 +43,7 @@ const (
 type command struct {
 	Kind       commandKind
 	EventIndex int
-	Feed       int
-	Version    uint64
+	Probe      check.Probe
 	StartedAt  time.Duration
 }
 

@@ -153,7 +153,7 @@ func (t *tab) readCommands(commands *gob.Decoder) {
 
 // observeEvent is node.Options.ObserveEvent.
 func (t *tab) observeEvent(event driver.Event, _ *provider.Feed) {
-	observed := &check.Event{Time: t.clock.getTime(), Tab: t.id, Feed: t.feedIndexes[event.Feed], Version: event.Version}
+	observed := &check.Event{Time: t.clock.getTime(), Tab: t.id, Feed: t.feedIndexes[event.Feed], Version: event.Version, Hash: event.Hash}
 	switch event.Kind {
 	case driver.EventFetched:
 		observed.Kind = check.KindFetched
@@ -170,21 +170,23 @@ func (t *tab) observeEvent(event driver.Event, _ *provider.Feed) {
 	}
 }
 
-func (t *tab) retrieveVersion(probe command) {
+func (t *tab) retrieveVersion(received command) {
+	probe := received.Probe
 	feed, err := t.declareFeed(probe.Feed)
-	var record *core.Record
-	if err == nil {
-		record, err = t.node.Get(context.Background(), feed, probe.Version)
+	var result driver.GetResult
+	if err == nil && probe.IsByVersion() {
+		result, err = t.node.Get(context.Background(), feed, probe.Version)
+	} else if err == nil {
+		result, err = t.node.GetByHash(context.Background(), feed, probe.Version, probe.Hash)
 	}
 	if errors.Is(err, node.ErrClosed) {
 		return
 	}
-	now := t.clock.getTime()
-	result := check.Event{Time: now, Kind: check.KindRetrieve, Tab: t.id, Feed: probe.Feed, Version: probe.Version, Elapsed: now - probe.StartedAt}
-	if result.IsOK = err == nil; result.IsOK {
-		result.Hash = sha256.Sum256(record.Content)
-	}
-	t.sendMessage(message{Event: &result})
+	event := probe.BuildEvent(check.KindRetrieve)
+	event.Time, event.Tab = t.clock.getTime(), t.id
+	event.Elapsed = event.Time - received.StartedAt
+	event.SetGetResult(result, func(record *core.Record) check.Hash { return sha256.Sum256(record.Content) })
+	t.sendMessage(message{Event: &event})
 }
 
 func (t *tab) sendSamples(ctx context.Context) {

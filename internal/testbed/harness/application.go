@@ -23,8 +23,7 @@ type subscription struct {
 
 type pendingProbe struct {
 	request driver.RequestID
-	feed    int
-	version uint64
+	check.Probe
 }
 
 // getSubscription returns the subscription of id, and adds one that is not watched if needed.
@@ -93,22 +92,30 @@ func (s *Slot) swapFeed() {
 }
 
 // Probe makes a counted tab ask for one saved version.
-func (s *Slot) Probe(feed int, version uint64) {
+func (s *Slot) Probe(probe check.Probe) {
 	if !s.IsCounted() {
 		return
 	}
 	// Retrieval is promised to connected peers. IsJoined is the peer's own claim, so the report counts each probe that it excuses.
 	if !s.Peer.GetStats().IsJoined {
-		s.observe(check.Event{Kind: check.KindSkippedProbe, Feed: feed, Version: version})
+		s.observe(probe.BuildEvent(check.KindSkippedProbe))
 		return
 	}
-	s.observe(check.Event{Kind: check.KindProbe, Feed: feed, Version: version})
-	if request, err := s.Peer.Get(s.GetPeerTime(), s.harness.Workload.Feeds[feed].Descriptor, version); err != nil {
-		s.observe(check.Event{Kind: check.KindRetrieve, Feed: feed, Version: version})
+	s.observe(probe.BuildEvent(check.KindProbe))
+	if request, err := s.startGet(probe); err != nil {
+		s.observe(probe.BuildEvent(check.KindRetrieve))
 	} else {
-		s.probes = append(s.probes, pendingProbe{request, feed, version})
+		s.probes = append(s.probes, pendingProbe{request, probe})
 	}
 	s.FinishCall()
+}
+
+func (s *Slot) startGet(probe check.Probe) (driver.RequestID, error) {
+	descriptor := s.harness.Workload.Feeds[probe.Feed].Descriptor
+	if probe.IsByVersion() {
+		return s.Peer.Get(s.GetPeerTime(), descriptor, probe.Version)
+	}
+	return s.Peer.GetByHash(s.GetPeerTime(), descriptor, probe.Version, probe.Hash)
 }
 
 // Display implements driver.Host.
@@ -137,17 +144,15 @@ func (s *Slot) SetStatus(feed core.FeedID, status driver.Status) {
 }
 
 // CompleteGet implements driver.Host.
-func (s *Slot) CompleteGet(request driver.RequestID, record *core.Record) {
+func (s *Slot) CompleteGet(request driver.RequestID, result driver.GetResult) {
 	index := slices.IndexFunc(s.probes, func(probe pendingProbe) bool { return probe.request == request })
 	if index < 0 || !s.IsAlive() {
 		return
 	}
 	probe := s.probes[index]
 	s.probes = slices.Delete(s.probes, index, index+1)
-	event := check.Event{Kind: check.KindRetrieve, Feed: probe.feed, Version: probe.version, IsOK: record != nil}
-	if record != nil {
-		event.Hash = s.Recorder.hashContent(probe.feed, record)
-	}
+	event := probe.BuildEvent(check.KindRetrieve)
+	event.SetGetResult(result, func(record *core.Record) check.Hash { return s.Recorder.hashContent(probe.Feed, record) })
 	s.observe(event)
 }
 
@@ -171,6 +176,6 @@ func (s *Slot) ReportEvent(event driver.Event) {
 		return
 	}
 	if feed, isFound := s.harness.GetFeedIndex(event.Feed); isFound {
-		s.observe(check.Event{Kind: kind, Feed: feed, Version: event.Version})
+		s.observe(check.Event{Kind: kind, Feed: feed, Version: event.Version, Hash: event.Hash})
 	}
 }

@@ -25,7 +25,7 @@ type Population interface {
 	// IsAlive reports whether the tab with this id is open.
 	IsAlive(tab int) bool
 	// ScheduleProbe calls Slot.Probe of slot at time at.
-	ScheduleProbe(at time.Duration, slot, feed int, version uint64)
+	ScheduleProbe(at time.Duration, slot int, probe check.Probe)
 	// ScheduleCrash calls Slot.Crash at time at, if the tab is still open.
 	ScheduleCrash(at time.Duration, tab int)
 }
@@ -54,6 +54,8 @@ type Controller struct {
 	saved       []savedVersion
 	newCount    int
 	nextProbeAt time.Duration
+	// probeCount counts the probes of random versions, of which every second is by version.
+	probeCount  int
 	isCrashDone map[holderCrash]bool
 	// crashBudget is refilled at refillAt. It is negative after a crash of more holders than one second allows.
 	crashBudget float64
@@ -118,7 +120,8 @@ func (c *Controller) Advance(now, until time.Duration) (crashTokenCount int) {
 			c.saved = c.saved[1:]
 		}
 		if len(c.saved) > 0 {
-			c.scheduleProbe(c.nextProbeAt, c.saved[c.random.IntN(len(c.saved))], nil)
+			c.probeCount++
+			c.scheduleProbe(c.nextProbeAt, c.saved[c.random.IntN(len(c.saved))], c.probeCount%2 == 0, nil)
 		}
 	}
 	crashTokenCount = int(max(c.crashBudget, 0))
@@ -149,14 +152,19 @@ func (c *Controller) crashHolders(now time.Duration, event *workload.Event, save
 		c.population.ScheduleCrash(now, tab)
 	}
 	c.harness.Observer.AddEventCount(string(event.Type), victimCount)
-	c.scheduleProbe(now, saved, victimSlots)
+	c.scheduleProbe(now, saved, false, victimSlots)
+	c.scheduleProbe(now, saved, true, victimSlots)
 }
 
-func (c *Controller) scheduleProbe(at time.Duration, saved savedVersion, excludedSlots []int) {
+func (c *Controller) scheduleProbe(at time.Duration, saved savedVersion, isByVersion bool, excludedSlots []int) {
+	probe := check.Probe{Feed: saved.feed, Version: saved.version}
+	if !isByVersion {
+		probe.Hash = c.harness.Observer.GetHash(saved.feed, saved.version)
+	}
 	slotCount := (len(c.harness.Workload.Slots) - c.shareIndex + c.shareCount - 1) / c.shareCount
 	for range maxProbeDrawCount {
 		if slot := c.shareIndex + c.shareCount*c.random.IntN(slotCount); c.population.IsCounted(slot) && !slices.Contains(excludedSlots, slot) {
-			c.population.ScheduleProbe(at, slot, saved.feed, saved.version)
+			c.population.ScheduleProbe(at, slot, probe)
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkhost"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
 )
@@ -66,8 +67,7 @@ type detail struct {
 	signals []driver.Signal
 	peer    core.PeerID
 	count   int
-	feed    int
-	version uint64
+	probe   check.Probe
 	request mockprovider.Request
 	reply   mockprovider.Reply
 }

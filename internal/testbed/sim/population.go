@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+)
 
 func (s *simulation) getTab(slot int) *tab {
 	return &s.partitions[slot&(len(s.partitions)-1)].tabs[slot>>s.partitionBits]
@@ -21,8 +25,8 @@ func (s *simulation) IsAlive(id int) bool {
 }
 
 // ScheduleProbe implements harness.Population.
-func (s *simulation) ScheduleProbe(at time.Duration, slot, feed int, version uint64) {
-	s.workers[0].send(s.commands.stamp(event{time: at, target: s.getTab(slot).address, kind: eventProbe, detail: &detail{feed: feed, version: version}}))
+func (s *simulation) ScheduleProbe(at time.Duration, slot int, probe check.Probe) {
+	s.workers[0].send(s.commands.stamp(event{time: at, target: s.getTab(slot).address, kind: eventProbe, detail: &detail{probe: probe}}))
 }
 
 // ScheduleCrash implements harness.Population.

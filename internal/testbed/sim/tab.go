@@ -93,7 +93,7 @@ func (t *tab) handleEvent(e *event) {
 	case eventReply:
 		t.receiveReply(e)
 	case eventProbe:
-		t.Probe(e.detail.feed, e.detail.version)
+		t.Probe(e.detail.probe)
 	default:
 		t.handleTrackerEvent(e)
 	}

@@ -86,9 +86,9 @@ func (c *controller) IsAlive(id int) bool {
 }
 
 // ScheduleProbe implements harness.Population. It omits the probes that were due during a pause of the host.
-func (c *controller) ScheduleProbe(at time.Duration, slot, feed int, version uint64) {
+func (c *controller) ScheduleProbe(at time.Duration, slot int, probe check.Probe) {
 	if t := c.host.getTab(slot); c.host.clock.getTime()-at < pauseThreshold {
-		t.post(at, int(t.state.Load()>>1), modeDropped, func() { t.Probe(feed, version) })
+		t.post(at, int(t.state.Load()>>1), modeDropped, func() { t.Probe(probe) })
 	}
 }
 

@@ -58,7 +58,10 @@ export interface EngineSubscriber extends RequestOwner {
 interface PendingGet {
   feed: FeedDefinition;
   version: bigint;
-  finish(result: Entry | Error | undefined): void;
+  hash: string | undefined;
+  /** The contents that have arrived, and their number, once the Worker has reported that they are unconfirmed. */
+  unconfirmed?: { entries: Entry[]; count: number } | undefined;
+  finish(result: Entry | Entry[] | Error | undefined): void;
 }
 
 /** One Worker, with the connections and requests of its peer. */
@@ -167,7 +170,8 @@ export class Engine {
     }
   }
 
-  get(feed: FeedDefinition, version: bigint): Promise<Entry | undefined> {
+  /** Resolves to an array if the version has no confirmed single content. */
+  get(feed: FeedDefinition, version: bigint, hash: string | undefined): Promise<Entry | Entry[] | undefined> {
     return new Promise((resolve, reject) => {
       const handle = this.nextHandle++;
       const finish: PendingGet['finish'] = (result) => {
@@ -177,7 +181,7 @@ export class Engine {
         else resolve(result);
       };
       const timer = setTimeout(() => finish(this.loadError), GET_TIMEOUT_MS);
-      const pending = { feed, version, finish };
+      const pending = { feed, version, hash, finish };
       this.gets.set(handle, pending);
       this.sendGet(handle, pending);
     });
@@ -252,8 +256,15 @@ export class Engine {
     this.post({ type: 'set_storage_key', handle, storageKey: subscriber.getStorageKey() });
   }
 
-  private sendGet(handle: number, { feed, version }: PendingGet): void {
-    this.post({ type: 'get', handle, ...describeFeed(feed), version });
+  private sendGet(handle: number, pending: PendingGet): void {
+    pending.unconfirmed = undefined;
+    this.post({ type: 'get', handle, ...describeFeed(pending.feed), version: pending.version, hash: pending.hash });
+  }
+
+  private addGetEntry(handle: number, entry: Entry): void {
+    const pending = this.gets.get(handle);
+    if (!pending?.unconfirmed) pending?.finish(entry);
+    else if (pending.unconfirmed.entries.push(entry) === pending.unconfirmed.count) pending.finish(pending.unconfirmed.entries);
   }
 
   private startSession(): void {
@@ -369,7 +380,7 @@ export class Engine {
     const subscriber = 'handle' in message ? this.subscribers.get(message.handle) : undefined;
     switch (message.type) {
       case 'record':
-        this.gets.get(message.handle)?.finish(message.entry);
+        this.addGetEntry(message.handle, message.entry);
         return subscriber?.handleRecord(message.entry, message.origin, message.isStored ?? false);
       case 'freshness': {
         const lease = message.status === 'live' ? Deadline.afterMessage(message.leaseMs, message.sentAtWallMs) : undefined;
@@ -379,6 +390,11 @@ export class Engine {
         return subscriber?.handleInvalidSource(new Error(message.message));
       case 'request_outdated':
         return subscriber?.handleOutdatedRequest();
+      case 'get_unconfirmed': {
+        const pending = this.gets.get(message.handle);
+        if (pending) pending.unconfirmed = { entries: [], count: message.count };
+        return;
+      }
       case 'get_failed':
         return this.gets.get(message.handle)?.finish(message.message ? new Error(message.message) : undefined);
       case 'preconnect':

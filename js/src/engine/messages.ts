@@ -75,7 +75,7 @@ export type PageMessage =
   | { type: 'subscribe'; handle: number; document: string; parameters: string; restored: Uint8Array | undefined; restoredEpoch?: number; restoredAgeMs?: number; workerBaseUrl?: string }
   | { type: 'set_storage_key'; handle: number; storageKey: string | undefined }
   | { type: 'unsubscribe'; handle: number }
-  | { type: 'get'; handle: number; document: string; parameters: string; version: bigint }
+  | { type: 'get'; handle: number; document: string; parameters: string; version: bigint; hash: string | undefined }
   | { type: 'set_request_cap'; perMinute: number }
   | { type: 'set_signers'; signers: string }
   /** The bounds on UTC when the page's wall clock read `sentAtWallMs`. */
@@ -92,6 +92,8 @@ export type WorkerMessage =
   /** Answers a second `subscribe` while a request with the previous credentials is open. */
   | { type: 'request_outdated'; handle: number }
   | { type: 'subscription_failed' | 'get_failed'; handle: number; message: string }
+  /** The next `count` records of the call are the contents that it has found. */
+  | { type: 'get_unconfirmed'; handle: number; count: number }
   | { type: 'preconnect'; handle: number }
   | { type: 'event'; kind: CoreEventKind; handle: number; feedId: string; version: bigint; hash: string }
   | { type: 'reference_clock_lost' }

@@ -59,6 +59,7 @@ export interface WasmImports {
   deliverRecord(handle: number, epoch: number, version: bigint, revision: bigint, publishedAt: number, asOf: number, origin: number, ...contentAndRecord: [...Slice, ...Slice]): void;
   reportFreshness(handle: number, ...statusItemErrorAndStaleTime: [...Slice, ...Slice, number]): void;
   failSubscription(handle: number, ...message: Slice): void;
+  reportUnconfirmed(handle: number, count: number): void;
   failGet(handle: number, ...message: Slice): void;
   deleteHeld(...key: Slice): void;
   putHeld(...keyAndValue: [...Slice, ...Slice]): void;

@@ -1,4 +1,4 @@
-import { bytesToHex } from '@noble/hashes/utils.js';
+import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
 import type { CoreEventKind, CoreStatus, EngineOptions, ItemCheck, PageMessage, WorkerMessage } from '../engine/messages.ts';
 import { toError } from '../errors.ts';
 import type { WasmImports } from './abi.ts';
@@ -95,7 +95,7 @@ export class Driver {
         this.outbox.setStorageKey(message.handle, undefined);
         return peer.call('unsubscribe', [message.handle]);
       case 'get':
-        return peer.call('get', [message.handle, message.version], message.document, message.parameters);
+        return peer.call('get', [message.handle, message.version], message.document, message.parameters, hexToBytes(message.hash ?? ''));
       case 'extra_request':
         return peer.call('countRedirect', [message.request]);
       case 'response':
@@ -187,6 +187,7 @@ export class Driver {
         outbox.postFeedMessage({ type: 'freshness', handle, status, itemError, leaseMs: peer.getRemainingMs(staleTimeMs), sentAtWallMs: Date.now() });
       },
       failSubscription: (handle, ...message) => outbox.post({ type: 'subscription_failed', handle, message: peer.readText(...message) }),
+      reportUnconfirmed: (handle, count) => outbox.post({ type: 'get_unconfirmed', handle, count }),
       failGet: (handle, ...message) => outbox.post({ type: 'get_failed', handle, message: peer.readText(...message) }),
 
       deleteHeld: (...key) => heldStore.addChange(peer.viewBytes(...key).slice()),

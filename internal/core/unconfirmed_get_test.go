@@ -8,23 +8,23 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // startOutdatedHolder returns a tab that is far from the feed, and has only the withdrawn content of version.
-// It reports that to nobody, like the holder of an earlier epoch, whose record a root does not replace.
+// It reports that to nobody, so no root sends it the replacement.
 func startOutdatedHolder(t *testing.T, seed uint64) (n *savedNetwork, holder *testTab, version uint64) {
 	n = newSavedNetwork(t, seed, 8, false, 300)
 	version, holder = n.waitUntilSaved(), n.listClosestTabs(n.id)[7]
-	withdrawn := fetch.FeedOf(n.listRoots(n.id)[0].peer.feeds.Get(n.id)).FindVersion(version)
+	withdrawn := findVersion(fetch.FeedOf(n.listRoots(n.id)[0].peer.feeds.Get(n.id)), version)
 	n.nextVersion = version
 	n.waitUntilSaved()
 	n.run(20 * time.Second)
 	holder.runAction(func(p *Peer) {
 		f := fetch.FeedOf(p.feeds.Get(n.id))
 		p.replication.DropHolding(f.AsReplication())
-		p.replication.OpenHolding(f.AsReplication()).History.Add(withdrawn, p.env.Now)
+		p.replication.OpenHolding(f.AsReplication()).History.Add(withdrawn, store.Times{StoredAt: p.env.Now}, p.env.Now)
 		f.Holding.MaintainAt = never
 	})
 	return n, holder, version
@@ -62,46 +62,30 @@ func TestCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement(t *testing.T) {
 	}
 }
 
-func TestCallerWithoutTheRootsContentWaitsOnlyUntilTheReceiptTimeout(t *testing.T) {
-	t.Parallel()
-	n, caller, version := startOutdatedHolder(t, 1)
-	n.dropAnswers(n.tabs, replication.GetTimeout)
-	var request driver.RequestID
-	caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
-	if n.run(replication.ReceiptTimeout - replication.GetPollInterval); caller.gets[request] != nil {
-		t.Fatal("Get returned before receiptTimeout, expected it to wait for the root's content")
-	}
-	if n.run(2 * replication.GetPollInterval); caller.gets[request] == nil {
-		t.Error("Get returned no record after receiptTimeout, expected the only one that it can reach")
-	}
-}
-
 func TestCallerDoesNotTakeAnswersLostForTheWholeCallForTheLackOfAReplacement(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K12", "returned publication", func(t *testing.T) {
-		n, caller, version := startOutdatedHolder(t, 1)
-		n.dropAnswers(n.tabs, replication.GetTimeout)
-		n.checkGet(caller, version, replication.GetTimeout)
-		n.run(replication.GetTimeout + time.Second)
-	})
+	n, caller, version := startOutdatedHolder(t, 1)
+	n.dropAnswers(n.tabs, replication.GetTimeout)
+	n.checkGet(caller, version, replication.GetTimeout)
+	n.run(replication.GetTimeout + time.Second)
 }
 
-func TestBusyCallerFailsIfAllAnswersWithTheRootsContentAreLost(t *testing.T) {
+func TestBusyCallerReturnsNoWithdrawnContentIfAllAnswersWithTheRootsContentAreLost(t *testing.T) {
 	t.Parallel()
 	n, caller, version := startOutdatedHolder(t, 1)
 	n.dropAnswers(n.tabs, replication.GetTimeout)
-	for index := range uint64(replication.MinBusyGets) {
+	for index := range uint64(16) {
 		caller.call(func(now Time) { _, _ = caller.peer.Get(now, n.descriptor, 1000+index) })
 	}
 	n.checkGet(caller, version, replication.GetTimeout)
 	n.run(replication.GetTimeout + time.Second)
 }
 
-func TestCallThatLacksOnlyAReceiptGetsTokensBesideNewerCalls(t *testing.T) {
+func TestCallerWithAWithdrawnContentDoesNotReturnItBesideNewerCalls(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		n, holder, version := startOutdatedHolder(t, seed)
-		caller, withdrawn := n.listClosestTabs(n.id)[6], fetch.FeedOf(holder.peer.feeds.Get(n.id)).FindVersion(version)
+		caller, withdrawn := n.listClosestTabs(n.id)[6], findVersion(fetch.FeedOf(holder.peer.feeds.Get(n.id)), version)
 		// The first retries of these calls need more than all tokens.
 		for index := range uint64(1000) {
 			n.after(time.Duration(index)*time.Second/20, func() {
@@ -112,9 +96,9 @@ func TestCallThatLacksOnlyAReceiptGetsTokensBesideNewerCalls(t *testing.T) {
 		}
 		n.run(15 * time.Second)
 		n.dropAnswers(n.tabs, replication.SettleTime)
-		n.checkGet(caller, version, 2*replication.SettleTime)
-		caller.peer.replication.Gets[len(caller.peer.replication.Gets)-1].AddRecord(withdrawn)
-		n.run(replication.GetTimeout)
+		n.checkGet(caller, version, replication.GetTimeout)
+		caller.peer.replication.Gets[len(caller.peer.replication.Gets)-2].AddRecord(withdrawn)
+		n.run(replication.GetTimeout + time.Second)
 	}
 }
 
@@ -127,7 +111,7 @@ func TestLateGetDoesNotReturnItsFirstAnswerAtOnce(t *testing.T) {
 	n.run(replication.GetTimeLimit + time.Second)
 	holder.runAction(func(p *Peer) {
 		answer := replication.GetQuery{Requester: caller.peer.env.ID, Version: version}
-		p.network.SendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.Encode(), fetch.FeedOf(p.feeds.Get(n.id)).FindVersion(version).Encoded)
+		p.network.SendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.Encode(), findVersion(fetch.FeedOf(p.feeds.Get(n.id)), version).Encoded)
 	})
 	n.run(replication.GetTimeout)
 }
