@@ -32,27 +32,27 @@ func TestPrivateSubscriptionDoesNotRestoreAnotherUsersValue(t *testing.T) {
 	} {
 		mesh, alice, bob := startMesh(t, Options{StateDirectory: t.TempDir()}), declare("alice"), declare("bob")
 		subscription := subscribeFeed(t, mesh, alice)
-		waitForStatus(t, subscription, StatusLive)
+		epoch := waitForStatus(t, subscription, StatusLive).Epoch
 		if _, err := Subscribe(mesh, bob); err == nil {
 			t.Errorf("%s: a concurrent subscription with other credentials succeeded", kind)
 		}
 		subscription.Close()
 		subscription = subscribeFeed(t, mesh, alice)
-		if state := subscription.State(); state.Data != "alice" {
+		// Only an owner tells whether a Fetch function still adds the same credentials.
+		if state := subscription.State(); kind == "header" && state.Data != "alice" && (state.Cached == nil || state.Cached.Data != "alice") {
 			t.Errorf("%s: the same user's first state is %+v, expected the stored value", kind, state)
 		}
 		subscription.Close()
 		subscription = subscribeFeed(t, mesh, bob)
-		if state := subscription.State(); state.Data == "alice" {
+		if state := subscription.State(); state.Data == "alice" || state.Cached != nil {
 			t.Errorf("%s: the next user's first state is %+v", kind, state)
 		}
-		if state := waitForStatus(t, subscription, StatusLive); state.Data != "bob" || state.Epoch != 1 {
-			t.Errorf("%s: got %+v, expected the next user's lower version in epoch 1", kind, state)
+		if state := waitForStatus(t, subscription, StatusLive); state.Data != "bob" || state.Epoch != epoch+1 {
+			t.Errorf("%s: got %+v, expected the next user's lower version in the next epoch", kind, state)
 		}
 	}
 }
 
-// web-7.
 func TestStoredValueStaysInItsScope(t *testing.T) {
 	t.Parallel()
 	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -64,7 +64,7 @@ func TestStoredValueStaysInItsScope(t *testing.T) {
 	for _, step := range []struct{ scope, user string }{{"private", "alice"}, {"public", "all"}, {"private", "al"}} {
 		document := `{` + sampledSource + `,"scope":"` + step.scope + `","trust":"trustPeers","url":"` + url + `","headers":{"User":"` + step.user + `"}}`
 		subscription := subscribeFeed(t, mesh, parseFeed(t, document, FeedOptions[string]{}))
-		if state := subscription.State(); state.HasValue && state.Data != step.user {
+		if state := subscription.State(); state.Cached != nil || state.HasValue && state.Data != step.user {
 			t.Errorf("%+v: the first state is %+v", step, state)
 		}
 		state := waitForStatus(t, subscription, StatusLive)
@@ -130,9 +130,8 @@ func TestInvalidValueOfAPeerDoesNotReplaceTheStoredOne(t *testing.T) {
 		mesh.Close()
 		mesh = startMesh(t, Options{ReceiveOnly: true, StateDirectory: directory})
 		subscription = subscribeFeed(t, mesh, feed)
-		meshtest.WaitUntil(t, "a value is restored", func() bool { return subscription.State().HasValue })
-		if data := subscription.State().Data; data != expected {
-			t.Errorf("after a restart the value is %d, expected %d", data, expected)
+		if cached := subscription.State().Cached; cached == nil || cached.Data != expected {
+			t.Errorf("after a restart the cached value is %+v, expected %d", cached, expected)
 		}
 		mesh.Close()
 	}

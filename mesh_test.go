@@ -185,23 +185,12 @@ func TestRestartShowsTheLastValueStaleAndNoOlderOne(t *testing.T) {
 	version.Store(99)
 	requestCount.Store(0)
 	subscription := subscribeFeed(t, startMesh(t, options), feed)
-	// The wait for the lock has made the value over 5 s old, so it first waits for the mesh.
-	// That takes 4 s for an intact directory and 20 s for another. The limit counts polls of 10 ms, so that a stall of the process does not exceed it.
-	const maxPollCount = 1500
-	pollCount := 0
-	meshtest.WaitUntil(t, "the restarted peer has a value", func() bool {
-		pollCount++
-		return subscription.State().HasValue
-	})
-	if pollCount > maxPollCount {
-		t.Errorf("got the first value after %d polls, expected at most %d", pollCount, maxPollCount)
-	}
-	if state := subscription.State(); state.Status != StatusStale || state.Data != 100 || state.Origin != OriginStorage {
-		t.Errorf("got %+v as the first value after the restart", state)
+	if state := subscription.State(); state.Status != StatusLoading || state.Cached == nil || state.Cached.Data != 100 || state.Cached.Origin != OriginStorage {
+		t.Errorf("got %+v as the first state after the restart, expected it to be loading with the cached value 100", state)
 	}
 	meshtest.WaitUntil(t, "the older version has been fetched twice", func() bool { return requestCount.Load() >= 2 })
-	if state := subscription.State(); state.Data != 100 {
-		t.Errorf("got %+v", state)
+	if state := subscription.State(); state.HasValue {
+		t.Errorf("got %+v, expected no value below the stored version", state)
 	}
 }
 

@@ -46,8 +46,9 @@ type OracleSource struct {
 	// URL is the base of the provider's API.
 	URL     string            `json:"url,omitempty"`
 	Headers map[string]string `json:"headers,omitempty"`
-	// Secrets and EndpointGroup are as in HTTPSource.
+	// Secrets, Owner and EndpointGroup are as in HTTPSource.
 	Secrets       map[string]string `json:"secrets,omitempty"`
+	Owner         string            `json:"owner,omitempty"`
 	EndpointGroup string            `json:"endpointGroup,omitempty"`
 	// Timing must be TimingSampled. The default period is 2 s.
 	Timing Timing       `json:"timing,omitzero"`

@@ -160,6 +160,8 @@ type HTTPSource struct {
 	Headers  map[string]string `json:"headers,omitempty"`
 	// Secrets has the values of the placeholders that are credentials. Peers with different values share feeds.
 	Secrets map[string]string `json:"secrets,omitempty"`
+	// Owner is a stable id of the user of a private source. Each owner has its own stored values, whatever its credentials are.
+	Owner string `json:"owner,omitempty"`
 	// EndpointGroup replaces URL in the identity of the feeds. It declares that different URLs give the same answers.
 	EndpointGroup string `json:"endpointGroup,omitempty"`
 	// Body is sent as JSON.
@@ -206,8 +208,9 @@ type EthereumSource struct {
 	Provider string            `json:"provider,omitempty"`
 	URL      string            `json:"url,omitempty"`
 	Headers  map[string]string `json:"headers,omitempty"`
-	// Secrets and EndpointGroup are as in HTTPSource.
+	// Secrets, Owner and EndpointGroup are as in HTTPSource.
 	Secrets       map[string]string `json:"secrets,omitempty"`
+	Owner         string            `json:"owner,omitempty"`
 	EndpointGroup string            `json:"endpointGroup,omitempty"`
 	// BlockTime or Timing is required, except on chain 1.
 	BlockTime time.Duration `json:"-"`

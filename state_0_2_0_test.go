@@ -2,14 +2,18 @@ package fetchmesh
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+	"go.etcd.io/bbolt"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
@@ -28,7 +32,7 @@ func TestStateOfRelease020OpensWhole(t *testing.T) {
 	feeds, subscriptions := map[string]*Feed[[]byte]{}, map[string]*Subscription[[]byte]{}
 	for _, scope := range []string{"private", "public"} {
 		// The cap forbids every request.
-		feeds[scope] = parseFeed(t, buildStoredSource(scope), FeedOptions[[]byte]{})
+		feeds[scope] = parseFeed(t, buildStoredSource(scope), FeedOptions[[]byte]{Fetch: replyWith(func() string { return "" })})
 		subscriptions[scope] = subscribeFeed(t, mesh, feeds[scope])
 	}
 	var calls sync.WaitGroup
@@ -42,61 +46,79 @@ func TestStateOfRelease020OpensWhole(t *testing.T) {
 		})
 	}
 	calls.Wait()
-	meshtest.WaitUntil(t, "the stored public value shows", func() bool { return subscriptions["public"].State().HasValue })
-	if state := subscriptions["public"].State(); state.Version != 5 || state.Status == StatusLive {
-		t.Errorf("got %+v, expected the stored version 5, not live", state)
-	}
-	// disks-5. The private value may have been fetched with credentials. The next test shows that it is the floor.
-	if state := subscriptions["private"].State(); state.HasValue {
-		t.Errorf("got the private value %s before a response has confirmed it", state.Data)
+	// The records name neither a scope nor an owner. The next test shows that they are the floors.
+	for _, subscription := range subscriptions {
+		requireLoading(t, subscription, 0, 0)
 	}
 }
 
-// The value names no owner, and TestStateOfRelease020OpensWhole requires it to be hidden.
-func TestPrivateValueOfRelease020IsShownToAFeedWithoutCredentials(t *testing.T) {
+func TestValueOfRelease020IsOnlyAFloor(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "disks-5 (cost)", "expected the stored version 5", func(t *testing.T) {
-		directory := t.TempDir()
-		if err := os.CopyFS(directory, os.DirFS("testdata/state-0.2.0")); err != nil {
-			t.Fatal(err)
-		}
-		mesh := startMesh(t, Options{StateDirectory: directory, MaxRequestsPerMinute: new(0.0)})
-		subscription := subscribeFeed(t, mesh, parseFeed(t, buildStoredSource("private"), FeedOptions[[]byte]{}))
-		for deadline := time.Now().Add(meshtest.Timeout); !subscription.State().HasValue && time.Now().Before(deadline); {
-			time.Sleep(100 * time.Millisecond)
-		}
-		if state := subscription.State(); state.Version != 5 || state.Status == StatusLive {
-			t.Errorf("got %+v, expected the stored version 5, not live", state)
+	private := buildStoredSource("private")
+	runConcurrently(t, map[string]string{
+		"public":                buildStoredSource("public"),
+		"private":               private,
+		"private with an owner": strings.Replace(private, privateScope, privateScope+`,"owner":"alice"`, 1),
+		"private turned public": strings.Replace(private, privateScope, `"scope":"public"`, 1),
+	}, func(t *testing.T, document string) {
+		for _, body := range []string{`{"v":5}`, `{"v":6,"user":"bob"}`} {
+			var isCurrent atomic.Bool
+			var requestCount atomic.Int64
+			feed := parseFeed(t, document, FeedOptions[[]byte]{Fetch: replyWith(func() string {
+				if requestCount.Add(1); isCurrent.Load() {
+					return body
+				}
+				return `{"v":4}`
+			})})
+			subscription := subscribeFeed(t, startMesh(t, Options{StateDirectory: copyDirectory(t, "testdata/state-0.2.0")}), feed)
+			meshtest.WaitUntil(t, "a lower version has been refused", func() bool {
+				requireLoading(t, subscription, 0, 0)
+				return requestCount.Load() >= 2 || t.Failed()
+			})
+			isCurrent.Store(true)
+			if state := waitForStatus(t, subscription, StatusLive); string(state.Data) != body {
+				t.Errorf("got %s, expected %s", state.Data, body)
+			}
 		}
 	})
 }
 
-// web-4.
-func TestPrivateValueOfRelease020WaitsForTheSubscribersOwnResponse(t *testing.T) {
+// Release 0.2.0 stored no checksums, and a provider's record has no signature of a fetcher.
+func TestFlippedVersionInAStateOfRelease020IsNeverShown(t *testing.T) {
 	t.Parallel()
-	for _, body := range []string{`{"v":5}`, `{"v":6,"user":"bob"}`} {
-		directory := t.TempDir()
-		if err := os.CopyFS(directory, os.DirFS("testdata/state-0.2.0")); err != nil {
+	runConcurrently(t, map[string]bool{"signed by a fetcher": true, "not signed by a fetcher": false}, func(t *testing.T, hasSigner bool) {
+		directory := copyDirectory(t, "testdata/state-0.2.0")
+		database, err := bbolt.Open(filepath.Join(directory, "state.db"), 0o600, nil)
+		if err != nil {
 			t.Fatal(err)
 		}
-		var isCurrent atomic.Bool
-		var requestCount atomic.Int64
-		feed := parseFeed(t, buildStoredSource("private"), FeedOptions[[]byte]{Fetch: replyWith(func() string {
-			if requestCount.Add(1); isCurrent.Load() {
-				return body
+		err = database.Update(func(transaction *bbolt.Tx) error {
+			bucket, flipped := transaction.Bucket([]byte("records")), map[string][]byte{}
+			err := bucket.ForEach(func(key, encoded []byte) error {
+				stored, err := record.Decode(encoded)
+				if err != nil {
+					return err
+				}
+				if stored.Version ^= 2; !hasSigner {
+					stored.Signer = nil
+				}
+				flipped[string(key)] = stored.Encode()
+				return nil
+			})
+			for key, encoded := range flipped {
+				err = errors.Join(err, bucket.Put([]byte(key), encoded))
 			}
-			return `{"v":4}`
-		})})
-		subscription := subscribeFeed(t, startMesh(t, Options{StateDirectory: directory}), feed)
-		meshtest.WaitUntil(t, "a lower version has been refused", func() bool {
-			if state := subscription.State(); state.HasValue {
-				t.Fatalf("got %s before a response has confirmed or passed the stored version", state.Data)
-			}
-			return requestCount.Load() >= 2
+			return err
 		})
-		isCurrent.Store(true)
-		if state := waitForStatus(t, subscription, StatusLive); string(state.Data) != body || state.Epoch != 0 {
-			t.Errorf("got %s in epoch %d, expected %s in epoch 0", state.Data, state.Epoch, body)
+		if err = errors.Join(err, database.Close()); err != nil {
+			t.Fatal(err)
 		}
-	}
+		var body atomic.Value
+		body.Store(`{"v":5}`)
+		feed := parseFeed(t, buildStoredSource("public"), FeedOptions[[]byte]{Fetch: replyWith(func() string { return body.Load().(string) })})
+		subscription := subscribeFeed(t, startMesh(t, Options{StateDirectory: directory}), feed)
+		requireLoading(t, subscription, longLag, 0)
+		body.Store(`{"v":8}`)
+		waitForVersion(t, subscription, 8)
+	})
 }

@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
@@ -42,23 +41,18 @@ func TestStateOfRelease010KeepsItsVersionFloor(t *testing.T) {
 			}
 		}
 		for index, subscription := range subscriptions {
-			// The Fetch of a private feed may be another user's, so its stored value is only the floor.
-			isHidden := strings.Contains(string(documents[index]), `"private"`)
 			expectedCount := int64(2)
 			if strings.Contains(string(documents[index]), `"block"`) {
 				expectedCount = 3 // Two checks of the chain precede the first block.
 			}
 			meshtest.WaitUntil(t, "the lagging provider has answered", func() bool {
-				state := subscription.State()
-				if state.HasValue && (isHidden || state.Version != 1079 || state.Origin != OriginStorage || state.Status != StatusStale) {
-					t.Fatalf("source %d: got %+v, expected the stored version 1079, stale", index, state)
-				}
-				return state.HasValue != isHidden && requestCounts[index].Load() >= expectedCount
+				requireLoading(t, subscription, 0, 0)
+				return requestCounts[index].Load() >= expectedCount || t.Failed()
 			})
 		}
 		mesh.Close()
 	}
-	// disks-5. No subscriber gets the private value unconfirmed, so the file has to show that it is kept.
+	// No subscriber gets a value that names no scope, so the file has to show that it is kept.
 	database, err := bbolt.Open(filepath.Join(directory, "state.db"), 0o600, &bbolt.Options{ReadOnly: true})
 	if err != nil {
 		t.Fatal(err)
@@ -79,24 +73,16 @@ func TestStateOfRelease010KeepsItsVersionFloor(t *testing.T) {
 	}
 }
 
-// The stored version is 1079. Another user's numbering gives the same responses, and is followed after 40 s.
+// The stored version is 1079. Release 0.3.0 took the responses for another user's numbering after 40 s.
 func TestPrivateValueOfRelease010IsTheFloorAgainstAStuckReplica(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "lag-11", "expected no version under 1079", func(t *testing.T) {
-		directory := t.TempDir()
-		var documents []json.RawMessage
-		text, err := os.ReadFile("testdata/state-0.1.0/sources.json")
-		if err != nil || json.Unmarshal(text, &documents) != nil || os.CopyFS(directory, os.DirFS("testdata/state-0.1.0")) != nil {
-			t.Fatalf("cannot load the fixture: %v", err)
-		}
-		feed := parseFeed(t, string(documents[1]), FeedOptions[[]byte]{Fetch: replyWith(func() string { return `{"version":1042,"price":1}` })})
-		subscription := subscribeFeed(t, startMesh(t, Options{StateDirectory: directory}), feed)
-		for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-			if state := subscription.State(); state.HasValue && state.Version < 1079 {
-				t.Fatalf("got version %d in epoch %d, expected no version under 1079", state.Version, state.Epoch)
-			}
-		}
-	})
+	var documents []json.RawMessage
+	text, err := os.ReadFile("testdata/state-0.1.0/sources.json")
+	if err != nil || json.Unmarshal(text, &documents) != nil {
+		t.Fatalf("cannot load the fixture: %v", err)
+	}
+	feed := parseFeed(t, string(documents[1]), FeedOptions[[]byte]{Fetch: replyWith(func() string { return `{"version":1042,"price":1}` })})
+	requireLoading(t, subscribeFeed(t, startMesh(t, Options{StateDirectory: copyDirectory(t, "testdata/state-0.1.0")}), feed), 2*longLag, 0)
 }
 
 func TestEpochSurvivesARestart(t *testing.T) {
@@ -111,17 +97,16 @@ func TestEpochSurvivesARestart(t *testing.T) {
 		})})
 	mesh := startMesh(t, Options{StateDirectory: directory})
 	subscription := subscribeFeed(t, mesh, feed)
-	if state := waitForStatus(t, subscription, StatusLive); state.Epoch != 0 {
-		t.Errorf("got epoch %d at the start", state.Epoch)
-	}
+	first := waitForStatus(t, subscription, StatusLive)
 	base.Store(0)
 	meshtest.WaitUntil(t, "the restarted numbering is shown", func() bool { return subscription.State().Version < 1000 })
 	mesh.Close()
 	before := subscription.State()
-	subscription = subscribeFeed(t, startMesh(t, Options{StateDirectory: directory}), feed)
-	for _, state := range []State[[]byte]{before, subscription.State(), waitForStatus(t, subscription, StatusLive)} {
-		if state.Epoch != 1 || state.Version < before.Version || state.Version >= 1000 {
-			t.Errorf("got epoch %d and version %d, expected epoch 1 from version %d on", state.Epoch, state.Version, before.Version)
-		}
+	if before.Epoch != first.Epoch+1 {
+		t.Errorf("got epoch %d after the restart of the numbering, expected %d", before.Epoch, first.Epoch+1)
+	}
+	state := waitForStatus(t, subscribeFeed(t, startMesh(t, Options{StateDirectory: directory}), feed), StatusLive)
+	if state.Epoch <= before.Epoch || state.Version < before.Version || state.Version >= 1000 {
+		t.Errorf("got epoch %d and version %d, expected an epoch above %d from version %d on", state.Epoch, state.Version, before.Epoch, before.Version)
 	}
 }

@@ -18,7 +18,7 @@ type Status string
 
 // The statuses.
 const (
-	// StatusLoading means that the feed has no value yet.
+	// StatusLoading means that the feed has no value yet. State.Cached may have a stored one.
 	StatusLoading Status = "loading"
 	// StatusLive means that no newer version was published more than 5 seconds ago.
 	StatusLive Status = "live"
@@ -37,6 +37,9 @@ type State[T any] struct {
 	// Value is the last valid value, if HasValue. States with the same value share its memory.
 	Value[T]
 	HasValue bool
+	// Cached is the value that an earlier run or subscription has stored, or nil. It is set only until HasValue, and its Epoch
+	// is zero. No promise covers it: it can be of any age and, after a restore of the state directory, below a version that was shown.
+	Cached *Value[T]
 	// StaleReason is set for StatusStale and StatusLoading: unconfirmed, expired,
 	// tracker_unreachable, isolated, provider_throttled or provider_failed.
 	StaleReason string
@@ -67,6 +70,9 @@ type Subscription[T any] struct {
 	// isRejected is set if decodeErr is a node.State.Rejection, which the node may withdraw.
 	isRejected bool
 	value      *Value[T]
+	// cached is the result of decoding cachedRecord, or nil if that has failed.
+	cachedRecord *core.Record
+	cached       *Value[T]
 }
 
 // Subscribe starts to watch feed, until Subscription.Close or Mesh.Close.
@@ -83,6 +89,10 @@ func (s *Subscription[T]) State() State[T] {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.inner.GetState()
+	if current.Cached != s.cachedRecord {
+		s.decodeCached(current.Cached)
+		current = s.inner.GetState()
+	}
 	if current.Record != s.record || s.isRejected != (current.Rejection != nil) {
 		var value Value[T]
 		err := current.Rejection
@@ -108,6 +118,8 @@ func (s *Subscription[T]) State() State[T] {
 	state := State[T]{HasValue: s.value != nil, Err: cmp.Or(current.Err, s.decodeErr)}
 	if state.HasValue {
 		state.Value = *s.value
+	} else if s.cached != nil {
+		state.Cached = new(*s.cached)
 	}
 	switch {
 	case current.Status == driver.StatusProviderRejected:
@@ -122,6 +134,16 @@ func (s *Subscription[T]) State() State[T] {
 		state.Status, state.StaleReason = StatusLoading, current.Status.String()
 	}
 	return state
+}
+
+// decodeCached replaces the cached value with record, which may be nil.
+func (s *Subscription[T]) decodeCached(record *core.Record) {
+	if s.cachedRecord, s.cached = record, nil; record == nil {
+		return
+	}
+	if value, err := s.feed.decodeValue(record, driver.OriginStorage); err == nil {
+		s.cached = &value
+	}
 }
 
 // Next waits for a new value or status, and returns the state. The first call

@@ -44,7 +44,7 @@ var checks = []struct {
 	{"proof", checkProof, ""}, {"progress", checkProgress, ""}, {"cost_per_source", checkCostPerSource, unreliableScenario},
 	{"batch_parameters", checkBatchParameters, unreliableScenario}, {"batch_bill", checkBatchBill, unreliableScenario},
 	{"batch_item", checkBatchItem, unreliableScenario},
-	{"latest_content", checkLatestContent, restartScenario}, {"restored_stale", checkRestoredStale, restartScenario},
+	{"latest_content", checkLatestContent, restartScenario}, {"cached_only", checkCachedOnly, restartScenario},
 	{"majority_side", checkMajoritySide, splitScenario}, {"minority_side", checkMinoritySide, splitScenario},
 	{"outage_backoff", checkOutageBackoff, churnScenario}, {"outage_recovery", checkOutageRecovery, churnScenario},
 	{"declaration", checkDeclaration, ""}, {"scope", checkScope, ""}, {"no_exit", checkNoExit, ""},

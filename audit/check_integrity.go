@@ -9,9 +9,6 @@ import (
 // restoreMs is the audit's reading of "shows at once" after a restart, and includes the start of the process.
 const restoreMs = 2000
 
-// outdatedRestoreMs applies to a stored value that is over 5 s old, which may wait 5 s for the mesh.
-const outdatedRestoreMs = restoreMs + 5000
-
 func checkContent(h *history, r *result) {
 	for _, e := range slices.Concat(h.byEvent["state"], h.byEvent["get_result"]) {
 		if e.Hash != "" {
@@ -89,26 +86,33 @@ func checkVersionRule(h *history, r *result) {
 	}
 }
 
-// checkEpoch requires that (epoch, version) never decreases per state directory, and that the epoch rises only if the
-// provider's numbering went down between the two publications. A value can be stored and not printed, so that may be unseen.
+// checkEpoch requires that a peer's epoch never decreases, whatever its state directory. Within a process it may rise, and within a state directory
+// the version may fall, only if the provider's numbering went down between the two publications. A value can be stored and not printed, so that may be unseen.
 func checkEpoch(h *history, r *result) {
-	latest := map[[2]string]entry{}
+	type peerFeed struct {
+		peer int
+		feed string
+	}
+	latest, latestOfPeer := map[[2]string]entry{}, map[peerFeed]entry{}
 	for _, e := range h.byEvent["state"] {
 		if e.Version == 0 {
 			continue
 		}
-		key := [2]string{h.clients[e.Client].start.Directory, e.Feed}
-		previous, exists := latest[key]
-		latest[key] = e
-		if !isEpochFeed(e.Feed) {
-			r.checkCondition(e.Epoch == 0, "the provider never lowered this feed's version: %v", e)
-		} else if exists {
-			isValid := e.Epoch == previous.Epoch && e.ProviderVersion >= previous.ProviderVersion
-			for number := previous.Version + 1; number <= e.Version && e.Epoch > previous.Epoch; number++ {
-				isValid = isValid || isRenumbered(h, e.Feed, number)
-			}
-			r.checkCondition(isValid, "%v follows %v", e, previous)
+		start := h.clients[e.Client].start
+		if key := (peerFeed{start.Peer, e.Feed}); start.Peer != 0 {
+			r.checkCondition(e.Epoch >= latestOfPeer[key].Epoch, "%v follows %v", e, latestOfPeer[key])
+			latestOfPeer[key] = e
 		}
+		key := [2]string{start.Directory, e.Feed}
+		previous, exists := latest[key]
+		if latest[key] = e; !exists {
+			continue
+		}
+		isValid := (e.Epoch == previous.Epoch || e.Epoch > previous.Epoch && e.Client != previous.Client) && (!isEpochFeed(e.Feed) || e.ProviderVersion >= previous.ProviderVersion)
+		for number := previous.Version + 1; number <= e.Version && e.Epoch > previous.Epoch && isEpochFeed(e.Feed); number++ {
+			isValid = isValid || isRenumbered(h, e.Feed, number)
+		}
+		r.checkCondition(isValid, "%v follows %v", e, previous)
 	}
 }
 
@@ -124,7 +128,8 @@ func checkDeclaration(h *history, r *result) {
 	}
 }
 
-// checkRestore requires that a restarted client shows a value for each feed that its state directory's previous process displayed.
+// checkRestore requires that a restarted client has a value or a cached one for each feed that its state directory's previous process displayed.
+// A cached value must be the last displayed publication or a later one.
 func checkRestore(h *history, r *result) {
 	previous := map[string]*clientHistory{}
 	for _, start := range h.byEvent["start"] {
@@ -138,35 +143,33 @@ func checkRestore(h *history, r *result) {
 				continue
 			}
 			stored, deadline := old.states[feed][len(old.states[feed])-1], start.Time+restoreMs
-			if h.publications[versionKey{feed, stored.Version}].Time+freshnessMs < deadline {
-				deadline = start.Time + outdatedRestoreMs
+			if !c.isRunning(start.Time, deadline) {
+				continue
 			}
-			if c.isRunning(start.Time, deadline) {
-				first, hasValue := c.findState(feed, 1)
-				r.checkCondition(hasValue && first.Time <= deadline, "client %d started at %.0f; first value of %s: %v; %s",
-					start.Client, start.Time, feed, first, describeLateness(h, start.Time, deadline))
-			}
+			hasValue := slices.ContainsFunc(c.states[feed], func(e entry) bool {
+				return e.Time <= deadline && (e.Version != 0 || isPublishedFrom(h, feed, stored.Version, e.CachedHash))
+			})
+			r.checkCondition(hasValue, "client %d started at %.0f, and has no value of %s from version %d on; %s",
+				start.Client, start.Time, feed, stored.Version, describeLateness(h, start.Time, deadline))
 		}
 	}
 }
 
-// checkRestoredStale requires that a restarted client shows its stored value as not live first, and as live only once it has
-// joined or the provider has answered its request for the feed, because nothing else can confirm that value.
-func checkRestoredStale(h *history, r *result) {
-	confirmations := slices.Concat(h.byEvent["joined"], h.byEvent["request"])
-	type subscriptionKey struct {
-		client int
-		feed   string
+// isPublishedFrom reports whether the publication of feed with the given number, or a later one, has hash.
+func isPublishedFrom(h *history, feed string, number uint64, hash string) bool {
+	for ; hash != ""; number++ {
+		if published, exists := h.publications[versionKey{feed, number}]; !exists || published.Hash == hash {
+			return exists
+		}
 	}
-	wasMarked := map[subscriptionKey]bool{}
-	for _, restored := range h.byEvent["state"] {
-		if restored.Origin == "storage" {
-			key := subscriptionKey{restored.Client, restored.Feed}
-			wasMarked[key] = wasMarked[key] || restored.Status != "live"
-			r.checkCondition(restored.Status != "live" || wasMarked[key] && slices.ContainsFunc(confirmations, func(e entry) bool {
-				isForFeed := e.Feed == restored.Feed && e.Status == "200" || e.Event == "joined" && !isPrivate(restored.Feed)
-				return isForFeed && e.Client == restored.Client && e.Time <= restored.Time+eventDelayMs
-			}), "%v is the first stored state, or nothing has confirmed it", restored)
+	return false
+}
+
+// checkCachedOnly requires that a stored value is never a state's value, and is the cached one only of a state that has no value and is not live.
+func checkCachedOnly(h *history, r *result) {
+	for _, e := range h.byEvent["state"] {
+		if e.Origin == "storage" || e.CachedHash != "" {
+			r.checkCondition(e.Version == 0 && e.Status != "live" && e.Status != "stale", "%v has a stored value, and is not loading", e)
 		}
 	}
 }

@@ -31,7 +31,8 @@ func buildValidRecord() []entry {
 		{Time: 1, Event: "start", Client: 3, Directory: "c", Feeds: []string{publicFeed}},
 		{Time: 21000, Event: "kill", Client: 3},
 		{Time: 21100, Event: "start", Client: 4, Directory: "c", Feeds: []string{publicFeed}},
-		{Time: 21200, Event: "state", Client: 4, Feed: publicFeed, Version: 10, Hash: "10", Status: "stale", Reason: "unconfirmed", Origin: "storage"},
+		{Time: 21200, Event: "state", Client: 4, Feed: publicFeed, CachedHash: "10", Status: "loading", Reason: "unconfirmed"},
+		{Time: 21500, Event: "state", Client: 4, Feed: publicFeed, Version: 10, Hash: "10", Status: "stale", Reason: "unconfirmed", Origin: "peer"},
 		{Time: 25000, Event: "get", Client: 2, Feed: publicFeed, Version: 3, GetID: 1},
 		{Time: 25100, Event: "get_result", Client: 2, Feed: publicFeed, Version: 3, Hash: "3", GetID: 1, Status: "ok", IsJoined: true},
 		{Time: 26000, Event: "get", Client: 4, Feed: publicFeed, Version: 4, GetID: 2},
@@ -172,12 +173,12 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		entry{Time: 8100, Event: "state", Client: 9, Feed: publicFeed, Version: 4, Hash: "4"},
 		entry{Time: 10000, Event: "start", Client: 10, Directory: "h", Feeds: []string{publicFeed}},
 		entry{Time: 10100, Event: "state", Client: 10, Feed: publicFeed, Version: 4, Hash: "4"}, entry{Time: 20000, Event: "kill", Client: 10})
-	delayRestart := func(delay float64) edit {
+	delayRestart := func(delay float64, hash string) edit {
 		return addEntries(
 			entry{Time: 1, Event: "start", Client: 9, Directory: "h", Feeds: []string{publicFeed}},
 			entry{Time: 8100, Event: "state", Client: 9, Feed: publicFeed, Version: 4, Hash: "4"}, entry{Time: 9000, Event: "kill", Client: 9},
 			entry{Time: 20000, Event: "start", Client: 10, Directory: "h", Feeds: []string{publicFeed}},
-			entry{Time: 20000 + delay, Event: "state", Client: 10, Feed: publicFeed, Version: 4, Hash: "4"}, entry{Time: 30000, Event: "kill", Client: 10})
+			entry{Time: 20000 + delay, Event: "state", Client: 10, Feed: publicFeed, CachedHash: hash}, entry{Time: 30000, Event: "kill", Client: 10})
 	}
 	delayGet := func(time float64) edit { return changeEntries("get_result", 2, 0, func(e *entry) { e.Time = time }) }
 	pauseRoot := addEntries(entry{Time: 29000, Event: "fault", Reason: faultRootPause, Client: 4, Feed: publicFeed})
@@ -245,7 +246,16 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		}
 		return addEntries(entries...)
 	}
-	showRestoredLive := addEntries(entry{Time: 21300, Event: "state", Client: 4, Feed: publicFeed, Version: 10, Hash: "10", Status: "live", Origin: "storage"})
+	showRestored := func(status, origin, cachedHash string) edit {
+		return addEntries(entry{Time: 21300, Event: "state", Client: 4, Feed: publicFeed, Version: 10, Hash: "10", Status: status, Reason: "unconfirmed", Origin: origin, CachedHash: cachedHash})
+	}
+	setEpoch := func(client int, epoch uint64) edit {
+		return changeEntries("state", client, 0, func(e *entry) { e.Epoch = epoch })
+	}
+	restartResetClient := func(epoch, version uint64, hash string) edit {
+		return addEntries(entry{Time: 41000, Event: "start", Client: 10, Directory: "h", Feeds: []string{resetFeed}},
+			entry{Time: 41100, Event: "state", Client: 10, Feed: resetFeed, Epoch: epoch, Version: version, Hash: hash})
+	}
 	// Client 9 is cut off from 3 to 39 s.
 	addMinoritySide := func(reason string) edit {
 		return addEntries(
@@ -305,8 +315,9 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"versionless content from the stall of its request", "version_rule", []edit{dateVersionless(931300, 31000)}},
 		{"versionless content with a future fetch time", "version_rule", []edit{addState(versionlessFeed, 944251, "a")}},
 		{"late restore", "restore", []edit{changeEntries("state", 4, 0, func(e *entry) { e.Time += 2000 })}},
-		{"outdated value restored within 7 s", "", []edit{delayRestart(4000)}},
-		{"outdated value restored after 7 s", "restore", []edit{delayRestart(7001)}},
+		{"outdated value cached within 2 s", "", []edit{delayRestart(2000, "4")}},
+		{"outdated value cached after 2 s", "restore", []edit{delayRestart(2001, "4")}},
+		{"earlier value cached", "restore", []edit{delayRestart(100, "3")}},
 		{"two holders", "saved", []edit{changeEntries("held", 2, 20, removeEntry)}},
 		{"one holder twice", "saved", []edit{changeEntries("held", 2, 20, func(e *entry) { e.Client = 1 })}},
 		{"receive-only holder", "holder_kind", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 8, FeedID: "f", Version: 1})}},
@@ -413,12 +424,15 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"Get of the saved content of a reorg", "", []edit{addReorgGet(43200, "b")}},
 		{"Get of the content before a saved reorg", "latest_content", []edit{addReorgGet(43200, "a")}},
 		{"Get of the content before an unsaved reorg", "", []edit{addReorgGet(43050, "a")}},
-		{"stored value live before joining", "restored_stale", []edit{showRestoredLive}},
-		{"stored value live at once after joining", "restored_stale", []edit{addEntries(entry{Time: 21150, Event: "joined", Client: 4},
-			entry{Time: 21160, Event: "state", Client: 4, Feed: publicFeed, Version: 10, Hash: "10", Status: "live", Origin: "storage"})}},
-		{"stored value live after a failed request", "restored_stale", []edit{showRestoredLive, addRequest(21250, 4, "500")}},
-		{"stored value live after an answered request", "", []edit{showRestoredLive, addRequest(21250, 4, "200")}},
-		{"stored value live after joining", "", []edit{showRestoredLive, addEntries(entry{Time: 21150, Event: "joined", Client: 4})}},
+		{"stored value live", "cached_only", []edit{showRestored("live", "storage", "")}},
+		{"stored value stale", "cached_only", []edit{showRestored("stale", "storage", "")}},
+		{"cached value beside a value", "cached_only", []edit{showRestored("live", "peer", "10")}},
+		{"stored version from a peer", "", []edit{showRestored("live", "peer", "")}},
+		{"higher epoch after a restart", "", []edit{setEpoch(4, 9)}},
+		{"lower epoch after a restart", "epoch", []edit{setEpoch(3, 9)}},
+		{"lower epoch after a peer lost its state directory", "epoch", []edit{restartWithoutStorage(10), setEpoch(3, 9), setEpoch(4, 9)}},
+		{"lower version in the epoch of a restart", "version_order", []edit{addEntries(entry{Time: 21300, Event: "state", Client: 4, Feed: publicFeed, Version: 9, Hash: "9"}), setEpoch(4, 9)}},
+		{"lower epoch after a reset and a restart", "epoch", []edit{addReset(entry{Time: 2100, Epoch: 1, Version: 1, Hash: "b"}), restartResetClient(0, 2, "c")}},
 		{"small side is joined", "small_side", []edit{addSmallSide("isolated"), addEntries(entry{Time: 20000, Event: "stats", Client: 9, IsJoined: true})}},
 		{"majority stale for 24 s", "", []edit{addMinoritySide("isolated"), markStale(13)}},
 		{"majority stale for 26 s", "majority_side", []edit{addMinoritySide("isolated"), markStale(14)}},

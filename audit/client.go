@@ -33,24 +33,29 @@ type feedConfig struct {
 // clientLine is an output line of `fetchmesh peer`. runClient prints the same lines, adds calledAt and late_timer, and prints
 // get_result in reply to a get line on its standard input.
 type clientLine struct {
-	Event       string  `json:"event"`
-	Time        float64 `json:"time"`
-	Source      string  `json:"source,omitempty"`
-	Feed        string  `json:"feed,omitempty"`
-	FeedID      string  `json:"feedId,omitempty"`
-	Version     uint64  `json:"version,string,omitempty"`
-	Hash        string  `json:"hash,omitempty"`
-	Status      string  `json:"status,omitempty"`
-	StaleReason string  `json:"staleReason,omitempty"`
-	Error       string  `json:"error,omitempty"`
-	Origin      string  `json:"origin,omitempty"`
-	LiveUntil   float64 `json:"liveUntil,omitempty"`
-	CalledAt    float64 `json:"calledAt,omitempty"`
-	Epoch       uint64  `json:"epoch,omitempty"`
-	LatenessMs  float64 `json:"latenessMs,omitempty"`
-	IsRouter    bool    `json:"isRouter,omitempty"`
-	IsJoined    bool    `json:"isJoined,omitempty"`
-	GetID       int     `json:"getId,omitempty"`
+	Event       string      `json:"event"`
+	Time        float64     `json:"time"`
+	Source      string      `json:"source,omitempty"`
+	Feed        string      `json:"feed,omitempty"`
+	FeedID      string      `json:"feedId,omitempty"`
+	Version     uint64      `json:"version,string,omitempty"`
+	Hash        string      `json:"hash,omitempty"`
+	Status      string      `json:"status,omitempty"`
+	StaleReason string      `json:"staleReason,omitempty"`
+	Error       string      `json:"error,omitempty"`
+	Origin      string      `json:"origin,omitempty"`
+	LiveUntil   float64     `json:"liveUntil,omitempty"`
+	CalledAt    float64     `json:"calledAt,omitempty"`
+	Epoch       uint64      `json:"epoch,omitempty"`
+	LatenessMs  float64     `json:"latenessMs,omitempty"`
+	IsRouter    bool        `json:"isRouter,omitempty"`
+	IsJoined    bool        `json:"isJoined,omitempty"`
+	GetID       int         `json:"getId,omitempty"`
+	Cached      cachedValue `json:"cached,omitzero"`
+}
+
+type cachedValue struct {
+	Hash string `json:"hash"`
 }
 
 var outputMutex sync.Mutex
@@ -161,6 +166,9 @@ func printStates(subscription *fetchmesh.Subscription[[]byte], key, name string)
 		line := clientLine{Event: "state", Source: key, Feed: name, Status: string(state.Status), StaleReason: state.StaleReason}
 		if state.HasValue {
 			line.Epoch, line.Version, line.Hash, line.Origin = state.Epoch, state.Version, hashContent(state.Data), string(state.Origin)
+		}
+		if state.Cached != nil {
+			line.Cached.Hash = hashContent(state.Cached.Data)
 		}
 		if state.Err != nil {
 			line.Error = state.Err.Error()

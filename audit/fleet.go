@@ -177,7 +177,7 @@ func (f *fleet) recordLine(p *process, line clientLine) {
 		Time: convertTime(line.Time), Event: line.Event, Client: p.number, FeedID: line.FeedID, Version: line.Version, Hash: line.Hash,
 		Status: line.Status, Origin: line.Origin, Reason: cmp.Or(line.StaleReason, line.Error), LiveUntil: convertTime(line.LiveUntil),
 		CalledAt: convertTime(line.CalledAt), GetID: line.GetID, IsJoined: line.IsJoined,
-		IsRouter: line.IsRouter, Epoch: line.Epoch, LatenessMs: line.LatenessMs,
+		IsRouter: line.IsRouter, Epoch: line.Epoch, CachedHash: line.Cached.Hash, LatenessMs: line.LatenessMs,
 	}
 	if line.Source != "" {
 		e.Feed = formatFeedPath(p.namespace, line.Source, line.Feed)

@@ -45,6 +45,8 @@ type entry struct {
 	IsJoined bool    `json:"joined,omitempty"`
 	IsRouter bool    `json:"router,omitempty"`
 	Epoch    uint64  `json:"epoch,omitempty"`
+	// CachedHash is the hash of the cached value of a state.
+	CachedHash string `json:"cached_hash,omitempty"`
 	// LatenessMs belongs to late_timer and slow_sync, whose Time is the end of the delay. Client 0 is the audit itself.
 	LatenessMs float64 `json:"lateness_ms,omitempty"`
 	// Sides belongs to partition. It lists the sides that are cut off from all others, and is empty when the partition ends.

@@ -51,23 +51,29 @@ func newPeerCommand() *cobra.Command {
 
 // peerLine is one line of output. Times are Unix milliseconds. A version is a string because it can exceed 2^53.
 type peerLine struct {
-	Event         string           `json:"event"`
-	Time          int64            `json:"time"`
-	Source        string           `json:"source,omitempty"`
-	Feed          string           `json:"feed,omitempty"`
-	FeedID        string           `json:"feedId,omitempty"`
-	Status        fetchmesh.Status `json:"status,omitempty"`
-	StaleReason   string           `json:"staleReason,omitempty"`
-	Error         string           `json:"error,omitempty"`
-	LiveUntil     int64            `json:"liveUntil,omitempty"`
-	Epoch         *uint64          `json:"epoch,omitempty"`
+	Event       string           `json:"event"`
+	Time        int64            `json:"time"`
+	Source      string           `json:"source,omitempty"`
+	Feed        string           `json:"feed,omitempty"`
+	FeedID      string           `json:"feedId,omitempty"`
+	Status      fetchmesh.Status `json:"status,omitempty"`
+	StaleReason string           `json:"staleReason,omitempty"`
+	Error       string           `json:"error,omitempty"`
+	LiveUntil   int64            `json:"liveUntil,omitempty"`
+	Epoch       *uint64          `json:"epoch,omitempty"`
+	valueFields
+	Cached *valueFields `json:"cached,omitempty"`
+	*fetchmesh.Stats
+}
+
+// valueFields describes the value of a state line, or its cached one.
+type valueFields struct {
 	Version       *uint64          `json:"version,omitempty,string"`
 	Origin        fetchmesh.Origin `json:"origin,omitempty"`
 	PublishedAt   int64            `json:"publishedAt,omitempty"`
 	Hash          string           `json:"hash,omitempty"`
 	Data          json.RawMessage  `json:"data,omitempty"`
 	ContentBase64 []byte           `json:"contentBase64,omitempty"`
-	*fetchmesh.Stats
 }
 
 func runConfiguredPeer(parent context.Context, config *peerConfig, encoder *json.Encoder, statsInterval time.Duration) error {
@@ -89,7 +95,7 @@ func runConfiguredPeer(parent context.Context, config *peerConfig, encoder *json
 	options := config.options
 	options.Logger = slog.Default()
 	options.OnEvent = func(event fetchmesh.Event) {
-		line := peerLine{Event: event.Type, Source: event.Source, Feed: event.Feed, FeedID: event.FeedID, Hash: event.Hash}
+		line := peerLine{Event: event.Type, Source: event.Source, Feed: event.Feed, FeedID: event.FeedID, valueFields: valueFields{Hash: event.Hash}}
 		if event.FeedID != "" {
 			line.Version = &event.Version
 		} else {
@@ -175,17 +181,23 @@ func buildStateLine(feed configuredFeed, state fetchmesh.State[[]byte]) peerLine
 	if state.Status == fetchmesh.StatusLive {
 		line.LiveUntil = state.LiveUntil.UnixMilli()
 	}
-	if !state.HasValue {
-		return line
-	}
-	line.Epoch, line.Version, line.Origin, line.Hash = &state.Epoch, &state.Version, state.Origin, state.Hash
-	if !state.PublishedAt.IsZero() {
-		line.PublishedAt = state.PublishedAt.UnixMilli()
-	}
-	if json.Valid(state.Content) && utf8.Valid(state.Content) {
-		line.Data = state.Content
-	} else {
-		line.ContentBase64 = state.Content
+	if state.HasValue {
+		line.Epoch, line.valueFields = &state.Epoch, buildValueFields(&state.Value)
+	} else if state.Cached != nil {
+		line.Cached = new(buildValueFields(state.Cached))
 	}
 	return line
+}
+
+func buildValueFields(value *fetchmesh.Value[[]byte]) valueFields {
+	fields := valueFields{Version: &value.Version, Origin: value.Origin, Hash: value.Hash}
+	if !value.PublishedAt.IsZero() {
+		fields.PublishedAt = value.PublishedAt.UnixMilli()
+	}
+	if json.Valid(value.Content) && utf8.Valid(value.Content) {
+		fields.Data = value.Content
+	} else {
+		fields.ContentBase64 = value.Content
+	}
+	return fields
 }

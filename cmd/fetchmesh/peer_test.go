@@ -91,8 +91,12 @@ func TestPeerProcessAfterStopAndCrash(t *testing.T) {
 	_ = process.Process.Kill()
 	_ = process.Wait()
 	process, readLine = startPeerProcess(t, path)
-	if restored := readLine(func(peerLine) bool { return true }); restored.Status != fetchmesh.StatusStale || restored.Origin != fetchmesh.OriginStorage || *restored.Version < *last.Version {
+	restored := readLine(func(peerLine) bool { return true })
+	if restored.Status != fetchmesh.StatusLoading || restored.Version != nil || restored.Cached == nil || *restored.Cached.Version < *last.Version {
 		t.Errorf("got %+v first after SIGKILL at version %d", restored, *last.Version)
+	}
+	if current := readLine(isLive); current.Cached != nil || *current.Epoch <= *last.Epoch || *current.Version < *last.Version {
+		t.Errorf("got %+v after version %d of epoch %d", current, *last.Version, *last.Epoch)
 	}
 	if status := runCommand(t.Context(), []string{"peer", path}); status != exitBadInput {
 		t.Errorf("got exit status %d for a state directory in use", status)

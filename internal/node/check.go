@@ -1,12 +1,10 @@
 package node
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // checkedValue is a pending value that the subscribers' functions have judged.
@@ -18,16 +16,6 @@ type checkedValue struct {
 	// liveUntil is the end of the value's lease, as known when Node.sleepCount was sleepCount.
 	liveUntil  core.Time
 	sleepCount int
-}
-
-// decodeStoredValue returns a value without a Record unless stored has intact content. The core
-// withholds an old one until the mesh has answered, and never displays it if that answer is newer.
-func decodeStoredValue(stored storedValue) driver.Value {
-	decoded, err := record.Decode(stored.record)
-	if err != nil || !decoded.HasContent || sha256.Sum256(decoded.Content) != decoded.Hash {
-		return driver.Value{}
-	}
-	return driver.Value{Record: decoded, Epoch: stored.epoch, Origin: driver.OriginStorage}
 }
 
 // setSubscriptions makes the oldest subscription supply the credentials of the requests, and all of them check a response before it is shared.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/boltfile"
 	"github.com/fetchmesh/fetchmesh/internal/core"
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // checksumsBucket maps a FeedID to a checksum of its record and epoch, followed by its entry of "saved" at that time.
@@ -55,14 +53,4 @@ func verifyChecksum(transaction *bbolt.Tx, key, entry []byte) error {
 		}
 	}
 	return fmt.Errorf("%s: %w: the record of feed %x does not match its checksum", databaseName, boltfile.ErrDamaged, key)
-}
-
-// verifyFetcherSignature takes the place of the checksum for a record of 0.2.0, which may have copied it from format1ID. It skips one that no fetcher has signed.
-func verifyFetcherSignature(encoded []byte, feed, format1ID core.FeedID) error {
-	if stored, _ := record.Decode(encoded); stored != nil && len(stored.Signer) == ed25519.PublicKeySize &&
-		!ed25519.Verify(stored.Signer, stored.BuildPeerStatement(feed), stored.Signature) &&
-		!ed25519.Verify(stored.Signer, stored.BuildPeerStatement(format1ID), stored.Signature) {
-		return fmt.Errorf("%s: %w: the record of feed %x does not match its signature", databaseName, boltfile.ErrDamaged, encodeKey(feed))
-	}
-	return nil
 }

@@ -75,7 +75,7 @@ func TestDamagedStateGivesAnErrorOrEveryFloor(t *testing.T) {
 	requireSuccess(t, err)
 	var snapshots [][]byte
 	for round := range 4 {
-		requireSuccess(t, s.save(buildStoredValues(round)))
+		requireSuccess(t, s.save(storeWrite{values: buildStoredValues(round)}))
 		snapshots = append(snapshots, readDatabase(t, directory, databaseName))
 	}
 	requireSuccess(t, s.close())
@@ -96,7 +96,7 @@ func TestDamagedStateGivesAnErrorOrEveryFloor(t *testing.T) {
 				t.Fatalf("%s: feed %d has epoch %d and %q, expected %d and %q", damage, feed, value.epoch, value.record, expected.epoch, expected.record)
 			}
 		}
-		requireSuccess(t, errors.Join(s.save(buildStoredValues(4)), s.close()))
+		requireSuccess(t, errors.Join(s.save(storeWrite{values: buildStoredValues(4)}), s.close()))
 	}
 	if errorCount == 0 {
 		t.Fatal("no damaged copy gave an error")
@@ -183,10 +183,10 @@ func TestTruncationOfAnOpenDatabaseIsAnError(t *testing.T) {
 	directory := t.TempDir()
 	s, err := openStore(directory)
 	requireSuccess(t, err)
-	requireSuccess(t, s.save(buildStoredValues(0)))
+	requireSuccess(t, s.save(storeWrite{values: buildStoredValues(0)}))
 	requireSuccess(t, os.Truncate(filepath.Join(directory, databaseName), 0))
 	_, loadErr := s.load(1, 0)
-	for _, err := range []error{loadErr, s.save(buildStoredValues(1)), s.close()} {
+	for _, err := range []error{loadErr, s.save(storeWrite{values: buildStoredValues(1)}), s.close()} {
 		if err == nil || !strings.Contains(err.Error(), databaseName) {
 			t.Errorf("error is %v, expected one that names %s", err, databaseName)
 		}
@@ -197,7 +197,7 @@ func TestWriteOfAReleaseWithoutChecksumsIsNoDamage(t *testing.T) {
 	directory := t.TempDir()
 	s, err := openStore(directory)
 	requireSuccess(t, err)
-	requireSuccess(t, s.save(buildStoredValues(0)))
+	requireSuccess(t, s.save(storeWrite{values: buildStoredValues(0)}))
 	requireSuccess(t, s.(diskStore).database.Update(func(transaction *bbolt.Tx) error {
 		return errors.Join(putEntry(transaction, recordsBucket, 1, []byte("later")), putEntry(transaction, savedBucket, 1, binary.BigEndian.AppendUint64(nil, 1)))
 	}))

@@ -22,10 +22,6 @@ type database struct {
 	file *os.File
 	// damage is set by a transaction that panicked. bbolt may then hold its locks, and is not called again.
 	damage atomic.Pointer[error]
-	// beforeCommit, which may be nil, ends each transaction of Update.
-	beforeCommit func(*bbolt.Tx) error
-	// marker is set only in the state database.
-	marker *commitMarker
 }
 
 // openInspectedDatabase opens the existing file at path, unless it is damaged.
@@ -76,12 +72,7 @@ func (d *database) View(read func(*bbolt.Tx) error) error { return d.runGuarded(
 
 // Update is bbolt.DB.Update.
 func (d *database) Update(write func(*bbolt.Tx) error) error {
-	return d.runGuarded(d.bolt.Update, func(transaction *bbolt.Tx) error {
-		if err := write(transaction); err != nil || d.beforeCommit == nil {
-			return err
-		}
-		return d.beforeCommit(transaction)
-	})
+	return d.runGuarded(d.bolt.Update, write)
 }
 
 // Close is bbolt.DB.Close. A damaged database is unlocked, and stays mapped.

@@ -8,7 +8,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 const testFeedID, otherFeedID, testFormat1ID core.FeedID = 1, 2, 3
@@ -41,11 +40,11 @@ func (f migrationFixture) putEntry(bucket []byte, feed core.FeedID, value []byte
 
 func (f migrationFixture) saveVersion(version, epoch uint64) {
 	f.useStore(func(s diskStore) error {
-		return s.save(map[core.FeedID]storedValue{testFeedID: {record: encodeVersion(version), epoch: epoch}})
+		return s.save(storeWrite{values: map[core.FeedID]storedValue{testFeedID: {record: encodeVersion(version), epoch: epoch}}})
 	})
 }
 
-// requireNoFormat1Record fails if a rollback would show a record that is as old as the upgrade.
+// requireNoFormat1Record fails if another endpoint could still take the record.
 func (f migrationFixture) requireNoFormat1Record() {
 	f.useStore(func(s diskStore) error {
 		return s.database.View(func(transaction *bbolt.Tx) error {
@@ -82,17 +81,6 @@ func TestRecordOfRelease010IsMovedAndCountsAsOld(t *testing.T) {
 	f.requireNoFormat1Record()
 }
 
-func TestRecordOfARollbackToRelease010RaisesTheFloor(t *testing.T) {
-	f := migrationFixture{t, t.TempDir()}
-	f.saveVersion(126, 2)
-	f.putEntry(recordsBucket, testFormat1ID, encodeVersion(130))
-	if epoch := f.requireVersion(testFeedID, 130).epoch; epoch != 2 {
-		t.Errorf("the epoch is %d, expected 2", epoch)
-	}
-	f.putEntry(recordsBucket, testFormat1ID, encodeVersion(128))
-	f.requireVersion(testFeedID, 130)
-}
-
 func TestRecordThatAnEarlierReleaseLeftInPlaceDoesNotUndoAnEpoch(t *testing.T) {
 	f := migrationFixture{t, t.TempDir()}
 	f.putEntry(recordsBucket, testFormat1ID, encodeVersion(5000))
@@ -101,50 +89,4 @@ func TestRecordThatAnEarlierReleaseLeftInPlaceDoesNotUndoAnEpoch(t *testing.T) {
 	f.requireVersion(otherFeedID, 0)
 	f.requireVersion(testFeedID, 7)
 	f.requireNoFormat1Record()
-}
-
-func TestRecordOfARollbackThatPrecedesAnEpochIsNotMoved(t *testing.T) {
-	for _, c := range []struct {
-		moved, own core.Record
-		expected   uint64
-	}{
-		{core.Record{Version: 1110, PublishedAt: 1000}, core.Record{Version: 625, PublishedAt: 2000}, 625},
-		{core.Record{Version: 1110, AsOf: 1000}, core.Record{Version: 625, AsOf: 2000}, 625},
-		{core.Record{Version: 630, PublishedAt: 3000}, core.Record{Version: 625, PublishedAt: 2000}, 630},
-	} {
-		f := migrationFixture{t, t.TempDir()}
-		f.putEntry(recordsBucket, testFormat1ID, c.moved.Encode())
-		f.useStore(func(s diskStore) error {
-			return s.save(map[core.FeedID]storedValue{testFeedID: {record: c.own.Encode(), epoch: 1}})
-		})
-		f.requireVersion(testFeedID, c.expected)
-		f.requireNoFormat1Record()
-	}
-}
-
-// durable-9. TestRecordOfARollbackToRelease010RaisesTheFloor has entries of the same form, and needs the higher version as its floor.
-func TestRecordOfARollbackWithoutTimesThatMayPrecedeAnEpochIsHidden(t *testing.T) {
-	for _, epoch := range []uint64{0, 1} {
-		f := migrationFixture{t, t.TempDir()}
-		f.putEntry(recordsBucket, testFormat1ID, encodeVersion(1110))
-		f.saveVersion(625, epoch)
-		for _, o := range []*owner{nil, {isAnonymous: true}} {
-			stored := f.requireVersion(testFeedID, 1110)
-			floor := separateForeignValue(o, &stored)
-			state := State{Record: &core.Record{}, Origin: driver.OriginStorage, Status: driver.StatusUnconfirmed}
-			if floor.hideRestored(&state, false); (state.Record == nil) != (epoch > 0 || o != nil) || stored.record == nil {
-				t.Errorf("epoch %d, owner %+v: got the shown record %v and the floor %q", epoch, o, state.Record, stored.record)
-			}
-		}
-	}
-}
-
-// The hidden record replaces version 625, so the feed has no value at the start.
-func TestRecordOfARollbackWithoutTimesThatPrecedesAnEpochIsNotMoved(t *testing.T) {
-	knownbug.ExpectFailure(t, "durable-9", "expected version 625", func(t *testing.T) {
-		f := migrationFixture{t, t.TempDir()}
-		f.putEntry(recordsBucket, testFormat1ID, encodeVersion(1110))
-		f.saveVersion(625, 1)
-		f.requireVersion(testFeedID, 625)
-	})
 }

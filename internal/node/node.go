@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
@@ -112,6 +113,10 @@ type Node struct {
 	// reference has the last bounds on UTC. hasReference is closed with the first, which may be from the system clock.
 	reference    refclock.Bounds
 	hasReference chan struct{}
+	// startEpoch is zero until the run's first value is written.
+	startEpoch uint64
+	// lastFetches has the identity of the Fetch function that stored each private feed's value in this run, unless its source names an owner.
+	lastFetches map[core.FeedID]unsafe.Pointer
 }
 
 // ValidateRequestCap returns an error unless limit is valid as Options.MaxRequestsPerMinute.
@@ -160,6 +165,7 @@ func New(options Options) (*Node, error) {
 		fetches:         map[driver.RequestID]context.CancelFunc{},
 		gets:            map[driver.RequestID]chan driver.GetResult{},
 		watches:         map[core.FeedID]*watch{},
+		lastFetches:     map[core.FeedID]unsafe.Pointer{},
 		requestTimes:    map[string][]core.Time{},
 	}
 	if options.StateDirectory != "" {

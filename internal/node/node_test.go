@@ -125,13 +125,13 @@ type faultyStore struct {
 	isFailing atomic.Bool
 }
 
-func (s *faultyStore) save(records map[core.FeedID]storedValue) error {
+func (s *faultyStore) save(write storeWrite) error {
 	s.gate.Lock()
 	defer s.gate.Unlock()
 	if s.isFailing.Load() {
 		return errors.New("no space left")
 	}
-	return s.store.save(records)
+	return s.store.save(write)
 }
 
 func TestDiskFaultsWithholdValuesWithoutStoppingTheProtocol(t *testing.T) {

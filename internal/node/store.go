@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,11 +23,11 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 )
 
-// A state directory has one bbolt database. Its bucket "meta" has the keys "format" and
-// "device", which is the big-endian driver.Options.Device, and "records" maps each big-endian FeedID to core.Record.Encoded.
-// "epochs" maps a FeedID to its big-endian driver.Value.Epoch, if that is not zero. "successors"
+// A state directory has one bbolt database. Its bucket "meta" has the keys "format", startEpochKey and "device", which is the
+// big-endian driver.Options.Device. "records" maps each big-endian storage key, the result of computeStorageKey, to core.Record.Encoded.
+// "epochs" maps a key to its big-endian driver.Value.Epoch, if that is not zero. "successors"
 // maps an id of release 0.1.0 to the FeedID to which an earlier release has copied its record. "saved" maps
-// a FeedID to the big-endian Unix milliseconds of its last write. These three may be absent, and so may checksumsBucket and ownersBucket.
+// a key to the big-endian Unix milliseconds of its last write. These three may be absent, and so may checksumsBucket and ownersBucket.
 const (
 	databaseName = "state.db"
 	stateFormat  = "1"
@@ -50,26 +51,27 @@ var (
 type storedValue struct {
 	record []byte
 	epoch  uint64
-	// ownerTag is nil if an earlier release has written the record.
+	// ownerTag is nil if a release without tags has written the record.
 	ownerTag []byte
-	// isOwnerTagOutdated is set if an earlier release has replaced the record that ownerTag belongs to.
-	isOwnerTagOutdated bool
 	// age is the time since the write, or unknownAge. Only diskStore.load sets it.
 	age time.Duration
-	// isFromCopy means that the database has been replaced by a copy since the write. Only diskStore.load sets it.
-	isFromCopy bool
-	// isIntact means that no run has shown a later value. Only diskStore.load sets it.
-	isIntact bool
-	// minEpoch is the epoch that a run after the backup has saved, or zero. Only diskStore.load sets it, and only if isFromCopy.
-	minEpoch uint64
+}
+
+// storeWrite is one transaction of a store.
+type storeWrite struct {
+	values      map[core.FeedID]storedValue
+	deletedKeys []core.FeedID
+	startEpoch  uint64
 }
 
 // store keeps the last displayed record of each feed. It is safe for concurrent use.
 type store interface {
-	// load returns no record for an unknown feed. format1ID is the feed's id in release 0.1.0.
+	// load returns no record for an unknown feed. format1ID is the feed's id in release 0.1.0, or zero.
 	load(feed, format1ID core.FeedID) (storedValue, error)
-	// save returns when all records are durable.
-	save(records map[core.FeedID]storedValue) error
+	// save returns when write is durable.
+	save(write storeWrite) error
+	// getStartEpoch returns the start epoch of the previous run, or zero.
+	getStartEpoch() uint64
 	// getDevice returns driver.Options.Device.
 	getDevice() uint32
 	close() error
@@ -88,13 +90,14 @@ func openStore(directory string) (store, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("state directory %s: %w", directory, err)
 	}
-	device, err := loadDevice(database)
-	if err != nil {
+	device, deviceErr := loadDevice(database)
+	startEpoch, err := loadStartEpoch(database)
+	if err = cmp.Or(deviceErr, err); err != nil {
 		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())
 	}
 	// A full disk must not prevent the start, and the next transaction reports any damage.
 	_ = dropUnusedContent(database)
-	return diskStore{database, device}, nil
+	return diskStore{database, device, startEpoch}, nil
 }
 
 // loadDevice returns the database's device id, which it draws and stores if there is none.
@@ -129,9 +132,6 @@ func openDatabase(directory string) (*database, error) {
 		}
 		return verifyChecksums(transaction)
 	})
-	if err == nil {
-		err = detectCopy(database)
-	}
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
@@ -214,9 +214,12 @@ func syncDirectory(path string) error {
 }
 
 type diskStore struct {
-	database *database
-	device   uint32
+	database   *database
+	device     uint32
+	startEpoch uint64
 }
+
+func (s diskStore) getStartEpoch() uint64 { return s.startEpoch }
 
 func (s diskStore) getDevice() uint32 { return s.device }
 
@@ -242,12 +245,11 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 	var needsMigration bool
 	err = s.database.View(func(transaction *bbolt.Tx) error {
 		value, needsMigration = readValue(transaction, feed), hasFormat1Record(transaction, feed, format1ID)
-		value.isIntact = !value.isFromCopy && s.database.marker.isIntact(getEntry(transaction, savedBucket, feed))
 		// The file can have changed since openDatabase verified it.
 		if entry := getEntry(transaction, checksumsBucket, feed); entry != nil {
 			return verifyChecksum(transaction, encodeKey(feed), entry)
 		}
-		return verifyFetcherSignature(value.record, feed, format1ID)
+		return nil
 	})
 	if err == nil && needsMigration {
 		err = s.database.Update(func(transaction *bbolt.Tx) error {
@@ -256,20 +258,18 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 			return err
 		})
 	}
-	if value.isFromCopy {
-		value.minEpoch = s.database.marker.getEpoch(feed)
-	}
 	return value, err
 }
 
 func readValue(transaction *bbolt.Tx, feed core.FeedID) storedValue {
-	value := storedValue{record: getEntry(transaction, recordsBucket, feed), ownerTag: getEntry(transaction, ownersBucket, feed), age: unknownAge}
-	value.isOwnerTagOutdated = isRewritten(transaction, feed)
+	value := storedValue{record: getEntry(transaction, recordsBucket, feed), age: unknownAge}
+	if !isRewritten(transaction, feed) {
+		value.ownerTag = getEntry(transaction, ownersBucket, feed)
+	}
 	if epoch := getEntry(transaction, epochsBucket, feed); len(epoch) == 8 {
 		value.epoch = binary.BigEndian.Uint64(epoch)
 	}
-	savedAt := getEntry(transaction, savedBucket, feed)
-	if value.isFromCopy = isFromCopy(transaction, savedAt); len(savedAt) == 8 {
+	if savedAt := getEntry(transaction, savedBucket, feed); len(savedAt) == 8 {
 		// A write in the future shows only that the clock has been set back.
 		if age := time.Since(time.UnixMilli(int64(binary.BigEndian.Uint64(savedAt)))); age >= 0 {
 			value.age = age
@@ -278,27 +278,24 @@ func readValue(transaction *bbolt.Tx, feed core.FeedID) storedValue {
 	return value
 }
 
-func (s diskStore) save(records map[core.FeedID]storedValue) error {
-	err := s.database.Update(func(transaction *bbolt.Tx) error {
-		savedAt := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli()))
-		for feed, value := range records {
-			err := errors.Join(putEntry(transaction, recordsBucket, feed, value.record), putEntry(transaction, savedBucket, feed, savedAt))
-			if err == nil && value.epoch != 0 {
-				err = putEntry(transaction, epochsBucket, feed, binary.BigEndian.AppendUint64(nil, value.epoch))
-			}
-			if err == nil && value.ownerTag != nil {
-				err = putEntry(transaction, ownersBucket, feed, value.ownerTag)
-			}
-			if err = errors.Join(err, putChecksum(transaction, feed)); err != nil {
-				return err
+func (s diskStore) save(write storeWrite) error {
+	return s.database.Update(func(transaction *bbolt.Tx) error {
+		err := transaction.Bucket(metaBucket).Put(startEpochKey, binary.BigEndian.AppendUint64(nil, write.startEpoch))
+		for _, key := range write.deletedKeys {
+			for _, bucketName := range [...][]byte{recordsBucket, epochsBucket, savedBucket, ownersBucket, checksumsBucket} {
+				err = cmp.Or(err, deleteEntry(transaction, bucketName, key))
 			}
 		}
-		return nil
+		savedAt := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli()))
+		for key, value := range write.values {
+			if value.epoch != 0 {
+				err = cmp.Or(err, putEntry(transaction, epochsBucket, key, binary.BigEndian.AppendUint64(nil, value.epoch)))
+			}
+			err = cmp.Or(err, putEntry(transaction, recordsBucket, key, value.record), putEntry(transaction, savedBucket, key, savedAt),
+				putEntry(transaction, ownersBucket, key, value.ownerTag), putChecksum(transaction, key))
+		}
+		return err
 	})
-	if err == nil {
-		s.database.marker.recordEpochs(records)
-	}
-	return err
 }
 
 func (s diskStore) close() error { return s.database.Close() }
@@ -310,16 +307,21 @@ type memoryStore struct {
 
 func (s *memoryStore) getDevice() uint32 { return 0 }
 
+func (s *memoryStore) getStartEpoch() uint64 { return 0 }
+
 func (s *memoryStore) load(feed, _ core.FeedID) (storedValue, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.records[feed], nil
 }
 
-func (s *memoryStore) save(records map[core.FeedID]storedValue) error {
+func (s *memoryStore) save(write storeWrite) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.Copy(s.records, records)
+	for _, key := range write.deletedKeys {
+		delete(s.records, key)
+	}
+	maps.Copy(s.records, write.values)
 	return nil
 }
 

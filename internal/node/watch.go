@@ -19,10 +19,13 @@ const writeRetryInterval = time.Second
 type State struct {
 	// Record is nil until the feed has a value.
 	Record *core.Record
+	// Epoch is the run's start epoch plus driver.Value.Epoch.
 	Epoch  uint64
 	Origin driver.Origin
-	// Stored is the value in the store, if it has a Record. It precedes Record if every subscriber has rejected that.
+	// Stored is the last value that the feed's subscriptions have shown, if it has a Record. It precedes Record if every subscriber has rejected that.
 	Stored driver.Value
+	// Cached is what the store had before these subscriptions, or nil once Stored has a Record. No promise covers it.
+	Cached *core.Record
 	// Rejection is set if the subscribers' functions have rejected Record. It is not stored, so it must not be shown.
 	Rejection error
 	Status    driver.Status
@@ -44,11 +47,11 @@ type watch struct {
 	feed          Feed
 	subscriptions []*Subscription
 	credentialsID uint32
-	owner         *owner
-	foreignFloor  foreignFloor
-	// minEpoch is storedValue.minEpoch.
-	minEpoch uint64
-	checked  checkedValue
+	// storageKey is the result of computeStorageKey. isFloorInherited is storedFloor.isInherited, until the first write.
+	storageKey       core.FeedID
+	isFloorInherited bool
+	cached           *core.Record
+	checked          checkedValue
 	// published is the check of shown.
 	published  checkedValue
 	isChecking bool
@@ -57,8 +60,6 @@ type watch struct {
 	pending *driver.Value
 	shown   driver.Value
 	stored  driver.Value
-	// intact is the restored value if no run has shown a later one and it is not hidden. It shows if the first write fails.
-	intact driver.Value
 	// liveUntil is the end of the lease of shown.
 	liveUntil          core.Time
 	fetchErr, storeErr error
@@ -70,27 +71,7 @@ type watch struct {
 
 func (h host) Display(value driver.Value) {
 	w := h.watches[value.Feed]
-	w.status = value.Status
-	if w.foreignFloor.isLowerWithheld && value.Record.Version < w.foreignFloor.version {
-		h.withholdValue(w, value)
-		return
-	}
-	w.acceptValue(value)
-}
-
-func (w *watch) acceptValue(value driver.Value) {
-	w.foreignFloor.isLowerWithheld, w.foreignFloor.withheld = false, nil
-	w.foreignFloor.raise(&value)
-	if value.Epoch < w.minEpoch {
-		// Later epochs of the core continue from minEpoch.
-		w.foreignFloor.epoch += w.minEpoch - value.Epoch
-		value.Epoch = w.minEpoch
-	}
-	if value.Origin == driver.OriginStorage {
-		w.shown = value
-		return
-	}
-	w.pending = &value
+	w.status, w.pending = value.Status, &value
 }
 
 func (h host) SetStatus(id core.FeedID, status driver.Status) {
@@ -108,11 +89,10 @@ func (n *Node) refreshWatches() core.Time {
 		} else if w.liveUntil > n.now {
 			deadline = min(deadline, w.liveUntil)
 		}
-		state := State{Record: w.shown.Record, Epoch: w.shown.Epoch, Origin: w.shown.Origin, Stored: w.stored, Rejection: w.published.rejection, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
-		if w.foreignFloor.isRestoredHidden && w.owner != nil {
-			w.foreignFloor.confirmRestored(w.shown.Record, n.peer.GetLatestRecord(id))
+		state := State{Record: w.shown.Record, Origin: w.shown.Origin, Stored: w.stored, Cached: w.cached, Rejection: w.published.rejection, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
+		if state.Record != nil {
+			state.Epoch = n.startEpoch + w.shown.Epoch
 		}
-		w.foreignFloor.hideRestored(&state, w.pending != nil)
 		switch {
 		case w.status >= driver.StatusProviderThrottled && state.Err == nil:
 			if state.Err = provider.DescribeItemError(n.peer.GetItemError(id)); state.Err == nil {
@@ -143,6 +123,7 @@ func (n *Node) refreshWatches() core.Time {
 
 // writePendingValues stores all pending values in one transaction, shows them, and repeats.
 func (n *Node) writePendingValues() {
+	n.waitForReference()
 	var retry <-chan time.Time
 	for {
 		select {
@@ -151,24 +132,12 @@ func (n *Node) writePendingValues() {
 		case <-n.hasPendingWrite:
 		case <-retry:
 		}
-		writes, records := map[*watch]checkedValue{}, map[core.FeedID]storedValue{}
-		n.call(func(core.Time) {
-			for id, w := range n.watches {
-				write := w.checked
-				if write.value == nil {
-					continue
-				} else if write.value == w.pending {
-					write.liveUntil, write.sleepCount = n.peer.GetStaleTime(id), n.sleepCount
-				}
-				if writes[w] = write; write.rejection == nil {
-					encoded := write.value.Record.Encoded
-					records[id] = storedValue{record: encoded, epoch: write.value.Epoch, ownerTag: computeOwnerTag(w.owner, encoded)}
-				}
-			}
-		})
+		var writes map[*watch]checkedValue
+		var transaction storeWrite
+		n.call(func(core.Time) { writes, transaction = n.collectWrites() })
 		var err error
-		if len(records) > 0 {
-			err = n.store.save(records)
+		if len(transaction.values) > 0 {
+			err = n.store.save(transaction)
 		}
 		if retry = nil; err != nil {
 			err = fmt.Errorf("write to the state directory: %w", err)
@@ -178,16 +147,13 @@ func (n *Node) writePendingValues() {
 		n.call(func(core.Time) {
 			for w, written := range writes {
 				if w.storeErr = err; err != nil {
-					if w.shown.Record == nil {
-						w.shown, w.liveUntil = w.intact, 0
-					}
 					continue
 				}
 				if w.shown, w.liveUntil = *written.value, written.liveUntil; n.sleepCount != written.sleepCount {
 					w.liveUntil = 0
 				}
 				if w.published = written; written.rejection == nil {
-					w.stored = w.shown
+					n.noteStoredValue(w)
 				}
 				if w.pending == written.value {
 					w.pending = nil
@@ -197,6 +163,43 @@ func (n *Node) writePendingValues() {
 				}
 			}
 		})
+	}
+}
+
+// collectWrites returns the checked value of each feed that has one, and the transaction that stores those which are not rejected.
+func (n *Node) collectWrites() (map[*watch]checkedValue, storeWrite) {
+	if n.startEpoch == 0 {
+		n.startEpoch = selectStartEpoch(n.store.getStartEpoch(), n.estimateUTC())
+	}
+	writes, transaction := map[*watch]checkedValue{}, storeWrite{values: map[core.FeedID]storedValue{}, startEpoch: n.startEpoch}
+	for id, w := range n.watches {
+		write := w.checked
+		if write.value == nil {
+			continue
+		} else if write.value == w.pending {
+			write.liveUntil, write.sleepCount = n.peer.GetStaleTime(id), n.sleepCount
+		}
+		if writes[w] = write; write.rejection != nil {
+			continue
+		}
+		encoded := write.value.Record.Encoded
+		transaction.values[w.storageKey] = storedValue{record: encoded, epoch: write.value.Epoch, ownerTag: computeOwnerTag(&w.feed, encoded)}
+		if w.isFloorInherited {
+			// The next owner must not inherit it too.
+			transaction.deletedKeys = append(transaction.deletedKeys, id)
+		}
+	}
+	return writes, transaction
+}
+
+// noteStoredValue follows the write of w.shown.
+func (n *Node) noteStoredValue(w *watch) {
+	w.stored, w.cached, w.isFloorInherited = w.shown, nil, false
+	w.stored.Epoch += n.startEpoch
+	if source := w.feed.Source; source.IsPrivate && source.Owner == "" {
+		n.lastFetches[w.storageKey] = w.feed.getFetchIdentity()
+	} else {
+		delete(n.lastFetches, w.storageKey)
 	}
 }
 
@@ -214,12 +217,12 @@ type Subscription struct {
 }
 
 // Subscribe starts to watch feed. The oldest open subscription to a feed supplies Fetch, the headers
-// and the secrets. Those to a private feed must agree in all of them.
+// and the secrets. Those to a private feed must agree in all of them, and in the owner.
 func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 	id := feed.Descriptor.ComputeID(n.options.Peer.Namespace)
 	n.subscriptionMutex.Lock()
 	defer n.subscriptionMutex.Unlock()
-	restored, err := n.store.load(id, feed.Descriptor.ComputeFormat1ID(n.options.Peer.Namespace))
+	floor, err := n.loadFloor(id, &feed)
 	if n.ctx.Err() != nil {
 		return nil, ErrClosed
 	} else if err != nil {
@@ -230,31 +233,25 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 	n.call(func(now core.Time) {
 		w := n.watches[id]
 		if w == nil {
-			w = &watch{feed: feed, status: driver.StatusUnconfirmed, state: State{Status: driver.StatusUnconfirmed}, hasChanged: make(chan struct{})}
-			w.credentialsID, w.owner, w.minEpoch = n.selectCredentialsID(&feed), selectOwner(id, &feed), restored.minEpoch
-			w.foreignFloor = separateForeignValue(w.owner, &restored)
-			if w.owner == nil && !w.foreignFloor.isRestoredHidden && !restored.isFromCopy {
-				w.stored = decodeStoredValue(restored)
+			if identity, isKnown := n.lastFetches[floor.key]; isKnown && identity != feed.getFetchIdentity() {
+				floor.role = roleOtherUser
 			}
-			if restored.isIntact && !w.foreignFloor.isRestoredHidden {
-				w.intact = decodeStoredValue(restored)
+			w = &watch{
+				feed: feed, credentialsID: n.selectCredentialsID(&feed), storageKey: floor.key, isFloorInherited: floor.isInherited, cached: floor.decodeCachedRecord(),
+				status: driver.StatusUnconfirmed, state: State{Status: driver.StatusUnconfirmed}, hasChanged: make(chan struct{}),
 			}
 			n.watches[id] = w
-			options := feed.BuildSubscribeOptions(restored.record)
-			options.RestoredEpoch, options.RestoredAge, options.CredentialsID = restored.epoch, restored.age, w.credentialsID
-			options.IsRestoredFromCopy, options.IsRestoredIntact = restored.isFromCopy, restored.isIntact
+			options := floor.buildSubscribeOptions(&feed)
+			options.CredentialsID = w.credentialsID
 			if _, err = n.peer.Subscribe(now, feed.Descriptor, options); err != nil {
 				delete(n.watches, id)
 				return
-			}
-			if w.foreignFloor.isRestoredHidden && w.owner != nil {
-				n.limitHiddenValue(id, w, restored, hiddenValueTimeout)
 			}
 		} else if w.feed.Source.IsPrivate != feed.Source.IsPrivate {
 			err = errors.New("feed is already subscribed with the other scope")
 			return
 		} else if feed.Source.IsPrivate && (!w.feed.Source.HasSameCredentials(feed.Source) || w.feed.getFetchIdentity() != feed.getFetchIdentity()) {
-			err = errors.New("private feed is already subscribed with another URL or Fetch, other headers or other secrets; name the user in a parameter, or close that subscription first")
+			err = errors.New("private feed is already subscribed with another owner, URL or Fetch, other headers or other secrets; name the user in a parameter, or close that subscription first")
 			return
 		}
 		w.setSubscriptions(append(slices.Clip(w.subscriptions), subscription))
@@ -278,7 +275,7 @@ func (s *Subscription) GetState() State {
 func (s *Subscription) getStateLocked() State {
 	state := s.watch.state
 	if s.ctx.Err() != nil {
-		state = State{Record: state.Record, Epoch: state.Epoch, Origin: state.Origin, Stored: state.Stored, Rejection: state.Rejection, Status: driver.StatusIsolated, Err: ErrClosed}
+		state = State{Record: state.Record, Epoch: state.Epoch, Origin: state.Origin, Stored: state.Stored, Cached: state.Cached, Rejection: state.Rejection, Status: driver.StatusIsolated, Err: ErrClosed}
 	}
 	return state
 }

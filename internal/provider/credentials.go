@@ -4,15 +4,14 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // HasSameCredentials reports whether s and other agree in what can identify a user and is no part of a feed's id.
 func (s *Source) HasSameCredentials(other *Source) bool {
-	return s == other || (slices.Equal(s.url, other.url) && slices.Equal(s.headers, other.headers) && maps.Equal(s.secrets, other.secrets))
+	return s == other || (s.Owner == other.Owner && slices.Equal(s.url, other.url) && slices.Equal(s.headers, other.headers) && maps.Equal(s.secrets, other.secrets))
 }
 
-// AppendCredentials appends bytes that are equal for sources for which HasSameCredentials is true.
+// AppendCredentials appends bytes that are equal for sources with the same URL, headers and secrets.
 func (s *Source) AppendCredentials(text []byte) []byte {
 	for _, part := range s.url {
 		text = strconv.AppendQuote(text, part)
@@ -26,7 +25,13 @@ func (s *Source) AppendCredentials(text []byte) []byte {
 	return text
 }
 
-// MayHaveCredentials reports whether s has something that can identify a user and is no part of a feed's id.
-func (s *Source) MayHaveCredentials() bool {
-	return len(s.headers) > 0 || len(s.secrets) > 0 || s.hasEndpointGroup || strings.Contains(getAuthority(s.url[0]), "@")
+// readOwner must follow readSharing.
+func (s *Source) readOwner(root section) {
+	s.Owner = root.getString("owner", "")
+	switch {
+	case root.has("owner") && !s.IsPrivate:
+		root.fail("owner", `is set in a public source, expected it only with "scope": "private"`)
+	case root.has("owner") && s.Owner == "":
+		root.fail("owner", "is empty, expected a stable id of the user")
+	}
 }

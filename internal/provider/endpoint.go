@@ -26,7 +26,7 @@ func (s *Source) readSecrets(root section) {
 // readEndpoint reads the URL and the headers.
 func (s *Source) readEndpoint(root section) {
 	url, group := root.getString("url", ""), root.getString("endpointGroup", "")
-	s.url, s.hasEndpointGroup = s.addRequestTemplate(url), group != ""
+	s.url = s.addRequestTemplate(url)
 	_, remainder, _ := strings.Cut(s.url[0], "://")
 	isAbsolute := isAbsoluteURL(s.url[0])
 	isRelative := len(url) > 1 && url[0] == '/' && !strings.ContainsAny(url[1:2], `/\{`)

@@ -21,12 +21,14 @@ const MaxSourceBytes = 128 << 10
 
 const minPeriod = 100 * time.Millisecond
 
-const commonKeys = "kind key scope trust proxy provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond batch "
+const commonKeys = "kind key scope owner trust proxy provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond batch "
 
 // Source is a validated source document. It is immutable.
 type Source struct {
 	Key       string
 	IsPrivate bool
+	// Owner names the user of a private source, or is empty. It selects the stored values, and is no part of a feed's id.
+	Owner string
 	// MaxRequestsPerMinute may be a fraction. Zero means no cap; a declared zero is the smallest positive number.
 	MaxRequestsPerMinute float64
 	Contract             record.Contract
@@ -49,8 +51,6 @@ type Source struct {
 	batch     batchRules
 	// proxy is set if requests go to a signing proxy. url and headers are then unused.
 	proxy *proxySettings
-
-	hasEndpointGroup bool
 }
 
 // GetSchemeName returns the scheme of a source of the kind "oracle", and otherwise "".
@@ -121,6 +121,7 @@ func parseSourceObject(object *node) (*Source, error) {
 		root.fail("key", `is missing: name the data and its format, such as "prices/v1"`)
 	}
 	source.readSharing(root)
+	source.readOwner(root)
 	source.readEndpoint(root)
 	source.format.readBatch(root, source)
 	source.Endpoint = source.hashEndpoint(root)

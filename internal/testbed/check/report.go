@@ -19,7 +19,7 @@ type Report struct {
 	WarmupExcessRequests float64 `json:"warmup_excess_requests"`
 	Display
 	Violations Violations `json:"violations"`
-	// EpochChanges counts the displays with a higher epoch than the tab's previous one. Those are exempt from version_regression.
+	// EpochChanges counts the displays with a higher epoch than the tab's previous one, except first values whose version is not lower.
 	EpochChanges int64 `json:"epoch_changes"`
 	// ViolationSamples has the earliest samples of each key of Violations, and of max_fetches_per_version.
 	ViolationSamples map[string][]Sample `json:"violation_samples"`

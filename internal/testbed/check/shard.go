@@ -173,7 +173,9 @@ func (s *Shard) observeDisplay(tab *Tab, w *watch, now int64, event *Event) {
 		case f.versions[index].hash != event.Hash:
 			log.add(sample, "the content differs from what the provider published")
 		}
-		if event.Epoch > w.highestEpoch && now >= s.observer.start {
+		// A driver raises the epoch at each start.
+		isStart := w.status == statusLoading && event.Version >= w.highestVersion
+		if event.Epoch > w.highestEpoch && !isStart && now >= s.observer.start {
 			getElement(&s.totals.classes, tab.class).epochChangeCount++
 		}
 		if isRegression {
