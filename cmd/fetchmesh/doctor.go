@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/url"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -129,7 +130,8 @@ func checkSignerKeys(config *peerConfig) (findings []doctor.Finding) {
 		}
 	}
 	for _, rotation := range config.rotations {
-		if level := doctor.LevelWarn; !isSourceKey[rotation.Source] {
+		namesProxy := slices.ContainsFunc(config.feeds, func(feed configuredFeed) bool { return rotation.NamesProxy(feed.Descriptor.Proof) })
+		if level := doctor.LevelWarn; !isSourceKey[rotation.Source] && !namesProxy {
 			if isSchemeWithoutSigners[rotation.Source] {
 				level = doctor.LevelFail
 			}

@@ -46,7 +46,7 @@ func newSample(sentAt time.Time, result *driver.FetchResult) sample {
 func (c *check) checkSource(ctx context.Context, groups [][]*provider.Feed, options *Options) {
 	feed := groups[0][0]
 	if !feed.Source.IsPrivate && !feed.Descriptor.IsSigned() {
-		c.add(LevelWarn, "trust is trustPeers, so any peer can forge the content: confirm with fetchDirect before acting on it")
+		c.add(LevelWarn, "trust is trustPeers, so any peer can forge the content: confirm with fetchDirect before acting on it, or use a signing proxy")
 	}
 	c.checkForbiddenHeaders(feed)
 	var meanGap time.Duration
@@ -56,6 +56,7 @@ func (c *check) checkSource(ctx context.Context, groups [][]*provider.Feed, opti
 		meanGap = c.checkCadence(samples, feed.Descriptor.Contract)
 		c.checkStaleness(samples, &feed.Descriptor.Contract)
 	}
+	c.checkProxy(ctx, feed, options)
 	for _, group := range groups {
 		if bill, ok := estimateBill(group[0], len(group), meanGap, options); ok {
 			c.Bills = append(c.Bills, bill)
