@@ -1,6 +1,7 @@
 // @vitest-environment happy-dom
 import { act, cleanup, renderHook } from '@testing-library/react';
-import { BaseError, createPublicClient, createWalletClient, custom, decodeFunctionData, encodeFunctionData, encodeFunctionResult, multicall3Abi, numberToHex, parseAbi, type Hex } from 'viem';
+import { BaseError, createPublicClient, createWalletClient, custom, decodeFunctionData, encodeFunctionData, encodeFunctionResult, multicall3Abi, numberToHex, parseAbi, type CustomTransport, type Hex, type PublicClient } from 'viem';
+import { getBlock, getLogs } from 'viem/actions';
 import { mainnet, optimism } from 'viem/chains';
 import { afterEach, beforeEach, expect, expectTypeOf, test, vi } from 'vitest';
 import { createConfig, injected } from 'wagmi';
@@ -29,7 +30,7 @@ const supply = { ...token, functionName: 'totalSupply' } as const;
 const decimals = { ...token, functionName: 'decimals' } as const;
 const BLOCK_TIME_MS = 12_000;
 const READ_TIMEOUT_MS = BLOCK_TIME_MS + 10_000;
-/** What the application's own transport returns for every read. A feed returns its block number. */
+/** What the application's own transport returns for every read of the latest block. A feed, and a read of an earlier one, returns the block's number. */
 const PROVIDER_VALUE = 999_999n;
 const REVERTS: Record<string, Hex> = {
   [encodeFunctionData({ abi, functionName: 'getPrice' })]: encodeFunctionData({ abi: parseAbi(['function NoPrice()']) }),
@@ -57,21 +58,25 @@ function answerFeed(_url: string, init: RequestInit): Promise<Response> {
   return Promise.resolve(new Response(JSON.stringify({ result: answerAggregate(params[0].data, (data) => chainState[data] ?? getHead()) }), node));
 }
 
-function answerProvider({ method, params }: { method: string; params: [{ data: Hex }] }): Promise<unknown> {
+function answerProvider({ method, params }: { method: string; params: [{ data: Hex }, string?] }): Promise<unknown> {
   node.providerMethods.push(method);
   const receipt = { blockNumber: numberToHex(getHead()), gasUsed: '0x1', status: '0x1', logs: [] };
-  if (method === 'eth_getTransactionReceipt' || method === 'eth_sendRawTransactionSync') return Promise.resolve(receipt);
+  if (method === 'eth_getTransactionReceipt' || method === 'eth_getTransactionByHash' || method === 'eth_sendRawTransactionSync') return Promise.resolve(receipt);
   if (method === 'wallet_getCallsStatus') return Promise.resolve({ status: 200, receipts: [receipt] });
   if (method === 'eth_blockNumber') return Promise.resolve(numberToHex(getHead()));
   if (method === 'eth_getBlockByNumber') return Promise.resolve({ number: numberToHex(getHead()), transactions: [] });
   if (method === 'eth_getLogs' || method === 'eth_getFilterLogs') return Promise.resolve([{ ...receipt, topics: [], data: '0x' }]);
   if (method === 'eth_newFilter') return Promise.reject(new Error('filters are not supported'));
   const isAggregate = method === 'eth_call' && params[0].data.startsWith('0x82ad56cb');
-  return Promise.resolve(isAggregate ? answerAggregate(params[0].data, () => PROVIDER_VALUE) : toWord(PROVIDER_VALUE));
+  const value = Number(params[1]) >= 100 && Number(params[1]) <= getHead() ? Number(params[1]) : PROVIDER_VALUE;
+  return Promise.resolve(isAggregate ? answerAggregate(params[0].data, () => value) : toWord(value));
 }
 
-const providerClient = createPublicClient({ chain: mainnet, cacheTime: 0, transport: custom({ request: answerProvider }) });
-type TestClient = typeof providerClient;
+/** wagmi's default, with which plain viem sends a call through Multicall3 as a feed does. */
+const batch = { multicall: true };
+type TestClient = PublicClient<CustomTransport, typeof mainnet>;
+/** Each test has its own, because viem keeps a batch whose fake timer never fires. */
+let providerClient: TestClient;
 
 function openReads(options: Partial<SharedReadsOptions> = {}): { client: TestClient; reads: SharedReads; mesh: Mesh } {
   const mesh = options.mesh ?? openMesh({ mode: 'direct' });
@@ -84,6 +89,8 @@ function openReads(options: Partial<SharedReadsOptions> = {}): { client: TestCli
 async function settle<T>(promise: Promise<T>, durationMs = 100): Promise<T | BaseError | 'pending'> {
   const outcome = promise.catch((error: unknown) => error as BaseError);
   await advance(durationMs);
+  // viem sends a batch from a timer.
+  await advance(0);
   return Promise.race([outcome, new Promise<'pending'>((resolve) => setImmediate(() => resolve('pending')))]);
 }
 
@@ -91,6 +98,7 @@ const findStaleError = (error: unknown): unknown => (error instanceof BaseError 
 const encodeResults = (blockNumber: number, count: number): object => ({ blockNumber, timestamp: 1, results: Array(count).fill({ isSuccess: true, data: toWord(blockNumber) }) });
 
 beforeEach(() => {
+  providerClient = createPublicClient({ chain: mainnet, cacheTime: 0, batch, transport: custom({ request: answerProvider }) });
   Object.assign(node, { startTime: Math.floor(Date.now() / 1000) * 1000, status: 200, feedRequests: [], providerMethods: [] });
 });
 afterEach(cleanup);
@@ -101,7 +109,6 @@ test.for<[string, boolean, (client: TestClient) => Promise<unknown>]>([
   ['a listed address as an argument', true, (client) => client.readContract({ ...token, functionName: 'balanceOf', args: [TREASURY] })],
   ['a public argument', true, (client) => client.readContract({ ...token, functionName: 'getPool', args: [1n] })],
   ['a tuple with a listed address', true, (client) => client.readContract({ ...token, functionName: 'getShare', args: [{ owner: TOKEN, index: 1n }] })],
-  ['the balance of a listed address', true, (client) => client.getBalance({ address: TREASURY })],
   ['the balance of the wallet', false, (client) => client.getBalance({ address: WALLET })],
   ['the wallet as an argument', false, (client) => client.readContract({ ...token, functionName: 'balanceOf', args: [WALLET] })],
   ['the wallet in an array', false, (client) => client.readContract({ ...token, functionName: 'sumOf', args: [[TREASURY, WALLET]] })],
@@ -117,6 +124,36 @@ test.for<[string, boolean, (client: TestClient) => Promise<unknown>]>([
 ])('%s has isShared %s', async ([, isShared, read]) => {
   expect(await settle(read(openReads().client))).toBe(isShared ? 100n : PROVIDER_VALUE);
   expect([node.feedRequests.length, node.providerMethods.length]).toEqual(isShared ? [1, 0] : [0, 1]);
+});
+
+test.for<[string, string[], object, (client: TestClient) => Promise<unknown>]>([
+  ['a call through the same Multicall3', [], { batch }, (client) => client.readContract(supply)],
+  ['a multicall of a client without batches', [], {}, async (client) => (await client.multicall({ contracts: [supply] }))[0].result],
+  ['a call without Multicall3', ['eth_call'], {}, (client) => client.readContract(supply)],
+  ['a multicall through another contract', ['eth_call'], {}, async (client) => (await client.multicall({ contracts: [supply], multicallAddress: TREASURY }))[0].result],
+  ['a balance', ['eth_getBalance'], {}, (client) => client.getBalance({ address: TREASURY })],
+])("%s is shared after the provider's answers to %j", async ([, expectedMethods, options, read]) => {
+  const client = openReads().reads.extend(createPublicClient({ chain: mainnet, transport: custom({ request: answerProvider }), ...options }));
+  for (let index = 0n; index < 3n; index++) {
+    expect(await settle(read(client))).toBe(100n + index);
+    await advance(BLOCK_TIME_MS + 4000 * Number(index === 0n));
+  }
+  expect(node.providerMethods).toEqual(expectedMethods);
+});
+
+test('a client that has turned batching off shares no call', async () => {
+  const client = openReads().reads.extend(createPublicClient({ chain: mainnet, batch: { multicall: false }, transport: custom({ request: answerProvider }) }));
+  expect([await settle(client.readContract(supply)), node.feedRequests]).toEqual([PROVIDER_VALUE, []]);
+});
+
+test("a read whose comparison fails is the provider's, and is compared again after 30 s", async () => {
+  let lacksBlock = true;
+  const request = (call: Parameters<typeof answerProvider>[0]): Promise<unknown> => (lacksBlock && call.params[1] !== 'latest' ? Promise.reject(new Error('header not found')) : answerProvider(call));
+  const client = openReads().reads.extend(createPublicClient({ chain: mainnet, transport: custom({ request }, { retryCount: 0 }) }));
+  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
+  lacksBlock = false;
+  expect(await settle(client.readContract(supply), 31_000)).toBe(PROVIDER_VALUE);
+  expect(await settle(client.readContract(supply))).toBe(102n);
 });
 
 test('a multicall keeps its order, and a revert fails only its own item', async () => {
@@ -142,7 +179,8 @@ test.for([
 });
 
 test('a call that continues off chain goes to the provider', async () => {
-  expect(await settle(openReads().client.readContract({ ...token, functionName: 'getRemote' }))).toBe(PROVIDER_VALUE);
+  await settle(openReads().client.readContract({ ...token, functionName: 'getRemote' }));
+  expect([node.feedRequests.length, node.providerMethods]).toEqual([1, ['eth_call']]);
 });
 
 test('the order of the reads does not change the feed, and 300 reads make two feeds', async () => {
@@ -172,7 +210,7 @@ test('a stale value fails its reads and sets the mark, while the wallet is read 
   const attempts = [client.readContract(supply), client.getBlockNumber(), client.multicall({ contracts: [supply], allowFailure: false })];
   const errors = await act(() => settle(Promise.all(attempts.map((attempt) => attempt.catch(findStaleError))), READ_TIMEOUT_MS));
   expect(errors).toMatchObject(Array(3).fill({ name: 'StaleReadError', staleReason: 'provider_failed' }));
-  expect(node.providerMethods).toEqual(['eth_getBalance']);
+  expect(node.providerMethods).toEqual(['eth_call']);
 
   node.status = 200;
   await act(() => advance(60_000));
@@ -347,7 +385,7 @@ class WalletProvider {
 
 function openWagmi(reads: SharedReads): ReturnType<typeof createConfig> {
   const transport = custom({ request: answerProvider }, { retryCount: 0 });
-  const config = createConfig({ chains: [mainnet, optimism], transports: { [mainnet.id]: transport, [optimism.id]: transport }, batch: {}, storage: null, multiInjectedProviderDiscovery: false });
+  const config = createConfig({ chains: [mainnet, optimism], transports: { [mainnet.id]: transport, [optimism.id]: transport }, storage: null, multiInjectedProviderDiscovery: false });
   reads.attach(config);
   return config;
 }
@@ -374,6 +412,16 @@ test.for<[string, (config: ReturnType<typeof createConfig>, reads: SharedReads) 
   expect(await settle(readContract(config, supply))).toBe(PROVIDER_VALUE);
   await advance(4000);
   expect(await settle(readContract(config, supply))).toBe(101n);
+});
+
+test("a call status with another chainId than its wallet's counts, as wagmi's mock connector gives one", async () => {
+  const { client, reads } = openReads();
+  const request = async (call: Parameters<typeof answerProvider>[0]): Promise<unknown> => ({ ...((await answerProvider(call)) as object), chainId: numberToHex(optimism.id) });
+  const wallet = reads.extend(createWalletClient({ account: WALLET, chain: mainnet, transport: custom({ request }) }));
+  expect(await settle(client.readContract(supply))).toBe(100n);
+  node.startTime -= BLOCK_TIME_MS;
+  expect(await settle(wallet.waitForCallsStatus({ id: '0x01' }))).toMatchObject({ status: 'success' });
+  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
 });
 
 test("a receipt of the wallet's other chain does not stop the sharing", async () => {
@@ -509,6 +557,10 @@ test.for<[string, bigint, (client: TestClient) => Promise<unknown>]>([
   ['getFilterLogs', 101n, (client) => client.getFilterLogs({ filter: { id: '0x1', type: 'event', request: client.request } as never })],
   ['emitMissed', 101n, (client) => new Promise((onBlockNumber) => client.watchBlockNumber({ onBlockNumber, emitMissed: true, emitOnBegin: true }))],
   ['getBlock', 101n, (client) => client.getBlock()],
+  ['getTransaction', 101n, (client) => client.getTransaction({ hash: toWord(1) })],
+  ['an action of viem/actions', 101n, (client) => getLogs(client)],
+  ['a request for the block number', 101n, (client) => client.request({ method: 'eth_blockNumber' })],
+  ['a request for the pending block', 100n, (client) => getBlock(client, { blockTag: 'pending' })],
   ['a pending block', 100n, (client) => client.getBlock({ blockTag: 'pending' })],
 ])('browsers-1: after %s, a shared read waits for block %d', async ([name, expected, observeChain]) => {
   const { client } = openReads();
@@ -539,15 +591,11 @@ async function refetchAheadOfFeed(action: 'getBlock' | 'getLogs'): Promise<unkno
   return outcomes;
 }
 
-test('reads-1: refetches that each block cancels get values although the feed stays behind', async () => {
-  expect(await refetchAheadOfFeed('getBlock')).toEqual(['pending', 102n, 'pending', 104n]);
+test.for(['getBlock', 'getLogs'] as const)('refetches after %s go to the provider while the feed stays behind', async (action) => {
+  expect(await refetchAheadOfFeed(action)).toEqual(['pending', PROVIDER_VALUE, PROVIDER_VALUE, PROVIDER_VALUE]);
 });
 
-test('reads-1: refetches for logs that the feed stays behind go to the provider', async () => {
-  expect(await refetchAheadOfFeed('getLogs')).toEqual(['pending', PROVIDER_VALUE, PROVIDER_VALUE, PROVIDER_VALUE]);
-});
-
-test.fails("reads-1: the refetch for the last of several blocks that the feed lacks has that block's state", async () => {
+test('the refetch for the last of several blocks that the feed lacks has no earlier state', async () => {
   const { client } = openReads({ mesh: openMesh() });
   await settle(client.readContract(supply));
   await getWorker().display(100, encodeResults(100, 1));
@@ -556,39 +604,28 @@ test.fails("reads-1: the refetch for the last of several blocks that the feed la
     await settle(client.getBlock());
   }
   const read = client.readContract(supply);
-  for (const blockNumber of [101, 102]) await getWorker().display(blockNumber, encodeResults(blockNumber, 1));
-  expect(await settle(read)).toBe(102n);
+  await getWorker().display(101, encodeResults(101, 1));
+  expect(await settle(read)).toBe(PROVIDER_VALUE);
+  await getWorker().display(102, encodeResults(102, 1));
+  expect(await settle(client.readContract(supply))).toBe(102n);
 });
 
-/** Refetches on each of 30 blocks of 1 s, with a feed that is `lagBlockCount` behind. Returns each second's notified status, and how long ago the value was replaced. */
-async function refetchOnEachBlock(lagBlockCount: number): Promise<{ status: string; outdatedMs: number }[]> {
+test.for([0, 1, 2, 4])('a read that is refetched on each block of 1 s is never 2 s old, with a feed that is %d blocks behind', async (lagBlockCount) => {
   const { client, reads } = openReads({ mesh: openMesh(), blockTimeMs: 1000 });
   await settle(client.readContract(supply));
-  await getWorker().display(100, encodeResults(100, 1));
-  let [status, shownBlockNumber] = ['live', 100];
-  reads.subscribe(() => (status = reads.getStatus().status));
-  const samples = [];
-  for (let blockNumber = 101; blockNumber <= 130; blockNumber++) {
+  await getWorker().display(100 - lagBlockCount, encodeResults(100 - lagBlockCount, 1));
+  let shownBlockNumber = 100 - lagBlockCount;
+  for (let blockNumber = 101; blockNumber <= 120; blockNumber++) {
     node.startTime = Date.now() - (blockNumber - 100) * BLOCK_TIME_MS;
     await settle(client.getBlock());
-    void client.readContract(supply).then((value) => (shownBlockNumber = Number(value)));
+    void client.readContract(supply).then((value) => (shownBlockNumber = Math.max(shownBlockNumber, value === PROVIDER_VALUE ? blockNumber : Number(value))));
     await advance(400);
-    samples.push({ status, outdatedMs: (blockNumber - shownBlockNumber - 1) * 1000 + 400 });
-    const feedBlockNumber = Math.max(blockNumber - lagBlockCount, 100);
+    if (blockNumber > 101) expect([reads.getStatus().status, blockNumber - shownBlockNumber <= 1], `block ${blockNumber}`).toEqual(['live', true]);
+    const feedBlockNumber = blockNumber - lagBlockCount;
     await getWorker().display(feedBlockNumber, { ...encodeResults(feedBlockNumber, 1), timestamp: feedBlockNumber });
     await advance(500);
   }
-  return samples;
-}
-
-test('reads-1: behind a node that is 4 s late, a read that is refetched on each block is stale while it is over 5 s old', async () => {
-  const samples = await refetchOnEachBlock(4);
-  expect(samples.some(({ outdatedMs }) => outdatedMs > 8000)).toBe(true);
-  expect(samples.map(({ status }) => status)).toEqual(samples.map(({ outdatedMs }) => (outdatedMs > 5000 ? 'stale' : 'live')));
-});
-
-test.for([0, 1, 2])('reads-1: such a read stays live behind a node that is %d s late', async (lagBlockCount) => {
-  expect((await refetchOnEachBlock(lagBlockCount)).filter(({ status }) => status !== 'live')).toEqual([]);
+  expect(node.providerMethods.includes('eth_call')).toBe(lagBlockCount > 0);
 });
 
 test.fails('wake-4: a refetch on a log every second costs no more requests than without fetchmesh', async () => {
@@ -764,8 +801,11 @@ test('connectors-5: the results after a failure with no data may have lacked gas
   await advance(100);
   await getWorker().display(8, { blockNumber: 8, timestamp: 1, results: [{ isSuccess: false, data: '0x' }, { isSuccess: true, data: toWord(8) }] });
   expect(await settle(reads)).toEqual([PROVIDER_VALUE, PROVIDER_VALUE]);
-  await getWorker().display(9, encodeResults(9, 1));
-  expect(await settle(client.readContract(decimals))).toBe(9n);
+  await getWorker().display(99, encodeResults(99, 1));
+  const read = client.readContract(decimals);
+  expect(await settle(read), "the provider's value was of block 100").toBe('pending');
+  await getWorker().display(100, encodeResults(100, 1));
+  expect(await settle(read)).toBe(100n);
 });
 
 test.for([
@@ -839,7 +879,7 @@ test('hooks-1: a call that was excluded twice while its new feed was in a backof
 test("page-3: shared reads resume after a receipt although the application's transport fails", async () => {
   let isDown = false;
   const transport = custom({ request: (request: Parameters<typeof answerProvider>[0]) => (isDown ? Promise.reject(new Error('down')) : answerProvider(request)) }, { retryCount: 0 });
-  const client = openReads().reads.extend(createPublicClient({ chain: mainnet, transport }));
+  const client = openReads().reads.extend(createPublicClient({ chain: mainnet, batch, transport }));
   await settle(client.getTransactionReceipt({ hash: toWord(1) }));
   expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
   isDown = true;

@@ -7,6 +7,7 @@ import {
   getFilterChanges,
   getFilterLogs,
   getLogs,
+  getTransaction,
   getTransactionConfirmations,
   multicall,
   readContract,
@@ -17,24 +18,9 @@ import {
   watchEvent,
 } from 'viem/actions';
 import { decodeFunctionResult, encodeFunctionData, getAction, getContractError } from 'viem/utils';
-import type { EthereumCall } from '../sources/ethereum.ts';
 import type { Allowlist, ContractRead } from './allowlist.ts';
-import { observeBlocks } from './block-observer.ts';
-import type { CallAnswer, CallSet } from './call-set.ts';
-import type { ReceiptBarrier } from './receipt-barrier.ts';
-
-/** The selector of OffchainLookup (EIP-3668), a revert that asks the client to continue the call. */
-const OFFCHAIN_LOOKUP_SELECTOR = '0x556f1830';
-/** How often a multicall reads its shared items to get them from one block, before it goes to the provider. */
-const MAX_MULTICALL_ATTEMPTS = 3;
-/** The result of a public read that only the provider can answer. */
-const UNANSWERED = Symbol('unanswered');
-
-interface SharedRead {
-  call: EthereumCall;
-  /** Returns the decoded result or UNANSWERED, and adds the answer's block to `blocks`. */
-  readFromFeed: (blocks?: Set<string>) => Promise<unknown>;
-}
+import { observeBlocks, observeRequests } from './block-observer.ts';
+import { ReadRouter, type Outcome, type RouterContext, type SharedItem } from './read-router.ts';
 
 type ActionName =
   | 'getBalance'
@@ -44,6 +30,7 @@ type ActionName =
   | 'getFilterChanges'
   | 'getFilterLogs'
   | 'getLogs'
+  | 'getTransaction'
   | 'getTransactionConfirmations'
   | 'multicall'
   | 'readContract'
@@ -55,17 +42,16 @@ type ActionName =
 
 export type SharedActions = Pick<PublicActions, ActionName>;
 
-export interface ActionContext {
+export interface ActionContext extends RouterContext {
   allowlist: Allowlist;
-  calls: CallSet;
-  barrier: ReceiptBarrier;
-  timeoutMs: number;
+  /** The feeds' caller: the address of Multicall3, or `deployless`. */
+  multicall: string;
 }
 
 /** Returns the actions that `client` has, or else viem's own for it. */
 function bindProviderActions(client: Client): SharedActions {
   const actions = { getBalance, getBlockNumber, getTransactionConfirmations, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent };
-  const blockActions = { getBlock, getContractEvents, getFilterChanges, getFilterLogs, getLogs, watchBlocks };
+  const blockActions = { getBlock, getContractEvents, getFilterChanges, getFilterLogs, getLogs, getTransaction, watchBlocks };
   return Object.fromEntries(Object.entries({ ...actions, ...blockActions }).map(([name, action]) => [name, getAction(client, action as never, name)])) as unknown as SharedActions;
 }
 
@@ -81,39 +67,33 @@ export function createSharedClient(client: Client, context: ActionContext): Clie
       extend: (createExtension: (base: Client) => object) => guardExtensions(extend((base) => createExtension({ ...base, getBlockNumber, watchBlockNumber } as Client))),
     });
   }
-  return guardExtensions(client.extend((base) => createActions(base, context) as never));
+  const shared = client.extend((base) => createActions(base, context) as never);
+  return guardExtensions(Object.assign(shared, { request: observeRequests(client, context.barrier) }));
 }
 
 /**
  * Returns actions that answer public reads from `context.calls`, and pass everything else to `client`. Those that wait for receipts
  * and events are included so that they keep the provider's block number: viem would otherwise give them the shared one.
  */
-function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }: ActionContext): SharedActions {
+function createActions(client: Client, context: ActionContext): SharedActions {
+  const { allowlist, calls, barrier } = context;
   const provider = bindProviderActions(client);
-  const fetchHead = (): Promise<bigint> => provider.getBlockNumber({ cacheTime: 0 });
-
-  async function returnProviderHead(): Promise<bigint> {
-    const head = await fetchHead();
-    barrier.addReturnedBlock(Number(head));
-    return head;
-  }
+  const router = new ReadRouter(context, () => provider.getBlockNumber({ cacheTime: 0 }));
+  const batch = client.batch?.multicall;
 
   /** Reports whether a read with these further `options` is for the latest block, with no caller or override. */
   function isShareable({ blockTag = client.experimental_blockTag ?? 'latest', ...others }: { blockTag?: string | undefined }): boolean {
     return blockTag === 'latest' && Object.values(others).every((value) => value === undefined);
   }
 
-  /** Runs one of the two forms of a public read. */
-  function routeRead<Result>(readFromProvider: () => Promise<Result>, readFromFeed: () => Promise<Result>): Promise<Result> {
-    return barrier.isBlocking() ? barrier.trackBypassedRead(readFromProvider()) : readFromFeed();
-  }
-
-  function readCall(call: EthereumCall | undefined): Promise<CallAnswer | undefined> {
-    return calls.isExcluded(call) ? Promise.resolve(undefined) : barrier.runSharedRead(fetchHead, (minBlockNumber) => calls.read(call, timeoutMs, minBlockNumber, barrier.getObservedBlock()));
+  /** Returns the `SharedRead.route` of calls that plain viem sends through a multicall with these options. */
+  function getMulticallRoute({ multicallAddress, deployless = typeof batch === 'object' && batch.deployless }: Partial<MulticallParameters>): string | undefined {
+    const address = (multicallAddress ?? (deployless ? undefined : client.chain?.contracts?.multicall3?.address))?.toLowerCase();
+    return address === context.multicall.toLowerCase() ? undefined : (address ?? (deployless ? 'deployless' : 'eth_call'));
   }
 
   /** Returns undefined if the read is not public. */
-  function prepareSharedRead({ address, abi, functionName, args }: ContractRead): SharedRead | undefined {
+  function prepareItem({ address, abi, functionName, args }: ContractRead): SharedItem | undefined {
     const read = { address: address as Address, abi: abi as Abi, functionName, args };
     let data: Hex;
     try {
@@ -122,58 +102,37 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
       return undefined; // The provider's action reports it in its own way.
     }
     if (client.account || !allowlist.hasCall(read, data)) return undefined;
-    const call = { to: address, data };
-    async function readFromFeed(blocks?: Set<string>): Promise<unknown> {
-      try {
-        const answer = await readCall(call);
-        if (!answer?.result) return UNANSWERED;
-        blocks?.add(`${answer.blockNumber} ${answer.timestamp}`);
-        const output = answer.result.data as Hex;
-        if (answer.result.isSuccess) return decodeFunctionResult({ ...read, data: output });
-        if (output.startsWith(OFFCHAIN_LOOKUP_SELECTOR)) return UNANSWERED;
-        throw new RawContractError({ data: output });
-      } catch (error) {
-        throw getContractError(error as BaseError, { ...read, docsPath: '/docs/contract/readContract' }) as Error;
-      }
-    }
-    return { call, readFromFeed };
+    return {
+      call: { to: address, data },
+      decode({ isSuccess, data: output }) {
+        if (!isSuccess) throw new RawContractError({ data: output as Hex });
+        return decodeFunctionResult({ ...read, data: output as Hex });
+      },
+      wrapError: (error) => getContractError(error as BaseError, { ...read, docsPath: '/docs/contract/readContract' }),
+    };
   }
 
-  /** Reads `call` from its feed or, if that cannot answer it, from the provider. */
-  function routeCall(call: EthereumCall, readFromProvider: () => Promise<unknown>, readFromFeed: () => Promise<unknown>): Promise<unknown> {
-    return routeRead(readFromProvider, async () => {
-      const shared = await readFromFeed();
-      if (shared !== UNANSWERED) return shared;
-      const value = await readFromProvider();
-      calls.release(call);
-      return value;
-    });
+  async function readItem(item: SharedItem, route: string | undefined, readFromProvider: (block: object) => Promise<unknown>): Promise<unknown> {
+    const [outcome] = await router.read({ items: [item], route, readFromProvider: (blockNumber) => Promise.allSettled([readFromProvider(selectBlock(blockNumber))]) });
+    return unwrapOutcome(outcome as Outcome);
   }
 
-  /** The results are of one block, as plain viem's are, so a feed answers all items or none. */
   async function readContracts(parameters: MulticallParameters): Promise<unknown[]> {
     const { allowFailure = true, ...options } = parameters;
     const contracts = parameters.contracts as readonly ContractRead[];
     // The other options choose only how viem sends its own request.
     const isPublic = isShareable({ ...options, contracts: undefined, batchSize: undefined, deployless: undefined, multicallAddress: undefined } as object);
-    const reads = isPublic ? contracts.flatMap((contract) => prepareSharedRead(contract) ?? []) : [];
-    if (reads.length === 0 || reads.length < contracts.length) return provider.multicall(parameters);
-
-    async function readFromFeed(): Promise<unknown[]> {
-      const outcomes = reads.some(({ call }) => calls.isExcluded(call)) ? UNANSWERED : await readFromOneBlock(reads);
-      if (!outcomes) return barrier.trackBypassedRead(provider.multicall(parameters));
-      if (outcomes === UNANSWERED) {
-        const results = await provider.multicall(parameters);
-        for (const [index, { call }] of reads.entries()) if (!allowFailure || results[index]?.status === 'success') calls.release(call);
-        return results;
-      }
-      return outcomes.map((outcome) => {
-        if (outcome.status === 'fulfilled') return allowFailure ? { result: outcome.value, status: 'success' } : outcome.value;
-        if (!allowFailure) throw outcome.reason;
-        return { error: outcome.reason as unknown, result: undefined, status: 'failure' };
-      });
+    const items = isPublic ? contracts.flatMap((contract) => prepareItem(contract) ?? []) : [];
+    const route = getMulticallRoute(parameters);
+    // Without Multicall3 plain viem throws, and wagmi then calls `readContract` for each item.
+    if (items.length === 0 || items.length < contracts.length || route === 'eth_call') return provider.multicall(parameters);
+    async function readFromProvider(blockNumber?: bigint): Promise<Outcome[]> {
+      const results = await provider.multicall({ ...parameters, ...selectBlock(blockNumber), allowFailure: true });
+      return results.map(({ status, result, error }) => (status === 'success' ? { status: 'fulfilled', value: result } : { status: 'rejected', reason: error }));
     }
-    return routeRead(() => provider.multicall(parameters), readFromFeed);
+    const outcomes = await router.read({ items, route, readFromProvider });
+    if (!allowFailure) return outcomes.map(unwrapOutcome);
+    return outcomes.map((outcome) => (outcome.status === 'fulfilled' ? { result: outcome.value, status: 'success' } : { error: outcome.reason as unknown, result: undefined, status: 'failure' }));
   }
 
   return {
@@ -181,31 +140,37 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
     ...observeBlocks(provider, barrier),
     readContract: ((parameters: ReadContractParameters) => {
       const { address, abi, functionName, args, ...options } = parameters;
-      const read = address && isShareable(options) && prepareSharedRead({ address, abi, functionName, args });
-      return read ? routeCall(read.call, () => provider.readContract(parameters), read.readFromFeed) : provider.readContract(parameters);
+      // An application turns batching off because its calls differ inside Multicall3.
+      const item = address && batch !== false && isShareable(options) && prepareItem({ address, abi, functionName, args });
+      if (!item) return provider.readContract(parameters);
+      return readItem(item, batch ? getMulticallRoute({}) : 'eth_call', (block) => provider.readContract({ ...parameters, ...block }));
     }) as SharedActions['readContract'],
     multicall: readContracts as SharedActions['multicall'],
     getBalance(parameters) {
       const { address, ...options } = parameters;
       if (!allowlist.hasAddress(address) || !isShareable(options)) return provider.getBalance(parameters);
-      const call = { balanceOf: address };
-      const readFromFeed = async (): Promise<unknown> => {
-        const result = (await readCall(call))?.result;
-        return result?.isSuccess ? BigInt(result.data) : UNANSWERED;
+      const item: SharedItem = {
+        call: { balanceOf: address },
+        decode({ isSuccess, data }) {
+          if (!isSuccess) throw new RawContractError({ data: data as Hex });
+          return BigInt(data);
+        },
+        wrapError: (error) => error,
       };
-      return routeCall(call, () => provider.getBalance(parameters), readFromFeed) as Promise<bigint>;
+      // Whether a client with batches uses the opcode depends on the version of viem.
+      return readItem(item, batch ? 'batched balance' : 'eth_getBalance', (block) => provider.getBalance({ ...parameters, ...block })) as Promise<bigint>;
     },
-    getBlockNumber: () => routeRead(returnProviderHead, async () => BigInt(((await readCall(undefined)) as CallAnswer).blockNumber)),
+    getBlockNumber: () => router.readBlockNumber(),
     watchBlockNumber(parameters) {
       // A feed may skip blocks.
       if (parameters.emitMissed) {
         const onBlockNumber = (blockNumber: bigint, previous: bigint | undefined): void => {
-          barrier.addObservedBlock(Number(blockNumber), false);
+          barrier.addObservedBlock(Number(blockNumber));
           parameters.onBlockNumber(blockNumber, previous);
         };
         return provider.watchBlockNumber({ ...parameters, onBlockNumber });
       }
-      return calls.watchBlockNumber(parameters.onBlockNumber, (error) => parameters.onError?.(error), () => barrier.getReturnedBlock());
+      return calls.watchBlockNumber(parameters.onBlockNumber, (error) => parameters.onError?.(error), () => barrier.getMinBlock());
     },
     async waitForTransactionReceipt(parameters) {
       const receipt = await provider.waitForTransactionReceipt(parameters);
@@ -215,13 +180,12 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
   };
 }
 
-/** Returns the outcomes of `reads`, or undefined if their answers keep coming from different blocks. A read that is new to the tab is answered later than the others. */
-async function readFromOneBlock(reads: SharedRead[]): Promise<PromiseSettledResult<unknown>[] | typeof UNANSWERED | undefined> {
-  for (let attempt = 0; attempt < MAX_MULTICALL_ATTEMPTS; attempt++) {
-    const blocks = new Set<string>();
-    const outcomes = await Promise.allSettled(reads.map(({ readFromFeed }) => readFromFeed(blocks)));
-    if (outcomes.some((outcome) => outcome.status === 'fulfilled' && outcome.value === UNANSWERED)) return UNANSWERED;
-    if (blocks.size <= 1) return outcomes;
-  }
-  return undefined;
+/** Returns the options that replace an action's block with `blockNumber`, if there is one. */
+function selectBlock(blockNumber: bigint | undefined): object {
+  return blockNumber === undefined ? {} : { blockNumber, blockTag: undefined };
+}
+
+function unwrapOutcome(outcome: Outcome): unknown {
+  if (outcome.status === 'rejected') throw outcome.reason;
+  return outcome.value;
 }

@@ -6,9 +6,9 @@ export interface LiveBlock {
   blockNumber: number;
   /** Unix seconds. */
   timestamp: number;
-  /** `hashStorageKey` of the feed's id, which lists all of its calls. */
-  feedHash: string;
-  epoch: number;
+  /** Both are undefined for a stored block, because each page load begins another epoch. */
+  feedId?: string;
+  epoch?: number | undefined;
 }
 
 /**
@@ -44,16 +44,16 @@ export class BlockFloor {
 
   private readStoredFloor(): LiveBlock | undefined {
     try {
-      const [, blockNumber, timestamp, epoch, feedHash] = /^\d+ (\d{1,16}) (\d{1,16}) (\d{1,16}) (\w+)$/.exec(localStorage.getItem(this.key) ?? '') ?? [];
-      return feedHash ? { blockNumber: Number(blockNumber), timestamp: Number(timestamp), epoch: Number(epoch), feedHash } : undefined;
+      const [, blockNumber, timestamp] = /^\d+ (\d{1,16}) (\d{1,16})\b/.exec(localStorage.getItem(this.key) ?? '') ?? [];
+      return timestamp ? { blockNumber: Number(blockNumber), timestamp: Number(timestamp) } : undefined;
     } catch {
       return undefined; // The user blocks site data.
     }
   }
 
-  private storeFloor({ blockNumber, timestamp, epoch, feedHash }: LiveBlock): void {
+  private storeFloor({ blockNumber, timestamp }: LiveBlock): void {
     try {
-      localStorage.setItem(this.key, [Date.now(), blockNumber, timestamp, epoch, feedHash].join(' '));
+      localStorage.setItem(this.key, [Date.now(), blockNumber, timestamp].join(' '));
     } catch {
       // The user blocks site data, or localStorage is full.
     }
@@ -68,5 +68,5 @@ function isAllowed(floor: LiveBlock | undefined, head: LiveBlock, blocks: LiveBl
 /** `blocks` are all lower than `floor`. */
 function isWithdrawn(floor: LiveBlock, blocks: LiveBlock[]): boolean {
   const isInFuture = floor.timestamp * 1000 > Math.max(Date.now(), ...blocks.map(({ timestamp }) => timestamp * 1000)) + WALL_CLOCK_TOLERANCE;
-  return isInFuture || blocks.some(({ timestamp, feedHash, epoch }) => timestamp > floor.timestamp || (feedHash === floor.feedHash && epoch > floor.epoch));
+  return isInFuture || blocks.some(({ timestamp, feedId, epoch = 0 }) => timestamp > floor.timestamp || (feedId === floor.feedId && epoch > (floor.epoch ?? 0)));
 }

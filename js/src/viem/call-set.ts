@@ -4,12 +4,10 @@ import { countDataBytes, MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
 import type { Ethereum, EthereumCall, EthereumCallResults } from '../sources/ethereum.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { Feed, FeedState, Mesh } from '../types.ts';
-import { hashStorageKey } from '../value-store.ts';
 import { BlockClock } from './block-clock.ts';
 import { BlockFloor } from './block-floor.ts';
 import { ExcludedCalls } from './excluded-calls.ts';
 import type { ReadStatus } from './read-status.ts';
-import { RefetchMonitor } from './refetch-monitor.ts';
 import { StaleReadError } from './stale-read-error.ts';
 
 /** New calls are collected for this long, so that the hooks of one render join one feed. */
@@ -43,7 +41,6 @@ interface Member {
 
 interface Group {
   feed: Feed<EthereumCallResults>;
-  feedHash?: string;
   /** The index of each call's result, by the call's key. */
   indexes: Map<string, number>;
   unsubscribe?: () => void;
@@ -54,7 +51,7 @@ interface Group {
   failedAt?: number | undefined;
 }
 
-function getKey(call: EthereumCall | undefined): string {
+export function getCallKey(call: EthereumCall | undefined): string {
   if (!call) return BLOCK_NUMBER_KEY;
   return ('data' in call ? call.to + call.data : call.balanceOf).toLowerCase();
 }
@@ -93,7 +90,6 @@ export class CallSet {
   private readonly floor: BlockFloor;
   private readonly clock: BlockClock;
   private readonly excludedCalls = new ExcludedCalls();
-  private readonly refetches = new RefetchMonitor(() => this.notifyStatusListeners());
   /** The pending reads and the block watchers. They keep the feeds subscribed. */
   private readonly readers = new Set<() => void>();
   private readonly statusListeners = new Set<() => void>();
@@ -125,23 +121,22 @@ export class CallSet {
 
   /** Reports whether the provider must answer `call`. */
   isExcluded(call: EthereumCall | undefined): boolean {
-    return this.excludedCalls.has(getKey(call));
+    return this.excludedCalls.has(getCallKey(call));
   }
 
   /** Takes in that the provider has answered `call` with a value. */
   release(call: EthereumCall): void {
-    this.excludedCalls.release(getKey(call));
+    this.excludedCalls.release(getCallKey(call));
   }
 
   /**
    * Answers `call` or, without one, the block number, from `earliestBlockNumber` or later unless the chain goes back. Resolves with undefined if the call is
-   * or becomes excluded. Rejects with a StaleReadError if a feed fails, or after `timeoutMs`. `observedBlockNumber`, the highest block that the application has seen or else -1, affects only the status.
+   * or becomes excluded. Rejects with a StaleReadError if a feed fails, or after `timeoutMs`.
    */
-  read(call: EthereumCall | undefined, timeoutMs: number, earliestBlockNumber: number, observedBlockNumber: number): Promise<CallAnswer | undefined> {
-    const key = getKey(call);
+  read(call: EthereumCall | undefined, timeoutMs: number, earliestBlockNumber: number): Promise<CallAnswer | undefined> {
+    const key = getCallKey(call);
     const initialBlockNumber = this.getBlockNumber() ?? this.floor.getBlockNumber();
     const { withdrawalCount } = this;
-    const endRead = this.refetches.beginRead(key, observedBlockNumber);
     return new Promise((resolve, reject) => {
       const trySettle = (isTimedOut: boolean): void => {
         const isExcluded = this.isExcluded(call);
@@ -151,7 +146,6 @@ export class CallSet {
         if (!isExcluded && !answer && !isTimedOut && (!state.error || this.regroupTimer !== undefined || this.isControlPending())) return;
         clearTimeout(timer);
         removeReader();
-        endRead(answer?.blockNumber);
         if (answer || isExcluded) resolve(answer);
         else reject(new StaleReadError(state));
       };
@@ -206,7 +200,7 @@ export class CallSet {
   private computeStatus(): ReadStatus {
     if (this.members.size === 0) return { status: 'idle' };
     const answeredKeys = [...this.members].filter(([, { isAnswered }]) => isAnswered).map(([key]) => key);
-    const staleKey = answeredKeys.find((key) => !this.findAnswer(key) || this.refetches.isOverdue(key));
+    const staleKey = answeredKeys.find((key) => !this.findAnswer(key));
     if (answeredKeys.length > 0 && staleKey === undefined) return { status: 'live' };
     const { staleReason, error } = this.getCurrentState(staleKey ?? BLOCK_NUMBER_KEY);
     if (error) return { status: 'error', error };
@@ -228,7 +222,7 @@ export class CallSet {
 
   /** Makes `call` a member that was just read, and returns its live answer if that is from `minBlockNumber` or later. */
   private answer(call: EthereumCall | undefined, minBlockNumber: number): CallAnswer | undefined {
-    const key = getKey(call);
+    const key = getCallKey(call);
     const found = this.findAnswer(key);
     const answer = found && found.blockNumber >= minBlockNumber ? found : undefined;
     const member = this.members.get(key);
@@ -242,10 +236,7 @@ export class CallSet {
       const data = group && this.getLiveData(group);
       return data ? [{ group, data }] : [];
     });
-    const blocks = liveGroups.map(({ group, data: { blockNumber, timestamp } }) => {
-      group.feedHash ??= hashStorageKey(group.feed.id);
-      return { blockNumber, timestamp, feedHash: group.feedHash, epoch: this.getState(group).epoch ?? 0 };
-    });
+    const blocks = liveGroups.map(({ group, data: { blockNumber, timestamp } }) => ({ blockNumber, timestamp, feedId: group.feed.id, epoch: this.getState(group).epoch }));
     const previousFloor = this.floor.getBlockNumber();
     if (!this.floor.update(blocks)) return undefined;
     if (this.floor.getBlockNumber() < previousFloor) {
@@ -308,7 +299,7 @@ export class CallSet {
     const groups = [...this.currentGroups, ...this.previousGroups];
     this.currentGroups = this.splitCalls().map((calls) => {
       const feed = this.source.calls(calls);
-      return groups.find((group) => group.feed.id === feed.id) ?? { feed, indexes: new Map(calls.map((call, index) => [getKey(call), index])) };
+      return groups.find((group) => group.feed.id === feed.id) ?? { feed, indexes: new Map(calls.map((call, index) => [getCallKey(call), index])) };
     });
     this.previousGroups = groups.filter((group) => !this.currentGroups.includes(group));
     for (const group of this.currentGroups) this.subscribeGroup(group);
@@ -400,10 +391,6 @@ export class CallSet {
     if (isNewBlock) this.removeIdleMembers(IDLE_BLOCK_COUNT);
     if (hasFailure && isFailureCheck) this.removeIdleMembers(0);
     if (hasFailure) this.scheduleFailureCheck();
-    this.notifyStatusListeners();
-  }
-
-  private notifyStatusListeners(): void {
     for (const listener of [...this.statusListeners]) callListener(listener, undefined);
   }
 

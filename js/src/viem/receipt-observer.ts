@@ -1,5 +1,5 @@
 import type { Client } from 'viem';
-import type { ReceiptBarrier } from './receipt-barrier.ts';
+import type { BlockBarrier } from './block-barrier.ts';
 
 /** Matches the JSON-RPC methods and the viem actions that return receipts. */
 const RECEIPT_SOURCE_PATTERN = /(Receipts?|Sync|CallsStatus)$/;
@@ -45,10 +45,10 @@ function findReceiptBlock(result: unknown): number {
 export class ReceiptObserver {
   private readonly observedConnectors = new WeakSet<WagmiConnector>();
   private readonly observedProviders = new WeakMap<Provider, Provider>();
-  private readonly barrier: ReceiptBarrier;
+  private readonly barrier: BlockBarrier;
   private readonly chainId: number;
 
-  constructor(barrier: ReceiptBarrier, chainId: number) {
+  constructor(barrier: BlockBarrier, chainId: number) {
     this.barrier = barrier;
     this.chainId = chainId;
   }
@@ -103,13 +103,13 @@ export class ReceiptObserver {
     };
   }
 
-  /** A receipt whose chain is unknown counts, which only costs requests. */
+  /** A receipt counts unless all that name its chain name another: a wallet's call status can have a wrong `chainId`. Counting it only costs requests. */
   private async observeResult(name: string, response: Promise<unknown>, { getChainId, isWallet }: Origin): Promise<unknown> {
     const result = await response;
     const blockNumber = findReceiptBlock(result);
     if (blockNumber < 0) return result;
-    const chainId = Number((result as ReceiptResult).chainId ?? (await getChainId()));
-    if (!chainId || chainId === this.chainId) this.barrier.addReceiptBlock(blockNumber, isWallet || !LOOKUP_PATTERN.test(name));
+    const chainIds = [(result as ReceiptResult).chainId, await getChainId()].map(Number).filter(Boolean);
+    if (chainIds.length === 0 || chainIds.includes(this.chainId)) this.barrier.addReceiptBlock(blockNumber, isWallet || !LOOKUP_PATTERN.test(name));
     return result;
   }
 }

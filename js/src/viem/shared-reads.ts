@@ -5,9 +5,10 @@ import type { EthereumMembers } from '../sources/ethereum.ts';
 import type { Mesh } from '../types.ts';
 import { createSharedClient } from './actions.ts';
 import { Allowlist, type AllowlistOptions } from './allowlist.ts';
+import { BlockBarrier } from './block-barrier.ts';
 import { CallSet } from './call-set.ts';
+import { Comparisons } from './comparisons.ts';
 import type { ReadStatusStore } from './read-status.ts';
-import { ReceiptBarrier } from './receipt-barrier.ts';
 import { ReceiptObserver, type WagmiConnector } from './receipt-observer.ts';
 
 /** The default of viem's HTTP transport. A read waits a block longer, because a feed whose lease ends early is live again with the next block. */
@@ -51,17 +52,19 @@ export function createSharedReads(options: SharedReadsOptions): SharedReads {
   if (typeof mesh?.subscribe !== 'function') throw new TypeError('mesh is missing or invalid, expected a result of createMesh()');
   if (typeof chain?.id !== 'number') throw new TypeError('chain is missing or invalid, expected a viem chain such as mainnet');
   const blockTimeMs = sourceOptions.blockTimeMs ?? chain.blockTime;
+  const multicall = sourceOptions.multicall ?? chain.contracts?.multicall3?.address ?? 'deployless';
   const source = ethereum({
     ...sourceOptions,
     blockTimeMs,
-    multicall: sourceOptions.multicall ?? chain.contracts?.multicall3?.address ?? 'deployless',
+    multicall,
     chainId: chain.id,
     scope: 'public',
   });
   const timeoutMs = declaredTimeoutMs ?? REQUEST_TIMEOUT_MS + (blockTimeMs ?? 0);
   checkRange('timeoutMs', timeoutMs, 0, 86_400_000);
   const calls = new CallSet(mesh, source);
-  const context = { calls, timeoutMs, allowlist: new Allowlist({ contracts, addresses, functionsWithPublicArguments }), barrier: new ReceiptBarrier(() => calls.getBlockNumber()) };
+  const allowlist = new Allowlist({ contracts, addresses, functionsWithPublicArguments });
+  const context = { calls, timeoutMs, allowlist, multicall, comparisons: new Comparisons(), barrier: new BlockBarrier(() => calls.getBlockNumber()) };
   calls.onWithdrawal = () => context.barrier.handleWithdrawal();
   const observer = new ReceiptObserver(context.barrier, chain.id);
   // wagmi compares clients by identity.
