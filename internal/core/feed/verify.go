@@ -18,11 +18,16 @@ func (t *Table) PrepareVerifier(f *Feed) bool {
 
 // VerifyRecord returns the record in encoded, or reports it and returns nil if its hash or signature is wrong.
 func (t *Table) VerifyRecord(f *Feed, encoded []byte, sender wire.PeerID) *record.Record {
-	return t.VerifyOrReport(f, encoded, sender, t.Options.VerifyRecord)
+	return t.verifyOrReport(f, encoded, sender, t.Options.VerifyRecord)
 }
 
-// VerifyOrReport returns the record that verify accepts, or reports sender and returns nil.
-func (t *Table) VerifyOrReport(f *Feed, encoded []byte, sender wire.PeerID, verify func(wire.FeedID, *record.Descriptor, []byte) (*record.Record, error)) *record.Record {
+// VerifyCopy is VerifyRecord with Options.VerifyStoredRecord, for a record that one holder sends another.
+func (t *Table) VerifyCopy(f *Feed, encoded []byte, sender wire.PeerID) *record.Record {
+	return t.verifyOrReport(f, encoded, sender, t.Options.VerifyStoredRecord)
+}
+
+// verifyOrReport returns the record that verify accepts, or reports sender and returns nil.
+func (t *Table) verifyOrReport(f *Feed, encoded []byte, sender wire.PeerID, verify func(wire.FeedID, *record.Descriptor, []byte) (*record.Record, error)) *record.Record {
 	if f.IsGroup() {
 		// A group has no versions.
 		return nil

@@ -8,13 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
-	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
-
-// verifyCopy is verifyRecord with VerifyStoredRecord, for a record that one holder sends another.
-func (p *Protocol) verifyCopy(f *Feed, encoded []byte, sender wire.PeerID) *record.Record {
-	return p.feeds.VerifyOrReport(f.AsFeed(), encoded, sender, p.Options.VerifyStoredRecord)
-}
 
 // ParseResult returns a response's record with its content, or nil. Only a provider's signature is set, and verified.
 func (p *Protocol) ParseResult(f *Feed, result *driver.FetchResult) *record.Record {

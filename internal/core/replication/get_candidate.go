@@ -146,7 +146,7 @@ func (p *Protocol) HandleGot(m *network.Routed) {
 		})
 		return
 	}
-	answer, err := p.Options.VerifyRecord(m.Feed, p.Gets[index].descriptor, m.Record)
+	answer, err := p.Options.VerifyStoredRecord(m.Feed, p.Gets[index].descriptor, m.Record)
 	if err != nil || answer.Version != q.Version || !answer.HasContent {
 		return
 	}

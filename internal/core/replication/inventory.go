@@ -281,7 +281,7 @@ func (p *Protocol) HandleCopy(m *network.Routed, r *wire.Reader) {
 	if r.HasFailed || f == nil || f.Holding == nil {
 		return
 	}
-	received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer)
+	received := p.feeds.VerifyCopy(f.AsFeed(), m.Record, m.Origin.Peer)
 	if received == nil {
 		p.ReportUnverified(f, m)
 	}

@@ -316,7 +316,7 @@ func (p *Protocol) HandleStore(l *network.Link, r *wire.Reader) {
 	if f == nil {
 		return
 	}
-	if received := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.Peer); received != nil && received.HasContent {
+	if received := p.feeds.VerifyCopy(f.AsFeed(), r.Bytes, l.Peer); received != nil && received.HasContent {
 		p.activateHolding(f).source = l
 		if !p.StoreRecord(f, received, times) {
 			p.AcknowledgeStored(f, received)
