@@ -3,7 +3,7 @@ import { ProviderError } from './direct/provider-error.ts';
 import { toError } from './errors.ts';
 import { HttpCacheBypass, selectCacheMode } from './http-cache.ts';
 import { RedirectMemory, splitQuery } from './redirects.ts';
-import { deleteStoredResponses, isConstructedResponse, isPageControlled } from './service-worker.ts';
+import { deleteStoredResponses, hasStoredResponse, isConstructedResponse, isPageControlled } from './service-worker.ts';
 import type { HttpRequest } from './sources/feed-definition.ts';
 
 const NONCE_PARAMETER = '_fetchmesh';
@@ -49,6 +49,10 @@ function addNonce(url: string, nonce: string): string {
   return `${address}${address.includes('?') ? '&' : '?'}${NONCE_PARAMETER}=${nonce}`;
 }
 
+function isSamePath(responseUrl: string, requestUrl: string): boolean {
+  return splitQuery(responseUrl)[0] === splitQuery(new URL(requestUrl, location.href).href)[0];
+}
+
 /** Only a source or the remote configuration reads a body. Other methods read the headers of any status, at a URL that may be the page's own. */
 const isBodyRead = (method: string): boolean => method === 'GET' || method === 'POST';
 
@@ -78,7 +82,7 @@ export class FreshFetcher {
     const isIntercepted = isPageControlled() || (request.fetch !== undefined && request.method !== 'POST');
     if (!isIntercepted) return this.sendToUrl(request, request.url, signal);
     if (request.cacheBusting === false) {
-      await deleteCopies(request);
+      await deleteCopies(request.method, this.redirects.resolve(request.url));
       return this.sendToUrl(request, request.url, signal);
     }
 
@@ -99,18 +103,22 @@ export class FreshFetcher {
 
   /** Rejects if a cache can have answered. */
   private async sendVerified(request: FreshRequest, nonce: string | undefined, signal: AbortSignal): Promise<Response> {
-    const hadCopy = await deleteCopies(request);
+    const sentUrl = this.redirects.resolve(request.url);
+    const hadCopy = await deleteCopies(request.method, sentUrl);
     const isReusable = this.httpCache.createReuseTest();
     const response = await this.sendToUrl(request, nonce ? addNonce(request.url, nonce) : request.url, signal);
     if (!response.ok && isBodyRead(request.method)) return response;
     if (isPageControlled() && isConstructedResponse(response)) refuseResponse(response, new ProviderError(CONSTRUCTED_MESSAGE, 'failed'));
-    // A response that the source's `fetch` has constructed has no URL.
+    const hasNonce = response.url.includes(`${NONCE_PARAMETER}=`);
+    // The source's `fetch` may have chosen another path.
+    if (hasNonce && isPageControlled() && !isSamePath(response.url, sentUrl)) deleteCopies(request.method, response.url).catch(() => undefined);
+    // A response that it has constructed has no URL.
     if (nonce && (response.url === '' || response.url.includes(nonce))) return response;
     const mayDropNonce = !nonce || response.redirected || request.fetch !== undefined;
-    if (!mayDropNonce || response.url.includes(`${NONCE_PARAMETER}=`)) refuseResponse(response, new ProviderError(STORED_MESSAGE, 'failed'));
+    if (!mayDropNonce || hasNonce) refuseResponse(response, new ProviderError(STORED_MESSAGE, 'failed'));
 
     const mayBeFromHttpCache = request.fetch !== undefined && request.method !== 'POST' && isReusable(response);
-    if (mayBeFromHttpCache || (isPageControlled() && (await mayBeFromCacheStorage(request, response, hadCopy)))) {
+    if (mayBeFromHttpCache || (isPageControlled() && (await mayBeFromCacheStorage({ ...request, url: sentUrl }, response, hadCopy)))) {
       // The provider may have refused the nonce's request for another reason, such as an expired token.
       if (!nonce) this.isNonceAccepted.delete(splitQuery(request.url)[0]);
       refuseResponse(response, new ProviderError(EXACT_URL_MESSAGE, 'rejected'));
@@ -123,7 +131,7 @@ export class FreshFetcher {
     const url = this.redirects.resolve(declaredUrl);
     try {
       // That function may replace the headers, so only the cache mode can bypass the cache.
-      const response = await (fetchOption?.(url, { method, headers, body, signal, cache: selectCacheMode(method) }) ?? this.httpCache.send({ ...request, url }, signal));
+      const response = await (fetchOption ? fetchOption(url, { method, headers, body, signal, cache: selectCacheMode(method) }) : this.httpCache.send({ ...request, url }, signal));
       this.redirects.update(declaredUrl, response);
       return response;
     } catch (error) {
@@ -134,10 +142,10 @@ export class FreshFetcher {
 }
 
 /**
- * Deletes what a service worker has stored for the request's path, and reports whether there was anything. A service worker that ignores
+ * Deletes what a service worker has stored for the path of `url`, and reports whether there was anything. A service worker that ignores
  * the query then reaches the network, and one that stores each URL does not fill the origin's quota.
  */
-async function deleteCopies({ method, url }: FreshRequest): Promise<boolean> {
+async function deleteCopies(method: string, url: string): Promise<boolean> {
   return isPageControlled() && isBodyRead(method) && deleteStoredResponses(url);
 }
 
@@ -145,10 +153,10 @@ async function deleteCopies({ method, url }: FreshRequest): Promise<boolean> {
 async function mayBeFromCacheStorage({ method, url, isPrivate }: FreshRequest, response: Response, hadCopy: boolean): Promise<boolean> {
   // Cache Storage takes only a GET, so a service worker stores other methods under keys of its own.
   if (method !== 'GET') return true;
-  const isPathCleared = response.redirected || response.url === '' || splitQuery(response.url)[0] === splitQuery(new URL(url, location.href).href)[0];
+  const isPathCleared = response.redirected || response.url === '' || isSamePath(response.url, url);
   // A request that overlaps this one can store its response after the deletion. That is recent, but may be another user's.
   if (isPathCleared && !isPrivate) return false;
-  return hadCopy || deleteStoredResponses(isPathCleared ? url : response.url);
+  return hadCopy || hasStoredResponse(isPathCleared ? url : response.url);
 }
 
 let siteFetcher: FreshFetcher | undefined;

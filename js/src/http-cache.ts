@@ -37,11 +37,12 @@ export class HttpCacheBypass {
   /** Returns a test of whether the HTTP cache can have answered a GET that is sent now in the default mode. CORS exposes the headers that it reads. */
   createReuseTest(): (response: Response) => boolean {
     const isCachePreferred = this.isLoading && isHistoryNavigation();
-    return ({ headers }) => {
+    return ({ url, headers }) => {
       const directives = headers.get('Cache-Control') ?? '';
       const hasLifetime = /(max-age|stale-while-revalidate)="?0*[1-9]/i.test(directives) || /\d:\d/.test(headers.get('Expires') ?? '');
       // A revalidation by `Last-Modified` tells neither users nor the changes of one second apart.
-      return !/no-store/i.test(directives) && (isCachePreferred || hasLifetime || headers.has('Last-Modified'));
+      // A response without a URL was constructed by the application, perhaps without the provider's headers.
+      return !/no-store/i.test(directives) && (isCachePreferred || url === '' || hasLifetime || headers.has('Last-Modified'));
     };
   }
 

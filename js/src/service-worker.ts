@@ -40,15 +40,18 @@ export function watchServiceWorkers(onFound: () => void): () => void {
   };
 }
 
+/** Reports whether Cache Storage has a response for the path of `url`. One that fails for the page fails for its service worker too. */
+export function hasStoredResponse(url: string): Promise<boolean> {
+  const findMatch = async (): Promise<boolean> => (await caches.match(url, SAME_PATH)) !== undefined;
+  return withTimeout('reading Cache Storage', STORAGE_TIMEOUT_MS, findMatch().catch(() => false));
+}
+
 /** Deletes the responses for the path of `url` from Cache Storage, and reports whether there was one. */
-export function deleteStoredResponses(url: string): Promise<boolean> {
-  const deleteMatches = async (): Promise<boolean> => {
-    if (!(await caches.match(url, SAME_PATH))) return false;
-    await Promise.all((await caches.keys()).map(async (name) => (await caches.open(name)).delete(url, SAME_PATH)));
-    return true;
-  };
-  // A Cache Storage that fails for the page fails for its service worker too.
-  return withTimeout('reading Cache Storage', STORAGE_TIMEOUT_MS, deleteMatches().catch(() => false));
+export async function deleteStoredResponses(url: string): Promise<boolean> {
+  if (!(await hasStoredResponse(url))) return false;
+  const deleteMatches = async (): Promise<unknown> => Promise.all((await caches.keys()).map(async (name) => (await caches.open(name)).delete(url, SAME_PATH)));
+  await withTimeout('deleting from Cache Storage', STORAGE_TIMEOUT_MS, deleteMatches());
+  return true;
 }
 
 /**

@@ -78,6 +78,8 @@ test.for(REUSABLE_HEADERS)('a response with %j is refused if the provider refuse
   const [sendToStrict, send] = [createCachedProvider(headers, true), createCachedProvider(headers)];
   expect(await sendAsSecondUser((user) => (url) => sendToStrict(user, url))).toContain('set cacheBusting to false');
   expect(await sendAsSecondUser((user) => () => send(user, ACCOUNT_URL))).toContain('set cacheBusting to false');
+  const rebuild = async (response: Response): Promise<Response> => new Response(await response.text(), { status: response.status });
+  expect(await sendAsSecondUser((user) => (url) => sendToStrict(user, url).then(rebuild))).toContain('set cacheBusting to false');
 });
 
 test('while a page loads after Back, a response without the nonce is refused unless it has no-store', async () => {
@@ -167,6 +169,26 @@ test.for<[string, Partial<FreshRequest>, boolean, string]>([
 test("a service worker's copy of a URL that the fetch option has chosen is refused", async () => {
   installServiceWorker((url) => createResponse(url, 'old')).add('https://other.test/account');
   expect(await readOutcome(new FreshFetcher(), { fetch: () => fetch('https://other.test/account') })).toContain('set cacheBusting to false');
+});
+
+test("the site's offline page is refused as an answer, and stays in Cache Storage", async () => {
+  const storedUrls = installServiceWorker(() => createResponse('https://site.test/offline', 'old')).add('https://site.test/offline');
+  for (const request of [{}, { fetch }]) expect(await readOutcome(new FreshFetcher(), request)).toContain('a cache in the browser');
+  expect(storedUrls.size).toBe(1);
+});
+
+test.for<[string, Partial<FreshRequest>]>([
+  ['as declared', {}],
+  ['that redirects to a trailing slash', { url: `${ACCOUNT_URL}s` }],
+  ['that the fetch option replaces', { fetch: (url) => fetch(`https://proxy.test/?url=${url}`) }],
+])('a service worker that stores every response keeps at most two for a path %s', async ([, request]) => {
+  const storedUrls = installServiceWorker((url) => {
+    storedUrls.add(url);
+    return createResponse(url.replace('accounts?', 'accounts/?'), 'new', {}, { redirected: url.includes('accounts?') });
+  });
+  const fetcher = new FreshFetcher();
+  for (let index = 0; index < 10; index++) expect(await readOutcome(fetcher, request)).toBe('new');
+  expect(storedUrls.size).toBeLessThanOrEqual(2);
 });
 
 test("a HEAD deletes no copy of the site's page, and its response is checked whatever its status", async () => {
