@@ -53,7 +53,7 @@ The option remains, because the repetition costs a request per page and path, an
 ## CDNs
 
 The page cannot bypass a CDN, whose cache key may ignore the query. Header parsing therefore gives one upper bound on the age: `Age` + 1 s, or without `Age` the shared lifetime plus the larger of `stale-while-revalidate` and `stale-if-error`.
-Native peers use the same bound, although RFC 9111 requires `Age` on a hit: nginx's cache sends none. `Date` cannot lower the bound, because some caches send the current one.
+Native peers use the same bound, although RFC 9111 requires `Age` on a hit, so that a cache that omits it costs time and not a wrong value. `Date` cannot lower the bound, because some caches send the current one.
 The cost is that an origin that sends `max-age=60` with no cache in front counts as 60 s old until it sends `Age: 0`. `doctor` says so.
 
 `mesh.json` is accepted at any age. Its copy expires, and refusing it would keep `off` from arriving at all.

@@ -281,6 +281,8 @@ func (n *Node) FetchDirect(ctx context.Context, feed Feed) (driver.FetchResult, 
 	result, err := n.applyDefaultFetch(feed, 0).Request(ctx, driver.FetchRequest{}, nil)
 	if err == nil && result.Outcome != driver.OutcomeContent {
 		err = errors.New("response has no content")
+	} else if err == nil && result.AgeBound > driver.FreshnessBound {
+		err = fmt.Errorf("the response may be a cached copy that is %v old by its Age or Cache-Control header, expected at most %v", result.AgeBound, driver.FreshnessBound)
 	}
 	return result, err
 }
@@ -291,10 +293,16 @@ func (h host) Preconnect(id core.FeedID) {
 	}
 }
 
+// openFetch is a request of the core that has no final result yet.
+type openFetch struct {
+	request driver.FetchRequest
+	cancel  context.CancelFunc
+}
+
 func (h host) Fetch(request driver.FetchRequest) {
 	w := h.watches[request.Feed]
 	ctx, cancel := context.WithCancel(h.ctx)
-	h.fetches[request.ID] = cancel
+	h.fetches[request.ID] = openFetch{request: request, cancel: cancel}
 	feed := h.applyDefaultFetch(w.feed, request.ID)
 	h.countRequest(feed.Source, false)
 	if len(request.Items) > 0 {
@@ -325,8 +333,29 @@ func (h host) Fetch(request driver.FetchRequest) {
 }
 
 func (h host) CancelFetch(request driver.RequestID) {
-	if cancel := h.fetches[request]; cancel != nil {
+	if open, ok := h.fetches[request]; ok {
 		delete(h.fetches, request)
-		cancel()
+		open.cancel()
+	}
+}
+
+// ExpireFetch implements driver.TimeoutHost.
+func (h host) ExpireFetch(id driver.RequestID, err error) {
+	open, ok := h.fetches[id]
+	if !ok {
+		return
+	}
+	h.CancelFetch(id)
+	items := open.request.Items
+	if len(items) == 0 {
+		items = []driver.FetchItem{{Feed: open.request.Feed}}
+	}
+	for _, item := range items {
+		if w := h.watches[item.Feed]; w != nil {
+			w.fetchErr = err
+		}
+	}
+	if w := h.watches[open.request.Feed]; w != nil {
+		h.options.Logger.Warn("provider request failed", "source", w.feed.Source.Key, "feedCount", len(items), "error", err)
 	}
 }

@@ -102,7 +102,7 @@ type Node struct {
 	wallClock    time.Time
 	tracker      *tracker.Client
 	links        map[driver.LinkID]*webrtc.Link
-	fetches      map[driver.RequestID]context.CancelFunc
+	fetches      map[driver.RequestID]openFetch
 	gets         map[driver.RequestID]chan driver.GetResult
 	watches      map[core.FeedID]*watch
 	requestTimes map[string][]core.Time
@@ -162,7 +162,7 @@ func New(options Options) (*Node, error) {
 		hasReference:    make(chan struct{}),
 		wallClock:       options.Peer.WallClock,
 		links:           map[driver.LinkID]*webrtc.Link{},
-		fetches:         map[driver.RequestID]context.CancelFunc{},
+		fetches:         map[driver.RequestID]openFetch{},
 		gets:            map[driver.RequestID]chan driver.GetResult{},
 		watches:         map[core.FeedID]*watch{},
 		lastFetches:     map[core.FeedID]unsafe.Pointer{},

@@ -21,7 +21,7 @@ const MaxSourceBytes = 128 << 10
 
 const minPeriod = 100 * time.Millisecond
 
-const commonKeys = "kind key scope owner trust proxy provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond batch "
+const commonKeys = "kind key scope owner trust proxy provider url endpointGroup headers secrets timing pollIntervalMs cacheBusting maxRequestsPerMinute maxVersionsPerSecond batch "
 
 // Source is a validated source document. It is immutable.
 type Source struct {
@@ -109,6 +109,7 @@ func parseSourceObject(object *node) (*Source, error) {
 	if source.PollInterval = root.getMilliseconds("pollIntervalMs"); root.has("pollIntervalMs") && source.PollInterval < minPeriod {
 		root.fail("pollIntervalMs", "is "+strconv.FormatInt(source.PollInterval.Milliseconds(), 10)+", expected at least 100")
 	}
+	root.getBool("cacheBusting") // Only a page uses it.
 	switch root.getChoice("kind", "http", "ethereum", "oracle") {
 	case 0:
 		source.format = source.readHTTP(root)

@@ -84,7 +84,7 @@ class PageMesh implements Mesh {
     const client = new ProviderClient();
     client.signers = JSON.stringify(options.signers);
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
-    client.onRedirect = (feed) => caps.chargeRedirect(feed);
+    client.onExtraRequest = (feed) => caps.chargeExtraRequest(feed);
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
     const referenceClock = new ReferenceClock(options.clockUrl, () => engine.reportReferenceClock(), reportError);
     engine.getUtcOffsets = () => referenceClock.getOffsets();

@@ -16,7 +16,7 @@ export class ProviderClient {
   signers = '{}';
   readonly retryDelays = new RetryDelays();
   /** Called for the second request that a redirect or a refused nonce has caused, which has no token. */
-  onRedirect: ((feed: FeedDefinition) => void) | undefined;
+  onExtraRequest: ((feed: FeedDefinition) => void) | undefined;
   private readonly fetcher = new FreshFetcher();
   /** In the order of their last use. */
   private readonly chainChecks = new Map<string, ChainCheck>();
@@ -31,13 +31,13 @@ export class ProviderClient {
     return check;
   }
 
-  /** `onExtraRequest` is called for each paid request after the first. */
-  async send(feed: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false, onExtraRequest?: () => void): Promise<Response> {
+  /** `reportExtraRequest` is called for each paid request after the first. */
+  async send(feed: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false, reportExtraRequest?: () => void): Promise<Response> {
     const { scope, fetch, cacheBusting } = feed.options;
     const countExtraRequest = (): void => {
       this.requestCount++;
-      this.onRedirect?.(feed);
-      onExtraRequest?.();
+      this.onExtraRequest?.(feed);
+      reportExtraRequest?.();
     };
     this.requestCount++;
     const response = await this.fetcher.send({ ...request, isStream, isPrivate: scope === 'private', fetch, cacheBusting, onRepeat: countExtraRequest }, signal);

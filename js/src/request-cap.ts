@@ -139,7 +139,7 @@ export class RequestCaps {
   }
 
   /** Counts a request that has been sent without a token. */
-  chargeRedirect(feed: CappedFeed): void {
+  chargeExtraRequest(feed: CappedFeed): void {
     for (const cap of this.listCaps(feed)) cap.charge(performance.now());
     this.reportCharge(feed, true);
   }

@@ -5,7 +5,7 @@ import { checkEthereumBatch, checkHttpBatch } from './batch-options.ts';
 import { getJsonType, quote, Section } from './section.ts';
 import { expandTemplate, listPlaceholders, splitTemplate } from './template.ts';
 
-const COMMON_KEYS = 'kind key scope owner trust provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond';
+const COMMON_KEYS = 'kind key scope owner trust provider url endpointGroup headers secrets timing pollIntervalMs cacheBusting maxRequestsPerMinute maxVersionsPerSecond';
 const MAX_SOURCE_BYTES = 128 << 10;
 export const MAX_LABEL_BYTES = 256;
 const MIN_PERIOD_MS = 100;
@@ -36,6 +36,7 @@ export function checkCommonKeys(root: Section, kindKeys: string, hasProofs = fal
   }
   const pollIntervalMs = root.getMilliseconds('pollIntervalMs');
   if (root.has('pollIntervalMs') && pollIntervalMs < MIN_PERIOD_MS) root.fail('pollIntervalMs', `is ${pollIntervalMs}, expected at least ${MIN_PERIOD_MS}`);
+  root.getValue('cacheBusting', 'boolean');
   root.getNumber('maxRequestsPerMinute', 2 ** 20);
   root.getInteger('maxVersionsPerSecond', 2 ** 53);
   checkSharing(root, hasProofs);
