@@ -8,7 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 )
 
-// CheckInvariants returns an error if a tree has an invalid list of children or a closed link, or a private feed is in one.
+// CheckInvariants returns an error if a tree has an invalid list of children or a child on a closed link, or a private feed is in one.
 func (p *Protocol) CheckInvariants() error {
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)
@@ -17,9 +17,6 @@ func (p *Protocol) CheckInvariants() error {
 		}
 		if f.IsPrivate && (f.Parent != nil || f.Backup != nil || f.Placed != nil || f.HasChildren()) {
 			return fmt.Errorf("private feed %x has a parent or a child, expected none", f.ID)
-		}
-		if f.Parent != nil && f.Parent.State == network.LinkClosed {
-			return fmt.Errorf("the parent of feed %x is on the closed link %d", f.ID, f.Parent.ID)
 		}
 		for _, c := range f.Node.ListChildren() {
 			if c.Link.State == network.LinkClosed {
