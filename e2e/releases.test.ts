@@ -27,8 +27,8 @@ async function buildIncompatibleRelease(): Promise<string> {
 
 test('a release that changes a source shares the unchanged sources with the old release', async (context) => {
   const { deployment, provider, gateway } = await startMockDeployment(context, { feedCount: 2 });
-  // The new release keeps mock/0, and reads another feed under the key mock/1.
-  const sources = [provider.buildSource(0, gateway.url), { ...provider.buildSource(2, gateway.url), key: 'mock/1' }];
+  // The new release keeps mock/0, and reads another feed under the key mock/1. The provider signs that feed for mock/2.
+  const sources = [provider.buildSource(0, gateway.url), { ...provider.buildSource(2, gateway.url), key: 'mock/1', trust: 'trustPeers' as const }];
   const oldPeers = [...deployment.startNativePeers(2), await deployment.openTab(await launchChromium(context))];
   const newTab = await deployment.openTab(await launchChromium(context), { sources });
   await waitForSharedValue(newTab, 'mock/0');

@@ -43,8 +43,9 @@ export interface MockProvider extends RunningCommand {
 export async function startMockProvider(scope: Scope): Promise<MockProvider> {
   const scenarioPath = join(createTemporaryDirectory(), 'scenario.yaml');
   const period = `${MOCK_PERIOD_MS}ms`;
-  const group = { name: 'prices', count: 4, interval: { min: period, max: period }, jitter: `${MOCK_JITTER_MS}ms` };
-  writeFileSync(scenarioPath, JSON.stringify({ feeds: { groups: [group] } }));
+  // The provider signs a group's name as the source key.
+  const groups = [0, 1, 2, 3].map((index) => ({ name: `mock/${index}`, count: 1, interval: { min: period, max: period }, jitter: `${MOCK_JITTER_MS}ms` }));
+  writeFileSync(scenarioPath, JSON.stringify({ feeds: { groups } }));
   const started = startProcess(scope, CLI_PATH, ['provider', scenarioPath, '--listen', '127.0.0.1:0', '--readable', '--opaque-throttle']);
   const [url] = await started.waitForOutput(/^http:\S+/);
   const catalog = (await (await fetch(`${url}/catalog`)).json()) as { public_key: string };
