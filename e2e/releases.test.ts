@@ -13,7 +13,7 @@ import { copyDistDirectory, serveSite, startMockDeployment } from './harness/dep
 /** Returns the directory of a package whose wire protocol has another version. */
 async function buildIncompatibleRelease(): Promise<string> {
   const directory = copyDistDirectory();
-  const sourcePath = join(REPOSITORY_ROOT, 'internal/core/message.go');
+  const sourcePath = join(REPOSITORY_ROOT, 'internal/core/network/message.go');
   const source = readFileSync(sourcePath, 'utf8');
   const modified = source.replace(/(rotocolVersion\s+=) (\d+)/, '$1 $2 + 1');
   assert.notEqual(modified, source, `${sourcePath} does not define the protocol version`);
