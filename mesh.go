@@ -47,6 +47,9 @@ type Options struct {
 	Namespace string
 	// Trackers are the ws:// or wss:// URLs of WebTorrent trackers, for first contact.
 	Trackers []string
+	// ClockURL is an http:// or https:// URL whose Date header is the reference clock, on which leases rest.
+	// If it is empty or fails, a tracker's is used, and failing that the system clock.
+	ClockURL string
 	// ICEServers has no default. Without STUN only peers on one network can link.
 	ICEServers []ICEServer
 	// StateDirectory keeps the last value of each feed, so that it shows
@@ -135,6 +138,7 @@ func New(options Options) (*Mesh, error) {
 			IsReceiveOnly: options.ReceiveOnly, HasDirectFallback: options.DirectFallback,
 		},
 		Trackers:             append([]string{}, options.Trackers...),
+		ClockURL:             options.ClockURL,
 		Network:              webrtc.Options{BindAddress: options.BindAddress, IncludesLoopback: options.IncludeLoopback},
 		StateDirectory:       options.StateDirectory,
 		Logger:               options.Logger,

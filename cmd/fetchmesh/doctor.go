@@ -32,7 +32,7 @@ func newDoctorCommand() *cobra.Command {
 		Use:   "doctor CONFIG",
 		Short: "Check a configuration, its trackers, CORS and each source's cadence, and estimate the bill",
 		Long: "Check a configuration, its trackers, CORS and each source's cadence, and estimate the bill.\n" +
-			"It sends paid requests for one feed of each source: 31 with the default flags.",
+			"It sends paid requests for one feed of each source: up to 30 with the default flags.",
 		Args: cobra.ExactArgs(1),
 		RunE: flags.runDoctor,
 	}
@@ -79,7 +79,7 @@ func (f *doctorFlags) runDoctor(command *cobra.Command, arguments []string) erro
 	}
 	options := f.options
 	options.Trackers, options.Proofs = config.options.Trackers, proof.NewVerifier(secp256k1.Curve{})
-	options.MaxRequestsPerMinute = config.options.MaxRequestsPerMinute
+	options.MaxRequestsPerMinute, options.ClockURL = config.options.MaxRequestsPerMinute, config.options.ClockURL
 	options.Proofs.SetRotations(config.rotations)
 	options.Network = webrtc.Options{BindAddress: config.options.BindAddress, IncludesLoopback: config.options.IncludeLoopback}
 	for _, server := range config.options.ICEServers {

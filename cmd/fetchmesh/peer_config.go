@@ -24,6 +24,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/refclock"
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
 )
 
@@ -35,6 +36,7 @@ var environmentReference = regexp.MustCompile(`\$\{[A-Za-z_][A-Za-z0-9_]*\}`)
 type configFile struct {
 	Namespace  string     `json:"namespace"`
 	Trackers   stringList `json:"trackers"`
+	ClockURL   string     `json:"clockUrl"`
 	ICEServers []struct {
 		URLs       stringList `json:"urls"`
 		Username   string     `json:"username"`
@@ -105,7 +107,7 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 		return nil, err
 	}
 	options := fetchmesh.Options{
-		Namespace: file.Namespace, Trackers: file.Trackers, StateDirectory: file.StateDirectory,
+		Namespace: file.Namespace, Trackers: file.Trackers, ClockURL: file.ClockURL, StateDirectory: file.StateDirectory,
 		IncludeLoopback: file.IncludeLoopback, ReceiveOnly: file.ReceiveOnly, DirectFallback: file.DirectFallback,
 		MaxRequestsPerMinute: file.MaxRequestsPerMinute, Signers: file.Signers,
 	}
@@ -124,7 +126,7 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 			return nil, err
 		}
 	}
-	if err := node.ValidateRequestCap(options.MaxRequestsPerMinute); err != nil {
+	if err := errors.Join(refclock.ValidateURL(options.ClockURL), node.ValidateRequestCap(options.MaxRequestsPerMinute)); err != nil {
 		return nil, err
 	}
 	if options.StateDirectory != "" && !filepath.IsAbs(options.StateDirectory) {

@@ -42,7 +42,7 @@ func (c *check) checkAgeBounds(feed *provider.Feed, headers []http.Header, sampl
 	}
 	level := LevelWarn
 	// A source's own times can show that an old copy is current.
-	if isAlwaysOld && len(samples) > 0 && !samples[0].hasAsOf && samples[0].publishedAt == 0 && samples[0].nextAt == 0 {
+	if isAlwaysOld && len(samples) > 0 && samples[0].asOf == 0 && samples[0].publishedAt == 0 && samples[0].nextAt == 0 {
 		level = LevelFail
 	}
 	c.add(level, "Cache-Control lets a shared cache answer for %v, and %s, so the response counts as that old: %s", longestBound, cause, advice)

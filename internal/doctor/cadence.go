@@ -70,8 +70,11 @@ func (c *check) checkCadence(samples []sample, contract core.Contract) time.Dura
 	if h.regressedCount > 0 {
 		c.add(LevelWarn, "%d of %d responses had an older version than an earlier one: the provider has lagging replicas", h.regressedCount, len(samples))
 	}
-	if !slices.ContainsFunc(samples, func(s sample) bool { return s.delay <= driver.FreshnessBound }) {
-		c.add(LevelFail, "response.asOf is over %v behind the Date header in every response, so the feed would never be live", driver.FreshnessBound)
+	isRecent := func(s sample) bool {
+		return s.asOf == 0 || s.sentAt.Sub(time.UnixMilli(s.asOf)) <= contract.PublishDelay+driver.FreshnessBound
+	}
+	if !slices.ContainsFunc(samples, isRecent) {
+		c.add(LevelFail, "response.asOf is over %v behind the reference clock and the publish delay in every response, so the feed would never be live", driver.FreshnessBound)
 	}
 	if h.earlyCount > 0 {
 		c.add(LevelFail, "%d versions were published before the time in response.nextAt, so stale values would show as live", h.earlyCount)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/refclock"
 	"github.com/fetchmesh/fetchmesh/internal/webrtc"
 )
 
@@ -33,6 +34,8 @@ type Finding struct {
 // Options says what to check. Every duration and count is positive.
 type Options struct {
 	Trackers []string
+	// ClockURL is refclock.Options.URL.
+	ClockURL string
 	Network  webrtc.Options
 	// Feeds are all billed, and the first of each source is observed.
 	Feeds []*provider.Feed
@@ -70,6 +73,8 @@ type check struct {
 	Report
 	subject string
 	caps    *requestCaps
+	// getReference waits for the measurement of the reference clock.
+	getReference func() refclock.Bounds
 }
 
 func (c *check) add(level Level, format string, arguments ...any) {
@@ -107,8 +112,12 @@ func Run(ctx context.Context, options Options) Report {
 	var checks []*check
 	var group sync.WaitGroup
 	caps := &requestCaps{publicLimit: options.MaxRequestsPerMinute, sourceTimes: map[string][]time.Time{}}
+	clockCheck := &check{subject: "reference clock"}
+	getReference := sync.OnceValue(func() refclock.Bounds { return clockCheck.checkReferenceClock(ctx, &options) })
+	checks = append(checks, clockCheck)
+	group.Go(func() { getReference() })
 	start := func(subject string, run func(*check)) {
-		c := &check{subject: subject, caps: caps}
+		c := &check{subject: subject, caps: caps, getReference: getReference}
 		checks = append(checks, c)
 		group.Go(func() { run(c) })
 	}

@@ -13,31 +13,28 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
+// phaseStepCount is the number of requests in which their phase moves by a second, or by a shorter Options.SampleInterval.
+const phaseStepCount = 29
+
 // sample is one successful response.
 type sample struct {
-	sentAt, receivedAt  time.Time
-	version             uint64
-	hash                [sha256.Size]byte
-	publishedAt, nextAt int64
+	sentAt, receivedAt        time.Time
+	version                   uint64
+	hash                      [sha256.Size]byte
+	publishedAt, asOf, nextAt int64
 	// servedBy is the latest that the provider's clock can have shown, from Date or asOf, or 0 without either.
 	servedBy int64
-	// delay is how far asOf is behind Date.
-	delay time.Duration
-	// date and age are the Date and Age headers, or 0.
-	date int64
-	age  time.Duration
-	// isDelayed is driver.FetchResult.IsDelayed.
-	hasAsOf, isDelayed bool
+	// age and ageBound are driver.FetchResult.Age and AgeBound.
+	age, ageBound time.Duration
+	// isDelayed is driver.FetchResult.IsDelayed, and isChain means that it has a BlockTime.
+	isDelayed, isChain bool
 }
 
 func newSample(sentAt time.Time, result *driver.FetchResult) sample {
 	s := sample{sentAt: sentAt, receivedAt: time.Now(), version: result.Version, hash: sha256.Sum256(result.Content), publishedAt: result.PublishedAt, nextAt: result.NextAt}
-	s.date, s.age, s.hasAsOf, s.isDelayed = result.Date, result.Age, result.AsOf != 0, result.IsDelayed
+	s.asOf, s.age, s.ageBound, s.isDelayed, s.isChain = result.AsOf, result.Age, result.AgeBound, result.IsDelayed, result.BlockTime != 0
 	if providerTime := max(result.Date, result.AsOf); providerTime != 0 {
 		s.servedBy = providerTime + (time.Second + result.Age).Milliseconds() // Either may be in whole seconds.
-	}
-	if result.AsOf != 0 && result.Date != 0 {
-		s.delay = time.Duration(result.Date-result.AsOf) * time.Millisecond
 	}
 	return s
 }
@@ -53,6 +50,8 @@ func (c *check) checkSource(ctx context.Context, groups [][]*provider.Feed, opti
 	if strings.HasPrefix(feed.BuildRequest(driver.FetchRequest{}).URL, "/") {
 		c.add(LevelWarn, "url is relative, so only a browser can use it and it is not checked")
 	} else if samples := c.collectSamples(ctx, groups[0], options); len(samples) > 0 {
+		convertToUTC(samples, c.getReference())
+		c.checkProviderTimes(samples, feed.Descriptor)
 		meanGap = c.checkCadence(samples, feed.Descriptor.Contract)
 		c.checkStaleness(samples, &feed.Descriptor.Contract)
 	}
@@ -120,7 +119,8 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		return response, err
 	}}
 	probe.AdmitExtraRequest = func(bool) bool { return admitExtraRequest() }
-	interval := options.SampleInterval
+	// The requests drift through the provider's period, so that some closely precede and follow a publication.
+	interval := options.SampleInterval + min(options.SampleInterval, time.Second)/phaseStepCount
 	if limit := feed.Source.MaxRequestsPerMinute; limit > 0 {
 		// A cap may be a fraction so small that its interval would overflow.
 		interval = max(interval, time.Duration(min(float64(time.Minute)/limit, float64(options.Duration+time.Second))))

@@ -36,10 +36,10 @@ func getLifetimes(s sample, contract *core.Contract) (shortest, longest time.Dur
 	case contract.Timing == record.TimingSampled:
 		return 0, contract.MaxInterval
 	case contract.Timing == record.TimingHint && s.nextAt != 0:
-		// Without a publish time, the hint counts from the response's Date.
+		// Without a publish time, the hint counts from the request.
 		start := s.publishedAt
 		if start == 0 {
-			start = s.date
+			start = s.sentAt.UnixMilli()
 		}
 		lifetime := time.Duration(max(s.nextAt-start, 1)) * time.Millisecond
 		return max(lifetime, contract.MinInterval), lifetime
@@ -53,6 +53,9 @@ func (c *check) checkStaleness(samples []sample, contract *core.Contract) {
 	if contract.Timing == record.TimingSampled {
 		continuousGap = getContinuousGap(samples)
 	}
+	getAge := func(s sample) time.Duration {
+		return s.sentAt.Sub(time.UnixMilli(s.publishedAt)) - contract.PublishDelay
+	}
 	mayBeCurrent := func(s sample) bool {
 		_, longest := getLifetimes(s, contract)
 		if longest == 0 {
@@ -60,12 +63,12 @@ func (c *check) checkStaleness(samples []sample, contract *core.Contract) {
 		}
 		// A publish time may be truncated to whole seconds.
 		limit := longest + contract.Jitter + driver.FreshnessBound + time.Second
-		return s.hasAsOf || s.isDelayed || s.publishedAt == 0 || longest == 0 || s.date-s.publishedAt <= limit.Milliseconds()
+		return s.asOf != 0 || s.isDelayed || s.publishedAt == 0 || longest == 0 || getAge(s) <= limit
 	}
-	// Date has whole seconds, so a feed near this limit can be live. It therefore gives only a warning.
+	// A feed near this limit is live for a part of each period, so it gives only a warning.
 	mayBeWithinInterval := func(s sample) bool {
 		_, longest := getLifetimes(s, contract)
-		return s.hasAsOf || s.isDelayed || s.publishedAt == 0 || longest == 0 || s.date-s.publishedAt <= (longest+contract.Jitter+time.Second).Milliseconds()
+		return s.asOf != 0 || s.isDelayed || s.publishedAt == 0 || longest == 0 || getAge(s) <= longest+contract.Jitter+time.Second
 	}
 	isRecentCopy := func(s sample) bool {
 		shortest, _ := getLifetimes(s, contract)
@@ -79,15 +82,15 @@ func (c *check) checkStaleness(samples []sample, contract *core.Contract) {
 		level = LevelFail
 	}
 	if !slices.ContainsFunc(samples, mayBeCurrent) {
-		c.add(level, "response.publishedAt is %v behind the Date header, and the next version is over %v overdue in every response, so the feed is stale: the provider is delayed or has stalled",
-			time.Duration(last.date-last.publishedAt)*time.Millisecond, driver.FreshnessBound)
+		c.add(level, "response.publishedAt is %v behind the reference clock, and the next version is over %v overdue in every response, so the feed is stale: the provider is delayed or has stalled",
+			(getAge(last) + contract.PublishDelay).Round(time.Millisecond), driver.FreshnessBound)
 	} else if !slices.ContainsFunc(samples, mayBeWithinInterval) {
-		c.add(LevelWarn, "response.publishedAt is %v behind the Date header, and the next version is overdue in every response, so the feed may never be live: the provider is delayed or has stalled",
-			time.Duration(last.date-last.publishedAt)*time.Millisecond)
+		c.add(LevelWarn, "response.publishedAt is %v behind the reference clock, and the next version is overdue in every response, so the feed is often stale: the provider is delayed or has stalled",
+			(getAge(last) + contract.PublishDelay).Round(time.Millisecond))
 	}
 	if !slices.ContainsFunc(samples, isRecentCopy) {
 		// The feed can be live by its asOf or, if all samples are one cached copy, after the cache has replaced that copy.
-		if last.hasAsOf || last.age-first.age > span-2*time.Second {
+		if last.asOf != 0 || last.age-first.age > span-2*time.Second {
 			level = LevelWarn
 		}
 		c.add(level, "the Age header is %v, and too high for a live value in every response: use a URL that is not cached, or shorten the cache's lifetime", last.age)

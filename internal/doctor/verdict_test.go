@@ -103,7 +103,7 @@ func TestRequestsStayWithinEveryCap(t *testing.T) {
 func TestTimesThatContradictTheDeclarationFail(t *testing.T) {
 	for expected, modify := range map[string]func(*sample){
 		"fail: 9 versions were published before": func(s *sample) { s.nextAt = s.servedBy + 10_000 },
-		"fail: response.asOf is over 5s behind":  func(s *sample) { s.delay = 30 * time.Second },
+		"fail: response.asOf is over 5s behind":  func(s *sample) { s.asOf = s.servedBy - 30_000 },
 	} {
 		var samples []sample
 		for index := range 10 {

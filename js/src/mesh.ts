@@ -86,7 +86,11 @@ class PageMesh implements Mesh {
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
     client.onExtraRequest = (feed) => caps.chargeExtraRequest(feed);
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
-    const referenceClock = new ReferenceClock(options.clockUrl, () => engine.reportReferenceClock(), reportError);
+    const handleClockChange = (): void => {
+      engine.reportReferenceClock();
+      this.updateFeeds();
+    };
+    const referenceClock = new ReferenceClock(options.clockUrl, handleClockChange, reportError);
     engine.getUtcOffsets = () => referenceClock.getOffsets();
     this.context = { options, client, caps, engine, emit, referenceClock, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError), startEpoch: new StartEpoch(options.namespace, referenceClock) };
     if (typeof document === 'undefined') return;
