@@ -26,7 +26,7 @@ func checkSaved(h *history, r *result) {
 		}
 		directories, interruptedCount := map[string]bool{}, 0
 		for _, held := range h.holders[key] {
-			if held.Time <= saved.Time+eventDelayMs {
+			if held.Time <= saved.Time+eventDelayMs && held.Hash == saved.Hash {
 				directories[h.clients[held.Client].start.Directory] = true
 			}
 		}
@@ -58,18 +58,23 @@ func checkHolderKind(h *history, r *result) {
 	}
 }
 
-// checkRetrieval requires that Get returns the version in time if the caller and one holder on its side ran for that long.
+// checkRetrieval requires that a call returns the version in time, or lists its saved content as unconfirmed if the call named no hash,
+// if the caller and one holder on its side ran for that long.
 // A caller that had not joined is excused only by an outage of the tracker, because IsJoined is the product's own claim.
 func checkRetrieval(h *history, r *result) {
 	results := indexGetResults(h)
-	var stoppedCount, holderlessCount, unjoinedCount int
+	var stoppedCount, holderlessCount, unjoinedCount, unconfirmedCount int
 	var durations []float64
 	for _, get := range h.byEvent["get"] {
 		answer, isAnswered := results[get.GetID]
 		// A client reads no command until fetchmesh.New has returned.
 		get.Time = max(get.Time, answer.CalledAt)
 		deadline := get.Time + getRetrievalLimit(h, get.Time)
-		isRequestedVersion := cmp.Or(answer.ProviderVersion, answer.Version) == get.Version
+		if !get.IsByHash && slices.Contains(answer.Unconfirmed, get.Hash) && answer.Time <= deadline {
+			unconfirmedCount++
+			continue
+		}
+		isRequestedVersion := cmp.Or(answer.ProviderVersion, answer.Version) == get.Version && (!get.IsByHash || answer.Hash == get.Hash)
 		if answer.Status == "ok" && (answer.Time <= deadline || !isRequestedVersion) {
 			r.checkCondition(isRequestedVersion, "%v answers %v", answer, get)
 			durations = append(durations, answer.Time-get.Time)
@@ -90,28 +95,27 @@ func checkRetrieval(h *history, r *result) {
 			r.checkCondition(false, "%v: result %v, running holders %v; %s", get, answer, holders, describeLateness(h, get.Time, deadline))
 		}
 	}
-	r.note = fmt.Sprintf("%s; failures not counted: caller stopped %d, no reachable holder %d, caller not joined after a tracker outage %d",
-		formatPercentiles(durations), stoppedCount, holderlessCount, unjoinedCount)
+	r.note = fmt.Sprintf("%s; %d calls by version listed the content as unconfirmed; failures not counted: caller stopped %d, no reachable holder %d, caller not joined after a tracker outage %d",
+		formatPercentiles(durations), unconfirmedCount, stoppedCount, holderlessCount, unjoinedCount)
 }
 
-// checkLatestContent requires that Get does not return a content that a saved one of the same version has replaced, by a reorg
-// or in a later epoch. A saved event has no hash, so a content counts as saved at the first such event after its first display.
-// A call during a partition is exempt, because the later content may be on another side.
+// checkLatestContent requires that Get by version does not return a content that a saved one of the same version has replaced, by a reorg
+// or in a later epoch. A call during a partition is exempt, because the later content may be on another side.
 func checkLatestContent(h *history, r *result) {
-	events := slices.Concat(h.byEvent["state"], h.byEvent["saved"], h.byEvent["get"])
+	events := slices.Concat(h.byEvent["publish"], h.byEvent["saved"], h.byEvent["get"])
 	events = slices.DeleteFunc(events, func(e entry) bool { return !isOrderingFeed(e.Feed) })
 	sortEntries(events)
-	// The keys of displayedNumbers and savedNumbers have the provider's version, and the values are publication numbers.
-	displayedNumbers, savedNumbers := map[versionKey]uint64{}, map[versionKey]uint64{}
+	// The keys of numbers are a feed and a hash, and those of savedNumbers have the provider's version. The values are publication numbers.
+	numbers, savedNumbers := map[[2]string]uint64{}, map[versionKey]uint64{}
 	results, cuts := indexGetResults(h), slices.Concat(h.listCuts(minoritySide), h.listCuts(smallSide))
 	for _, e := range events {
 		switch key := (versionKey{e.Feed, cmp.Or(e.ProviderVersion, e.Version)}); e.Event {
-		case "state":
-			displayedNumbers[key] = max(displayedNumbers[key], e.Version)
+		case "publish":
+			numbers[[2]string{e.Feed, e.Hash}] = e.Version
 		case "saved":
-			savedNumbers[key] = displayedNumbers[key]
+			savedNumbers[key] = max(savedNumbers[key], numbers[[2]string{e.Feed, e.Hash}])
 		case "get":
-			if answer := results[e.GetID]; answer.Status == "ok" && !slices.ContainsFunc(cuts, func(cut interval) bool { return cut.overlaps(e.Time, answer.Time) }) {
+			if answer := results[e.GetID]; answer.Status == "ok" && !e.IsByHash && !slices.ContainsFunc(cuts, func(cut interval) bool { return cut.overlaps(e.Time, answer.Time) }) {
 				r.checkCondition(answer.Version >= savedNumbers[key], "%v answers %v after publication %d was saved", answer, e, savedNumbers[key])
 			}
 		}
@@ -135,11 +139,11 @@ func getRetrievalLimit(h *history, time float64) float64 {
 }
 
 // listRunningHolders returns the clients that ran on the caller's side until deadline, on a state directory that held the
-// version. A restarted holder counts whether or not it reports the version again, unless a tracker outage kept it from joining.
+// content. A restarted holder counts whether or not it reports the version again, unless a tracker outage kept it from joining.
 func listRunningHolders(h *history, get entry, deadline float64) (holders []int) {
 	for _, c := range h.listClients() {
 		isHolder := slices.ContainsFunc(h.holders[versionKey{get.Feed, get.Version}], func(held entry) bool {
-			return held.Time <= get.Time && h.clients[held.Client].start.Directory == c.start.Directory
+			return held.Time <= get.Time && held.Hash == get.Hash && h.clients[held.Client].start.Directory == c.start.Directory
 		})
 		if !isHolder || !c.isRunning(get.Time, deadline) || h.isSeparated(c, h.clients[get.Client], get.Time, deadline) {
 			continue

@@ -10,6 +10,15 @@ import (
 const restoreMs = 2000
 
 func checkContent(h *history, r *result) {
+	isPublished := map[[2]string]bool{}
+	for _, e := range h.byEvent["publish"] {
+		isPublished[[2]string{e.Feed, e.Hash}] = true
+	}
+	for _, e := range h.byEvent["get_result"] {
+		for _, hash := range e.Unconfirmed {
+			r.checkCondition(isPublished[[2]string{e.Feed, hash}], "%v lists a content that was never published", e)
+		}
+	}
 	for _, e := range slices.Concat(h.byEvent["state"], h.byEvent["get_result"]) {
 		if e.Hash != "" {
 			published, exists := h.publications[versionKey{e.Feed, e.Version}]

@@ -234,15 +234,23 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 				entry{Time: 41100, Event: "state", Client: 5, Feed: publicFeed, Version: version, Hash: strconv.FormatUint(version, 10)})
 		}
 	}
+	markByHash := changeEntries("get", 2, 0, func(e *entry) { e.IsByHash = e.Feed == reorgFeed })
+	listUnconfirmed := func(hashes ...string) edit {
+		return changeEntries("get_result", 2, 0, func(e *entry) {
+			if e.Feed == reorgFeed {
+				e.Status, e.Version, e.Unconfirmed = "unconfirmed", 0, hashes
+			}
+		})
+	}
 	// Client 7 displays the second content of version 1 at 43,100 ms.
 	addReorgGet := func(savedTime float64, hash string) edit {
 		entries := []entry{
-			{Time: savedTime, Event: "saved", Client: 7, Feed: reorgFeed, Version: 1},
-			{Time: 45000, Event: "get", Client: 2, Feed: reorgFeed, Version: 1, GetID: 3},
-			{Time: 45100, Event: "get_result", Client: 2, Feed: reorgFeed, Version: 1, Hash: hash, GetID: 3, Status: "ok"},
+			{Time: savedTime, Event: "saved", Client: 7, Feed: reorgFeed, Version: 1, Hash: "b"},
+			{Time: 45000, Event: "get", Client: 2, Feed: reorgFeed, Version: 1, Hash: "b", GetID: 3},
+			{Time: 45100, Event: "get_result", Client: 2, Feed: reorgFeed, Version: 1, Hash: hash, GetID: 3, Status: "ok", IsJoined: true},
 		}
 		for _, client := range []int{1, 2, 4} {
-			entries = append(entries, entry{Time: 43000, Event: "held", Client: client, Feed: reorgFeed, Version: 1})
+			entries = append(entries, entry{Time: 43000, Event: "held", Client: client, Feed: reorgFeed, Version: 1, Hash: "b"})
 		}
 		return addEntries(entries...)
 	}
@@ -421,9 +429,15 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"no delivery for 26 s around a provider's stall", "", []edit{stopDelivery(14), addEntries(entry{Time: 4000, Event: "fault", Reason: faultProviderStall})}},
 		{"older version after a peer lost its state directory", "lost_storage", []edit{restartWithoutStorage(9)}},
 		{"same version after a peer lost its state directory", "", []edit{restartWithoutStorage(10)}},
+		{"GetByHash of the saved content of a reorg", "", []edit{addReorgGet(43200, "b"), markByHash}},
+		{"GetByHash of another content", "retrieval", []edit{addReorgGet(43200, "a"), markByHash}},
+		{"Get that lists both contents", "", []edit{addReorgGet(43200, ""), listUnconfirmed("a", "b")}},
+		{"Get that lists only the other content", "retrieval", []edit{addReorgGet(43200, ""), listUnconfirmed("a")}},
+		{"Get that lists an unpublished content", "content", []edit{addReorgGet(43200, ""), listUnconfirmed("b", "x")}},
+		{"GetByHash that lists its content", "retrieval", []edit{addReorgGet(43200, ""), markByHash, listUnconfirmed("b")}},
 		{"Get of the saved content of a reorg", "", []edit{addReorgGet(43200, "b")}},
 		{"Get of the content before a saved reorg", "latest_content", []edit{addReorgGet(43200, "a")}},
-		{"Get of the content before an unsaved reorg", "", []edit{addReorgGet(43050, "a")}},
+		{"Get of the content before an unsaved reorg", "", []edit{addReorgGet(45050, "a")}},
 		{"stored value live", "cached_only", []edit{showRestored("live", "storage", "")}},
 		{"stored value stale", "cached_only", []edit{showRestored("stale", "storage", "")}},
 		{"cached value beside a value", "cached_only", []edit{showRestored("live", "peer", "10")}},

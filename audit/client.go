@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/netip"
 	"os"
+	"reflect"
 	"sync"
 	"time"
 
@@ -50,6 +51,7 @@ type clientLine struct {
 	LatenessMs  float64     `json:"latenessMs,omitempty"`
 	IsRouter    bool        `json:"isRouter,omitempty"`
 	IsJoined    bool        `json:"isJoined,omitempty"`
+	Unconfirmed []string    `json:"unconfirmed,omitempty"`
 	GetID       int         `json:"getId,omitempty"`
 	Cached      cachedValue `json:"cached,omitzero"`
 }
@@ -96,7 +98,7 @@ func runClient(configPath string) error {
 		BindAddress: config.BindAddress, IncludeLoopback: config.IncludeLoopback, ReceiveOnly: config.ReceiveOnly,
 		MaxRequestsPerMinute: config.MaxRequestsPerMinute,
 		OnEvent: func(event fetchmesh.Event) {
-			printLine(clientLine{Event: event.Type, FeedID: event.FeedID, Version: event.Version, Source: event.Source, Feed: event.Feed})
+			printLine(clientLine{Event: event.Type, FeedID: event.FeedID, Version: event.Version, Hash: event.Hash, Source: event.Source, Feed: event.Feed})
 		},
 	})
 	if err != nil {
@@ -135,12 +137,24 @@ func runClient(configPath string) error {
 	return nil
 }
 
-// printGetResult calls Get, and reports the time of the call and whether the peer was joined just before it.
+// printGetResult calls GetByHash if command has a hash and otherwise Get, and reports the time of the call and whether the peer was joined just before it.
 func printGetResult(mesh *fetchmesh.Mesh, requestedFeed *fetchmesh.Feed[[]byte], command clientLine) {
 	// Stats waits for the same mutex as Get, so CalledAt must precede it.
 	line := clientLine{Event: "get_result", GetID: command.GetID, Source: command.Source, Feed: command.Feed, CalledAt: convertToMilliseconds(time.Now())}
 	line.IsJoined = mesh.Stats().IsJoined
-	if value, err := fetchmesh.Get(context.Background(), mesh, requestedFeed, command.Version); err != nil {
+	var value fetchmesh.Value[[]byte]
+	var err error
+	if command.Hash != "" {
+		value, err = fetchmesh.GetByHash(context.Background(), mesh, requestedFeed, command.Version, command.Hash)
+	} else {
+		value, err = fetchmesh.Get(context.Background(), mesh, requestedFeed, command.Version)
+	}
+	if unconfirmed, isUnconfirmed := errors.AsType[*fetchmesh.UnconfirmedVersionError[[]byte]](err); isUnconfirmed {
+		line.Status = "unconfirmed"
+		for _, found := range unconfirmed.Values {
+			line.Unconfirmed = append(line.Unconfirmed, hashContent(found.Data))
+		}
+	} else if err != nil {
 		line.Status, line.Error = "failed", err.Error()
 	} else {
 		line.Status, line.Version, line.Hash = "ok", value.Version, hashContent(value.Data)
@@ -179,7 +193,7 @@ func printStates(subscription *fetchmesh.Subscription[[]byte], key, name string)
 		}
 		reading := line
 		reading.CalledAt = convertToMilliseconds(calledAt)
-		if line == printed && (!isLive || calledAt.Before(state.LiveUntil)) {
+		if reflect.DeepEqual(line, printed) && (!isLive || calledAt.Before(state.LiveUntil)) {
 			unprinted = reading
 			continue
 		}

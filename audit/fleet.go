@@ -60,7 +60,9 @@ type fleet struct {
 	// holders, saved and savedOrdering name feeds by id. The last has the feeds of isOrderingFeed, and saved has the others.
 	holders              map[versionKey][]*process
 	saved, savedOrdering []versionKey
-	getCount             int
+	// savedHashes has the content that was last reported saved for each of those.
+	savedHashes map[versionKey]string
+	getCount    int
 	// roots has the latest process that reported a saved version, by feed path, and fetchers the latest that was served.
 	roots, fetchers map[string]*process
 }
@@ -176,7 +178,7 @@ func (f *fleet) recordLine(p *process, line clientLine) {
 	e := entry{
 		Time: convertTime(line.Time), Event: line.Event, Client: p.number, FeedID: line.FeedID, Version: line.Version, Hash: line.Hash,
 		Status: line.Status, Origin: line.Origin, Reason: cmp.Or(line.StaleReason, line.Error), LiveUntil: convertTime(line.LiveUntil),
-		CalledAt: convertTime(line.CalledAt), GetID: line.GetID, IsJoined: line.IsJoined,
+		CalledAt: convertTime(line.CalledAt), GetID: line.GetID, Unconfirmed: line.Unconfirmed, IsJoined: line.IsJoined,
 		IsRouter: line.IsRouter, Epoch: line.Epoch, CachedHash: line.Cached.Hash, LatenessMs: line.LatenessMs,
 	}
 	if line.Source != "" {
@@ -192,6 +194,12 @@ func (f *fleet) recordLine(p *process, line clientLine) {
 		f.feedPaths[e.FeedID] = e.Feed
 	}
 	key := versionKey{e.FeedID, e.Version}
+	if e.Event == "saved" {
+		if f.savedHashes == nil {
+			f.savedHashes = map[versionKey]string{}
+		}
+		f.savedHashes[key] = e.Hash
+	}
 	if e.Event == "held" && !slices.Contains(f.holders[key], p) {
 		f.holders[key] = append(f.holders[key], p)
 	} else if e.Event == "saved" && p.namespace == productionNamespace && !isOrderingFeed(f.feedPaths[e.FeedID]) {
@@ -231,14 +239,20 @@ func (f *fleet) listRunning() []*process {
 	return running
 }
 
-// requestVersion makes the first of callers that can do so call Get, whether or not it has joined.
-func (f *fleet) requestVersion(callers []*process, requested *feed, version uint64, reason string) {
+// requestVersion makes the first of callers that can do so retrieve a saved content, whether or not it has joined.
+// The calls of a sweep, and every second other one, name its hash.
+func (f *fleet) requestVersion(callers []*process, requested *feed, version uint64, hash, reason string) {
 	for _, p := range callers {
 		if !p.isCLI && !p.isKilled {
 			f.getCount++
-			f.recorder.addEntry(entry{Event: "get", Client: p.number, Feed: requested.getPath(), Version: version, GetID: f.getCount, Reason: reason})
+			get := entry{Event: "get", Client: p.number, Feed: requested.getPath(), Version: version, Hash: hash, GetID: f.getCount, Reason: reason}
+			command := clientLine{Event: "get", Source: requested.key, Feed: requested.name, Version: version, GetID: f.getCount}
+			if get.IsByHash = reason == reasonSweep || f.getCount%2 == 0; get.IsByHash {
+				command.Hash = hash
+			}
+			f.recorder.addEntry(get)
 			// A write fails only if the process has exited, which readOutput records.
-			_ = json.NewEncoder(p.input).Encode(clientLine{Event: "get", Source: requested.key, Feed: requested.name, Version: version, GetID: f.getCount})
+			_ = json.NewEncoder(p.input).Encode(command)
 			return
 		}
 	}

@@ -29,11 +29,15 @@ type entry struct {
 	ProviderVersion uint64 `json:"provider_version,omitempty"`
 	// Date belongs to a request whose response had the provider's clock in its Date header. It is in Unix milliseconds.
 	Date uint64 `json:"date,omitempty"`
+	// IsByHash marks a get that names its Hash, which is that of the saved content in any get.
+	IsByHash bool `json:"by_hash,omitempty"`
+	// Unconfirmed has the hashes of the contents in the error of a get_result.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
 	// RequestID is common to the entries of one request to unreliableSources, which has an entry for each feed that it names.
 	RequestID int64 `json:"request_id,omitempty"`
 	// MissingKey belongs to incomplete_start, whose Status is the exit code and whose Reason is the output.
 	MissingKey string `json:"missing_key,omitempty"`
-	// Status is a feed's status, an HTTP status, or ok or failed for get_result.
+	// Status is a feed's status, an HTTP status, or ok, unconfirmed or failed for get_result.
 	Status string `json:"status,omitempty"`
 	Origin string `json:"origin,omitempty"`
 	// Reason is a stale reason, an error, or the name of a fault.

@@ -88,7 +88,7 @@ func (r *run) scheduleGets() {
 
 func (r *run) requestSaved(callers []*process, key versionKey, reason string) {
 	if requested := r.catalog.byPath[r.feedPaths[key.feed]]; requested != nil {
-		r.requestVersion(callers, requested, key.version, reason)
+		r.requestVersion(callers, requested, key.version, r.savedHashes[key], reason)
 	}
 }
 
