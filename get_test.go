@@ -1,8 +1,11 @@
 package fetchmesh
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -63,5 +66,26 @@ func TestEachContentOfAReorgIsSavedAndRetrievedByItsHash(t *testing.T) {
 		if _, err := GetByHash(t.Context(), caller, feed, 7, hash); !strings.Contains(fmt.Sprint(err), "expected 64 hex digits") {
 			t.Errorf("hash %q gave the error %v, expected it to be refused", hash, err)
 		}
+	}
+}
+
+// A peer of commit 6a2397b wrote testdata/held-0.3.0, after it had held versions 1 to 5.
+func TestVersionsThatRelease030HeldAreRetrievedByAnotherPeer(t *testing.T) {
+	t.Parallel()
+	directory, trackers := t.TempDir(), []string{meshtest.StartTracker(t)}
+	if err := os.CopyFS(directory, os.DirFS("testdata/held-0.3.0")); err != nil {
+		t.Fatal(err)
+	}
+	startMesh(t, Options{Trackers: trackers, StateDirectory: directory})
+	caller := startMesh(t, Options{Trackers: trackers, ReceiveOnly: true})
+	feed := parseFeed(t, buildSampledSource("http://api.test", `,"response":{"version":"v"}`), FeedOptions[[]byte]{})
+	for version := uint64(1); version <= 5; version++ {
+		content := fmt.Appendf(nil, `{"v":%d}`, version)
+		if value, err := GetByHash(t.Context(), caller, feed, version, fmt.Sprintf("%x", sha256.Sum256(content))); err != nil || !bytes.Equal(value.Content, content) {
+			t.Errorf("GetByHash of version %d returned %s with error %v", version, value.Content, err)
+		}
+	}
+	if value, err := Get(t.Context(), caller, feed, 1); err != nil || string(value.Content) != `{"v":1}` {
+		t.Errorf("Get of version 1 returned %s with error %v", value.Content, err)
 	}
 }
