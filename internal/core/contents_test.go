@@ -2,9 +2,14 @@ package core
 
 import (
 	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
@@ -55,4 +60,66 @@ func listContentTexts(records []*Record) (texts []string) {
 		texts = append(texts, string(found.Content))
 	}
 	return texts
+}
+
+func TestEveryContentOfAVersionIsRepairedAfterItsHoldersAreLost(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 10, false, 300)
+	version := n.waitUntilSaved()
+	for range 2 {
+		n.nextVersion = version
+		n.waitUntilSaved()
+	}
+	expected := slices.DeleteFunc(slices.Clone(n.publications), func(result driver.FetchResult) bool { return result.Version != version })
+	closest := n.listClosestTabs(n.id)
+	for _, tab := range closest[:2*driver.HolderCount] {
+		tab.isStopped = true
+		n.run(20 * time.Second)
+	}
+	n.requireHolders()
+	caller := closest[len(closest)-1]
+	for _, publication := range expected {
+		byVersion, byHash := caller.startGets(n.descriptor, version, publication.Content)
+		if n.run(3 * time.Second); len(caller.unconfirmed[byVersion]) != 3 || !slices.Equal(listContentTexts(caller.listFound(byHash)), []string{string(publication.Content)}) {
+			t.Errorf("Get listed %d contents and GetByHash returned %d, expected 3 and the requested one", len(caller.unconfirmed[byVersion]), len(caller.listFound(byHash)))
+		}
+	}
+}
+
+func TestFloodOfContentsLeavesTheSavedOneOnItsHolders(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 6, false, 300)
+	version, closest := n.waitUntilSaved(), n.listClosestTabs(n.id)
+	forger := closest[len(closest)-1]
+	// checkSaved knows only the provider's contents.
+	closest[0].peer.env.Host = closest[0]
+	for _, holder := range closest[:driver.HolderCount] {
+		floodTab(forger, holder, 10*store.MaxContentCount, func(index int) network.Message {
+			forged := &Record{Version: version, Revision: 1<<42 + uint64(index), HasContent: true, Content: fmt.Append(nil, "forged ", index)}
+			forged.Hash = sha256.Sum256(forged.Content)
+			forger.peer.feeds.SignRecord(forger.peer.feeds.Get(n.id), forged)
+			return buildStore(n.descriptor, forged.Encode())
+		})
+	}
+	n.run(20 * time.Second)
+	if held, _ := fetch.FeedOf(closest[0].peer.feeds.Get(n.id)).Holding.History.ListRecords(version); len(held) != store.MaxContentCount {
+		t.Errorf("the root holds %d contents, expected %d", len(held), store.MaxContentCount)
+	}
+	n.requireHolders()
+	n.checkGet(closest[driver.HolderCount], version, replication.GetTimeLimit)
+	n.run(replication.GetTimeLimit + time.Second)
+}
+
+func TestCallerThatReachesNoRootDoesNotReturnItsOwnContent(t *testing.T) {
+	t.Parallel()
+	n, caller, version := startOutdatedHolder(t, 1)
+	withdrawn := findVersion(fetch.FeedOf(caller.peer.feeds.Get(n.id)), version)
+	n.isTrackerDown, n.isCut = true, func(from, to *testTab) bool { return from == caller || to == caller }
+	byVersion, byHash := caller.startGets(n.descriptor, version, withdrawn.Content)
+	if n.run(time.Millisecond); caller.gets[byHash] != withdrawn {
+		t.Error("GetByHash has not returned the caller's own record at once")
+	}
+	if n.run(replication.GetTimeLimit); !slices.Equal(caller.unconfirmed[byVersion], []*Record{withdrawn}) {
+		t.Errorf("Get returned %v and listed %d contents, expected the caller's own as unconfirmed", caller.gets[byVersion], len(caller.unconfirmed[byVersion]))
+	}
 }

@@ -138,7 +138,7 @@ func (s *orderedSource) writeSignedEntries(run, lastVersion uint64, publishedAt 
 }
 
 func TestDiskFromBeforeAProvidersClockCorrectionDoesNotExpireTheLatestSignedVersion(t *testing.T) {
-	for _, oldVersion := range []uint64{510, 1010} {
+	for _, oldVersion := range []uint64{510, 520, 521, 1010} {
 		for _, layout := range []string{"lllo", "olll", "o--lll"} {
 			t.Run(fmt.Sprint("version ", oldVersion, "/", layout), func(t *testing.T) {
 				t.Parallel()

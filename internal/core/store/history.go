@@ -125,12 +125,19 @@ func (h *History) ListRecords(version uint64) (records []*record.Record, isCompl
 	return records, isComplete
 }
 
-// ListForks returns the ascending ids of the forks that have the number of one of ids, and are not among them.
+// ListForks returns the ascending ids of the forks that have the number of one of the ascending ids, and are not among them.
 func (h *History) ListForks(ids []ID) (forks []ID) {
+	var numbers []uint64
+	for _, id := range ids {
+		numbers = append(numbers, id.GetVersion())
+	}
+	slices.Sort(numbers)
 	for index := range h.versions {
-		v := &h.versions[index]
-		if v.isFork && !slices.Contains(ids, v.ID) && slices.ContainsFunc(ids, func(id ID) bool { return id.GetVersion() == v.ID.GetVersion() }) {
-			forks = append(forks, v.ID)
+		if v := &h.versions[index]; v.isFork {
+			_, hasNumber := slices.BinarySearch(numbers, v.ID.GetVersion())
+			if _, isListed := slices.BinarySearchFunc(ids, v.ID, ID.Compare); hasNumber && !isListed {
+				forks = append(forks, v.ID)
+			}
 		}
 	}
 	return forks
