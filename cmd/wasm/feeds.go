@@ -30,20 +30,27 @@ type subscription struct {
 
 // parseFeedArguments reads the arguments source document and parameters.
 func parseFeedArguments() (*provider.Feed, error) {
-	feeds, err := parseFeeds(arguments[0], arguments[1:2])
+	feeds, err := parseFeeds(arguments[:2])
 	if err != nil {
 		return nil, err
 	}
 	return feeds[0], nil
 }
 
-// parseFeeds returns a feed of the source document for each element of encodedParameters.
-func parseFeeds(document []byte, encodedParameters [][]byte) ([]*provider.Feed, error) {
-	source, err := provider.ParseSource(document)
-	feeds := make([]*provider.Feed, len(encodedParameters))
+// parseFeeds returns a feed for each pair of a source document and parameters. An empty document after the first stands for the previous one.
+func parseFeeds(pairs [][]byte) ([]*provider.Feed, error) {
+	var source *provider.Source
+	var err error
+	feeds := make([]*provider.Feed, len(pairs)/2)
 	for index := 0; index < len(feeds) && err == nil; index++ {
 		var parameters map[string]string
-		if parameters, err = provider.ParseParameters(encodedParameters[index]); err == nil {
+		if document := pairs[2*index]; index == 0 || len(document) > 0 {
+			source, err = provider.ParseSource(document)
+		}
+		if err == nil {
+			parameters, err = provider.ParseParameters(pairs[2*index+1])
+		}
+		if err == nil {
 			feeds[index], err = source.NewFeed(parameters)
 		}
 	}

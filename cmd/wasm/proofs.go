@@ -3,7 +3,6 @@
 package main
 
 import (
-	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
@@ -59,24 +58,24 @@ func SetSigners(_ float64) {
 	}
 }
 
-// BuildDirectRequest takes the arguments source document and each feed's parameters, and calls hostFetch.
+// BuildDirectRequest takes the arguments of parseFeeds, and calls hostFetch.
 //
 //go:wasmexport buildDirectRequest
 func BuildDirectRequest(_ float64) {
-	if feeds, err := parseFeeds(arguments[0], arguments[1:]); err != nil {
+	if feeds, err := parseFeeds(arguments); err != nil {
 		hostFailDirect(err.Error(), true)
 	} else if !deferUntilVerifiable(feeds[0]) {
-		sendRequest(0, 0, provider.BuildBatchRequest(feeds, driver.FetchRequest{}))
+		sendRequest(0, 0, feeds[0].Source, provider.BuildBatchRequest(feeds, driver.FetchRequest{}))
 	}
 }
 
 // VerifyDirectResponse takes the arguments of a successful BuildDirectRequest and then the body.
-// It calls hostDeliverRecord or hostFailDirect for each feed.
+// It calls hostDeliverReading or hostFailDirect for each feed.
 //
 //go:wasmexport verifyDirectResponse
 func VerifyDirectResponse(_ float64) {
 	last := len(arguments) - 1
-	feeds, _ := parseFeeds(arguments[0], arguments[1:last])
+	feeds, _ := parseFeeds(arguments[:last])
 	batch, batchErr := provider.ParseBatchResponse(feeds, provider.Response{Status: 200, Body: arguments[last]})
 	for index, feed := range feeds {
 		result, err := batch.FetchResult, batchErr
@@ -86,7 +85,7 @@ func VerifyDirectResponse(_ float64) {
 		if err != nil {
 			hostFailDirect(err.Error(), result.Outcome == driver.OutcomeRejected)
 		} else {
-			deliverRecord(0, 0, &core.Record{Version: result.Version, PublishedAt: result.PublishedAt, Content: result.Content}, driver.OriginProvider)
+			hostDeliverReading(result.Version, float64(result.PublishedAt), float64(result.AsOf), float64(result.NextAt), viewBytes(result.Content))
 		}
 	}
 }
@@ -102,6 +101,9 @@ func hostRecoverAddress(digest *[32]byte, signature *[65]byte, address *[20]byte
 
 //go:wasmimport fetchmesh deferCall
 func hostDeferCall()
+
+//go:wasmimport fetchmesh deliverReading
+func hostDeliverReading(version uint64, publishedAt, asOf, nextAt float64, content string)
 
 //go:wasmimport fetchmesh failDirect
 func hostFailDirect(message string, isRejected bool)

@@ -50,15 +50,19 @@ func (d *wasmDriver) Fetch(fetch driver.FetchRequest) {
 		r.handleCheckResponse = func(response provider.Response) {
 			d.advanceRequest(id, func(*request) (driver.FetchResult, error) { return check.ParseDeferredResponse(fetch, response) })
 		}
-		sendRequest(id, s.handle, check.Request)
+		sendRequest(id, s.handle, s.feed.Source, check.Request)
 	case len(r.items) > 0:
-		sendRequest(id, s.handle, provider.BuildBatchRequest(r.items, fetch))
+		sendRequest(id, s.handle, s.feed.Source, provider.BuildBatchRequest(r.items, fetch))
 	default:
-		sendRequest(id, s.handle, r.feed.BuildRequest(fetch))
+		sendRequest(id, s.handle, s.feed.Source, r.feed.BuildRequest(fetch))
 	}
 }
 
-func sendRequest(id, handle uint32, built provider.Request) {
+func sendRequest(id, handle uint32, source *provider.Source, built provider.Request) {
+	if urls := source.ListProxyURLs(); urls != nil {
+		// The host chooses among the instances.
+		built.URL = strings.Join(urls, provider.ProxyPath+" ") + provider.ProxyPath + " "
+	}
 	lines := make([]string, 0, 2*len(built.Headers))
 	for _, header := range built.Headers {
 		lines = append(lines, header.Name, header.Value)
@@ -127,7 +131,7 @@ func (d *wasmDriver) sendCheck(r *request, check *provider.Check, finishCheck fu
 		finishCheck(driver.FetchResult{}, nil)
 	case d.peer.AdmitExtraRequest(d.now, r.fetch.ID, check.HasSkippedVersion):
 		r.handleCheckResponse = func(response provider.Response) { finishCheck(check.ParseResponse(response)) }
-		sendRequest(uint32(r.fetch.ID), r.handle, check.Request)
+		sendRequest(uint32(r.fetch.ID), r.handle, r.feed.Source, check.Request)
 	default:
 		check.Defer()
 		finishCheck(driver.FetchResult{Outcome: driver.OutcomeFailed}, errors.New("response needs a second request as a check: source has reached its maxRequestsPerMinute"))

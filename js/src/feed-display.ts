@@ -288,8 +288,8 @@ export class FeedDisplay<T> {
 
   /** Any relay can repeat what the provider has signed, so only a signed time shows that a lower version is the later one. */
   private mayBeReplay({ publishedAt = 0 }: Entry, { publishedAt: lastTime = 0 }: StoredEntry): boolean {
-    const { trust } = this.feed.options;
-    return typeof trust === 'object' && 'publicKey' in trust && publishedAt <= lastTime && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE;
+    const { trust, proxy } = this.feed.options;
+    return (proxy !== undefined || (typeof trust === 'object' && 'publicKey' in trust)) && publishedAt <= lastTime && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE;
   }
 
   /** Without the provider's versions, a version is a time on its fetcher's clock, and does not order a record after a poll of this browser. */

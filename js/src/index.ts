@@ -3,7 +3,7 @@ export { exportConfig } from './export-config.ts';
 export { UnconfirmedVersionError } from './get.ts';
 export { createMesh } from './mesh.ts';
 export type { EthereumBatchOptions, HttpBatchOptions, OracleBatchOptions } from './sources/batch-options.ts';
-export type { CommonSourceOptions } from './sources/common-options.ts';
+export type { CommonSourceOptions, Proxied } from './sources/common-options.ts';
 export { ethereum } from './sources/ethereum.ts';
 export type { Ethereum, EthereumBalances, EthereumBlock, EthereumCall, EthereumCallResult, EthereumCallResults, EthereumOptions } from './sources/ethereum.ts';
 export { httpSource } from './sources/http-source.ts';

@@ -2,6 +2,7 @@ import { ChainCheck } from './direct/chain-check.ts';
 import { ProviderError } from './direct/provider-error.ts';
 import { RetryDelays } from './direct/retry-after.ts';
 import { FreshFetcher } from './fresh-fetch.ts';
+import { ProxyFailover } from './proxy-failover.ts';
 import type { FeedDefinition, HttpRequest } from './sources/feed-definition.ts';
 import { getCredentialsKey } from './sources/request-settings.ts';
 
@@ -12,12 +13,12 @@ const NEWLINE = 0x0a;
 /** Sends and counts the page's requests to providers. The caller has a token of RequestCaps. */
 export class ProviderClient {
   requestCount = 0;
-  /** The signer sets that this tab accepts from oracles, by source key, in JSON. */
+  /** The signer sets that this tab accepts from oracles and signing proxies, by source key, in JSON. */
   signers = '{}';
   readonly retryDelays = new RetryDelays();
-  /** Called for the second request that a redirect or a refused nonce has caused, which has no token. */
+  /** Called for the second request that a redirect, a refused nonce or a silent proxy has caused, which has no token. */
   onExtraRequest: ((feed: FeedDefinition) => void) | undefined;
-  private readonly fetcher = new FreshFetcher();
+  private readonly fetcher = new ProxyFailover(new FreshFetcher());
   /** In the order of their last use. */
   private readonly chainChecks = new Map<string, ChainCheck>();
 

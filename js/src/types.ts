@@ -10,13 +10,21 @@ export type Trust =
   | { verify: (content: Uint8Array, parameters: FeedParameters) => boolean | Promise<boolean> }
   | 'trustPeers';
 
+/** A `fetchmesh proxy`, which adds the provider's credentials and signs the results. It takes the place of a source's `trust` and `url`. */
+export interface SigningProxy {
+  /** The base URL of each instance, in the order in which they are tried. */
+  url: string | readonly string[];
+  /** What `fetchmesh proxy keygen` has printed. It is part of the feeds' identity: rotate with the mesh's `signers`. An oracle needs none. */
+  publicKey?: string;
+}
+
 /** Accepts a proof that `threshold` of its `keys` have signed. A key is an Ethereum address or an Ed25519 public key, in hex. */
 export interface SignerSet {
   threshold: number;
   keys: readonly string[];
 }
 
-/** The signer sets that a tab accepts for each oracle, by source key. A proof must satisfy one of them. */
+/** The signer sets that a tab accepts for each oracle or signing proxy, by source key or by the proxy's `publicKey`. A proof must satisfy one of them. */
 export type Signers = Readonly<Record<string, readonly SignerSet[]>>;
 
 /** What a source declares about its publish times. Freshness and cost both follow from it. */

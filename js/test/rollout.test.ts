@@ -1,6 +1,6 @@
 // @vitest-environment happy-dom
 import { expect, test, vi } from 'vitest';
-import { OracleFormat } from '../src/direct/oracle-format.ts';
+import { VerifiedFormat } from '../src/direct/verified-format.ts';
 import { oracle, type RemoteConfig } from '../src/index.ts';
 import { parseRemoteConfig } from '../src/remote-config.ts';
 import { selectMode } from '../src/rollout.ts';
@@ -315,7 +315,7 @@ test('further edits of the file do not postpone a rollback', async () => {
 });
 
 test("an oracle's fetchDirect and private feed wait for the file, which may replace the signers", async () => {
-  const prepare = vi.spyOn(OracleFormat.prototype, 'prepare').mockRejectedValue(new Error('no verifier'));
+  const prepare = vi.spyOn(VerifiedFormat.prototype, 'prepare').mockRejectedValue(new Error('no verifier'));
   vi.stubGlobal('fetch', () => new Promise((resolve) => setTimeout(resolve, 500, Response.json({ mode: 'direct' }))));
   const mesh = openMesh(REMOTE);
   const feed = oracle({ scheme: 'pyth-pro-ed25519', scope: 'private', url: 'https://oracle.test' }).withParameters({ id: 1 });

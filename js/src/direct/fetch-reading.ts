@@ -2,6 +2,7 @@ import { Deadline } from '../deadline.ts';
 import { toError, withTimeout } from '../errors.ts';
 import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
 import { readBody, type ProviderClient } from '../provider-client.ts';
+import { readProxyError } from '../proxy-failover.ts';
 import type { FeedDefinition, Reading, ResponseCheck } from '../sources/feed-definition.ts';
 import type { Entry } from '../value-store.ts';
 import type { BatchReadings } from './batch-versions.ts';
@@ -82,7 +83,9 @@ export async function fetchReadings<T>(
     const [sendTime, sentAt] = [Deadline.after(0), performance.now()];
     response = await client.send(first, batch?.buildRequest(formats) ?? first.format.buildRequest(), controller.signal);
     let body = new Uint8Array();
-    if (response.ok || response.status === 403) for await (body of readBody(response, false));
+    if (response.ok || response.status === 403 || first.options.proxy) for await (body of readBody(response, false));
+    const proxyError = first.options.proxy && readProxyError(body);
+    if (proxyError) throw proxyError;
     if (!response.ok) throw classifyStatus(response, body);
     const times = { sentAt, sendTime, receivedAt: performance.now(), wallClock: Date.now(), isRedirected: response.redirected };
     const single = batch ? undefined : first.format.parseResponse(body, response.headers, client.signers);
@@ -132,8 +135,8 @@ export async function fetchReadings<T>(
   } catch (error) {
     controller.abort();
     // A JSON-RPC throttle has the status 200.
-    const { message, kind, isDivisible } = toProviderError(error);
-    const failure = new ProviderError(message, kind, response ? parseRetryAfter(response.headers) : 0, isDivisible);
+    const { message, kind, retryAfterMs, isDivisible } = toProviderError(error);
+    const failure = new ProviderError(message, kind, retryAfterMs || (response ? parseRetryAfter(response.headers) : 0), isDivisible);
     for (const feed of feeds) client.retryDelays.add(feed, failure);
     throw failure;
   } finally {

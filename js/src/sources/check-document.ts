@@ -5,7 +5,7 @@ import { checkEthereumBatch, checkHttpBatch } from './batch-options.ts';
 import { getJsonType, quote, Section } from './section.ts';
 import { expandTemplate, listPlaceholders, splitTemplate } from './template.ts';
 
-const COMMON_KEYS = 'kind key scope owner trust provider url endpointGroup headers secrets timing pollIntervalMs cacheBusting maxRequestsPerMinute maxVersionsPerSecond';
+const COMMON_KEYS = 'kind key scope owner trust proxy provider url endpointGroup headers secrets timing pollIntervalMs cacheBusting maxRequestsPerMinute maxVersionsPerSecond';
 const MAX_SOURCE_BYTES = 128 << 10;
 export const MAX_LABEL_BYTES = 256;
 const MIN_PERIOD_MS = 100;
@@ -14,6 +14,8 @@ const HEADER_NAME = /^[\w.~-]+$/;
 const TRUST_CHOICES = 'set {"publicKey": KEY} to check the provider\'s Ed25519 signature, or "trustPeers" to accept that any peer can forge the content';
 
 export const countBytes = (text: string): number => new TextEncoder().encode(text).length;
+
+export const isPublicKey = (text: string): boolean => /^((0x)?[0-9a-f]{64}|([a-z0-9+/]{43}|[\w-]{43})=*)$/i.test(text.replace(/[\r\n]/g, ''));
 
 /** Returns a reader of a JSON copy of `document`, which has no functions and no undefined values. */
 export function openDocument(document: object): Section {
@@ -65,7 +67,7 @@ function checkSharing(root: Section, hasProofs: boolean): void {
     if (root.has('trust')) root.members.trust = 'trustPeers';
   } else if (trustsPeers) {
     root.fail('trust', `has both publicKey and trustPeers: ${TRUST_CHOICES}`);
-  } else if (!/^((0x)?[0-9a-f]{64}|([a-z0-9+/]{43}|[\w-]{43})=*)$/i.test(trust.getString('publicKey').replace(/[\r\n]/g, ''))) {
+  } else if (!isPublicKey(trust.getString('publicKey'))) {
     trust.fail('publicKey', 'is invalid, expected 32 bytes in base64 or hex');
   }
 }
@@ -119,7 +121,7 @@ function checkUrl(root: Section): string[] {
 }
 
 /** Returns the strings in a JSON value, without the names of members. */
-function listStrings(value: unknown): string[] {
+export function listStrings(value: unknown): string[] {
   return typeof value === 'string' ? [value] : typeof value === 'object' && value !== null ? Object.values(value).flatMap(listStrings) : [];
 }
 

@@ -1,4 +1,4 @@
-import type { PublishDelay, Timing, Trust } from '../types.ts';
+import type { PublishDelay, SigningProxy, Timing, Trust } from '../types.ts';
 
 /** The options of every kind of source. docs/sources.md specifies those that are not functions. */
 export interface CommonSourceOptions {
@@ -6,8 +6,10 @@ export interface CommonSourceOptions {
   scope: 'public' | 'private';
   /** Names the user of a private source, such as an account id. Each owner has its own state and its own stored versions. */
   owner?: string | undefined;
-  /** Required for a public source. */
+  /** Required for a public source without `proxy`. */
   trust?: Trust;
+  /** Sends every request to a signing proxy. `url`, `headers` and `secrets` are then not used. */
+  proxy?: SigningProxy;
   /** Part of the identity of the feeds: tabs with different URLs do not share. */
   url: string;
   /** Replaces `url` in the identity of the feeds. It declares that different URLs give the same answers. */
@@ -31,3 +33,6 @@ export interface CommonSourceOptions {
 
 /** Makes `trust` required for a public source. */
 export type Sharing = { scope: 'private' } | { trust: Trust };
+
+/** The options of a source with a proxy, which needs neither `trust` nor the provider's `url`. */
+export type Proxied<Options> = Omit<Options, 'url' | 'trust' | 'proxy'> & { proxy: SigningProxy; url?: string; trust?: undefined };

@@ -1,6 +1,6 @@
 import type { CommonSourceOptions } from './common-options.ts';
 
-type Location = Pick<CommonSourceOptions, 'url' | 'endpointGroup'>;
+type Location = Pick<CommonSourceOptions, 'url' | 'endpointGroup' | 'proxy'>;
 
 /**
  * Returns the `endpointGroup` for the mesh engine, which does not know the page's origin: by default, a relative URL's
@@ -30,7 +30,10 @@ export function sortMembers(_: string, value: unknown): unknown {
  * same sources as the engine's Descriptor.Endpoint. It stays in this browser, so it is FNV-1a: WebCrypto is asynchronous.
  */
 export function hashEndpoint(location: Location, ...identity: unknown[]): string {
-  const text = JSON.stringify([normalizeUrl(resolveEndpointGroup(location) ?? location.url), ...identity], sortMembers);
+  const { proxy } = location;
+  // Instances of a proxy come and go.
+  const url = normalizeUrl(resolveEndpointGroup(location) ?? (proxy ? '' : location.url));
+  const text = JSON.stringify([url, ...identity, ...(proxy?.publicKey === undefined ? [] : [proxy.publicKey])], sortMembers);
   let hash = 0xcbf29ce484222325n;
   for (const byte of new TextEncoder().encode(text)) hash = BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n);
   return hash.toString(16);

@@ -1,13 +1,15 @@
 import { EthereumFormat, MULTICALL3_ADDRESS, type EthereumQuery } from '../direct/ethereum-format.ts';
 import { parseJson } from '../direct/json.ts';
+import { VerifiedFormat } from '../direct/verified-format.ts';
 import { checkKeys, checkRange } from '../errors.ts';
 import type { ChainTiming } from '../lease/contract.ts';
 import type { Feed, Timing } from '../types.ts';
 import { describeBatch, MAX_CALL_COUNT, UNDECLARED_GAS_LIMIT } from './batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from './call-data.ts';
 import { checkEthereumDocument } from './check-document.ts';
+import type { Proxied } from './common-options.ts';
 import { hashEndpoint } from './endpoint.ts';
-import type { EthereumBalances, EthereumBlock, EthereumCall, EthereumCallResult, EthereumCallResults, EthereumOptions } from './ethereum-types.ts';
+import type { EthereumBalances, EthereumBlock, EthereumCall, EthereumCallResult, EthereumCallResults, EthereumMembers, EthereumOptions } from './ethereum-types.ts';
 import { defineFeed, readDocument } from './feed-definition.ts';
 
 export type * from './ethereum-types.ts';
@@ -59,9 +61,9 @@ function getTiming({ blockTimeMs, blockTag = 'latest' }: EthereumOptions, timing
 }
 
 /** Declares an Ethereum JSON-RPC endpoint. The version of each of its feeds is the block number. */
-export function ethereum(declared: EthereumOptions): Ethereum {
+export function ethereum(declared: EthereumOptions | Proxied<EthereumMembers>): Ethereum {
   checkKeys('the argument of ethereum', declared);
-  const { document, options, schedule } = readDocument(declared, ['fetch'], checkEthereumDocument);
+  const { document, options, schedule } = readDocument<EthereumOptions>(declared, ['fetch'], checkEthereumDocument);
   const timing = getTiming(options, schedule);
   options.maxVersionsPerSecond ??= MAX_BLOCKS_PER_SECOND;
   if (options.multicall !== 'deployless') options.multicall = normalizeAddress('multicall', options.multicall ?? MULTICALL3_ADDRESS);
@@ -70,19 +72,22 @@ export function ethereum(declared: EthereumOptions): Ethereum {
 
   const defineQuery = <T>(query: EthereumQuery, convert: (json: never) => T): Feed<T> => {
     const identity = [options.chainId, options.blockTag ?? 'latest', query];
+    const queryDocument = { ...document, ...query, kind: 'ethereum' };
+    // The check of a block needs no contract, unless one is declared.
+    const unsigned = new EthereumFormat(query.query === 'block' && !declared.multicall ? { ...options, multicall: 'deployless' } : options, query);
     return defineFeed({
       key: options.key || `ethereum/${query.query}`,
       parameters: {},
       options,
       timing,
-      document: { ...document, ...query, kind: 'ethereum' },
+      document: queryDocument,
       // The result of a call can depend on its caller.
       endpoint: hashEndpoint(options, (query.query === 'call' || query.query === 'calls') && options.multicall, ...batchIdentity),
       identity,
       format1Identity: identity,
       isVersioned: true,
-      // The check of a block needs no contract, unless one is declared.
-      format: new EthereumFormat(query.query === 'block' && !declared.multicall ? { ...options, multicall: 'deployless' } : options, query),
+      // A request to a proxy has one query.
+      format: options.proxy ? new VerifiedFormat(queryDocument, {}, unsigned.batch && { ...unsigned.batch, key: unsigned.batch.key + query.query }) : unsigned,
       parse: (content) => convert(parseJson(content) as never),
     });
   };

@@ -5,8 +5,9 @@ import { checkVerdict, withTimeout } from '../errors.ts';
 import { buildContract, type ChainTiming, type Contract } from '../lease/contract.ts';
 import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
 import { hasSchedule, openDocument } from './check-document.ts';
-import type { CommonSourceOptions } from './common-options.ts';
+import type { CommonSourceOptions, Proxied } from './common-options.ts';
 import { resolveEndpointGroup } from './endpoint.ts';
+import { replaceEndpoint } from './proxy.ts';
 import { describeRequestSettings } from './request-settings.ts';
 import type { Section } from './section.ts';
 
@@ -17,6 +18,8 @@ export interface HttpRequest {
   url: string;
   headers: [string, string][];
   body: string | undefined;
+  /** The URL of each instance of a signing proxy, of which `url` is the first. */
+  instanceUrls?: string[];
 }
 
 /** A parsed response. Times are Unix milliseconds on the provider's clock. */
@@ -42,7 +45,7 @@ export interface ResponseCheck {
 
 /** Builds requests and parses responses in the page, with the same results as internal/provider. */
 export interface DirectFormat {
-  /** Loads what the other methods need. Only an oracle has it. */
+  /** Loads what the other methods need. Only an oracle or a source with a proxy has it. */
   prepare?(): Promise<void>;
   /** Returns the check that the `readings` of one response still need. They are those of `formats`, or undefined for a feed that has failed. */
   buildCheck?(chain: ChainCheck, formats: readonly DirectFormat[], readings: readonly (Reading | undefined)[]): ResponseCheck | undefined;
@@ -115,12 +118,12 @@ const MAX_DEFAULT_POLL_INTERVAL_MS = 4000;
  * Returns the document, the options with the standard spelling of each choice, and their `timing` if it replaces the default schedule.
  */
 export function readDocument<Options extends CommonSourceOptions>(
-  declared: Options,
+  declared: Options | Proxied<Options>,
   functionKeys: readonly (keyof Options & string)[],
   check: (root: Section) => void,
 ): { document: object; options: Options; schedule: Timing | undefined } {
   const verify = getVerifier(declared.trust);
-  const functions = Object.fromEntries(functionKeys.map((key) => [key, declared[key] ?? undefined]));
+  const functions = Object.fromEntries(functionKeys.map((key) => [key, (declared as Options)[key] ?? undefined]));
   const members = Object.entries(declared).filter(([key]) => !Object.hasOwn(functions, key));
   // The core cannot run a verifier, so to relays such a source is one that trusts peers.
   const root = openDocument({ ...Object.fromEntries(members), trust: verify ? 'trustPeers' : declared.trust });
@@ -128,9 +131,10 @@ export function readDocument<Options extends CommonSourceOptions>(
   for (const [key, value] of Object.entries(verify === undefined ? functions : { ...functions, 'trust.verify': verify })) {
     if (value !== undefined && typeof value !== 'function') root.fail(key, `has type ${typeof value}, expected function`);
   }
+  const proxied = root.has('proxy') ? replaceEndpoint(root) : undefined;
   check(root);
-  const options = { ...root.members, ...functions, ...(verify && { trust: { verify } }) } as Options;
-  return { document: { ...root.members, endpointGroup: resolveEndpointGroup(options) }, options, schedule: hasSchedule(root) ? (options.timing as Timing) : undefined };
+  const options = { ...root.members, ...functions, ...(verify && { trust: { verify } }), ...proxied?.options } as Options;
+  return { document: { ...root.members, ...proxied?.document, endpointGroup: resolveEndpointGroup(options) }, options, schedule: hasSchedule(root) ? (options.timing as Timing) : undefined };
 }
 
 function getVerifier(trust: Trust | undefined): Extract<Trust, { verify: unknown }>['verify'] | undefined {

@@ -1,18 +1,21 @@
 import { describeLayout, HttpFormat } from '../direct/http-format.ts';
 import { parseJson } from '../direct/json.ts';
+import { VerifiedFormat } from '../direct/verified-format.ts';
 import { checkKeys, checkVerdict } from '../errors.ts';
-import type { Feed, FeedParameters, Source } from '../types.ts';
+import type { Feed, FeedParameters, SigningProxy, Source, Timing } from '../types.ts';
 import { describeBatch } from './batch-options.ts';
 import { checkHttpDocument, countBytes, MAX_LABEL_BYTES } from './check-document.ts';
-import type { Sharing } from './common-options.ts';
+import type { Proxied, Sharing } from './common-options.ts';
 import { hashEndpoint } from './endpoint.ts';
 import { defineFeed, readDocument } from './feed-definition.ts';
 import type { HttpSourceMembers, HttpSourceOptions, ResponseLayout } from './http-options.ts';
+import { checkProxiedTiming } from './proxy.ts';
 import { escapeComponent, expandTemplate, type PlaceholderNames } from './template.ts';
 
 export type * from './http-options.ts';
 
 const MAX_PARAMETER_BYTES = 4096;
+const DEFAULT_SAMPLE_PERIOD_MS = 2000;
 
 /** `feed` has every parameter if it is set. */
 type ParameterNames<Name, Templates, SecretName> = [Name] extends [never]
@@ -34,17 +37,19 @@ export function httpSource<
   SecretName extends string = never,
 >(
   declared: Omit<HttpSourceMembers<T>, 'url' | 'feed' | 'body' | 'response' | 'secrets'> &
-    Sharing & { url: Url; feed?: Name | string; body?: Body | object; response?: Layout | ResponseLayout | 'envelope'; secrets?: Readonly<Record<SecretName, string>> },
+    ((Sharing & { url: Url }) | { proxy: SigningProxy; url?: Url; trust?: undefined }) & { feed?: Name | string; body?: Body | object; response?: Layout | ResponseLayout | 'envelope'; secrets?: Readonly<Record<SecretName, string>> },
 ): Source<T, Extract<ParameterNames<Name, Url | Body | Layout, SecretName>, string>>;
-export function httpSource<T>(declared: HttpSourceOptions<T>): Source<T> {
+export function httpSource<T>(declared: HttpSourceOptions<T> | Proxied<HttpSourceMembers<T>>): Source<T> {
   checkKeys('the argument of httpSource', declared);
   let names: string[] = [];
-  const { document, options, schedule } = readDocument(declared, ['fetch', 'decode', 'parse', 'validate'], (root) => {
+  let isSample = false;
+  const { document, options, schedule } = readDocument<HttpSourceMembers<T>>(declared, ['fetch', 'decode', 'parse', 'validate'], (root) => {
     root.getChoice('kind', ['http']);
     names = checkHttpDocument(root);
+    isSample = root.has('proxy') && checkProxiedTiming(root);
   });
   const { key, pollIntervalMs, body, response, batch, decode, parse, validate } = options;
-  const timing = schedule ?? (pollIntervalMs === undefined ? undefined : { mode: 'sampled', periodMs: pollIntervalMs });
+  const timing = selectTiming(schedule, pollIntervalMs, isSample);
   const method = options.method?.toUpperCase() ?? (body ? 'POST' : 'GET');
   const endpoint = hashEndpoint(options, [method, body, describeLayout(response), ...describeBatch(batch, { separator: ',', items: '', allowedValues: [] })]);
   const version = response === 'envelope' ? 'version' : response?.version;
@@ -68,10 +73,19 @@ export function httpSource<T>(declared: HttpSourceOptions<T>): Source<T> {
     if (typeof options.trust === 'object' && 'publicKey' in options.trust && countBytes(name) > MAX_LABEL_BYTES) {
       throw new TypeError(`source "${key}": Name has ${countBytes(name)} bytes, expected at most ${MAX_LABEL_BYTES}`);
     }
-    const format = new HttpFormat(options, parameters);
-    return defineFeed({ key, parameters, options, timing, document, endpoint, identity: options.feed, format1Identity: version, isVersioned: version !== undefined, format, batchedParameter: parameter, parse: parseContent });
+    const unsigned = new HttpFormat(options, parameters);
+    const format = options.proxy ? new VerifiedFormat(document, parameters, unsigned.batch) : unsigned;
+    const isVersioned = version !== undefined || options.proxy !== undefined;
+    return defineFeed({ key, parameters, options, timing, document, endpoint, identity: options.feed, format1Identity: version, isVersioned, format, batchedParameter: parameter, parse: parseContent });
   };
   return { ...(names.length === 0 ? withParameters({}) : { id: key, key, parameters: {} }), withParameters };
+}
+
+/** `isSample` means that a proxy makes each response a new version, so that the source must be sampled. */
+function selectTiming(schedule: Timing | undefined, pollIntervalMs: number | undefined, isSample: boolean): Timing | undefined {
+  if (!isSample || schedule?.mode === 'sampled') return schedule ?? (pollIntervalMs === undefined ? undefined : { mode: 'sampled', periodMs: pollIntervalMs });
+  const minIntervalMs = schedule && 'minIntervalMs' in schedule ? (schedule.minIntervalMs ?? 0) : 0;
+  return { ...schedule, mode: 'sampled', periodMs: pollIntervalMs ?? Math.max(minIntervalMs, DEFAULT_SAMPLE_PERIOD_MS) };
 }
 
 export function checkParameters(key: string, parameters: FeedParameters, names: string[]): void {

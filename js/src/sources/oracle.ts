@@ -1,10 +1,10 @@
 import { parseJson } from '../direct/json.ts';
-import { OracleFormat } from '../direct/oracle-format.ts';
+import { VerifiedFormat } from '../direct/verified-format.ts';
 import { checkKeys } from '../errors.ts';
 import type { Feed, FeedParameters, PublishDelay, SignerSet, Source } from '../types.ts';
 import { checkOracleBatch, describeBatch, type OracleBatchOptions } from './batch-options.ts';
 import { checkCommonKeys, hasSchedule } from './check-document.ts';
-import type { CommonSourceOptions } from './common-options.ts';
+import type { CommonSourceOptions, Proxied } from './common-options.ts';
 import { hashEndpoint } from './endpoint.ts';
 import { defineFeed, readDocument } from './feed-definition.ts';
 import { checkParameters } from './http-source.ts';
@@ -58,9 +58,9 @@ function parsePrice(content: Uint8Array): OraclePrice {
 }
 
 /** Declares a price oracle, whose proofs every tab verifies in every mode. `url` is the base of its API. */
-export function oracle(declared: OracleOptions): Source<OraclePrice, 'id'> {
+export function oracle(declared: OracleOptions | Proxied<OracleOptions>): Source<OraclePrice, 'id'> {
   checkKeys('the argument of oracle', declared);
-  const { document: members, options, schedule } = readDocument(declared, ['fetch'], checkOracleDocument);
+  const { document: members, options, schedule } = readDocument<OracleOptions>(declared, ['fetch'], checkOracleDocument);
   const { scheme, signers, pollIntervalMs } = options;
   const key = options.key || scheme;
   const document = { ...members, key, kind: 'oracle' };
@@ -70,7 +70,7 @@ export function oracle(declared: OracleOptions): Source<OraclePrice, 'id'> {
   const withParameters = (values: FeedParameters): Feed<OraclePrice> => {
     checkParameters(key, { ...values }, ['id']);
     const parameters = { id: normalizeId(String(values.id)) };
-    const format = new OracleFormat(document, parameters, options.batch?.limit);
+    const format = new VerifiedFormat(document, parameters, options.batch && { key: JSON.stringify(document), weight: 1 / options.batch.limit });
     return defineFeed({ key, parameters, options, timing, document, endpoint, identity: scheme, format1Identity: scheme, isVersioned: true, format, parse: parsePrice });
   };
   return { id: key, key, parameters: {}, withParameters };

@@ -1,6 +1,7 @@
 import type { Chain, Client } from 'viem';
 import { checkKeys, checkRange } from '../errors.ts';
 import { ethereum } from '../index.ts';
+import type { Proxied } from '../sources/common-options.ts';
 import type { EthereumMembers } from '../sources/ethereum.ts';
 import type { Mesh } from '../types.ts';
 import { createSharedClient } from './actions.ts';
@@ -15,7 +16,7 @@ import { ReceiptObserver, type WagmiConnector } from './receipt-observer.ts';
 const REQUEST_TIMEOUT_MS = 10_000;
 
 const OPTION_KEYS =
-  'mesh chain url trust contracts addresses functionsWithPublicArguments timeoutMs ' +
+  'mesh chain url trust proxy contracts addresses functionsWithPublicArguments timeoutMs ' +
   'key provider endpointGroup headers secrets fetch timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond blockTimeMs multicall';
 
 /** The options that are not listed here are those of `ethereum`. */
@@ -23,7 +24,7 @@ export interface SharedReadsOptions extends AllowlistOptions, Omit<EthereumMembe
   mesh: Mesh;
   /** Supplies `chainId`, and the defaults of `blockTimeMs` and `multicall`. */
   chain: Chain;
-  /** Nodes do not sign their answers, so any peer can forge a shared read. */
+  /** Nodes do not sign their answers, so any peer can forge a shared read. `proxy` replaces this option and prevents that. */
   trust: 'trustPeers';
   /** How long a read waits for a live value. Default: the block time plus 10,000. */
   timeoutMs?: number;
@@ -46,7 +47,7 @@ export interface SharedReads extends ReadStatusStore {
 }
 
 /** Shares the listed reads of one chain. It requests nothing until the application reads. */
-export function createSharedReads(options: SharedReadsOptions): SharedReads {
+export function createSharedReads(options: SharedReadsOptions | Proxied<SharedReadsOptions>): SharedReads {
   checkKeys('the argument of createSharedReads', options, OPTION_KEYS.split(' '));
   const { mesh, chain, contracts, addresses, functionsWithPublicArguments, timeoutMs: declaredTimeoutMs, ...sourceOptions } = options;
   if (typeof mesh?.subscribe !== 'function') throw new TypeError('mesh is missing or invalid, expected a result of createMesh()');

@@ -65,7 +65,7 @@ export interface WasmImports {
   putHeld(...keyAndValue: [...Slice, ...Slice]): void;
   commitHeld(): void;
   preconnect(handle: number): void;
-  /** The slices are the method, the URL, the headers and the body. */
+  /** The slices are the method, the URL, the headers and the body. For a signing proxy the URL is that of every instance, each followed by a space. */
   fetch(request: number, handle: number, ...slicesAndIsStream: [...Slice, ...Slice, ...Slice, ...Slice, number]): void;
   checkContent(request: number, ...content: Slice): void;
   addItemCheck(...parameterAndContent: [...Slice, ...Slice]): void;
@@ -78,6 +78,7 @@ export interface WasmImports {
   recoverAddress(digestAddress: number, signatureAddress: number, signerAddress: number): boolean;
   /** The current call has done nothing, and must be repeated when the curve is loaded. */
   deferCall(): void;
+  deliverReading(version: bigint, publishedAt: number, asOf: number, nextAt: number, ...content: Slice): void;
   failDirect(...messageAndIsRejected: [...Slice, number]): void;
   reportStats(
     peer: bigint,

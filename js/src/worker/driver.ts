@@ -209,6 +209,7 @@ export class Driver {
         const message = this.currentMessage;
         if (message && 'handle' in message) this.deferredMessages.set(message.handle, message);
       },
+      deliverReading: () => undefined,
       failDirect: () => undefined,
 
       reportStats: (peerId, isJoined, isRouter, linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount, ...counters) => {

@@ -2,6 +2,7 @@ import { readRetryHint, type RetryHint } from '../direct/retry-after.ts';
 import type { RequestCommand, RequestReport } from '../engine/messages.ts';
 import { describeFailure, reportResponse } from '../engine/request-reports.ts';
 import { FreshFetcher } from '../fresh-fetch.ts';
+import { ProxyFailover } from '../proxy-failover.ts';
 import type { Outbox } from './outbox.ts';
 
 interface SentRequest {
@@ -19,7 +20,7 @@ export class Requests {
   isCapped = false;
   /** Set once the origin has a service worker. Only the page can tell whether its own requests pass through that. */
   hasServiceWorker = false;
-  private readonly fetcher = new FreshFetcher();
+  private readonly fetcher = new ProxyFailover(new FreshFetcher());
   /** The page's base URL, by the handle of each subscription whose requests the Worker sends. */
   private readonly baseUrls = new Map<number, string>();
   private readonly sent = new Map<number, SentRequest>();
@@ -51,13 +52,14 @@ export class Requests {
     const sent: SentRequest = { abortController, startedAt: performance.now() };
     this.sent.set(request, sent);
     this.outbox.postTelemetry({ type: 'fetch_sent', request, handle });
+    const countExtraRequest = (): void => {
+      this.outbox.postTelemetry({ type: 'fetch_sent', request, handle });
+      this.report({ type: 'extra_request', request });
+    };
     const send = async (): Promise<void> => {
       const url = new URL(httpRequest.url, baseUrl).href;
-      const response = await this.fetcher.send({ ...httpRequest, url, isStream }, abortController.signal);
-      if (response.redirected) {
-        this.outbox.postTelemetry({ type: 'fetch_sent', request, handle });
-        this.report({ type: 'extra_request', request });
-      }
+      const response = await this.fetcher.send({ ...httpRequest, url, isStream, onRepeat: countExtraRequest }, abortController.signal);
+      if (response.redirected) countExtraRequest();
       sent.retryHint = readRetryHint(response);
       await reportResponse(request, response, isStream, this.report);
     };

@@ -57,7 +57,8 @@ export class WasmPeer {
   readRequest(slices: readonly number[]): HttpRequest {
     const [method = '', url = '', headers = '', body] = [0, 2, 4, 6].map((index) => this.readText(slices[index] ?? 0, slices[index + 1] ?? 0));
     const headerPairs = [...headers.matchAll(/(.+)\n(.*)/g)].map(([, name = '', value = '']): [string, string] => [name, value]);
-    return { method, url, headers: headerPairs, body: body || undefined };
+    const [firstUrl = '', ...remainder] = url.split(' ');
+    return { method, url: firstUrl, headers: headerPairs, body: body || undefined, ...(remainder.length > 0 && { instanceUrls: [firstUrl, ...remainder.slice(0, -1)] }) };
   }
 
   /** Returns the time until `timeMs` of the module's clock, less any sleep since the current call began. */

@@ -1,4 +1,4 @@
-// An oracle's requests and proofs have one implementation, in Go. Direct mode runs it in an instance of the module that has no peer.
+// The requests and proofs of oracles and of the signing proxy have one implementation, in Go. Direct mode runs it in an instance of the module that has no peer.
 import { getCurveUrl, getModuleUrl } from '../asset-urls.ts';
 import { toError } from '../errors.ts';
 import type { BatchFormat, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
@@ -10,9 +10,9 @@ import { readCacheHeaders } from './headers.ts';
 import { ProviderError } from './provider-error.ts';
 
 /** The page's instance, which all feeds share so that they share its cache of signatures. */
-let instance: Promise<OracleModule> | undefined;
+let instance: Promise<VerifierModule> | undefined;
 
-class OracleModule {
+class VerifierModule {
   readonly curve = new CurveLoader(getCurveUrl());
   /** What the current call has produced. It stays empty if the call needs the curve. */
   private outputs: (HttpRequest | Reading | ProviderError)[] = [];
@@ -30,8 +30,8 @@ class OracleModule {
     const imports: Partial<WasmImports> = {
       ...this.curve.createImports(peer),
       fetch: (_request, _handle, ...slices) => this.outputs.push(peer.readRequest(slices)),
-      deliverRecord: (_handle, _epoch, version, _revision, signedAt, _asOf, _origin, address, size) => {
-        this.outputs.push({ version: BigInt.asUintN(64, version), publishedAt: signedAt, asOf: signedAt, content: peer.viewBytes(address, size).slice() });
+      deliverReading: (version, publishedAt, asOf, nextAt, ...content) => {
+        this.outputs.push({ version: BigInt.asUintN(64, version), asOf, ...(publishedAt && { publishedAt }), ...(nextAt && { nextAt }), content: peer.viewBytes(...content).slice() });
       },
       failDirect: (address, size, isRejected) => this.outputs.push(new ProviderError(peer.readText(address, size), isRejected ? 'rejected' : 'failed')),
     };
@@ -54,26 +54,26 @@ class OracleModule {
   }
 }
 
-export class OracleFormat implements DirectFormat {
+export class VerifiedFormat implements DirectFormat {
   readonly batch: BatchFormat | undefined;
-  private module: OracleModule | undefined;
+  private module: VerifierModule | undefined;
   private readonly document: string;
   private readonly parameters: string;
 
-  constructor(document: object, parameters: object, batchLimit: number | undefined) {
+  /** The feeds with the same `batch.key` may differ in their parameters, or in the calls of their documents. */
+  constructor(document: object, parameters: object, batch: Pick<BatchFormat, 'key' | 'weight'> | undefined) {
     this.document = JSON.stringify(document);
     this.parameters = JSON.stringify(parameters);
-    if (batchLimit === undefined) return;
-    this.batch = {
-      key: this.document,
-      weight: 1 / batchLimit,
-      buildRequest: (formats) => this.buildBatchRequest(formats as OracleFormat[]),
-      parseResponse: (formats, ...response) => this.parseBatchResponse(formats as OracleFormat[], ...response),
+    this.batch = batch && {
+      key: batch.key,
+      weight: batch.weight,
+      buildRequest: (formats) => this.buildBatchRequest(formats as VerifiedFormat[]),
+      parseResponse: (formats, ...response) => this.parseBatchResponse(formats as VerifiedFormat[], ...response),
     };
   }
 
   async prepare(): Promise<void> {
-    const module = (this.module = await (instance ??= new OracleModule().instantiate()));
+    const module = (this.module = await (instance ??= new VerifierModule().instantiate()));
     const error = this.buildRequest() ? undefined : await module.curve.attempt;
     if (error) throw error;
   }
@@ -86,16 +86,21 @@ export class OracleFormat implements DirectFormat {
     return this.parseBatchResponse([this], body, headers, signers)(0);
   }
 
-  private buildBatchRequest(formats: OracleFormat[]): HttpRequest {
-    const [output] = this.module?.call('buildDirectRequest', this.document, ...formats.map(({ parameters }) => parameters)) ?? [];
+  /** Returns each feed's document, or "" for that of its predecessor, and its parameters. */
+  private static listArguments(formats: VerifiedFormat[]): string[] {
+    return formats.flatMap(({ document, parameters }, index) => [document === formats[index - 1]?.document ? '' : document, parameters]);
+  }
+
+  private buildBatchRequest(formats: VerifiedFormat[]): HttpRequest {
+    const [output] = this.module?.call('buildDirectRequest', ...VerifiedFormat.listArguments(formats)) ?? [];
     // The cause may be one feed's id.
     if (output instanceof ProviderError) throw new ProviderError(output.message, output.kind, 0, true);
     return output as HttpRequest;
   }
 
-  private parseBatchResponse(formats: OracleFormat[], body: Uint8Array, headers: Headers, signers = '{}'): (index: number) => Reading {
+  private parseBatchResponse(formats: VerifiedFormat[], body: Uint8Array, headers: Headers, signers = '{}'): (index: number) => Reading {
     this.module?.call('setSigners', signers);
-    const outputs = this.module?.call('verifyDirectResponse', this.document, ...formats.map(({ parameters }) => parameters), body) ?? [];
+    const outputs = this.module?.call('verifyDirectResponse', ...VerifiedFormat.listArguments(formats), body) ?? [];
     return (index) => {
       if (outputs[index] instanceof Error) throw outputs[index];
       return { ...(outputs[index] as Reading), ...readCacheHeaders(headers) };

@@ -1,0 +1,136 @@
+// These tests use the built package, because a page verifies a proxy's signature in the WebAssembly module.
+import { createHash, generateKeyPairSync, sign } from 'node:crypto';
+import { afterEach, expect, test, vi } from 'vitest';
+import { fetchReadings } from '../src/direct/fetch-reading.ts';
+import { FreshFetcher } from '../src/fresh-fetch.ts';
+import type * as Package from '../src/index.ts';
+import { ProviderClient } from '../src/provider-client.ts';
+import { ProxyFailover } from '../src/proxy-failover.ts';
+import { getDefinition } from '../src/sources/feed-definition.ts';
+
+const { createMesh, ethereum, exportConfig, httpSource } = (await import(new URL('../../dist/index.js', import.meta.url).href)) as typeof Package;
+const MESH_OPTIONS = { namespace: 'test', trackers: ['ws://tracker.test'], mode: 'direct' } as const;
+
+interface ProxyRequest {
+  source: string;
+  feeds: { name: string; parameters: Record<string, unknown> }[];
+}
+
+function createSigner(): { publicKey: string; signItem(source: string, name: string, text: string): Record<string, unknown> } {
+  const keys = generateKeyPairSync('ed25519');
+  const publicKey = keys.publicKey.export({ format: 'der', type: 'spki' }).subarray(-32);
+  return {
+    publicKey: publicKey.toString('hex'),
+    signItem(source, name, text) {
+      const [now, content, numbers] = [Date.now(), Buffer.from(text), Buffer.alloc(32)];
+      [7, now - 100, now, 0].forEach((value, index) => numbers.writeBigUInt64BE(BigInt(value), 8 * index));
+      const statement = Buffer.concat([Buffer.from('fetchmesh statement 2\0'), numbers, createHash('sha256').update(content).digest(), Buffer.from([0, source.length]), Buffer.from(source + name)]);
+      const signature = Buffer.concat([sign(null, statement, keys.privateKey), publicKey]).toString('base64');
+      return { version: '7', publishedAt: now - 100, asOf: now, nextAt: 0, content: content.toString('base64'), signature };
+    },
+  };
+}
+
+const signer = createSigner();
+const proxy = { url: 'https://proxy.test/', publicKey: signer.publicKey };
+const meshes: Package.Mesh[] = [];
+
+function openMesh(options: Partial<Package.MeshOptions> = {}): Package.Mesh {
+  meshes.push(createMesh({ ...MESH_OPTIONS, ...options }));
+  return meshes.at(-1) as Package.Mesh;
+}
+
+afterEach(() => {
+  for (const mesh of meshes.splice(0)) mesh.close();
+  vi.useRealTimers();
+});
+
+function declarePrice(respond: (request: ProxyRequest, url: string, init: RequestInit) => Response): Package.Feed<unknown> {
+  const fetch = (url: string, init: RequestInit): Promise<Response> => Promise.resolve(respond(JSON.parse(init.body as string) as ProxyRequest, url, init));
+  return httpSource({ key: 'prices', scope: 'public', proxy, feed: 'price/{coin}', url: 'https://api.test/{coin}?key={apiKey}', headers: { 'X-Key': 'SECRET' }, fetch }).withParameters({ coin: 'eth' });
+}
+
+test('fetchDirect sends the proxy only names and parameters, and returns the signed value', { timeout: 30_000 }, async () => {
+  const respond = vi.fn(() => Response.json({ feeds: [signer.signItem('prices', 'price/eth', '{"usd":1}')] }));
+  expect(await openMesh().fetchDirect(declarePrice(respond))).toMatchObject({ version: 7n, data: { usd: 1 } });
+  expect(respond).toHaveBeenCalledExactlyOnceWith(
+    { source: 'prices', feeds: [{ name: 'price/eth', parameters: { coin: 'eth' } }] },
+    'https://proxy.test/v1/feeds',
+    expect.objectContaining({ method: 'POST', headers: [['Content-Type', 'text/plain']] }),
+  );
+});
+
+test.for([
+  ['other content', { ...signer.signItem('prices', 'price/eth', '1'), content: btoa('2') }],
+  ['a later asOf', { ...signer.signItem('prices', 'price/eth', '1'), asOf: Date.now() + 1000 }],
+  ['another feed', signer.signItem('prices', 'price/btc', '1')],
+  ['another source', signer.signItem('volumes', 'price/eth', '1')],
+  ['another key', createSigner().signItem('prices', 'price/eth', '1')],
+] as const)('fetchDirect refuses a result with %s', { timeout: 30_000 }, async ([, item]) => {
+  await expect(openMesh().fetchDirect(declarePrice(() => Response.json({ feeds: [item] })))).rejects.toThrow('accepted signers');
+});
+
+test('signers under the public key replace it', { timeout: 30_000 }, async () => {
+  const next = createSigner();
+  const mesh = openMesh({ signers: { [signer.publicKey]: [{ threshold: 1, keys: [next.publicKey] }] } });
+  const fetchFrom = (from: typeof signer): Promise<unknown> => mesh.fetchDirect(declarePrice(() => Response.json({ feeds: [from.signItem('prices', 'price/eth', '1')] })));
+  await expect(fetchFrom(next)).resolves.toMatchObject({ data: 1 });
+  await expect(fetchFrom(signer)).rejects.toThrow('accepted signers');
+});
+
+test.for([200, 429])("the proxy's error counts with the status %i", { timeout: 30_000 }, async (status) => {
+  const feed = declarePrice(() => Response.json({ proxyError: { outcome: 'throttled', retryAfterMs: 7000, message: 'over the cap' } }, { status }));
+  await expect(openMesh().fetchDirect(feed)).rejects.toMatchObject({ kind: 'throttled', retryAfterMs: 7000, message: 'proxy: over the cap' });
+});
+
+test('direct mode polls the feeds of one query together, and fails only the refused one', { timeout: 30_000 }, async () => {
+  const requests: ProxyRequest[] = [];
+  const fetch = (_url: string, init: RequestInit): Promise<Response> => {
+    const request = JSON.parse(init.body as string) as ProxyRequest;
+    requests.push(request);
+    const content = '{"blockNumber":7,"timestamp":1,"balances":{},"result":"0x"}';
+    const refusal = { proxyError: { outcome: 'rejected', cause: 'unknown_item', message: 'not allowed' } };
+    return Promise.resolve(Response.json({ feeds: request.feeds.map(({ name, parameters }) => (parameters.token ? refusal : signer.signItem(request.source, name, content))) }));
+  };
+  const [chain, address] = [ethereum({ chainId: 1, key: 'chain', scope: 'public', proxy, fetch }), `0x${'ab'.repeat(20)}`];
+  const feeds = [chain.balances([address], { token: address }), chain.balances([address]), chain.call({ to: address, data: '0x' })].map(getDefinition);
+  expect(feeds.map(({ format }) => format.batch?.key === feeds[0]?.format.batch?.key)).toEqual([true, true, false]);
+  const outcomes = await Promise.all(await fetchReadings(new ProviderClient(), feeds.slice(0, 2), new AbortController().signal));
+  expect(outcomes).toMatchObject([{ message: 'proxy: not allowed' }, { reading: { version: 7n } }]);
+  expect(requests.map((request) => request.feeds.map(({ parameters }) => parameters))).toEqual([[{ addresses: [address], token: address }, { addresses: [address] }]]);
+});
+
+test('exportConfig has the declaration, and no stand-in for its URL or trust', () => {
+  const { feeds } = JSON.parse(exportConfig(MESH_OPTIONS, [ethereum({ chainId: 1, scope: 'public', proxy }).blocks()])) as { feeds: { source: object }[] };
+  expect(feeds[0]?.source).toEqual({ kind: 'ethereum', query: 'block', chainId: 1, scope: 'public', proxy: { ...proxy, url: [proxy.url] } });
+});
+
+const buildDatedResponse = (ageMs: number): Response => Response.json({ feeds: [{ asOf: Date.now() - ageMs }] }, { headers: { Date: new Date().toUTCString() } });
+
+test.for([
+  ['is healthy', () => buildDatedResponse(0), 'a a', 0],
+  ['refuses one feed', () => Response.json({ proxyError: { cause: 'unknown_item' } }, { status: 400 }), 'a a', 0],
+  ['refuses the connection', () => Promise.reject(new TypeError('Failed to fetch')), 'a b b', 0],
+  ['has the status 502', () => new Response('', { status: 502 }), 'a b b', 0],
+  ['sends no headers', (signal: AbortSignal) => new Promise<Response>((_, reject) => signal.addEventListener('abort', () => reject(new Error('aborted')))), 'a b b', 1],
+  ['has a failing provider', () => Response.json({ proxyError: { outcome: 'failed' } }), 'a b', 0],
+  ['has a stalled node', () => buildDatedResponse(60_000), 'a b', 0],
+] as const)('two requests fail over if needed when the first instance %s', async ([, respond, expectedHosts, expectedRepeatCount]) => {
+  vi.useFakeTimers({ toFake: ['setTimeout', 'clearTimeout', 'performance'] });
+  const [failover, hosts, onRepeat] = [new ProxyFailover(new FreshFetcher()), [] as string[], vi.fn()];
+  const fetch = async (url: string, { signal }: RequestInit): Promise<Response> => {
+    hosts.push(new URL(url).host);
+    return url.startsWith('https://a') ? respond(signal as AbortSignal) : buildDatedResponse(0);
+  };
+  const send = async (): Promise<void> => {
+    const request = { method: 'POST', url: 'https://a', instanceUrls: ['https://a', 'https://b'], headers: [], body: '', fetch, onRepeat };
+    await Promise.all([failover.send(request, new AbortController().signal).then((response) => response.text()), vi.advanceTimersByTimeAsync(2000)]);
+  };
+  await send();
+  await send();
+  expect([hosts.join(' '), onRepeat.mock.calls.length]).toEqual([expectedHosts, expectedRepeatCount]);
+  await vi.advanceTimersByTimeAsync(300_000);
+  hosts.length = 0;
+  await send();
+  expect(hosts[0]).toBe('a');
+});
