@@ -172,8 +172,8 @@ func TestMeshOverrulesAWrongRestoredVersion(t *testing.T) {
 					n.run(10 * time.Second)
 					tab := n.addTab(driver.Options{})
 					id := tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: encodeForeignRecord(version, s.build().PublishedAt), RestoredEpoch: 3})
-					if value := tab.values[id]; value.Record.Version != version || value.Epoch != 3 || value.Status == driver.StatusLive {
-						t.Fatalf("the restored value is %+v", value)
+					if value := tab.values[id]; value.Record != nil || value.Status == driver.StatusLive {
+						t.Fatalf("the value before any response is %+v, expected none", value)
 					}
 					s.requireRecovery(recoveryLimit)
 					if epoch := tab.values[id].Epoch; epoch != 4 {
@@ -250,8 +250,8 @@ func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 			if status, _ := tab.peer.display.EvaluateLease(f.AsDisplay()); status != driver.StatusLive || f.Record.Epoch != test.meshEpoch || f.Record.Hash == restored.Hash {
 				t.Fatalf("the mesh's record is %v, expected an older live one of epoch %d", status, test.meshEpoch)
 			}
-			if value := tab.values[id]; value.Record.Hash != restored.Hash || value.Status == driver.StatusLive {
-				t.Errorf("the tab shows version %d as %v, expected stale version %d", value.Record.Version, value.Status, restored.Version)
+			if value := tab.values[id]; value.Record != nil || value.Status == driver.StatusLive {
+				t.Errorf("the tab shows %+v, expected no value before the stored version %d", value, restored.Version)
 			}
 			for _, other := range n.tabs {
 				other.alterResponse = nil
@@ -261,7 +261,7 @@ func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 	}
 }
 
-func TestOldDiskIsShownOnlyWhereTheMeshIsUnreachable(t *testing.T) {
+func TestOldDiskIsNeverShown(t *testing.T) {
 	t.Parallel()
 	checkRestartWithOldDisk(t, "signed", 0)
 	checkRestartWithOldDisk(t, "no times", time.Minute)
@@ -287,8 +287,8 @@ func checkRestartWithOldDisk(t *testing.T, kind string, age time.Duration) {
 		t.Errorf("the first value is %+v, expected at least version %d", first.Record, expected)
 	}
 	n.isTrackerDown = true
-	if first := startTab(); first.Record.Compare(old) != 0 || first.Status == driver.StatusLive || first.Origin != driver.OriginStorage {
-		t.Errorf("the first value of an offline tab is %+v, expected stale version %d", first, old.Version)
+	if first := startTab(); first.Record != nil || first.Status == driver.StatusLive {
+		t.Errorf("the first value of an offline tab is %+v, expected none", first)
 	}
 }
 

@@ -86,7 +86,7 @@ func TestResumedPeerIsStaleAtOnceAndCatchesUp(t *testing.T) {
 	}
 }
 
-func TestRestoredVersionIsStaleAndNeverReplacedByAnOlderOne(t *testing.T) {
+func TestRestoredVersionVetoesAnOlderOne(t *testing.T) {
 	n := newTestNetwork(t, 5)
 	descriptor := newTestDescriptor("eth")
 	id := n.subscribeAll(descriptor)
@@ -105,8 +105,8 @@ func TestRestoredVersionIsStaleAndNeverReplacedByAnOlderOne(t *testing.T) {
 	if count := n.countRequests(20 * time.Second); count == 0 {
 		t.Fatal("the restarted peer never fetched")
 	}
-	if value := tab.values[id]; value.Record.Version != restored.Version || value.Status == driver.StatusLive {
-		t.Errorf("the peer shows version %d as %v, expected stale version %d", value.Record.Version, value.Status, restored.Version)
+	if value := tab.values[id]; value.Record != nil || value.Status == driver.StatusLive {
+		t.Errorf("the peer shows %+v, expected no value below version %d", value, restored.Version)
 	}
 }
 

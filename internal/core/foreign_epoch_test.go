@@ -74,7 +74,7 @@ func TestEpochOfAnotherRoundDoesNotLowerARestoredVersion(t *testing.T) {
 			watcher := n.tabs[0]
 			watcher.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
 			for range 20 {
-				if n.run(2 * time.Second); watcher.values[s.id].Record.Version < restored.Version {
+				if n.run(2 * time.Second); watcher.getValueOrFloor(s.id).Record.Version < restored.Version {
 					t.Fatalf("the watcher shows version %d after %d", watcher.values[s.id].Record.Version, restored.Version)
 				}
 				s.publish(s.version + 1)
@@ -128,7 +128,7 @@ func TestWithdrawnNumberingDoesNotReplaceARestoredVersion(t *testing.T) {
 		watcher.subscribe(s.descriptor, driver.SubscribeOptions{Restored: restored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
 		n.run(4 * time.Second)
 		for version := restored.Version + 1; version < restored.Version+10; version++ {
-			if shown := watcher.values[s.id].Record; shown.Version > version {
+			if shown := watcher.getValueOrFloor(s.id).Record; shown.Version > version {
 				t.Fatalf("the watcher shows the withdrawn version %d", shown.Version)
 			}
 			s.publish(version)

@@ -20,6 +20,7 @@ func (p *Peer) CheckInvariants() error {
 		p.checkCallInvariants(),
 		p.checkElectionInvariants(),
 		p.checkPrivateFeeds(),
+		p.display.CheckInvariants(),
 		p.replication.Store.CheckInvariants(),
 	)
 }

@@ -98,9 +98,11 @@ type testTab struct {
 	remotes          map[driver.LinkID]testEnd
 	descriptors      map[FeedID]*Descriptor
 	values           map[FeedID]driver.Value
-	gets             map[driver.RequestID]*Record
-	unconfirmed      map[driver.RequestID][]*Record
-	events           []driver.Event
+	// floors has the restored value of each feed that has not displayed one since.
+	floors      map[FeedID]driver.Value
+	gets        map[driver.RequestID]*Record
+	unconfirmed map[driver.RequestID][]*Record
+	events      []driver.Event
 	// alterResponse replaces and delays the provider's responses to this tab.
 	alterResponse func(driver.FetchResult) (driver.FetchResult, time.Duration)
 }
@@ -205,6 +207,7 @@ func (n *testNetwork) signResponse(descriptor *Descriptor, version uint64, publi
 func (tab *testTab) subscribe(descriptor *Descriptor, options driver.SubscribeOptions) FeedID {
 	id := descriptor.ComputeID("test")
 	tab.descriptors[id] = descriptor
+	tab.noteFloor(id, &options)
 	tab.call(func(now Time) {
 		if _, err := tab.peer.Subscribe(now, descriptor, options); err != nil {
 			tab.network.t.Fatal(err)
@@ -342,6 +345,10 @@ func (tab *testTab) Fetch(request driver.FetchRequest) {
 // Display checks the integrity promise in every test.
 func (tab *testTab) Display(value driver.Value) {
 	tab.addEffect('D', value.Record.Encoded, uint64(value.Feed), value.Epoch, uint64(value.Status), uint64(value.Origin))
+	if floor := tab.floors[value.Feed]; floor.Record != nil {
+		delete(tab.floors, value.Feed)
+		tab.checkFirstValue(floor, value)
+	}
 	if previous := tab.values[value.Feed]; previous.Record != nil {
 		expectedEpoch := previous.Epoch
 		if value.Record.Version < previous.Record.Version && tab.network.allowsNewEpochs {

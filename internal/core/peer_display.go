@@ -14,14 +14,6 @@ func (p *Peer) GetItemError(id FeedID) driver.ItemError {
 	return driver.ItemErrorNone
 }
 
-// GetLatestRecord returns the latest record of a feed, which a restored value can keep from being displayed, or nil.
-func (p *Peer) GetLatestRecord(id FeedID) *Record {
-	if f := fetch.FeedOf(p.feeds.Get(id)); f != nil {
-		return f.Record
-	}
-	return nil
-}
-
 // GetStaleTime returns when a live, watched feed turns stale if nothing more
 // arrives, or zero if it is not live. It lets a driver mark the feed stale even
 // if it cannot run the Peer in time.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"testing"
 	"time"
@@ -8,21 +9,10 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-func TestIntactValueIsShownWithinFourSecondsOnASideThatCannotFetch(t *testing.T) {
+func TestRestartedPeerOnASideThatCannotFetchHasNoValueUntilTheSplitEnds(t *testing.T) {
 	t.Parallel()
-	checkIntactValueIsShown(t, 4*time.Second+time.Millisecond)
-}
-
-func TestIntactValueIsShownAtOnceOnASideThatCannotFetch(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "disks-3 (cost)", "expected stale version", func(t *testing.T) { checkIntactValueIsShown(t, 0) })
-}
-
-// checkIntactValueIsShown requires a restarted peer to show its 10 s old value from delay after the subscription on.
-func checkIntactValueIsShown(t *testing.T, delay time.Duration) {
 	n, descriptor := newTestNetwork(t, 20), newTestDescriptor("eth")
 	id := n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
@@ -41,11 +31,10 @@ func checkIntactValueIsShown(t *testing.T, delay time.Duration) {
 	n.run(10 * time.Second)
 	restarted := n.addTab(driver.Options{})
 	restarted.alterResponse = failRequest
-	restarted.subscribe(descriptor, driver.SubscribeOptions{Restored: stored.Encoded, RestoredAge: 10 * time.Second, IsRestoredIntact: true})
-	n.run(delay)
+	restarted.subscribe(descriptor, driver.SubscribeOptions{Restored: stored.Encoded, RestoredAge: 10 * time.Second})
 	for end := n.now + time.Minute; n.now < end; n.run(sampleInterval) {
-		if value := restarted.values[id]; value.Record == nil || value.Record.Compare(stored) != 0 || value.Status == driver.StatusLive {
-			t.Fatalf("the peer shows %+v, expected stale version %d", value, stored.Version)
+		if value := restarted.values[id]; value.Record != nil || value.Status == driver.StatusLive {
+			t.Fatalf("the peer shows %+v, expected no value", value)
 		}
 	}
 	n.isCut = nil
@@ -77,11 +66,11 @@ func TestRequestThatOverlappedTheRestoredOneDoesNotReplaceIt(t *testing.T) {
 					p.HandleTimer(now)
 					p.delivery.AcceptUpdate(f.AsDelivery(), p.feeds.VerifyRecord(f.AsFeed(), overlapping, p.env.ID), feed.Notice{CheckedAt: p.env.Now - age, LeaseAt: p.env.Now - age, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 				})
-				return string(tab.values[s.id].Record.Content)
+				return string(cmp.Or(tab.values[s.id].Record, &Record{}).Content)
 			}
 			tab.subscribe(s.descriptor, driver.SubscribeOptions{Restored: encodeResponse("held", 9*time.Second), RestoredAge: time.Second})
-			if content := deliver(2 * time.Second); content != "held" {
-				t.Errorf("the tab shows %q, expected the restored content", content)
+			if content := deliver(2 * time.Second); content != "" {
+				t.Errorf("the tab shows %q, expected no value", content)
 			}
 			n.run(2 * time.Second)
 			if content := deliver(0); content != "overlapping" {

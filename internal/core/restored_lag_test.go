@@ -43,7 +43,7 @@ func TestWithdrawnNumberingThatAdvancesDoesNotReplaceARestoredVersion(t *testing
 			// The replica is 50 s behind.
 			for s.version = 1005; s.version < 1025; s.version++ {
 				s.publishedAt = testEpoch + n.now.Milliseconds() - 50_000
-				if n.run(2 * time.Second); watcher.values[s.id].Record.Version != restored.Version {
+				if n.run(2 * time.Second); watcher.values[s.id].Record != nil {
 					t.Fatalf("the watcher shows the withdrawn version %d", watcher.values[s.id].Record.Version)
 				}
 			}

@@ -99,8 +99,8 @@ func TestReplayDoesNotReplaceARestoredSignedRecord(t *testing.T) {
 					p.delivery.AcceptUpdate(f.AsDelivery(), replayed, feed.Notice{CheckedAt: p.env.Now, LeaseAt: p.env.Now, DueAt: p.env.Now + 2*time.Second}, nil, driver.OriginPeer, p.env.Now)
 				})
 			}
-			if value := tab.values[id]; value.Record.Version != 5000 || value.Status == driver.StatusLive {
-				t.Errorf("the tab shows version %d as %v, expected stale version 5000", value.Record.Version, value.Status)
+			if value := tab.values[id]; value.Record != nil || value.Status == driver.StatusLive {
+				t.Errorf("the tab shows %+v, expected no value before the stored version 5000", value)
 			}
 		})
 	}
@@ -221,7 +221,7 @@ func TestLaggingForkWithALaterRequestIsNotDisplayed(t *testing.T) {
 				}
 				n.run(time.Second)
 				deliver(buildFork("withdrawn", 2, 3*time.Second))
-				if value := tab.values[s.id]; string(value.Record.Content) != "replacement" {
+				if value := tab.getValueOrFloor(s.id); string(value.Record.Content) != "replacement" {
 					t.Errorf("the tab shows %q, expected the replacement", value.Record.Content)
 				}
 			})

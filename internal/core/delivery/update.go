@@ -237,7 +237,7 @@ func (p *Protocol) rebaseOnRestored(f *Feed) bool {
 	}
 	latest := f.Announcement
 	renumbered, n := &record.Record{
-		Epoch: latest.Epoch, Version: p.display.GetRestoredVersion(f.AsDisplay()) + 1, Hash: latest.Hash, PublishedAt: latest.PublishedAt, AsOf: latest.AsOf, NextAt: latest.NextAt,
+		Epoch: latest.Epoch, Version: f.Displayed.Version + 1, Hash: latest.Hash, PublishedAt: latest.PublishedAt, AsOf: latest.AsOf, NextAt: latest.NextAt,
 	}, f.Notice
 	n.RedateRebased(renumbered, latest, f.Displayed)
 	rebased := p.replication.SignRebased(f.AsReplication(), renumbered, f.Record)

@@ -2,12 +2,9 @@ package display
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"math"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -15,8 +12,6 @@ import (
 const (
 	// CatchUpTimeout is how long a new subscription waits in an undivided mesh before it shows an outdated value. No peer is fetching the feed then.
 	CatchUpTimeout = driver.RequestTimeout + driver.FreshnessBound
-	// IntactWaitTime is how long an old value of intact storage waits for the mesh. The driver cannot see a run of another release or container.
-	IntactWaitTime = 4 * time.Second
 	// floorReviewInterval is the time between two comparisons of a live record with a restored one that outranks it.
 	floorReviewInterval = 2 * time.Second
 	// overlapMargin keeps the errors of link offsets from making consecutive requests seem to overlap.
@@ -26,6 +21,7 @@ const (
 // State is what the application has been told about a watched feed.
 // Invariant: (epoch, displayed.Version) never decreases, and starts at the restored value's.
 type State struct {
+	// Displayed is the restored record until the first value.
 	Displayed *record.Record
 	epoch     uint64
 	Status    driver.Status
@@ -39,51 +35,12 @@ type State struct {
 	Floor        *Floor
 	forks        *displayedForks
 	restoredLag  *restoredLag
-	// isCopyWithoutRecord means that the storage is a copy that has no usable record of the feed.
-	isCopyWithoutRecord bool
 }
 
-// Floor exists while display.displayed is the restored record. Its origin is unknown, so the mesh may overrule it.
-type Floor struct {
-	RestoredAt, reviewedAt wire.Time
-	// isOld means that the record's times or its age in storage show it to be out of date, and that the storage may have been rolled back.
-	isOld bool
-	// releaseAt is when an old value is displayed at the latest, or never.
-	releaseAt wire.Time
-	// copyEvidence is used only if isFromCopy.
-	copyEvidence copyEvidence
-	// isFromCopy is SubscribeOptions.IsRestoredFromCopy.
-	isFromCopy bool
-	// IsSigned means that the record has a valid signature of the provider, so that its position is certain.
-	IsSigned bool
-	history  record.History
-	// firstHigher is the first response since the restore with a higher version.
-	firstHigher versionSample
-	// isLagRefuted means that another item of the batch has advanced while the responses had an older version.
-	isLagRefuted bool
-}
-
-// StartDisplay begins with the restored value. A fetcher's signature is not checked: an earlier release signed it for another feed id.
+// StartDisplay begins the catch-up of a new subscription, which is the same with any storage and with none.
 func (p *Protocol) StartDisplay(f *Feed, options *driver.SubscribeOptions) {
 	f.State = State{epoch: options.RestoredEpoch, Status: driver.StatusUnconfirmed, DisplayedAt: p.Now, catchUpUntil: p.Now + CatchUpTimeout}
-	if restored, err := record.Decode(options.Restored); err == nil && (!restored.HasContent || sha256.Sum256(restored.Content) == restored.Hash) {
-		isOld := options.IsRestoredFromCopy || options.RestoredAge > driver.FreshnessBound || lease.IsExpiredAt(&f.Descriptor.Contract, restored, p.GetWallClock())
-		f.Displayed, f.Floor = restored, &Floor{RestoredAt: p.Now, isOld: isOld, releaseAt: wire.Never, isFromCopy: options.IsRestoredFromCopy}
-		f.Floor.copyEvidence.storedDelay = p.measureDelay(restored, options.RestoredAge)
-		if options.IsRestoredIntact {
-			// No other run fits after a write of this run, or after one that is so recent.
-			f.Floor.isOld, f.Floor.releaseAt = options.RestoredAge > max(driver.FreshnessBound, p.Now-p.StartedAt), p.Now+IntactWaitTime
-		}
-		if options.RestoredAge > 0 {
-			f.servedBefore = max(p.Now-options.RestoredAge, 0)
-		}
-		if f.Descriptor.IsSigned() {
-			_, err := p.Options.VerifyStoredRecord(f.ID, f.Descriptor, options.Restored)
-			f.Floor.IsSigned = err == nil
-		}
-	} else if options.IsRestoredFromCopy {
-		f.isCopyWithoutRecord, f.catchUpUntil = true, max(f.catchUpUntil, p.StartedAt+lagDoubtTime)
-	}
+	p.restoreFloor(f, options)
 	p.UpdateDisplay(f, driver.OriginPeer)
 }
 
@@ -111,10 +68,10 @@ func (p *Protocol) UpdateDisplay(f *Feed, origin driver.Origin) {
 func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 	previousStatus := f.Status
 	p.compareWithRestored(f)
-	p.updateCopyEvidence(f)
+	f.noteHigherVersion()
 	status, changeAt := p.EvaluateLease(f)
 	isLive, isShown := status == driver.StatusLive, false
-	if f.catchUpUntil != 0 && (p.mayMissResults(f) || f.isRestoredFromCopy()) {
+	if f.catchUpUntil != 0 && p.mayMissResults(f) {
 		f.catchUpUntil = max(f.catchUpUntil, p.Now+CatchUpTimeout)
 	}
 	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.Now >= f.catchUpUntil {
@@ -131,10 +88,10 @@ func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 		}
 	}
 	f.Status, f.StaleAt = p.explainStatus(f, status), changeAt
-	if !isShown && f.catchUpUntil != 0 {
-		isShown, origin = p.releaseRestored(f), driver.OriginStorage
-	}
 	if !isShown {
+		if p.Now < f.catchUpUntil {
+			f.StaleAt = min(cmp.Or(f.StaleAt, wire.Never), f.catchUpUntil, p.Now+floorReviewInterval)
+		}
 		if f.Status != previousStatus {
 			p.Host.SetStatus(f.ID, f.Status)
 		}
@@ -161,36 +118,13 @@ func (p *Protocol) isOutdated(f *Feed) bool {
 		// The due time is only that of this side.
 		return true
 	}
-	return f.Announcement == nil || p.mayPrecedeLostRun(f) || dueAt < p.StartedAt || p.Now > max(f.Notice.LeaseAt, dueAt)+driver.FreshnessBound
-}
-
-// isRestoredFromCopy reports whether the restored value may be below one that this peer has shown. Nothing is shown before a current record then.
-func (f *Feed) isRestoredFromCopy() bool { return f.Floor != nil && f.Floor.isFromCopy }
-
-// releaseRestored reports whether to show the restored value now. An old disk may be behind what this peer
-// has shown, so an old value waits until the mesh has proved to be behind it or is unreachable.
-func (p *Protocol) releaseRestored(f *Feed) bool {
-	// Only a failure to join proves that. f.status does not: a peer that has links is isolated while its share is low.
-	isUnreachable := !f.isRestoredFromCopy() && p.network.Join.JoinedAt == 0 && (p.network.Join.Tracker.IsUnreachable() || p.network.Join.JoinFailureCount > 0)
-	// A current record that has not replaced the restored one may yet prove a restarted numbering, unless it was published earlier. A copy waits for any.
-	isWaiting := p.Now < f.catchUpUntil && !isUnreachable && (p.isOutdated(f) || f.isRestoredFromCopy() || (f.Floor != nil && !f.Floor.IsSigned && !p.IsPublishedBeforeDisplayed(f)))
-	if f.Floor != nil && f.Displayed.HasContent && (!isWaiting || !f.Floor.isOld || p.Now >= f.Floor.releaseAt) {
-		return true
-	}
-	if p.Now < f.catchUpUntil {
-		f.StaleAt = min(cmp.Or(f.StaleAt, wire.Never), f.catchUpUntil, p.Now+floorReviewInterval)
-		if f.Floor != nil && p.Now < f.Floor.releaseAt {
-			f.StaleAt = min(f.StaleAt, f.Floor.releaseAt)
-		}
-	}
-	return false
+	return f.Announcement == nil || dueAt < p.StartedAt || p.Now > max(f.Notice.LeaseAt, dueAt)+driver.FreshnessBound
 }
 
 // advanceDisplay makes f.record the displayed record if it may be, and reports whether it did.
 func (p *Protocol) advanceDisplay(f *Feed, isLive bool) bool {
 	next, previous := f.Record, f.Displayed
-	order, withdrawalCount := next.Compare(previous), uint64(0)
-	switch {
+	switch order := next.Compare(previous); {
 	case next == nil:
 		return false
 	case order == 0:
@@ -215,23 +149,11 @@ func (p *Protocol) advanceDisplay(f *Feed, isLive bool) bool {
 	case f.Floor != nil && !p.overrulesFloor(f):
 		return false
 	case next.Version < previous.Version:
-		withdrawalCount = 1
+		f.epoch++
 	}
-	f.epoch += max(withdrawalCount, f.countMissedEpochs())
 	f.noteReplacedFork(next)
 	f.Displayed, f.DisplayedAt, f.servedBefore, f.Floor = next, p.Now, f.Notice.CheckedAt+f.Notice.CheckSpan, nil
 	return true
-}
-
-// countMissedEpochs returns the number of numberings that the mesh has abandoned since a copy's record. The lost run may have counted each of them.
-// The mesh also raises the epoch of an unversioned feed, or one with reorgs, when no version falls.
-func (f *Feed) countMissedEpochs() uint64 {
-	contract := &f.Descriptor.Contract
-	if !f.isRestoredFromCopy() || contract.IsUnversioned || contract.HasReorgs || f.Record.Epoch <= f.Displayed.Epoch {
-		return 0
-	}
-	// The bound keeps a forged epoch from overflowing the count.
-	return min(f.Record.Epoch-f.Displayed.Epoch, math.MaxUint32)
 }
 
 // hasOverlappingRecord reports whether only its request could order f.record, and that began before the displayed record's ended.
@@ -280,35 +202,4 @@ func (p *Protocol) mayPrecedeDisplayed(f *Feed) bool {
 		return f.Notice.LeaseAt <= f.DisplayedAt+record.WallClockTolerance
 	}
 	return f.Record.Version < f.Displayed.Version && !f.Record.IsPublishedAfter(f.Displayed) && f.Notice.LeaseAt <= f.DisplayedAt+record.ContradictionTime
-}
-
-// overrulesFloor reports whether the live or later f.record replaces a restored record that may be newer. It must have been current after
-// the restore or, unless its version is lower, have a later publish time. A lower one that has none must also pass the test that fetchers apply to responses, which a lagging replica fails.
-func (p *Protocol) overrulesFloor(f *Feed) bool {
-	contract, s := &f.Descriptor.Contract, f.Floor
-	switch {
-	case f.Notice.LeaseAt <= s.RestoredAt && (!f.Record.IsPublishedAfter(f.Displayed) || (!contract.IsUnversioned && f.Record.Version < f.Displayed.Version)):
-		// The lease leaves room for a newer version that the mesh is about to deliver.
-		return false
-	case contract.IsUnversioned && f.Record.Epoch <= f.Displayed.Epoch && p.IsPublishedBeforeDisplayed(f):
-		// The version is only the time of the request, which a lagging replica has answered.
-		return false
-	case p.IsRestoredAhead(f):
-		// The next update is renumbered.
-		return false
-	case f.Record.Version > f.Displayed.Version:
-		// A higher version with an earlier time is left over from a numbering that the provider has withdrawn.
-		return contract.IsUnversioned || !p.IsPublishedBeforeDisplayed(f) || p.continuesRestoredNumbering(f)
-	case f.Record.Compare(f.Displayed) > 0 && (contract.IsUnversioned || f.Record.Version == f.Displayed.Version || f.Record.IsPublishedAfter(f.Displayed)):
-		// A higher epoch alone lowers no version, because the restored record may be from another round.
-		return true
-	case p.Now-s.reviewedAt < floorReviewInterval:
-		return false
-	case contract.IsUnversioned || f.Record.Version == f.Displayed.Version:
-		return f.Announcement.PublishedAt >= f.Displayed.PublishedAt || f.Displayed.PublishedAt > p.GetWallClock()
-	}
-	s.reviewedAt = p.Now
-	candidate := record.Record{Version: f.Record.Version, Hash: f.Record.Hash, PublishedAt: f.Record.PublishedAt}
-	response := record.Response{ReceivedAt: p.Now, WallClock: p.GetWallClock(), MaxTime: record.MaxUnixMilliseconds}
-	return s.history.Judge(contract, f.Displayed, &candidate, &response) == record.VerdictNewEpoch
 }

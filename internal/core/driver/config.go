@@ -108,16 +108,12 @@ type SubscribeOptions struct {
 	CredentialsID uint32
 	// Restored is the Encoded field of the last Record displayed for this feed,
 	// by this peer or before a restart. No older version is displayed.
-	// It may have been signed under another FeedID, by an earlier release. Without its content it is never displayed itself.
+	// It may have been signed under another FeedID, by an earlier release. It needs no content, because it is never displayed itself.
 	Restored []byte
 	// RestoredEpoch is the Value.Epoch with which Restored was displayed.
 	RestoredEpoch uint64
-	// RestoredAge is the time since Restored was stored, or zero if unknown. An old value is displayed only if the mesh has no newer one.
+	// RestoredAge is the time since Restored was stored, or zero if unknown.
 	RestoredAge time.Duration
-	// IsRestoredFromCopy means that the storage is a copy, so this peer may have shown later values than Restored. None is displayed until the feed has a current record.
-	IsRestoredFromCopy bool
-	// IsRestoredIntact means that the driver knows of no run that has shown a later value than Restored, which then waits at most IntactWaitTime for the mesh.
-	IsRestoredIntact bool
 	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
 	// CapKey, which defaults to Descriptor.Source. It may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64

@@ -220,6 +220,7 @@ type Origin uint8
 const (
 	OriginPeer Origin = iota
 	OriginProvider
+	// OriginStorage is the origin of the cached value that a driver reads from its storage. No displayed value has it.
 	OriginStorage
 )
 
