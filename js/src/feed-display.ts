@@ -243,8 +243,6 @@ export class FeedDisplay<T> {
   private orderRecord(candidate: Candidate<T>): Entry | undefined {
     const { entry } = candidate;
     const { lastEntry: last, feed } = this;
-    // The core delivers the restored record, which counts once it has a lease.
-    if (candidate.origin === 'storage' && !isLive(candidate)) return undefined;
     if (!last) return entry;
     const isOrderedByCore = last.record !== undefined;
     const isPreferred = isLive(candidate) && this.getRemainingLeaseMs() <= 0;
