@@ -62,3 +62,31 @@ for (const [browserName, launch] of [['Chromium', launchChromium], ['Firefox', l
     });
   }
 }
+
+for (const [browserName, launch] of [['Chromium', launchChromium], ['Firefox', launchFirefox]] as const) {
+  const skip = browserName === 'Firefox' && !firefoxPath && !process.env.CI;
+  test(`in ${browserName} a fetch option that ignores init.cache gets its own user's response`, { skip }, async (context) => {
+    const { url } = await startHttpServer(context, (request, response) => {
+      response.writeHead(200, { 'access-control-allow-origin': '*', 'access-control-allow-headers': 'authorization', 'cache-control': 'private, max-age=600' });
+      response.end(JSON.stringify(request.headers.authorization ?? ''));
+    });
+    const tab = await (await Deployment.start(context, (await startTracker(context)).url, [])).openTab(await launch(context));
+    const users = await tab.page.evaluate(async (origin) => {
+      const functions: Record<string, (address: string, init: RequestInit) => Promise<Response>> = {
+        overrides: (address, init) => fetch(address, { ...init, cache: 'default' }),
+        rebuilds: async (address, { headers }) => new Response(await (await fetch(address, { headers })).text()),
+      };
+      const results: string[] = [];
+      // With cacheBusting off the application vouches for its function, which shows that the cache would answer.
+      for (const cacheBusting of [true, false]) {
+        for (const [key, send] of Object.entries(functions)) {
+          const source = { kind: 'http', key, scope: 'private', url: `${origin}/${key}`, fetch: send, cacheBusting } as const;
+          await probe.mesh.fetchDirect(probe.createFeed({ ...source, headers: { Authorization: 'alice' } }));
+          results.push(String((await probe.mesh.fetchDirect(probe.createFeed({ ...source, headers: { Authorization: 'bob' } }))).data));
+        }
+      }
+      return results;
+    }, url);
+    assert.deepEqual(users, ['bob', 'bob', 'alice', 'alice']);
+  });
+}
