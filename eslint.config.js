@@ -1,6 +1,7 @@
 import eslint from '@eslint/js';
 import { defineConfig } from 'eslint/config';
 import typescript from 'typescript-eslint';
+import noImportCycle from './js/scripts/no-import-cycle.js';
 
 export default defineConfig(
   { ignores: ['bin/', '**/dist/', '**/node_modules/'] },
@@ -11,6 +12,8 @@ export default defineConfig(
     files: ['js/src/**/*.ts'],
     extends: [typescript.configs.recommendedTypeChecked],
     languageOptions: { parserOptions: { projectService: true, tsconfigRootDir: import.meta.dirname } },
+    plugins: { local: { rules: { 'no-import-cycle': noImportCycle } } },
+    rules: { 'local/no-import-cycle': 'error' },
   },
   { files: ['**/*.js'], rules: { '@typescript-eslint/explicit-function-return-type': 'off' } },
 );
