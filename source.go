@@ -58,7 +58,7 @@ type Timing struct {
 	Mode                     TimingMode
 	Period, Jitter           time.Duration
 	MinInterval, MaxInterval time.Duration
-	// MaxLag bounds how far a response can be behind the provider's data, for TimingNone. Nil means unknown.
+	// MaxLag bounds how far a response can be behind the provider's data. Nil means unknown.
 	MaxLag *time.Duration
 	// PublishDelay is the least time from a version's timestamp to its publication. Alone, it keeps the source's default mode.
 	PublishDelay time.Duration

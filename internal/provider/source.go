@@ -227,8 +227,6 @@ func (s *Source) readTiming(root section) section {
 		timing.fail("periodMs", `needs the mode "declared" or "sampled"`)
 	case contract.MaxInterval != 0 && contract.MaxInterval < contract.MinInterval:
 		timing.fail("maxIntervalMs", "is less than minIntervalMs")
-	case contract.HasMaxLag && contract.Timing != record.TimingNone:
-		timing.fail("maxLagMs", `needs the mode "none"`)
 	case contract.HasSlotTimes && contract.Timing != record.TimingDeclared:
 		timing.fail("hasSlotTimes", `needs the mode "declared"`)
 	case timing.has("publishDelayMs") && len(timing.listKeys()) == 1:

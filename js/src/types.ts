@@ -31,10 +31,10 @@ export type Signers = Readonly<Record<string, readonly SignerSet[]>>;
 export type Timing = (
   | { mode: 'declared'; periodMs: number; jitterMs?: number; hasSlotTimes?: boolean }
   | { mode: 'sampled'; periodMs: number }
-  | { mode: 'none'; maxLagMs?: number }
+  | { mode: 'none' }
   | { mode: 'hint' }
   | { mode: 'long_poll'; afterParameter?: string }
-) & { minIntervalMs?: number; maxIntervalMs?: number } & Partial<PublishDelay>;
+) & { minIntervalMs?: number; maxIntervalMs?: number; maxLagMs?: number } & Partial<PublishDelay>;
 
 /** As a whole `timing`, it keeps the source's default mode. */
 export interface PublishDelay {

@@ -9,7 +9,7 @@ import { connect, getPublicClient, getTransactionConfirmations, getWalletClient,
 import { ethereum, type Feed, type Mesh } from '../src/index.ts';
 import { useReadStatus } from '../src/react.ts';
 import { callContract, createSharedReads, StaleReadError, type ContractCallResult, type SharedReads, type SharedReadsOptions } from '../src/viem/index.ts';
-import { advance, getWorker, openMesh } from './page.ts';
+import { advance, getWorker, openMesh, setDeviceClockError } from './page.ts';
 
 const [TOKEN, TREASURY, WALLET] = [`0x${'aa'.repeat(20)}`, `0x${'bb'.repeat(20)}`, `0x${'cc'.repeat(20)}`] as const;
 const abi = parseAbi([
@@ -77,6 +77,9 @@ const batch = { multicall: true };
 type TestClient = PublicClient<CustomTransport, typeof mainnet>;
 /** Each test has its own, because viem keeps a batch whose fake timer never fires. */
 let providerClient: TestClient;
+
+/** For a test that moves `node.startTime`. After a block that precedes its slot, only the declared lag keeps the feed live. */
+const EARLY_BLOCKS = { timing: { mode: 'declared', periodMs: BLOCK_TIME_MS, jitterMs: 4000, maxLagMs: 0 } } as const;
 
 function openReads(options: Partial<SharedReadsOptions> = {}): { client: TestClient; reads: SharedReads; mesh: Mesh } {
   const mesh = options.mesh ?? openMesh({ mode: 'direct' });
@@ -468,6 +471,8 @@ test.for([
   ['nothing', 0],
   ['a block watcher', 120_000],
 ] as const)('pages-1, tabs-4: a new set of calls, kept by %s, does not take the reads back to a lagging node (the device is %d ms slow)', async ([keeper, clockLagMs]) => {
+  setDeviceClockError(-clockLagMs);
+  node.startTime -= clockLagMs;
   let lagBlockCount = 0;
   const fetch = (_url: unknown, init?: RequestInit): Promise<Response> => {
     const { params } = JSON.parse(init?.body as string) as { params: [{ data: Hex }] };
@@ -539,7 +544,7 @@ test.fails('pages-1: on a device that is 2 minutes slow, a new set of calls does
 });
 
 test('browsers-3: a block watcher reports no lower number than getBlockNumber has returned after a receipt', async () => {
-  const { client } = openReads();
+  const { client } = openReads(EARLY_BLOCKS);
   await settle(client.getBlockNumber());
   node.startTime -= BLOCK_TIME_MS;
   await settle(client.waitForTransactionReceipt({ hash: toWord(1) }));
@@ -563,7 +568,7 @@ test.for<[string, bigint, (client: TestClient) => Promise<unknown>]>([
   ['a request for the pending block', 100n, (client) => getBlock(client, { blockTag: 'pending' })],
   ['a pending block', 100n, (client) => client.getBlock({ blockTag: 'pending' })],
 ])('browsers-1: after %s, a shared read waits for block %d', async ([name, expected, observeChain]) => {
-  const { client } = openReads();
+  const { client } = openReads(EARLY_BLOCKS);
   await settle(client.readContract(supply));
   node.startTime -= BLOCK_TIME_MS;
   const read = observeChain(client).then(() => client.readContract(supply));

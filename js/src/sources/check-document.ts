@@ -84,7 +84,6 @@ function checkTiming(timing: Section): void {
     timing.fail('periodMs', 'needs the mode "declared" or "sampled"');
   }
   if (maxIntervalMs !== 0 && maxIntervalMs < minIntervalMs) timing.fail('maxIntervalMs', 'is less than minIntervalMs');
-  if (timing.has('maxLagMs') && mode !== 'none') timing.fail('maxLagMs', 'needs the mode "none"');
   if (timing.getValue('hasSlotTimes', 'boolean') && mode !== 'declared') timing.fail('hasSlotTimes', 'needs the mode "declared"');
 }
 

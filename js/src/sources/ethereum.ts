@@ -57,7 +57,7 @@ function getTiming({ blockTimeMs, blockTag = 'latest' }: EthereumOptions, timing
   if (timing) return { ...timing, isDelayed };
   const periodMs = blockTimeMs || MAINNET_BLOCK_TIME_MS;
   if (periodMs < 2000) return { mode: 'sampled', periodMs: 2000, blockTimeMs: isDelayed ? 0 : periodMs, isDelayed };
-  return { mode: 'declared', periodMs, jitterMs: Math.min(Math.max(Math.floor(periodMs / 3), 1000), 4000) };
+  return { mode: 'declared', periodMs, jitterMs: Math.min(Math.max(Math.floor(periodMs / 3), 1000), 4000), isDelayed };
 }
 
 /** Declares an Ethereum JSON-RPC endpoint. The version of each of its feeds is the block number. */

@@ -169,9 +169,8 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
   const { publishDelay, hasSlotTimes, ...schedule } = contract;
   const timeFacts = publishDelay !== 0 || (hasSlotTimes && !isChain) ? [publishDelay, hasSlotTimes] : [];
   const dataIdentity = [...label, declaration.identity, declaration.endpoint];
-  const hasMaxLag = timing?.mode === 'none' && timing.maxLagMs !== undefined;
   return {
-    id: JSON.stringify([...dataIdentity, options.provider ?? key, Object.values(schedule), hasMaxLag, ...timeFacts, ...(options.owner === undefined ? [] : [options.owner])]),
+    id: JSON.stringify([...dataIdentity, options.provider ?? key, Object.values(schedule), contract.hasMaxLag, ...timeFacts, ...(options.owner === undefined ? [] : [options.owner])]),
     requestSettings: describeRequestSettings(options),
     storageId: JSON.stringify(dataIdentity),
     format1Id: JSON.stringify([...label, declaration.format1Identity]),
