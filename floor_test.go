@@ -2,15 +2,20 @@ package fetchmesh
 
 import (
 	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
@@ -21,7 +26,9 @@ const (
 	longLag = 23 * time.Second
 )
 
-// scriptedProvider answers every request with the version and publish time that the test has set.
+var scriptedProviderKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// scriptedProvider answers every request with the version and publish time that the test has set, and signs them for the source "k".
 type scriptedProvider struct {
 	body         atomic.Value
 	requestCount atomic.Int64
@@ -38,7 +45,10 @@ func startScriptedProvider(t *testing.T) *scriptedProvider {
 }
 
 func (p *scriptedProvider) setVersion(version uint64, publishedAt time.Time) {
-	p.body.Store(fmt.Sprintf(`{"v":%d,"t":%d}`, version, publishedAt.UnixMilli()))
+	content := fmt.Sprint(version)
+	statement := record.AppendStatement(nil, "k", "", version, sha256.Sum256([]byte(content)), publishedAt.UnixMilli(), 0, 0)
+	signature := base64.StdEncoding.EncodeToString(ed25519.Sign(scriptedProviderKey, statement))
+	p.body.Store(fmt.Sprintf(`{"v":%d,"t":%d,"c":%s,"s":%q}`, version, publishedAt.UnixMilli(), content, signature))
 }
 
 func buildTimedSource(key, url, members string) string {
@@ -129,22 +139,29 @@ func TestRestoredDirectoryDoesNotLowerTheEpoch(t *testing.T) {
 	type testCase struct {
 		members string
 		// isWithdrawnWhileStopped moves the withdrawal from the lost run to after it.
-		isWithdrawnWhileStopped, isEmptied bool
+		isWithdrawnWhileStopped, isEmptied, areHeldVersionsLost bool
 	}
 	runConcurrently(t, map[string]testCase{
-		"public":                  {members: publicScope},
-		"private":                 {members: privateScope},
-		"reorgs":                  {members: publicScope + `,"hasReorgs":true`},
-		"withdrawn while stopped": {members: publicScope, isWithdrawnWhileStopped: true},
-		"empty directory":         {members: publicScope, isEmptied: true},
+		"public":                         {members: publicScope},
+		"private":                        {members: privateScope},
+		"signed":                         {members: fmt.Sprintf(`"scope":"public","trust":{"publicKey":"%x"}`, scriptedProviderKey.Public())},
+		"reorgs":                         {members: publicScope + `,"hasReorgs":true`},
+		"withdrawn while stopped":        {members: publicScope, isWithdrawnWhileStopped: true},
+		"all holders lost their storage": {members: publicScope, areHeldVersionsLost: true},
+		"empty directory":                {members: publicScope, isEmptied: true},
 	}, func(t *testing.T, c testCase) {
 		provider, directory := startScriptedProvider(t), t.TempDir()
-		feed := parseFeed(t, buildTimedSource("k", provider.url, c.members), FeedOptions[[]byte]{})
+		feed := parseFeed(t, strings.Replace(buildTimedSource("k", provider.url, c.members), `"version":"v"`, `"version":"v","content":"c","signature":"s"`, 1), FeedOptions[[]byte]{})
 		provider.setVersion(1010, time.Now())
 		runUntilVersion(t, directory, feed, 1010)
 		backup := copyDirectory(t, directory)
 		if c.isEmptied {
 			backup = t.TempDir()
+		} else if c.areHeldVersionsLost {
+			heldPaths, _ := filepath.Glob(filepath.Join(backup, "held-*.db"))
+			if len(heldPaths) != 1 || os.Remove(heldPaths[0]) != nil {
+				t.Fatalf("cannot remove the held versions in %v", heldPaths)
+			}
 		}
 		provider.setVersion(1020, time.Now())
 		mesh := startMesh(t, Options{StateDirectory: directory})

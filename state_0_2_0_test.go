@@ -83,6 +83,13 @@ func TestValueOfRelease020IsOnlyAFloor(t *testing.T) {
 	})
 }
 
+func TestPrivateValueOfRelease020IsHiddenFromASourceThatHasBecomePublic(t *testing.T) {
+	t.Parallel()
+	document := strings.Replace(buildStoredSource("private"), privateScope, `"scope":"public"`, 1)
+	feed := parseFeed(t, document, FeedOptions[[]byte]{Fetch: replyWith(func() string { return "" })})
+	requireLoading(t, subscribeFeed(t, startMesh(t, Options{StateDirectory: copyDirectory(t, "testdata/state-0.2.0")}), feed), longLag, 0)
+}
+
 // Release 0.2.0 stored no checksums, and a provider's record has no signature of a fetcher.
 func TestFlippedVersionInAStateOfRelease020IsNeverShown(t *testing.T) {
 	t.Parallel()
