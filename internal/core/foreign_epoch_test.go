@@ -48,6 +48,7 @@ func requireReorgOfCountedRevision(t *testing.T, batchLimit int, publishDelay in
 	s.subscribe(n.tabs)
 	n.run(time.Minute)
 	s.requireRetrievedContent(100, canonical)
+	s.requireStoredContent(100, canonical)
 }
 
 func TestGetFollowsAReorgOfAnEarlierReleasesRecord(t *testing.T) {

@@ -103,19 +103,15 @@ func (s *orderedSource) requireAscendingRanks(shown []int, duration time.Duratio
 	}
 }
 
-// requireStoredContent fails unless at least three tabs hold the expected content of version.
+// requireStoredContent fails unless the root and both replicas hold the expected content of version.
 func (s *orderedSource) requireStoredContent(version uint64, expected string) {
-	n, holderCount := s.network, 0
+	n := s.network
 	n.t.Helper()
-	for _, tab := range n.listRunning() {
-		if f := fetch.FeedOf(tab.peer.feeds.Get(s.id)); f != nil && f.Holding != nil {
-			if held, _ := f.Holding.History.ListRecords(version); slices.Contains(listContentTexts(held), expected) {
-				holderCount++
-			}
+	routers := slices.DeleteFunc(n.listClosestTabs(s.id), func(tab *testTab) bool { return !tab.peer.GetStats().IsRouter })
+	for _, tab := range routers[:driver.HolderCount] {
+		if held, _ := fetch.FeedOf(tab.peer.feeds.Get(s.id)).Holding.History.ListRecords(version); !slices.Contains(listContentTexts(held), expected) {
+			n.t.Errorf("tab %d holds %q, expected %q among them", tab.index, listContentTexts(held), expected)
 		}
-	}
-	if holderCount < driver.HolderCount {
-		n.t.Errorf("%d tabs hold %q, expected %d", holderCount, expected, driver.HolderCount)
 	}
 }
 

@@ -39,9 +39,10 @@ func TestLaggingForkWithoutTimesDoesNotReplaceAStoredFork(t *testing.T) {
 	s.publish(105)
 	n.run(20 * time.Second)
 	s.requireRetrievedContent(100, string(stored.Content))
+	s.requireStoredContent(100, string(stored.Content))
 }
 
-// TestGetFollowsAnUnseenReorgWithoutTimes gives every peer the inputs of the previous test, and needs the opposite answer.
+// TestGetFollowsAnUnseenReorgWithoutTimes gives every peer the inputs of the previous test, and needs the other content.
 func TestGetFollowsAnUnseenReorgWithoutTimes(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 6)
@@ -101,12 +102,13 @@ func TestStuckNodeDoesNotReplaceAStoredFork(t *testing.T) {
 	}
 }
 
-// The case "no as_of" of the previous test has the same inputs, and needs the opposite answer.
+// The case "no as_of" of the previous test has the same inputs, and needs the other content.
 func TestGetFollowsAnUnseenReorgToAnEarlierPublishTimeWithoutAsOf(t *testing.T) {
 	t.Parallel()
 	s := newOrderedSource(newTestNetwork(t, 6), Contract{HasReorgs: true}, 0)
 	_, canonical := serveEarlierFork(s, Record{Revision: uint64(testEpoch + 3000)}, nil)
 	s.requireRetrievedContent(100, canonical)
+	s.requireStoredContent(100, canonical)
 }
 
 // awaitRequest runs the network until a tab has made a request.
@@ -211,7 +213,7 @@ func TestReplacedForkReturnsOnlyIfItLasts(t *testing.T) {
 	}
 }
 
-// A reorg back to the first fork has the same inputs, and needs the opposite answer: see testdata/lease-cases.json.
+// A reorg back to the first fork has the same inputs, and needs the other content: see testdata/lease-cases.json.
 func TestStuckNodeWithoutAsOfDoesNotReplaceARunningRoundsFork(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 6)
