@@ -38,7 +38,7 @@ func newLayeredSide(t *testing.T, seed uint64, id FeedID, layerSizes ...int) (*t
 
 func TestGetReachesAHolderWithOneLinkToADenseSide(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "omitted holder", "Get returned <nil>", checkGetReachesHolderWithOneLink)
+	knownbug.ExpectFailure(t, "omitted holder", "GetByHash returned <nil>", checkGetReachesHolderWithOneLink)
 }
 
 func checkGetReachesHolderWithOneLink(t *testing.T) {
@@ -47,7 +47,7 @@ func checkGetReachesHolderWithOneLink(t *testing.T) {
 			descriptor := newTestDescriptor("eth")
 			n, layers := newLayeredSide(t, seed, descriptor.ComputeID("test"), 8, 8, 3, 1, 1)
 			n.storeOnlyCopy(layers[4][0], descriptor)
-			n.requireGet(layers[0][0], descriptor, 1, replication.GetTimeout-time.Second)
+			n.requireGetByHash(layers[0][0], descriptor, 1, replication.GetTimeout-time.Second)
 		})
 	}
 }

@@ -39,7 +39,7 @@ func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int, outa
 	n.run(35 * time.Second)
 	for _, tab := range callers {
 		if tab.peer.GetStats().IsJoined {
-			n.requireGet(tab, descriptor, version, replication.GetTimeout)
+			n.requireGetByHash(tab, descriptor, version, replication.GetTimeout)
 		}
 	}
 	n.isTrackerDown = false
@@ -64,14 +64,14 @@ func TestJoinedCallerOfALargeMajorityRetrievesAfterAPartitionThatEndsWithoutTheT
 	t.Parallel()
 	for _, outageAge := range []time.Duration{0, 10 * time.Second} {
 		t.Run(outageAge.String(), func(t *testing.T) {
-			knownbug.ExpectFailure(t, "K10", "Get returned <nil>", func(t *testing.T) { requireGetAfterAPartitionWithoutTracker(t, 13, outageAge) })
+			knownbug.ExpectFailure(t, "K10", "GetByHash returned <nil>", func(t *testing.T) { requireGetAfterAPartitionWithoutTracker(t, 13, outageAge) })
 		})
 	}
 }
 
 func TestGetIsOnTimeOverSlowLinks(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K12", "Get returned <nil>", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "K12", "GetByHash returned <nil>", func(t *testing.T) {
 		// Some seeds have no late call.
 		for seed := range uint64(10) {
 			n := newSeededTestNetwork(t, seed+1, 100)
@@ -82,7 +82,7 @@ func TestGetIsOnTimeOverSlowLinks(t *testing.T) {
 			n.loss, n.extraDelay = 0.1, 1500*time.Millisecond
 			for _, tab := range n.tabs[:12] {
 				if tab.peer.GetStats().IsJoined {
-					n.requireGet(tab, descriptor, version, replication.GetTimeLimit)
+					n.requireGetByHash(tab, descriptor, version, replication.GetTimeLimit)
 				}
 			}
 		}

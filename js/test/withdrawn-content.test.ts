@@ -48,18 +48,6 @@ test('without times, a fork that a reorg has replaced shows again only if it las
   expect(states.at(-1)).toBe('live v100 1');
 });
 
-// One lagging response with another fork gives the same responses, and needs the opposite answer: see the next test.
-test.fails('history-3: without times, a fork that a reorg has replaced under 5 s ago does not show again at once', async () => {
-  let price = 1;
-  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 100, price }));
-  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, hasReorgs: true, response: { version: 'version', content: 'price' }, timing: TIMING }));
-  price = 2;
-  await advance(5000);
-  price = 1;
-  await advance(4000);
-  expect(states.at(-1)).toMatch(/ v100 2$/);
-});
-
 test('without times, the next response undoes one with another fork', async () => {
   const prices: number[] = [];
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 100, price: prices.pop() ?? 1 }));

@@ -70,7 +70,7 @@ func (p *Protocol) judgeResult(q *request, result *driver.FetchResult, o *Observ
 	if o.verdict.IsAccepted() && (o.verdict != record.VerdictSame || fetched.AsOf >= current.AsOf) {
 		if current = fetched; !f.Descriptor.IsSigned() {
 			if o.verdict == record.VerdictAmended && (!fetched.IsServedAfter(e.Record) || e.evidence.History.IsReturningFork(&f.Descriptor.Contract, e.Record, fetched, p.Now)) {
-				// The holders would take it for a lagging replica's.
+				// The watchers would take it for a lagging replica's.
 				fetched.Epoch++
 			}
 			p.feeds.SignRecord(f.AsFeed(), fetched)

@@ -1,0 +1,245 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// recentAnswer is an answer of several packets, or to a flood, that may still be on its way until expiresAt.
+type recentAnswer struct {
+	requester wire.PeerID
+	call      driver.RequestID
+	record    *record.Record
+	expiresAt wire.Time
+}
+
+// ListContents returns a record for each held or relayed content of version or, unless digest is zero, for that one.
+// isComplete is false if the peer has seen a content that it does not hold. f may be nil.
+func (f *Feed) ListContents(version, digest uint64) (contents []*record.Record, isComplete bool) {
+	if f == nil {
+		return nil, true
+	}
+	var records []*record.Record
+	if isComplete = true; f.Holding != nil {
+		records, isComplete = f.Holding.History.ListRecords(version)
+	}
+	if f.Record != nil && f.Record.Version == version {
+		records = append(records, f.Record)
+	}
+	for _, known := range records {
+		if digest == 0 || store.GetDigest(known.Hash) == digest {
+			contents = appendContent(contents, known)
+		}
+	}
+	return contents, isComplete
+}
+
+// listRequested returns this peer's records of the contents that q asks for.
+func (p *Protocol) listRequested(m *network.Routed, q GetQuery) []*record.Record {
+	contents, _ := FeedOf(p.feeds.GetPublic(m.Feed)).ListContents(q.Version, q.digest)
+	return contents
+}
+
+// answerGet sends the requester the requested contents that it lacks, and reports whether the peer has any of the requested ones.
+func (p *Protocol) answerGet(m *network.Routed, q GetQuery) bool {
+	contents := p.listRequested(m, q)
+	if len(contents) == 0 || q.Requester == p.ID {
+		return len(contents) > 0 // RetryGets takes the peer's own records.
+	}
+	p.noteRetry(q)
+	for _, found := range contents {
+		if !slices.Contains(q.knownDigests, store.GetDigest(found.Hash)) && p.admitAnswer(q, found) {
+			p.sendAnswer(m, q, found.Encoded, EstimateTransferTime(found) < GetRetryInterval/2)
+		}
+	}
+	return true
+}
+
+// admitAnswer reports whether to send found, which is not the case while an earlier answer to the same call may be on its way.
+func (p *Protocol) admitAnswer(q GetQuery, found *record.Record) bool {
+	if len(found.Encoded) <= network.MaxBodyBytes && len(q.reached) == 0 {
+		return true
+	}
+	if slices.ContainsFunc(p.recentAnswers, func(a recentAnswer) bool {
+		return a.requester == q.Requester && a.call >= q.firstCall && a.record == found && p.Now < a.expiresAt
+	}) {
+		return false
+	}
+	transferTime := EstimateTransferTime(found)
+	answer := recentAnswer{q.Requester, q.lastCall, found, p.Now + transferTime + min(max(3*transferTime, GetRetryInterval/2), 2*GetRetryInterval)}
+	p.recentAnswers = driver.AppendBounded(p.recentAnswers, answer, maxRecentAnswers)
+	return true
+}
+
+func (p *Protocol) sendAnswer(m *network.Routed, q GetQuery, encoded []byte, isSmall bool) {
+	q.reached, q.knownDigests, q.digest = nil, nil, 0
+	reply := p.network.NewReply(m, wire.MsgGot, q.Encode())
+	reply.Record, reply.IsScattered = encoded, m.IsScattered
+	p.ForwardAnswer(reply)
+	if q.AttemptCount >= stalledAttempt && isSmall && !p.network.IsCongested() {
+		// This may be the only holder that answers, and the path of m is the same for all.
+		copied := p.network.NewRouted(wire.MsgGot, m.Feed, reply.Payload).AddressTo(m.Origin)
+		copied.Record, copied.IsScattered = encoded, true
+		p.ForwardAnswer(copied)
+	}
+}
+
+// InterceptGet lets a peer on the route answer, and reports whether m ends here.
+// A retry always travels on, and so does an attempt that needs a confirmation, which only the root can give.
+func (p *Protocol) InterceptGet(m *network.Routed) bool {
+	q, isValid := decodeGetQuery(m)
+	if !isValid || q.confirmation != nil {
+		return true
+	}
+	if m.IsScattered && m.Origin.Peer == q.Requester {
+		// This peer is the proxy.
+		if m.Origin = p.network.GetAddress(p.Random.Uint64()); q.AttemptCount%2 == 0 {
+			m.Path = []wire.PeerID{p.ID}
+		}
+	}
+	p.startFlood(m, q)
+	next := p.network.SelectNextHop(m.Key, m.Excluded)
+	if next == nil || (m.IsScattered && next.IsSilent() && p.network.Role == network.RoleRouter) {
+		if next != nil {
+			// A retry does not wait for the verdict on the only closer neighbor.
+			p.HandleGet(m)
+		}
+		return false // HandleGet answers.
+	}
+	switch contents := p.listRequested(m, q); {
+	case m.IsScattered:
+		if !p.answerGet(m, q) {
+			p.askKnownHolders(*m, q)
+		}
+	case !q.needsConfirmation:
+		return q.Requester != p.ID && p.answerGet(m, q)
+	case len(q.knownDigests) == 0 && len(contents) > 0 && len(contents[0].Encoded) > network.MaxBodyBytes:
+		// This peer sends the large content in place of the root, which then only confirms it.
+		p.answerGet(m, q)
+		q.knownDigests = mergeDigests(nil, contents)
+		m.Payload = q.Encode()
+	}
+	return false
+}
+
+// HandleGet answers or passes on a Get at the end of its route.
+func (p *Protocol) HandleGet(m *network.Routed) {
+	q, isValid := decodeGetQuery(m)
+	if !isValid {
+		return
+	}
+	if q.confirmation != nil {
+		p.reviewConfirmation(m, q)
+		return
+	}
+	isFound := p.answerGet(m, q)
+	// A root that is caught up has nobody else to ask, unless an earlier attempt has failed.
+	isAnswered := isFound
+	if q.needsConfirmation {
+		isAnswered = p.startConfirmation(m, q)
+	}
+	if m.Mode != network.RouteToKey {
+		if !isAnswered && q.budget > 0 {
+			p.floodGet(*m, q)
+		} else if !isFound && !q.isFinal {
+			// This peer may have been the root, or may be the root to which the holders report.
+			p.askKnownHolders(*m, q)
+		}
+		return
+	}
+	if isAnswered && !m.IsScattered {
+		return
+	}
+	if isFound && !m.IsScattered {
+		// Only a holder with other content has to answer too.
+		q.knownDigests = mergeDigests(q.knownDigests, p.listRequested(m, q))
+		m.Payload = q.Encode()
+	}
+	// An answered retry is passed on too, because the answer may be lost on this peer's links.
+	asked, askedCount := p.askKnownHolders(*m, q), 1
+	isSettled := p.hasCompleteTable() && p.Now-max(p.network.Table.NearChangedAt, p.network.Table.NearLostAt) >= GetTimeLimit
+	if !isAnswered && m.Excluded == 0 && !p.network.IsCongested() && (q.AttemptCount < sweepAttempt || !p.awaitsOnlyConfirmation(q)) {
+		if q.AttemptCount < sweepAttempt || !isSettled {
+			askedCount = maxAskedNeighbors
+		}
+		if q.Requester != p.ID {
+			p.sweepNeighbors(m, q)
+		}
+	}
+	// A new root has not heard from the holders yet. They are most likely its closest neighbors.
+	for _, r := range selectRoundRobin(p.network.Table.ListClosest(uint64(m.Feed), ReplicaCount*askedCount), q.AttemptCount, askedCount) {
+		if holder := (wire.Address{Peer: r.Peer, Gateway: r.Peer}); !slices.Contains(asked, holder) {
+			p.forwardGet(*m, holder)
+		}
+	}
+	// A router that cannot link to the feed's holders takes itself for the root.
+	if !isAnswered && m.IsScattered && m.Excluded == 0 && (q.AttemptCount%2 == 1 || (!p.awaitsOnlyConfirmation(q) && (q.Requester == p.ID || !isSettled))) {
+		p.routeAroundSelf(*m)
+	}
+}
+
+// askKnownHolders passes m to holders that have reported its version to this peer, and returns them.
+func (p *Protocol) askKnownHolders(m network.Routed, q GetQuery) []wire.Address {
+	count := maxAskedHolders
+	if q.AttemptCount == 0 || len(p.listRequested(&m, q)) > 0 {
+		count = minAskedHolders
+	}
+	holders := selectRoundRobin(p.listKnownHolders(m.Feed, q.Version), q.AttemptCount, count)
+	q.isFinal = true
+	m.Payload = q.Encode()
+	for _, holder := range holders {
+		p.forwardGet(m, holder)
+	}
+	return holders
+}
+
+// listKnownHolders returns the holders whose last inventory covers version, the most recently heard first.
+func (p *Protocol) listKnownHolders(id wire.FeedID, version uint64) (holders []wire.Address) {
+	for _, k := range slices.Backward(p.KnownHolders) {
+		if k.Feed == id && k.first <= version && version <= k.last && p.Now-k.seenAt <= knownHolderLifetime {
+			holders = append(holders, k.Address)
+		}
+	}
+	return holders
+}
+
+// selectRoundRobin returns up to count candidates, and the next ones for the next attempt.
+func selectRoundRobin[T any](candidates []T, attemptCount, count int) (selected []T) {
+	for index := range min(count, len(candidates)) {
+		selected = append(selected, candidates[(attemptCount*count+index)%len(candidates)])
+	}
+	return selected
+}
+
+// routeAroundSelf routes m toward its key from a random neighbor, on a route that does not pass this router.
+func (p *Protocol) routeAroundSelf(m network.Routed) {
+	if firstHop := p.network.SelectRandomRouter(); firstHop != nil {
+		m.Excluded = p.ID
+		p.network.SendRoutedOver(firstHop, &m)
+	}
+}
+
+func (p *Protocol) forwardGet(m network.Routed, holder wire.Address) {
+	if holder.Peer != m.Origin.Peer {
+		p.network.ForwardRouted(m.AddressTo(holder))
+	}
+}
+
+// RedirectAnswer addresses an answer that has reached its proxy to the requester.
+func (p *Protocol) RedirectAnswer(m *network.Routed) {
+	if q, isValid := decodeGetQuery(m); isValid && q.Requester != p.ID && p.network.IsDestination(m) {
+		m.AddressTo(wire.Address{Peer: q.Requester, Gateway: q.Requester})
+		m.Path, m.IsScattered = nil, false
+	}
+}
+
+// ForwardAnswer passes an answer to a Get toward its caller.
+func (p *Protocol) ForwardAnswer(m *network.Routed) {
+	p.RedirectAnswer(m)
+	p.network.ForwardRouted(m)
+}
