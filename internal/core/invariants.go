@@ -21,7 +21,7 @@ func (p *Peer) CheckInvariants() error {
 		p.checkElectionInvariants(),
 		p.checkPrivateFeeds(),
 		p.display.CheckInvariants(),
-		p.replication.Store.CheckInvariants(),
+		p.replication.CheckInvariants(),
 	)
 }
 
