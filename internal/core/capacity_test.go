@@ -54,7 +54,7 @@ func buildStore(descriptor *Descriptor, encoded []byte) network.Message {
 	w.PutUint64(uint64(descriptor.ComputeID("test")))
 	feed.PutDescriptor(&w, descriptor)
 	w.PutUint32(0)
-	store.Times{StoredAt: 1}.Encode(&w, 1)
+	store.EncodeTimes(&w, store.Times{StoredAt: 1}, 1)
 	return network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}
 }
 

@@ -267,7 +267,7 @@ func (p *Protocol) sendCopies(f *Feed, to wire.Address, ids []store.ID) {
 	for _, id := range slices.Backward(ids[max(0, len(ids)-maxCopyCount):]) {
 		if v := f.Holding.History.Get(id); v != nil && size < maxCopyBytes {
 			w := wire.Writer{}
-			v.Times.Encode(&w, p.Now)
+			store.EncodeTimes(&w, v.Times, p.Now)
 			p.network.SendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, v.Record.Encoded)
 			size += len(v.Record.Encoded)
 		}

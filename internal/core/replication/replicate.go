@@ -236,7 +236,7 @@ func (p *Protocol) sendStore(f *Feed, r *Replica, v *store.Version, class transp
 	w.PutUint64(uint64(f.ID))
 	feed.PutDescriptor(&w, f.Descriptor)
 	w.PutUint32(driver.ToStamp(p.Now))
-	v.Times.Encode(&w, p.Now)
+	store.EncodeTimes(&w, v.Times, p.Now)
 	if encoded := p.network.RewriteRecord(f.ID, v.Record.Encoded); encoded != nil {
 		p.network.Transport.Send(&r.Link.Link, network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}.ToTransport(), class)
 	}

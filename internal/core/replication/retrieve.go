@@ -56,6 +56,7 @@ const (
 	sweepAttempt   = 2
 	sweepCount     = 6
 	minSweepPeriod = 8
+	// MaxPendingGets bounds the calls of one peer.
 	MaxPendingGets = 256
 	// From minSpreadGets pending calls on, a leaf has the answers sent through all of its routers, because one lossy link carries about 50 KB/s.
 	minSpreadGets = 64

@@ -26,8 +26,8 @@ type Times struct {
 	SupersededAt wire.Time
 }
 
-// Encode writes t relative to now.
-func (t Times) Encode(w *wire.Writer, now wire.Time) {
+// EncodeTimes writes t relative to now.
+func EncodeTimes(w *wire.Writer, t Times, now wire.Time) {
 	w.PutFlags(t.CurrentAt != 0, t.SupersededAt != 0)
 	for _, at := range [...]wire.Time{t.StoredAt, t.CurrentAt, t.SupersededAt} {
 		if at != 0 {
@@ -36,7 +36,7 @@ func (t Times) Encode(w *wire.Writer, now wire.Time) {
 	}
 }
 
-// DecodeTimes reads what Times.Encode wrote between earliest and latest. Each field gets the bound that keeps it true.
+// DecodeTimes reads what EncodeTimes wrote between earliest and latest. Each field gets the bound that keeps it true.
 func DecodeTimes(r *wire.Reader, earliest, latest wire.Time) (t Times) {
 	var hasCurrentTime, isSuperseded bool
 	r.GetFlags(&hasCurrentTime, &isSuperseded)

@@ -27,7 +27,7 @@ func (p *testPeer) copyTo(receiver *testPeer) {
 	versions := p.getHistory(1).Versions()
 	for index := len(versions) - 1; index >= 0; index-- {
 		var w wire.Writer
-		versions[index].Times.Encode(&w, p.now)
+		EncodeTimes(&w, versions[index].Times, p.now)
 		receiver.getHistory(1).Add(versions[index].Record, DecodeTimes(&wire.Reader{Bytes: w.Bytes}, receiver.now, receiver.now), receiver.now)
 	}
 	receiver.flush()
