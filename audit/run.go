@@ -22,6 +22,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// maxProviderClockLagMs bounds how far the provider's clock is behind UTC. Leases assume that it is not ahead.
+const maxProviderClockLagMs = 300
+
 // run is one execution of the fault schedule. The fleet's mutex also guards the fields of run.
 type run struct {
 	*fleet
@@ -64,7 +67,7 @@ func recordRun(ctx context.Context, options runOptions, outputDirectory, recordP
 		feedPaths: map[string]string{}, holders: map[versionKey][]*process{}, roots: map[string]*process{}, fetchers: map[string]*process{},
 	}}
 	r.provider = &provider{
-		catalog: r.catalog, recorder: record, signingKey: signingKey, epochMs: record.start.UnixMilli() + random.Int64N(60000) - 30000,
+		catalog: r.catalog, recorder: record, signingKey: signingKey, epochMs: record.start.UnixMilli() - random.Int64N(maxProviderClockLagMs),
 		limiter: rate.NewLimiter(rate.Inf, throttledRequestRate), random: rand.New(rand.NewPCG(seed, 1)), onResponse: r.handleResponse,
 		hasOwnDate: options.hasProviderDate, onRequest: r.handleRequest,
 	}

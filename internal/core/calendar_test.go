@@ -9,7 +9,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestNodeThatAlwaysLagsWithoutDateIsNotLive(t *testing.T) {
@@ -23,13 +22,10 @@ func TestNodeThatAlwaysLagsWithoutDateIsNotLive(t *testing.T) {
 	}, "unsigned", "signed", "batched", "private")
 }
 
-// The responses are those of the case "a fast chain" in TestNodeThatAlwaysLagsWithoutDateIsNotLive.
 func TestHealthyChainWithoutDateIsLiveOnDevicesThatAre10MinutesFast(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "freshness-7 (cost)", "the final live fraction is 0.00", func(t *testing.T) {
-		const blockTime = 250 * time.Millisecond
-		timesCase{contract: sampledContract, interval: blockTime, fields: "p", blockTime: blockTime, deviceError: 10 * time.Minute, minFinalLive: 0.99}.run(t, "unsigned")
-	})
+	const blockTime = 250 * time.Millisecond
+	timesCase{contract: sampledContract, interval: blockTime, fields: "p", blockTime: blockTime, deviceError: 10 * time.Minute, minFinalLive: 0.99}.run(t, "unsigned")
 }
 
 func TestOneFastDeviceAmongCorrectOnesIsLive(t *testing.T) {
@@ -65,6 +61,7 @@ func checkReplay(t *testing.T, serve replayServer, age time.Duration) {
 	n.grow(1)
 	descriptor, relay := serve(n, age), n.tabs[0]
 	relay.peer.env.Options.WallClock = relay.peer.env.Options.WallClock.Add(-age)
+	relay.setReferenceError(-age)
 	watcher := n.addTab(driver.Options{IsReceiveOnly: true})
 	id := n.subscribeAll(descriptor)
 	liveTime := n.measureLiveTime(watcher, id, time.Minute)
@@ -94,5 +91,5 @@ func TestOnlyNeighborCannotReplaySignedRecordsAsLive(t *testing.T) {
 
 func TestOnlyNeighborCannotDelayASignedSourceWithoutAsOf(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K7", "30s old were live for [1-9]", func(t *testing.T) { checkReplay(t, buildSignedServer(false), 30*time.Second) })
+	checkReplay(t, buildSignedServer(false), 30*time.Second)
 }

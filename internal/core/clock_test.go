@@ -24,9 +24,7 @@ func TestInventedProvidersDoNotEvictTheClockOfAWatchedFeed(t *testing.T) {
 	n.run(10 * time.Second)
 	peer := n.tabs[0].peer
 	for index := range 2 * display.MaxClockCount {
-		peer.display.ChangeClock(feed.ProviderKey(2*index), func(c *display.ProviderClock) {
-			c.AddReport(display.ClockReport{Source: 1, Low: time.Hour, ReceivedAt: peer.env.Now})
-		})
+		peer.display.OpenClock(feed.ProviderKey(2 * index))
 	}
 	if c := peer.display.FindClock(peer.feeds.Get(id).Clock); c == nil || len(peer.display.Clocks) > display.MaxClockCount {
 		t.Errorf("the feed's clock is %v among %d, expected it among at most %d", c, len(peer.display.Clocks), display.MaxClockCount)

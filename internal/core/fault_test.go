@@ -68,7 +68,7 @@ func TestResumedPeerIsStaleAtOnceAndCatchesUp(t *testing.T) {
 		paidCount := tab.peer.env.Stats.PaidRequestCount
 		if isSleep {
 			tab.origin += time.Minute
-			tab.call(func(now Time) { tab.peer.HandleSleep(now, time.UnixMilli(testEpoch).Add(n.now)) })
+			tab.sleep(0)
 		} else {
 			tab.call(tab.peer.HandleTimer)
 		}
@@ -129,9 +129,8 @@ func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
 			holder.isStopped = true
 		}
 		asker := n.listRunning()[n.random.IntN(len(n.listRunning()))]
-		var request driver.RequestID
-		asker.call(func(now Time) { request, _ = asker.peer.Get(now, descriptor, version) })
-		if n.countRequests(10*time.Second) != 0 || asker.gets[request] == nil {
+		byVersion, byHash := asker.startGets(descriptor, version, n.signResponse(descriptor, version, 0).Content)
+		if n.countRequests(10*time.Second) != 0 || asker.gets[byHash] == nil || len(asker.listFound(byVersion)) != 1 {
 			t.Fatalf("version %d was not retrieved for free within 10s", version)
 		}
 		n.run(5 * time.Second)

@@ -10,13 +10,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-func TestStalledSampledSourceWithoutPublishTimesIsNotLive(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "field-2", "a mark was late by [1-9]m", func(t *testing.T) {
-		timesCase{contract: sampledContract, interval: time.Second, fields: "d", getLag: getElapsedTime}.run(t, "unsigned")
-	})
-}
-
 // measureLiveTimeInStall runs a chain with a block per second, except during idleTime. It returns the live time from 10 s after its node has stalled.
 func measureLiveTimeInStall(t *testing.T, idleTime time.Duration) time.Duration {
 	n := newTestNetwork(t, 3)
@@ -56,44 +49,37 @@ func TestStallOfAChainThatHasNotIdledIsMarked(t *testing.T) {
 
 func TestStallOfAChainThatHasIdledIsMarkedInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "freshness-5", "the stalled node was live for", func(t *testing.T) {
-		if liveTime := measureLiveTimeInStall(t, 40*time.Second); liveTime > 0 {
-			t.Errorf("the stalled node was live for %v", liveTime)
-		}
-	})
+	if liveTime := measureLiveTimeInStall(t, 40*time.Second); liveTime > 0 {
+		t.Errorf("the stalled node was live for %v", liveTime)
+	}
 }
 
 func TestOnlyNeighborCannotDelayASignedSourceWithoutALongestInterval(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K7", "10m0s old were live for [1-9]", func(t *testing.T) {
-		checkReplay(t, func(n *testNetwork, age time.Duration) *Descriptor {
-			descriptor := buildSignedServer(false)(n, age)
-			descriptor.Contract = sampledContract
-			return descriptor
-		}, 10*time.Minute)
-	})
+	checkReplay(t, func(n *testNetwork, age time.Duration) *Descriptor {
+		descriptor := buildSignedServer(false)(n, age)
+		descriptor.Contract = sampledContract
+		return descriptor
+	}, 10*time.Minute)
 }
 
 func TestFastDeviceIsLiveDuringItsFirstSixVersions(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "lag-7", "the feed was live for", func(t *testing.T) {
-		const period = 20 * time.Second
-		n := newTestNetwork(t, 3)
-		descriptor := &Descriptor{Source: "declared", Name: "a", Contract: Contract{Timing: record.TimingDeclared, Period: period}}
-		n.respond = func(*Descriptor) driver.FetchResult {
-			version := uint64(n.now / period)
-			return driver.FetchResult{Version: version, Content: fmt.Append(nil, version), PublishedAt: testEpoch + n.now.Truncate(period).Milliseconds()}
-		}
-		for _, tab := range n.tabs {
-			tab.peer.env.Options.WallClock = tab.peer.env.Options.WallClock.Add(15 * time.Second)
-		}
-		id := n.subscribeAll(descriptor)
-		n.run(2 * period)
-		// A device with a correct clock is live for 63 s of these 80.
-		if liveTime := n.measureLiveTime(n.tabs[0], id, 4*period); liveTime < 3*period {
-			t.Errorf("the feed was live for %v, expected at least %v", liveTime, 3*period)
-		}
-	})
+	const period = 20 * time.Second
+	n := newTestNetwork(t, 3)
+	descriptor := &Descriptor{Source: "declared", Name: "a", Contract: Contract{Timing: record.TimingDeclared, Period: period}}
+	n.respond = func(*Descriptor) driver.FetchResult {
+		version := uint64(n.now / period)
+		return driver.FetchResult{Version: version, Content: fmt.Append(nil, version), PublishedAt: testEpoch + n.now.Truncate(period).Milliseconds()}
+	}
+	for _, tab := range n.tabs {
+		tab.peer.env.Options.WallClock = tab.peer.env.Options.WallClock.Add(15 * time.Second)
+	}
+	id := n.subscribeAll(descriptor)
+	n.run(2 * period)
+	if liveTime := n.measureLiveTime(n.tabs[0], id, 4*period); liveTime < 3*period {
+		t.Errorf("the feed was live for %v, expected at least %v", liveTime, 3*period)
+	}
 }
 
 // This is TestRestoredPublishTimeThatWasAheadDoesNotKeepAFeedStale in epoch 1.

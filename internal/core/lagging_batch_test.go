@@ -88,7 +88,7 @@ func (b *replicaBatch) addItem(restored []byte) {
 	var id FeedID
 	b.versions = append(b.versions, 100)
 	for _, tab := range b.tabs {
-		id = tab.subscribe(buildSampledItem(strconv.Itoa(len(b.ids))), driver.SubscribeOptions{IsPrivate: b.isPrivate, Restored: restored, ResolveItem: buildSampledItem})
+		id = tab.subscribe(buildSampledItem(strconv.Itoa(len(b.ids))), driver.SubscribeOptions{IsPrivate: b.isPrivate, Restored: restored, RestoredAge: b.now - time.Second, ResolveItem: buildSampledItem})
 	}
 	b.ids = append(b.ids, id)
 }
@@ -177,10 +177,46 @@ func TestRestoredItemsRefuteABatchUntilAnotherItemAdvances(t *testing.T) {
 				b.addItem(restored.Encode())
 			}
 			b.run(3 * time.Second)
-			b.requireLiveness(3, olderCount < 2, 3*time.Minute)
+			b.requireLiveness(3, olderCount == 0, 3*time.Minute)
 			b.versions[4]++
 			b.run(3 * time.Second)
 			b.requireLiveness(3, true, time.Minute)
 		})
 	}
+}
+
+func TestOneOlderItemRefutesItsBatchAlthoughTheLagIsDeclared(t *testing.T) {
+	t.Parallel()
+	b := newReplicaBatch(t, 3)
+	buildItem := func(name string) *Descriptor {
+		descriptor := buildSampledItem(name)
+		descriptor.Contract.HasMaxLag = true
+		return descriptor
+	}
+	for index := range 20 {
+		b.versions, b.ids = append(b.versions, 100), append(b.ids, buildItem(strconv.Itoa(index)).ComputeID("test"))
+		for _, tab := range b.tabs {
+			tab.subscribe(buildItem(strconv.Itoa(index)), driver.SubscribeOptions{ResolveItem: buildItem})
+		}
+	}
+	b.run(25 * time.Second)
+	b.versions[1] = 101
+	b.run(8 * time.Second)
+	b.requireLiveness(3, true, time.Second)
+	b.versions[1] = 100
+	b.run(driver.FreshnessBound)
+	b.requireLiveness(3, false, 15*time.Minute)
+	b.versions[1] = 101
+	b.run(driver.FreshnessBound)
+	b.requireLiveness(3, true, time.Minute)
+}
+
+func TestReplicaThatAdvancesBehindALongLagDoesNotVouchForItself(t *testing.T) {
+	runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
+		b.addItem(nil)
+		for range 15 {
+			b.versions[8]++
+			b.requireLiveness(3, false, time.Minute)
+		}
+	})
 }

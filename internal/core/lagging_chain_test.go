@@ -20,7 +20,7 @@ const (
 type chainCase struct {
 	// behindFraction of the answers are one block behind.
 	behindFraction float64
-	// clockError is how far the devices' calendars are ahead of the chain's.
+	// clockError is how far the devices' wall clocks are ahead.
 	clockError time.Duration
 	isPrivate  bool
 	// hasStuckNode makes every second answer, and the first, a block of two hours ago.
@@ -53,14 +53,15 @@ func (c chainCase) run(t *testing.T, seed uint64) (result chainResult) {
 		if random.Float64() < c.behindFraction {
 			index--
 		}
-		return driver.FetchResult{Version: uint64(1000 + index), Content: fmt.Append(nil, index), PublishedAt: testEpoch + (blocks[index].slotAt - c.clockError).Milliseconds()}
+		return driver.FetchResult{Version: uint64(1000 + index), Content: fmt.Append(nil, index), PublishedAt: testEpoch + blocks[index].slotAt.Milliseconds()}
 	}
-	contract := Contract{Timing: record.TimingDeclared, Period: chainSlot, Jitter: 4 * time.Second, HasReorgs: true, MaxVersionsPerSecond: 16}
+	contract := Contract{Timing: record.TimingDeclared, Period: chainSlot, Jitter: 4 * time.Second, HasSlotTimes: true, HasReorgs: true, MaxVersionsPerSecond: 16}
 	descriptor, watchers := &Descriptor{Source: "chain", Contract: contract}, n.tabs
 	if c.isPrivate {
 		watchers = n.tabs[:1]
 	}
 	for _, tab := range watchers {
+		tab.peer.env.Options.WallClock = tab.peer.env.Options.WallClock.Add(c.clockError)
 		tab.subscribe(descriptor, driver.SubscribeOptions{IsPrivate: c.isPrivate})
 	}
 	id, liveCount, sampleCount := descriptor.ComputeID("test"), 0, 0
@@ -115,7 +116,7 @@ func TestChainBehindLaggingReplicasIsNeverLiveWhenOutdated(t *testing.T) {
 				meanRequests, meanLive = meanRequests+result.requestsPerBlock/seedCount, meanLive+result.liveFraction/seedCount
 			}
 			t.Logf("%.3f requests per block, over 1.3 in %d of %d runs; live fraction %.3f", meanRequests, costlyCount, seedCount, meanLive)
-			if !isRequestRatioMet(t, meanRequests, test.maxMeanRequests) || !isLiveEnough(t, meanLive, test.minMeanLive) {
+			if meanRequests > test.maxMeanRequests || !isLiveEnough(t, meanLive, test.minMeanLive) {
 				t.Errorf("expected at most %v requests per block and a live fraction of at least %v", test.maxMeanRequests, test.minMeanLive)
 			}
 		})

@@ -11,7 +11,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
-// replicaCase is an unsigned provider whose clock is 3.4 s ahead of the devices', and which sends a Date header.
+// replicaCase is an unsigned provider that sends a Date header. The devices' wall clocks are 3.4 s slow.
 type replicaCase struct {
 	contract       Contract
 	hasPublishedAt bool
@@ -19,6 +19,8 @@ type replicaCase struct {
 	laggingFraction float64
 	// warmup precedes the 10 minutes in which the live fraction is measured.
 	warmup time.Duration
+	// clockOffset is how far the provider's clock is ahead of UTC.
+	clockOffset time.Duration
 }
 
 type replicaResult struct {
@@ -30,7 +32,7 @@ type replicaResult struct {
 }
 
 func (c replicaCase) run(t *testing.T, seed uint64) (result replicaResult) {
-	const clockOffset, step, duration = 3400 * time.Millisecond, 50 * time.Millisecond, 10 * time.Minute
+	const deviceError, step, duration = -3400 * time.Millisecond, 50 * time.Millisecond, 10 * time.Minute
 	n, random := newSeededTestNetwork(t, seed, 3), rand.New(rand.NewPCG(seed, 9))
 	drawDuration := func(low, high time.Duration) time.Duration {
 		return low + time.Duration(random.Int64N(int64(high-low)+1))
@@ -45,13 +47,14 @@ func (c replicaCase) run(t *testing.T, seed uint64) (result replicaResult) {
 			readAt -= drawDuration(500*time.Millisecond, 4*time.Second)
 		}
 		count, _ := slices.BinarySearch(publishTimes, readAt)
-		response := driver.FetchResult{Version: uint64(count), Content: fmt.Append(nil, count), Date: (testEpoch + (n.now + clockOffset).Milliseconds()) / 1000 * 1000}
+		response := driver.FetchResult{Version: uint64(count), Content: fmt.Append(nil, count), Date: (testEpoch + (n.now + c.clockOffset).Milliseconds()) / 1000 * 1000}
 		if c.hasPublishedAt {
-			response.PublishedAt = testEpoch + (publishTimes[count-1] + clockOffset).Milliseconds()
+			response.PublishedAt = testEpoch + (publishTimes[count-1] + c.clockOffset).Milliseconds()
 		}
 		return response
 	}
 	for _, tab := range n.tabs {
+		tab.peer.env.Options.WallClock = tab.peer.env.Options.WallClock.Add(deviceError)
 		tab.alterResponse = func(response driver.FetchResult) (driver.FetchResult, time.Duration) {
 			return response, drawDuration(200*time.Millisecond, 1200*time.Millisecond)
 		}
@@ -84,15 +87,16 @@ func TestLeasesBehindSlowLaggingReplicas(t *testing.T) {
 		replicaCase
 		minMeanLive float64
 	}{
-		"declared":                     {replicaCase{declared, true, 0.1, 0}, 0.94},
-		"declared without lag":         {replicaCase{declared, true, 0, 0}, 0.92},
-		"12 s without lag":             {replicaCase{slow, true, 0, 0}, 0.92},
-		"no publish times":             {replicaCase{declared, false, 0.1, 0}, 0.94},
-		"no publish times without lag": {replicaCase{declared, false, 0, 0}, 0.98},
-		"timing none":                  {replicaCase{irregular, true, 0.1, 0}, 0.34},
-		"timing none, unverified":      {replicaCase{irregular, true, 0, 0}, 0.35},
-		"timing none, verified":        {replicaCase{irregular, true, 0, 22 * time.Minute}, 0.83},
-		"timing none, no lag declared": {replicaCase{withoutReplicas, true, 0, 0}, 0.83},
+		"declared":                      {replicaCase{declared, true, 0.1, 0, 0}, 0.94},
+		"declared without lag":          {replicaCase{declared, true, 0, 0, 0}, 0.92},
+		"12 s without lag":              {replicaCase{slow, true, 0, 0, 0}, 0.92},
+		"a provider that is 3.4 s fast": {replicaCase{declared, true, 0.1, 0, 3400 * time.Millisecond}, 0},
+		"no publish times":              {replicaCase{declared, false, 0.1, 0, 0}, 0.94},
+		"no publish times without lag":  {replicaCase{declared, false, 0, 0, 0}, 0.98},
+		"timing none":                   {replicaCase{irregular, true, 0.1, 0, 0}, 0.34},
+		"timing none, unverified":       {replicaCase{irregular, true, 0, 0, 0}, 0.35},
+		"timing none, verified":         {replicaCase{irregular, true, 0, 22 * time.Minute, 0}, 0.83},
+		"timing none, no lag declared":  {replicaCase{withoutReplicas, true, 0, 0, 0}, 0.83},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -112,7 +112,7 @@ func TestVersionThatIsNotChargedInALongSplitKeepsItsLimit(t *testing.T) {
 	}{"default": {Contract{}, false}, "batched default": {Contract{}, true}, "batched blind": {countedContracts["blind"], true}} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.ExpectFailure(t, "quota-5", versionLimitFailure, func(t *testing.T) {
-				for seed := uint64(0); seed < 30 && !t.Failed(); seed++ {
+				for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
 					checkCountAfterSplitWithDisks(t, seed, test.contract, test.isBatched, false)
 				}
 			})

@@ -13,12 +13,15 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 const (
 	testLatency = 80 * time.Millisecond
 	testEpoch   = int64(1_800_000_000_000)
+	// testReferenceWidth is the distance between the bounds of a reference clock.
+	testReferenceWidth = 2*testLatency + 125*time.Millisecond
 )
 
 var testProviderKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -66,7 +69,9 @@ type testNetwork struct {
 	respondToBatch func(items []driver.FetchItem) driver.FetchResult
 	requestTimes   []Time
 	contentBytes   int
-	isTrackerDown  bool
+	// sleptTime is how far UTC has advanced while the clocks of all tabs stood still.
+	sleptTime     time.Duration
+	isTrackerDown bool
 	// keepsStoppedTabs makes the tracker count stopped tabs and give them offers, as it does while their sockets stay open.
 	keepsStoppedTabs bool
 	// allowsNewEpochs lets a displayed version go down, together with a rise of its epoch.
@@ -82,15 +87,17 @@ type testEnd struct {
 }
 
 type testTab struct {
-	network     *testNetwork
-	index       int
-	peer        *Peer
-	origin      Time // The network's time when this tab's clock read zero.
-	wakeAt      Time
-	sendDelay   time.Duration // Added to the latency of this tab's packets.
-	pathDelay   time.Duration // Added to the latency of the packets to and from this tab.
-	isStopped   bool
-	isOnTracker bool
+	network   *testNetwork
+	index     int
+	peer      *Peer
+	origin    Time // The network's time when this tab's clock read zero.
+	wakeAt    Time
+	sendDelay time.Duration // Added to the latency of this tab's packets.
+	pathDelay time.Duration // Added to the latency of the packets to and from this tab.
+	// referenceError is how far the upper bound of the reference clock is ahead of UTC.
+	referenceError time.Duration
+	isStopped      bool
+	isOnTracker    bool
 	// hasDeadTrackerSocket drops the announces until the tab connects again.
 	hasDeadTrackerSocket bool
 	// isCutFromTracker makes the tab's connections to the tracker time out.
@@ -140,8 +147,49 @@ func (n *testNetwork) addTab(options driver.Options) *testTab {
 	}
 	tab.peer, peer.env.IsVolatile = peer, peer.env.IsVolatile && n.hasVolatileTabs
 	n.tabs = append(n.tabs, tab)
-	tab.call(peer.HandleTimer)
+	tab.referenceError = drawReferenceError(options.Seed)
+	tab.setReference()
+	tab.refreshReference()
 	return tab
+}
+
+// drawReferenceError returns how far the upper bound of a narrowed reference clock is ahead of UTC.
+func drawReferenceError(seed [32]byte) time.Duration {
+	return testLatency + time.Duration(seed[7]%125)*time.Millisecond
+}
+
+// setReference gives the peer a sample of UTC, as a driver does at its start and after a sleep.
+func (tab *testTab) setReference() {
+	latest := tab.readReference()
+	tab.call(func(now Time) { tab.peer.SetReferenceClock(now, latest.Add(-testReferenceWidth), latest) })
+}
+
+// setReferenceError replaces the peer's reference clock with one whose upper bound is referenceError ahead of UTC.
+func (tab *testTab) setReferenceError(referenceError time.Duration) {
+	tab.referenceError, tab.peer.display.Reference = referenceError, lease.ReferenceClock{}
+	tab.setReference()
+}
+
+// refreshReference undoes the drift of the reference clock every 10 minutes. It runs none of the peer's timers.
+func (tab *testTab) refreshReference() {
+	tab.network.after(10*time.Minute, func() {
+		if latest := tab.readReference(); !tab.isStopped {
+			tab.peer.display.Reference.AddSample(tab.network.now-tab.origin+driver.ClockBase, latest.Add(-testReferenceWidth), latest)
+		}
+		tab.refreshReference()
+	})
+}
+
+func (tab *testTab) readReference() time.Time {
+	return time.UnixMilli(testEpoch).Add(tab.network.now + tab.network.sleptTime + tab.referenceError)
+}
+
+// sleep tells the peer that its wall clock has stepped to wallClockError ahead of the network's time.
+func (tab *testTab) sleep(wallClockError time.Duration) {
+	tab.call(func(now Time) {
+		tab.peer.HandleSleep(now, time.UnixMilli(testEpoch).Add(tab.network.now+wallClockError))
+	})
+	tab.network.after(2*testLatency, tab.setReference)
 }
 
 func (n *testNetwork) run(duration time.Duration) {

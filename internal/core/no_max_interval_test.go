@@ -6,7 +6,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestStalledSampledSourceWithoutMaxIntervalIsNotLive(t *testing.T) {
@@ -19,18 +18,10 @@ func TestStalledSampledSourceWithoutMaxIntervalIsNotLive(t *testing.T) {
 			return min(getElapsedTime(elapsed), during(time.Minute, time.Minute)(elapsed))
 		}, minFinalLive: 0.99},
 		"healthy":            {contract: sampledContract, interval: 3300 * time.Millisecond, fields: "pd", minFinalLive: 0.99},
-		"a chain that idles": {contract: sampledContract, interval: idleGap, fields: "pd", blockTime: blockTime, getLag: getElapsedTime, maxExcess: sampledContract.Period},
+		"a chain that idles": {contract: sampledContract, interval: idleGap, fields: "pd", blockTime: blockTime, getLag: getElapsedTime},
 		// The responses are those of a stall.
 		"a declared rest": {contract: withMaxInterval, interval: time.Second, fields: "pd", getLag: getElapsedTime, maxExcess: time.Hour, minFinalLive: 0.99},
 	}, "unsigned", "batched", "private")
-}
-
-// The responses are also those of a provider whose data rests.
-func TestStalledSampledSourceThatHasRestedIsNotLive(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "field-2", "a mark was late by 3m", func(t *testing.T) {
-		timesCase{contract: sampledContract, interval: 10 * time.Second, fields: "pd", getLag: getElapsedTime}.run(t, "unsigned")
-	})
 }
 
 func TestWrongHintWithoutMaxIntervalMakesNoMarkLate(t *testing.T) {

@@ -50,6 +50,7 @@ func TestOneNeighborCannotPassOffAnOldStreamOfProofsAsLive(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	descriptor, relay := n.serveOracle(time.Hour), n.tabs[0]
 	relay.peer.env.Options.WallClock = relay.peer.env.Options.WallClock.Add(-time.Hour)
+	relay.setReferenceError(-time.Hour)
 	watcher := n.addTab(driver.Options{IsReceiveOnly: true})
 	id := n.subscribeAll(descriptor)
 	if liveTime := n.measureLiveTime(watcher, id, time.Minute); liveTime > 0 || watcher.values[id].Record == nil {
@@ -77,6 +78,35 @@ func TestOracleCostsAboutOneRequestPerPeriodAndStaysLive(t *testing.T) {
 	requestCount := len(n.requestTimes) - firstCount
 	if t.Logf("%d requests in 300 periods, live for %v", requestCount, liveTime); requestCount > 330 || liveTime < 10*time.Minute {
 		t.Error("expected at most 330 requests, and no stale time")
+	}
+}
+
+func TestOracleWithADeclaredDelayIsLiveAndMarkedInTime(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, 2 * time.Second, 10 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			const duration = 10 * time.Minute
+			n := newTestNetwork(t, 8)
+			descriptor := n.serveOracle(delay)
+			descriptor.Contract.PublishDelay = delay
+			id, liveCount, sampleCount := n.subscribeAll(descriptor), 0, 0
+			n.run(10 * time.Second)
+			for end := n.now + duration; n.now < end; n.run(100 * time.Millisecond) {
+				for _, tab := range n.tabs {
+					sampleCount++
+					if staleAt := tab.peer.GetStaleTime(id); staleAt != 0 {
+						liveCount++
+						nextAt := time.Duration(tab.values[id].Record.PublishedAt-testEpoch)*time.Millisecond + time.Second + delay
+						if excess := staleAt + tab.origin - nextAt - driver.FreshnessBound; excess > 0 {
+							t.Fatalf("the lease of tab %d is %v too long at %v", tab.index, excess, n.now)
+						}
+					}
+				}
+			}
+			if t.Logf("live in %d of %d readings", liveCount, sampleCount); liveCount < sampleCount*99/100 {
+				t.Error("expected 99%")
+			}
+		})
 	}
 }
 

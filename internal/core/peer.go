@@ -81,10 +81,8 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	if !p.beginCall(now) {
 		return
 	}
-	previousWallClock := p.env.GetWallClock()
 	p.env.Options.WallClock = wallClock.Add(p.env.StartedAt - p.env.Now)
-	p.display.Reference = lease.ReferenceClock{}
-	p.display.ResetClocksAfterSleep(previousWallClock)
+	p.display.Reference, p.display.Clocks = lease.ReferenceClock{}, nil
 	p.fetch.CancelFetches()
 	for _, entry := range p.feeds.Entries {
 		p.forgetTimes(fetch.FeedOf(entry.Feed))

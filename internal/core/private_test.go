@@ -59,7 +59,7 @@ func TestPrivateFeedSendsNothingAfterAClockStep(t *testing.T) {
 		}
 		n.run(3 * time.Second)
 		n.respond = n.buildResponse
-		owner.call(func(now Time) { owner.peer.HandleSleep(now, time.UnixMilli(testEpoch).Add(n.now+2*time.Second)) })
+		owner.sleep(2 * time.Second)
 		n.run(30 * time.Second)
 		n.requireLive([]*testTab{owner}, descriptor)
 	})

@@ -34,7 +34,7 @@ type timesCase struct {
 	// getLag is that of the replica. getCacheAge also applies to Date.
 	getLag, getCacheAge func(elapsed time.Duration) time.Duration
 	editResult          func(elapsed time.Duration, result *driver.FetchResult)
-	// deviceError is how far the devices' calendars are ahead.
+	// deviceError is how far the devices' wall clocks are ahead.
 	deviceError time.Duration
 	// firstDeviceError is added to it for the first watcher.
 	firstDeviceError time.Duration
@@ -243,8 +243,11 @@ func TestStalledOrLaggingNodeOfAFastChainIsNotLive(t *testing.T) {
 	}
 	cases["10 minutes behind"] = timesCase{contract: sampledContract, interval: blockTime, fields: "pd", blockTime: blockTime, getLag: returnAlways(10 * time.Minute)}
 	cases["Date, a device 10 minutes fast"] = timesCase{contract: sampledContract, interval: blockTime, fields: "pd", blockTime: blockTime, deviceError: 10 * time.Minute, minFinalLive: 0.99}
-	cases["blocks on demand"] = timesCase{contract: sampledContract, interval: 20 * time.Second, fields: "pd", blockTime: blockTime, minFinalLive: 0.99}
-	cases["timestamps 3 s early"] = timesCase{contract: sampledContract, interval: time.Second, fields: "pd", blockTime: time.Second, editResult: shiftPublishTime(returnAlways(-3 * time.Second)), minFinalLive: 0.99}
+	idling, delayed := sampledContract, sampledContract
+	idling.HasMaxLag, delayed.PublishDelay = true, 3*time.Second
+	cases["blocks on demand, undeclared"] = timesCase{contract: sampledContract, interval: 20 * time.Second, fields: "pd", blockTime: blockTime, maxFinalLive: new(0.3)}
+	cases["blocks on demand"] = timesCase{contract: idling, interval: 20 * time.Second, fields: "pd", blockTime: blockTime, minFinalLive: 0.99}
+	cases["timestamps 3 s early"] = timesCase{contract: delayed, interval: time.Second, fields: "pd", blockTime: time.Second, editResult: shiftPublishTime(returnAlways(-3 * time.Second)), minFinalLive: 0.99}
 	cases["blocks of 1.9 s"] = timesCase{contract: sampledContract, interval: 1900 * time.Millisecond, fields: "pd", blockTime: 1900 * time.Millisecond, minFinalLive: 0.99}
 	runTimesCases(t, cases, "unsigned", "batched", "private")
 }
@@ -254,11 +257,27 @@ func TestPublishTimesShowTheLagOfASampledSource(t *testing.T) {
 	runTimesCases(t, map[string]timesCase{
 		"half speed":          {contract: sampledContract, interval: interval, fields: "p", getLag: func(elapsed time.Duration) time.Duration { return getElapsedTime(elapsed) / 2 }, maxExcess: 3 * time.Second},
 		"behind for a minute": {contract: sampledContract, interval: interval, fields: "pd", getLag: during(time.Minute, 20*time.Second), minFinalLive: 0.99},
-		"times in whole minutes": {contract: sampledContract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99, editResult: func(_ time.Duration, result *driver.FetchResult) {
-			result.PublishedAt -= result.PublishedAt % 60_000
-		}},
-		"rare changes": {contract: sampledContract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99},
 	}, "unsigned", "signed", "batched", "private")
+}
+
+// A relay could delay a signed feed without a longest interval for any time, so such a feed is not live while it rests.
+func TestSampledSourceIsLiveWhileItRests(t *testing.T) {
+	bounded := sampledContract
+	bounded.MaxInterval = 130 * time.Second
+	for name, contract := range map[string]Contract{"no longest interval": sampledContract, "a longest interval": bounded} {
+		kinds := []string{"unsigned", "batched", "private"}
+		if contract.MaxInterval != 0 {
+			kinds = append(kinds, "signed")
+		}
+		t.Run(name, func(t *testing.T) {
+			runTimesCases(t, map[string]timesCase{
+				"times in whole minutes": {contract: contract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99, editResult: func(_ time.Duration, result *driver.FetchResult) {
+					result.PublishedAt -= result.PublishedAt % 60_000
+				}},
+				"rare changes": {contract: contract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99},
+			}, kinds...)
+		})
+	}
 }
 
 func TestOldDateIsAge(t *testing.T) {

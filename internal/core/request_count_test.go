@@ -84,8 +84,7 @@ func (s *stoppableSource) requireCurrentVersion(t *testing.T) {
 func (n *testNetwork) restartAll(disks []*testDisk, descriptor *Descriptor) {
 	for _, disk := range disks {
 		if disk.tab != nil {
-			disk.tab.call(disk.tab.peer.Close)
-			disk.tab.isStopped = true
+			disk.closeTab()
 		}
 	}
 	for _, disk := range disks {

@@ -203,7 +203,7 @@ func TestStepOfTheWallClockKeepsTheLinksDuringATrackerOutage(t *testing.T) {
 	}
 	n.isTrackerDown = true
 	tab := n.listRoots(id)[0]
-	tab.call(func(now Time) { tab.peer.HandleSleep(now, time.UnixMilli(testEpoch).Add(n.now+time.Hour)) })
+	tab.sleep(time.Hour)
 	n.run(time.Second)
 	if !tab.peer.GetStats().IsJoined {
 		t.Error("the peer is not joined 1 s after the step")

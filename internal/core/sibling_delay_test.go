@@ -8,10 +8,8 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-// history-13.
 func TestDelayedSiblingsDoNotLengthenAPunctualFeedsLease(t *testing.T) {
 	for _, clockError := range []time.Duration{0, 10 * time.Second} {
 		runWithAndWithoutBatches(t, fmt.Sprint("clocks ", clockError, " fast"), func(t *testing.T, batchLimit int) {
@@ -28,13 +26,11 @@ func TestDelayedSiblingsDoNotLengthenALeaseOnASlowDevice(t *testing.T) {
 	}
 }
 
-// The siblings then seem punctual, and no arrival refutes the calendar.
+// By that device's wall clock the siblings are punctual.
 func TestDelayedSiblingsDoNotLengthenALeaseOnADeviceThatIsSlowByTheirDelay(t *testing.T) {
-	knownbug.ExpectFailure(t, "history-13", "after its next publication", func(t *testing.T) {
-		for _, batchLimit := range []int{0, 6} {
-			checkPunctualLease(t, batchLimit, -3*time.Second)
-		}
-	})
+	for _, batchLimit := range []int{0, 6} {
+		checkPunctualLease(t, batchLimit, -3*time.Second)
+	}
 }
 
 // checkPunctualLease checks the feed "0", which appears at its publish time. Its siblings appear 3 s after theirs.

@@ -14,39 +14,39 @@ func TestLagThatBeginsDuringASleepIsNotLive(t *testing.T) {
 	const step = 25 * time.Second
 	for _, c := range []struct {
 		name string
-		// The provider's times are ahead of the device's first calendar by these, before and after its step.
-		offsetBefore, offsetAfter time.Duration
-		hasDate, isLive           bool
+		// UTC advances by sleptTime beyond the monotonic clock, and the wall clock by step. The replica then lags by lag.
+		sleptTime, lag time.Duration
+		tabCount       int
 	}{
-		{"a sleep", 0, step, false, true},
-		{"a sleep and a lag", 0, step - 20*time.Second, false, false},
-		{"a sleep of a fast device", -20 * time.Second, step - 20*time.Second, false, true},
-		{"the correction of a slow device", step, step, false, true},
-		{"a wrong step and a Date header", 0, 0, true, true},
+		{"a sleep", step, 0, 1},
+		{"a step of the wall clock", 0, 0, 1},
+		{"a sleep and a lag", step, 20 * time.Second, 1},
+		{"a sleep of several tabs and a lag", step, 20 * time.Second, 3},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			n := newTestNetwork(t, 1)
+			n := newTestNetwork(t, c.tabCount)
 			n.run(time.Minute)
-			tab, offset := n.tabs[0], c.offsetBefore
+			var offset time.Duration
 			n.respond = func(*Descriptor) driver.FetchResult {
 				asOf := time.UnixMilli(testEpoch).Add(n.now + offset).UnixMilli()
-				result := driver.FetchResult{Version: uint64(asOf / 1000), Content: fmt.Append(nil, asOf/1000), AsOf: asOf}
-				if c.hasDate {
-					result.Date = asOf / 1000 * 1000
-				}
-				return result
+				return driver.FetchResult{Version: uint64(asOf / 1000), Content: fmt.Append(nil, asOf/1000), AsOf: asOf}
 			}
-			id := tab.subscribe(&Descriptor{Source: "prices", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second}}, driver.SubscribeOptions{})
+			descriptor := &Descriptor{Source: "prices", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second}}
+			id := n.subscribeAll(descriptor)
 			n.run(30 * time.Second)
-			offset = c.offsetAfter
-			tab.call(func(now Time) { tab.peer.HandleSleep(now, time.UnixMilli(testEpoch).Add(n.now+step)) })
-			if liveTime := n.measureLiveTime(tab, id, 2*time.Minute); (c.isLive && liveTime < 100*time.Second) || (!c.isLive && liveTime > 0) {
-				t.Errorf("the feed was live for %v of 2 minutes, expected live to be %v", liveTime, c.isLive)
+			offset, n.sleptTime = c.sleptTime-c.lag, c.sleptTime
+			for _, tab := range n.tabs {
+				tab.sleep(step)
 			}
-			// A wrong step of the device's clock looks like the sleep with a lag.
-			n.run(3 * time.Minute)
-			if liveTime := n.measureLiveTime(tab, id, time.Minute); liveTime < 50*time.Second {
-				t.Errorf("the feed was live for %v of the sixth minute, expected at least 50 s", liveTime)
+			if liveTime := n.measureLiveTime(n.tabs[0], id, 10*time.Minute); (c.lag == 0 && liveTime < 580*time.Second) || (c.lag != 0 && liveTime > 0) {
+				t.Errorf("the feed was live for %v of 10 minutes behind a lag of %v", liveTime, c.lag)
+			}
+			newcomer := n.addTab(driver.Options{})
+			newcomer.subscribe(descriptor, driver.SubscribeOptions{})
+			for _, tab := range []*testTab{newcomer, n.tabs[0]} {
+				if liveTime := n.measureLiveTime(tab, id, time.Minute); (liveTime > 0) != (c.lag == 0) {
+					t.Errorf("tab %d was live for %v of a minute after another had opened, behind a lag of %v", tab.index, liveTime, c.lag)
+				}
 			}
 		})
 	}

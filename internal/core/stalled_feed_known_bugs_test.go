@@ -10,56 +10,68 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
+type partialShareCase struct {
+	lag time.Duration
+	// laggingFraction of the answers lag for lagDuration, of which the last 18 s have pausedCount of 7 tabs paused.
+	laggingFraction float64
+	lagDuration     time.Duration
+	pausedCount     int
+	hasAsOf         bool
+}
+
+func (c partialShareCase) run(t *testing.T, seed uint64) {
+	n := newSeededTestNetwork(t, seed, 7)
+	s := newBatchedSource(n, countedContracts["declared"], 5)
+	const lagStart, pauseDuration = time.Minute, 18 * time.Second
+	pauseStart := lagStart + c.lagDuration - pauseDuration
+	s.hasClock = true
+	n.respondToBatch = func(items []driver.FetchItem) driver.FetchResult {
+		result := s.buildResponse(items)
+		result.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
+		for index := range result.Items {
+			item, dataAt, period := &result.Items[index], n.now-c.lag, s.feeds[0].period
+			if n.now > lagStart && n.now < pauseStart+pauseDuration && n.random.Float64() < c.laggingFraction {
+				item.Version = uint64(dataAt/period) + 1
+				item.Content, item.AsOf = fmt.Append(nil, item.Version), testEpoch+dataAt.Milliseconds()
+				item.PublishedAt = testEpoch + int64(item.Version-1)*period.Milliseconds()
+			}
+			if !c.hasAsOf {
+				item.AsOf = 0
+			}
+		}
+		return result
+	}
+	for _, tab := range n.tabs[:3] {
+		s.subscribeFeeds(tab, s.feeds)
+	}
+	n.run(pauseStart - n.now)
+	n.pauseTabs(pauseDuration, n.tabs[2:2+c.pausedCount]...)
+	n.run(100 * time.Second)
+	if count := countOutdatedFeeds(n.tabs[0], s.feeds, 3); count > 0 {
+		t.Errorf("seed %d: %d feeds are over 3 versions behind, expected 0", seed, count)
+	}
+}
+
+func TestBatchContinuesAfterALongLagWithAPartialShare(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		partialShareCase{40 * time.Second, 1, 2 * time.Minute, 2, true}.run(t, seed)
+	}
+}
+
 // These are the cases of TestBatchContinuesAfterLaggingAnswersWithAPartialShare that batch.Item.isOverdueOnlyByLag excludes.
 // Each stops at the first seed with an outdated feed.
 func TestBatchContinuesAfterAnyLaggingAnswersWithAPartialShare(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		lag time.Duration
-		// laggingFraction of the answers lag for lagDuration, of which the last 18 s have pausedCount of 7 tabs paused.
-		laggingFraction float64
-		lagDuration     time.Duration
-		pausedCount     int
-		hasAsOf         bool
-	}{
+	for name, test := range map[string]partialShareCase{
 		"without as_of":       {9 * time.Second, 0.5, 31 * time.Second, 2, false},
-		"with a lag of 40 s":  {40 * time.Second, 1, 2 * time.Minute, 2, true},
 		"with half the share": {9 * time.Second, 0.5, 31 * time.Second, 4, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			knownbug.ExpectFailure(t, "queue-3", "are over 3 versions behind", func(t *testing.T) {
-				for seed := uint64(0); seed < 100 && !t.Failed(); seed++ {
-					n := newSeededTestNetwork(t, seed, 7)
-					s := newBatchedSource(n, countedContracts["declared"], 5)
-					const lagStart, pauseDuration = time.Minute, 18 * time.Second
-					pauseStart := lagStart + test.lagDuration - pauseDuration
-					s.hasClock = true
-					n.respondToBatch = func(items []driver.FetchItem) driver.FetchResult {
-						result := s.buildResponse(items)
-						result.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
-						for index := range result.Items {
-							item, dataAt, period := &result.Items[index], n.now-test.lag, s.feeds[0].period
-							if n.now > lagStart && n.now < pauseStart+pauseDuration && n.random.Float64() < test.laggingFraction {
-								item.Version = uint64(dataAt/period) + 1
-								item.Content, item.AsOf = fmt.Append(nil, item.Version), testEpoch+dataAt.Milliseconds()
-								item.PublishedAt = testEpoch + int64(item.Version-1)*period.Milliseconds()
-							}
-							if !test.hasAsOf {
-								item.AsOf = 0
-							}
-						}
-						return result
-					}
-					for _, tab := range n.tabs[:3] {
-						s.subscribeFeeds(tab, s.feeds)
-					}
-					n.run(pauseStart - n.now)
-					n.pauseTabs(pauseDuration, n.tabs[2:2+test.pausedCount]...)
-					n.run(100 * time.Second)
-					if count := countOutdatedFeeds(n.tabs[0], s.feeds, 3); count > 0 {
-						t.Errorf("seed %d: %d feeds are over 3 versions behind, expected 0", seed, count)
-					}
+				for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
+					test.run(t, seed)
 				}
 			})
 		})

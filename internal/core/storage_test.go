@@ -18,21 +18,37 @@ type testDisk struct {
 	entries    map[store.Key][]byte
 	writeDelay time.Duration
 	isBroken   bool
+	// pending is the batch that is being written, or nil.
+	pending *store.Batch
 }
 
 func (d *testDisk) WriteHeld(batch *store.Batch) {
 	tab := d.tab
+	d.pending = batch
 	tab.callAfter(d.writeDelay, func(now Time) {
-		if !d.isBroken {
-			for _, key := range batch.Deletes {
-				delete(d.entries, key)
-			}
-			for _, entry := range batch.Puts {
-				d.entries[entry.Key] = entry.Value
-			}
-		}
+		d.apply(batch)
 		tab.peer.HandleWriteResult(now, !d.isBroken)
 	})
+}
+
+func (d *testDisk) apply(batch *store.Batch) {
+	if d.pending = nil; d.isBroken {
+		return
+	}
+	for _, key := range batch.Deletes {
+		delete(d.entries, key)
+	}
+	for _, entry := range batch.Puts {
+		d.entries[entry.Key] = entry.Value
+	}
+}
+
+// closeTab ends the disk's tab cleanly, which waits for the write in progress.
+func (d *testDisk) closeTab() {
+	if d.tab.call(d.tab.peer.Close); !d.tab.isStopped && d.pending != nil {
+		d.apply(d.pending)
+	}
+	d.tab.isStopped = true
 }
 
 func (d *testDisk) hasVersion(descriptor *Descriptor, version uint64) bool {
@@ -42,7 +58,7 @@ func (d *testDisk) hasVersion(descriptor *Descriptor, version uint64) bool {
 
 // start opens a new tab with the disk.
 func (d *testDisk) start(n *testNetwork, options driver.Options) {
-	options.Storage = d
+	options.Storage, d.pending = d, nil
 	d.tab = n.addTab(options)
 	var entries []store.Entry
 	for _, key := range slices.SortedFunc(maps.Keys(d.entries), func(a, b store.Key) int { return bytes.Compare(a[:], b[:]) }) {

@@ -11,6 +11,7 @@ func TestLateTimerAdvancesTheStaleMarkForAMinute(t *testing.T) {
 	id := n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
 	late, other := n.tabs[0], n.tabs[1]
+	other.setReferenceError(late.referenceError)
 	delayTimer := func(delay time.Duration) {
 		late.isStopped = true
 		n.run(late.peer.NextDeadline() + late.origin + delay - n.now)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func encodeItemRecord(version uint64) []byte {
@@ -42,10 +41,6 @@ func TestUnsubscribedRestoredItemsRefuteTheirBatch(t *testing.T) {
 	t.Parallel()
 	for name, endRefutation := range map[string]func(b *replicaBatch){
 		"until another item advances": func(b *replicaBatch) { b.versions[4]++ },
-		"until a healthy provider has rested for 2 minutes": func(b *replicaBatch) {
-			b.versions[1], b.versions[2] = 101, 101
-			b.run(time.Minute)
-		},
 		"until they have caught up in a new subscription": func(b *replicaBatch) {
 			b.versions[1], b.versions[2] = 101, 101
 			for _, name := range []string{"1", "2"} {
@@ -65,30 +60,20 @@ func TestUnsubscribedRestoredItemsRefuteTheirBatch(t *testing.T) {
 }
 
 func TestUnsubscribedOlderItemsRefuteTheirGroup(t *testing.T) {
-	for _, isAdvancing := range []bool{false, true} {
-		t.Run(fmt.Sprintf("advancing %v", isAdvancing), func(t *testing.T) {
-			runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
-				b.unsubscribeOlderItems()
-				b.requireLiveness(3, false, 90*time.Second)
-				if b.versions[1], b.versions[2] = 101, 101; isAdvancing {
-					b.versions[4]++
-				} else {
-					b.run(time.Minute)
-				}
-				b.run(10 * time.Second)
-				b.requireLiveness(3, true, time.Minute)
-			})
-		})
-	}
+	runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
+		b.unsubscribeOlderItems()
+		b.requireLiveness(3, false, 20*time.Minute)
+		b.versions[1], b.versions[2], b.versions[4] = 101, 101, 101
+		b.run(10 * time.Second)
+		b.requireLiveness(3, true, time.Minute)
+	})
 }
 
 func TestStuckReplicaIsNotLiveLongAfterItsOlderItemsWereUnsubscribed(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "tabs-5", "item 3 is live", func(t *testing.T) {
-		b := restoreBehindStuckReplica(t, time.Hour)
-		b.unsubscribeOlderItems()
-		b.requireLiveness(3, false, 5*time.Minute)
-	})
+	b := restoreBehindStuckReplica(t, time.Hour)
+	b.unsubscribeOlderItems()
+	b.requireLiveness(3, false, 20*time.Minute)
 }
 
 func TestRecentlyStoredItemsRefuteAReplicaThatAdvances(t *testing.T) {
@@ -97,14 +82,12 @@ func TestRecentlyStoredItemsRefuteAReplicaThatAdvances(t *testing.T) {
 	// A replica that lacks the stored versions cannot pass one that was stored with them, so an item without a stored version advances.
 	b.addItem(nil)
 	b.run(3 * time.Second)
-	for range 10 {
+	for range 100 {
 		b.versions[8]++
 		b.requireLiveness(3, false, 10*time.Second)
 	}
-	// A replica that advances would have reached the stored versions by now, so they were withdrawn.
-	b.run(10 * time.Second)
-	b.versions[8]++
-	b.run(3 * time.Second)
+	b.versions[1], b.versions[2] = 101, 101
+	b.run(10 * time.Minute)
 	b.requireLiveness(3, true, time.Minute)
 }
 

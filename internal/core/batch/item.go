@@ -92,12 +92,13 @@ func (i *Item) isUrgent() bool {
 }
 
 // isExpired reports whether a withdrawn feed's requests no longer count toward the limit of a version that it could return.
+// One whose version the responses lack stays, as evidence against them.
 func (i *Item) isExpired(now wire.Time) bool {
 	end := i.answeredAt + limitWindow
 	if overdueAt := i.Plan.GetOverdueTime(); overdueAt > i.answeredAt {
 		end = min(end, overdueAt)
 	}
-	return !i.IsWatched() && now > max(end, i.changedAt)+2*lease.FreshnessBound
+	return !i.IsWatched() && i.Evidence.Regression != lease.RegressionSeen && now > max(end, i.changedAt)+2*lease.FreshnessBound
 }
 
 // isAbandoned reports whether a table that had an answer at answeredAt would list the feed if it were still watched.

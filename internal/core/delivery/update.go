@@ -197,7 +197,7 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 	case order > 0:
 		f.Record, f.Announcement, f.Notice = record, record, n
 	case isLater:
-		n.LeaseAt = max(n.LeaseAt, f.Notice.LeaseAt)
+		n.ExtendLease(&f.Notice)
 		if f.Announcement, f.Notice = record, n; record.HasContent && record.Revision > f.Record.Revision {
 			// Another content may have been served between the two.
 			f.Record = record
@@ -205,7 +205,8 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 	case record.AsOf == f.Announcement.AsOf && n.DueAt > f.Notice.DueAt+2*feed.ConfirmationSpacing && (source == f.Parent || source == nil || f.Notice.DueAt == 0) &&
 		// Without a failure, a later due time needs a later statement; otherwise a replay would postpone the repair forever.
 		(source == nil || f.Notice.DueAt == 0 || record.AsOf == 0 || n.Failure != driver.StatusLive || p.Now < f.Notice.DueAt):
-		f.Notice.LeaseAt, f.Notice.RequestCount = max(f.Notice.LeaseAt, n.LeaseAt), n.RequestCount
+		f.Notice.ExtendLease(&n)
+		f.Notice.RequestCount = n.RequestCount
 		f.Notice.DueAt, f.Notice.Failure, f.Notice.CallLevel, f.Notice.Group = n.DueAt, n.Failure, n.CallLevel, n.Group
 	case n.RequestCount > f.Notice.RequestCount && p.Now > f.Notice.DueAt:
 		// A provider that is stuck repeats its statement.

@@ -1,7 +1,6 @@
 package display
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -18,33 +17,19 @@ const (
 	// MaxClockCount providers have a clock, or all those of watched feeds. Gossip carries maxSharedClockCount of them.
 	MaxClockCount       = 256
 	maxSharedClockCount = 16
-	// reportCount neighbors must report a provider's clock before a new tab shows a signed value as live.
-	reportCount = 3
-	// clockSettleTime ends that wait in a mesh with fewer neighbors.
-	clockSettleTime = 2 * time.Second
 	// timingSampleCount requests give the estimate that times the next one.
 	timingSampleCount = 7
-	// calendarUnit is the resolution of the calendar time that neighbors are told. A finer one would help to identify a device.
-	calendarUnit = 8 * time.Second
+	// maxTimingSampleLead is how far a sample may be above the proven offset. A higher one is from a response that was delayed.
+	maxTimingSampleLead = 1200 * time.Millisecond
 )
-
-// ClockReport is a neighbor's lower bound on the offset of a provider's clock.
-type ClockReport struct {
-	Source     wire.PeerID
-	Low        time.Duration
-	ReceivedAt wire.Time
-}
 
 // ProviderClock is what all feeds of one provider have shown of its clock, its replicas and its pauses.
 type ProviderClock struct {
 	Provider feed.ProviderKey
-	// Bounds ends leases.
-	Bounds lease.Clock
-	// Arrivals stands in for it where records have no AsOf.
+	// asOf tells the timing samples of lagging replicas from the others.
+	asOf lease.ProviderClock
+	// Arrivals is for the records without AsOf.
 	Arrivals lease.Arrivals
-	// reports are those of the last distinct neighbors. They expose a relay that replays old records to a new tab.
-	reports      []ClockReport
-	HasOwnSample bool
 	// timingSamples are estimates of the offset from recent requests. They never affect a lease.
 	timingSamples []time.Duration
 	SampledAt     wire.Time // When the provider read the last of them.
@@ -63,31 +48,14 @@ func (p *Protocol) FindClock(provider feed.ProviderKey) *ProviderClock {
 	return nil
 }
 
-// ChangeClock applies change to a provider's clock, and evaluates the statuses again if their leases may have moved.
-func (p *Protocol) ChangeClock(provider feed.ProviderKey, change func(*ProviderClock)) {
-	c := p.FindClock(provider)
-	if c == nil {
-		p.evictClock()
-		p.Clocks = append(p.Clocks, ProviderClock{Provider: provider})
-		c = &p.Clocks[len(p.Clocks)-1]
+// OpenClock returns a provider's clock, which it adds if necessary. The pointer is valid until the next call.
+func (p *Protocol) OpenClock(provider feed.ProviderKey) *ProviderClock {
+	if c := p.FindClock(provider); c != nil {
+		return c
 	}
-	previous, wasKnown := c.Bounds.GetHigh(p.Now)
-	wasTrusted := wasKnown && p.isClockTrusted(c)
-	change(c)
-	if high, isKnown := c.Bounds.GetHigh(p.Now); isKnown && p.isClockTrusted(c) && (!wasTrusted || (high-previous).Abs() > leaseMargin) {
-		p.UpdateAllStatuses()
-	}
-}
-
-// ResetClocksAfterSleep keeps only the bounds that the calendar carries over a sleep. previousWallClock is what it would read without that.
-func (p *Protocol) ResetClocksAfterSleep(previousWallClock int64) {
-	previous := p.Clocks
-	p.Clocks = nil
-	for index := range previous {
-		if bounds, hasFloor := previous[index].Bounds.CarryOverSleep(previousWallClock, p.GetWallClock(), p.Now); hasFloor {
-			p.Clocks = append(p.Clocks, ProviderClock{Provider: previous[index].Provider, Bounds: bounds})
-		}
-	}
+	p.evictClock()
+	p.Clocks = append(p.Clocks, ProviderClock{Provider: provider})
+	return &p.Clocks[len(p.Clocks)-1]
 }
 
 // evictClock makes room for another clock. Any neighbor can name providers, so the clock of a watched feed is never dropped.
@@ -111,26 +79,6 @@ func (p *Protocol) listWatchedClocks() map[feed.ProviderKey]bool {
 	return watched
 }
 
-// isClockTrusted reports whether c does not rest on the word of a single relay.
-func (p *Protocol) isClockTrusted(c *ProviderClock) bool {
-	return len(c.reports) >= reportCount || c.HasOwnSample || (p.network.Join.JoinedAt != 0 && p.Now-p.network.Join.JoinedAt >= clockSettleTime)
-}
-
-// MeasureCalendarLead returns how far the device's calendar is ahead of the median of it and its neighbors', or zero.
-// It keeps a fast fetcher from taking every response for an old one. Neighbors cannot make a response older by it.
-func (p *Protocol) MeasureCalendarLead() time.Duration {
-	var buffer [64]time.Duration
-	own := time.Duration(p.GetWallClock())*time.Millisecond - p.Now
-	offsets := append(buffer[:0], own)
-	for _, l := range p.network.Links.All {
-		if l.CalendarOffset != 0 {
-			offsets = append(offsets, l.CalendarOffset+calendarUnit)
-		}
-	}
-	slices.Sort(offsets)
-	return max(own-offsets[len(offsets)/2], 0)
-}
-
 // SampleUpdateClock takes a sample from a record that another peer fetched, and that came with n.
 func (p *Protocol) SampleUpdateClock(f *Feed, received *record.Record, n feed.Notice) {
 	order := received.Compare(f.Record)
@@ -138,25 +86,24 @@ func (p *Protocol) SampleUpdateClock(f *Feed, received *record.Record, n feed.No
 	if max(received.AsOf, received.PublishedAt) == 0 || order < 0 || (isRepeated && received.AsOf != 0) {
 		return
 	}
-	p.ChangeClock(f.Clock, func(c *ProviderClock) {
-		switch c.Replicas.AddAnswer(&f.Descriptor.Contract, received, n.CheckedAt, p.Now); {
-		case received.AsOf != 0:
-			c.Bounds.Observe(&f.Descriptor.Contract, f.Announcement, received, &lease.Sample{CheckedAt: n.CheckedAt, ReceivedAt: p.Now, WallClock: p.GetWallClock(), RelayedLeaseAt: n.LeaseAt})
-		case !isRepeated:
-			c.Arrivals.Add(f.ID, received.PublishedAt, p.Now)
-		}
-	})
+	c := p.OpenClock(f.Clock)
+	switch c.Replicas.AddAnswer(&f.Descriptor.Contract, received, n.CheckedAt, p.Now); {
+	case received.AsOf != 0:
+		c.asOf.AddReading(time.Duration(received.AsOf)*time.Millisecond, p.Now)
+	case !isRepeated:
+		c.Arrivals.Add(f.ID, received.PublishedAt, p.Now)
+	}
 }
 
-// AddTimingSample notes that the provider's clock read asOf at about readAt, unless the bounds show that the response lagged.
+// AddTimingSample notes that the provider's clock read asOf at about readAt, unless other readings show that the response lagged.
 func (c *ProviderClock) AddTimingSample(asOf int64, readAt, now wire.Time) {
 	c.SampledAt = readAt
 	offset := time.Duration(asOf)*time.Millisecond - readAt
-	low, _ := c.Bounds.GetSampledLow(now)
+	c.asOf.AddReading(time.Duration(asOf)*time.Millisecond, now)
+	low, _ := c.asOf.GetMinOffset()
 	c.timingSamples = append(c.timingSamples[max(len(c.timingSamples)-timingSampleCount+1, 0):], offset)
-	high, isKnown := c.Bounds.GetHigh(now)
 	c.timingSamples = slices.DeleteFunc(c.timingSamples, func(sample time.Duration) bool {
-		return sample < low-leaseMargin || (isKnown && sample > high+time.Second)
+		return sample < low-lease.Margin || sample > low+maxTimingSampleLead
 	})
 }
 
@@ -169,27 +116,12 @@ func (p *Protocol) EstimateClockOffset(f *Feed) (offset time.Duration, isKnown b
 	var buffer [timingSampleCount]time.Duration
 	sorted := append(buffer[:0], c.timingSamples...)
 	slices.Sort(sorted)
-	low, _ := c.Bounds.GetSampledLow(p.Now)
+	low, _ := c.asOf.GetMinOffset()
 	// A request that lost a packet gives a sample that is too high, and a group's new member may have only one other.
 	return max(sorted[(len(sorted)-driver.CompareBools(f.Descriptor.Batch.Limit != 0, false))/2], low), true
 }
 
-// AddReport replaces source's report, or else the oldest. The median counts, so that one false report changes nothing.
-func (c *ProviderClock) AddReport(report ClockReport) {
-	c.reports = slices.DeleteFunc(c.reports, func(other ClockReport) bool {
-		return other.Source == report.Source || report.ReceivedAt-other.ReceivedAt > lease.ReportLifetime
-	})
-	c.reports = append(c.reports[max(len(c.reports)-reportCount+1, 0):], report)
-	var lows [reportCount]time.Duration
-	for index, other := range c.reports {
-		lows[index] = other.Low
-	}
-	slices.Sort(lows[:len(c.reports)])
-	c.Bounds.SetReported(lows[len(c.reports)/2], len(c.reports), report.ReceivedAt)
-}
-
-// EncodeClocks writes the calendar time and, for each provider, a time that its clock has passed, the evidence on its replicas and a recent pause.
-// That time rests on this peer's own samples and never on a report, so errors do not accumulate from neighbor to neighbor.
+// EncodeClocks writes, for each provider, the evidence on its replicas and a recent pause.
 func (p *Protocol) EncodeClocks(w *wire.Writer) {
 	var entries wire.Writer
 	var count byte
@@ -203,17 +135,13 @@ func (p *Protocol) EncodeClocks(w *wire.Writer) {
 		if watched[c.Provider] != (position >= len(p.Clocks)) {
 			continue
 		}
-		low, isConfirmed := c.Bounds.GetSampledLow(p.Now)
 		hasReplicas, hasPause := !c.Replicas.IsEmpty(p.Now), c.Pause.IsRecent(p.Now)
-		if c.Provider.IsPrivate() || (!isConfirmed && !hasReplicas && !hasPause) {
+		if c.Provider.IsPrivate() || (!hasReplicas && !hasPause) {
 			continue
 		}
 		count++
 		entries.PutUint64(uint64(c.Provider))
-		if entries.PutFlags(isConfirmed, hasReplicas, hasPause); isConfirmed {
-			entries.PutUvarint(uint64(max(0, (p.Now + low).Milliseconds())))
-		}
-		if hasReplicas {
+		if entries.PutFlags(hasReplicas, hasPause); hasReplicas {
 			c.Replicas.Encode(&entries, p.Now)
 		}
 		if hasPause {
@@ -221,7 +149,6 @@ func (p *Protocol) EncodeClocks(w *wire.Writer) {
 		}
 	}
 	w.PutUint32(driver.ToStamp(p.Now))
-	w.PutUint32(uint32(p.GetWallClock() / calendarUnit.Milliseconds()))
 	w.PutByte(count)
 	w.PutRaw(entries.Bytes)
 }
@@ -229,38 +156,22 @@ func (p *Protocol) EncodeClocks(w *wire.Writer) {
 // MergeClocks reads what EncodeClocks has written on the other side of l.
 func (p *Protocol) MergeClocks(l *network.Link, r *wire.Reader) {
 	readAt := p.FromStamp(r.GetUint32(), l.GetClockOffset())
-	if reading := time.Duration(r.GetUint32()); !r.HasFailed && reading < math.MaxInt64/calendarUnit {
-		l.CalendarOffset = reading*calendarUnit - readAt
-	}
 	for range min(int(r.GetByte()), maxSharedClockCount) {
 		provider := feed.ProviderKey(r.GetUint64())
-		var hasReading, hasReplicas, hasPause bool
-		var reading uint64
+		var hasReplicas, hasPause bool
 		var replicas lease.Replicas
 		var pause schedule.Pause
-		if r.GetFlags(&hasReading, &hasReplicas, &hasPause); hasReading {
-			reading = r.GetUvarint()
-		}
-		if hasReplicas {
+		if r.GetFlags(&hasReplicas, &hasPause); hasReplicas {
 			replicas = lease.DecodeReplicas(r, readAt)
 		}
 		if hasPause {
 			pause = schedule.DecodePause(r, min(readAt, p.Now))
 		}
-		if r.HasFailed || provider.IsPrivate() || reading > record.MaxUnixMilliseconds {
+		if r.HasFailed || provider.IsPrivate() {
 			return
 		}
-		p.ChangeClock(provider, func(c *ProviderClock) {
-			c.Replicas.Merge(replicas, p.Now)
-			if p.handler.MergePause(c, pause); hasReading {
-				c.AddReport(ClockReport{l.Peer, time.Duration(reading)*time.Millisecond - readAt, p.Now})
-			}
-		})
+		c := p.OpenClock(provider)
+		c.Replicas.Merge(replicas, p.Now)
+		p.handler.MergePause(c, pause)
 	}
-}
-
-// isSignedTimeCorroborated reports whether more than one neighbor says that the time of f.proof is recent. An oracle
-// sells its history, so a relay can send old proofs at the pace of new ones, and the device's clock must then agree.
-func (p *Protocol) isSignedTimeCorroborated(f *Feed, c *ProviderClock) bool {
-	return f.Descriptor.Proof == nil || c.HasOwnSample || len(c.reports) > 1 || p.GetWallClock()-f.Announcement.AsOf <= record.WallClockTolerance.Milliseconds()
 }

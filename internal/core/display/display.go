@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -33,8 +34,8 @@ type State struct {
 	// catchUpUntil is nonzero until the application has its first value.
 	catchUpUntil wire.Time
 	Floor        *Floor
+	leaseWatch   lease.Watch
 	forks        *displayedForks
-	restoredLag  *restoredLag
 }
 
 // StartDisplay begins the catch-up of a new subscription, which is the same with any storage and with none.
@@ -60,14 +61,12 @@ func (p *Protocol) UpdateDisplay(f *Feed, origin driver.Origin) {
 	if !f.IsWatched {
 		return
 	}
-	previous, wasRestored := f.Displayed, f.Floor != nil
 	p.showRecordOrStatus(f, origin)
-	p.reviewRestoredBatch(f, previous != nil && !wasRestored && f.Displayed.Version > previous.Version)
+	p.reviewMissingVersions(f)
 }
 
 func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 	previousStatus := f.Status
-	p.compareWithRestored(f)
 	f.noteHigherVersion()
 	status, changeAt := p.EvaluateLease(f)
 	isLive, isShown := status == driver.StatusLive, false

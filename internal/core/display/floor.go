@@ -21,8 +21,6 @@ type Floor struct {
 	history  record.History
 	// firstHigher is the first response since the restore with a higher version.
 	firstHigher versionSample
-	// isLagRefuted means that another item of the batch has advanced while the responses had an older version.
-	isLagRefuted bool
 }
 
 // versionSample is a version and the time of the request that returned it.
@@ -41,6 +39,7 @@ func (p *Protocol) restoreFloor(f *Feed, options *driver.SubscribeOptions) {
 	if options.RestoredAge > 0 {
 		f.servedBefore = max(p.Now-options.RestoredAge, 0)
 	}
+	f.leaseWatch.Restore(restored, f.servedBefore, p.Now)
 	if f.Descriptor.IsSigned() {
 		_, err := p.Options.VerifyStoredRecord(f.ID, f.Descriptor, options.Restored)
 		f.Floor.IsSigned = err == nil

@@ -14,12 +14,10 @@ type Protocol struct {
 	feeds   *feed.Table
 	network *network.Protocol
 
-	Clocks     []ProviderClock
-	TimerDelay lease.TimerDelay
-	Reference  lease.ReferenceClock
-	// itemsBehindRestored holds the feeds for which isBehindRestored was true at their last update.
-	itemsBehindRestored []*Feed
-	unsubscribedItems   []unsubscribedItem
+	Clocks          []ProviderClock
+	TimerDelay      lease.TimerDelay
+	Reference       lease.ReferenceClock
+	missingVersions lease.MissingVersions
 }
 
 // Init connects p to the other parts of its peer. It calls none of them.

@@ -1,42 +1,32 @@
 package display
 
 import (
-	"time"
-
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// leaseMargin ends every lease early, to cover the errors of link offsets.
-const leaseMargin = 130 * time.Millisecond
+// getLeaseTime returns the earliest time at which a version after f.Announcement can exist.
+func (p *Protocol) getLeaseTime(f *Feed) wire.Time {
+	contract, claim := &f.Descriptor.Contract, f.Notice.GetClaim()
+	f.leaseWatch.Observe(contract, f.Announcement, claim, p.Now)
+	return f.leaseWatch.GetLeaseTime(contract, f.Announcement, claim, f.IsPrivate || !f.Descriptor.IsSigned(), &p.Reference, p.Now)
+}
 
-// EvaluateLease returns whether f.record is live, expired or unconfirmed, and when that changes if nothing arrives.
+// EvaluateLease returns whether f.Record is live, expired or unconfirmed, and when that changes if nothing arrives.
 func (p *Protocol) EvaluateLease(f *Feed) (status driver.Status, changeAt wire.Time) {
 	if f.Announcement == nil {
 		return driver.StatusUnconfirmed, 0
 	}
-	if p.isRefutedByRestoredItems(f) {
-		// The items that refute it can be unsubscribed.
-		return driver.StatusUnconfirmed, p.Now + floorReviewInterval
-	}
-	leaseAt := f.limitRestoredLease(p.getLeaseTime(f))
-	if f.Descriptor.IsSigned() && f.Announcement.AsOf != 0 {
-		// A relay could attach a new notice to an old record.
-		c, limit, isKnown := p.FindClock(f.Clock), wire.Time(0), false
-		if c != nil && p.isClockTrusted(c) && p.isSignedTimeCorroborated(f, c) {
-			limit, isKnown = c.Bounds.GetSignedLimit(&f.Descriptor.Contract, f.Announcement, p.Now)
-		}
-		if !isKnown {
-			return driver.StatusUnconfirmed, p.Now + clockSettleTime/4
-		}
-		leaseAt = min(leaseAt, limit)
+	leaseAt := p.getLeaseTime(f)
+	if f.Descriptor.IsBatched() && p.missingVersions.Refutes(f.getBatchFeed(), &f.Descriptor.Contract, f.Announcement, f.Notice.GetClaim()) {
+		return driver.StatusUnconfirmed, 0
 	}
 	timerDelay := p.TimerDelay.Predict()
 	if p.AreTimersThrottled {
 		timerDelay = lease.MaxTimerDelay
 	}
-	staleAt := leaseAt + driver.FreshnessBound - leaseMargin - timerDelay
+	staleAt := lease.GetStaleTime(leaseAt, timerDelay)
 	switch {
 	case p.Now < staleAt:
 		return driver.StatusLive, staleAt

@@ -6,6 +6,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -33,11 +34,9 @@ type Notice struct {
 	CheckSpan time.Duration
 	// RecordAge is record.History.GetRecordAge for checkedAt, from which any watcher can continue the feed's clock.
 	RecordAge time.Duration
-	// LeaseAt is the earliest time at which a newer version can exist. A watcher
-	// limits it by the provider's signed times, where there are any.
+	// LeaseAt is the fetcher's estimate of the earliest time at which a newer version can exist. Each watcher limits it by Basis.
 	LeaseAt wire.Time
-	// IsEarly means that the feed has published ahead of its contract, so the slots of its siblings say nothing about it.
-	IsEarly bool
+	Basis   lease.Basis
 	// DueAt is when the provider is expected to answer the next request, or zero if unknown.
 	DueAt wire.Time
 	// Failure is the status after the last request: StatusLive unless it failed.
@@ -75,13 +74,26 @@ func (n *Notice) RedateRebased(rebased, original, stored *record.Record) {
 	n.RecordAge = time.Duration(min(age, uint64(max(n.RecordAge.Milliseconds(), 0)))) * time.Millisecond
 }
 
+// GetClaim returns what the fetcher says about the lease.
+func (n *Notice) GetClaim() lease.Claim {
+	return lease.Claim{LeaseAt: n.LeaseAt, Basis: n.Basis, CheckedAt: n.CheckedAt}
+}
+
+// ExtendLease takes the lease of other, a notice of the same version, if that starts later. A timed one is no evidence without its basis.
+func (n *Notice) ExtendLease(other *Notice) {
+	if n.Basis.IsTimed == other.Basis.IsTimed {
+		n.LeaseAt = max(n.LeaseAt, other.LeaseAt)
+	}
+}
+
 // PutNotice appends n to w.
 func PutNotice(w *wire.Writer, n *Notice) {
 	w.PutUint32(driver.ToStamp(n.CheckedAt))
 	w.PutDuration(n.CheckSpan)
 	w.PutDuration(n.LeaseAt - n.CheckedAt)
+	n.Basis.Encode(w)
 	w.PutDuration(max(n.DueAt-n.CheckedAt, 0))
-	if w.PutFlags(n.IsEarly, n.Group.Level != 0, n.RecordAge != 0); n.Group.Level != 0 {
+	if w.PutFlags(n.Group.Level != 0, n.RecordAge != 0); n.Group.Level != 0 {
 		n.Group.Encode(w)
 	}
 	if n.RecordAge != 0 {
@@ -97,11 +109,12 @@ func (t *Table) GetNotice(r *wire.Reader, clockOffset uint32) Notice {
 	n := Notice{CheckedAt: min(t.FromStamp(r.GetUint32(), clockOffset), t.Now)}
 	n.CheckSpan = min(max(r.GetDuration(), 0), t.Now-n.CheckedAt)
 	n.LeaseAt = n.CheckedAt + r.GetDuration()
+	n.Basis = lease.DecodeBasis(r)
 	if delay := r.GetDuration(); delay > 0 {
 		n.DueAt = n.CheckedAt + delay
 	}
 	var hasGroup, hasRecordAge bool
-	if r.GetFlags(&n.IsEarly, &hasGroup, &hasRecordAge); hasGroup {
+	if r.GetFlags(&hasGroup, &hasRecordAge); hasGroup {
 		n.Group = DecodeGroupNotice(r)
 	}
 	if hasRecordAge {

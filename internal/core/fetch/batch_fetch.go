@@ -177,7 +177,7 @@ func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
 			outcomes = append(outcomes, p.failItem(group, culprit, result, answer))
 		}
 	case result.Outcome == driver.OutcomeContent && len(result.Items) == len(q.batch.items):
-		result.IsOutdated = e.Group.Table.ObserveVersions(q.batch.listReadings(result), p.Now)
+		result.IsOutdated = e.Group.Table.ObserveVersions(q.batch.listReadings(result))
 		outage := e.Group.Table.FindOutage()
 		for index, item := range q.batch.items {
 			outcome := p.observeItem(q, index, result, &o, answer)
@@ -251,7 +251,7 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 	if !isValid {
 		return p.failItem(group, item, &driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}, answer)
 	}
-	o.input = p.buildPlanInput(view, &part, current, o.ReadAt)
+	o.input = p.buildPlanInput(view, &part)
 	o.input.terms = schedule.Terms{}
 	if answer.WatchedCount > 2 {
 		// The feed may have to wait for the others.

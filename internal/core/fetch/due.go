@@ -24,15 +24,13 @@ const (
 // planInput is what only the fetcher knows of the inputs to the feed's plan.
 type planInput struct {
 	freshGap, age, maxAge time.Duration
-	// slotDelay is the time from the response to the next slot by the evidence of other feeds, or zero.
-	slotDelay time.Duration
-	hasAge    bool
-	terms     schedule.Terms
+	hasAge                bool
+	terms                 schedule.Terms
 }
 
 func (i *planInput) encode(w *wire.Writer) {
 	w.PutFlags(i.hasAge)
-	for _, duration := range [...]time.Duration{i.freshGap, i.age, i.maxAge, i.slotDelay} {
+	for _, duration := range [...]time.Duration{i.freshGap, i.age, i.maxAge} {
 		w.PutDuration(duration)
 	}
 	i.terms.Encode(w)
@@ -41,16 +39,11 @@ func (i *planInput) encode(w *wire.Writer) {
 func (i *planInput) decode(r *wire.Reader) {
 	r.GetFlags(&i.hasAge)
 	i.freshGap, i.age, i.maxAge = r.GetDuration(), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
-	i.slotDelay = r.GetDuration()
 	i.terms = schedule.DecodeTerms(r)
 }
 
-func (p *Protocol) buildPlanInput(f *Feed, result *driver.FetchResult, current *record.Record, readAt wire.Time) planInput {
-	input := planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge, terms: p.getTerms(f)}
-	if bound, isCorroborated := p.display.GetSlotBound(f.AsDisplay(), current); isCorroborated {
-		input.slotDelay = bound - readAt
-	}
-	return input
+func (p *Protocol) buildPlanInput(f *Feed, result *driver.FetchResult) planInput {
+	return planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge, terms: p.getTerms(f)}
 }
 
 // getFreshGap returns how far into a lease a request can be made if its result is to reach all watchers before the end.
@@ -96,7 +89,7 @@ func (p *Protocol) buildPlanObservation(f *Feed, previous *Round, current *recor
 	observed := schedule.Observation{
 		Verdict: getVerdict(contract, previous.Record, current, o), IsHeartbeat: o.isHeartbeat, Lateness: o.evidence.GetLateness(),
 		Previous: previous.evidence.GetCredibleRecord(contract, previous.Record), Current: o.evidence.GetCredibleRecord(contract, current),
-		ServedAt: o.ReadAt, LeaseAt: o.evidence.LeaseAt, SlotDelay: o.input.slotDelay, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
+		ServedAt: o.ReadAt, LeaseAt: o.evidence.LeaseAt, IsTimed: o.evidence.Basis.IsTimed, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
 		FreshGap: min(max(o.input.freshGap, minFreshGap), driver.FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
 	}
 	if observed.Verdict == record.VerdictNew && p.isRestoredVersion(f, current) {

@@ -136,7 +136,9 @@ func (p *Protocol) startFetch(f *Feed, rankedAt wire.Time, selected *batchReques
 	p.announceRequest(f)
 	// The announcement must leave before the request does.
 	p.network.Transport.Flush()
-	p.storeLedger(f)
+	if p.storeLedger(f); selected != nil && p.canStoreLedger(f) {
+		p.storeItemRequests(selected.items)
+	}
 	fetch := driver.FetchRequest{ID: q.ID, Feed: f.ID, HasKnownVersion: hasKnownVersion}
 	if hasKnownVersion {
 		fetch.KnownVersion = f.Record.Version

@@ -9,8 +9,8 @@ import (
 // buildLeaseObservation returns the context of the response to q, without what the endpoint's other feeds have shown.
 func (p *Protocol) buildLeaseObservation(q *request, result *driver.FetchResult) lease.Observation {
 	return lease.Observation{
-		SentAt: q.SentAt, ReceivedAt: p.Now, IsHeld: q.isLongPoll, IsShared: !q.Feed.IsPrivate, SiblingCount: p.display.CountSiblings(q.Feed.AsDisplay()),
-		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.GetWallClock(), CalendarLead: p.display.MeasureCalendarLead(), IsOutdated: result.IsOutdated,
+		SentAt: q.SentAt, ReceivedAt: p.Now, IsHeld: q.isLongPoll, IsShared: !q.Feed.IsPrivate,
+		Age: result.Age, AgeBound: result.AgeBound, HasAge: result.HasAge, Date: result.Date, WallClock: p.GetWallClock(), ReferenceOffset: p.display.Reference.EstimateOffset(p.Now), IsOutdated: result.IsOutdated,
 		BlockTime: max(result.BlockTime, 0), IsDelayed: result.IsDelayed, ValidationTime: min(max(result.ValidationTime, 0), p.Now-q.SentAt),
 	}
 }

@@ -161,7 +161,7 @@ func (r *Round) Decode(source *wire.Reader, stamp wire.Time, uncertainty time.Du
 
 // buildNotice returns what the watchers are told with the round's record, and false if there is nothing to tell.
 func (r *Round) buildNotice(contract *record.Contract) (feed.Notice, bool) {
-	n := feed.Notice{CheckedAt: r.evidence.CheckedAt, LeaseAt: r.evidence.LeaseAt, IsEarly: r.evidence.IsEarly(), DueAt: r.GetDueTime(), Failure: r.Failure}
+	n := feed.Notice{CheckedAt: r.evidence.CheckedAt, LeaseAt: r.evidence.LeaseAt, Basis: r.evidence.Basis, DueAt: r.GetDueTime(), Failure: r.Failure}
 	if r.Record == nil || r.evidence.CheckedAt == 0 {
 		return n, false
 	}
@@ -178,7 +178,9 @@ func (r *Round) buildNotice(contract *record.Contract) (feed.Notice, bool) {
 func (p *Protocol) RebuildRound(f *Feed) Round {
 	rebuilt := f.Election.Round
 	rebuilt.Record, rebuilt.AnsweredAt = cmp.Or(f.Announcement, f.Record), cmp.Or(f.Notice.CheckedAt, p.Now)
-	rebuilt.evidence.Adopt(&f.Descriptor.Contract, f.Election.Record, rebuilt.Record, rebuilt.AnsweredAt, f.Notice.LeaseAt, p.Now)
+	claim := f.Notice.GetClaim()
+	claim.CheckedAt = rebuilt.AnsweredAt
+	rebuilt.evidence.Adopt(&f.Descriptor.Contract, f.Election.Record, rebuilt.Record, claim, p.Now)
 	rebuilt.evidence.History.SyncClock(&f.Descriptor.Contract, rebuilt.Record, f.Notice.CheckedAt, f.Notice.RecordAge)
 	rebuilt.Plan, rebuilt.Failure, rebuilt.isPolling = schedule.Plan{}, driver.StatusLive, false
 	dueAt := f.Notice.DueAt
@@ -215,7 +217,7 @@ func (p *Protocol) observeResponse(q *request, result *driver.FetchResult) (o Ob
 		return o, current
 	}
 	o.isHeartbeat = result.IsHeartbeat
-	o.input = p.buildPlanInput(f, result, current, o.ReadAt)
+	o.input = p.buildPlanInput(f, result)
 	p.adoptRestoredLedger(f, current)
 	_, pooled := p.planAfterResponse(f, &f.Election.Round, current, &o)
 	p.addToPool(f, pooled)

@@ -35,7 +35,7 @@ func (p *Protocol) NotePublication(f *Feed) {
 		pause := schedule.Pause{StartedAt: previousAt, EndedAt: p.Now}
 		// A gap without unchanged answers can be this peer's own absence.
 		if schedule.HasStopped(&f.Descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
-			p.display.ChangeClock(f.Clock, func(c *display.ProviderClock) { c.Pause = pause })
+			p.display.OpenClock(f.Clock).Pause = pause
 		}
 		p.wakeAfterPause(f.Provider, pause)
 		return

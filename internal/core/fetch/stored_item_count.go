@@ -62,6 +62,19 @@ func (p *Protocol) postponeRestoredItem(group *Feed, item *batch.Item) {
 	}
 }
 
+// storeItemRequests adds this peer's own request for items to the counts that it has stored, because the run may end before the response.
+func (p *Protocol) storeItemRequests(items []*batch.Item) {
+	for _, item := range items {
+		f, stored := FeedOf(p.feeds.GetPublic(item.Feed)), p.storedLedgers.byFeed[item.Feed]
+		if f == nil || !f.IsWatched || stored == nil || stored.restored != nil || stored.requestCount < maxFirstRequestCount ||
+			stored.versionKey != schedule.ComputeVersionKey(&f.Descriptor.Contract, f.Record) {
+			continue
+		}
+		ledger := schedule.EstimateLedger(min(stored.requestCount+1, schedule.MaxRequestsPerVersion), f.DisplayedAt, p.Now, stored.answerTimes)
+		p.writeLedger(f, &ledger, stored)
+	}
+}
+
 // adoptGroupLedger continues from the ledger that this member has stored in an earlier run, unless the mesh has kept the group's.
 // A group has no version, so those requests cannot count toward the wrong one.
 func (p *Protocol) adoptGroupLedger(group *Feed) {

@@ -3,7 +3,6 @@ package fetch
 import (
 	"crypto/sha256"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -58,11 +57,9 @@ func (p *Protocol) judgeResult(q *request, result *driver.FetchResult, o *Observ
 	if e.Shortlist.CountAvailable(p.Now) > 1 {
 		context.Fetcher = p.ID
 	}
-	p.display.ChangeClock(f.Clock, func(c *display.ProviderClock) {
-		context.Replicas, context.ExistedAt = c.Replicas, c.Arrivals.GetExistenceTime(fetched.PublishedAt, p.Now)
-		o.verdict = o.evidence.Observe(&f.Descriptor.Contract, &c.Bounds, e.Record, fetched, &context)
-		c.HasOwnSample = c.HasOwnSample || fetched.AsOf != 0
-	})
+	c := p.display.OpenClock(f.Clock)
+	context.Replicas, context.ExistedAt = c.Replicas, c.Arrivals.GetExistenceTime(fetched.PublishedAt, p.Now)
+	o.verdict = o.evidence.Observe(&f.Descriptor.Contract, e.Record, fetched, &context)
 	if o.verdict.IsAccepted() && o.verdict != record.VerdictSame && !f.Descriptor.IsSigned() && !p.reconcileResponse(f, fetched, &o.evidence) {
 		o.verdict, o.evidence = record.VerdictLagging, e.evidence
 	}
@@ -102,16 +99,15 @@ func (p *Protocol) reconcileResponse(f *Feed, fetched *record.Record, evidence *
 
 // sampleObservation adds what a request, this peer's or another member's, shows about the provider.
 func (p *Protocol) sampleObservation(f *Feed, current *record.Record, o *Observation) {
-	p.display.ChangeClock(f.Clock, func(c *display.ProviderClock) {
-		if c.Replicas.AddLag(o.evidence.LagSeenAt, p.Now); current != nil {
-			c.Replicas.AddAnswer(&f.Descriptor.Contract, current, o.evidence.CheckedAt, p.Now)
-		}
-		// All feeds of a batch give one sample.
-		isRepeated := f.Descriptor.IsBatched() && c.SampledAt == o.ReadAt
-		if !o.hasFailed() && o.verdict.IsAccepted() && current != nil && current.AsOf != 0 && !isRepeated {
-			c.AddTimingSample(current.AsOf, o.ReadAt, p.Now)
-		} else if f.IsGroup() && o.batch.asOf != 0 {
-			c.AddTimingSample(o.batch.asOf, o.ReadAt, p.Now)
-		}
-	})
+	c := p.display.OpenClock(f.Clock)
+	if c.Replicas.AddLag(o.evidence.LagSeenAt, p.Now); current != nil {
+		c.Replicas.AddAnswer(&f.Descriptor.Contract, current, o.evidence.CheckedAt, p.Now)
+	}
+	// All feeds of a batch give one sample.
+	isRepeated := f.Descriptor.IsBatched() && c.SampledAt == o.ReadAt
+	if !o.hasFailed() && o.verdict.IsAccepted() && current != nil && current.AsOf != 0 && !isRepeated {
+		c.AddTimingSample(current.AsOf, o.ReadAt, p.Now)
+	} else if f.IsGroup() && o.batch.asOf != 0 {
+		c.AddTimingSample(o.batch.asOf, o.ReadAt, p.Now)
+	}
 }

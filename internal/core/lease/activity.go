@@ -7,18 +7,14 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-const (
-	// idleFactor times the block time between two blocks shows that the chain itself made none, which no stalled node can.
-	idleFactor = 2
-	// continuousVersionCount versions, each replaced within FreshnessBound, show that a sampled feed does not rest.
-	continuousVersionCount = 8
-)
+// continuousVersionCount versions, each replaced within FreshnessBound, show that a sampled feed does not rest.
+const continuousVersionCount = 8
 
 // activity is how long the versions of a sampled feed have lasted. It stands in for a longest interval, so that a stall is marked.
 type activity struct {
-	// idleUntil is the last time at which a chain counts as making blocks only on demand, or another feed as one that rests.
+	// idleUntil is the last time at which the feed counts as one that rests.
 	idleUntil wire.Time
-	// longestAge is the longest gap of a chain that idles, or the highest age at which a version of a continuous feed was current.
+	// longestAge is the highest age at which a version of a continuous feed was current.
 	longestAge time.Duration
 	// briefVersionCount versions in a row were replaced within FreshnessBound.
 	briefVersionCount uint8
@@ -27,17 +23,6 @@ type activity struct {
 // observeActivity follows carryBounds for a later version without AsOf, which a response from missedAt lacked.
 func (e *Evidence) observeActivity(contract *record.Contract, known, fetched *record.Record, missedAt wire.Time, o *Observation) {
 	interval := toDuration(fetched.PublishedAt - known.PublishedAt)
-	if o.BlockTime != 0 {
-		if o.ReceivedAt > e.idleUntil {
-			e.longestAge = 0
-		}
-		gap := interval - 2*resolution
-		isIdle := gap > 0 && fetched.Version > known.Version && fetched.Version-known.Version < uint64(gap/(idleFactor*o.BlockTime))
-		if isIdle && 2*interval >= e.longestAge {
-			e.idleUntil, e.longestAge = o.ReceivedAt+earlinessMemory, max(e.longestAge, interval)
-		}
-		return
-	}
 	switch age := interval - max(e.publishedBefore-missedAt, 0); {
 	case contract.Timing != record.TimingSampled || contract.MaxInterval != 0 || o.IsDelayed:
 	case age > FreshnessBound && isRecentLag(e.LagSeenAt, o.ReceivedAt):
@@ -49,13 +34,9 @@ func (e *Evidence) observeActivity(contract *record.Contract, known, fetched *re
 	}
 }
 
-func (e *Evidence) hasRegularBlocks(o *Observation) bool {
-	return o.BlockTime != 0 && o.ReceivedAt > e.idleUntil
-}
-
 // limitByActivity ends the lease of a version that has outlasted all recent ones.
-func (e *Evidence) limitByActivity(o *Observation) {
-	if e.briefVersionCount == continuousVersionCount || (o.BlockTime != 0 && !e.hasRegularBlocks(o)) {
+func (e *Evidence) limitByActivity() {
+	if e.briefVersionCount == continuousVersionCount {
 		e.LeaseAt = min(e.LeaseAt, e.publishedBefore+e.longestAge)
 	}
 }

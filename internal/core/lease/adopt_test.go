@@ -16,7 +16,7 @@ func TestAdoptingTheKnownVersionKeepsItsBounds(t *testing.T) {
 		e.forgetPhase(contract, &Observation{ReceivedAt: foundAt})
 		e.confirmedAt = confirmedAt
 		expected := e.publishedAfter
-		if e.Adopt(contract, known, known, foundAt+8*time.Second, 0, foundAt+9*time.Second); e.publishedAfter != expected || e.LagSeenAt != 0 {
+		if e.Adopt(contract, known, known, Claim{CheckedAt: foundAt + 8*time.Second}, foundAt+9*time.Second); e.publishedAfter != expected || e.LagSeenAt != 0 {
 			t.Errorf("confirmed at %v: got bounds %v and lag at %v, expected %v and none", confirmedAt, e.publishedAfter, e.LagSeenAt, expected)
 		}
 	}

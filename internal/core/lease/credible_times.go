@@ -21,7 +21,7 @@ const (
 	initialHintInterval = 12 * time.Second
 )
 
-// credibility is what earlier responses and the calendar say of the times in the known record.
+// credibility is what earlier responses and UTC say of the times in the known record.
 type credibility struct {
 	// refutedPublishedAt is the last publish time that its own response refuted. It stays refuted when AsOf has passed it.
 	// isRefutationInherited means that only its predecessor was, or may have been: a wrong time that is first seen after it has passed looks right.
@@ -63,6 +63,14 @@ func replaceTimes(r *record.Record, publishedAt, nextAt int64) *record.Record {
 	replaced := *r
 	replaced.PublishedAt, replaced.NextAt = publishedAt, nextAt
 	return &replaced
+}
+
+// addPublishDelay returns r, which may be nil and has no AsOf, with the earliest UTC at which it can have appeared as its publish time.
+func addPublishDelay(contract *record.Contract, r *record.Record) *record.Record {
+	if r == nil || r.PublishedAt == 0 {
+		return r
+	}
+	return replaceTimes(r, r.PublishedAt+contract.PublishDelay.Milliseconds(), r.NextAt)
 }
 
 // dropRefutedTimes returns r without the times that its own fields and the contract refute.
@@ -125,12 +133,25 @@ func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record
 	if fetched = e.GetCredibleRecord(contract, fetched); e.isHintUnproven {
 		fetched = replaceTimes(fetched, fetched.PublishedAt, 0)
 	}
+	if o.IsDelayed && fetched.AsOf == 0 && contract.Timing == record.TimingDeclared {
+		// Its publish time is that of a slot long past.
+		if fetched = replaceTimes(fetched, 0, 0); known != nil {
+			known = replaceTimes(known, 0, 0)
+		}
+	}
 	return known, fetched
+}
+
+// noteHeldTimes keeps the publish time of a response that was not accepted from counting once it has passed, if its own AsOf refutes it.
+func (e *Evidence) noteHeldTimes(fetched *record.Record, verdict record.Verdict) {
+	if verdict == record.VerdictHeld && isPublishTimeRefuted(fetched) {
+		e.refutedPublishedAt, e.isRefutationInherited = cmp.Or(e.refutedPublishedAt, fetched.PublishedAt), false
+	}
 }
 
 // learnKeptHint adds the unproven hint of known to the recent ones, if its successor fetched did not come before it.
 func (e *Evidence) learnKeptHint(known, fetched *record.Record, o *Observation) {
-	if cmp.Or(fetched.PublishedAt, fetched.AsOf, o.Date, o.WallClock) < known.NextAt-resolution.Milliseconds() {
+	if cmp.Or(fetched.PublishedAt, fetched.AsOf, o.Date, o.getUTC()) < known.NextAt-resolution.Milliseconds() {
 		return
 	}
 	if fetched.Version != known.Version+1 && e.confirmedAt-e.publishedBefore < e.longestHint-resolution/2 {
@@ -146,7 +167,7 @@ func (e *Evidence) learnKeptHint(known, fetched *record.Record, o *Observation) 
 
 // reviewHint limits the hint of fetched, a version that has lasted for age.
 func (e *Evidence) reviewHint(contract *record.Contract, fetched *record.Record, age time.Duration, isNew bool, o *Observation) {
-	start := cmp.Or(fetched.PublishedAt, fetched.AsOf, o.Date, o.WallClock)
+	start := cmp.Or(fetched.PublishedAt, fetched.AsOf, o.Date, o.getUTC())
 	interval, usual := toDuration(fetched.NextAt-start), cmp.Or(e.longestHint, max(initialHintInterval, contract.MinInterval))
 	isEstablished, maxInterval := e.hintCount == establishingHintCount, hintJumpFactor*max(usual, age)
 	if isEstablished {
@@ -154,7 +175,7 @@ func (e *Evidence) reviewHint(contract *record.Contract, fetched *record.Record,
 	}
 	switch {
 	case start == 0:
-	case contract.MaxInterval != 0 && start == o.WallClock && fetched.PublishedAt == 0 && fetched.AsOf == 0:
+	case contract.MaxInterval != 0 && start == o.getUTC() && fetched.PublishedAt == 0 && fetched.AsOf == 0:
 		e.isHintRefuted = isHintRefuted(contract, fetched, start+record.WallClockTolerance.Milliseconds())
 	case contract.MaxInterval != 0:
 		e.isHintRefuted = isHintRefuted(contract, fetched, start)
@@ -190,11 +211,10 @@ func (e *Evidence) isMisorderingTime(known, fetched *record.Record, o *Observati
 // maxAsOfRefusalTime is how long a feed without a new version waits for a step of the provider's clock to show in a publish time.
 const maxAsOfRefusalTime = 20 * time.Second
 
-// isAsOfRefuted reports whether fetched.AsOf is ahead of a clock with which the calendar and its own publish time agree.
-// It would move that clock on every peer, and make the version look overdue.
-func (e *Evidence) isAsOfRefuted(clock *Clock, fetched *record.Record, o *Observation) bool {
-	high, isKnown := clock.GetHigh(o.ReceivedAt)
-	calendarOffset, maxTime := toDuration(cmp.Or(o.Date, o.WallClock))-o.ReceivedAt, o.ReceivedAt+high+2*resolution
-	return isKnown && fetched.PublishedAt != 0 && toDuration(fetched.PublishedAt) <= o.ReceivedAt+high && toDuration(fetched.AsOf) > maxTime &&
-		(clock.low-calendarOffset).Abs() <= 2*resolution && o.ReceivedAt-e.CheckedAt < maxAsOfRefusalTime
+// isAsOfRefuted reports whether fetched.AsOf has jumped ahead of UTC, with which its own publish time agrees.
+// It would end the feed's leases on every peer, and make the version look overdue.
+func (e *Evidence) isAsOfRefuted(known, fetched *record.Record, o *Observation) bool {
+	utc := o.ReceivedAt + o.ReferenceOffset
+	return o.ReferenceOffset != 0 && known != nil && fetched.PublishedAt != 0 && toDuration(fetched.PublishedAt) <= utc && toDuration(fetched.AsOf) > utc+2*resolution &&
+		toDuration(fetched.AsOf-known.AsOf) > o.ReceivedAt-e.CheckedAt+2*resolution && o.ReceivedAt-e.CheckedAt < maxAsOfRefusalTime
 }

@@ -13,7 +13,7 @@ const (
 	confirmingSupport = 3
 	// uncachedCount current Date headers in a row show that no cache answers any more.
 	uncachedCount = 4
-	// A shortfall that the device's clock neither confirms nor refutes must have blindStepCount readings over blindStepTime.
+	// A shortfall that UTC neither confirms nor refutes must have blindStepCount readings over blindStepTime.
 	blindStepCount, blindStepTime = 5, 10 * time.Second
 	// refutingChangeCount new versions under one old Date show that it is not the time of a cached copy.
 	refutingChangeCount = 2
@@ -36,7 +36,7 @@ type dateClock struct {
 	// changeCount is the number of new versions that have come with lastDate since it was old.
 	changeCount uint8
 	lastDigest  byte
-	// isCorroborated means that some fetcher's device has agreed with low, so dates behind it are old whatever another device says.
+	// isCorroborated means that some fetcher's UTC has agreed with low, so dates behind it are old whatever another fetcher's says.
 	isCorroborated bool
 }
 
@@ -66,7 +66,7 @@ func (d *dateClock) observe(o *Observation, order int, digest byte) (hasStepped 
 		d.changeCount = 0
 	}
 	switch isOld, isAhead := isOldDate(o, d.low), offset > d.low+resolution+width; {
-	case !isFirst && !o.IsHeld && isAhead && !isRepeated && !d.isCached && agreesWithCalendar(d.low, o.getWallOffset()):
+	case !isFirst && !o.IsHeld && isAhead && !isRepeated && !d.isCached && agreesWithClock(d.low, o.getUTCOffset()):
 		// One gateway's clock is fast.
 	case isFirst || isAhead || (o.IsHeld && !isRepeated):
 		// All lines of a long poll have the Date of its start, so they tell nothing of their own age.
@@ -85,7 +85,7 @@ func (d *dateClock) observe(o *Observation, order int, digest byte) (hasStepped 
 		d.low, d.currentCount, d.shortfall = max(d.low, offset), min(d.currentCount+1, uncachedCount), shortfall{}
 		d.isCached = d.isCached && d.currentCount < uncachedCount
 	}
-	d.isCorroborated = d.isCorroborated || agreesWithCalendar(d.low, o.getWallOffset())
+	d.isCorroborated = d.isCorroborated || agreesWithClock(d.low, o.getUTCOffset())
 	return hasStepped
 }
 
@@ -96,11 +96,11 @@ func isOldDate(o *Observation, offset time.Duration) bool {
 
 // isStep reports whether the shortfall, which o's Date may have advanced, shows that the clock was set back.
 func (d *dateClock) isStep(o *Observation, hasAdvanced bool) bool {
-	s, wallOffset := &d.shortfall, o.getWallOffset()
+	s, utcOffset := &d.shortfall, o.getUTCOffset()
 	switch {
-	case d.isCorroborated || s.isRefutedBy(wallOffset, d.low):
+	case d.isCorroborated || s.isRefutedBy(utcOffset, d.low):
 		return false
-	case agreesWithCalendar(s.level, wallOffset):
+	case agreesWithClock(s.level, utcOffset):
 		return hasAdvanced || (!d.isCached && !d.isLagging)
 	}
 	return hasAdvanced && !d.isCached && !d.isLagging && s.count >= blindStepCount && o.ReceivedAt-s.startedAt >= blindStepTime
@@ -113,8 +113,8 @@ func (d *dateClock) limitResponse(after, before wire.Time, o *Observation) (gene
 	}
 	date, low := toDuration(o.Date), d.low
 	if d.support < confirmingSupport && !o.HasAge {
-		// Until its dates have advanced, only the device's clock tells a cache from a slow clock.
-		low = max(low, o.getWallOffset())
+		// Until its dates have advanced, only UTC tells a cache from a slow clock.
+		low = max(low, o.getUTCOffset())
 	}
 	if isOldDate(o, low) || (d.isCached && !o.HasAge) {
 		after = min(after, max(date-max(d.getHigh(o), low), o.ReceivedAt-unknownAge))
@@ -131,12 +131,12 @@ func (d *dateClock) getHigh(o *Observation) time.Duration {
 }
 
 // raiseOffset returns offset, that of the times in o's record, or that of the Date header if those times are behind it.
-// Date is rounded down, so times that are behind it by over tolerance may be behind by up to a second more.
-func (d *dateClock) raiseOffset(offset, tolerance time.Duration, o *Observation) time.Duration {
+// Date is rounded down, so times that are behind it by over a second may be behind by up to a second more.
+func (d *dateClock) raiseOffset(offset time.Duration, o *Observation) time.Duration {
 	if o.Date == 0 {
 		return offset
 	}
-	return max(offset, min(d.low+2*max(d.low-offset-tolerance, 0), d.getHigh(o)))
+	return max(offset, min(d.low+2*max(d.low-offset-resolution, 0), d.getHigh(o)))
 }
 
 func (d *dateClock) encode(w *wire.Writer, stamp wire.Time) {

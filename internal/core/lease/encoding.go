@@ -11,16 +11,10 @@ import (
 // of those conversions add up as a random walk, which a constant step outgrows. Requests narrow the bounds again.
 const conversionAllowance = 4 * time.Millisecond
 
-// shortfallFlag, in the byte of the floor's votes, announces the flags that only responses behind the floor set.
-const shortfallFlag = 1 << 5
-
-// regressionShift is the position of Evidence.Regression in the same byte.
-const regressionShift = 6
-
 func (e *Evidence) listTimes() [15]*wire.Time {
 	return [...]*wire.Time{
 		&e.LeaseAt, &e.CheckedAt, &e.LagSeenAt, &e.confirmedAt, &e.publishedBefore, &e.publishedAfter[0], &e.publishedAfter[1], &e.earlySeenAt,
-		&e.misses[0], &e.misses[1], &e.misses[2], &e.nextMiss, &e.locatedAt, &e.calendarAt, &e.hitSentAt,
+		&e.misses[0], &e.misses[1], &e.misses[2], &e.nextMiss, &e.locatedAt, &e.timestampAt, &e.hitSentAt,
 	}
 }
 
@@ -55,45 +49,32 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 		e.encodeRareFields(w, stamp)
 	}
 	if e.hasVersionHistory() {
-		w.PutRaw([]byte{e.lateMissCount, e.hintCount<<4 | e.briefVersionCount})
+		w.PutByte(e.hintCount<<4 | e.briefVersionCount)
 		w.PutDuration(min(e.longestAge, unknownAge))
 	}
-	votes := e.floorVoteCount<<1 | byte(e.Regression)<<regressionShift
-	if e.isLagShown {
-		votes++
-	}
-	if e.isBehind || e.shownStep != 0 {
-		w.PutByte(votes | shortfallFlag)
-		if w.PutFlags(e.isBehind, e.shownStep != 0); e.shownStep != 0 {
-			w.PutDuration(e.shownStep)
-		}
-	} else {
-		w.PutByte(votes)
-	}
-	if e.hasFloor() {
-		putOffset(w, e.floorOffset, stamp)
-	}
+	w.PutByte(byte(e.Regression))
+	e.Basis.Encode(w)
 	e.History.Encode(w, stamp)
 }
 
 func (e *Evidence) hasVersionHistory() bool {
-	return e.hintCount != 0 || e.briefVersionCount != 0 || e.longestAge != 0 || e.lateMissCount != 0
+	return e.hintCount != 0 || e.briefVersionCount != 0 || e.longestAge != 0
 }
 
 // listRareFields returns the fields that are zero in most feeds.
-func (e *Evidence) listRareFields() (times [5]*wire.Time, durations [6]*time.Duration, providerTimes [2]*int64) {
-	return [...]*wire.Time{&e.lagUntil, &e.heardAt, &e.stallEndedAt, &e.steppedAt, &e.idleUntil},
+func (e *Evidence) listRareFields() (times [4]*wire.Time, durations [6]*time.Duration, providerTimes [2]*int64) {
+	return [...]*wire.Time{&e.lagUntil, &e.heardAt, &e.stallEndedAt, &e.idleUntil},
 		[...]*time.Duration{&e.lateness, &e.longestHint, &e.minLag, &e.maxLag, &e.heartbeatGap, &e.lastGap},
 		[...]*int64{&e.refutedPublishedAt, &e.maxNextAt}
 }
 
 func (e *Evidence) hasRareFields() bool {
-	return e.lateness != 0 || e.maxLag != 0 || e.heardAt != 0 || e.steppedAt != 0 || e.idleUntil != 0 || e.credibility != credibility{}
+	return e.lateness != 0 || e.maxLag != 0 || e.heardAt != 0 || e.idleUntil != 0 || e.credibility != credibility{}
 }
 
 func (e *Evidence) encodeRareFields(w *wire.Writer, stamp wire.Time) {
 	times, durations, providerTimes := e.listRareFields()
-	w.PutFlags(*times[0] != 0, *times[1] != 0, *times[2] != 0, *times[3] != 0, *times[4] != 0, e.mayHaveBacklog, e.isHintUnproven)
+	w.PutFlags(*times[0] != 0, *times[1] != 0, *times[2] != 0, *times[3] != 0, e.mayHaveBacklog, e.isHintUnproven)
 	for _, t := range times {
 		if *t != 0 {
 			w.PutDuration(max(*t-stamp, -unknownAge))
@@ -104,9 +85,6 @@ func (e *Evidence) encodeRareFields(w *wire.Writer, stamp wire.Time) {
 	}
 	for _, t := range providerTimes {
 		w.PutUvarint(uint64(*t))
-	}
-	if e.steppedAt != 0 {
-		putOffset(w, e.steppedOffset, stamp)
 	}
 }
 
@@ -124,9 +102,6 @@ func (e *Evidence) decodeRareFields(r *wire.Reader, stamp wire.Time) {
 	}
 	for _, t := range providerTimes {
 		*t = getProviderTime(r)
-	}
-	if e.steppedAt != 0 {
-		e.steppedOffset = getOffset(r, stamp)
 	}
 }
 
@@ -158,21 +133,10 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 		e.decodeRareFields(r, stamp)
 	}
 	if isSet&(1<<15) != 0 {
-		e.lateMissCount = min(r.GetByte(), CalendarTestCount)
 		counts := r.GetByte()
 		e.hintCount, e.briefVersionCount, e.longestAge = min(counts>>4, establishingHintCount), min(counts&15, continuousVersionCount), max(r.GetDuration(), 0)
 	}
-	votes := r.GetByte()
-	e.Regression = Regression(votes >> regressionShift)
-	if votes&shortfallFlag != 0 {
-		var hasShownStep bool
-		if r.GetFlags(&e.isBehind, &hasShownStep); hasShownStep {
-			e.shownStep = max(r.GetDuration(), 0)
-		}
-	}
-	if e.floorVoteCount, e.isLagShown = votes>>1&maxFloorVoteCount, votes&1 != 0; e.hasFloor() {
-		e.floorOffset = getOffset(r, stamp)
-	}
+	e.Regression, e.Basis = min(Regression(r.GetByte()), RegressionRefuted), DecodeBasis(r)
 	e.History.Decode(r, stamp)
 	if e.confirmedAt != 0 {
 		e.publishedBefore += conversionAllowance
@@ -198,8 +162,26 @@ func (e *Evidence) Widen(uncertainty time.Duration) {
 			*earliest -= uncertainty
 		}
 	}
-	e.date.low, e.floorOffset = e.date.low-uncertainty, e.floorOffset-uncertainty
+	e.date.low -= uncertainty
 	if e.moveMissesEarlier(uncertainty); e.publishedBefore != 0 {
 		e.publishedBefore += uncertainty
 	}
+}
+
+// Encode writes b, which takes one byte unless its adjustment is large.
+func (b Basis) Encode(w *wire.Writer) {
+	milliseconds := min(max(b.Adjustment, -unknownAge), record.MaxContractDuration).Milliseconds()
+	// The low bit is IsTimed, and the next one the sign.
+	encoded := uint64(milliseconds<<1^milliseconds>>63) << 1
+	if b.IsTimed {
+		encoded++
+	}
+	w.PutUvarint(encoded)
+}
+
+// DecodeBasis reads what Basis.Encode wrote.
+func DecodeBasis(r *wire.Reader) Basis {
+	encoded := r.GetUvarint()
+	milliseconds := min(int64(encoded>>2), unknownAge.Milliseconds()) ^ -int64(encoded>>1&1)
+	return Basis{IsTimed: encoded&1 != 0, Adjustment: toDuration(milliseconds)}
 }

@@ -23,7 +23,7 @@ func getLagTolerance(contract *record.Contract, known, fetched *record.Record) t
 	if contract.Timing == record.TimingSampled {
 		return unknownAge
 	}
-	if _, isTimed := getMaxInterval(contract, fetched); isTimed || toDuration(fetched.PublishedAt-known.PublishedAt)%resolution == 0 {
+	if toDuration(fetched.PublishedAt-known.PublishedAt)%resolution == 0 {
 		return resolution
 	}
 	return resolution / 4
@@ -35,29 +35,31 @@ func (e *Evidence) AllowForTransit(known *record.Record, transit time.Duration) 
 	if transit <= resolution {
 		return
 	}
-	if e.date.low, e.floorOffset = e.date.low-transit, e.floorOffset-transit; known.AsOf == 0 && known.PublishedAt != 0 && e.publishedBefore != 0 {
+	if e.date.low -= transit; known.AsOf == 0 && known.PublishedAt != 0 && e.publishedBefore != 0 {
 		e.publishedBefore += transit
 	}
 }
 
 // isMissRefutedByDate reports whether the provider's clock had passed fetched's exact publish time when a response lacked it.
-// The calendar limits the misses of timed feeds instead.
 func (e *Evidence) isMissRefutedByDate(fetched *record.Record, o *Observation) bool {
 	return o.Date != 0 && fetched.PublishedAt != 0 && fetched.AsOf == 0 &&
 		e.confirmedAt > o.ReceivedAt-toDuration(o.Date-fetched.PublishedAt)+e.getWindow()
 }
 
+// noteMissAfterPublication notes lag if a response lacked fetched, which has usable times, after existedAt. That shortens the leases of the endpoint's other feeds.
+func (e *Evidence) noteMissAfterPublication(fetched *record.Record, existedAt wire.Time, o *Observation) {
+	if fetched.AsOf == 0 && fetched.PublishedAt != 0 && o.BlockTime == 0 && e.confirmedAt > existedAt+e.getWindow()+resolution {
+		e.LagSeenAt = o.ReceivedAt
+	}
+}
+
 // limitByDate caps after, a time at which a response lacked fetched, by the earliest time at which the
 // provider's Date can have reached the end of fetched's publish window. A later miss may be from a lagging replica.
-func (e *Evidence) limitByDate(after wire.Time, mayLag bool, fetched *record.Record, o *Observation) wire.Time {
+func (e *Evidence) limitByDate(after wire.Time, fetched *record.Record, o *Observation) wire.Time {
 	if o.Date == 0 || fetched.PublishedAt == 0 || o.IsHeld {
 		return after
 	}
 	sinceWindow := toDuration(o.Date-fetched.PublishedAt) - e.getWindow()
-	if !mayLag && e.misses[2] > o.ReceivedAt-sinceWindow && e.locatedAt > o.ReceivedAt-sinceWindow+resolution {
-		// Every replica serves its versions later than their publish times say. The hits of other feeds do not show that, because their requests may all be late.
-		return after
-	}
 	// Date is rounded down, and was read after SentAt.
 	return min(after, max(o.SentAt-sinceWindow-resolution, after-maxCorrection))
 }

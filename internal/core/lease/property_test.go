@@ -30,7 +30,8 @@ type world struct {
 	maxServerTime, maxAge   time.Duration
 	// conversionError is the largest error with which evidence passes to the next fetcher.
 	conversionError time.Duration
-	clocks          [3]Clock
+	// referenceErrors are those of the upper bounds of the tabs' reference clocks.
+	referenceErrors [3]time.Duration
 	skews           [3]time.Duration
 	tab             testTab
 	now             wire.Time
@@ -60,6 +61,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		c.MaxInterval = c.MinInterval + w.draw(0, 8*time.Second)
 	}
 	stampsSlot, missesSlots := w.toss(), c.Timing == record.TimingDeclared && w.toss()
+	c.HasSlotTimes = stampsSlot && c.Timing == record.TimingDeclared
 	for at := -time.Minute; at < worldDuration+time.Minute; at += c.Period + w.draw(c.MinInterval, c.MaxInterval) {
 		p := publication{stampedAt: at, visibleAt: at + w.draw(0, c.Jitter), dueAt: at}
 		if !stampsSlot {
@@ -71,6 +73,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	}
 	for index := range w.skews {
 		w.skews[index] = w.draw(-30*time.Second, 30*time.Second)
+		w.referenceErrors[index] = time.Duration(1+index) * 150 * time.Millisecond
 	}
 	return w
 }
@@ -97,7 +100,7 @@ func (w *world) buildRecord(readAt wire.Time) *record.Record {
 // request sends one request from a random tab to a replica that lags by lag. rewrite may be nil.
 func (w *world) request(lag time.Duration, rewrite func(*record.Record)) record.Verdict {
 	w.now += w.draw(200*time.Millisecond, 3*time.Second)
-	index, age := w.random.IntN(len(w.clocks)), w.draw(0, w.maxAge)
+	index, age := w.random.IntN(len(w.skews)), w.draw(0, w.maxAge)
 	sentAt, readAt := w.now, w.now+w.draw(20*time.Millisecond, 100*time.Millisecond)
 	w.now = readAt + w.draw(w.maxServerTime/2, w.maxServerTime) + w.draw(20*time.Millisecond, 100*time.Millisecond)
 	fetched := w.buildRecord(readAt - lag - age)
@@ -110,9 +113,9 @@ func (w *world) request(lag time.Duration, rewrite func(*record.Record)) record.
 	}
 	previous := w.tab.known
 	w.tab.evidence = passEvidence(w.t, &w.tab.evidence, localOrigin+sentAt, w.draw(-w.conversionError, w.conversionError))
-	w.tab.clock = w.clocks[index]
+	w.tab.reference = ReferenceClock{}
+	w.tab.setReference(o.ReceivedAt, w.referenceErrors[index]-500*time.Millisecond, w.referenceErrors[index])
 	verdict := w.tab.observe(&w.contract, fetched, &o)
-	w.clocks[index] = w.tab.clock
 	if w.tab.known.Compare(previous) < 0 {
 		w.fail("record %+v follows %+v", w.tab.known, previous)
 	}
@@ -125,7 +128,9 @@ func (w *world) fail(format string, arguments ...any) {
 		w.seed, w.now, w.contract, w.hasPublishedAt, w.hasAsOf, fmt.Sprintf(format, arguments...))
 }
 
-func (w *world) isLive() bool { return w.tab.evidence.LeaseAt+FreshnessBound > localOrigin+w.now }
+func (w *world) getLeaseTime() wire.Time { return w.tab.getLeaseTime(&w.contract, localOrigin+w.now) }
+
+func (w *world) isLive() bool { return w.getLeaseTime()+FreshnessBound > localOrigin+w.now }
 
 func (w *world) requireSafeLease(tolerance time.Duration) {
 	w.t.Helper()
@@ -133,7 +138,7 @@ func (w *world) requireSafeLease(tolerance time.Duration) {
 		return
 	}
 	nextAt := w.publications[w.tab.known.Version-1000+1].visibleAt
-	if leaseAt := w.tab.evidence.LeaseAt - localOrigin; leaseAt > nextAt+tolerance && w.isLive() {
+	if leaseAt := w.getLeaseTime() - localOrigin; leaseAt > nextAt+tolerance && w.isLive() {
 		w.fail("LeaseAt is %v, expected at most %v", leaseAt, nextAt)
 	}
 }
@@ -198,7 +203,7 @@ func TestEarlyPublicationIsUnsafeOnlyOnce(t *testing.T) {
 		for w.now < worldDuration {
 			if w.request(0, nil); w.now > 5*time.Minute {
 				w.requireSafeLease(80 * time.Millisecond)
-			} else if known := w.tab.known; known != nil && w.isLive() && w.tab.evidence.LeaseAt-localOrigin > w.publications[known.Version-1000+1].visibleAt+80*time.Millisecond {
+			} else if known := w.tab.known; known != nil && w.isLive() && w.getLeaseTime()-localOrigin > w.publications[known.Version-1000+1].visibleAt+80*time.Millisecond {
 				lateVersions[known.Version] = true
 			}
 		}
@@ -280,6 +285,7 @@ func TestArrivalsOfSiblingsRefuteAPhaseFromLaggingResponses(t *testing.T) {
 	}
 	arrivals.Add(2, providerOrigin, localOrigin+3*time.Second)
 	var tab testTab
+	tab.setReference(localOrigin, 0, 0)
 	// Each slot is requested twice, 10 s after its start, and the first answer lags.
 	for index := range 8 {
 		slot, version := index/2, (index-1)>>1
@@ -309,7 +315,7 @@ func TestSameContentUnderTwoVersionsDoesNotExtendTheLease(t *testing.T) {
 	// A second fetcher has numbered the same content by its own, later request.
 	duplicate := *tab.known
 	duplicate.Version += 15
-	tab.evidence.Adopt(contract, tab.known, &duplicate, firstAt+15*time.Millisecond, 0, firstAt+200*time.Millisecond)
+	tab.evidence.Adopt(contract, tab.known, &duplicate, Claim{CheckedAt: firstAt + 15*time.Millisecond}, firstAt+200*time.Millisecond)
 	tab.known = &duplicate
 	request(firstAt+time.Second, "new")
 	if excess := tab.evidence.LeaseAt - (firstAt - 300*time.Millisecond + period); excess != 0 {

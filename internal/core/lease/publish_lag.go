@@ -21,16 +21,19 @@ type publishLag struct {
 	activity
 }
 
-// getExistenceTime returns a time at which fetched existed, by earlier arrivals, the Date header or the calendar.
+// getExistenceTime returns a time at which fetched existed, by earlier arrivals and by the Date header or, without one, by UTC with a tolerance.
 func (e *Evidence) getExistenceTime(fetched *record.Record, o *Observation) wire.Time {
 	publishedAt := toDuration(fetched.PublishedAt)
-	return publishedAt - e.raiseOffset(publishedAt-e.publishedBefore, resolution, o)
+	if o.Date == 0 && !o.IsDelayed {
+		return min(e.publishedBefore, publishedAt-o.getUTCOffset()+record.WallClockTolerance)
+	}
+	return publishedAt - e.date.raiseOffset(publishedAt-e.publishedBefore, o)
 }
 
 // observeOlderResponse precedes the update of LagSeenAt for a response that lacks the known version. If all have for FreshnessBound,
 // the next one with that version is more likely from the same replica, which has only just reached it, than from a current one.
 func (e *Evidence) observeOlderResponse(contract *record.Contract, known *record.Record, o *Observation) {
-	if _, isTimed := getMaxInterval(contract, known); isTimed || known.PublishedAt == 0 {
+	if _, isTimed := getMaxInterval(contract, known); isTimed || known.PublishedAt == 0 || o.BlockTime != 0 {
 		return
 	}
 	if e.confirmedAt != 0 && e.LagSeenAt > e.CheckedAt+2*e.roundTrip && o.SentAt-e.CheckedAt >= FreshnessBound {
@@ -42,10 +45,7 @@ func (e *Evidence) observeOlderResponse(contract *record.Contract, known *record
 // observeArrival follows carryBounds for a later version without AsOf, which a response from missedAt lacked.
 func (e *Evidence) observeArrival(contract *record.Contract, fetched *record.Record, missedAt wire.Time, o *Observation) {
 	tolerance := e.getWindow() + resolution
-	if e.hasRegularBlocks(o) {
-		// The latest block is no older than that.
-		missedAt = e.CheckedAt - o.BlockTime
-	} else if fetched.PublishedAt%60_000 == 0 {
+	if fetched.PublishedAt%60_000 == 0 {
 		// The time may be rounded down to its minute, or else to its second.
 		tolerance += time.Minute
 	} else if fetched.PublishedAt%1000 == 0 {
@@ -71,17 +71,17 @@ func (e *Evidence) observeArrival(contract *record.Contract, fetched *record.Rec
 	}
 }
 
-// isPublishClockSetBack reports whether the calendar agrees with the late arrivals, and puts the earlier ones before their publish times.
+// isPublishClockSetBack reports whether the Date header or UTC agrees with the late arrivals, and puts the earlier ones before their publish times.
 func (e *Evidence) isPublishClockSetBack(fetched *record.Record, isRepeated bool, o *Observation) bool {
-	calendarOffset := o.getWallOffset()
+	clockOffset := o.getUTCOffset()
 	if o.Date != 0 {
-		calendarOffset = e.date.low + resolution/2
+		clockOffset = e.date.low + resolution/2
 	}
-	level := min(e.lateArrivals.level+e.getWindow()+resolution, max(calendarOffset, e.lateArrivals.level))
-	excess := toDuration(fetched.PublishedAt) - e.publishedBefore - calendarOffset
+	level := min(e.lateArrivals.level+e.getWindow()+resolution, max(clockOffset, e.lateArrivals.level))
+	excess := toDuration(fetched.PublishedAt) - e.publishedBefore - clockOffset
 	// A device's clock can be as slow as replicas lag, so it needs the short interval that a step leaves.
 	isWitnessed := (o.Date != 0 && (isRepeated || excess > FreshnessBound)) || (isRepeated && e.earliness > 0)
-	return isWitnessed && excess > resolution/2 && agreesWithCalendar(level, calendarOffset)
+	return isWitnessed && excess > resolution/2 && agreesWithClock(level, clockOffset)
 }
 
 // forgetClock drops all that was concluded from publish times before their clock was set back.
@@ -90,24 +90,12 @@ func (e *Evidence) forgetClock(contract *record.Contract, o *Observation) {
 	e.earliness, e.isPublishTimeOutdated = 0, false
 }
 
-// limitByPublishTime follows extendByRequest. It ends the lease of a response whose publish time shows it to be behind.
+// limitByPublishTime ends the lease of a response whose publish time shows it to be behind.
 func (e *Evidence) limitByPublishTime(contract *record.Contract, fetched *record.Record, o *Observation) {
-	if _, isTimed := getMaxInterval(contract, fetched); isTimed || fetched.PublishedAt == 0 || o.IsDelayed {
+	if fetched.PublishedAt == 0 || o.IsDelayed {
 		return
 	}
-	e.limitByActivity(o)
-	existedAt := e.getExistenceTime(fetched, o)
-	switch {
-	case e.hasRegularBlocks(o):
-		if o.Date == 0 && !e.hasAdvanced {
-			// Either the node is stuck or the device's clock is fast.
-			existedAt = min(existedAt, toDuration(fetched.PublishedAt)-o.getWallOffset())
-		} else if o.Date != 0 && e.hasAdvanced && e.publishedBefore-(toDuration(fetched.PublishedAt)-e.date.low) <= FreshnessBound {
-			// A healthy node can have every block some seconds after its timestamp.
-			existedAt = e.publishedBefore
-		}
-		e.LeaseAt = min(e.LeaseAt, existedAt+o.BlockTime)
-	case o.ReceivedAt <= e.lagUntil:
-		e.LeaseAt = min(e.LeaseAt, max(existedAt+getMinInterval(contract, e.maxDelay)-e.earliness, e.CheckedAt-e.maxLag))
+	if e.limitByActivity(); o.ReceivedAt <= e.lagUntil {
+		e.LeaseAt = min(e.LeaseAt, max(e.getExistenceTime(fetched, o)+getMinInterval(contract, e.maxDelay)-e.earliness, e.CheckedAt-e.maxLag))
 	}
 }

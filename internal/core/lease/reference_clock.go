@@ -6,6 +6,13 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
+const (
+	// driftDivisor gives the largest drift between two clocks: 100 parts per million.
+	driftDivisor = 10_000
+	// maxReferenceSeconds is in the year 2223, below the range of Time.UnixNano.
+	maxReferenceSeconds = 8e9
+)
+
 // ReferenceClock bounds UTC by samples that come from neither a provider's data nor the device's wall clock.
 // The monotonic clock carries the bounds between samples, and they widen by its largest drift. The zero value has no sample.
 type ReferenceClock struct {
@@ -27,11 +34,17 @@ func (c *ReferenceClock) AddSample(now wire.Time, earliest, latest time.Time) {
 	*c = ReferenceClock{minOffset, maxOffset, now}
 }
 
-// maxReferenceSeconds is in the year 2223, below the range of Time.UnixNano.
-const maxReferenceSeconds = 8e9
-
 // GetOffsets returns the bounds on UTC, as a duration since the Unix epoch, minus the local time now.
 func (c *ReferenceClock) GetOffsets(now wire.Time) (minOffset, maxOffset time.Duration, isKnown bool) {
 	drift := (now - c.sampledAt).Abs() / driftDivisor
 	return c.minOffset - drift, c.maxOffset + drift, c.sampledAt != 0
+}
+
+// EstimateOffset returns the likely value of that difference, or zero without a sample. It errs early if the bounds are over a second apart.
+func (c *ReferenceClock) EstimateOffset(now wire.Time) time.Duration {
+	minOffset, maxOffset, isKnown := c.GetOffsets(now)
+	if !isKnown {
+		return 0
+	}
+	return minOffset + min(maxOffset-minOffset, resolution)/2
 }

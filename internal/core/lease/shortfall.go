@@ -36,9 +36,9 @@ func (s *shortfall) add(reading int64, width time.Duration, receivedAt wire.Time
 	return false
 }
 
-// agreesWithCalendar reports whether low, the highest offset of some readings, can be that of a clock with calendarOffset.
-func agreesWithCalendar(low, calendarOffset time.Duration) bool {
-	return low >= calendarOffset-2*resolution && low <= calendarOffset+resolution/2
+// agreesWithClock reports whether low, the highest offset of some readings, can be that of a clock with clockOffset.
+func agreesWithClock(low, clockOffset time.Duration) bool {
+	return low >= clockOffset-2*resolution && low <= clockOffset+resolution/2
 }
 
 // putOffset writes an offset as the reading at stamp, which is the same in every peer's clock.
@@ -62,7 +62,7 @@ func (s *shortfall) decode(r *wire.Reader, stamp wire.Time) {
 	s.maxReading, s.startedAt = getProviderTime(r), stamp-max(r.GetDuration(), 0)
 }
 
-// isRefutedBy reports whether a calendar with calendarOffset supports bound, which s contradicts.
-func (s *shortfall) isRefutedBy(calendarOffset, bound time.Duration) bool {
-	return agreesWithCalendar(bound, calendarOffset) || (bound-calendarOffset).Abs() < (bound-s.level)/2
+// isRefutedBy reports whether a clock with clockOffset supports bound, which s contradicts.
+func (s *shortfall) isRefutedBy(clockOffset, bound time.Duration) bool {
+	return agreesWithClock(bound, clockOffset) || (bound-clockOffset).Abs() < (bound-s.level)/2
 }

@@ -7,8 +7,7 @@ import (
 
 // Handler receives the calls to the protocols after this one. They are synchronous, and may call back.
 type Handler interface {
-	// EncodeClocks writes the calendar time and, for each provider, a time that its clock has passed, the evidence on its replicas and a recent pause.
-	// That time rests on this peer's own samples and never on a report, so errors do not accumulate from neighbor to neighbor.
+	// EncodeClocks writes, for each provider, the evidence on its replicas and a recent pause.
 	EncodeClocks(w *wire.Writer)
 	// MergeClocks reads what EncodeClocks has written on the other side of l.
 	MergeClocks(l *Link, r *wire.Reader)

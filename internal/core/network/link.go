@@ -54,9 +54,6 @@ type Link struct {
 	helloCount, remoteHelloCount uint32
 	greeting                     []byte // The estimates in the hello, until the clock offset is known.
 
-	// CalendarOffset is the neighbor's calendar time minus the local time, or zero if unknown.
-	CalendarOffset time.Duration
-
 	Device        uint32
 	isEstablished bool
 	isFull        bool

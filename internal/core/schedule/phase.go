@@ -17,8 +17,8 @@ const (
 	// After settledHitCount requests in a row have found their version, each probe is half as large again as the last.
 	settledHitCount = 8
 	minProbe        = 4 * time.Millisecond
-	// maxCalendarTestCount is as many as a lease needs to overrule the calendar.
-	maxCalendarTestCount = lease.CalendarTestCount
+	// maxTimestampTestCount requests test whether versions appear when their publish times say. If half of the answers lag, 1 feed in 64 misses that.
+	maxTimestampTestCount = 6
 	// shiftDecay is the number of requests over which a delay that early requests caused is forgotten.
 	shiftDecay = 48
 )
@@ -31,8 +31,8 @@ type phase struct {
 	isConfirmed bool
 	// isSearching means that no lease covers the phase yet.
 	isSearching bool
-	// calendarTestCount is the number of requests that were made where only a calendar expects the version.
-	calendarTestCount uint8
+	// timestampTestCount is the number of requests that were made where only its publish times expect the version.
+	timestampTestCount uint8
 	// expectedAt is a time at which the next version is likely to exist. The first request is made probe earlier.
 	expectedAt wire.Time
 	probe      time.Duration
@@ -69,7 +69,7 @@ func (p *phase) observeVersion(next prediction, o *Observation, checkedAt wire.T
 			}
 			correction = p.correctPunctual(deadline, checkedAt-next.lateness, foundAt, next)
 		} else {
-			correction = p.correctByProbing(expectedAt, checkedAt-next.lateness, o.ServedAt, next, o.Phase.IsLocated)
+			correction = p.correctByProbing(expectedAt, checkedAt-next.lateness, o.ServedAt, next, o.Current.PublishedAt != 0 && o.Phase.FoundAt != 0)
 		}
 		p.expectedAt, p.shift = expectedAt+correction+next.step, p.shift+correction
 	case hasClock:
@@ -101,10 +101,7 @@ func (p *phase) observeVersion(next prediction, o *Observation, checkedAt wire.T
 // a provider clock, only a request that comes too early can show that leases may end later.
 func (p *phase) fitLease(o *Observation, jitter time.Duration) {
 	excess := p.getDueTime() - (3*lease.FreshnessBound+o.FreshGap)/4
-	if o.SlotDelay > 0 && excess-o.ServedAt-o.SlotDelay > jitter {
-		// The other feeds have found an earlier phase.
-		p.probe += excess - o.ServedAt - o.SlotDelay - jitter/4
-	} else if excess -= max(o.LeaseAt, o.ServedAt+o.SlotDelay); excess > 0 && excess < jitter {
+	if excess -= max(o.LeaseAt, o.ServedAt); excess > 0 && excess < jitter {
 		p.probe += min(excess, jitter/48)
 	} else if excess > 0 && o.LeaseAt != 0 && o.Phase.FoundAt == 0 && !p.isConfirmed {
 		// A lease needs two early requests. Without publish times followHits does not make the second.
@@ -116,23 +113,22 @@ func (p *phase) fitLease(o *Observation, jitter time.Duration) {
 // Until the lease relies on misses near that time, every request is made before it.
 func (p *phase) followHits(o *Observation, next prediction) {
 	shift, window := next.untilNext-next.slack, next.slack
-	foundAt, hitAt, slotAt := o.Phase.FoundAt+shift, o.Phase.HitAt+shift, o.Phase.CalendarAt+shift
-	agreesWithCalendar, wasSearching := o.agreesWithCalendar(window), p.isSearching
-	p.isSearching = o.SlotDelay == 0 && next.step > o.FreshGap && o.Phase.HitAt-o.Phase.TrustedMissAt > max(window*9/16, time.Second)
+	foundAt, hitAt, slotAt := o.Phase.FoundAt+shift, o.Phase.HitAt+shift, o.Phase.TimestampAt+shift
+	agreesWithTimestamp, wasSearching := o.agreesWithTimestamp(window), p.isSearching
+	isTestDue := o.Phase.TimestampAt != 0 && !agreesWithTimestamp && p.timestampTestCount < maxTimestampTestCount
+	p.isSearching = next.step > o.FreshGap && (isTestDue || o.Phase.HitAt-o.Phase.TrustedMissAt > max(window*9/16, time.Second))
 	switch {
 	case p.isSearching:
 		dueAt := hitAt - max(min(o.Phase.HitAt-o.Phase.MissedAt, next.step)/2, window/4, minRetryDelay)
-		if agreesWithCalendar {
-			dueAt = min(slotAt+window/2, hitAt-max(window*3/16, minRetryDelay))
-		} else if o.Phase.CalendarAt != 0 && p.calendarTestCount < maxCalendarTestCount {
+		if isTestDue {
 			dueAt = slotAt + window + clockMargin
-			p.calendarTestCount++
+			p.timestampTestCount++
 		}
 		p.expectedAt = max(hitAt, dueAt+window/2)
 		p.probe = p.expectedAt - dueAt
-	case wasSearching && o.SlotDelay == 0:
+	case wasSearching && o.Phase.TimestampAt == 0:
 		p.expectedAt, p.probe, p.hitCount, p.isConfirmed = max(hitAt-window/4, o.Phase.TrustedMissAt+shift+max(window*7/16, minRetryDelay)), 0, 0, true
-	case agreesWithCalendar:
+	case agreesWithTimestamp:
 		p.expectedAt = min(p.expectedAt, max(slotAt+window, foundAt+window/4))
 	default:
 		p.expectedAt = min(p.expectedAt, foundAt+window/2+clockMargin)
@@ -151,7 +147,7 @@ func (p *phase) correctPunctual(expectedAt, missedAt, foundAt wire.Time, next pr
 }
 
 // correctByProbing returns the correction after a version that was expected at expectedAt, and chooses the next probe.
-func (p *phase) correctByProbing(expectedAt, missedAt, foundAt wire.Time, next prediction, isLocated bool) (correction time.Duration) {
+func (p *phase) correctByProbing(expectedAt, missedAt, foundAt wire.Time, next prediction, hasTimestamps bool) (correction time.Duration) {
 	retryDelay, dueAt := p.getRetryDelay(next.jitter), expectedAt-p.probe
 	switch {
 	case missedAt >= dueAt-onTimeTolerance:
@@ -176,7 +172,7 @@ func (p *phase) correctByProbing(expectedAt, missedAt, foundAt wire.Time, next p
 			if retryDelay > minRetryDelay && p.hitCount < 3*settledHitCount {
 				// Within a wide jitter, a run of hits is no sign that the estimate is far off.
 				p.probe = min(p.probe, retryDelay/16)
-				if isLocated {
+				if hasTimestamps {
 					p.probe = 0
 				}
 			}

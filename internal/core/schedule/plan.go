@@ -35,12 +35,12 @@ type Observation struct {
 	ServedAt wire.Time
 	// LeaseAt is the earliest time at which a version after Current can exist.
 	LeaseAt wire.Time
+	// IsTimed means that LeaseAt follows from the provider's times.
+	IsTimed bool
 	// Lateness is how long after its slot Current may have been published.
 	Lateness time.Duration
 	// Phase is set if Current has a publish time and no AsOf.
 	Phase lease.Phase
-	// SlotDelay is the time from ServedAt to the next slot by the evidence of other feeds with the same slots, or zero.
-	SlotDelay time.Duration
 	// ClockOffset estimates the provider's clock minus the fetcher's, if HasClock.
 	ClockOffset time.Duration
 	HasClock    bool
@@ -58,9 +58,14 @@ type Observation struct {
 
 func (o *Observation) isNew() bool { return o.Verdict.IsAccepted() && o.Verdict != record.VerdictSame }
 
-// agreesWithCalendar reports whether a version has been found within window of its publish time by the calendar.
-func (o *Observation) agreesWithCalendar(window time.Duration) bool {
-	return o.Phase.CalendarAt != 0 && o.Phase.FoundAt <= o.Phase.CalendarAt+window+time.Second/2
+// lacksLease reports whether the response is accepted, but proves no lease or has a new version whose times show it to be outdated.
+func (o *Observation) lacksLease() bool {
+	return o.Verdict.IsAccepted() && o.LeaseAt != 0 && (lease.IsUnbounded(o.LeaseAt, o.ServedAt) || (o.IsTimed && o.isNew() && o.LeaseAt+lease.FreshnessBound < o.ServedAt))
+}
+
+// agreesWithTimestamp reports whether a version has been found within window of its publish time by the reference clock.
+func (o *Observation) agreesWithTimestamp(window time.Duration) bool {
+	return o.Phase.TimestampAt != 0 && o.Phase.FoundAt <= o.Phase.TimestampAt+window+time.Second/2
 }
 
 // toLocal converts Unix milliseconds on the provider's clock. It requires HasClock.
@@ -256,7 +261,7 @@ func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q quota)
 		// A restart without times is accepted only once it has lasted and advanced.
 		p.confirmationCount++
 		return o.ServedAt + max(record.ContradictionTime, getLongestInterval(contract)) + minRetryDelay
-	case o.Verdict.IsAccepted() && o.LeaseAt != 0 && lease.IsUnbounded(o.LeaseAt, o.ServedAt) && p.confirmationCount == 0 && q.surplus >= pollSurplus && q.isNewFeed:
+	case o.lacksLease() && p.confirmationCount == 0 && q.surplus >= pollSurplus && q.isNewFeed:
 		// One response could be from a lagging replica, so it is not live yet. If that lasts, repeating does not help.
 		p.confirmationCount++
 		return o.ServedAt + minRetryDelay
@@ -294,7 +299,7 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 	isDeclared := contract.Timing == record.TimingDeclared || (contract.Timing == record.TimingHint && p.phase.isKnown)
 	switch {
 	case isDeclared && !p.phase.isKnown:
-		if slotAt := o.Phase.CalendarAt + contract.Period; contract.Timing == record.TimingDeclared && o.Phase.CalendarAt != 0 {
+		if slotAt := o.Phase.TimestampAt + contract.Period; contract.Timing == record.TimingDeclared && o.Phase.TimestampAt != 0 {
 			for _, at := range [...]wire.Time{slotAt + contract.Jitter/2, slotAt + contract.Jitter + clockMargin} {
 				if at > o.ServedAt+minRetryDelay {
 					return min(end, at)
@@ -395,5 +400,5 @@ func (p *Plan) listFields() (times [6]*wire.Time, durations [9]*time.Duration, c
 	c := &p.cadence
 	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.retryAt, &p.phase.expectedAt},
 		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.earliness, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap, &p.cacheDelay},
-		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.phase.calendarTestCount, &p.pace.sampleCount, &p.numbering.missingStepCount, &p.numbering.unseenAmount}
+		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.phase.timestampTestCount, &p.pace.sampleCount, &p.numbering.missingStepCount, &p.numbering.unseenAmount}
 }

@@ -31,6 +31,7 @@ func (s *Slot) applyAction(a action) {
 		s.clockJump += a.event.Offset
 		if a.event.Offset > sleepThreshold && !s.IsPaused() {
 			s.Peer.HandleSleep(s.GetPeerTime(), s.readWallClock())
+			s.startReferenceSeries()
 		}
 	}
 	if !a.isEnd {

@@ -51,12 +51,13 @@ type Slot struct {
 	// Observed is the tab's state for Recorder.Shard.
 	Observed check.Tab
 
-	harness *Harness
-	driver  Driver
-	tab     workload.Tab
-	actions []action
-	probes  []pendingProbe
-	storage heldStorage
+	harness   *Harness
+	driver    Driver
+	tab       workload.Tab
+	actions   []action
+	probes    []pendingProbe
+	storage   heldStorage
+	reference referenceSampler
 	// clockJump is the sum of the clock_jump offsets of the tab's device.
 	clockJump                 time.Duration
 	endAt, swapAt             time.Duration
@@ -148,6 +149,7 @@ func (s *Slot) scheduleAction() {
 func (s *Slot) handleTimer() {
 	s.lastTimerAt = s.Now
 	s.Peer.HandleTimer(s.GetPeerTime())
+	s.deliverReferenceSample()
 	s.completeDueWrite()
 	s.FinishCall()
 }
@@ -163,6 +165,7 @@ func (s *Slot) FinishCall() {
 		return
 	}
 	s.timerAt = max(min(s.Peer.NextDeadline(), workload.Never)-s.clockOffset, s.Now, s.lastTimerAt+minTimerInterval)
+	s.timerAt = min(s.timerAt, max(s.reference.sampleAt, s.Now))
 	if s.storage.batch != nil {
 		s.timerAt = min(s.timerAt, max(s.storage.completeAt, s.Now))
 	}
@@ -205,6 +208,7 @@ func (s *Slot) openTab() {
 		panic(fmt.Errorf("core.NewPeer rejected validated options: %w", err))
 	}
 	s.Peer = peer
+	s.startReferenceSeries()
 	s.restoreStorage()
 	s.updateFaults()
 	for _, feed := range feeds {
