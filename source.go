@@ -192,7 +192,7 @@ type EthereumBatch struct {
 	Limit int `json:"limit,omitempty"`
 	// AllowedContracts has the contracts and tokens whose calls are batched with those of other peers.
 	AllowedContracts []string `json:"allowedContracts,omitempty"`
-	// GasLimit is the gas of one request. The default is 30,000,000.
+	// GasLimit is the gas of one request. The default is the node's own limit.
 	GasLimit uint64 `json:"gasLimit,omitempty"`
 }
 
@@ -238,6 +238,8 @@ type EthereumCall struct {
 	To        string `json:"to,omitempty"`
 	Data      string `json:"data,omitempty"`
 	BalanceOf string `json:"balanceOf,omitempty"`
+	// IsOpcode gives the balance as a contract sees it, also on a chain whose eth_getBalance has another unit.
+	IsOpcode bool `json:"isOpcode,omitempty"`
 }
 
 // Block is the content of QueryBlock. Amounts are decimal text, and timestamps are Unix seconds.

@@ -194,22 +194,42 @@ func (f *ethereumFormat) buildBlockCheck(feed *Feed, knownContent, content []byt
 	return check
 }
 
+// nativeBalance has an address in hex, and its balance in decimal.
+type nativeBalance struct{ address, text string }
+
+// listNativeBalances returns the balances in content that must be those of eth_getBalance. content is nil if its feed has failed.
+func (f *ethereumFormat) listNativeBalances(content []byte) (balances []nativeBalance) {
+	isChecked := func(call contractCall) bool { return call.isBalance && !call.isOpcode }
+	if content == nil || !slices.ContainsFunc(f.batch.calls, isChecked) {
+		return nil
+	}
+	document, _ := parseJSON(content)
+	for index, call := range f.batch.calls {
+		address := formatHexData(call.to)
+		if f.query == queryBalances {
+			balances = append(balances, nativeBalance{address, document.findText("balances", address)})
+		} else if word, ok := parseQuantity(document.findText("results", strconv.Itoa(index), "data")); ok && isChecked(call) {
+			balances = append(balances, nativeBalance{address, formatDecimal(word)})
+		}
+	}
+	return balances
+}
+
 // buildBalanceCheck compares the first native balance that is not zero, or else the first one.
 func (f *ethereumFormat) buildBalanceCheck(feeds []*Feed, results []driver.FetchResult) *Check {
 	if f.chain.hasEqualUnit {
 		return nil
 	}
 	var indexes []int
-	var compared *node
+	var compared *nativeBalance
 	for index, result := range results {
-		if own := feeds[index].getEthereumFormat(); result.Outcome != driver.OutcomeContent || own.query != queryBalances || !own.batch.calls[0].isBalance {
-			continue
+		balances := feeds[index].getEthereumFormat().listNativeBalances(result.Content)
+		if len(balances) > 0 {
+			indexes = append(indexes, index)
 		}
-		indexes = append(indexes, index)
-		document, _ := parseJSON(result.Content)
-		for _, balance := range document.find("balances").children {
+		for _, balance := range balances {
 			if compared == nil || compared.text == "0" && balance.text != "0" {
-				compared = balance
+				compared = &balance
 			}
 		}
 	}
@@ -217,14 +237,14 @@ func (f *ethereumFormat) buildBalanceCheck(feeds []*Feed, results []driver.Fetch
 		return nil
 	}
 	const subject = "the unit of native balances with eth_getBalance"
-	check := newCheck(feeds[0], subject, "eth_getBalance", `"`+compared.key+`","0x`+strconv.FormatUint(results[indexes[0]].Version, 16)+`"`)
+	check := newCheck(feeds[0], subject, "eth_getBalance", `"`+compared.address+`","0x`+strconv.FormatUint(results[indexes[0]].Version, 16)+`"`)
 	check.indexes = indexes
 	check.acceptResult = func(value *node) (driver.Outcome, error) {
 		balance, ok := parseQuantity(value.text)
 		if !ok {
 			return driver.OutcomeFailed, errors.New("eth_getBalance result is malformed")
 		} else if text := formatDecimal(balance); text != compared.text {
-			return driver.OutcomeRejected, errors.New(compared.key + " has " + text + ", and " + compared.text + " by the opcode BALANCE")
+			return driver.OutcomeRejected, errors.New(compared.address + " has " + text + ", and " + compared.text + " by the opcode BALANCE")
 		}
 		f.chain.hasEqualBalance, f.chain.hasEqualUnit = true, f.chain.hasEqualUnit || compared.text != "0"
 		return driver.OutcomeContent, nil

@@ -169,10 +169,13 @@ func (f *ethereumFormat) readCallList(root section) string {
 	dataBytes := 0
 	for _, element := range root.getSections("calls") {
 		if element.has("balanceOf") {
-			element.checkKeys("balanceOf")
+			element.checkKeys("balanceOf isOpcode")
 			address := parseAddress(element, "balanceOf", element.getString("balanceOf", ""))
-			f.batch.calls = append(f.batch.calls, contractCall{to: address, isBalance: true})
-			identity = append(identity, formatHexData(address))
+			call, text := contractCall{to: address, isBalance: true, isOpcode: element.getBool("isOpcode")}, formatHexData(address)
+			if call.isOpcode {
+				text += " opcode"
+			}
+			f.batch.calls, identity = append(f.batch.calls, call), append(identity, text)
 			continue
 		}
 		element.checkKeys("to data")

@@ -59,6 +59,8 @@ const (
 type contractCall struct {
 	to, data  []byte
 	isBalance bool
+	// isOpcode means that the balance is requested as a contract sees it, and so needs no Check.
+	isOpcode bool
 	// isolated replaces the other fields. These calls run in a frame that reverts, so that no later call sees their writes.
 	// The frame has no output if they have used three quarters of its gas, because one of them may then have run out.
 	isolated []contractCall

@@ -112,7 +112,9 @@ func (f *Feed) appendProxyParameters(buffer []byte) []byte {
 // encodeQueryMembers returns the members of a source document from which readCalls builds f's calls.
 func (f *ethereumFormat) encodeQueryMembers() string {
 	encodeCall := func(call contractCall) string {
-		if call.isBalance {
+		if call.isOpcode {
+			return `"balanceOf":"` + formatHexData(call.to) + `","isOpcode":true`
+		} else if call.isBalance {
 			return `"balanceOf":"` + formatHexData(call.to) + `"`
 		}
 		return `"to":"` + formatHexData(call.to) + `","data":"` + formatHexData(call.data) + `"`

@@ -2,7 +2,7 @@
 import { readFileSync } from 'node:fs';
 import { beforeEach, expect, test, vi } from 'vitest';
 import { fetchReadings } from '../src/direct/fetch-reading.ts';
-import { ethereum, type EthereumBlock, type EthereumOptions, type Feed } from '../src/index.ts';
+import { ethereum, type EthereumBlock, type EthereumCall, type EthereumOptions, type Feed } from '../src/index.ts';
 import { ProviderClient } from '../src/provider-client.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
 import { encodeChainState } from './chain-state.ts';
@@ -13,7 +13,7 @@ interface CheckCases {
   defaults: EthereumOptions;
   cases: {
     name: string;
-    source: { query: 'block' | 'balances'; multicall?: string; addresses: string[]; token?: string };
+    source: { query: 'block' | 'balances' | 'calls'; multicall?: string; addresses: string[]; token?: string; calls: EthereumCall[] };
     fetches: { isCapped?: boolean; isDirect?: boolean; responses: { request: string; status?: number; body: string }[]; expected: { version?: number; failure?: string; message?: string } }[];
   }[];
 }
@@ -40,7 +40,8 @@ function declareBlocks(maxRequestsPerMinute?: number): Feed<EthereumBlock> {
 
 test.for(CHECK_CASES.cases)('direct mode checks $name', async ({ source, fetches }) => {
   const chain = ethereum({ ...CHECK_CASES.defaults, multicall: source.multicall });
-  const [client, feed] = [new ProviderClient(), getDefinition((source.query === 'block' ? chain.blocks() : chain.balances(source.addresses, { token: source.token })) as Feed<unknown>)];
+  const declarations = { block: () => chain.blocks(), balances: () => chain.balances(source.addresses, { token: source.token }), calls: () => chain.calls(source.calls) };
+  const [client, feed] = [new ProviderClient(), getDefinition(declarations[source.query]() as Feed<unknown>)];
   for (const [index, { isCapped, isDirect, responses, expected }] of fetches.entries()) {
     const bodies: string[] = [];
     vi.stubGlobal('fetch', (_: string, init: RequestInit) => {

@@ -143,11 +143,8 @@ export class EthereumFormat implements DirectFormat {
 
   /** Compares the first native balance that is not zero, or else the first one. */
   private buildBalanceCheck(chain: ChainCheck, formats: EthereumFormat[], readings: readonly (Reading | undefined)[]): ResponseCheck | undefined {
-    const indexes = formats.flatMap(({ query }, index) => (query.query === 'balances' && !query.token && readings[index] ? [index] : []));
-    const balances = indexes.flatMap((index) => {
-      const content = parseJson((readings[index] as Reading).content) as { blockNumber: number; balances: Record<string, string> };
-      return Object.entries(content.balances).map(([address, text]) => ({ address, balance: BigInt(text), blockNumber: content.blockNumber }));
-    });
+    const lists = formats.map((format, index) => format.listNativeBalances(readings[index]));
+    const [balances, indexes] = [lists.flat(), lists.flatMap((list, index) => (list.length > 0 ? index : []))];
     const compared = balances.find(({ balance }) => balance !== 0n) ?? balances[0];
     if (!compared || chain.coversBalance(compared.balance)) return undefined;
     const { address, balance, blockNumber } = compared;
@@ -163,6 +160,19 @@ export class EthereumFormat implements DirectFormat {
         chain.addEqualBalance(balance);
       },
     };
+  }
+
+  /** Returns the balances in `reading` that must be those of `eth_getBalance`. */
+  private listNativeBalances(reading: Reading | undefined): { address: string; balance: bigint; blockNumber: number }[] {
+    const { query } = this;
+    const calls = query.query === 'calls' ? query.calls : query.query === 'balances' && !query.token ? query.addresses.map((balanceOf): EthereumCall => ({ balanceOf })) : [];
+    const checked = calls.flatMap((call, index) => ('balanceOf' in call && !call.isOpcode ? { address: call.balanceOf, index } : []));
+    if (!reading || checked.length === 0) return [];
+    const { blockNumber, balances, results } = parseJson(reading.content) as { blockNumber: number; balances?: Record<string, string>; results?: { data: string }[] };
+    return checked.flatMap(({ address, index }) => {
+      const text = balances?.[address] ?? results?.[index]?.data ?? '0x';
+      return text === '0x' ? [] : { address, balance: BigInt(text), blockNumber };
+    });
   }
 
   private checkChainId(chainId: number): void {

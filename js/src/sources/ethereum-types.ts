@@ -34,8 +34,11 @@ export interface EthereumCallResult {
   result: string;
 }
 
-/** A call of a contract, or the opcode BALANCE, whose unit is not wei on every chain. */
-export type EthereumCall = { to: string; data: string } | { balanceOf: string };
+/**
+ * A call of a contract, or a read of an address's native balance. That is an error on a chain whose opcode BALANCE
+ * differs from `eth_getBalance`, unless `isOpcode` asks for the balance as a contract sees it.
+ */
+export type EthereumCall = { to: string; data: string } | { balanceOf: string; isOpcode?: boolean };
 
 export interface EthereumCallResults {
   blockNumber: number;

@@ -46,9 +46,11 @@ function normalizeData(name: string, text: string): string {
 
 function normalizeCall(name: string, call: EthereumCall): EthereumCall {
   checkKeys(name, call);
-  checkKeys(name, call, 'balanceOf' in call ? ['balanceOf'] : ['to', 'data']);
-  if ('balanceOf' in call) return { balanceOf: normalizeAddress(`${name}.balanceOf`, call.balanceOf) };
-  return { to: normalizeAddress(`${name}.to`, call.to), data: normalizeData(`${name}.data`, call.data) };
+  checkKeys(name, call, 'balanceOf' in call ? ['balanceOf', 'isOpcode'] : ['to', 'data']);
+  if (!('balanceOf' in call)) return { to: normalizeAddress(`${name}.to`, call.to), data: normalizeData(`${name}.data`, call.data) };
+  const { balanceOf, isOpcode = false } = call;
+  if (typeof isOpcode !== 'boolean') throw new TypeError(`${name}.isOpcode has type ${typeof isOpcode}, expected boolean`);
+  return { balanceOf: normalizeAddress(`${name}.balanceOf`, balanceOf), ...(isOpcode && { isOpcode }) };
 }
 
 /** Returns the timing for direct polling. The mesh engine derives its own from the same keys. */

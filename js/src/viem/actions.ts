@@ -150,7 +150,7 @@ function createActions(client: Client, context: ActionContext): SharedActions {
       const { address, ...options } = parameters;
       if (!allowlist.hasAddress(address) || !isShareable(options)) return provider.getBalance(parameters);
       const item: SharedItem = {
-        call: { balanceOf: address },
+        call: { balanceOf: address, isOpcode: true },
         decode({ isSuccess, data }) {
           if (!isSuccess) throw new RawContractError({ data: data as Hex });
           return BigInt(data);
