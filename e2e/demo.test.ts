@@ -73,6 +73,11 @@ test('the demo', async (context) => {
     await checkBill(page);
   });
 
+  await context.test('shows a balance that the proxy has paid for and signed', async () => {
+    await page.waitForSelector('.feed[data-status=live] ::-p-text(signed by the proxy)');
+    await page.waitForSelector('.peers ::-p-text(proxy-)');
+  });
+
   await context.test('fits a phone without horizontal scrolling', async () => {
     await page.setViewport({ width: 360, height: 800 });
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);

@@ -1,10 +1,11 @@
-// Command modified-peer is a native peer that rewrites every oracle record that it sends, for oracle.test.ts.
-// Its argument is a JSON object with namespace, trackers and feeds. It prints a source's key for each rewritten record.
+// Command modified-peer is a native peer that rewrites every record of an oracle or a signing proxy that it sends, for oracle.test.ts and proxy.test.ts.
+// Its argument is a JSON object with namespace, trackers, feeds and, optionally, signers. It prints a source's key for each rewritten record.
 package main
 
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -27,9 +28,14 @@ import (
 
 const otherFeedInterval = time.Second
 
-// modifiedFeed is one element of feeds. Its Behavior is one of:
+var (
+	proofs = proof.NewVerifier(secp256k1.Curve{})
+	ownKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+)
+
+// modifiedFeed is one element of feeds. Only an oracle's has an ID. Its Behavior is one of:
 //
-//   - forge changes the price in the proof, and makes the content and the hash match;
+//   - forge changes the price in the proof, and makes the content and the hash match; for a proxy it signs other content with a key of its own;
 //   - replay sends the first proof and its content under the current version and times;
 //   - repeat sends the first record unchanged, with the current lease;
 //   - swap sends a current, valid record of the feed OtherID.
@@ -47,12 +53,18 @@ func main() {
 		Namespace string
 		Trackers  []string
 		Feeds     []*modifiedFeed
+		Signers   json.RawMessage
 	}
 	if len(os.Args) != 2 {
 		log.Fatal("expected one argument, the configuration in JSON")
 	}
 	exitOnError(json.Unmarshal([]byte(os.Args[1]), &config))
-	peer, err := node.New(node.Options{Peer: driver.Options{Config: driver.DefaultConfig(), Namespace: config.Namespace}, Trackers: config.Trackers})
+	if config.Signers != nil {
+		rotations, err := provider.ParseRotations(config.Signers)
+		exitOnError(err)
+		proofs.SetRotations(rotations)
+	}
+	peer, err := node.New(node.Options{Peer: driver.Options{Config: driver.DefaultConfig(), Namespace: config.Namespace, Proofs: proofs}, Trackers: config.Trackers})
 	exitOnError(err)
 	feeds := map[core.FeedID]*modifiedFeed{}
 	var subscribed []node.Feed
@@ -98,16 +110,20 @@ func exitOnError(err error) {
 func (f *modifiedFeed) declareFeed(id string) node.Feed {
 	source, err := provider.ParseSource(f.Source)
 	exitOnError(err)
-	feed, err := source.NewFeed(map[string]string{"id": id})
+	parameters := map[string]string{}
+	if id != "" {
+		parameters["id"] = id
+	}
+	feed, err := source.NewFeed(parameters)
 	exitOnError(err)
-	return node.Feed{Feed: feed, Fetch: http.DefaultClient.Do, Proofs: proof.NewVerifier(secp256k1.Curve{})}
+	return node.Feed{Feed: feed, Fetch: http.DefaultClient.Do, Proofs: proofs}
 }
 
 func (f *modifiedFeed) fetchSubstitute(feed node.Feed) {
 	result, err := feed.Request(context.Background(), driver.FetchRequest{}, nil)
 	exitOnError(err)
 	f.substitute.Store(&core.Record{
-		Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf,
+		Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Revision: f.descriptor.GetSignedRevision(result.AsOf),
 		Hash: sha256.Sum256(result.Content), Signature: result.Signature, Content: result.Content,
 	})
 }
@@ -116,7 +132,12 @@ func (f *modifiedFeed) rewriteRecord(original *core.Record) core.Record {
 	rewritten := *f.substitute.Load()
 	switch f.Behavior {
 	case "forge":
-		rewritten = *original
+		if rewritten = *original; f.descriptor.Proof.IsProxy() {
+			rewritten.Version, rewritten.Content = original.Version+1, bytes.ReplaceAll(f.substitute.Load().Content, []byte("1"), []byte("2"))
+			rewritten.Hash = sha256.Sum256(rewritten.Content)
+			rewritten.Signature = proof.SignAsProxy(ownKey, rewritten.BuildProviderStatement(f.descriptor))
+			break
+		}
 		var price fetchmesh.Price
 		exitOnError(json.Unmarshal(f.parseContent(original.Signature), &price))
 		for _, order := range []binary.AppendByteOrder{binary.BigEndian, binary.LittleEndian} {
@@ -125,7 +146,7 @@ func (f *modifiedFeed) rewriteRecord(original *core.Record) core.Record {
 		rewritten.Content = f.parseContent(rewritten.Signature)
 		rewritten.Hash = sha256.Sum256(rewritten.Content)
 	case "replay":
-		rewritten.Version, rewritten.PublishedAt, rewritten.AsOf = original.Version, original.PublishedAt, original.AsOf
+		rewritten.Version, rewritten.PublishedAt, rewritten.AsOf, rewritten.Revision = original.Version, original.PublishedAt, original.AsOf, original.Revision
 	}
 	return rewritten
 }

@@ -42,6 +42,8 @@ type demo struct {
 	model                    *mockprovider.Model
 	provider                 *mockprovider.Server
 	catalog                  mockprovider.Catalog
+	// proxy is the option of the source that the signing proxy serves.
+	proxy object
 	// dashboardFeeds precede backgroundFeeds in the catalog.
 	dashboardFeeds, backgroundFeeds []mockprovider.CatalogFeed
 	// tasks counts the peer processes and the failures in progress.
@@ -103,12 +105,18 @@ func (d *demo) buildSource(feed mockprovider.CatalogFeed, peerName string) objec
 	if feed.Timing == scenario.TimingDeclared {
 		timing = object{"mode": feed.Timing, "periodMs": feed.PeriodMs, "jitterMs": feed.JitterMs}
 	}
-	return object{
-		"key": "demo/" + feed.Name, "feed": feed.Name, "provider": "demo", "scope": "public",
-		"trust":         object{"publicKey": hex.EncodeToString(d.catalog.PublicKey)},
-		"url":           d.providerURL + "/feeds/" + feed.Name + "?tab=" + peerName,
-		"endpointGroup": "demo", "response": "envelope", "timing": timing,
+	// The provider signs a group's name as the source key.
+	source := object{"key": feed.Group, "feed": feed.Name, "provider": "demo", "scope": "public", "response": "envelope", "timing": timing}
+	if d.isProxied(feed) {
+		source["proxy"] = d.proxy
+	} else {
+		source["trust"], source["url"], source["endpointGroup"] = object{"publicKey": hex.EncodeToString(d.catalog.PublicKey)}, d.buildFeedURL(feed, peerName), "demo"
 	}
+	return source
+}
+
+func (d *demo) buildFeedURL(feed mockprovider.CatalogFeed, peerName string) string {
+	return d.providerURL + "/feeds/" + feed.Name + "?tab=" + peerName
 }
 
 func (d *demo) writeLog(format string, arguments ...any) {

@@ -1,4 +1,4 @@
-// Command dashboard runs the demo on this machine: the mock provider, a tracker,
+// Command dashboard runs the demo on this machine: the mock provider, a tracker, a signing proxy and
 // native peers as separate processes, and a page that joins their mesh. Start it
 // with `make demo`.
 package main
@@ -68,6 +68,9 @@ func runDemo(parent context.Context, o options) error {
 	d, err := newDemo(ctx, o.cliPath, "http://"+providerListener.Addr().String(), "ws://"+trackerListener.Addr().String())
 	if err != nil {
 		return err
+	}
+	if err := d.startProxy(); err != nil {
+		return errors.Join(err, os.RemoveAll(d.configDirectory))
 	}
 	pageServer := &http.Server{Handler: d.buildHandler(o.pageDirectory), ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { pageServer.Close() })

@@ -47,13 +47,11 @@ func (d *demo) replacePeers(stopped ...*participant) error {
 func (d *demo) startPeer(ctx context.Context, feeds []mockprovider.CatalogFeed) (*participant, error) {
 	started := d.addParticipant("peer")
 	name := started.Name
-	var sources []object
+	var entries []object
 	for _, feed := range feeds {
-		source := d.buildSource(feed, name)
-		source["kind"] = "http"
-		sources = append(sources, source)
+		entries = append(entries, object{"source": d.buildSource(feed, name)})
 	}
-	config, err := json.Marshal(object{"namespace": d.namespace, "trackers": d.trackerURL, "includeLoopback": true, "sources": sources})
+	config, err := json.Marshal(object{"namespace": d.namespace, "trackers": d.trackerURL, "includeLoopback": true, "feeds": entries})
 	if err != nil {
 		return nil, err
 	}

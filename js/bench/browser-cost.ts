@@ -53,7 +53,7 @@ async function startProvider(feedCount: number): Promise<object[]> {
   const [url] = await startProcess(scope, CLI_PATH, ['provider', scenarioPath, '--listen', '127.0.0.1:0']).waitForOutput(/^http:\S+/);
   const catalog = (await (await fetch(`${url}/catalog`)).json()) as { public_key: string; feeds: { name: string; period_ms: number; jitter_ms: number }[] };
   return catalog.feeds.map(({ name, period_ms: periodMs, jitter_ms: jitterMs }) => ({
-    key: `mock/${name}`,
+    key: 'prices',
     feed: name,
     provider: 'mock',
     scope: 'public',

@@ -26,13 +26,13 @@ interface FeedCardProps {
   purchases: DemoState['purchases'];
 }
 
-export function FeedCard({ mesh, watched: { feed, index, kind, label }, purchases }: FeedCardProps): ReactElement {
+export function FeedCard({ mesh, watched: { feed, index, kind, label, source }, purchases }: FeedCardProps): ReactElement {
   const state = useFeed(mesh, feed);
   const { status, staleReason, error, cached } = state;
   const { data, origin, version, publishedAt } = cached ?? state;
   const fetcher = origin === 'provider' ? 'this tab' : purchases.find((bought) => bought.feed === index && bought.version === Number(version))?.peer;
   const explanation = staleReason ? (STALE_EXPLANATIONS[staleReason] ?? 'no update has arrived') : 'connecting';
-  const note = status === 'live' ? `fetched by ${fetcher ?? 'a peer'}` : (error?.message ?? explanation);
+  const note = status === 'live' ? (source.proxy ? 'signed by the proxy' : `fetched by ${fetcher ?? 'a peer'}`) : (error?.message ?? explanation);
   const age = status !== 'live' && publishedAt !== undefined && `${formatAge(Date.now() - publishedAt)} old`;
   return (
     <li className="feed" data-status={status} data-cached={cached && ''} data-version={state.version?.toString()}>
