@@ -5,8 +5,10 @@
 export class Deadline {
   private readonly monotonicMs: number;
   private readonly wallMs: number;
+  private readonly getLimit: (() => number) | undefined;
 
-  private constructor(monotonicMs: number, wallMs: number) {
+  private constructor(monotonicMs: number, wallMs: number, getLimit?: () => number) {
+    this.getLimit = getLimit;
     this.monotonicMs = monotonicMs;
     this.wallMs = wallMs;
   }
@@ -20,12 +22,13 @@ export class Deadline {
     return Deadline.after(durationMs - Math.abs(Date.now() - sentAtWallMs));
   }
 
-  extend(durationMs: number): Deadline {
-    return new Deadline(this.monotonicMs + durationMs, this.wallMs + durationMs);
+  /** The result also passes at the `performance.now()` that `getLimit` returns, which may move either way. */
+  extend(durationMs: number, getLimit?: () => number): Deadline {
+    return new Deadline(this.monotonicMs + durationMs, this.wallMs + durationMs, getLimit);
   }
 
   getRemainingMs(): number {
-    return Math.min(this.monotonicMs - performance.now(), this.wallMs - Date.now());
+    return Math.min(Math.min(this.monotonicMs, this.getLimit?.() ?? Infinity) - performance.now(), this.wallMs - Date.now());
   }
 
   hasPassed(): boolean {

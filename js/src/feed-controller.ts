@@ -1,6 +1,6 @@
 import type { Deadline } from './deadline.ts';
 import { buildEntry, type DirectResult } from './direct/fetch-reading.ts';
-import { PollJudge, type ProviderStates } from './direct/poll-judge.ts';
+import { PollJudge, toSample, type ProviderStates } from './direct/poll-judge.ts';
 import { Poller, type PollContext } from './direct/poller.ts';
 import type { ProviderError } from './direct/provider-error.ts';
 import type { Engine, EngineSubscriber } from './engine/engine.ts';
@@ -8,6 +8,7 @@ import type { CoreStatus } from './engine/messages.ts';
 import { callListener } from './errors.ts';
 import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
 import { FeedStorage } from './feed-storage.ts';
+import { hasUsableTimes } from './lease/time-bound.ts';
 import type { ReferenceClock } from './reference-clock.ts';
 import type { PolledVersion, RefusedItems } from './refused-items.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
@@ -61,7 +62,7 @@ export class FeedController<T> implements EngineSubscriber {
 
   private poller: Poller<T> | undefined;
   private pollOutcome: ProviderError | 'succeeded' | undefined;
-  /** The last response, which may wait for the stored values of its batch. */
+  /** The last response, which may wait for the stored values of its batch, and for the reference clock. */
   private lastResponse: DirectResult<T> | undefined;
   private readonly pollJudge: PollJudge;
   private comparator: ShadowComparator | undefined;
@@ -83,7 +84,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.decode = (content, batchedValue) => feed.decode(content, batchedValue);
     this.context = context;
     this.storage = new FeedStorage(feed, context.store, context.options.namespace);
-    this.pollJudge = new PollJudge(feed, context.providers, (lease) => this.poller?.pollBefore(lease), this.storage.refusedVersions);
+    this.pollJudge = new PollJudge(feed, context.providers, context.referenceClock, (lease) => this.poller?.pollBefore(lease), this.storage.refusedVersions);
     this.display = new FeedDisplay(
       feed,
       this.storage,
@@ -210,6 +211,7 @@ export class FeedController<T> implements EngineSubscriber {
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void {
     if (this.meshCandidate && entry.version > this.meshCandidate.entry.version) this.context.refusedItems.noteAdvance(this, entry.version);
     this.meshCandidate = { transport: 'mesh', entry, origin, isStored, receivedAt: Date.now(), lease: undefined };
+    this.checkProviderTimes(entry);
     this.comparator?.addMeshEntry(entry);
     if (this.mode === 'mesh') this.display.offer(this.meshCandidate);
   }
@@ -313,12 +315,20 @@ export class FeedController<T> implements EngineSubscriber {
     } else {
       const entry = buildEntry(outcome, 0);
       const offer = (): void => this.display.offer({ transport: 'direct', entry, origin: 'provider', polled: outcome, lease: undefined });
-      const restorations = this.context.providers.listRestorations(outcome.batchReadings);
+      const { providers, referenceClock } = this.context;
+      const hasProviderTimes = Boolean(entry.asOf || entry.publishedAt || entry.nextAt);
+      const sample = hasProviderTimes ? referenceClock.waitForSample() : undefined;
+      const pending = [...providers.listRestorations(outcome.batchReadings), ...(sample ? [sample] : [])];
+      this.checkProviderTimes(entry);
       this.lastResponse = outcome;
-      if (restorations.length === 0) offer();
-      else void Promise.all(restorations).then(() => this.lastResponse === outcome && offer());
+      if (pending.length === 0) offer();
+      else void Promise.all(pending).then(() => this.lastResponse === outcome && offer());
       this.comparator?.addPolledEntry(entry, outcome.sentAt);
     }
+  }
+
+  private checkProviderTimes(entry: Entry): void {
+    if (hasUsableTimes(this.feed.contract, { ...toSample(entry), nextAt: entry.nextAt ?? 0 })) this.context.referenceClock.checkProviderTime(entry.asOf || entry.publishedAt || 0);
   }
 
   private emitRequest(mode: Mode, durationMs: number, error: Error | undefined): void {
@@ -342,19 +352,25 @@ export class FeedController<T> implements EngineSubscriber {
     if (storageKey !== this.storageKey) this.context.engine.updateStorageKey(this);
     this.storageKey = storageKey;
     const { feed, meshCandidate } = this;
-    if (this.mode === 'mesh' && meshCandidate && !meshCandidate.entry.asOf && feed.format.batch && feed.isVersioned && !feed.contract.hasMaxLag) {
+    if (this.mode === 'mesh' && meshCandidate && feed.format.batch && feed.isVersioned && this.mayRestOnRequests(meshCandidate.entry)) {
       this.context.refusedItems.set(this, this.display.isBehindPoll(meshCandidate), this.display.getRemainingLeaseMs() > 0);
     } else {
       this.context.refusedItems.remove(this);
     }
     const lastValue = this.display.value ?? this.display.cached;
-    if (this.poller && lastValue) this.pollJudge.noteShown(lastValue, this.display.storedAt);
+    if (this.poller && lastValue) this.pollJudge.noteShown(lastValue);
     // The lease is read before the state, so that a state that is live always has a timer.
     const remainingMs = this.display.getRemainingLeaseMs();
     clearTimeout(this.expiryTimer);
     if (remainingMs > 0 && !this.isSuspended) this.expiryTimer = setTimeout(() => this.update(), Math.ceil(remainingMs));
     this.getState();
     this.notifyListeners();
+  }
+
+  /** Reports whether an unchanged answer can have given `entry` its lease. */
+  private mayRestOnRequests(entry: Entry): boolean {
+    const { contract } = this.feed;
+    return !entry.asOf && (contract.hasMaxLag || !hasUsableTimes(contract, toSample(entry)));
   }
 
   private notifyListeners(): void {

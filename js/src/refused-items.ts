@@ -1,4 +1,3 @@
-import { MAX_RESTORED_LAG_MS, VERSION_MEMORY_MS } from './direct/batch-versions.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 
 /** The items of one response are stored within this time. */
@@ -29,7 +28,7 @@ export class RefusedItems {
   private readonly refused = new Set<BatchItem>();
   /** The refused items after which a sibling has advanced, so that the provider is not stuck. */
   private readonly refuted = new WeakSet<BatchItem>();
-  /** The items that were unsubscribed while they were refused, by feed id. They count for VERSION_MEMORY_MS. */
+  /** The items that were unsubscribed while they were refused, by feed id. They count until a record confirms or refutes them. */
   private readonly unsubscribed = new Map<string, ItemFeed>();
 
   /** Sets whether the page refuses the live record of `item` as older than its value, and whether that value has a lease. */
@@ -52,21 +51,14 @@ export class RefusedItems {
 
   /** Precedes the `remove` that ends the subscription of `item`. */
   noteUnsubscription(item: BatchItem): void {
-    if (!this.refused.has(item)) return;
-    const retained = { feed: item.feed, lastPolled: item.lastPolled };
-    const { id } = retained.feed;
-    this.unsubscribed.set(id, retained);
-    setTimeout(() => this.unsubscribed.get(id) === retained && this.unsubscribed.delete(id) && this.updateSiblings(retained), VERSION_MEMORY_MS);
+    if (this.refused.has(item)) this.unsubscribed.set(item.feed.id, { feed: item.feed, lastPolled: item.lastPolled });
   }
 
   /** Takes in that a record of `item` with `version` has replaced one with a lower version. */
   noteAdvance(item: BatchItem, version: bigint): void {
     // A replica that lags advances too. It is behind no poll whose version of `item` it has passed.
     const passedAt = item.lastPolled && version > item.lastPolled.version ? item.lastPolled.storedAt + SAME_RESPONSE_TOLERANCE_MS : 0;
-    const isRefuted = (other: ItemFeed): boolean => {
-      const storedAt = other.lastPolled?.storedAt ?? 0;
-      return other.feed.id !== item.feed.id && areSiblings(other, item) && (storedAt <= passedAt || Date.now() - storedAt >= MAX_RESTORED_LAG_MS);
-    };
+    const isRefuted = (other: ItemFeed): boolean => other.feed.id !== item.feed.id && areSiblings(other, item) && (other.lastPolled?.storedAt ?? 0) <= passedAt;
     const siblings = [...this.refused].filter(isRefuted);
     for (const sibling of siblings) {
       this.refused.delete(sibling);
@@ -77,12 +69,9 @@ export class RefusedItems {
     if (siblings.length > 0 || this.unsubscribed.size < previousCount) this.updateSiblings(item);
   }
 
-  /** Reports whether several siblings of `item`, and an eighth of them all, are refused. */
+  /** Reports whether another item of the batch of `item` is refused. */
   isOutdated(item: BatchItem): boolean {
-    if (this.refused.size + this.unsubscribed.size < 2 || !this.items.has(item)) return false;
-    const countSiblings = (items: Iterable<ItemFeed>): number => [...items].filter((other) => areSiblings(other, item)).length;
-    const unsubscribedCount = countSiblings(this.unsubscribed.values());
-    return countSiblings(this.refused) + unsubscribedCount >= Math.max(2, Math.floor((countSiblings(this.items) + unsubscribedCount) / 8));
+    return this.items.has(item) && [...this.refused, ...this.unsubscribed.values()].some((other) => other !== item && areSiblings(other, item));
   }
 
   private updateSiblings(item: ItemFeed): void {

@@ -1,6 +1,8 @@
 // @vitest-environment happy-dom
 import { expect, test, vi } from 'vitest';
-import { advance, declarePrices, events, FakeWorker, formatState, getWorker, openMesh, runTasks, server, watchFeed } from './page.ts';
+import type { PublishDelay, Source } from '../src/index.ts';
+import { ReferenceClock } from '../src/reference-clock.ts';
+import { advance, declarePrices, events, FakeWorker, formatState, getUtc, getWorker, openMesh, origin, runTasks, server, setDeviceClockError, watchFeed } from './page.ts';
 
 const prices = declarePrices();
 
@@ -178,24 +180,60 @@ test('a sampled source is stale from 5 s after each sample', async () => {
   expect(server.requestTimes).toHaveLength(3);
 });
 
-// The next test's node that lags by 10 minutes gives the same responses.
-test.fails('freshness-7 (cost): a healthy feed without Date is live on a device whose clock is 10 minutes fast', async () => {
-  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 1, price: 100, asOf: Date.now() - 600_000 }));
-  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, response: { version: 'version', content: 'price', asOf: 'asOf' } }));
-  await advance(12_000);
-  expect(states).toContain('live v1 100');
+/** Declares a feed whose responses have the state of `getLagMs()` ago, with that time as `asOf`. */
+function declareTimedFeed(getLagMs: () => number, timing?: PublishDelay): Source<number> {
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: getUtc() - getLagMs(), price: 100, time: getUtc() - getLagMs() }));
+  return declarePrices({ fetch, pollIntervalMs: 2000, timing, response: { content: 'price', version: 'version', asOf: 'time' } });
+}
+
+const listStatuses = (states: string[]): string[] => [...new Set(states.map((state) => state.split(' ')[0] ?? ''))];
+
+test.for([
+  [600_000, 0, 'live'],
+  [-600_000, 0, 'live'],
+  [0, 600_000, 'stale'],
+  [0, 30_000, 'stale'],
+  [-30_000, 30_000, 'stale'],
+  [0, -3000, 'stale'],
+] as const)('on a device that is %d ms fast, a provider without Date that has always been %d ms behind is %s', async ([deviceErrorMs, lagMs, expectedStatus]) => {
+  setDeviceClockError(deviceErrorMs);
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declareTimedFeed(() => lagMs));
+  await advance(30_000);
+  expect(listStatuses(states)).toEqual(['loading', expectedStatus]);
 });
 
-test('a response without Date has no lease until its asOf time is within a minute of the wall clock', async () => {
-  let asOf = Date.now() - 600_000;
-  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 1, price: 100, asOf }));
-  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, response: { version: 'version', content: 'price', asOf: 'asOf' } }));
-  asOf += 4000;
-  await advance(12_000);
-  expect(states).toEqual(['loading', 'stale expired v1 100']);
-  asOf = Date.now() - 30_000;
-  await advance(4000);
-  expect(states.at(-1)).toBe('live v1 100');
+test.for([
+  [4000, ['loading', 'live']],
+  [0, ['loading', 'live', 'stale']],
+] as const)('a provider that publishes 4 s after its timestamps and declares %d ms has the statuses %j', async ([publishDelayMs, expectedStatuses]) => {
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declareTimedFeed(() => 4000, { publishDelayMs }));
+  await advance(30_000);
+  expect(listStatuses(states)).toEqual(expectedStatuses);
+});
+
+test('without a reference clock only feeds with timestamps are stale, an event says why, and its return needs no poll', async () => {
+  origin.isReachable = false;
+  const mesh = openMesh({ mode: 'direct' });
+  expect(await watchFeed(mesh, declarePrices({ key: 'untimed' }))).toEqual(['loading', 'live v1 100']);
+  expect(events.filter(({ type }) => type === 'error')).toEqual([]);
+  const states = await watchFeed(mesh, declareTimedFeed(() => 0));
+  await advance(10_000);
+  expect(listStatuses(states)).toEqual(['loading', 'stale']);
+  expect(events.filter(({ type }) => type === 'error')).toMatchObject([{ error: { message: expect.stringContaining('the reference clock') } }]);
+  origin.isReachable = true;
+  window.dispatchEvent(new Event('online'));
+  await runTasks();
+  expect(states.at(-1)).toMatch(/^live /);
+});
+
+test('a first value waits for an origin that is slower than the provider, and is not stale first', async () => {
+  vi.spyOn(ReferenceClock.prototype, 'requestHeaders').mockImplementation(async () => {
+    await new Promise((resolve) => setTimeout(resolve, 300));
+    return { type: 'basic', headers: new Headers({ Date: new Date(getUtc()).toUTCString() }) };
+  });
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declareTimedFeed(() => 0));
+  await advance(300);
+  expect(listStatuses(states)).toEqual(['loading', 'live']);
 });
 
 test.for([2000, 3000, 7000, 10_000, 12_000].flatMap((periodMs) => [0.1, 0.45, 0.9].map((phase) => ({ periodMs, phase }))))(
@@ -222,39 +260,23 @@ test('a lagging replica does not renew a lease', async () => {
 });
 
 test.for([
-  ['a sleep', 0, 0, false, 'live'],
-  ['a sleep and a lag', 0, 20_000, false, 'stale'],
-  ['a sleep of a fast device', 20_000, 20_000, false, 'live'],
-  ['the correction of a slow device', -25_000, 0, false, 'live'],
-  ['a wrong step and a Date header', 0, 25_000, true, 'live'],
-] as const)('oracle-1: the status after %s', async ([, lagBeforeMs, lagAfterMs, hasDate, expectedStatus]) => {
-  let lagMs: number = lagBeforeMs;
-  const fetch = (): Promise<Response> => {
-    const time = Date.now() - lagMs;
-    return Promise.resolve(Response.json({ version: time, price: 100, time }, { headers: hasDate ? { Date: new Date(time).toUTCString() } : {} }));
-  };
-  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ fetch, pollIntervalMs: 2000, response: { content: 'price', version: 'version', asOf: 'time' } })];
-  await watchFeed(mesh, feed);
-  await advance(11_000);
-  lagMs = lagAfterMs;
-  vi.setSystemTime(Date.now() + 25_000);
-  for (let index = 0; index < 4; index++) {
-    await advance(5000);
-    expect(mesh.getState(feed).status).toBe(expectedStatus);
-  }
-  // A wrong step of the device's clock looks like the sleep with a lag.
-  if (expectedStatus === 'stale') await advance(290_000);
-  expect(mesh.getState(feed).status).toBe('live');
-});
-
-test.fails('oracle-1: a lag that began during a sleep is still stale after 5 minutes', async () => {
+  ['a sleep', 0, 0, 0, 'live'],
+  ['a sleep during which a lag began', 0, 0, 25_000, 'stale'],
+  ['a sleep of a fast device', 20_000, 20_000, 0, 'live'],
+  ['the correction of a slow device', -25_000, 0, 0, 'live'],
+  ['a wrong step of the wall clock', 0, 25_000, 0, 'live'],
+] as const)('the status for 6 minutes after %s', async ([, errorBeforeMs, errorAfterMs, lagAfterMs, expectedStatus]) => {
   let lagMs = 0;
-  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: Date.now() - lagMs, price: 100, time: Date.now() - lagMs }));
-  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ fetch, pollIntervalMs: 2000, response: { content: 'price', version: 'version', asOf: 'time' } })];
-  await watchFeed(mesh, feed);
+  setDeviceClockError(errorBeforeMs);
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declareTimedFeed(() => lagMs)];
+  const states = await watchFeed(mesh, feed);
   await advance(11_000);
-  lagMs = 25_000;
+  [lagMs, origin.deviceErrorMs] = [lagAfterMs, errorAfterMs];
   vi.setSystemTime(Date.now() + 25_000);
-  await advance(310_000);
-  expect(mesh.getState(feed).status).toBe('stale');
+  await advance(5000);
+  const startIndex = states.length;
+  await advance(360_000);
+  expect(listStatuses(states.slice(startIndex))).toEqual([expectedStatus]);
+  // A tab that opens now has seen no punctual response.
+  expect(listStatuses(await watchFeed(openMesh({ mode: 'direct' }), feed))).toEqual(['loading', expectedStatus]);
 });

@@ -1,6 +1,6 @@
 // @vitest-environment happy-dom
 import { expect, test } from 'vitest';
-import { advance, declarePrices, openMesh, watchFeed } from './page.ts';
+import { advance, declarePrices, getUtc, openMesh, setDeviceClockError, watchFeed } from './page.ts';
 
 /** Declares a sampled feed with a version every `intervalMs`, whose responses have the state at `getTime()`. */
 function declareReplica(intervalMs: number, getTime: () => number, hasDate = false): ReturnType<typeof declarePrices> {
@@ -60,18 +60,17 @@ test.for([true, false])('lag-4: a replica that was seen to lag is not live at th
   expect(states.at(-1)).toMatch(/^live /);
 });
 
-test('lag-7: a device that is 20 s fast is live after eight versions with irregular hints', async () => {
+test('a device that is 20 s fast is live from the first version with irregular hints', async () => {
   const intervalsMs = [3000, 11_000, 2000, 4000, 3000, 12_000, 2500];
-  let [version, publishedAt] = [0, Date.now() - 20_000];
+  setDeviceClockError(20_000);
+  let [version, publishedAt] = [0, getUtc()];
   const getNextTime = (): number => publishedAt + (intervalsMs[version % intervalsMs.length] ?? 0);
   const fetch = (): Promise<Response> => {
-    while (getNextTime() <= Date.now() - 20_000) [publishedAt, version] = [getNextTime(), version + 1];
+    while (getNextTime() <= getUtc()) [publishedAt, version] = [getNextTime(), version + 1];
     return Promise.resolve(Response.json({ version, price: version, time: publishedAt, next: getNextTime() }));
   };
   const timing = { mode: 'hint', minIntervalMs: 2000, maxIntervalMs: 12_000 } as const;
   const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, response: { version: 'version', content: 'price', publishedAt: 'time', nextAt: 'next' }, timing }));
-  await advance(45_000);
-  const startIndex = states.length;
-  await advance(60_000);
-  expect(states.slice(startIndex).filter((state) => !state.startsWith('live '))).toEqual([]);
+  await advance(105_000);
+  expect(states.filter((state) => !state.startsWith('live '))).toEqual(['loading']);
 });

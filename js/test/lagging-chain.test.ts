@@ -19,7 +19,7 @@ test.for([0, 0.1].flatMap((behindFraction) => [200, 1400, 2100, 2700, 3300, 3900
       const version = slot - Number(getVisibleTime(slot) > Date.now()) - Number(drawFraction(`answer ${requestCount++}`) < behindFraction);
       return Promise.resolve(Response.json({ version, price: version, time: originTime + version * SLOT_MS }));
     };
-    const timing = { mode: 'declared', periodMs: SLOT_MS, jitterMs: 4000 } as const;
+    const timing = { mode: 'declared', periodMs: SLOT_MS, jitterMs: 4000, hasSlotTimes: true } as const;
     const feed = declarePrices({ fetch, timing, response: { version: 'version', content: 'price', publishedAt: 'time' } });
     const mesh = openMesh({ mode: 'direct' });
     mesh.subscribe(feed, () => undefined);

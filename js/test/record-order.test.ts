@@ -28,7 +28,7 @@ test('the value of release 0.1.0 passes to one feed id, also from a tab of that 
 
 test.for([{ isVersioned: false }, { isVersioned: true }])('a poll that was sent before the mesh delivered other content does not replace it (%j)', ({ isVersioned }) => {
   const feed = getDefinition(declarePrices({ response: { content: 'price', ...(isVersioned && { version: 'version' }) } }));
-  const judge = new PollJudge(feed, new ProviderStates());
+  const judge = new PollJudge(feed, new ProviderStates(), { getOffsets: () => undefined });
   const delivered = { ...buildEntry(7), record: new Uint8Array() };
   const judgePoll = (sentAt: number): unknown => {
     const reading = { version: 7n, content: new TextEncoder().encode('1') };

@@ -108,7 +108,7 @@ async function storeItems(scope?: 'private'): Promise<{ versions: number[]; feed
   return { versions, feeds };
 }
 
-test.for([0, 1000])('pages-9: stored versions that are read within %i ms refute a batch, until one of its items changes', async (readDelayMs) => {
+test.for([0, 1000])('pages-9: stored versions that are read within %i ms refute a batch, until they return', async (readDelayMs) => {
   const { versions, feeds } = await storeItems();
   versions.fill(100);
   const { read } = ValueStore.prototype;
@@ -120,7 +120,7 @@ test.for([0, 1000])('pages-9: stored versions that are read within %i ms refute 
   const states = await watchFirst(openMesh({ mode: 'direct' }), feeds);
   await advance(150_000);
   expect(listLive(states)).toEqual([]);
-  versions[1] = 101;
+  versions.fill(101, 6);
   await advance(6000);
   expect(states.at(-1)).toBe('live v100 100');
 });
@@ -161,7 +161,7 @@ test('pages-9: versions that the mesh has delivered refute a batch after a rollb
   expect(listLive(states)).toEqual([]);
 });
 
-test.for([1, 2])('%i polled versions that are ahead of the mesh refute its batch if they are several, until another item advances', async (olderCount) => {
+test.for([1, 2])('%i polled versions that are ahead of the mesh refute its batch, until another item advances', async (olderCount) => {
   const { feeds } = await storeItems();
   await advance(1000);
   const mesh = openMesh({ mode: 'mesh' });
@@ -171,7 +171,7 @@ test.for([1, 2])('%i polled versions that are ahead of the mesh refute its batch
   }
   const states = await watchFeed(mesh, feeds[0] as Feed<number>);
   await getWorker().display(100, 100);
-  expect(listLive(states)).toEqual(olderCount < 2 ? ['live v100 100'] : []);
+  expect(listLive(states)).toEqual([]);
   await getWorker().display(101, 101);
   expect(states.at(-1)).toBe('live v101 101');
 });
@@ -201,14 +201,6 @@ test('pages-9: stored versions still refute a batch after its lagging replica ha
   versions[1] = 101;
   await advance(10_000);
   expect(listLive(states)).toEqual([]);
-});
-
-test.fails('pages-8: overdue content of a private feed without versions or times is not live after a reload', async () => {
-  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ scope: 'private', response: { content: 'price' }, timing: { mode: 'declared', periodMs: 4000 } })];
-  await watchFeed(mesh, feed);
-  await advance(15_000);
-  mesh.close();
-  expect(listLive(await watchFeed(openMesh({ mode: 'direct' }), feed))).toEqual([]);
 });
 
 const OVERDUE_TIMING = { mode: 'declared', periodMs: 4000, jitterMs: 200 } as const;
@@ -310,12 +302,12 @@ async function enterMeshBehindReplica(): Promise<{ states: string[]; unsubscribe
   return { states, unsubscribeOlderItems: () => unsubscribers.forEach((unsubscribe) => unsubscribe()), watchItem: (index) => watchFeed(mesh, feeds[index] as Feed<number>) };
 }
 
-test.for(['another item advances', '2 minutes have passed'])('retest-3: unsubscribed older items refute a batch of the mesh until %s', async (end) => {
+test('unsubscribed older items refute a batch of the mesh until another item passes its polled version', async () => {
   const { states, unsubscribeOlderItems } = await enterMeshBehindReplica();
   unsubscribeOlderItems();
-  await advance(100_000);
+  await advance(300_000);
   expect(listLive(states)).toEqual([]);
-  await (end === 'another item advances' ? getWorker().display(101, 101) : advance(25_000));
+  await getWorker().display(101, 101);
   expect(states.at(-1)).toMatch(/^live /);
 });
 
@@ -352,19 +344,21 @@ test('tabs-5: older items are not polled once their batch has no listener', asyn
   expect(mesh.getStats().paidRequestCount).toBe(previousCount);
 });
 
-test('pages-9: polled versions refute a batch of the mesh for 2 minutes while its replica advances below them', async () => {
+test('polled versions refute a batch of the mesh while its replica advances below them', async () => {
   const { states, watchItem } = await enterMeshBehindReplica();
   await watchItem(1);
   for (const version of [90, 91, 92]) {
     await getWorker().display(version, version);
     expect(listLive(states)).toEqual([]);
-    await advance(version < 92 ? 50_000 : 20_000);
+    await advance(100_000);
   }
   await getWorker().display(100, 100);
+  expect(listLive(states)).toEqual([]);
+  await getWorker().display(101, 101);
   expect(states.at(-1)).toBe('live v100 100');
 });
 
-test.fails('pages-9: stored versions refute a replica that advances and is over 2 minutes behind', async () => {
+test('stored versions refute a replica that advances and is over 2 minutes behind', async () => {
   const { versions, feeds } = await storeItems();
   versions.fill(100);
   const states = await watchFirst(openMesh({ mode: 'direct' }), feeds);
@@ -374,7 +368,7 @@ test.fails('pages-9: stored versions refute a replica that advances and is over 
   expect(listLive(states)).toEqual([]);
 });
 
-test.fails('tabs-5: a private batch stays refuted for over 2 minutes after its older items were unsubscribed', async () => {
+test('a private batch stays refuted for over 2 minutes after its older items were unsubscribed', async () => {
   const versions = Array<number>(8).fill(100).fill(101, 6);
   const [mesh, feeds] = [openMesh({ mode: 'direct' }), declareItems(versions, 'private')];
   const unsubscribers = feeds.map((feed) => mesh.subscribe(feed, () => undefined));

@@ -1,5 +1,5 @@
 import { sha256 } from '@noble/hashes/sha2.js';
-import { getLeaseStart, getMaxInterval, type Contract, type Sample } from '../lease/contract.ts';
+import { getMaxInterval, type Contract, type Sample } from '../lease/contract.ts';
 import { hasSameContent } from '../lease/history.ts';
 import { MAX_FEED_COUNT } from '../value-store.ts';
 
@@ -36,8 +36,7 @@ export class PrivateReceipts {
   }
 }
 
-/** Returns the latest `Evidence.leaseAt` of `fetched`, which the provider had already returned at `receivedAt`. */
+/** Returns the latest `Evidence.leaseAt` of `fetched`, which has no `asOf` and which the provider had already returned at `receivedAt`. */
 export function getReceiptLimit(contract: Contract, fetched: Sample, receivedAt: number): number {
-  if (fetched.asOf) return receivedAt + getLeaseStart(contract, fetched, 0, 0) - fetched.asOf;
   return receivedAt + (getMaxInterval(contract, fetched)[0] || Infinity);
 }

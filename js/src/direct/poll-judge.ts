@@ -1,10 +1,11 @@
 import { Contradiction } from '../contradiction.ts';
 import { Deadline } from '../deadline.ts';
 import { withTimeout } from '../errors.ts';
-import { Clock } from '../lease/clock.ts';
 import { getMaxInterval, type Contract, type Sample } from '../lease/contract.ts';
 import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
 import { hasSameContent, isAccepted, isOfHigherMagnitude } from '../lease/history.ts';
+import { Watch } from '../lease/watch.ts';
+import type { ReferenceClock } from '../reference-clock.ts';
 import type { RefusedVersions } from '../refused-versions.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { FeedValue } from '../types.ts';
@@ -22,15 +23,19 @@ const LAG_DOUBT_MS = 60_000;
 
 /** What the polls of all feeds of one provider have shown since the device last slept. */
 interface ProviderState {
-  readonly clock: Clock;
   /** When each feed last met a lagging replica, by its id. */
   readonly lagSeenAt: Map<string, number>;
-  readonly batchVersions: BatchVersions;
+  /** By `BatchFormat.key`. */
+  readonly batches: Map<string, BatchVersions>;
   readonly privateReceipts: PrivateReceipts;
 }
 
-function createProviderState(clock: Clock): ProviderState {
-  return { clock, lagSeenAt: new Map(), batchVersions: new BatchVersions(), privateReceipts: new PrivateReceipts() };
+/** Returns undefined unless `feed` is batched and has versions. */
+function getBatchVersions({ batches }: ProviderState, { format, contract }: FeedDefinition): BatchVersions | undefined {
+  if (!format.batch || contract.isUnversioned) return undefined;
+  const versions = batches.get(format.batch.key) ?? new BatchVersions();
+  batches.set(format.batch.key, versions);
+  return versions;
 }
 
 /** The state of each provider that the page polls. */
@@ -55,13 +60,9 @@ export class ProviderStates {
   get({ key, options }: FeedDefinition): ProviderState {
     const previousOffsetMs = this.wallOffsetMs;
     this.wallOffsetMs = Date.now() - performance.now();
-    if (this.wallOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) {
-      for (const [name, { clock }] of this.states) {
-        this.states.set(name, createProviderState(clock.carryOverSleep(previousOffsetMs - CLOCK_BASE_MS, this.wallOffsetMs - CLOCK_BASE_MS, performance.now() + CLOCK_BASE_MS)));
-      }
-    }
+    if (this.wallOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) this.states.clear();
     const name = `${options.scope} ${options.provider ?? key}`;
-    const state = this.states.get(name) ?? createProviderState(new Clock());
+    const state = this.states.get(name) ?? { lagSeenAt: new Map(), batches: new Map(), privateReceipts: new PrivateReceipts() };
     this.states.set(name, state);
     return state;
   }
@@ -85,6 +86,7 @@ function isUnordered(contract: Contract, previous: Sample, next: Sample): boolea
 export class PollJudge {
   private provider: ProviderState | undefined;
   private evidence: Evidence | undefined;
+  private watch: Watch | undefined;
   private known: Sample | undefined;
   /** Set while `known` is a shown value that no poll has returned. */
   private contradiction: Contradiction | undefined;
@@ -100,31 +102,31 @@ export class PollJudge {
   private noted: { value: FeedValue<unknown>; provider: ProviderState } | undefined;
   private readonly feed: FeedDefinition;
   private readonly providers: ProviderStates;
+  private readonly referenceClock: Pick<ReferenceClock, 'getOffsets'>;
   private readonly onDoubt: ((lease: Deadline) => void) | undefined;
   private readonly refusedVersions: RefusedVersions | undefined;
 
   /** `onDoubt` is called with a lease that is short because a newer version is due. */
-  constructor(feed: FeedDefinition, providers: ProviderStates, onDoubt?: (lease: Deadline) => void, refusedVersions?: RefusedVersions) {
+  constructor(feed: FeedDefinition, providers: ProviderStates, referenceClock: Pick<ReferenceClock, 'getOffsets'>, onDoubt?: (lease: Deadline) => void, refusedVersions?: RefusedVersions) {
     this.refusedVersions = refusedVersions;
     this.onDoubt = onDoubt;
     this.feed = feed;
     this.providers = providers;
+    this.referenceClock = referenceClock;
   }
 
-  /** Lets a batch's responses be compared with `value`, which may be from storage or from the mesh. `storedAt` is a Unix millisecond. */
-  noteShown(value: FeedValue<unknown>, storedAt?: number): void {
+  /** Lets a batch's responses be compared with `value`, which may be from storage or from the mesh. */
+  noteShown(value: FeedValue<unknown>): void {
     const { feed } = this;
-    if (!feed.format.batch || feed.contract.isUnversioned) return;
     const provider = this.providers.get(feed);
     if (this.noted?.value === value && this.noted.provider === provider) return;
-    const now = performance.now() + CLOCK_BASE_MS;
-    provider.batchVersions.addShown(feed.id, value, now, storedAt === undefined ? undefined : now - Math.max(Date.now() - storedAt, 0));
+    getBatchVersions(provider, feed)?.addShown(feed.id, value, performance.now() + CLOCK_BASE_MS);
     this.noted = { value, provider };
   }
 
   /** Reports whether the feed is one of the older items that make the responses of its batch outdated. */
   isRefutingBatch(): boolean {
-    return this.isBatchOutdated && this.provider?.batchVersions.hasOlderVersion(this.feed.id, performance.now() + CLOCK_BASE_MS) === true;
+    return this.isBatchOutdated && this.provider !== undefined && getBatchVersions(this.provider, this.feed)?.hasOlderVersion(this.feed.id) === true;
   }
 
   /**
@@ -139,18 +141,24 @@ export class PollJudge {
       this.known = shown && toSample(shown);
       this.contradiction = shown && new Contradiction(contract, this.refusedVersions);
       this.provider = provider;
-      this.evidence = this.refusals = undefined;
+      this.evidence = this.watch = this.refusals = undefined;
       this.mayBeStuck = false;
     }
-    const evidence = (this.evidence ??= new Evidence(contract, provider.clock));
-    const { version = 0n, content, publishedAt = 0, asOf = 0, nextAt = 0, ageMs, date = 0 } = response.reading;
+    const evidence = (this.evidence ??= new Evidence(contract));
+    const watch = (this.watch ??= new Watch(contract));
+    const { version = 0n, content, publishedAt = 0, asOf = 0, nextAt = 0, ageMs, ageBoundMs = 0, date = 0 } = response.reading;
     const fetched: Sample = { epoch: 0, version, revision: 0n, content, publishedAt, asOf, nextAt };
     const receivedAt = response.receivedAt + CLOCK_BASE_MS;
     for (const [id, seenAt] of provider.lagSeenAt) if (receivedAt - seenAt >= LAG_MEMORY) provider.lagSeenAt.delete(id);
     const hasLaggingSibling = [...provider.lagSeenAt.keys()].some((id) => id !== feed.id);
-    const isOutdated = response.batchReadings !== undefined && provider.batchVersions.isOutdated(response.batchReadings, receivedAt);
+    const batchVersions = getBatchVersions(provider, feed);
+    const isOutdated = response.batchReadings !== undefined && batchVersions?.isOutdated(response.batchReadings, receivedAt) === true;
     this.isBatchOutdated = isOutdated;
-    const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, date, wallClock: response.wallClock, hasLaggingSibling, isOutdated };
+    const { referenceClock } = this;
+    const offsets = referenceClock.getOffsets();
+    // The estimate errs early if the bounds are over a second apart.
+    const referenceOffset = offsets && offsets.minOffset + Math.min(offsets.maxOffset - offsets.minOffset, RESOLUTION) / 2 - CLOCK_BASE_MS;
+    const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, ageBound: ageBoundMs, date, wallClock: response.wallClock, referenceOffset, hasLaggingSibling, isOutdated };
 
     const stored = shown && storedAt !== undefined ? { sample: toSample(shown), receivedAt: receivedAt - (response.wallClock - storedAt) } : undefined;
     // The stored row of such a feed has nothing that identifies its content.
@@ -177,26 +185,37 @@ export class PollJudge {
     if (verdict !== 'same') this.mayBeStuck = isAbandoned && shown?.record !== undefined && !isOfHigherMagnitude(shown.version, version);
     // The known sample of a version is the one with the latest `asOf`.
     this.known = verdict === 'same' && known && known.asOf > fetched.asOf ? known : fetched;
+    watch.observe(this.known, receivedAt);
     this.contradiction = undefined;
-    if (feed.format.batch && !contract.isUnversioned && !this.mayBeStuck) provider.batchVersions.setKnown(feed.id, fetched, receivedAt, response.batchReadings);
+    if (!this.mayBeStuck) batchVersions?.addPolled(feed.id, fetched, observation.sentAt, isOutdated);
     if (verdict !== 'same') this.refusals = undefined;
     // The evidence lacks the refused responses. A replica that has only just reached the shown version is still as far behind.
     const lagMs = this.refusals && receivedAt - this.refusals.lastAt < LAG_DOUBT_MS ? this.refusals.lastAt - this.refusals.firstAt : 0;
     if (this.refusals && lagMs >= FRESHNESS_BOUND_MS) evidence.noteLastingLag(lagMs, this.refusals.lastAt);
-    const leaseAt = lagMs >= FRESHNESS_BOUND_MS && !asOf ? Math.min(evidence.leaseAt, observation.sentAt - lagMs) : evidence.leaseAt;
-    const maxLeaseAt = firstReceipt && this.known === fetched ? getReceiptLimit(contract, fetched, firstReceipt.receivedAt) : Infinity;
-    const lease = response.sendTime.extend(Math.min(leaseAt, maxLeaseAt) + FRESHNESS_BOUND_MS - observation.sentAt);
+    let { leaseAt } = evidence;
+    if (evidence.timeBound === undefined) {
+      if (lagMs >= FRESHNESS_BOUND_MS) leaseAt = Math.min(leaseAt, observation.sentAt - lagMs);
+      if (firstReceipt) leaseAt = Math.min(leaseAt, getReceiptLimit(contract, fetched, firstReceipt.receivedAt));
+    }
+    const timeBound = evidence.timeBound ?? watch.getHintBound(this.known);
+    // The reference clock may arrive or narrow after the response.
+    const getLimit = (): number => {
+      if (timeBound === undefined) return Infinity;
+      const current = referenceClock.getOffsets();
+      return watch.convert(timeBound, current && current.maxOffset - CLOCK_BASE_MS) + FRESHNESS_BOUND_MS - CLOCK_BASE_MS;
+    };
+    const lease = response.sendTime.extend(leaseAt + FRESHNESS_BOUND_MS - observation.sentAt, getLimit);
     if (evidence.isInDoubt) this.onDoubt?.(lease);
     return { sample: fetched, lease };
   }
 
   /** Reports whether `fetched` seems to be older than a shown value for which there is no history. */
-  private mayPrecede(shown: Sample, fetched: Sample, { reading: { ageMs }, wallClock, sentAt, receivedAt }: PolledResponse): boolean {
+  private mayPrecede(shown: Sample, fetched: Sample, { reading: { ageBoundMs }, wallClock, sentAt, receivedAt }: PolledResponse): boolean {
     const isEarlier = fetched.publishedAt !== 0 && fetched.publishedAt < shown.publishedAt;
     if (!this.feed.contract.isUnversioned && fetched.version !== shown.version) return fetched.version < shown.version || (isEarlier && shown.epoch > 0);
     if (hasSameContent(shown, fetched)) return false;
     // Without the provider's versions, the version is the earliest time at which the content can have been generated. The latest is about RESOLUTION and a round trip after that.
-    const generatedAfter = wallClock - (receivedAt - sentAt) - (ageMs ?? 0) - RESOLUTION;
-    return isEarlier || (this.feed.contract.isUnversioned && !fetched.publishedAt && ageMs !== undefined && generatedAfter - RESOLUTION - (receivedAt - sentAt) < shown.version);
+    const generatedAfter = wallClock - (receivedAt - sentAt) - (ageBoundMs ?? 0);
+    return isEarlier || (this.feed.contract.isUnversioned && !fetched.publishedAt && ageBoundMs !== undefined && generatedAfter - RESOLUTION - (receivedAt - sentAt) < shown.version);
   }
 }

@@ -1,5 +1,6 @@
 // This directory is internal/core/lease and record.History for a tab that polls alone, because direct mode must work without
-// WebAssembly. Both run testdata/lease-cases.json. Durations and times are milliseconds; a time of zero is unset.
+// WebAssembly. Both run the tables in testdata/lease.
+// Durations and times are milliseconds; a time of zero is unset.
 import type { Timing } from '../types.ts';
 
 /** record.Contract. */
@@ -54,17 +55,6 @@ export function getMinInterval(contract: Contract, delay: number): number {
 
 export function hasHint(contract: Contract, current: Sample): boolean {
   return contract.timing === 'hint' && current.nextAt !== 0;
-}
-
-/** Returns the earliest provider time that the contract allows for the version after `current`, or zero. */
-export function getEarliestNext(contract: Contract, current: Sample, delay: number): number {
-  const earliest = current.publishedAt && current.publishedAt + getMinInterval(contract, delay);
-  return hasHint(contract, current) ? Math.max(earliest, current.nextAt) : earliest;
-}
-
-/** Returns the earliest provider time of the version after `current`, which has an `asOf`. */
-export function getLeaseStart(contract: Contract, current: Sample, delay: number, earliness: number): number {
-  return Math.max(current.asOf, getEarliestNext(contract, current, delay) - earliness);
 }
 
 /** Returns the time from the publication of `current` by which a newer version must exist, or zero, and whether the contract says when it appears. */

@@ -1,6 +1,6 @@
 import { hasHint, type Contract, type Sample } from './contract.ts';
 import { WALL_CLOCK_TOLERANCE } from './history.ts';
-import type { Observation } from './observation.ts';
+import { getUtc, type Observation } from './observation.ts';
 import { RESOLUTION } from './shortfall.ts';
 
 /** How far a publish time may follow an exact `asOf` without shortening leases. Another host's clock may have given it. */
@@ -18,6 +18,8 @@ const HINT_MEMORY = 3_600_000;
 const HINT_DECAY_DIVISOR = 64;
 /** Stands for the recent hints of a new feed. */
 const INITIAL_HINT_INTERVAL = 12_000;
+/** How long a feed without a new version waits for a step of the provider's clock to show in a publish time. */
+const MAX_AS_OF_REFUSAL_TIME = 20_000;
 
 function isPublishTimeRefuted({ publishedAt, asOf }: Sample): boolean {
   return asOf !== 0 && publishedAt - asOf > MAX_PUBLISH_LEAD;
@@ -40,7 +42,19 @@ export function dropRefutedTimes(contract: Contract, sample: Sample): Sample {
   return isHintRefuted(contract, sample, sample.publishedAt || sample.asOf) ? { ...sample, nextAt: 0 } : sample;
 }
 
-/** lease.credibility: what earlier responses and the calendar say of the times in the known sample. */
+/** Returns `sample`, which has no `asOf`, with the earliest UTC at which it can have appeared as its publish time. */
+export function addPublishDelay({ publishDelay }: Contract, sample: Sample): Sample {
+  return { ...sample, publishedAt: sample.publishedAt && sample.publishedAt + publishDelay };
+}
+
+/** Reports whether `fetched.asOf` has jumped ahead of UTC, with which its own publish time agrees. `known` was current at `checkedAt`. */
+export function isAsOfRefuted(known: Sample, { publishedAt, asOf }: Sample, checkedAt: number, { receivedAt, referenceOffset }: Observation): boolean {
+  if (referenceOffset === undefined || !publishedAt || receivedAt - checkedAt >= MAX_AS_OF_REFUSAL_TIME) return false;
+  const utc = receivedAt + referenceOffset;
+  return publishedAt <= utc && asOf > Math.max(utc, known.asOf + receivedAt - checkedAt) + 2 * RESOLUTION;
+}
+
+/** lease.credibility: what earlier responses and UTC say of the times in the known sample. */
 export class Credibility {
   /** The last publish time that its own response refuted. It stays refuted when `asOf` has passed it. */
   private refutedPublishedAt = 0;
@@ -55,7 +69,7 @@ export class Credibility {
 
   private getCredibleSample(contract: Contract, sample: Sample): Sample {
     const known = dropRefutedTimes(contract, sample);
-    if (known.publishedAt !== 0 && known.publishedAt === this.refutedPublishedAt) return { ...known, publishedAt: 0, nextAt: 0 };
+    if (this.isRefuted(known)) return { ...known, publishedAt: 0, nextAt: 0 };
     return { ...known, nextAt: Math.min(known.nextAt, this.maxNextAt) };
   }
 
@@ -79,26 +93,41 @@ export class Credibility {
       const localAge = isSame && publishedBefore !== 0 ? observation.receivedAt - publishedBefore : 0;
       this.reviewHint(contract, credible, credible.publishedAt && credible.asOf ? credible.asOf - credible.publishedAt : localAge, !isSame, observation);
     }
+    if (contract.isDelayed && contract.timing === 'declared' && !fetched.asOf) {
+      // Its publish time is that of a slot long past.
+      return [credibleKnown && { ...credibleKnown, publishedAt: 0 }, { ...credible, publishedAt: 0 }];
+    }
     return [credibleKnown, this.getCredibleSample(contract, credible)];
   }
 
+  /** Keeps the publish time of a response that was held back from counting once it has passed, if its own `asOf` refutes it. */
+  noteHeldTimes(fetched: Sample): void {
+    if (isPublishTimeRefuted(fetched)) [this.refutedPublishedAt, this.isRefutationInherited] = [this.refutedPublishedAt || fetched.publishedAt, false];
+  }
+
+  /** Reports whether the publish time of `known`, the last accepted sample, has been refuted. */
+  isRefuted({ publishedAt }: Sample): boolean {
+    return publishedAt !== 0 && publishedAt === this.refutedPublishedAt;
+  }
+
   /** Adds the unproven hint of `known` to the recent ones, if its successor `fetched` did not come before it. */
-  private learnKeptHint(known: Sample, fetched: Sample, publishedBefore: number, confirmedAt: number, { receivedAt, date, wallClock }: Observation): void {
-    if ((fetched.publishedAt || fetched.asOf || date || wallClock) < known.nextAt - RESOLUTION) return;
+  private learnKeptHint(known: Sample, fetched: Sample, publishedBefore: number, confirmedAt: number, observation: Observation): void {
+    const { receivedAt, date } = observation;
+    if ((fetched.publishedAt || fetched.asOf || date || getUtc(observation)) < known.nextAt - RESOLUTION) return;
     // Unless a response has shown that `known` outlasted the recent hints, its successors may have come during an outage.
     if (fetched.version !== known.version + 1n && confirmedAt - publishedBefore < this.longestHint - RESOLUTION / 2) return;
     this.longestHint = Math.max(this.longestHint, known.publishedAt ? known.nextAt - known.publishedAt : receivedAt - publishedBefore);
   }
 
   /** Limits the hint of `fetched`, a version that has lasted for `age`. */
-  private reviewHint(contract: Contract, fetched: Sample, age: number, isNew: boolean, { date, wallClock }: Observation): void {
-    const providerStart = fetched.publishedAt || fetched.asOf || date;
-    const start = providerStart || wallClock;
+  private reviewHint(contract: Contract, fetched: Sample, age: number, isNew: boolean, observation: Observation): void {
+    const providerStart = fetched.publishedAt || fetched.asOf || observation.date;
+    const start = providerStart || getUtc(observation);
     const interval = fetched.nextAt - start;
     const usual = this.longestHint || Math.max(INITIAL_HINT_INTERVAL, contract.minInterval);
     const isEstablished = this.hintCount >= ESTABLISHING_HINT_COUNT;
     if (contract.maxInterval !== 0) {
-      if (isHintRefuted(contract, fetched, providerStart || wallClock + WALL_CLOCK_TOLERANCE)) this.maxNextAt = 0;
+      if (isHintRefuted(contract, fetched, providerStart || start + WALL_CLOCK_TOLERANCE)) this.maxNextAt = 0;
     } else if (interval <= (isEstablished ? (Math.max(usual, age) * 5) / 4 + RESOLUTION : HINT_JUMP_FACTOR * Math.max(usual, age))) {
       if (isNew) [this.longestHint, this.hintCount] = [this.longestHint * (1 - Math.min(Math.max(interval, 1) / HINT_MEMORY, 1 / HINT_DECAY_DIVISOR)), this.hintCount + 1];
       this.longestHint = Math.max(this.longestHint, fetched.publishedAt ? interval : interval + age, RESOLUTION);

@@ -231,7 +231,7 @@ export class History {
   }
 }
 
-/** Places `fetched` at or after `known`. Where the provider's version cannot, `fetchTime` does: the earliest calendar time at which it can have been generated. */
+/** Places `fetched` at or after `known`. Where the provider's version cannot, `fetchTime` does: the earliest wall clock time at which it can have been generated. */
 function assignPosition(contract: Contract, known: Sample | undefined, fetched: Sample, verdict: Verdict, fetchTime: bigint): void {
   const { epoch = 0, version = 0n, revision = 0n } = known ?? {};
   const getSuccessor = (previous: bigint): bigint => (fetchTime > previous ? fetchTime : previous + 1n);

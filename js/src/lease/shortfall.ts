@@ -17,14 +17,9 @@ export class Shortfall {
   private lowerCount = 0;
   private maxReading = 0;
 
-  /** Reports whether one more reading below the level would start another shortfall. */
-  isFalling(): boolean {
-    return this.lowerCount + 1 >= MAX_LOWER_COUNT;
-  }
-
-  /** Reports whether a calendar with `calendarOffset` supports `bound`, which the shortfall contradicts. */
-  isRefutedBy(calendarOffset: number, bound: number): boolean {
-    return agreesWithCalendar(bound, calendarOffset) || Math.abs(bound - calendarOffset) < (bound - this.level) / 2;
+  /** Reports whether a clock with `clockOffset` supports `bound`, which the shortfall contradicts. */
+  isRefutedBy(clockOffset: number, bound: number): boolean {
+    return agreesWithClock(bound, clockOffset) || Math.abs(bound - clockOffset) < (bound - this.level) / 2;
   }
 
   /** Takes in a reading that was taken at most `width` before `receivedAt`, and reports whether it has advanced at the level. */
@@ -32,7 +27,7 @@ export class Shortfall {
     const offset = reading - receivedAt;
     const tolerance = RESOLUTION + Math.min(width, RESOLUTION);
     const isLower = offset < this.level - tolerance;
-    if (this.count === 0 || offset > this.level + tolerance || (isLower && this.isFalling())) {
+    if (this.count === 0 || offset > this.level + tolerance || (isLower && this.lowerCount + 1 >= MAX_LOWER_COUNT)) {
       [this.level, this.count, this.lowerCount, this.maxReading, this.startedAt] = [offset, 1, 0, reading, receivedAt];
     } else if (isLower) {
       this.lowerCount++;
@@ -44,7 +39,7 @@ export class Shortfall {
   }
 }
 
-/** Reports whether `low`, the highest offset of some readings, can be that of a clock with `calendarOffset`. */
-export function agreesWithCalendar(low: number, calendarOffset: number): boolean {
-  return low >= calendarOffset - 2 * RESOLUTION && low <= calendarOffset + RESOLUTION / 2;
+/** Reports whether `low`, the highest offset of some readings, can be that of a clock with `clockOffset`. */
+export function agreesWithClock(low: number, clockOffset: number): boolean {
+  return low >= clockOffset - 2 * RESOLUTION && low <= clockOffset + RESOLUTION / 2;
 }
