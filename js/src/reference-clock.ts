@@ -35,7 +35,7 @@ export class ReferenceClock {
   /** The least `getWallOffset` since the last sample or sleep. What the wall clock has gained on it may be a short sleep. */
   private wallOffset = getWallOffset();
   private roundTripMs = 0;
-  /** The number of responses in this series whose Date may have been that of a stored copy, and whether the last was one. */
+  /** The number of responses whose Date may have been that of a stored copy, and whether the last was one. */
   private ambiguousCount = 0;
   private isAmbiguous = false;
   private sampleCount = 0;
@@ -97,7 +97,7 @@ export class ReferenceClock {
     const gainMs = this.detectSleep();
     if (!this.bounds) return undefined;
     const drift = (performance.now() - this.bounds.sampledAt) / DRIFT_DIVISOR;
-    return { minOffset: this.bounds.minOffset - drift, maxOffset: this.bounds.maxOffset + Math.max(drift, gainMs) };
+    return { minOffset: this.bounds.minOffset - drift, maxOffset: this.bounds.maxOffset + drift + gainMs };
   }
 
   /** Returns undefined unless the first usable bounds are about to arrive. The promise then waits for them, for up to MAX_WAIT_MS. */
@@ -111,7 +111,7 @@ export class ReferenceClock {
     if (providerTime === 0) return;
     this.isNeeded = true;
     const offsets = this.getOffsets();
-    if (!offsets) return this.reportFailure();
+    if (!offsets || this.isWide()) return this.reportFailure();
     const now = performance.now();
     const leadMs = providerTime - now - offsets.maxOffset;
     const lagMs = now + offsets.minOffset - Math.max(providerTime, Date.now());
@@ -144,6 +144,11 @@ export class ReferenceClock {
     return this.getWidth() <= this.roundTripMs + TARGET_WIDTH_MS;
   }
 
+  /** Reports whether the bounds are missing, or wider than those of any response that no cache has kept. */
+  private isWide(): boolean {
+    return this.getWidth() > 2 * RESOLUTION + this.roundTripMs;
+  }
+
   private cancelSample(): void {
     clearTimeout(this.timer);
     this.request?.abort();
@@ -158,7 +163,7 @@ export class ReferenceClock {
   /** Schedules a request, after at least `minDelayMs`, that reaches the server when its Date changes by the middle of the bounds. Either Date then halves them. */
   private scheduleBisection(minDelayMs: number): void {
     const offsets = this.getOffsets();
-    if (!offsets || this.getWidth() > 2 * RESOLUTION + this.roundTripMs) return this.schedule(minDelayMs);
+    if (!offsets || this.isWide()) return this.schedule(minDelayMs);
     const arrival = performance.now() + minDelayMs + (offsets.minOffset + offsets.maxOffset + this.roundTripMs) / 2;
     this.schedule(minDelayMs + RESOLUTION - (arrival % RESOLUTION));
   }
@@ -167,8 +172,9 @@ export class ReferenceClock {
     this.detectSleep();
     this.cancelSample();
     const request = (this.request = new AbortController());
-    // No cache stores the response to OPTIONS, and few servers redirect it. One such sample usually shows whether the Date of a cached HEAD is current.
-    const method = this.isAmbiguous || this.ambiguousCount > 1 || this.failureCount % 2 === 1 ? 'OPTIONS' : 'HEAD';
+    // No cache stores the response to OPTIONS, so one such sample usually shows whether the Date of a cached HEAD is current. A server may also fail only one method.
+    const isCached = this.isAmbiguous || this.ambiguousCount > 1;
+    const method = isCached === (this.failureCount % 2 === 0) ? 'OPTIONS' : 'HEAD';
     const [sentAt, sentAtWallMs] = [performance.now(), Date.now()];
     const outcome = await withTimeout('the request', REQUEST_TIMEOUT_MS, this.requestHeaders(method, request.signal)).catch(toError);
     const known = this.getOffsets();
@@ -183,7 +189,7 @@ export class ReferenceClock {
     this.roundTripMs = Math.max(now - sentAt, Date.now() - sentAtWallMs);
     // With Age, some caches send the Date of the stored copy, and others the current one. Only CORS can hide that header.
     const mayBeStored = ageMs === undefined ? outcome.type === 'cors' && method === 'HEAD' : method === 'HEAD' || ageMs > 0;
-    const isRefuted = known !== undefined && date + (ageMs ?? 0) - RESOLUTION > now + known.maxOffset;
+    const isRefuted = known !== undefined && date + RESOLUTION > sentAt + known.minOffset && date + (ageMs ?? 0) - RESOLUTION > now + known.maxOffset;
     const maxAgeMs = mayBeStored && !isRefuted ? (ageBoundMs ?? 0) : 0;
     this.isAmbiguous = maxAgeMs > 0;
     if (this.isAmbiguous) this.ambiguousCount++;
@@ -207,12 +213,12 @@ export class ReferenceClock {
     this.failure = failure;
     const maxDelayMs = this.hasAnswered && !this.bounds ? MAX_RESUME_RETRY_DELAY_MS : MAX_RETRY_DELAY_MS;
     this.schedule(Math.min(MIN_RETRY_DELAY_MS * 2 ** this.failureCount++, maxDelayMs) * (1 + Math.random() / 2));
-    if (!this.bounds) this.reportFailure();
+    if (this.isWide()) this.reportFailure();
     this.releaseWaiters();
   }
 
   private isSamplePending(): boolean {
-    return this.getWidth() > 2 * RESOLUTION + this.roundTripMs && this.isRunning && !this.failure && this.sampleCount < 2;
+    return this.isWide() && this.isRunning && !this.failure && (this.sampleCount === 1 || (this.sampleCount === 0 && this.request !== undefined));
   }
 
   private releaseWaiters(): void {
@@ -221,7 +227,9 @@ export class ReferenceClock {
 
   private reportFailure(): void {
     // An offline page has its own stale reason.
-    if (this.failure && this.isNeeded && navigator.onLine) this.reportError(`is unavailable: ${this.failure.message}`, this.failure);
+    if (!this.isNeeded || !navigator.onLine || this.isSamplePending()) return;
+    if (this.failure) this.reportError(`is unavailable: ${this.failure.message}`, this.failure);
+    else if (this.isAmbiguous) this.reportError('is unavailable: a cache answers every request');
   }
 
   private reportError(problem: string, cause?: Error): void {

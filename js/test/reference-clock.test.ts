@@ -132,6 +132,16 @@ describe('with real requests', () => {
     expect(site.requests.length).toBeLessThan(70);
   });
 
+  test('a cache that also answers OPTIONS gives only wide bounds, for which no value waits, and an error', async () => {
+    const cache = createCache(HOUR_MS, true);
+    site.respond = () => cache('HEAD');
+    const clock = startClock();
+    await vi.advanceTimersByTimeAsync(60_000);
+    clock.checkProviderTime(getUtc());
+    expect([clock.waitForSample(), site.errors]).toEqual([undefined, [expect.stringContaining('a cache answers every request')]]);
+    expect(site.requests.length).toBeLessThanOrEqual(6);
+  });
+
   test('a page without a server sends nothing, unless it has a clockUrl', async () => {
     vi.stubGlobal('location', new URL('chrome-extension://id/popup.html'));
     startClock().checkProviderTime(getUtc());
