@@ -213,7 +213,7 @@ func TestReplacedForkReturnsOnlyIfItLasts(t *testing.T) {
 	}
 }
 
-// A reorg back to the first fork has the same inputs, and needs the other content: see testdata/lease-cases.json.
+// A reorg back to the first fork has the same inputs, and needs the other content: see testdata/lease/cases.json.
 func TestStuckNodeWithoutAsOfDoesNotReplaceARunningRoundsFork(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t, 6)

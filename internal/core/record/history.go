@@ -31,7 +31,7 @@ const (
 // IsAccepted reports whether the response is the feed's latest record.
 func (v Verdict) IsAccepted() bool { return v <= VerdictNewEpoch }
 
-// String returns the name of v in testdata/lease-cases.json.
+// String returns the name of v in testdata/lease/cases.json.
 func (v Verdict) String() string {
 	return [...]string{"new", "same", "amended", "new_epoch", "lagging", "held"}[v]
 }
