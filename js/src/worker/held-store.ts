@@ -19,7 +19,7 @@ type Change = [key: Bytes, value?: Bytes];
 
 /**
  * Keeps the versions that this peer holds for the mesh in IndexedDB. The tabs of a browser share the rows
- * without a lock: a key names one immutable record, and a row is deleted only when no tab has to keep it.
+ * without a lock: a key names one content of one version, and a row is deleted only when no tab has to keep it.
  * No transaction waits for a callback, so a frozen tab cannot block another.
  */
 export class HeldStore {
