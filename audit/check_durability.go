@@ -174,7 +174,9 @@ func isNearTrackerOutage(h *history, time float64) bool {
 func measureRepair(h *history, saved entry) (longest float64, isLost bool) {
 	var changes []entry
 	for _, held := range h.holders[versionKey{saved.Feed, saved.Version}] {
-		changes = append(changes, held, entry{Time: h.clients[held.Client].stopTime})
+		if held.Hash == saved.Hash {
+			changes = append(changes, held, entry{Time: h.clients[held.Client].stopTime})
+		}
 	}
 	sortEntries(changes)
 	var liveCount int

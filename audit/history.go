@@ -82,7 +82,7 @@ func buildHistory(entries []entry) *history {
 		case "state":
 			c.states[e.Feed] = append(c.states[e.Feed], e)
 		case "held":
-			if !slices.ContainsFunc(h.holders[key], func(held entry) bool { return held.Client == e.Client }) {
+			if !slices.ContainsFunc(h.holders[key], func(held entry) bool { return held.Client == e.Client && held.Hash == e.Hash }) {
 				h.holders[key] = append(h.holders[key], e)
 			}
 		}

@@ -251,7 +251,19 @@ func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
 }
 
 func TestGetFindsAFormerHolderThatOnlyTheHopsBeforeACrashedRootKnow(t *testing.T) {
-	n := newTestNetwork(t, 100)
+	t.Parallel()
+	checkedCount := 0
+	for seed := range uint64(12) {
+		checkedCount += driver.CompareBools(checkGetThroughLastHop(newSeededTestNetwork(t, seed+1, 100)), false)
+	}
+	if checkedCount < 3 {
+		t.Errorf("a last hop has survived in %d seeds, expected at least 3", checkedCount)
+	}
+}
+
+// checkGetThroughLastHop reports false unless the inventory has passed a router near the feed that is no holder. Otherwise
+// only the holder's next inventory would reveal it, which the test suppresses.
+func checkGetThroughLastHop(n *testNetwork) bool {
 	descriptor := newTestDescriptor("eth")
 	id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
 	n.run(10 * time.Second)
@@ -266,7 +278,13 @@ func TestGetFindsAFormerHolderThatOnlyTheHopsBeforeACrashedRootKnow(t *testing.T
 	for _, tab := range n.tabs {
 		tab.isStopped = tab != former && findVersion(fetch.FeedOf(tab.peer.feeds.Get(id)), 1) != nil
 	}
+	if !slices.ContainsFunc(closest[:8], func(tab *testTab) bool {
+		return !tab.isStopped && slices.ContainsFunc(tab.peer.replication.KnownHolders, func(k replication.KnownHolder) bool { return k.Peer == former.peer.env.ID })
+	}) {
+		return false
+	}
 	n.requireGetByHash(requester, descriptor, 1, 8*time.Second)
+	return true
 }
 
 func TestGetCrossesAChainOfLinksThatNoRouteFollows(t *testing.T) {
