@@ -1,5 +1,7 @@
 // The database of displayed values as a fixture: the sources that fill it, and its export and import.
+import { text } from 'node:stream/consumers';
 import type { Page } from 'puppeteer-core';
+import { encodeChainState } from '../../js/test/chain-state.ts';
 import type { PageConfig, SourceDocument } from '../page/types.ts';
 import { startHttpServer } from './http.ts';
 import type { Scope } from './scope.ts';
@@ -31,12 +33,14 @@ export const FIXTURE_SOURCE_NAMES = ['price', 'private', 'block'] as const;
  * After 0.1.0 a stored key depends on the URL, so `endpointGroup` must replace this provider's random port.
  */
 export async function startFixtureProvider(scope: Scope, endpointGroup?: string): Promise<FixtureProvider> {
-  const { url } = await startHttpServer(scope, (request, response) => {
+  const { url } = await startHttpServer(scope, async (request, response) => {
+    const isChainCheck = (await text(request)).includes('eth_call');
     const { version, status } = provider;
     const [number, timestamp] = [version, 1_700_000_000 + version].map((value) => `0x${value.toString(16)}`);
     const [hash, parentHash] = [version, version - 1].map((value) => `0x${value.toString(16).padStart(64, '0')}`);
+    const result = isChainCheck ? encodeChainState(version, Number(timestamp), 1) : { number, timestamp, hash, parentHash };
     response.writeHead(status, { 'access-control-allow-origin': '*', 'access-control-allow-headers': '*' });
-    response.end(JSON.stringify(request.url === '/rpc' ? { jsonrpc: '2.0', id: 1, result: { number, timestamp, hash, parentHash } } : { version, price: version / 4 }));
+    response.end(JSON.stringify(request.url === '/rpc' ? { jsonrpc: '2.0', id: 1, result } : { version, price: version / 4 }));
   });
   const provider: FixtureProvider = {
     version: FIXTURE_VERSION,

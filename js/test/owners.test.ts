@@ -92,5 +92,5 @@ test('a public value is not shown in a source that has become private', async ()
 test('owner must be a nonempty string, of a private source', () => {
   expect(() => declareAccount({ owner: '' })).toThrow('source "prices": owner is empty');
   expect(() => declareAccount({ owner: 7 as unknown as string })).toThrow('owner has type number, expected string');
-  expect(() => declareAccount({ owner: 'alice', scope: 'public' })).toThrow('owner needs the scope "private"');
+  expect(() => declareAccount({ owner: 'alice', scope: 'public' })).toThrow('owner is set in a public source');
 });

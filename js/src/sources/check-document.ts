@@ -52,8 +52,9 @@ function checkSharing(root: Section, hasProofs: boolean): void {
     root.fail('scope', 'is missing: set "public" to share the feed\'s name and content with other peers, or "private" to fetch it alone and send nothing about it');
   }
   const isPrivate = root.getChoice('scope', ['public', 'private']) === 'private';
-  if (root.has('owner') && root.getString('owner') === '') root.fail('owner', 'is empty');
-  if (root.has('owner') && !isPrivate) root.fail('owner', 'needs the scope "private"');
+  const owner = root.getString('owner');
+  if (root.has('owner') && !isPrivate) root.fail('owner', 'is set in a public source, expected it only with "scope": "private"');
+  if (root.has('owner') && owner === '') root.fail('owner', 'is empty, expected a stable id of the user');
   if (root.hasString('trust')) {
     if (root.getString('trust').toLowerCase() !== 'trustpeers') root.fail('trust', `is ${quote(root.getString('trust'))}: ${TRUST_CHOICES}`);
     root.members.trust = 'trustPeers';
