@@ -9,7 +9,6 @@ import (
 	"github.com/buger/jsonparser"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
@@ -111,14 +110,11 @@ func (s *Source) getEthereumFormat() *ethereumFormat {
 
 // checkUpstream returns an error that starts with the key that a proxy needs in source, whose clients declare client.
 func checkUpstream(source, client *Source, hasListedFeeds bool) error {
-	chain := source.getEthereumFormat()
 	switch {
 	case !isAbsoluteURL(source.url[0]):
 		return errors.New("url is relative, expected the provider's absolute URL")
 	case source.MaxRequestsPerMinute == 0:
 		return errors.New("maxRequestsPerMinute is missing: the proxy's URL is public, so only that cap bounds the bill")
-	case chain != nil && chain.blockTag == "latest" && chain.blockTime == 0 && source.Contract.Timing != record.TimingDeclared && source.Contract.MaxInterval == 0:
-		return errors.New("timing.maxIntervalMs is missing: without it the proxy cannot tell a stalled node from an idle chain")
 	}
 	for name := range client.proxy.allowedParameters {
 		if !slices.Contains(source.ParameterNames, name) || source.policy != nil {

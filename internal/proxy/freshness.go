@@ -26,7 +26,7 @@ func (e timingError) Error() string { return string(e) }
 
 const (
 	errNoPublishTime timingError = "response has no value at response.publishedAt, which is the version of a source without response.version"
-	errInFuture      timingError = "provider's publish time is over a minute ahead of the proxy's clock"
+	errInFuture      timingError = "provider's publish time is over 5 s ahead of the proxy's clock"
 	errSuperseded    timingError = "provider has returned an older version than before"
 	errHeldBack      timingError = "provider's version does not fit the earlier ones, and is held back until another response agrees"
 )
@@ -46,7 +46,7 @@ func (u *upstream) dateResult(name string, result *driver.FetchResult, hash [sha
 			return errNoPublishTime
 		}
 	}
-	if result.PublishedAt > time.Now().Add(record.WallClockTolerance).UnixMilli() {
+	if result.PublishedAt > time.Now().Add(driver.FreshnessBound).UnixMilli() {
 		// It would outrank every true record until then.
 		return errInFuture
 	}
@@ -58,7 +58,7 @@ func (u *upstream) dateResult(name string, result *driver.FetchResult, hash [sha
 	} else {
 		u.head.raisePosition(position)
 	}
-	limit := getCurrentUntil(contract, result)
+	limit := getCurrentUntil(contract, result, u.head != nil)
 	if verdict == record.VerdictLagging || limit != 0 && asOf > limit+contract.Jitter.Milliseconds()+timeResolution.Milliseconds() {
 		u.metrics.laggingResults.Inc()
 	}
@@ -89,17 +89,22 @@ func getGeneratedAfter(contract *record.Contract, result *driver.FetchResult, st
 }
 
 // getCurrentUntil returns the time from which a node that still returns result may lag, by the contract, or zero if there is none.
-func getCurrentUntil(contract *record.Contract, result *driver.FetchResult) int64 {
+func getCurrentUntil(contract *record.Contract, result *driver.FetchResult, isChain bool) int64 {
 	var interval time.Duration
-	switch uncoveredJitter := max(contract.Jitter-coveredJitter, 0); {
+	lateness := max(contract.Jitter-coveredJitter, 0)
+	if contract.HasMaxLag {
+		// An unchanged answer then counts until a newer version must exist.
+		lateness = contract.Jitter
+	}
+	switch {
 	case result.IsDelayed || result.AsOf != 0:
 		// A finalized block is old by definition, and a provider's own AsOf shows its lag.
 		return 0
 	case contract.Timing == record.TimingHint && result.NextAt != 0:
-		return result.NextAt + uncoveredJitter.Milliseconds()
+		return result.NextAt + lateness.Milliseconds()
 	case contract.Timing == record.TimingDeclared:
-		interval = contract.Period + uncoveredJitter
-	case result.BlockTime != 0:
+		interval = contract.Period + lateness
+	case isChain && !contract.HasMaxLag:
 		interval = result.BlockTime + timeResolution
 	case contract.MaxInterval != 0:
 		interval = contract.MaxInterval + contract.Jitter

@@ -39,8 +39,10 @@ func requireAsOf(t *testing.T, result driver.FetchResult, origin time.Time, expe
 func TestStalledNodeIsCurrentOnlyUntilItsNextBlockIsDue(t *testing.T) {
 	for members, expected := range map[string]time.Duration{
 		``: 12 * time.Second, `,"blockTimeMs":250`: 1250 * time.Millisecond,
-		`,"timing":{"mode":"sampled","periodMs":2000,"maxIntervalMs":30000}`:  30 * time.Second,
-		`,"blockTag":"finalized","timing":{"mode":"sampled","periodMs":4000}`: time.Minute,
+		`,"timing":{"mode":"sampled","periodMs":2000}`:                                    time.Second,
+		`,"timing":{"mode":"sampled","periodMs":2000,"maxLagMs":0}`:                       time.Minute,
+		`,"timing":{"mode":"sampled","periodMs":2000,"maxLagMs":0,"maxIntervalMs":30000}`: 30 * time.Second,
+		`,"blockTag":"finalized","timing":{"mode":"sampled","periodMs":4000}`:             time.Minute,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			origin, document := time.Now(), buildCallSource("0x01", members)
@@ -56,7 +58,7 @@ func TestStalledNodeIsCurrentOnlyUntilItsNextBlockIsDue(t *testing.T) {
 
 func TestBlockBehindOneThatAnyFeedHasSeenIsNotCurrent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const members = `,"timing":{"mode":"sampled","periodMs":2000,"maxIntervalMs":600000}`
+		const members = `,"timing":{"mode":"sampled","periodMs":2000,"maxLagMs":0}`
 		origin, node := time.Now(), &testNode{}
 		p := startTestProxy(t, node.serveCall, buildCallSource("0x", members))
 		for index, test := range []struct {

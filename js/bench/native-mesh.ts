@@ -52,7 +52,7 @@ export abstract class NativeMesh {
 
   protected startProgram(programPath: string, sources: object[], receiveOnly = false): ManagedProcess {
     const configPath = join(createTemporaryDirectory(), 'peer.json');
-    writeFileSync(configPath, JSON.stringify({ ...this.options, receiveOnly, sources, stateDirectory: 'state' }));
+    writeFileSync(configPath, JSON.stringify({ ...this.options, receiveOnly, feeds: sources.map((source) => ({ source })), stateDirectory: 'state' }));
     return startProcess(this.scope, programPath, ['peer', configPath]);
   }
 }
