@@ -101,3 +101,23 @@ func TestForksOfOneProxiedBlockFollowTheProxysTime(t *testing.T) {
 		}
 	}
 }
+
+func TestGetReturnsNoSingleForkOfAProxiedBlock(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 6)
+	chain := serveProxiedChain(n, Contract{Timing: record.TimingSampled, Period: 2 * time.Second}, time.Hour, 0)
+	n.subscribeAll(chain.descriptor)
+	n.run(10 * time.Second)
+	withdrawn := chain.signHead()
+	chain.fork++
+	n.run(10 * time.Second)
+	visitor := n.addVisitor()
+	byVersion, byHash := visitor.startGets(chain.descriptor, withdrawn.Version, withdrawn.Content)
+	n.run(time.Minute)
+	if found := listContentTexts(visitor.listFound(byVersion)); len(found) != 2 {
+		t.Errorf("Get by version found %q, expected both forks", found)
+	}
+	if found := visitor.gets[byHash]; found == nil || string(found.Content) != string(withdrawn.Content) {
+		t.Errorf("Get by hash returned %+v, expected the withdrawn fork", found)
+	}
+}

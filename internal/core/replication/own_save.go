@@ -13,7 +13,7 @@ import (
 
 // A root that lacks an oracle's new signers can neither hold a version nor count its holders. It tells the fetcher, which then
 // sends the version to its own neighbors until enough of them have acknowledged it. The root still hears from those holders, and passes a Get to them.
-// That is safe without a root's confirmation only because an oracle signs one content per version.
+// An oracle's Get needs no confirmation by that root, because it signs one content per version. For a signing proxy only a Get by hash succeeds then.
 
 // maxOwnSaveCount bounds the versions of one feed that a fetcher replicates at a time.
 const maxOwnSaveCount = 16
