@@ -39,8 +39,13 @@ type registration struct {
 	listedBy, unlistedBy []wire.PeerID
 }
 
-// ConsiderVolunteering draws the watcher's ticket against the threshold that came with an update or a call.
+// ConsiderVolunteering draws the watcher's ticket against the threshold that came with an update.
 func (p *Protocol) ConsiderVolunteering(watched *Feed, level election.CallLevel) {
+	p.answerCall(watched, level, watched.isOverdue(p.Now))
+}
+
+// answerCall volunteers if the watcher's ticket is under the threshold of level. isUnserved means that no other peer seems to fetch the feed.
+func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserved bool) {
 	if level == 0 || !watched.IsWatched || p.Options.IsReceiveOnly || p.feeds.IsFetchedLocally(watched.AsFeed()) {
 		return
 	}
@@ -59,7 +64,7 @@ func (p *Protocol) ConsiderVolunteering(watched *Feed, level election.CallLevel)
 		ticket = p.penalizeGroupTicket(ticket, level)
 	}
 	// A tab that has failed, was refused or is overloaded stays out, unless nobody else volunteers.
-	isWaiting := (p.Now < f.VolunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !watched.isOverdue(p.Now))
+	isWaiting := (p.Now < f.VolunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !isUnserved)
 	isWaiting = isWaiting || (p.Now < f.spareUntil && watched.isBeingFetched(p.Now))
 	// A tab with outdated signers finds the feed overdue while others fetch it.
 	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.Now-watched.RejectedAt < delivery.OutdatedSignersInterval)
@@ -269,7 +274,9 @@ func (p *Protocol) SpreadCall(f *Feed, level election.CallLevel, failure driver.
 	if level != 0 && f.IsWatched {
 		p.renewMembership(p.openElectionFeed(f))
 	}
-	p.ConsiderVolunteering(f, level)
+	// Such a call means that no member is left. The notice's due time can include the wait of a split that has ended since.
+	isExpired := !f.Descriptor.IsBatched() && f.Notice.Failure == driver.StatusLive && p.Now > max(f.Notice.LeaseAt, f.Notice.CheckedAt)+driver.FreshnessBound+maxCallInterval
+	p.answerCall(f, level, isExpired || f.isOverdue(p.Now))
 }
 
 // renewMembership answers a call, whose sender may not know of this member. f may be nil.
