@@ -1,93 +1,16 @@
 // @vitest-environment happy-dom
 // Random programs run with shared reads, and each answer must be plain viem's for a block that is no earlier than any that the program has seen.
 import { createHash } from 'node:crypto';
-import { BaseError, createPublicClient, custom, decodeFunctionData, encodeFunctionResult, multicall3Abi, numberToHex, parseAbi, stringify, toFunctionSelector, zeroAddress, type Hex, type PublicClient } from 'viem';
+import { BaseError, createPublicClient, custom, stringify, type Hex, type PublicClient } from 'viem';
 import { getLogs } from 'viem/actions';
 import { mainnet } from 'viem/chains';
 import { afterAll, expect, test } from 'vitest';
 import { createSharedReads, StaleReadError } from '../src/viem/index.ts';
+import { abi, CONTRACT, FIRST_BLOCK, FUNCTION_NAMES, ModelNode, OWNER } from './model-node.ts';
 import { advance, openMesh } from './page.ts';
 
 const SEED_COUNT = Number(process.env.FETCHMESH_SEED_COUNT ?? 24);
 const STEP_COUNT = 120;
-const MULTICALL3 = mainnet.contracts.multicall3.address;
-const [CONTRACT, OWNER] = [`0x${'aa'.repeat(20)}`, `0x${'bb'.repeat(20)}`] as const;
-const FIRST_BLOCK = 20_000_000;
-
-interface CallResult {
-  success: boolean;
-  returnData: Hex;
-}
-
-const returnWord = (value: bigint | number): CallResult => ({ success: true, returnData: numberToHex(value, { size: 32 }) });
-const revert = (returnData: Hex): CallResult => ({ success: false, returnData });
-
-/**
- * The functions of CONTRACT, by the caller and the number of blocks since the first. The origin of an `eth_call` is the address zero.
- * None changes only for that address after a comparison, which no response of a feed would show (see docs/viem.md).
- */
-const FUNCTIONS: Record<string, (caller: string, index: number) => CallResult> = {
-  getIndex: (_, index) => returnWord(index),
-  getConstant: () => returnWord(18),
-  getCaller: (caller, index) => returnWord(BigInt(caller) + BigInt(index)),
-  getLateCallerBalance: (caller, index) => returnWord(caller === MULTICALL3 && index > 8 ? index : 0),
-  getOnlyFromOrigin: (caller, index) => (caller === zeroAddress ? returnWord(index) : revert('0x12345678')),
-  getOnlyFromOriginLater: (caller, index) => (caller === zeroAddress || index < 8 ? returnWord(index) : revert('0x12345678')),
-  getOnlyFromOriginWithoutData: (caller, index) => (caller === zeroAddress ? returnWord(index) : revert('0x')),
-  getOnlyFromContract: (caller, index) => (caller === zeroAddress ? revert('0x12345678') : returnWord(index)),
-  getInEvenBlocks: (_, index) => (index % 2 === 0 ? returnWord(index) : revert('0x87654321')),
-};
-const FUNCTION_NAMES = Object.keys(FUNCTIONS);
-const abi = parseAbi(FUNCTION_NAMES.map((name) => `function ${name}() view returns (uint256)`));
-
-/** A node whose blocks are `blockTimeMs` apart. `balanceScale` is the ratio of `eth_getBalance` to the opcode. */
-class ModelNode {
-  private readonly startTime = Math.floor(Date.now() / 1000) * 1000;
-  private readonly blockTimeMs: number;
-  private readonly balanceScale: bigint;
-
-  constructor(blockTimeMs: number, balanceScale: bigint) {
-    this.blockTimeMs = blockTimeMs;
-    this.balanceScale = balanceScale;
-  }
-
-  getHead(lagMs = 0): number {
-    return FIRST_BLOCK + Math.floor(Math.max(Date.now() - lagMs - this.startTime, 0) / this.blockTimeMs);
-  }
-
-  /** Returns the result of a JSON-RPC request whose latest block is `head`, or throws its error. */
-  answer({ method, params = [] }: { method: string; params?: unknown[] }, head: number): unknown {
-    const blockNumber = Number(params[1]) || head;
-    const located = { number: numberToHex(head), blockNumber: numberToHex(head), transactions: [], topics: [], logs: [], status: '0x1' };
-    if (method === 'eth_blockNumber') return numberToHex(head);
-    if (method === 'eth_getLogs') return [located];
-    if (method === 'eth_getBalance') return numberToHex(this.getBalance(blockNumber) * this.balanceScale);
-    if (method !== 'eth_call') return located;
-    const { to, data } = params[0] as { to: string; data: Hex };
-    const { success, returnData } = this.runCall(zeroAddress, to, data, blockNumber);
-    if (!success) throw Object.assign(new Error('execution reverted'), { code: 3, data: returnData });
-    return returnData;
-  }
-
-  /** It is zero at first, when every unit gives the same number. */
-  private getBalance(blockNumber: number): bigint {
-    return BigInt(Math.max(blockNumber - FIRST_BLOCK - 6, 0));
-  }
-
-  private runCall(caller: string, to: string, data: Hex, blockNumber: number): CallResult {
-    const index = blockNumber - FIRST_BLOCK;
-    const name = FUNCTION_NAMES.find((candidate) => toFunctionSelector(`${candidate}()`) === data);
-    if (name) return FUNCTIONS[name]?.(caller, index) as CallResult;
-    if (to.toLowerCase() !== MULTICALL3 && !data.startsWith('0x82ad56cb')) return { success: true, returnData: '0x' };
-    const timestamp = Math.floor((this.startTime + index * this.blockTimeMs) / 1000);
-    const state = { '0x42cbb15c': blockNumber, '0x0f28c97d': timestamp, '0x3408e470': 1, '0x4d2301cc': this.getBalance(blockNumber) }[data.slice(0, 10)];
-    if (state !== undefined) return returnWord(state);
-    const [calls] = decodeFunctionData({ abi: multicall3Abi, data }).args as unknown as [{ target: string; callData: Hex }[]];
-    const result = calls.map(({ target, callData }) => this.runCall(MULTICALL3, target, callData, blockNumber));
-    // The isolator reverts with the output of its own aggregate.
-    return { success: to.toLowerCase() === MULTICALL3, returnData: encodeFunctionResult({ abi: multicall3Abi, functionName: 'aggregate3', result }) };
-  }
-}
 
 type Read = (client: PublicClient) => Promise<unknown>;
 

@@ -6,6 +6,7 @@ import { mainnet, optimism } from 'viem/chains';
 import { afterEach, beforeEach, expect, expectTypeOf, test, vi } from 'vitest';
 import { createConfig, injected } from 'wagmi';
 import { connect, getPublicClient, getTransactionConfirmations, getWalletClient, readContract, waitForCallsStatus } from 'wagmi/actions';
+import { getFloorKey } from '../src/floor-store.ts';
 import { ethereum, type Feed, type Mesh } from '../src/index.ts';
 import { useReadStatus } from '../src/react.ts';
 import { callContract, createSharedReads, StaleReadError, type ContractCallResult, type SharedReads, type SharedReadsOptions } from '../src/viem/index.ts';
@@ -470,7 +471,7 @@ test.for([
   ['a block watcher', 0],
   ['nothing', 0],
   ['a block watcher', 120_000],
-] as const)('pages-1, tabs-4: a new set of calls, kept by %s, does not take the reads back to a lagging node (the device is %d ms slow)', async ([keeper, clockLagMs]) => {
+] as const)('a new set of calls, kept by %s, does not take the reads back to a lagging node (the device is %d ms slow)', async ([keeper, clockLagMs]) => {
   setDeviceClockError(-clockLagMs);
   node.startTime -= clockLagMs;
   let lagBlockCount = 0;
@@ -495,7 +496,7 @@ test.for([
   await advance(4000);
   expect(reads.getStatus().status).toBe('stale');
   for (let index = 0; index < 30; index++) await readSupply();
-  expect(blockNumbers.at(-1), 'browsers-2: the node is still 36 s behind').toBe(highest);
+  expect(blockNumbers.at(-1), 'the node is still 36 s behind').toBe(highest);
   lagBlockCount = 0;
   for (let index = 0; index < 8; index++) await readSupply();
   expect(blockNumbers).toEqual(blockNumbers.toSorted((a, b) => Number(a - b)));
@@ -505,7 +506,7 @@ test.for([
 test.for([
   ['an earlier', 1, 'pending'],
   ['a later', 3, 7n],
-] as const)('pages-1: after a reload with another set of calls, a lower block with %s timestamp', async ([, timestamp, expected]) => {
+] as const)('after a reload with another set of calls, a lower block with %s timestamp', async ([, timestamp, expected]) => {
   const first = openReads({ mesh: openMesh() });
   await settle(first.client.readContract(supply));
   await getWorker().display(100, { ...encodeResults(100, 1), timestamp: 2 });
@@ -519,7 +520,20 @@ test.for([
   expect(await settle(client.readContract(decimals))).toBe(100n);
 });
 
-test('pages-1: a tab whose feed was not live takes the block floor that another page has raised meanwhile', async () => {
+test.for([
+  ['its present', 0, 'pending'],
+  ['its future', 120, 7n],
+] as const)('a block floor that 0.3.0 stored with a timestamp of %s decides on a lower block', async ([, leadSeconds, expected]) => {
+  const { client } = openReads({ mesh: openMesh() });
+  const feedId = ethereum({ url: 'https://rpc.test', chainId: 1, scope: 'public', trust: 'trustPeers' }).calls([]).id;
+  localStorage.setItem(getFloorKey(`block ${feedId}`), `${Date.now()} 100 ${Math.floor(Date.now() / 1000) + leadSeconds} 0 abcdef`);
+  const read = client.readContract(supply);
+  await advance(100);
+  await getWorker().display(7, encodeResults(7, 1));
+  expect(await settle(read)).toBe(expected);
+});
+
+test('a tab whose feed was not live takes the block floor that another page has raised meanwhile', async () => {
   const { client } = openReads({ mesh: openMesh() });
   await settle(client.readContract(supply));
   const worker = getWorker();
@@ -529,18 +543,6 @@ test('pages-1: a tab whose feed was not live takes the block floor that another 
   await getWorker().display(120, { ...encodeResults(120, 1), timestamp: 3 });
   await worker.display(101, { ...encodeResults(101, 1), timestamp: 2 });
   expect(await settle(client.readContract(supply))).toBe('pending');
-});
-
-test.fails('pages-1: on a device that is 2 minutes slow, a new set of calls does not follow a node that is 90 s behind', async () => {
-  const { client } = openReads({ mesh: openMesh() });
-  const timestamp = Math.floor(Date.now() / 1000) + 120;
-  await settle(client.readContract(supply));
-  await getWorker().display(100, { ...encodeResults(100, 1), timestamp });
-  await advance(6000);
-  const read = client.readContract(decimals);
-  await advance(100);
-  await getWorker().display(93, { ...encodeResults(93, 2), timestamp: timestamp - 90 });
-  expect(await settle(read)).toBe('pending');
 });
 
 test('browsers-3: a block watcher reports no lower number than getBlockNumber has returned after a receipt', async () => {
@@ -654,96 +656,6 @@ test('reads-4: reads do not wait for an observed block after the chain has gone 
   await advance(6000);
   await getWorker().display(7, { ...encodeResults(7, 1), timestamp: 2 }, { epoch: 1 });
   expect([await settle(pendingRead), await settle(client.readContract(supply))]).toEqual([7n, 7n]);
-});
-
-/** Has 2 s blocks live, and then reads another call, from a node that is `lagMs` behind. Returns the function that delivers its next block and gives the status. */
-async function changeSetBehindNode(lagMs: number, blockTimeMs = 2000): Promise<() => Promise<string>> {
-  const { client, reads } = openReads({ mesh: openMesh(), blockTimeMs });
-  const displayBlock = (time: number, callCount: number): Promise<void> => {
-    const blockNumber = Math.floor((time - node.startTime) / 2000) + 100;
-    return getWorker().display(blockNumber, { ...encodeResults(blockNumber, callCount), timestamp: node.startTime / 1000 + 2 * (blockNumber - 100) });
-  };
-  client.watchBlockNumber({ onBlockNumber: () => undefined });
-  await advance(100);
-  await displayBlock(Date.now(), 0);
-  await advance(28_000);
-  await settle(client.readContract(decimals));
-  return async () => {
-    vi.advanceTimersByTime(2000);
-    void client.readContract(decimals).catch(() => undefined);
-    await displayBlock(Date.now() - lagMs, 1);
-    return reads.getStatus().status;
-  };
-}
-
-test('browsers-2: a new set of calls is live at once behind a current node', async () => {
-  expect(await (await changeSetBehindNode(0))()).toBe('live');
-});
-
-test('browsers-2: a new set of calls is stale behind a node that lags and has passed the floor, until the earlier blocks are 10 minutes old', async () => {
-  const deliverBlock = await changeSetBehindNode(24_000);
-  for (let index = 0; index < 280; index++) expect(await deliverBlock()).toBe('stale');
-  for (let index = 0; index < 10; index++) await deliverBlock();
-  expect(await deliverBlock(), 'the chain may have set its clock back').toBe('live');
-});
-
-test.fails('browsers-2: it is still stale after those 10 minutes', async () => {
-  const deliverBlock = await changeSetBehindNode(24_000);
-  for (let index = 0; index < 310; index++) await deliverBlock();
-  expect(await deliverBlock()).toBe('stale');
-});
-
-test('reads-2: a new set of calls behind a node that lags by one block notifies its listeners 5 s after each successor', async () => {
-  const { client, reads } = openReads({ mesh: openMesh() });
-  const displayBlock = (index: number, callCount: number): Promise<void> =>
-    getWorker().display(100 + index, { ...encodeResults(100 + index, callCount), timestamp: (node.startTime + index * BLOCK_TIME_MS) / 1000 }, { leaseMs: 16_000 });
-  let notifiedStatus = '';
-  reads.subscribe(() => (notifiedStatus = reads.getStatus().status));
-  client.watchBlockNumber({ onBlockNumber: () => void client.readContract(supply).catch(() => undefined) });
-  await settle(client.readContract(supply));
-  await displayBlock(0, 1);
-  await advance(2 * BLOCK_TIME_MS - 100);
-  for (let index = 1; index <= 8; index++) {
-    await settle(client.readContract(decimals));
-    await displayBlock(index, 2);
-    await advance(5250);
-    expect(notifiedStatus, `block ${100 + index}`).toBe('stale');
-    await advance(BLOCK_TIME_MS - 5350);
-  }
-});
-
-test.fails('reads-2: the mark is not late although the block that bounds the clock arrived 3 s late', async () => {
-  const { client, reads } = openReads({ mesh: openMesh() });
-  await settle(client.readContract(supply), 3000);
-  await getWorker().display(100, { ...encodeResults(100, 1), timestamp: node.startTime / 1000 });
-  await advance(BLOCK_TIME_MS);
-  await settle(client.readContract(decimals), 3000);
-  await getWorker().display(100, { ...encodeResults(100, 2), timestamp: node.startTime / 1000 });
-  await advance(1);
-  expect(reads.getStatus().status).toBe('stale');
-});
-
-test.fails('browsers-2: nor is it live on a chain whose blocks are sampled', async () => {
-  expect(await (await changeSetBehindNode(24_000, 1000))()).toBe('stale');
-});
-
-test.for([[0, 'live'], [4000, 'live'], [24_000, 'stale']] as const)('browsers-2: from its second block, a sampled chain behind a node that is %d ms late is %s', async ([lagMs, expectedStatus]) => {
-  const deliverBlock = await changeSetBehindNode(lagMs, 1000);
-  await deliverBlock();
-  for (let index = 0; index < 200; index++) expect(await deliverBlock()).toBe(expectedStatus);
-});
-
-test('browsers-2: a sampled chain that idles after late blocks answers again after 5 s', async () => {
-  const { client } = openReads({ mesh: openMesh(), blockTimeMs: 1000 });
-  const displayBlock = (index: number, callCount: number): Promise<void> =>
-    getWorker().display(100 + index, { ...encodeResults(100 + index, callCount), timestamp: node.startTime / 1000 + index }, { leaseMs: 10_000 });
-  await settle(client.readContract(supply));
-  await displayBlock(0, 1);
-  await advance(20_000);
-  await settle(client.readContract(decimals));
-  for (const index of [1, 2]) await displayBlock(index, 2);
-  const read = client.readContract(decimals);
-  expect([await settle(read, 4000), await settle(read, 1250)]).toEqual(['pending', 102n]);
 });
 
 test('a new set of calls follows a chain that has a lower block with a later timestamp', async () => {

@@ -1,5 +1,6 @@
 import { getFloorKey } from '../floor-store.ts';
-import { WALL_CLOCK_TOLERANCE } from '../lease/history.ts';
+
+const MAX_TIMESTAMP_LEAD_MS = 60_000;
 
 /** The live version of one feed of a chain. */
 export interface LiveBlock {
@@ -44,8 +45,10 @@ export class BlockFloor {
 
   private readStoredFloor(): LiveBlock | undefined {
     try {
-      const [, blockNumber, timestamp] = /^\d+ (\d{1,16}) (\d{1,16})\b/.exec(localStorage.getItem(this.key) ?? '') ?? [];
-      return timestamp ? { blockNumber: Number(blockNumber), timestamp: Number(timestamp) } : undefined;
+      const [, storedAt, blockNumber, timestamp, epoch] = /^(\d+) (\d{1,16}) (\d{1,16})\b( \d)?/.exec(localStorage.getItem(this.key) ?? '') ?? [];
+      // 0.3.0, which also stored an epoch, could have a block of the future live. No later timestamp would withdraw that one.
+      const isInFuture = epoch !== undefined && Number(timestamp) * 1000 > Number(storedAt) + MAX_TIMESTAMP_LEAD_MS;
+      return timestamp && !isInFuture ? { blockNumber: Number(blockNumber), timestamp: Number(timestamp) } : undefined;
     } catch {
       return undefined; // The user blocks site data.
     }
@@ -67,6 +70,5 @@ function isAllowed(floor: LiveBlock | undefined, head: LiveBlock, blocks: LiveBl
 
 /** `blocks` are all lower than `floor`. */
 function isWithdrawn(floor: LiveBlock, blocks: LiveBlock[]): boolean {
-  const isInFuture = floor.timestamp * 1000 > Math.max(Date.now(), ...blocks.map(({ timestamp }) => timestamp * 1000)) + WALL_CLOCK_TOLERANCE;
-  return isInFuture || blocks.some(({ timestamp, feedId, epoch = 0 }) => timestamp > floor.timestamp || (feedId === floor.feedId && epoch > (floor.epoch ?? 0)));
+  return blocks.some(({ timestamp, feedId, epoch = 0 }) => timestamp > floor.timestamp || (feedId === floor.feedId && epoch > (floor.epoch ?? 0)));
 }

@@ -2,9 +2,7 @@ import { callListener, toError } from '../errors.ts';
 import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
 import type { Ethereum, EthereumCall, EthereumCallResults } from '../sources/ethereum.ts';
-import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { Feed, FeedState, Mesh } from '../types.ts';
-import { BlockClock } from './block-clock.ts';
 import { BlockFloor } from './block-floor.ts';
 import { ExcludedCalls } from './excluded-calls.ts';
 import type { ReadStatus } from './read-status.ts';
@@ -88,7 +86,6 @@ export class CallSet {
   private controlGroup: Group | undefined;
   private controlFailedAt = -Infinity;
   private readonly floor: BlockFloor;
-  private readonly clock: BlockClock;
   private readonly excludedCalls = new ExcludedCalls();
   /** The pending reads and the block watchers. They keep the feeds subscribed. */
   private readonly readers = new Set<() => void>();
@@ -100,16 +97,13 @@ export class CallSet {
   private regroupTimer: ReturnType<typeof setTimeout> | undefined;
   private idleTimer: ReturnType<typeof setTimeout> | undefined;
   private failureTimer: ReturnType<typeof setTimeout> | undefined;
-  private overdueTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly mesh: Mesh;
   private readonly source: Ethereum;
 
   constructor(mesh: Mesh, source: Ethereum) {
     this.mesh = mesh;
     this.source = source;
-    const { id, contract } = source.calls([]) as unknown as FeedDefinition;
-    this.floor = new BlockFloor(id);
-    this.clock = new BlockClock(contract.timing === 'declared' ? contract.period : Infinity);
+    this.floor = new BlockFloor(source.calls([]).id);
   }
 
   /** Calls `listener` when the status may have changed. Returns the function that unsubscribes. */
@@ -241,11 +235,8 @@ export class CallSet {
     if (!this.floor.update(blocks)) return undefined;
     if (this.floor.getBlockNumber() < previousFloor) {
       this.withdrawalCount++;
-      this.clock.reset();
       this.onWithdrawal?.();
     }
-    const head = liveGroups.find(({ data }) => data.blockNumber === this.floor.getBlockNumber());
-    if (head && !this.clock.accept(head.data.timestamp * 1000, head.group)) return undefined;
     let best: CallAnswer | undefined;
     for (const { group, data } of liveGroups) {
       if (!hasKey(group, key) || data.blockNumber <= (best?.blockNumber ?? -1)) continue;
@@ -375,13 +366,8 @@ export class CallSet {
     });
     // Until the next regroup, the feeds are those of an outdated set.
     if (this.regroupTimer === undefined) this.excludeFailingCalls();
-    const checkedAt = performance.now();
     const blockNumber = this.getBlockNumber();
     const isNewBlock = blockNumber !== undefined && blockNumber !== this.lastBlockNumber;
-    clearTimeout(this.overdueTimer);
-    const { overdueAt, laggingUntil } = this.clock;
-    if (blockNumber !== undefined && overdueAt < Infinity) this.overdueTimer = setTimeout(() => this.handleChange(), Math.ceil(overdueAt - performance.now()));
-    else if (laggingUntil > checkedAt) this.overdueTimer = setTimeout(() => this.handleChange(), Math.ceil(laggingUntil - checkedAt));
     if (isNewBlock) {
       this.lastBlockNumber = blockNumber;
       this.blockCount++;
