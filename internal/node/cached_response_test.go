@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
@@ -18,16 +20,17 @@ var cachedSources = []struct {
 	{"s-maxage=1, stale-while-revalidate=59", "", true},
 	{"max-age=0, stale-if-error=60", "", true},
 	{"s-maxage=20", "10", true},
-	{"s-maxage=20", "0", false},
+	{"s-maxage=1, stale-if-error=60", "0", false},
 	{"max-age=1", "", false},
 }
 
 func startCachedSource(t *testing.T, cacheControl, age string) (document string) {
+	var requestCount atomic.Int64
 	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		if writer.Header().Set("Cache-Control", cacheControl); age != "" {
 			writer.Header().Set("Age", age)
 		}
-		fmt.Fprint(writer, `{"tick":1}`)
+		fmt.Fprintf(writer, `{"tick":%d}`, requestCount.Add(1))
 	}))
 	return `{"key":"prices","scope":"public","trust":"trustPeers","url":"` + url + `","timing":{"mode":"sampled","periodMs":2000},"response":{"version":"tick"}}`
 }
@@ -41,6 +44,32 @@ func TestFetchDirectRefusesAResponseThatMayBeAnOldCopy(t *testing.T) {
 		_, err := n.FetchDirect(t.Context(), Feed{Feed: feed})
 		if test.mayBeOld != (err != nil) || err != nil && !strings.Contains(err.Error(), "cached copy") {
 			t.Errorf("%+v: got the error %v", test, err)
+		}
+	}
+}
+
+func TestResponseThatMayBeAnOldCopyIsNotLive(t *testing.T) {
+	t.Parallel()
+	n := startNode(t, meshtest.StartTracker(t), Options{})
+	var subscriptions []*Subscription
+	for _, test := range cachedSources {
+		subscription, _ := subscribeDocument(t, n, startCachedSource(t, test.cacheControl, test.age))
+		subscriptions = append(subscriptions, subscription)
+	}
+	// The live feeds reach their third response after the others have had their first.
+	wasLive := make([]bool, len(subscriptions))
+	meshtest.WaitUntil(t, "the feeds with recent responses are live at version 3", func() bool {
+		isDone := true
+		for index, subscription := range subscriptions {
+			state := subscription.GetState()
+			wasLive[index] = wasLive[index] || state.Status == driver.StatusLive
+			isDone = isDone && (cachedSources[index].mayBeOld || state.Status == driver.StatusLive && state.Record.Version >= 3)
+		}
+		return isDone
+	})
+	for index, test := range cachedSources {
+		if test.mayBeOld && wasLive[index] {
+			t.Errorf("%+v: the feed was live, expected never", test)
 		}
 	}
 }
