@@ -91,7 +91,7 @@ func (p *Peer) sumRelayBytes() (size int) {
 func (p *Peer) limitRelayState() {
 	p.replication.Store.WriteRunAges(p.env.Now)
 	p.fetch.LimitConnections()
-	if p.feeds.OpenedCount = 0; len(p.feeds.Entries) < minCheckedFeedCount {
+	if p.feeds.Tick(); len(p.feeds.Entries) < minCheckedFeedCount {
 		return
 	}
 	for excess := p.sumRelayBytes() - maxRelayBytes; excess > 0; excess = p.sumRelayBytes() - maxRelayBytes {
@@ -111,10 +111,11 @@ func (p *Peer) limitRelayState() {
 // releaseRelayState ends the subscription of child, which may be nil. Without another, f keeps only its held versions.
 func (p *Peer) releaseRelayState(f *fetch.Feed, child *network.Link) {
 	if f.Node.RemoveChild(child); !f.HasChildren() {
-		if f.Record, f.HoldingUntil = nil, 0; f.Holding.GetLatest() == nil {
+		f.DropRecord()
+		if f.ExpectNoUpdate(); f.Holding.GetLatest() == nil {
 			p.replication.DropHolding(f.AsReplication())
 		}
-		p.forgetTimes(f)
+		p.fetch.ForgetTimes(f)
 	}
 	p.delivery.ReviewFeed(f.AsDelivery())
 }

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,7 +36,7 @@ func TestOnlyDerivedGroupDescriptorsAreOpened(t *testing.T) {
 		n.run(time.Second)
 		return fetch.FeedOf(target.peer.feeds.GetPublic(group.ComputeID("test"))) != nil
 	}
-	for name, change := range map[string]func(group *Descriptor){
+	changes := map[string]func(group *Descriptor){
 		"MinInterval 0":        func(group *Descriptor) { group.Contract.MinInterval = 0 },
 		"MinInterval 1 ms":     func(group *Descriptor) { group.Contract.MinInterval = time.Millisecond },
 		"MinInterval 5 s":      func(group *Descriptor) { group.Contract.MinInterval = 5 * time.Second },
@@ -44,7 +46,9 @@ func TestOnlyDerivedGroupDescriptorsAreOpened(t *testing.T) {
 		"Name with a zero":     func(group *Descriptor) { group.Name = "01" },
 		"Parameter":            func(group *Descriptor) { group.Batch.Parameter += "x" },
 		"level of a tab's own": func(group *Descriptor) { group.Batch.GroupLevel = batch.LocalLevel },
-	} {
+	}
+	for _, name := range slices.Sorted(maps.Keys(changes)) {
+		change := changes[name]
 		group := batch.DescribeGroup(newBatchedDescriptor("coin"), 1, 3)
 		if change(group); isOpened(group) {
 			t.Errorf("a group with a changed %s was opened", name)

@@ -25,7 +25,7 @@ func TestHeavySubtreeDisplacesOnlyALightChildWhoseLinkHasNoOtherUse(t *testing.T
 		"router":                 {weight: 32, childWeight: 1, isRouter: true},
 	} {
 		p, _ := NewPeer(0, driver.Options{Config: driver.DefaultConfig()}, nil)
-		l, f, other := &network.Link{}, p.allocateFeed(), p.allocateFeed()
+		l, f, other := &network.Link{}, p.fetch.NewFeed(), p.fetch.NewFeed()
 		p.network.Role, l.IsForSlot, p.feeds.Entries = network.RoleLeaf, true, []feed.Entry{{Feed: f.AsFeed()}, {Feed: other.AsFeed()}}
 		for target, weight := range map[*fetch.Feed]uint32{f: test.childWeight, other: test.otherFeedWeight} {
 			target.Node.SetChild(tree.Child[*network.Link]{Link: l, Report: tree.Report{Weight: weight}})

@@ -1,13 +1,10 @@
 package core
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"strconv"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
-	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
@@ -20,34 +17,11 @@ func (p *Peer) runFeedTimers() {
 			continue
 		}
 		f := fetch.FeedOf(entry.Feed)
-		if f.StaleAt != 0 && p.env.Now >= f.StaleAt {
-			p.display.UpdateStatus(f.AsDisplay())
-		}
-		if f.ReviewAt != 0 && p.env.Now >= f.ReviewAt {
-			f.ReviewAt = 0
-			p.delivery.ReviewFeed(f.AsDelivery())
-		}
-		if f.ProbeAt != 0 && p.env.Now >= f.ProbeAt {
-			p.delivery.ProbeQuietParent(f.AsDelivery())
-		}
-		if f.RepairAt != 0 && p.env.Now >= f.RepairAt {
-			p.delivery.RepairFeed(f.AsDelivery())
-		}
-		if f.ChildPull.At != 0 && p.env.Now >= f.ChildPull.At {
-			p.delivery.PullFromChild(f.AsDelivery())
-		}
-		if f.Election != nil && p.env.Now >= f.Election.ActAt {
-			p.fetch.RunElectionTimer(f)
-		}
-		if f.Membership != nil && p.env.Now >= f.Membership.ActAt {
-			p.fetch.RunMember(f)
-		}
-		if f.Holding != nil && p.env.Now >= f.Holding.MaintainAt {
-			p.replication.MaintainHolding(f.AsReplication())
-		}
-		if f.Root != nil && p.env.Now >= f.Calls.ActAt {
-			p.fetch.RunRootTimer(f)
-		}
+		p.display.RunFeedTimer(f.AsDisplay())
+		p.delivery.RunFeedTimers(f.AsDelivery())
+		p.fetch.RunMemberTimers(f)
+		p.replication.RunFeedTimer(f.AsReplication())
+		p.fetch.RunCallTimer(f)
 		p.feeds.Schedule(f.AsFeed())
 	}
 }
@@ -60,14 +34,10 @@ func (p *Peer) reviewAllFeeds() {
 }
 
 func (p *Peer) removeIdleFeeds() {
-	if s := &p.feeds; s.HasIdle {
-		s.HasIdle = false
-		s.Entries = slices.DeleteFunc(s.Entries, func(entry feed.Entry) bool {
-			f := fetch.FeedOf(entry.Feed)
-			return !f.IsCarried() && f.Parent == nil && f.Holding == nil && (f.Election == nil || (!f.Election.IsHolder && !f.IsGroup()))
-		})
-		s.Deadline = 0
-	}
+	p.feeds.RemoveIdle(func(candidate *feed.Feed) bool {
+		f := fetch.FeedOf(candidate)
+		return !f.IsCarried() && f.Parent == nil && f.Holding == nil && (f.Election == nil || (!f.Election.IsHolder && !f.IsGroup()))
+	})
 }
 
 // Subscribe starts to watch a feed. The Peer keeps descriptor, which must not
@@ -94,15 +64,12 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options driver.Subscr
 		if options.IsPrivate {
 			p.fetch.RemoveStoredLedger(id)
 		}
-		if f = fetch.FeedOf(p.feeds.Add(id, descriptor, options.IsPrivate)); f.IsPrivate {
-			f.CredentialsID = options.CredentialsID
-		}
+		f = fetch.FeedOf(p.feeds.Add(id, descriptor, options.IsPrivate))
 	case f.IsWatched:
 		return id, nil
 	}
-	f.IsWatched, f.MaxRequestsPerMinute, f.Status = true, options.MaxRequestsPerMinute, driver.StatusUnconfirmed
-	// A descriptor from another peer or from storage can differ in the fields that the id does not cover.
-	f.Descriptor, f.ResolveItem, f.CapKey = descriptor, options.ResolveItem, options.CapKey
+	f.Watch(descriptor, options.MaxRequestsPerMinute)
+	f.SetRequestOptions(&options)
 	p.display.StartDisplay(f.AsDisplay(), &options)
 	p.delivery.ReviewFeed(f.AsDelivery())
 	return id, nil
@@ -117,46 +84,13 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 		group := f.LocalGroup
 		p.display.NoteUnsubscribedItem(f.AsDisplay())
 		p.fetch.Resign(f)
-		f.IsWatched, f.State, f.ResolveItem = false, display.State{}, nil
+		f.Unwatch()
+		f.Reset()
+		f.SetRequestOptions(nil)
 		p.delivery.ReviewFeed(f.AsDelivery())
 		if p.fetch.LeaveGroups(); f.IsPrivate {
 			p.removePrivateFeed(f, group)
 		}
 	}
 	p.finishCall()
-}
-
-// forgetTimes discards every time of f, after the clock stopped for an unknown duration.
-func (p *Peer) forgetTimes(f *fetch.Feed) {
-	f.ResetTimes()
-	f.Root, f.Calls = nil, nil
-	f.Election, f.Membership, f.LocalGroup, p.feeds.HasIdle = nil, nil, nil, true
-	p.display.UpdateStatus(f.AsDisplay())
-	p.feeds.Schedule(f.AsFeed())
-}
-
-// computeDeadline returns the earliest of f's timers.
-func (p *Peer) computeDeadline(f *fetch.Feed) Time {
-	deadline := min(cmp.Or(f.StaleAt, never), cmp.Or(f.ProbeAt, never), cmp.Or(f.RepairAt, never), cmp.Or(f.ReviewAt, never), cmp.Or(f.ChildPull.At, never))
-	if f.Membership != nil {
-		deadline = min(deadline, f.Membership.ActAt)
-	}
-	if f.Election != nil {
-		deadline = min(deadline, f.Election.ActAt)
-	}
-	if f.Holding != nil {
-		deadline = min(deadline, f.Holding.MaintainAt)
-	}
-	if f.Root != nil {
-		deadline = min(deadline, f.Calls.ActAt)
-	}
-	return deadline
-}
-
-// allocateFeed returns a feed with the initial state of every protocol.
-func (p *Peer) allocateFeed() *fetch.Feed {
-	f := &fetch.Feed{}
-	f.Owner = f
-	f.Status, f.DeliveryDelay = driver.StatusUnconfirmed, p.delivery.GetBackupDelay()
-	return f
 }

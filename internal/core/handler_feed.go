@@ -8,8 +8,9 @@ import (
 // feedHandler passes the calls of package feed to the protocols after it.
 type feedHandler Peer
 
-func (h *feedHandler) AllocateFeed() *feed.Feed { return (*Peer)(h).allocateFeed().AsFeed() }
+func (h *feedHandler) AllocateFeed() *feed.Feed { return h.fetch.NewFeed().AsFeed() }
 
-func (h *feedHandler) ComputeDeadline(f *feed.Feed) Time {
-	return (*Peer)(h).computeDeadline(fetch.FeedOf(f))
+func (*feedHandler) ComputeDeadline(scheduled *feed.Feed) Time {
+	f := fetch.FeedOf(scheduled)
+	return min(f.GetDisplayDeadline(), f.GetHoldingDeadline(), f.GetTreeDeadline(), f.GetElectionDeadline())
 }

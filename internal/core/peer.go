@@ -10,10 +10,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
-	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
-	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
 const (
@@ -52,10 +50,9 @@ func NewPeer(now Time, options driver.Options, host driver.Host) (*Peer, error) 
 	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))
 	p.env.ID = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
 	p.env.Random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
-	p.replication.Store = store.New(store.Options{Retention: options.Config.Retention + replication.RetentionSlack, HasStorage: options.Storage != nil, Run: uint64(p.env.ID)})
-	p.replication.GetAt, p.env.IsVolatile = never, options.Storage == nil
+	p.env.IsVolatile = options.Storage == nil
+	p.replication.Start()
 	p.network.Start()
-	p.feeds.Deadline = never
 	return p, nil
 }
 
@@ -82,10 +79,11 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 		return
 	}
 	p.env.Options.WallClock = wallClock.Add(p.env.StartedAt - p.env.Now)
-	p.display.Reference, p.display.Clocks = lease.ReferenceClock{}, nil
+	p.display.ForgetReference()
+	p.display.ForgetProviders()
 	p.fetch.CancelFetches()
 	for _, entry := range p.feeds.Entries {
-		p.forgetTimes(fetch.FeedOf(entry.Feed))
+		p.fetch.ForgetTimes(fetch.FeedOf(entry.Feed))
 	}
 	p.network.Transport.ForgetClocks()
 	p.replication.Store.NoteSleep(p.env.Now)
@@ -180,9 +178,8 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.network.DiscardLinksAfterPause(gap)
 	for _, entry := range p.feeds.Entries {
 		f := fetch.FeedOf(entry.Feed)
-		if f.Root, f.Calls = nil, nil; f.Holding != nil {
-			f.Holding.WitnessUntil = 0
-		}
+		f.EndRootRole()
+		f.EndWitness()
 		p.fetch.SuspendMembership(f)
 		p.feeds.Schedule(f.AsFeed())
 	}
@@ -197,16 +194,10 @@ func (p *Peer) finishCall() {
 		p.tickAt = p.env.Now + driver.TickInterval
 		p.runTick()
 	}
-	if p.env.Now >= p.replication.GetAt {
-		p.replication.RetryGets()
-	}
-	p.network.RunShare()
-	if p.env.Now >= p.network.Table.MaintainAt {
-		p.network.MaintainTable()
-	}
+	p.replication.RunTimers()
+	p.network.RunTimers()
 	for {
-		if p.network.Table.HasChanged {
-			p.network.Table.HasChanged = false
+		if p.network.TakeRouteChange() {
 			p.reviewAllFeeds()
 		}
 		if p.env.Now >= p.feeds.GetDeadline() {
@@ -220,7 +211,7 @@ func (p *Peer) finishCall() {
 	p.fetch.StoreLastSplit()
 	p.fetch.RemoveExpiredLedgers()
 	p.replication.StartDueWrite()
-	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.network.Transport.GetDeadline(), p.network.Share.GetDeadline(), p.network.Table.MaintainAt, p.feeds.GetDeadline(), p.replication.GetAt, p.replication.Store.GetWriteTime()))
+	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.network.GetDeadline(), p.feeds.GetDeadline(), p.replication.GetDeadline()))
 }
 
 func (p *Peer) runTick() {

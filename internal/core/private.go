@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
@@ -17,8 +15,8 @@ func (p *Peer) removePrivateFeed(f, group *fetch.Feed) {
 	if group != nil && group.GetTable() != nil {
 		group.GetTable().Remove(f.ID)
 	}
-	p.feeds.Entries = slices.DeleteFunc(p.feeds.Entries, func(entry feed.Entry) bool {
-		return fetch.FeedOf(entry.Feed) == f || (fetch.FeedOf(entry.Feed) == group && group.Membership == nil)
+	p.feeds.Remove(func(candidate *feed.Feed) bool {
+		other := fetch.FeedOf(candidate)
+		return other == f || (other == group && group.Membership == nil)
 	})
-	p.feeds.Deadline = 0
 }

@@ -170,7 +170,7 @@ func (s *orderedSource) restartRound(fetchers []*testTab) {
 	for _, tab := range s.network.tabs {
 		tab.runAction(func(p *Peer) {
 			for _, entry := range slices.Clone(p.feeds.Entries) {
-				p.forgetTimes(fetch.FeedOf(entry.Feed))
+				p.fetch.ForgetTimes(fetch.FeedOf(entry.Feed))
 				p.delivery.ReviewFeed(delivery.FeedOf(entry.Feed))
 			}
 		})

@@ -27,7 +27,7 @@ func (p *Protocol) StreamPublication(from *network.Link, a *transport.Assembly) 
 	n, f := p.GetPublishedNotice(m, r), FeedOf(p.feeds.GetPublic(m.Feed))
 	if !r.HasFailed && f != nil && p.network.IsDestination(m) {
 		if len(r.Bytes) > 0 && f.Root != nil {
-			f.Root.ReachedTops = r.GetPeers(MaxListedTops)
+			f.Root.SetReachedTops(r.GetPeers(MaxListedTops))
 		}
 		f.Node.InitArrival()
 		p.startStream(f, from, a, m.Record, n, p.Now+p.network.Transport.EstimateSlowStart(a.GetSizeLimit())-f.Node.GetArrival())

@@ -1,6 +1,9 @@
 package delivery
 
 import (
+	"cmp"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -25,3 +28,37 @@ func FeedOf(f *feed.Feed) *Feed {
 
 // AsDelivery returns f. Called on a later protocol's Feed, it returns the part that package delivery takes.
 func (f *Feed) AsDelivery() *Feed { return f }
+
+// InitFeed sets the initial state of a new feed.
+func (p *Protocol) InitFeed(f *Feed) { f.DeliveryDelay = p.GetBackupDelay() }
+
+// RunFeedTimers runs the due timers of f's tree.
+func (p *Protocol) RunFeedTimers(f *Feed) {
+	if f.ReviewAt != 0 && p.Now >= f.ReviewAt {
+		f.ReviewAt = 0
+		p.ReviewFeed(f)
+	}
+	if f.ProbeAt != 0 && p.Now >= f.ProbeAt {
+		p.ProbeQuietParent(f)
+	}
+	if f.RepairAt != 0 && p.Now >= f.RepairAt {
+		p.RepairFeed(f)
+	}
+	if f.ChildPull.At != 0 && p.Now >= f.ChildPull.At {
+		p.PullFromChild(f)
+	}
+}
+
+// GetTreeDeadline returns the time at which RunFeedTimers is due.
+func (f *Feed) GetTreeDeadline() wire.Time {
+	return min(cmp.Or(f.ProbeAt, wire.Never), cmp.Or(f.RepairAt, wire.Never), cmp.Or(f.ReviewAt, wire.Never), cmp.Or(f.ChildPull.At, wire.Never))
+}
+
+// CopyAcceptTime gives a temporary feed the time of own's last update.
+func (f *Feed) CopyAcceptTime(own *Feed) { f.AcceptedAt = own.AcceptedAt }
+
+// SetRestoredCount keeps the count that a child has sent, for f's next subscription.
+func (f *Feed) SetRestoredCount(count batch.RestoredCount) { f.RestoredCount = count }
+
+// ExpectNoUpdate ends the time in which the peer carries f because it is a holder.
+func (f *Feed) ExpectNoUpdate() { f.HoldingUntil = 0 }

@@ -314,7 +314,7 @@ func (p *Protocol) querySlots(l *network.Link, unplaced []*Feed) {
 	}
 	feeds := slices.Clip(unplaced)
 	if p.Now >= l.RequeryAt {
-		l.RequeryAt = p.Now + p.AddJitter(min(max(requeryFactor*(p.Now-l.ReadyAt), minRequeryInterval), maxRequeryInterval))
+		l.PostponeQuery(p.Now + p.AddJitter(min(max(requeryFactor*(p.Now-l.ReadyAt), minRequeryInterval), maxRequeryInterval)))
 		for _, entry := range p.feeds.Entries {
 			if f := FeedOf(entry.Feed); f.Parent != l && p.hasExclusiveLink(f) {
 				feeds = append(feeds, f)

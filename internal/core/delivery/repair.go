@@ -200,8 +200,8 @@ func (p *Protocol) DistrustLink(f *Feed, l *network.Link) {
 		return
 	}
 	wasTrusted := p.Now >= l.DistrustedUntil
-	l.DistrustedUntil, f.starvedAt = p.Now+distrustInterval, p.Now
-	l.HasForged = f.Descriptor.Proof == nil || (l.HasForged && !wasTrusted)
+	l.Distrust(p.Now, p.Now+distrustInterval, f.Descriptor.Proof == nil)
+	f.starvedAt = p.Now
 	if wasTrusted {
 		p.network.RebuildRouters()
 	}

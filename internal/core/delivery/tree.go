@@ -101,7 +101,8 @@ func (p *Protocol) ReviewFeed(f *Feed) {
 	p.handler.UpdateRoles(f, isClosest, isCarried)
 	best := p.selectParent(f, route)
 	if !isCarried {
-		best, f.RepairAt, f.placement, p.feeds.HasIdle = nil, 0, placement{}, true
+		best, f.RepairAt, f.placement = nil, 0, placement{}
+		p.feeds.NoteIdle()
 		p.SetBackup(f, nil, 0)
 	}
 	if f.Backup != nil && (f.Backup.State == network.LinkClosed || p.Now >= f.backupUntil) {
@@ -332,7 +333,7 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 		return
 	}
 	if f.Notice.Group.Level == 0 && len(r.Bytes) > 0 {
-		f.Notice.Group.Level = min(r.GetByte(), batch.MaxLevel)
+		f.SetGroupLevel(min(r.GetByte(), batch.MaxLevel))
 	}
 	f.Node.SetChild(child)
 	if child.IsPlaced && f.Placed == l && p.ID > l.Peer {
@@ -381,7 +382,7 @@ func (p *Protocol) RemoveChild(l *network.Link) {
 	for _, entry := range p.feeds.Entries {
 		FeedOf(entry.Feed).Node.RemoveChild(l)
 	}
-	p.network.Table.HasChanged = true
+	p.network.NoteRouteChange()
 }
 
 func (p *Protocol) noteChildChange(f *Feed) {

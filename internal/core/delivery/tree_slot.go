@@ -209,7 +209,7 @@ func (p *Protocol) IsDataLink(l *network.Link) bool {
 // ReleaseIdleLinks marks the links that the trees use, and closes those between two leaves that they do not.
 func (p *Protocol) ReleaseIdleLinks() {
 	for _, l := range p.network.Links.All {
-		l.SubscriptionCount = 0
+		l.ClearSubscriptions()
 	}
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)

@@ -46,7 +46,7 @@ func (p *Protocol) salvageCall(f *Feed, l *network.Link, n *feed.Notice) {
 	}
 	if child := f.Node.FindChild(l); child == nil || child.Weight == 0 {
 		if f.Descriptor.IsBatched() {
-			f.Notice.Group = n.Group
+			f.SetGroup(n.Group)
 		}
 		p.handler.SpreadCall(f, n.CallLevel, n.Failure)
 		p.feeds.Schedule(f.AsFeed())

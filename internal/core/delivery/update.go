@@ -195,22 +195,16 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 	case order < 0 || (order > 0 && !record.HasContent):
 		return
 	case order > 0:
-		f.Record, f.Announcement, f.Notice = record, record, n
+		f.SetRecord(record, n)
 	case isLater:
-		n.ExtendLease(&f.Notice)
-		if f.Announcement, f.Notice = record, n; record.HasContent && record.Revision > f.Record.Revision {
-			// Another content may have been served between the two.
-			f.Record = record
-		}
+		f.Confirm(record, n)
 	case record.AsOf == f.Announcement.AsOf && n.DueAt > f.Notice.DueAt+2*feed.ConfirmationSpacing && (source == f.Parent || source == nil || f.Notice.DueAt == 0) &&
 		// Without a failure, a later due time needs a later statement; otherwise a replay would postpone the repair forever.
 		(source == nil || f.Notice.DueAt == 0 || record.AsOf == 0 || n.Failure != driver.StatusLive || p.Now < f.Notice.DueAt):
-		f.Notice.ExtendLease(&n)
-		f.Notice.RequestCount = n.RequestCount
-		f.Notice.DueAt, f.Notice.Failure, f.Notice.CallLevel, f.Notice.Group = n.DueAt, n.Failure, n.CallLevel, n.Group
+		f.Reschedule(&n)
 	case n.RequestCount > f.Notice.RequestCount && p.Now > f.Notice.DueAt:
 		// A provider that is stuck repeats its statement.
-		f.Notice.RequestCount = n.RequestCount
+		f.SetRequestCount(n.RequestCount)
 	default:
 		return
 	}
@@ -245,7 +239,7 @@ func (p *Protocol) rebaseOnRestored(f *Feed) bool {
 	if rebased == nil {
 		return false
 	}
-	if f.Record, f.Announcement, f.Notice = rebased, rebased, n; f.Parent != nil {
+	if f.SetRecord(rebased, n); f.Parent != nil {
 		p.SendSubscribe(f, f.Parent)
 	}
 	return true

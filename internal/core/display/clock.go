@@ -175,3 +175,12 @@ func (p *Protocol) MergeClocks(l *network.Link, r *wire.Reader) {
 		p.handler.MergePause(c, pause)
 	}
 }
+
+// SetPause records the last pause that a feed of c's provider is known to have ended.
+func (c *ProviderClock) SetPause(pause schedule.Pause) { c.Pause = pause }
+
+// ForgetProviders discards what the providers' responses have shown.
+func (p *Protocol) ForgetProviders() { p.Clocks = nil }
+
+// ForgetReference discards the reference clock, after the monotonic clock has stopped.
+func (p *Protocol) ForgetReference() { p.Reference = lease.ReferenceClock{} }

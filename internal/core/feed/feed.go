@@ -2,6 +2,7 @@ package feed
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -42,3 +43,67 @@ func (f *Feed) IsGroup() bool { return f.Descriptor.Batch.GroupLevel != 0 }
 
 // IsLocalGroup reports whether f is a group whose items this peer fetches for itself.
 func (f *Feed) IsLocalGroup() bool { return f.Descriptor.Batch.GroupLevel == batch.LocalLevel }
+
+// SetRecord makes verified, which has its content, the newest version and its own announcement.
+func (f *Feed) SetRecord(verified *record.Record, n Notice) {
+	f.Record, f.Announcement, f.Notice = verified, verified, n
+}
+
+// Confirm takes in a later announcement of f's record. The lease does not get shorter.
+func (f *Feed) Confirm(verified *record.Record, n Notice) {
+	n.ExtendLease(&f.Notice)
+	if f.Announcement, f.Notice = verified, n; verified.HasContent && verified.Revision > f.Record.Revision {
+		// Another content may have been served between the two.
+		f.Record = verified
+	}
+}
+
+// Reschedule takes in news of the next request, which has come without a later announcement.
+func (f *Feed) Reschedule(n *Notice) {
+	own := &f.Notice
+	own.ExtendLease(n)
+	own.RequestCount, own.DueAt, own.Failure, own.CallLevel, own.Group = n.RequestCount, n.DueAt, n.Failure, n.CallLevel, n.Group
+}
+
+// SetRequestCount replaces the number of requests that may have returned f's version.
+func (f *Feed) SetRequestCount(count uint8) { f.Notice.RequestCount = count }
+
+// SetFailure replaces the status after the last request.
+func (f *Feed) SetFailure(failure driver.Status) { f.Notice.Failure = failure }
+
+// SetGroup replaces what f's notice says about the group that requests it.
+func (f *Feed) SetGroup(group GroupNotice) { f.Notice.Group = group }
+
+// SetGroupLevel replaces the level of that group.
+func (f *Feed) SetGroupLevel(level uint8) { f.Notice.Group.Level = level }
+
+// SetItemError replaces the reason for which that group has no value for f.
+func (f *Feed) SetItemError(reason driver.ItemError) { f.Notice.Group.ItemError = reason }
+
+// ForgetAnnouncement makes the next announcement of f's record count as news.
+func (f *Feed) ForgetAnnouncement() { f.Announcement = nil }
+
+// DropRecord discards f's record. The caller then calls ResetTimes.
+func (f *Feed) DropRecord() { f.Record = nil }
+
+// Watch marks f as watched. descriptor replaces one from another peer or from storage, which can differ in the fields that the id does not cover.
+func (f *Feed) Watch(descriptor *record.Descriptor, maxRequestsPerMinute float64) {
+	f.IsWatched, f.Descriptor, f.MaxRequestsPerMinute = true, descriptor, maxRequestsPerMinute
+}
+
+// Unwatch ends Watch.
+func (f *Feed) Unwatch() { f.IsWatched = false }
+
+// InheritCap gives a group the request cap of item.
+func (f *Feed) InheritCap(item *Feed) { f.MaxRequestsPerMinute = item.MaxRequestsPerMinute }
+
+// SetOwner names the outermost struct that embeds f. It follows the allocation of that struct.
+func (f *Feed) SetOwner(owner any) { f.Owner = owner }
+
+// InitItemView makes f a temporary feed for one item of group. watched is that item's own feed, or nil.
+func (f *Feed) InitItemView(id wire.FeedID, descriptor *record.Descriptor, group, watched *Feed) {
+	f.ID, f.Descriptor, f.Provider, f.Clock, f.IsPrivate = id, descriptor, group.Provider, group.Clock, group.IsPrivate
+	if watched != nil {
+		f.Record = watched.Record
+	}
+}

@@ -35,17 +35,17 @@ type Table struct {
 
 	Entries  []Entry
 	Deadline wire.Time // Zero when it must be recomputed.
-	// HasIdle means that some feed may have lost its last reason to exist.
-	HasIdle bool
-	// OpenedCount is the number of feeds that were added since the last tick.
-	OpenedCount int
+	// hasIdle means that some feed may have lost its last reason to exist.
+	hasIdle bool
+	// openedCount is the number of feeds that were added since the last tick.
+	openedCount int
 	// isFallback means that the peer cannot reach the mesh, and fetches the feeds that have a cap for itself.
 	isFallback bool
 }
 
 // Init connects t to the other parts of its peer. It calls none of them.
 func (t *Table) Init(env *driver.Env, handler Handler) {
-	t.Env, t.handler = env, handler
+	t.Env, t.handler, t.Deadline = env, handler, wire.Never
 }
 
 // IsAtFeedLimit reports whether the application watches MaxFeedCount feeds.
@@ -61,7 +61,7 @@ func (t *Table) IsAtFeedLimit() bool {
 }
 
 // MayOpenFeed reports whether a message may add a feed.
-func (t *Table) MayOpenFeed() bool { return t.OpenedCount < maxOpenedPerTick }
+func (t *Table) MayOpenFeed() bool { return t.openedCount < maxOpenedPerTick }
 
 func (t *Table) search(id wire.FeedID, isPrivate bool) (int, bool) {
 	low, high := 0, len(t.Entries)
@@ -112,7 +112,7 @@ func (t *Table) Add(id wire.FeedID, descriptor *record.Descriptor, isPrivate boo
 	f.ID, f.Descriptor, f.IsPrivate, f.OpenedAt = id, descriptor, isPrivate, t.Now
 	f.Provider, f.Clock = computeProviderKey(descriptor, isPrivate), ComputeClockKey(descriptor, isPrivate)
 	t.Entries = slices.Insert(t.Entries, index, Entry{id, wire.Never, f})
-	t.HasIdle, t.OpenedCount = true, t.OpenedCount+1
+	t.hasIdle, t.openedCount = true, t.openedCount+1
 	t.PrepareVerifier(f)
 	return f
 }
@@ -156,3 +156,23 @@ func (t *Table) IsFetchedLocally(f *Feed) bool {
 
 // SetFallback starts or ends the direct fallback.
 func (t *Table) SetFallback(isFallback bool) { t.isFallback = isFallback }
+
+// NoteIdle records that some feed may have lost its last reason to exist.
+func (t *Table) NoteIdle() { t.hasIdle = true }
+
+// RemoveIdle deletes the feeds that satisfy isIdle, if NoteIdle or Add was called since its last call.
+func (t *Table) RemoveIdle(isIdle func(f *Feed) bool) {
+	if t.hasIdle {
+		t.hasIdle = false
+		t.Remove(isIdle)
+	}
+}
+
+// Remove deletes the feeds that satisfy isMatch.
+func (t *Table) Remove(isMatch func(f *Feed) bool) {
+	t.Entries = slices.DeleteFunc(t.Entries, func(entry Entry) bool { return isMatch(entry.Feed) })
+	t.Deadline = 0
+}
+
+// Tick lets messages add another maxOpenedPerTick feeds.
+func (t *Table) Tick() { t.openedCount = 0 }

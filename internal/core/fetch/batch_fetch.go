@@ -223,14 +223,14 @@ func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
 // buildItemView returns a feed that is in no Table, through which the functions for unbatched feeds read an item's state.
 func (p *Protocol) buildItemView(group *Feed, item *batch.Item, descriptor *record.Descriptor, content []byte) *Feed {
 	e := group.Election
-	view := &Feed{}
-	view.Owner = view
-	view.ID, view.Descriptor, view.Provider, view.Clock, view.IsPrivate = item.Feed, descriptor, group.Provider, group.Clock, group.IsPrivate
+	view, watched := allocateFeed(), p.feeds.Find(item.Feed, group.IsPrivate)
+	view.InitItemView(item.Feed, descriptor, group.AsFeed(), watched)
 	view.Election = &ElectionState{Shortlist: e.Shortlist, Round: Round{
 		Record: item.GetKnown(content, descriptor.IsSigned()), Plan: item.Plan, evidence: item.Evidence, responseTime: e.responseTime,
 	}}
-	if watched := FeedOf(p.feeds.Find(item.Feed, group.IsPrivate)); watched != nil {
-		view.Record, view.AcceptedAt, view.Displayed, view.DisplayedAt = watched.Record, watched.AcceptedAt, watched.Displayed, watched.DisplayedAt
+	if own := FeedOf(watched); own != nil {
+		view.CopyAcceptTime(own.AsDelivery())
+		view.CopyDisplayed(own.AsDisplay())
 	}
 	return view
 }

@@ -252,7 +252,7 @@ func (p *Protocol) announceStoredItem(f *Feed) {
 	stored := f.Calls.Stored
 	if f.Calls.Stored = nil; stored.Compare(f.Record) == 0 {
 		// The root may have fetched the version itself, and has then not forwarded it.
-		f.Announcement = nil
+		f.ForgetAnnouncement()
 	}
 	p.delivery.AcceptAnnouncement(f.AsDelivery(), stored, f.Calls.storedNotice, driver.OriginPeer)
 }
@@ -303,7 +303,7 @@ func (p *Protocol) HandleItem(m *network.Routed, r *wire.Reader) {
 	case !p.noteGroup(f, received.Level):
 		return
 	}
-	f.Notice.Group.Level = received.Level
+	f.SetGroupLevel(received.Level)
 	switch {
 	case received.isMoved:
 		f.Calls.level, f.Calls.enrollAt, f.Calls.ActAt = min(received.Level+1, batch.MaxLevel), p.Now, p.Now
@@ -323,7 +323,7 @@ func (p *Protocol) HandleItem(m *network.Routed, r *wire.Reader) {
 
 // spreadItemFailure tells f's watchers why it has no new version, and when the next request is due.
 func (p *Protocol) spreadItemFailure(f *Feed, received *itemMessage) {
-	f.Notice.Group.ItemError = received.ItemError
+	f.SetItemError(received.ItemError)
 	if f.Announcement == nil {
 		p.SpreadCall(f, 0, received.failure)
 		return

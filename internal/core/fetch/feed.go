@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -36,4 +37,71 @@ func FeedOf(f *feed.Feed) *Feed {
 		return nil
 	}
 	return f.Owner.(*Feed)
+}
+
+func allocateFeed() *Feed {
+	f := &Feed{}
+	f.SetOwner(f)
+	return f
+}
+
+// NewFeed returns a feed with the initial state of every protocol.
+func (p *Protocol) NewFeed() *Feed {
+	f := allocateFeed()
+	f.Reset()
+	p.delivery.InitFeed(f.AsDelivery())
+	return f
+}
+
+// SetRequestOptions keeps what the requests of a new subscription need. nil ends that subscription.
+func (f *Feed) SetRequestOptions(options *driver.SubscribeOptions) {
+	if options == nil {
+		f.ResolveItem = nil
+		return
+	}
+	if f.ResolveItem, f.CapKey = options.ResolveItem, options.CapKey; f.IsPrivate {
+		f.CredentialsID = options.CredentialsID
+	}
+}
+
+// ForgetTimes discards every time of f, after the clock stopped for an unknown duration.
+func (p *Protocol) ForgetTimes(f *Feed) {
+	f.ResetTimes()
+	f.EndRootRole()
+	f.Election, f.Membership, f.LocalGroup = nil, nil, nil
+	p.feeds.NoteIdle()
+	p.display.UpdateStatus(f.AsDisplay())
+	p.feeds.Schedule(f.AsFeed())
+}
+
+// RunMemberTimers runs the due timers of f's election and of this peer's membership in it.
+func (p *Protocol) RunMemberTimers(f *Feed) {
+	if f.Election != nil && p.Now >= f.Election.ActAt {
+		p.RunElectionTimer(f)
+	}
+	if f.Membership != nil && p.Now >= f.Membership.ActAt {
+		p.RunMember(f)
+	}
+}
+
+// RunCallTimer runs the timer of f's root if that is due.
+func (p *Protocol) RunCallTimer(f *Feed) {
+	if f.Calls != nil && p.Now >= f.Calls.ActAt {
+		p.RunRootTimer(f)
+	}
+}
+
+// GetElectionDeadline returns the time at which RunMemberTimers or RunCallTimer is due.
+func (f *Feed) GetElectionDeadline() wire.Time {
+	deadline := wire.Never
+	if f.Membership != nil {
+		deadline = f.Membership.ActAt
+	}
+	if f.Election != nil {
+		deadline = min(deadline, f.Election.ActAt)
+	}
+	if f.Calls != nil {
+		deadline = min(deadline, f.Calls.ActAt)
+	}
+	return deadline
 }

@@ -106,7 +106,7 @@ func (p *Protocol) openElectionFeed(f *Feed) *Feed {
 		return nil
 	}
 	group := p.openGroup(batch.DescribeGroup(f.Descriptor, f.ID, f.Notice.Group.Level), false)
-	group.MaxRequestsPerMinute = f.MaxRequestsPerMinute
+	group.InheritCap(f.AsFeed())
 	return group
 }
 
@@ -134,7 +134,8 @@ func (p *Protocol) reviewLocalGroup(f *Feed) {
 func (p *Protocol) enrollLocally(f *Feed) *Feed {
 	for index := int(f.CredentialsID) * feed.MaxFeedCount; ; index++ {
 		group := p.openGroup(batch.DescribeLocalGroup(f.Descriptor, index), f.IsPrivate)
-		group.MaxRequestsPerMinute, group.CredentialsID = f.MaxRequestsPerMinute, f.CredentialsID
+		group.InheritCap(f.AsFeed())
+		group.CredentialsID = f.CredentialsID
 		if item, _ := p.OpenElection(group).Group.Table.Enroll(f.ID, f.Descriptor, batch.Tree{}, batch.GetCapacity(group.Descriptor), p.Now); item != nil {
 			item.Adopt(f.Record, f.Descriptor.IsSigned(), f.Notice.CheckedAt, p.Now)
 			return group

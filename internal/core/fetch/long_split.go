@@ -32,11 +32,11 @@ func computeSplitChecksum(body []byte) []byte { return computeLedgerChecksum(sto
 // StoreLastSplit writes the last long split if it has changed, so that its charge outlasts a restart. The entry expires like a ledger.
 func (p *Protocol) StoreLastSplit() {
 	h := &p.network.Share.Splits
-	if h.Last.Share == 0 || h.Last.EndedAt == h.StoredEndedAt || p.Options.Storage == nil || p.Options.IsReceiveOnly ||
-		(h.Current.Share != 0 && h.Last.EndedAt < h.StoredEndedAt+splitWriteInterval) {
+	if h.Last.Share == 0 || h.Last.EndedAt == p.storedSplitEnd || p.Options.Storage == nil || p.Options.IsReceiveOnly ||
+		(h.Current.Share != 0 && h.Last.EndedAt < p.storedSplitEnd+splitWriteInterval) {
 		return
 	}
-	h.StoredEndedAt = h.Last.EndedAt
+	p.storedSplitEnd = h.Last.EndedAt
 	var w wire.Writer
 	w.PutVarint(p.GetWallClock() - (p.Now - h.Last.EndedAt).Milliseconds())
 	w.PutDuration(h.Last.EndedAt - h.Last.StartedAt)
@@ -59,7 +59,8 @@ func (p *Protocol) restoreLastSplit(value []byte) {
 	case !isIntact || r.HasFailed || age < 0 || age >= ElectionLifetime.Milliseconds():
 		p.storedLedgers.put(lastSplitID, &storedLedger{})
 	default:
-		h.Last, h.StoredEndedAt = split, split.EndedAt
+		p.network.RestoreSplit(split)
+		p.storedSplitEnd = split.EndedAt
 		p.storedLedgers.put(lastSplitID, &storedLedger{expiresAt: split.EndedAt + ElectionLifetime})
 	}
 }

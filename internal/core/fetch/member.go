@@ -422,7 +422,7 @@ func (p *Protocol) pinLink(f *Feed, to wire.Address, mayBeLeaf bool) {
 		l = p.network.Dial(to.Peer, p.network.NewRouted(wire.MsgOffer, 0, nil).AddressTo(to), network.OfferTerms{Reserve: 1, Purpose: network.PurposeSlot * network.Purpose(driver.CompareBools(mayBeLeaf, false))})
 	}
 	if l != nil && (l.PinnedUntil > p.Now || l.Setup != nil || p.countPinnedLinks() < limit) {
-		l.PinnedUntil = max(l.PinnedUntil, max(f.Election.GetDueTime(), p.Now)+pinInterval)
+		l.Pin(max(f.Election.GetDueTime(), p.Now) + pinInterval)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Protocol is one peer's state of this protocol.
@@ -27,6 +28,8 @@ type Protocol struct {
 	steps         election.StepEstimator
 	caps          requestCaps
 	unstoredItems unstoredItems
+	// storedSplitEnd is the EndedAt of the split in storage.
+	storedSplitEnd wire.Time
 }
 
 // Init connects p to the other parts of its peer. It calls none of them.

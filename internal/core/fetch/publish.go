@@ -82,12 +82,13 @@ func (p *Protocol) HandlePublish(m *network.Routed, r *wire.Reader) {
 		p.delivery.ReviewFeed(f.AsDelivery())
 	}
 	if f.Root != nil {
-		f.Root.ReachedTops = reached
+		f.Root.SetReachedTops(reached)
 	}
 	rebased := p.replication.RebaseOnStorage(f.AsReplication(), &f.Election.rebase, received, &n)
 	if rebased != nil {
 		// The tops have only the fetcher's copy.
-		received, f.Root.ReachedTops = rebased, nil
+		received = rebased
+		f.Root.SetReachedTops(nil)
 	}
 	if !p.delivery.IsLiteral() || rebased != nil || received.Compare(f.Record) <= 0 {
 		n.CallLevel = p.computeCallLevel(f)
@@ -134,7 +135,7 @@ func (p *Protocol) HandleAnnounce(m *network.Routed) {
 	} else if f != nil && f.Root != nil && f.Election.HasRound() {
 		if f.Record.Compare(f.Election.Record) == 0 {
 			// The root fetched the version itself and has not forwarded it.
-			f.Announcement = nil
+			f.ForgetAnnouncement()
 		}
 		p.announceRound(f, driver.OriginPeer)
 		p.feeds.Schedule(f.AsFeed())

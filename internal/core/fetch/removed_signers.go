@@ -1,11 +1,9 @@
 package fetch
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
-	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
@@ -37,11 +35,9 @@ func (p *Protocol) dropUnprovenItem(view *Feed, publishedAt int64) {
 
 // ReviewSigners drops the revoked records once after each change of the signer sets.
 func (p *Protocol) ReviewSigners() {
-	revision := p.Options.Proofs.GetRevision()
-	if revision == p.replication.SignersRevision {
+	if !p.replication.AdoptSigners() {
 		return
 	}
-	p.replication.SignersRevision = revision
 	hasRevoked := false
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)
@@ -54,23 +50,22 @@ func (p *Protocol) ReviewSigners() {
 		}
 		hasRevoked = hasRevoked || (f.Election != nil && p.isRevoked(f, f.Election.Record))
 		if p.isRevoked(f, f.Record) {
-			f.Record, hasRevoked = nil, true
+			f.DropRecord()
+			hasRevoked = true
 		}
 		if p.isRevoked(f, f.Displayed) {
-			// It becomes a restored value, which a current record can overrule.
-			f.Floor = cmp.Or(f.Floor, &display.Floor{RestoredAt: p.Now})
-			f.Floor.IsSigned = false
+			p.display.DemoteDisplayed(f.AsDisplay())
 		}
 	}
 	if !hasRevoked {
 		return
 	}
 	// The rounds and the provider's clock rest on the revoked times.
-	p.display.Clocks = nil
+	p.display.ForgetProviders()
 	p.CancelFetches()
 	for _, entry := range p.feeds.Entries {
 		if entry.Feed.Descriptor.Proof != nil {
-			p.handler.ForgetTimes(FeedOf(entry.Feed))
+			p.ForgetTimes(FeedOf(entry.Feed))
 		}
 	}
 	p.handler.RecoverFromPause(0)

@@ -294,7 +294,8 @@ func (p *Protocol) awaitContent(f *Feed, m *network.Routed, received *Result) {
 // AdoptPendingResult looks at a kept result again, because some content has arrived.
 func (p *Protocol) AdoptPendingResult(f *Feed) {
 	if e := f.Election; e != nil && e.Pending != nil {
-		p.network.Loopback, e.Pending = append(p.network.Loopback, e.Pending), nil
+		p.network.SendToSelf(e.Pending)
+		e.Pending = nil
 	}
 }
 

@@ -35,7 +35,7 @@ func (p *Protocol) NotePublication(f *Feed) {
 		pause := schedule.Pause{StartedAt: previousAt, EndedAt: p.Now}
 		// A gap without unchanged answers can be this peer's own absence.
 		if schedule.HasStopped(&f.Descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
-			p.display.OpenClock(f.Clock).Pause = pause
+			p.display.OpenClock(f.Clock).SetPause(pause)
 		}
 		p.wakeAfterPause(f.Provider, pause)
 		return
@@ -49,7 +49,7 @@ func (p *Protocol) MergePause(c *display.ProviderClock, pause schedule.Pause) {
 	if !pause.IsRecent(p.Now) || !pause.Follows(c.Pause) {
 		return
 	}
-	c.Pause = pause
+	c.SetPause(pause)
 	if index := slices.IndexFunc(p.feeds.Entries, func(entry feed.Entry) bool { return entry.Feed.Clock == c.Provider }); index >= 0 {
 		p.wakeAfterPause(p.feeds.Entries[index].Feed.Provider, pause)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
-	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -46,12 +45,13 @@ func (p *Protocol) updateRootRole(f *Feed, isRoot bool) {
 	switch {
 	case !isRoot && f.Root != nil:
 		f.Holding.RequestInventory(p.Now)
-		if f.Root, f.Calls, p.feeds.HasIdle = nil, nil, true; f.Election.HasRound() && !p.feeds.IsFetchedLocally(f.AsFeed()) {
+		f.EndRootRole()
+		if p.feeds.NoteIdle(); f.Election.HasRound() && !p.feeds.IsFetchedLocally(f.AsFeed()) {
 			// The new root reads the round from a peer that shows that it has one.
 			p.askHolders(f, claimRead, 0)
 		}
 	case isRoot && f.Root == nil:
-		f.Root = &replication.RootState{StartedAt: p.Now, WasHolder: f.Holding != nil && p.replication.IsCurrentHolder(f.Holding)}
+		p.replication.StartRoot(f.AsReplication())
 		f.Calls = &rootCalls{}
 		fallthrough
 	case isRoot:
@@ -162,4 +162,10 @@ func (p *Protocol) RunRootTimer(f *Feed) {
 		callAt = p.runCalls(f)
 	}
 	calls.ActAt = min(calls.probeAt, callAt)
+}
+
+// EndRootRole discards the state that the peer has as f's root.
+func (f *Feed) EndRootRole() {
+	f.EndRoot()
+	f.Calls = nil
 }

@@ -143,7 +143,8 @@ func (p *Protocol) RunElectionTimer(f *Feed) {
 	// The content can also reach a holder's store, by replication.
 	p.AdoptPendingResult(f)
 	if e.ActAt = p.Now + ElectionLifetime/4; p.Now-e.ActiveAt >= ElectionLifetime && f.Membership == nil {
-		f.Election, p.feeds.HasIdle = nil, true
+		f.Election = nil
+		p.feeds.NoteIdle()
 	}
 }
 

@@ -46,7 +46,7 @@ func (p *Protocol) NoteRestoredCount(f *Feed, count batch.RestoredCount) {
 	if f.Announcement != nil || !f.Descriptor.IsBatched() || !count.Supersedes(p.GetRestoredCount(f)) {
 		return
 	}
-	if f.RestoredCount = count; f.Parent != nil {
+	if f.SetRestoredCount(count); f.Parent != nil {
 		p.delivery.SendSubscribe(f.AsDelivery(), f.Parent)
 	} else if f.Root != nil && f.Calls.hasEnrolled {
 		p.enroll(f, f.Record, &f.Notice)

@@ -158,3 +158,6 @@ func (p *Protocol) dialAttachment() {
 	t.attachAt = p.Now + p.AddJitter(min(p.getFindTimeout()*3/2<<(t.attachAttempts/2), maxAttachInterval))
 	t.attachAttempts = min(t.attachAttempts+1, 16)
 }
+
+// RequireProxies makes a leaf keep MinProxyCount neighbors until the time until, for a Get that has stalled.
+func (p *Protocol) RequireProxies(until wire.Time) { p.GetStalledUntil = until }

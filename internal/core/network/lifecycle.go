@@ -74,3 +74,26 @@ func (p *Protocol) AddNetworkStats(stats *driver.Stats) {
 		}
 	}
 }
+
+// NoteRouteChange makes the next TakeRouteChange return true.
+func (p *Protocol) NoteRouteChange() { p.Table.HasChanged = true }
+
+// TakeRouteChange reports whether the route to any feed may have changed since its last call.
+func (p *Protocol) TakeRouteChange() bool {
+	hasChanged := p.Table.HasChanged
+	p.Table.HasChanged = false
+	return hasChanged
+}
+
+// RunTimers runs the due work on the share and the routing table.
+func (p *Protocol) RunTimers() {
+	p.RunShare()
+	if p.Now >= p.Table.MaintainAt {
+		p.MaintainTable()
+	}
+}
+
+// GetDeadline returns the earliest timer of the transport, the share and the routing table.
+func (p *Protocol) GetDeadline() wire.Time {
+	return min(p.Transport.GetDeadline(), p.Share.GetDeadline(), p.Table.MaintainAt)
+}

@@ -29,6 +29,7 @@ const (
 
 type linkState uint8
 
+// The states of a link, in the order of its setup.
 const (
 	LinkClosed linkState = iota
 	LinkDescribing
@@ -461,3 +462,18 @@ func (l *Link) IsKeptForOverlay() bool { return l.DeclaredRole != RoleLeaf && !l
 func (l *Link) NoteSubscription(now wire.Time) {
 	l.UsedUntil, l.SubscriptionCount = now+idleLinkTimeout, l.SubscriptionCount+1
 }
+
+// Pin keeps l open until the time until, at least.
+func (l *Link) Pin(until wire.Time) { l.PinnedUntil = max(l.PinnedUntil, until) }
+
+// Distrust makes routes avoid l until the time until, after its neighbor has sent an invalid record.
+// isForgery is false for an oracle's record, which that neighbor's signer sets may accept.
+func (l *Link) Distrust(now, until wire.Time, isForgery bool) {
+	l.HasForged, l.DistrustedUntil = isForgery || (l.HasForged && now < l.DistrustedUntil), until
+}
+
+// ClearSubscriptions starts a new count of NoteSubscription.
+func (l *Link) ClearSubscriptions() { l.SubscriptionCount = 0 }
+
+// PostponeQuery sets the time at which the neighbor is next asked for slots.
+func (l *Link) PostponeQuery(at wire.Time) { l.RequeryAt = at }

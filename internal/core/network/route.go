@@ -350,3 +350,6 @@ func (p *Protocol) DeliverLoopback() bool {
 	}
 	return len(pending) > 0
 }
+
+// SendToSelf has m delivered to this peer at the end of the current call.
+func (p *Protocol) SendToSelf(m *Routed) { p.Loopback = append(p.Loopback, m) }

@@ -22,8 +22,6 @@ const (
 type splitHistory struct {
 	// Current is zero unless the share is under batch.SplitShare, and last is zero until one has lasted for minLongSplitTime.
 	Current, Last schedule.Split
-	// StoredEndedAt is the EndedAt of the split in storage.
-	StoredEndedAt wire.Time
 }
 
 // update is called once per tick. A peer without a share has paused or is isolated, which tells it nothing about the sides.
@@ -41,3 +39,6 @@ func (h *splitHistory) update(now wire.Time, share float64) {
 		}
 	}
 }
+
+// RestoreSplit takes in the last long split of an earlier run.
+func (p *Protocol) RestoreSplit(last schedule.Split) { p.Share.Splits.Last = last }

@@ -74,7 +74,8 @@ func (p *Protocol) OpenHolding(f *Feed) *Holding {
 func (p *Protocol) DropHolding(f *Feed) {
 	if f.Holding != nil {
 		f.Holding.History.Close()
-		f.Holding, p.feeds.HasIdle = nil, true
+		f.Holding = nil
+		p.feeds.NoteIdle()
 	}
 }
 

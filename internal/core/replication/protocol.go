@@ -30,3 +30,19 @@ type Protocol struct {
 func (p *Protocol) Init(env *driver.Env, feeds *feed.Table, network *network.Protocol, handler Handler) {
 	p.Env, p.feeds, p.network, p.handler = env, feeds, network, handler
 }
+
+// Start opens the store. It follows Init, once the peer has its id.
+func (p *Protocol) Start() {
+	p.Store = store.New(store.Options{Retention: p.Options.Config.Retention + RetentionSlack, HasStorage: p.Options.Storage != nil, Run: uint64(p.ID)})
+	p.GetAt = wire.Never
+}
+
+// RunTimers repeats the pending Gets if that is due.
+func (p *Protocol) RunTimers() {
+	if p.Now >= p.GetAt {
+		p.RetryGets()
+	}
+}
+
+// GetDeadline returns the time at which RunTimers or StartDueWrite is due.
+func (p *Protocol) GetDeadline() wire.Time { return min(p.GetAt, p.Store.GetWriteTime()) }

@@ -248,7 +248,7 @@ func (p *Protocol) selectProxy(get *pendingGet) *network.Link {
 // noteRetry makes a leaf look for more neighbors if the attempts before q have failed, because all of its own may withhold records.
 func (p *Protocol) noteRetry(q GetQuery) {
 	if len(q.knownDigests) == 0 && q.AttemptCount >= stalledAttempt && q.AttemptCount < int(GetTimeLimit/GetRetryInterval) && p.network.Role == network.RoleLeaf {
-		p.network.GetStalledUntil = p.Now + slowGetRetryInterval
+		p.network.RequireProxies(p.Now + slowGetRetryInterval)
 		p.network.InvalidateTable()
 	}
 }

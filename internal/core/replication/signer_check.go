@@ -48,3 +48,10 @@ func (p *Protocol) reviewLastVerified(f *Feed) bool {
 	}
 	return true
 }
+
+// AdoptSigners reports whether the signer sets have changed since its last call. Holders then verify their last versions again.
+func (p *Protocol) AdoptSigners() bool {
+	previous := p.SignersRevision
+	p.SignersRevision = p.Options.Proofs.GetRevision()
+	return p.SignersRevision != previous
+}
