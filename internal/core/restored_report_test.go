@@ -2,6 +2,7 @@ package core
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,6 +27,14 @@ func (n *testNetwork) crashAndRestart(disks []*testDisk, watcherCount int, descr
 	}
 }
 
+// waitForOpenRequests runs until no tab waits for a response or for its delivery. If all peers crash before that, only the fetcher's disk has the request.
+func (n *testNetwork) waitForOpenRequests() {
+	isOpen := func(tab *testTab) bool { return len(tab.peer.fetch.Fetcher.Requests) > 0 }
+	for slices.ContainsFunc(n.listRunning(), isOpen) || n.now-n.requestTimes[len(n.requestTimes)-1] < 3*testLatency {
+		n.run(10 * time.Millisecond)
+	}
+}
+
 // checkCountAfterLostDisks stops a feed that three of six peers watch, and restarts all four times.
 // Each time the first watcher has an old disk, and the others up to lostCount an empty one.
 func checkCountAfterLostDisks(t *testing.T, seed uint64, lostCount int, newSource func(*testNetwork) *stoppableSource) {
@@ -39,6 +48,7 @@ func checkCountAfterLostDisks(t *testing.T, seed uint64, lostCount int, newSourc
 	oldEntries := maps.Clone(disks[0].entries)
 	n.run(70 * time.Second)
 	for range 4 {
+		n.waitForOpenRequests()
 		for _, disk := range disks[:lostCount] {
 			disk.entries = map[store.Key][]byte{}
 		}
