@@ -89,6 +89,23 @@ func TestProxyIsolatesATokenThatWritesState(t *testing.T) {
 	}
 }
 
+func TestFetchDirectRefusesAnOldCopyBehindAProxy(t *testing.T) {
+	t.Parallel()
+	providerURL := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Age", request.URL.Path[1:])
+		_, _ = io.WriteString(writer, "1")
+	}))
+	publicKey, key, _ := ed25519.GenerateKey(nil)
+	instance, mesh := startProxyInstance(t), startMesh(t, Options{})
+	for age, isRefused := range map[int]bool{0: false, 30: true} {
+		document := fmt.Sprintf(`{"key":"k","scope":"public","url":"%s/%d","maxRequestsPerMinute":60,"proxy":{"url":%q,"publicKey":"%x"}}`, providerURL, age, instance.URL, publicKey)
+		instance.restart(t, key, document)
+		if _, err := FetchDirect(t.Context(), mesh, parseFeed(t, document, FeedOptions[int]{})); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "current only until") {
+			t.Errorf("Age %d: error is %v", age, err)
+		}
+	}
+}
+
 const proxyBlockTime = 2 * time.Second
 
 var watchedAddress = fmt.Sprintf("0x%040x", 7000)

@@ -283,6 +283,8 @@ func (n *Node) FetchDirect(ctx context.Context, feed Feed) (driver.FetchResult, 
 		err = errors.New("response has no content")
 	} else if err == nil && result.AgeBound > driver.FreshnessBound {
 		err = fmt.Errorf("the response may be a cached copy that is %v old by its Age or Cache-Control header, expected at most %v", result.AgeBound, driver.FreshnessBound)
+	} else if age := feed.Source.GetSignedAge(&result); err == nil && age > driver.FreshnessBound {
+		err = fmt.Errorf("proxy signs the value as current only until %v ago, expected at most %v: its provider lags or answers from a cache", age, driver.FreshnessBound)
 	}
 	return result, err
 }

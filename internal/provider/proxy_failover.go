@@ -59,6 +59,14 @@ func (s *Source) IsOverdue(result *driver.FetchResult) bool {
 	if len(result.Items) > 0 {
 		result = &result.Items[0]
 	}
+	return s.GetSignedAge(result) > s.Contract.Jitter+ProxyHeaderTimeout
+}
+
+// GetSignedAge returns at least how long before its response the source's proxy last knew result to be current. It is zero if no proxy signs the source.
+func (s *Source) GetSignedAge(result *driver.FetchResult) time.Duration {
+	if !s.getPolicy().IsProxy() || result.AsOf == 0 {
+		return 0
+	}
 	// Date is on the proxy's clock, as AsOf is, and counts whole seconds.
-	return result.AsOf != 0 && time.Duration(result.Date-result.AsOf)*time.Millisecond > s.Contract.PublishDelay+s.Contract.Jitter+ProxyHeaderTimeout
+	return max(time.Duration(result.Date-result.AsOf)*time.Millisecond-s.Contract.PublishDelay, 0)
 }

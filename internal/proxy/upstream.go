@@ -45,9 +45,9 @@ type upstream struct {
 	flights map[string]*flight
 }
 
-func newUpstream(declared *provider.Upstream, options *Options, cap *requestCap, head *chainHead, metrics *sourceMetrics) *upstream {
+func newUpstream(declared *provider.Upstream, options *Options, sourceCap *requestCap, head *chainHead, metrics *sourceMetrics) *upstream {
 	return &upstream{
-		Upstream: declared, options: options, cap: cap, head: head, secrets: declared.ListSecrets(), metrics: metrics,
+		Upstream: declared, options: options, cap: sourceCap, head: head, secrets: declared.ListSecrets(), metrics: metrics,
 		warnings: rate.Sometimes{Interval: logInterval}, flights: map[string]*flight{},
 	}
 }

@@ -1,5 +1,7 @@
 // These tests use the built package, because a page verifies a proxy's signature in the WebAssembly module.
 import { createHash, generateKeyPairSync, sign } from 'node:crypto';
+import { createPublicClient, custom } from 'viem';
+import { mainnet } from 'viem/chains';
 import { afterEach, expect, test, vi } from 'vitest';
 import { fetchReadings } from '../src/direct/fetch-reading.ts';
 import { FreshFetcher } from '../src/fresh-fetch.ts';
@@ -7,6 +9,7 @@ import type * as Package from '../src/index.ts';
 import { ProviderClient } from '../src/provider-client.ts';
 import { ProxyFailover } from '../src/proxy-failover.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
+import type * as Viem from '../src/viem/index.ts';
 
 const { createMesh, ethereum, exportConfig, httpSource } = (await import(new URL('../../dist/index.js', import.meta.url).href)) as typeof Package;
 const MESH_OPTIONS = { namespace: 'test', trackers: ['ws://tracker.test'], mode: 'direct' } as const;
@@ -68,6 +71,32 @@ test.for([
   ['another key', createSigner().signItem('prices', 'price/eth', '1')],
 ] as const)('fetchDirect refuses a result with %s', { timeout: 30_000 }, async ([, item]) => {
   await expect(openMesh().fetchDirect(declarePrice(() => Response.json({ feeds: [item] })))).rejects.toThrow('accepted signers');
+});
+
+test('fetchDirect refuses a value that the proxy could not sign as current', { timeout: 30_000 }, async () => {
+  const headers = { Date: new Date(Date.now() + 20_000).toUTCString() };
+  const feed = declarePrice(() => Response.json({ feeds: [signer.signItem('prices', 'price/eth', '1')] }, { headers }));
+  await expect(openMesh().fetchDirect(feed)).rejects.toThrow('current only until');
+});
+
+test('createSharedReads reads through the proxy', { timeout: 30_000 }, async () => {
+  const { createSharedReads } = (await import(new URL('../../dist/viem.js', import.meta.url).href)) as typeof Viem;
+  const fetch = (_url: string, init: RequestInit): Promise<Response> => {
+    const { source, feeds } = JSON.parse(init.body as string) as ProxyRequest;
+    return Promise.resolve(Response.json({ feeds: feeds.map(({ name }) => signer.signItem(source, name, '{"blockNumber":7,"timestamp":1,"results":[]}')) }));
+  };
+  const direct = openMesh();
+  // Without a document a mesh subscribes to nothing, so this one delivers each feed's verified value once.
+  const subscribe = (feed: Package.Feed<unknown>, listener: (state: unknown) => void): (() => void) => {
+    void direct.fetchDirect(feed).then((value) => listener((state = { ...value, status: 'live' })));
+    return () => undefined;
+  };
+  let state: unknown = { status: 'loading' };
+  const reads = createSharedReads({ mesh: { subscribe, getState: () => state } as unknown as Package.Mesh, chain: mainnet, proxy, fetch });
+  vi.stubGlobal('document', {});
+  const client = reads.extend(createPublicClient({ chain: mainnet, transport: custom({ request: () => Promise.reject(new Error('unshared request')) }) }));
+  vi.unstubAllGlobals();
+  expect(await client.getBlockNumber()).toBe(7n);
 });
 
 test('signers under the public key replace it', { timeout: 30_000 }, async () => {

@@ -51,9 +51,14 @@ const deferredResponses = new WeakMap<ChainCheck, UncheckedResponse>();
 export async function fetchReading<T>(client: ProviderClient, feed: FeedDefinition<T>, signal: AbortSignal, takeToken?: () => void): Promise<DirectResult<T>> {
   const outcome = await (await fetchReadings(client, [feed], signal, takeToken, true))[0];
   if (outcome instanceof Error) throw outcome;
-  const { ageBoundMs = 0 } = (outcome as DirectResult<T>).reading;
+  const { ageBoundMs = 0, date = 0, asOf = 0 } = (outcome as DirectResult<T>).reading;
   if (ageBoundMs > FRESHNESS_BOUND_MS) {
     throw new ProviderError(`the response may be a cached copy that is ${ageBoundMs} ms old by its Age or Cache-Control header, expected at most ${FRESHNESS_BOUND_MS}`, 'failed');
+  }
+  // A proxy accounts for its provider's caches and lag in `asOf`. `Date` is on the same clock.
+  const signedAgeMs = feed.options.proxy?.publicKey === undefined ? 0 : date - asOf - feed.contract.publishDelay;
+  if (signedAgeMs > FRESHNESS_BOUND_MS) {
+    throw new ProviderError(`proxy signs the value as current only until ${signedAgeMs} ms ago, expected at most ${FRESHNESS_BOUND_MS}: its provider lags or answers from a cache`, 'failed');
   }
   return outcome as DirectResult<T>;
 }
