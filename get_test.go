@@ -85,7 +85,11 @@ func TestVersionsThatRelease030HeldAreRetrievedByAnotherPeer(t *testing.T) {
 			t.Errorf("GetByHash of version %d returned %s with error %v", version, value.Content, err)
 		}
 	}
-	if value, err := Get(t.Context(), caller, feed, 1); err != nil || string(value.Content) != `{"v":1}` {
-		t.Errorf("Get of version 1 returned %s with error %v", value.Content, err)
-	}
+	meshtest.WaitUntil(t, "the restarted holder has caught up and confirms version 1", func() bool {
+		value, err := Get(t.Context(), caller, feed, 1)
+		if _, isUnconfirmed := errors.AsType[*UnconfirmedVersionError[[]byte]](err); !isUnconfirmed && string(value.Content) != `{"v":1}` {
+			t.Fatalf("Get of version 1 returned %s with error %v", value.Content, err)
+		}
+		return err == nil
+	})
 }

@@ -64,25 +64,33 @@ func listContentTexts(records []*Record) (texts []string) {
 
 func TestEveryContentOfAVersionIsRepairedAfterItsHoldersAreLost(t *testing.T) {
 	t.Parallel()
-	n := newSavedNetwork(t, 1, 10, false, 300)
-	version := n.waitUntilSaved()
-	for range 2 {
-		n.nextVersion = version
-		n.waitUntilSaved()
-	}
-	expected := slices.DeleteFunc(slices.Clone(n.publications), func(result driver.FetchResult) bool { return result.Version != version })
-	closest := n.listClosestTabs(n.id)
-	for _, tab := range closest[:2*driver.HolderCount] {
-		tab.isStopped = true
-		n.run(20 * time.Second)
-	}
-	n.requireHolders()
-	caller := closest[len(closest)-1]
-	for _, publication := range expected {
-		byVersion, byHash := caller.startGets(n.descriptor, version, publication.Content)
-		if n.run(3 * time.Second); len(caller.unconfirmed[byVersion]) != 3 || !slices.Equal(listContentTexts(caller.listFound(byHash)), []string{string(publication.Content)}) {
-			t.Errorf("Get listed %d contents and GetByHash returned %d, expected 3 and the requested one", len(caller.unconfirmed[byVersion]), len(caller.listFound(byHash)))
+	for seed := range uint64(4) {
+		n := newSavedNetwork(t, seed, 10, false, 300)
+		version := n.waitUntilSaved()
+		for range 2 {
+			n.nextVersion = version
+			n.waitUntilSaved()
 		}
+		expected := slices.DeleteFunc(slices.Clone(n.publications), func(result driver.FetchResult) bool { return result.Version != version })
+		closest := n.listClosestTabs(n.id)
+		caller := closest[len(closest)-1]
+		requireContents := func(timeout time.Duration) {
+			for _, publication := range expected {
+				byVersion, byHash := caller.startGets(n.descriptor, version, publication.Content)
+				if n.run(timeout); len(caller.unconfirmed[byVersion]) != 3 || !slices.Equal(listContentTexts(caller.listFound(byHash)), []string{string(publication.Content)}) {
+					t.Errorf("seed %d: Get listed %d contents and GetByHash returned %d after %v, expected 3 and the requested one",
+						seed, len(caller.unconfirmed[byVersion]), len(caller.listFound(byHash)), timeout)
+				}
+			}
+		}
+		requireContents(3 * time.Second)
+		for _, tab := range closest[:2*driver.HolderCount] {
+			tab.isStopped = true
+			n.run(20 * time.Second)
+		}
+		n.requireHolders()
+		// The last departure has lowered the share, so the root has not caught up yet.
+		requireContents(replication.GetTimeLimit)
 	}
 }
 
