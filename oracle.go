@@ -59,11 +59,26 @@ type OracleSource struct {
 
 // Price is the content of an oracle's feed. The price is Price * 10^Exponent, and likewise for Confidence.
 type Price struct {
-	Price      int64  `json:"price,string"`
-	Confidence uint64 `json:"confidence,string"`
-	Exponent   int    `json:"exponent"`
+	Price int64 `json:"price,string"`
+	// Confidence is nil while the oracle has none for the price.
+	Confidence *uint64 `json:"confidence,string,omitempty"`
+	Exponent   int     `json:"exponent"`
 	// PublishTime is when the price was last updated, in Unix milliseconds. It stands still while a market is closed.
 	PublishTime int64 `json:"publishTime"`
+}
+
+// UnmarshalJSON reads a confidence of 0 as nil, because releases up to 0.3.0 stored an absent one so.
+func (p *Price) UnmarshalJSON(content []byte) error {
+	type members Price
+	var decoded members
+	if err := json.Unmarshal(content, &decoded); err != nil {
+		return err
+	}
+	if decoded.Confidence != nil && *decoded.Confidence == 0 {
+		decoded.Confidence = nil
+	}
+	*p = Price(decoded)
+	return nil
 }
 
 // Value returns the nearest float64 to the price.

@@ -1,8 +1,10 @@
 package fetchmesh
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -43,8 +45,19 @@ func declareOracleFeed(t *testing.T, scheme Scheme, url string) *Feed[Price] {
 func checkMockPrice(t *testing.T, value Value[Price]) {
 	t.Helper()
 	mantissa := mockoracle.ComputePrice(oracleFeedNumber, value.PublishedAt)
-	if value.Data != (Price{mantissa, mockoracle.Confidence, mockoracle.Exponent, value.PublishedAt.UnixMilli()}) || value.Data.Value() != float64(mantissa)/1e8 {
+	confidence := uint64(mockoracle.Confidence)
+	if !reflect.DeepEqual(value.Data, Price{mantissa, &confidence, mockoracle.Exponent, value.PublishedAt.UnixMilli()}) || value.Data.Value() != float64(mantissa)/1e8 {
 		t.Errorf("got %+v at %v, expected the price %d", value.Data, value.PublishedAt, mantissa)
+	}
+}
+
+func TestPriceWithoutAConfidenceDecodesToNil(t *testing.T) {
+	// The second is what release 0.3.0 stored.
+	for _, content := range []string{`{"price":"7","exponent":-8,"publishTime":9}`, `{"price":"7","confidence":"0","exponent":-8,"publishTime":9}`} {
+		price := Price{Confidence: new(uint64)}
+		if err := json.Unmarshal([]byte(content), &price); err != nil || price != (Price{Price: 7, Exponent: -8, PublishTime: 9}) {
+			t.Errorf("%s: got %+v and error %v, expected a nil Confidence", content, price, err)
+		}
 	}
 }
 

@@ -162,6 +162,21 @@ func TestProPayloadNeedsEveryPropertyOfTheContent(t *testing.T) {
 	}
 }
 
+func TestAbsentConfidenceIsLeftOutOfTheContent(t *testing.T) {
+	runForEachScheme(t, func(t *testing.T, name string) {
+		scheme, generation := proof.FindScheme(name), mockoracle.Generation(0)
+		update, _ := generation.BuildProUpdate(scheme.ResponseMember, []uint32{mockoracle.IDWithoutConfidence}, proProperties, signedAt)
+		if name == "pyth-hermes" {
+			update = generation.BuildHermesUpdate([][32]byte{{30: 0xff, 31: 0xfe}}, signedAt, mockoracle.HermesOptions{})
+		}
+		items, _ := scheme.Cut(update)
+		statement, err := proof.NewVerifier(secp256k1.Curve{}).Verify(buildPolicy(name, 0), sourceKey, items[0].Name, items[0].Proof)
+		if expected := `{"price":"6553400000123","exponent":-8,"publishTime":1800000123000}`; err != nil || string(statement.Content) != expected {
+			t.Errorf("got %s and error %v, expected %s", statement.Content, err, expected)
+		}
+	})
+}
+
 func TestRotationReplacesTheSignersOfOneSource(t *testing.T) {
 	runForEachScheme(t, func(t *testing.T, scheme string) {
 		verifier, policy := proof.NewVerifier(secp256k1.Curve{}), buildPolicy(scheme, 0)

@@ -130,7 +130,7 @@ func parseHermesProof(proof []byte, name string) (Statement, error) {
 	if r.HasFailed {
 		return Statement{}, ErrMalformed
 	}
-	return Statement{Version: update.slot, SignedAt: update.signedAt, Content: value.encodeJSON()}, nil
+	return value.buildStatement(update.slot, update.signedAt), nil
 }
 
 func getHermesSigned(proof []byte, curve Curve) (Signed, error) {

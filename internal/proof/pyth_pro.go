@@ -139,7 +139,7 @@ func (f *proFormat) parseProof(proof []byte, name string) (Statement, error) {
 			if !feed.isComplete {
 				return Statement{}, ErrIncomplete
 			}
-			return Statement{Version: timestamp, SignedAt: int64(timestamp / 1000), Content: feed.price.encodeJSON()}, nil
+			return feed.price.buildStatement(timestamp, int64(timestamp/1000)), nil
 		}
 	}
 	return Statement{}, ErrWrongFeed

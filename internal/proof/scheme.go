@@ -16,7 +16,7 @@ import (
 var (
 	ErrMalformed   = errors.New("proof is malformed")
 	ErrWrongFeed   = errors.New("proof is for another feed")
-	ErrIncomplete  = errors.New("proof has no current price with its exponent, confidence and time")
+	ErrIncomplete  = errors.New("proof has no current price with its exponent and time, or omits the property confidence")
 	ErrNotSigned   = errors.New("proof lacks the threshold of valid signatures from the accepted signers")
 	ErrUnavailable = errors.New("secp256k1 is not loaded")
 )
@@ -59,6 +59,8 @@ type Statement struct {
 	SignedAt int64
 	// Content is JSON.
 	Content []byte
+	// EarlierContent is what releases up to 0.3.0 made of the same proof, or nil if that is Content.
+	EarlierContent []byte
 }
 
 var schemes []*Scheme
@@ -88,14 +90,25 @@ func ListSchemeNames() (names []string) {
 
 // price is the content of a price feed. Its value is mantissa * 10^exponent.
 type price struct {
+	// A confidence of zero means none: Pyth Pro encodes an absent one so, and Pythnet publishes no price with it.
 	mantissa, confidence, exponent int64
 	// publishTime is when the price was last updated, in Unix milliseconds.
 	publishTime int64
 }
 
-func (p *price) encodeJSON() []byte {
+func (p *price) buildStatement(version uint64, signedAt int64) Statement {
+	statement := Statement{Version: version, SignedAt: signedAt, Content: p.encodeJSON(p.confidence != 0)}
+	if p.confidence == 0 {
+		statement.EarlierContent = p.encodeJSON(true)
+	}
+	return statement
+}
+
+func (p *price) encodeJSON(hasConfidence bool) []byte {
 	buffer := strconv.AppendInt([]byte(`{"price":"`), p.mantissa, 10)
-	buffer = strconv.AppendUint(append(buffer, `","confidence":"`...), uint64(p.confidence), 10)
+	if hasConfidence {
+		buffer = strconv.AppendUint(append(buffer, `","confidence":"`...), uint64(p.confidence), 10)
+	}
 	buffer = strconv.AppendInt(append(buffer, `","exponent":`...), p.exponent, 10)
 	return append(strconv.AppendInt(append(buffer, `,"publishTime":`...), p.publishTime, 10), '}')
 }

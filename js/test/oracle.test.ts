@@ -1,4 +1,5 @@
 // These tests use the built package, because an oracle needs the WebAssembly module and secp256k1.js next to it.
+import { generateKeyPairSync, sign } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { afterAll, expect, test, vi } from 'vitest';
@@ -22,6 +23,32 @@ const readVector = (name: string): string => readFileSync(join(vectorDirectory ?
 function declareOracle(options: Partial<Package.OracleOptions>, body: object = {}): ReturnType<typeof oracle> {
   return oracle({ scheme: 'pyth-hermes', scope: 'public', url: 'https://oracle.test', fetch: () => Promise.resolve(Response.json(body)), ...options });
 }
+
+const PRO_KEYS = generateKeyPairSync('ed25519');
+const PRO_PUBLIC_KEY = PRO_KEYS.publicKey.export({ format: 'der', type: 'spki' }).subarray(-32);
+
+/** Declares a Pyth Pro oracle whose feeds have the price 7, and their id as the confidence. `requests` gets the ids of each request. */
+function declareProOracle(requests: number[][] = [], options: Partial<Package.OracleOptions> = {}): ReturnType<typeof oracle> {
+  const encodeInteger = (value: number, size: number): Buffer => Buffer.from(new BigInt64Array([BigInt(value)]).buffer, 0, size);
+  const fetch = async (_url: unknown, init?: RequestInit): Promise<Response> => {
+    const { priceFeedIds } = (await new Response(init?.body).json()) as { priceFeedIds: number[] };
+    requests.push(priceFeedIds);
+    const time = encodeInteger(Date.now() * 1000, 8);
+    const feeds = priceFeedIds.flatMap((id) => [encodeInteger(id, 4), Buffer.of(4, 0), encodeInteger(7, 8), Buffer.of(4), encodeInteger(-8, 2), Buffer.of(5), encodeInteger(id, 8), Buffer.of(12, 1), time]);
+    const payload = Buffer.concat([Buffer.from('75d3c793', 'hex'), time, Buffer.of(4, priceFeedIds.length), ...feeds]);
+    const update = Buffer.concat([Buffer.from('b9011a82', 'hex'), sign(null, payload, PRO_KEYS.privateKey), PRO_PUBLIC_KEY, encodeInteger(payload.length, 2), payload]);
+    return Response.json({ solana: { encoding: 'base64', data: update.toString('base64') } });
+  };
+  return declareOracle({ scheme: 'pyth-pro-ed25519', signers: { threshold: 1, keys: [PRO_PUBLIC_KEY.toString('hex')] }, fetch, ...options });
+}
+
+test('an absent confidence is undefined, also in a content that release 0.3.0 stored', { timeout: 30_000 }, async () => {
+  const source = declareProOracle();
+  const values = await Promise.all([0, 5].map((id) => mesh.fetchDirect(source.withParameters({ id }))));
+  expect(values.map(({ data }) => [data.price, data.confidence])).toEqual([[7n, undefined], [7n, 5n]]);
+  const stored = new TextEncoder().encode('{"price":"7","confidence":"0","exponent":-8,"publishTime":9}');
+  expect(await getDefinition(source.withParameters({ id: 0 })).decode(stored)).toMatchObject({ price: 7n, confidence: undefined });
+});
 
 test.skipIf(!vectorDirectory)('production payloads verify, and not under other signers', { timeout: 30_000 }, async () => {
   const { priceFeedIds, priceUpdateData } = JSON.parse(readVector('pyth-hermes-20-feeds.json')) as { priceFeedIds: string[]; priceUpdateData: string };

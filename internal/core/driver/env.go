@@ -85,9 +85,12 @@ func (o *Options) CompleteVerifier() {
 	}
 }
 
-// VerifyStoredRecord is VerifyRecord for a record from storage, this peer's or a holder's. It also accepts a provider's
-// statement of the first format, so its result may be held, returned by Get and used as a floor, but is never a feed's live record.
+// VerifyStoredRecord is VerifyRecord for a record from storage, this peer's or a holder's. It also accepts a provider's statement
+// of the first format and an oracle's earlier content, so its result may be held, returned by Get and used as a floor, but is never a feed's live record.
 func (o *Options) VerifyStoredRecord(feed wire.FeedID, descriptor *record.Descriptor, encoded []byte) (*record.Record, error) {
+	if descriptor.Proof != nil {
+		return record.VerifyStoredProof(o.Proofs, descriptor, encoded)
+	}
 	stored, err := o.VerifyRecord(feed, descriptor, encoded)
 	if err != nil && len(descriptor.PublicKey) != 0 {
 		return record.VerifyFormat1(descriptor, encoded)

@@ -148,6 +148,16 @@ func Verify(feed wire.FeedID, descriptor *Descriptor, encoded []byte) (*Record, 
 
 // VerifyProof is Verify for a feed with a Descriptor.Proof. Every field of the record must be the one that its proof gives.
 func VerifyProof(proofs *proof.Verifier, descriptor *Descriptor, encoded []byte) (*Record, error) {
+	return verifyProof(proofs, descriptor, encoded, false)
+}
+
+// VerifyStoredProof is VerifyProof for a record that an earlier release may have stored, with the proof's EarlierContent.
+// The caller may store and return it, but must not publish it.
+func VerifyStoredProof(proofs *proof.Verifier, descriptor *Descriptor, encoded []byte) (*Record, error) {
+	return verifyProof(proofs, descriptor, encoded, true)
+}
+
+func verifyProof(proofs *proof.Verifier, descriptor *Descriptor, encoded []byte, isStored bool) (*Record, error) {
 	record, err := decodeForFeed(descriptor, encoded)
 	if err != nil {
 		return nil, err
@@ -162,8 +172,9 @@ func VerifyProof(proofs *proof.Verifier, descriptor *Descriptor, encoded []byte)
 	if err != nil {
 		return nil, err
 	}
-	if record.Version != statement.Version || record.PublishedAt != statement.SignedAt || record.AsOf != statement.SignedAt ||
-		record.NextAt != 0 || record.Hash != sha256.Sum256(statement.Content) {
+	hasSignedContent := record.Hash == sha256.Sum256(statement.Content) ||
+		(isStored && statement.EarlierContent != nil && record.Hash == sha256.Sum256(statement.EarlierContent))
+	if record.Version != statement.Version || record.PublishedAt != statement.SignedAt || record.AsOf != statement.SignedAt || record.NextAt != 0 || !hasSignedContent {
 		return nil, ErrInvalidSignature
 	}
 	return record, nil

@@ -100,7 +100,7 @@ func (p *Protocol) addOwnCandidate(get *pendingGet) {
 	for _, own := range contents {
 		if get.descriptor.Proof != nil {
 			// Its signers may have been removed since it was stored.
-			own, _ = p.Options.VerifyRecord(get.feed, get.descriptor, own.Encoded)
+			own, _ = p.Options.VerifyStoredRecord(get.feed, get.descriptor, own.Encoded)
 		}
 		if own != nil {
 			get.hasOwnRecord = true

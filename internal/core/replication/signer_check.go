@@ -37,7 +37,7 @@ func (p *Protocol) reviewLastVerified(f *Feed) bool {
 			if checkCount++; checkCount > maxSignerCheckCount {
 				return false
 			}
-			if _, err := p.Options.VerifyRecord(f.ID, f.Descriptor, v.Record.Encoded); err != nil {
+			if _, err := p.Options.VerifyStoredRecord(f.ID, f.Descriptor, v.Record.Encoded); err != nil {
 				h.refused = append(h.refused, id)
 				continue
 			}

@@ -21,8 +21,9 @@ import (
 const (
 	// Exponent is the same for every price.
 	Exponent = -8
-	// Confidence is the same for every price.
-	Confidence = 5000
+	// Confidence is the same for every price but that of the feed IDWithoutConfidence, which has the 0 that stands for none.
+	Confidence          = 5000
+	IDWithoutConfidence = 0xfffe
 	// HermesEmitter is the emitter's address in Pyth's production updates.
 	HermesEmitter = "PythnetPythnetPythnetPythnetPyth"
 
@@ -45,6 +46,13 @@ type Generation uint32
 // ComputePrice returns the mantissa of a feed at a time: the last 16 bits of its id
 // times 10^8, plus the last six digits of the Unix second.
 func ComputePrice(id uint16, at time.Time) int64 { return int64(id)*1e8 + at.Unix()%1e6 }
+
+func getConfidence(id uint16) uint64 {
+	if id == IDWithoutConfidence {
+		return 0
+	}
+	return Confidence
+}
 
 func (g Generation) deriveSeed(index int) []byte {
 	seed := sha256.Sum256(fmt.Appendf(nil, "mock oracle %d %d", g, index))
@@ -107,8 +115,9 @@ func (g Generation) BuildHermesUpdate(ids [][32]byte, at time.Time, options Herm
 	const depth = 12
 	messages, paths, level := make([][]byte, len(ids)), make([][]byte, len(ids)), make([][]byte, len(ids))
 	for index, id := range ids {
-		mantissa := ComputePrice(binary.BigEndian.Uint16(id[30:]), at)
-		messages[index] = encodeValues(binary.BigEndian, byte(0), id, mantissa, uint64(Confidence), int32(Exponent), at.Unix(), at.Unix()-1, mantissa, uint64(Confidence))
+		number := binary.BigEndian.Uint16(id[30:])
+		mantissa, confidence := ComputePrice(number, at), getConfidence(number)
+		messages[index] = encodeValues(binary.BigEndian, byte(0), id, mantissa, confidence, int32(Exponent), at.Unix(), at.Unix()-1, mantissa, confidence)
 		level[index] = hashKeccak([]byte{0}, messages[index])[:20]
 	}
 	for height := range depth {
@@ -145,7 +154,7 @@ func (g Generation) BuildProUpdate(format string, ids []uint32, properties []str
 		payload = append(payload, encodeValues(binary.LittleEndian, id, byte(len(properties)))...)
 		for _, property := range properties {
 			values := map[string][]any{
-				"price": {ComputePrice(uint16(id), at)}, "exponent": {int16(Exponent)}, "confidence": {int64(Confidence)}, "feedUpdateTimestamp": {true, at.UnixMicro()},
+				"price": {ComputePrice(uint16(id), at)}, "exponent": {int16(Exponent)}, "confidence": {getConfidence(uint16(id))}, "feedUpdateTimestamp": {true, at.UnixMicro()},
 			}[property]
 			if values == nil {
 				return nil, fmt.Errorf("property is %.60q, expected price, exponent, confidence or feedUpdateTimestamp", property)

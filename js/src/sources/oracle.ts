@@ -30,7 +30,8 @@ export interface OraclePrice {
   /** The nearest number to the price. */
   value: number;
   price: bigint;
-  confidence: bigint;
+  /** It is undefined while the oracle has none for the price. */
+  confidence: bigint | undefined;
   exponent: number;
   /** When the price was last updated, in Unix milliseconds. It stands still while a market is closed. */
   publishTime: number;
@@ -53,8 +54,9 @@ function checkOracleDocument(root: Section): void {
 const normalizeId = (id: string): string => id.replace(/^(?:0x)?([0-9a-f]{64})$/i, (_, digits: string) => digits.toLowerCase());
 
 function parsePrice(content: Uint8Array): OraclePrice {
-  const { price, confidence, exponent, publishTime } = parseJson(content) as { price: string; confidence: string; exponent: number; publishTime: number };
-  return { value: Number(`${price}e${exponent}`), price: BigInt(price), confidence: BigInt(confidence), exponent, publishTime };
+  const { price, confidence = '0', exponent, publishTime } = parseJson(content) as { price: string; confidence?: string; exponent: number; publishTime: number };
+  // Releases up to 0.3.0 stored an absent confidence as 0.
+  return { value: Number(`${price}e${exponent}`), price: BigInt(price), confidence: BigInt(confidence) || undefined, exponent, publishTime };
 }
 
 /** Declares a price oracle, whose proofs every tab verifies in every mode. `url` is the base of its API. */
