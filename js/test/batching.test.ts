@@ -87,6 +87,23 @@ test('a value for which the provider refuses the whole request is found by bisec
   expect(requests.at(-1)).toHaveLength(32);
 });
 
+test.for([0, 1, 2, 3])('a feed that has no value while a bisection finds another feed is live one period after its value returns (position %i)', async (position) => {
+  const [mesh, source] = [openMesh({ mode: 'direct' }), declareCoins()];
+  let [isValueMissing, isRemoved] = [true, false];
+  respond = (ids) => {
+    if (isRemoved && ids.includes('removed')) return new Response('', { status: 400 });
+    return Response.json(Object.fromEntries(ids.filter((id) => id !== 'gap' || !isValueMissing).map((id) => [id, `${id} ${Date.now()}`])));
+  };
+  const ids = ['a', 'b', 'removed'];
+  subscribeAll(mesh, source, [...ids.slice(0, position), 'gap', ...ids.slice(position)]);
+  await advance(15_000);
+  isRemoved = true;
+  await advance(15_000);
+  isValueMissing = false;
+  await advance(PERIOD_MS + 100);
+  expectLive(mesh, source, ['a', 'b', 'gap']);
+});
+
 test('a batch uses one token of a cap, and waits as a whole for Retry-After', async () => {
   const [mesh, source] = [openMesh({ mode: 'direct' }), declareCoins({ maxRequestsPerMinute: 4 })];
   respond = () => (requests.length === 1 ? new Response('', { status: 429, headers: { 'Retry-After': '10' } }) : undefined);

@@ -15,6 +15,9 @@ const RENEWAL_MARGIN_MS = 500;
 /** A redirected poll is two requests. This keeps them under 1.5 per interval, unless a lease needs an earlier poll. */
 const REDIRECT_INTERVAL_FACTOR = 1.4;
 
+/** Whether a request names several feeds, one that no other could join, or one that a refusal has separated from the others. */
+type Sharing = 'shared' | 'single' | 'isolated';
+
 export interface PollListener<T> {
   onResult(outcome: DirectResult<T> | ProviderError): void;
   /** Called once per request, for the feed whose poll started it. */
@@ -52,6 +55,8 @@ export class Poller<T> implements BisectionMember {
   private failureCount = 0;
   /** Set while the provider refuses a request that has only this feed, or this feed in the request to which a bisection has isolated it. */
   private isRefusedAlone = false;
+  /** Set if the last poll failed only as an item of a successful request for several feeds, which shows that the feed does not fail the others. */
+  private hasFailedAsItem = false;
   private readonly bisection: Bisection;
   /** Includes this poller. */
   private readonly siblings: Set<Poller<unknown>>;
@@ -185,7 +190,7 @@ export class Poller<T> implements BisectionMember {
       member.dueAt = Math.min(member.dueAt, performance.now());
     }
     const startedAt = performance.now();
-    const isIsolated = members.length === 1 && this.getMaxFeedCount() !== Infinity;
+    const sharing = members.length > 1 ? 'shared' : this.getMaxFeedCount() === Infinity ? 'single' : 'isolated';
     // One factor for all members keeps them in one request during a backoff.
     const backoffFactor = 1 + Math.random() / 2;
     let outcomes: Promise<DirectResult<unknown> | ProviderError>[];
@@ -206,21 +211,25 @@ export class Poller<T> implements BisectionMember {
     if (isOutdated) {
       running[0]?.scheduleRetry(0);
     } else if (!this.bisection.handleResult(running, error, this.feed.pollIntervalMs)) {
-      const finished = outcomes.map(async (outcome, index) => members[index]?.finishPoll(await outcome, startedAt, backoffFactor, isIsolated && !error));
+      const finished = outcomes.map(async (outcome, index) => members[index]?.finishPoll(await outcome, startedAt, backoffFactor, error ? undefined : sharing));
       await finished[0];
       if (members.length === 1) error = this.failure;
     }
     this.listener.onRequestFinished(durationMs, error);
   }
 
-  private finishPoll(outcome: DirectResult<T> | ProviderError, startedAt: number, backoffFactor: number, isAnsweredAlone: boolean): void {
+  /** `sharing` is undefined if the request has failed as a whole. */
+  private finishPoll(outcome: DirectResult<T> | ProviderError, startedAt: number, backoffFactor: number, sharing: Sharing | undefined): void {
     this.request = undefined;
     if (this.isStopped) return;
     const { pollIntervalMs } = this.feed;
     this.failure = outcome instanceof Error ? outcome : undefined;
+    // The failures in shared requests cost nothing, so they do not lengthen the backoff of the feed's own.
+    if (this.hasFailedAsItem && sharing !== 'shared' && sharing !== undefined) this.failureCount = 0;
     this.failureCount = this.failure ? this.failureCount + 1 : 0;
     // A call that uses up the gas fails a whole batch, but alone it is a revert in a successful request.
-    this.isRefusedAlone = this.failure !== undefined && (this.failure.isDivisible || isAnsweredAlone);
+    this.isRefusedAlone = this.failure !== undefined && (this.failure.isDivisible || (sharing === 'isolated' && !this.hasFailedAsItem));
+    this.hasFailedAsItem = this.failure !== undefined && sharing === 'shared';
     if (this.failure) {
       // After `Retry-After` the tabs are spread over one poll interval, which is their usual rate.
       const retryAfterMs = this.failure.retryAfterMs && this.failure.retryAfterMs + 2 * (backoffFactor - 1) * pollIntervalMs;
