@@ -63,9 +63,9 @@ func readHermesSection(r *wire.Reader) []byte {
 	return r.GetRaw(int(r.GetByte())<<8 | int(r.GetByte()))
 }
 
-func decodeHermesUpdate(encoded []byte) (update hermesUpdate, isValid bool) {
+func decodeHermesUpdate(encoded []byte) (update hermesUpdate, err error) {
 	r := wire.Reader{Bytes: encoded}
-	isValid = string(r.GetRaw(len(hermesMagic))) == hermesMagic
+	isValid := string(r.GetRaw(len(hermesMagic))) == hermesMagic
 	r.GetByte()                // The minor version.
 	r.GetRaw(int(r.GetByte())) // The extra header.
 	isValid = r.GetByte() == 0 && isValid
@@ -81,7 +81,7 @@ func decodeHermesUpdate(encoded []byte) (update hermesUpdate, isValid bool) {
 	update.body = signed.Bytes
 	update.signedAt = int64(signed.GetUint32()) * 1000
 	signed.GetUint32() // The nonce.
-	isValid = string(signed.GetRaw(len(hermesEmitter))) == hermesEmitter && isValid
+	emitter := signed.GetRaw(len(hermesEmitter))
 	signed.GetRaw(9) // The sequence number and the consistency level.
 	isValid = string(signed.GetRaw(len(hermesRootMagic))) == hermesRootMagic && isValid
 	update.slot = signed.GetUint64()
@@ -96,7 +96,14 @@ func decodeHermesUpdate(encoded []byte) (update hermesUpdate, isValid bool) {
 		isValid = isValid && len(entry.message) > hermesIDBytes && entry.message[0] == 0
 		update.entries = append(update.entries, entry)
 	}
-	return update, isValid && !r.HasFailed && !signed.HasFailed && len(r.Bytes) == 0
+	switch {
+	case !isValid || r.HasFailed || signed.HasFailed || len(r.Bytes) > 0:
+		return update, ErrMalformed
+	case string(emitter) != hermesEmitter:
+		return update, errors.New("update has the emitter " + string(wire.AppendHex(nil, emitter)) + ", expected " +
+			string(wire.AppendHex(nil, []byte(hermesEmitter))) + ": the endpoint serves another deployment of Pyth")
+	}
+	return update, nil
 }
 
 func (e *hermesEntry) getName() string {
@@ -104,9 +111,9 @@ func (e *hermesEntry) getName() string {
 }
 
 func cutHermesUpdate(encoded []byte) ([]Item, error) {
-	update, isValid := decodeHermesUpdate(encoded)
-	if !isValid {
-		return nil, ErrMalformed
+	update, err := decodeHermesUpdate(encoded)
+	if err != nil {
+		return nil, err
 	}
 	items := make([]Item, len(update.entries))
 	for index := range items {
@@ -117,8 +124,8 @@ func cutHermesUpdate(encoded []byte) ([]Item, error) {
 }
 
 func parseHermesProof(proof []byte, name string) (Statement, error) {
-	update, isValid := decodeHermesUpdate(proof)
-	if !isValid || len(update.entries) != 1 {
+	update, err := decodeHermesUpdate(proof)
+	if err != nil || len(update.entries) != 1 {
 		return Statement{}, ErrMalformed
 	}
 	entry := &update.entries[0]
@@ -134,8 +141,8 @@ func parseHermesProof(proof []byte, name string) (Statement, error) {
 }
 
 func getHermesSigned(proof []byte, curve Curve) (Signed, error) {
-	update, isValid := decodeHermesUpdate(proof)
-	if !isValid || len(update.entries) != 1 {
+	update, err := decodeHermesUpdate(proof)
+	if err != nil || len(update.entries) != 1 {
 		return Signed{}, ErrMalformed
 	}
 	entry := &update.entries[0]

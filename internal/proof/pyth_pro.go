@@ -55,8 +55,13 @@ func parseProID(id string) (string, error) {
 
 // buildRequest asks for the slowest channel, which every feed supports.
 func (f *proFormat) buildRequest(names []string) Request {
-	return Request{Path: "/v1/latest_price", Body: `{"priceFeedIds":[` + strings.Join(names, ",") + `],"formats":["` + f.name +
-		`"],"properties":["price","exponent","confidence","feedUpdateTimestamp"],"channel":"fixed_rate@1000ms","jsonBinaryEncoding":"base64","parsed":false}`}
+	body := `{"priceFeedIds":[` + strings.Join(names, ",") + `],"formats":["` + f.name +
+		`"],"properties":["price","exponent","confidence","feedUpdateTimestamp"],"channel":"fixed_rate@1000ms","jsonBinaryEncoding":"base64","parsed":false`
+	if len(names) > 1 {
+		// One unknown or unentitled feed would fail the request for all.
+		body += `,"ignoreInvalidFeeds":true`
+	}
+	return Request{Path: "/v1/latest_price", Body: body + "}"}
 }
 
 func readLittleEndian(r *wire.Reader, size int) (value uint64) {

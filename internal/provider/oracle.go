@@ -174,8 +174,11 @@ func (f *oracleFormat) cutResponse(body []byte) (items []proof.Item, outcome dri
 	for _, element := range updates {
 		update, ok := decode(element.text)
 		cut, err := f.scheme.Cut(update)
-		if !ok || err != nil {
-			return nil, driver.OutcomeRejected, errors.New("value at " + member + ".data is not an update in the scheme " + f.scheme.Name)
+		if !ok {
+			err = errors.New("text is not valid in its encoding")
+		}
+		if err != nil {
+			return nil, driver.OutcomeRejected, errors.New("value at " + member + ".data is not an update in the scheme " + f.scheme.Name + ": " + err.Error())
 		}
 		items = append(items, cut...)
 	}

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -64,6 +65,27 @@ func TestBatchedResponseFailsOnlyTheFeedThatItLacks(t *testing.T) {
 		result, err := feed.ParseResponse(Response{Status: 200, Body: body})
 		if isPresent := id < 4; isPresent != strings.HasPrefix(string(result.Content), fmt.Sprintf(`{"price":"%d00000000"`, id)) || isPresent == (result.Outcome == driver.OutcomeRejected) {
 			t.Errorf("feed %d: got outcome %d with %s and error %v", id, result.Outcome, result.Content, err)
+		}
+	}
+}
+
+func TestHermesUpdateOfAnotherEmitterNamesIt(t *testing.T) {
+	source, _ := parseOracleSource(`"scheme":"pyth-hermes","url":"https://h.test"`)
+	feed, _ := source.NewFeed(map[string]string{"id": fmt.Sprintf("%064x", 1)})
+	update := mockoracle.Generation(0).BuildHermesUpdate([][32]byte{{31: 1}}, time.Unix(1_800_000_000, 0), mockoracle.HermesOptions{Emitter: strings.Repeat("\xe1", 32)})
+	result, err := feed.ParseResponse(Response{Status: 200, Body: fmt.Appendf(nil, `{"binary":{"encoding":"hex","data":["%x"]}}`, update)})
+	if expected := "emitter 001a" + strings.Repeat("e1", 32) + ", expected"; result.Outcome != driver.OutcomeRejected || !strings.Contains(fmt.Sprint(err), expected) {
+		t.Errorf("got outcome %d and error %v, expected a rejection with %q", result.Outcome, err, expected)
+	}
+}
+
+func TestOnlyAProRequestForSeveralFeedsIgnoresInvalidOnes(t *testing.T) {
+	source, _ := parseOracleSource(`"scheme":"pyth-pro-ecdsa","url":"https://h.test","batch":{"limit":10}`)
+	first, _ := source.NewFeed(map[string]string{"id": "1"})
+	for _, feeds := range [][]*Feed{{first}, {first, first.ResolveItem("2")}} {
+		var body struct{ IgnoreInvalidFeeds bool }
+		if err := json.Unmarshal(BuildBatchRequest(feeds, driver.FetchRequest{}).Body, &body); err != nil || body.IgnoreInvalidFeeds != (len(feeds) > 1) {
+			t.Errorf("%d feeds: got %+v and error %v", len(feeds), body, err)
 		}
 	}
 }
