@@ -47,4 +47,13 @@ Fetchers change with every version, so a failure that only the mesh's backoff ha
 or every request is paid twice: the proxy sends its headers after 500 ms, and the error is in the body. For the same reason a provider's failure has the status 424.
 A random first instance was the first design. It spreads load that does not matter, and each instance then misses blocks and pays a check of the chain for the next. Peers now keep the declared order.
 
-Measured on real sockets, with anvil, three Chromium tabs, three native peers and a modified peer, on 12 feeds: 1.03 upstream requests per update through a reorg, 1.08 with a rotation, and 1.12 with each instance stopped for 4 blocks and one killed.
+## Merging
+
+Measured on real sockets, with anvil, three Chromium tabs, three native peers and a modified peer, on 12 feeds with 2 s blocks, through a reorg, a rotation, each instance stopped for 4 blocks, and one killed:
+
+| a request joins an equal one | upstream requests per update |
+| --- | --- |
+| for 200 ms, or while that is open | 1.12, 1.16, 1.19, 1.21 and 1.23 |
+| also, for up to 2 s, while the contract allows no newer version | 1.07, 1.07 and 1.09 |
+
+The excess came from fallback fetchers, which follow a forging winner or one that waits for a hung instance, by some hundred milliseconds. A whole period would merge more, but would hide a reorg or an early version for that long, and make `fetchDirect` fail on its own age.

@@ -12,11 +12,11 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
-// A request joins an equal one that began less than mergeWindow ago or, while that is unanswered, less than openMergeWindow ago.
-// mergeWindow is shorter than the time after which a fetcher repeats a request that came too early.
+// A request joins an equal one that began less than mergeWindow ago. That is shorter than the time after which a fetcher repeats a request
+// that came too early. Up to maxMergeWindow it also joins one that is unanswered, or whose results can have no successor yet by their contract.
 const (
-	mergeWindow     = 200 * time.Millisecond
-	openMergeWindow = 2 * time.Second
+	mergeWindow    = 200 * time.Millisecond
+	maxMergeWindow = 2 * time.Second
 )
 
 // flight is one upstream request, whose result goes to every caller that asks for the same feeds.
@@ -27,21 +27,25 @@ type flight struct {
 	flightResult
 }
 
-// flightResult has exactly one of its fields.
+// flightResult has exactly one of failure, items and oracleBody.
 type flightResult struct {
 	failure *provider.ProxyError
 	// items has each feed's element of the response, by its name.
 	items      map[string][]byte
 	oracleBody []byte
+	// nextDueAt is the earliest time at which one of items can be replaced. It is long past if that is unknown.
+	nextDueAt time.Time
 }
 
-func (f *flight) isJoinable() bool {
+// getMergeTime returns for how much longer a request may join f.
+func (f *flight) getMergeTime() time.Duration {
+	window := maxMergeWindow
 	select {
 	case <-f.done:
-		return time.Since(f.startedAt) < mergeWindow
+		window = min(max(f.nextDueAt.Sub(f.startedAt), mergeWindow), maxMergeWindow)
 	default:
-		return time.Since(f.startedAt) < openMergeWindow
 	}
+	return window - time.Since(f.startedAt)
 }
 
 // joinFlight returns the flight for feeds, which it reorders. Only a new one counts toward the cap.
@@ -55,7 +59,7 @@ func (u *upstream) joinFlight(feeds []*provider.Feed, from caller) (*flight, *pr
 	key := string(names)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if joined := u.flights[key]; joined != nil && joined.isJoinable() {
+	if joined := u.flights[key]; joined != nil && joined.getMergeTime() > 0 {
 		u.metrics.mergedRequests.Inc()
 		return joined, nil
 	}
@@ -73,7 +77,7 @@ func (u *upstream) joinFlight(feeds []*provider.Feed, from caller) (*flight, *pr
 				started.failure = &provider.ProxyError{Outcome: driver.OutcomeFailed, Message: "internal error: see the proxy's log"}
 			}
 			close(started.done)
-			time.AfterFunc(mergeWindow-time.Since(started.startedAt), func() { u.removeFlight(key, started) })
+			time.AfterFunc(started.getMergeTime(), func() { u.removeFlight(key, started) })
 		}()
 		started.flightResult = u.requestFeeds(feeds, from, started.startedAt)
 	}()

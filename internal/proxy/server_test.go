@@ -128,6 +128,20 @@ func TestMergedAnswersHaveTheStartOfTheUpstreamRequest(t *testing.T) {
 	})
 }
 
+func TestRequestsAreMergedUntilTheNextBlockIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin, document := time.Now(), buildCallSource("0x", "")
+		p, feed := startTestProxy(t, (&testNode{100, origin}).serveCall, document), declareFeed(t, document, nil)
+		// Each pair is the time of a request in the block's slot of 12 s, and the number of upstream requests after it.
+		for _, step := range [][2]int{{1000, 1}, {2999, 1}, {3000, 2}, {11_000, 3}, {11_999, 3}, {12_000, 4}, {12_200, 5}} {
+			time.Sleep(time.Until(origin.Add(time.Duration(step[0]) * time.Millisecond)))
+			if p.requireResult(feed); p.countRequests() != step[1] {
+				t.Errorf("%d upstream requests at %d ms, expected %d", p.countRequests(), step[0], step[1])
+			}
+		}
+	})
+}
+
 func TestFloodStaysUnderTheCapAndStarvesNoOtherCaller(t *testing.T) {
 	for name, getFlooder := range map[string]func(int) string{
 		"one address":     func(int) string { return "192.0.2.1" },

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
@@ -115,12 +116,13 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 	case u.Policy == nil:
 		return flightResult{oracleBody: e.body.Bytes()}
 	}
-	items := make(map[string][]byte, len(feeds))
+	items, nextDueAt := make(map[string][]byte, len(feeds)), int64(record.MaxUnixMilliseconds)
 	for index, feed := range feeds {
 		item, err := &result.Items[index], result.ItemErrors[index]
 		if err == nil {
 			err = u.signResult(feed, item, startedAt, knownHead)
 		}
+		nextDueAt = min(nextDueAt, lease.GetContractBound(&u.Source.Contract, &record.Record{PublishedAt: item.PublishedAt, NextAt: item.NextAt}).Milliseconds())
 		switch name := feed.Descriptor.Name; {
 		case err == nil:
 			items[name] = provider.AppendProxyItem(nil, item)
@@ -131,7 +133,7 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 			items[name] = u.describeFailure(item, err, e.status).AppendJSON(nil)
 		}
 	}
-	return flightResult{items: items}
+	return flightResult{items: items, nextDueAt: time.UnixMilli(nextDueAt)}
 }
 
 // signResult sets the version, the times and the signature of a successful result, or makes it an invalid item.

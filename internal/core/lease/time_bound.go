@@ -19,6 +19,11 @@ func computeTimeBound(contract *record.Contract, current *record.Record, slotDel
 	return max(toDuration(current.AsOf), getEarliestNext(contract, current, slotDelay)-advance) + contract.PublishDelay
 }
 
+// GetContractBound is computeTimeBound without any evidence but current's own times.
+func GetContractBound(contract *record.Contract, current *record.Record) time.Duration {
+	return computeTimeBound(contract, current, contract.Jitter, 0)
+}
+
 // getEarliestNext returns the earliest provider time that the contract allows for the version after current, or zero.
 func getEarliestNext(contract *record.Contract, current *record.Record, slotDelay time.Duration) (earliest time.Duration) {
 	if contract.HasSlotTimes {
