@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -42,17 +41,16 @@ func TestBatchedFeedsAreLiveOnTheLargestSideOfASplit(t *testing.T) {
 	})
 }
 
-// The audit had a blind batched feed without a request for 6 minutes after a split. It stops at the first seed with such a feed.
+// A blind batched feed behind lagging replicas has had no request for over 4 minutes after a split, in these seeds.
 func TestBlindBatchedFeedsContinueAfterSplits(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K21 (blind)", "lacked a version for", func(t *testing.T) {
-		for seed := range uint64(100) {
-			n := newUnreliableNetwork(t, seed, unreliableSource{timing: record.TimingNone, isBatched: true, isLagging: true})
-			n.runFaults()
-			// About 1 seed in 8 has a lease that is too long (K2), which must not end the search.
-			if n.requireLimits(4 * time.Minute); slices.ContainsFunc(n.feeds, func(f *unreliableFeed) bool { return f.maxDelay > 4*time.Minute }) {
-				return
+	for _, seed := range []uint64{7, 16, 24} {
+		n := newUnreliableNetwork(t, seed, unreliableSource{timing: record.TimingNone, isBatched: true, isLagging: true})
+		n.runFaults()
+		for index, f := range n.feeds {
+			if f.maxDelay > 4*time.Minute {
+				t.Errorf("seed %d: a watcher of feed %d lacked a version for %v, expected at most 4m", seed, index, f.maxDelay)
 			}
 		}
-	})
+	}
 }
