@@ -57,3 +57,9 @@ Measured on real sockets, with anvil, three Chromium tabs, three native peers an
 | also, for up to 2 s, while the contract allows no newer version | 1.07, 1.07 and 1.09 |
 
 The excess came from fallback fetchers, which follow a forging winner or one that waits for a hung instance, by some hundred milliseconds. A whole period would merge more, but would hide a reorg or an early version for that long, and make `fetchDirect` fail on its own age.
+
+## Load
+
+A request costs 0.21 to 0.30 ms of CPU, of which the signature is 13%, system calls 18% and allocation 15%; the rest is mostly `net/http`. No idle machine was available.
+At a load average of 30 on 32 cores, two runs at 5,000 requests a second added 0.37 and 0.35 ms at the median, and 3.6 and 8.4 ms at p99. At 60 to 100 the process did not get two cores, and added up to 860 ms.
+In seven alternating pairs there, `GOGC=800` used 235 µs per request against 265, so the command raises it, to 400 for the sake of memory. That value was not measured by itself.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
+	"os"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,6 +20,9 @@ func init() { commands = append(commands, newProxyCommand) }
 
 // defaultConnectionsPerAddress allows for the tabs behind one NAT.
 const defaultConnectionsPerAddress = 256
+
+// proxyGCPercent replaces the default of GOGC. The live heap is a few MB, so at 100 the collector runs many times a second; see journal/signing-proxy.md.
+const proxyGCPercent = 400
 
 type proxyFlags struct {
 	listenFlags
@@ -103,6 +108,9 @@ func (f *proxyFlags) runProxy(command *cobra.Command, arguments []string) error 
 		slog.Info(`source has no key "proxy", so it is not served`, "source", key)
 	}
 	slog.Info("proxy started", "address", listener.Addr().String(), "public_key", hex.EncodeToString(publicKey), "max_connections", options.MaxConnectionCount)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(proxyGCPercent)
+	}
 	err = server.Serve(command.Context(), listener)
 	slog.Info("proxy stopped")
 	return err

@@ -12,7 +12,7 @@ import (
 const siteBits = 48
 
 // caller is an IPv4 address, or the first siteBits of an IPv6 address. All callers without a valid address are the zero value.
-type caller netip.Addr
+type caller [16]byte
 
 // parseCaller accepts an address with or without a port.
 func parseCaller(text string) caller {
@@ -23,7 +23,7 @@ func parseCaller(text string) caller {
 	if address = address.Unmap(); address.Is6() {
 		address = netip.PrefixFrom(address, siteBits).Masked().Addr()
 	}
-	return caller(address)
+	return address.As16()
 }
 
 // findCaller takes only the last element of the header addressHeader, because a load balancer appends to what the caller has sent.
@@ -35,40 +35,41 @@ func findCaller(request *http.Request, addressHeader string) caller {
 	return parseCaller(request.RemoteAddr)
 }
 
-// connectionLimit closes the connections beyond its limits, so that one caller cannot take all file descriptors.
-type connectionLimit struct {
-	maxCount, maxCountPerCaller int
-	metrics                     *metrics
-
-	mutex        sync.Mutex
-	count        int
-	callerCounts map[caller]int
+// callerCounts counts something that callers have open. Its zero value is ready, and it is safe for concurrent use.
+type callerCounts struct {
+	mutex    sync.Mutex
+	total    int
+	byCaller map[caller]int
 }
 
-func newConnectionLimit(maxCount, maxCountPerCaller int, metrics *metrics) *connectionLimit {
-	return &connectionLimit{maxCount: maxCount, maxCountPerCaller: maxCountPerCaller, metrics: metrics, callerCounts: map[caller]int{}}
+// addCount returns the new counts of from and of all callers.
+func (c *callerCounts) addCount(from caller, change int) (own, total int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.byCaller == nil {
+		c.byCaller = map[caller]int{}
+	}
+	own, c.total = c.byCaller[from]+change, c.total+change
+	if c.byCaller[from] = own; own == 0 {
+		delete(c.byCaller, from)
+	}
+	return own, c.total
 }
 
-// handleState is an http.Server.ConnState. A refused connection also ends with StateClosed.
-func (l *connectionLimit) handleState(connection net.Conn, state http.ConnState) {
-	if state != http.StateNew && state != http.StateClosed {
-		return
-	}
-	from, change := parseCaller(connection.RemoteAddr().String()), 1
-	if state == http.StateClosed {
-		change = -1
-	}
-	l.mutex.Lock()
-	l.count += change
-	l.callerCounts[from] += change
-	isOverLimit := l.maxCount > 0 && l.count > l.maxCount || l.maxCountPerCaller > 0 && l.callerCounts[from] > l.maxCountPerCaller
-	if l.callerCounts[from] == 0 {
-		delete(l.callerCounts, from)
-	}
-	l.metrics.connections.Set(float64(l.count))
-	l.mutex.Unlock()
-	if state == http.StateNew && isOverLimit {
-		l.metrics.refusedConnections.Inc()
-		connection.Close()
+// limitConnections is an http.Server.ConnState. It closes the connections beyond the limits, so that one caller
+// cannot take all file descriptors. A refused connection also ends with StateClosed.
+func (s *Server) limitConnections(connection net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateClosed:
+		s.connections.addCount(parseCaller(connection.RemoteAddr().String()), -1)
+		s.metrics.connections.Dec()
+	case http.StateNew:
+		own, total := s.connections.addCount(parseCaller(connection.RemoteAddr().String()), 1)
+		s.metrics.connections.Inc()
+		if maxTotal, maxOwn := s.options.MaxConnectionCount, s.options.MaxConnectionsPerAddress; maxTotal > 0 && total > maxTotal || maxOwn > 0 && own > maxOwn {
+			s.metrics.refusedConnections.Inc()
+			connection.Close()
+		}
+	default:
 	}
 }

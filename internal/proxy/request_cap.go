@@ -16,6 +16,7 @@ const shareFactor = 2
 type requestCap struct {
 	limit  int
 	window time.Duration
+	origin time.Time
 
 	mutex sync.Mutex
 	// admitted has the requests of the window, oldest first, and callerCounts their number by caller.
@@ -23,23 +24,25 @@ type requestCap struct {
 	callerCounts map[caller]int
 }
 
+// admission has no pointer, so the garbage collector does not scan a full window.
 type admission struct {
-	at   time.Time
+	// at counts from requestCap.origin.
+	at   time.Duration
 	from caller
 }
 
 func newRequestCap(requestsPerMinute float64) *requestCap {
 	limit, seconds := node.GetCapWindow(requestsPerMinute)
 	const maxWindowSeconds = 1 << 32 // A longer one would overflow a time.Duration.
-	return &requestCap{limit: limit, window: time.Duration(min(seconds, maxWindowSeconds) * float64(time.Second)), callerCounts: map[caller]int{}}
+	return &requestCap{limit: limit, window: time.Duration(min(seconds, maxWindowSeconds) * float64(time.Second)), origin: time.Now(), callerCounts: map[caller]int{}}
 }
 
 // admitRequest counts a request of from, or returns the time until the next one leaves the window.
 func (c *requestCap) admitRequest(from caller) (isAdmitted bool, retryAfter time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := time.Now()
-	for len(c.admitted) > 0 && now.Sub(c.admitted[0].at) >= c.window {
+	now := time.Since(c.origin)
+	for len(c.admitted) > 0 && now-c.admitted[0].at >= c.window {
 		expired := c.admitted[0].from
 		if c.callerCounts[expired]--; c.callerCounts[expired] == 0 {
 			delete(c.callerCounts, expired)
@@ -54,5 +57,5 @@ func (c *requestCap) admitRequest(from caller) (isAdmitted bool, retryAfter time
 	if len(c.admitted) == 0 {
 		return false, time.Minute
 	}
-	return false, max(c.window-now.Sub(c.admitted[0].at), time.Second)
+	return false, max(c.admitted[0].at+c.window-now, time.Second)
 }

@@ -28,6 +28,9 @@ import (
 const (
 	// maxRequestBytes fits 1,000 feeds with parameters of 512 bytes.
 	maxRequestBytes = 1 << 20
+	// One caller may have maxLargeRequestCount open requests of over smallRequestBytes. With maxStreamCount
+	// requests on each of its connections, that bounds the memory which it can take.
+	smallRequestBytes, maxLargeRequestCount, maxStreamCount = 4 << 10, 32, 100
 	// headerDelay is when a response's headers are sent at the latest, so that a caller can tell a slow provider from a lost instance.
 	headerDelay = provider.ProxyHeaderTimeout / 4
 	// transferTimeout bounds reading a request, and writing a response once it is known.
@@ -61,6 +64,8 @@ type Server struct {
 	options   Options
 	metrics   *metrics
 	upstreams map[*provider.Upstream]*upstream
+	// largeRequests has the open requests whose bodies may exceed smallRequestBytes.
+	connections, largeRequests callerCounts
 }
 
 // NewServer returns a server for options.Catalog.
@@ -87,9 +92,8 @@ func NewServer(options Options) *Server {
 
 // Serve serves listener until ctx ends, and then finishes the open requests.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	connections := newConnectionLimit(s.options.MaxConnectionCount, s.options.MaxConnectionsPerAddress, s.metrics)
 	server := &http.Server{
-		Handler: s, ConnState: connections.handleState, MaxHeaderBytes: 16 << 10,
+		Handler: s, ConnState: s.limitConnections, MaxHeaderBytes: 16 << 10, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
 		ReadTimeout: transferTimeout, WriteTimeout: upstreamTimeout + 2*transferTimeout, IdleTimeout: idleTimeout,
 		// Any client can cause a line here, such as for a failed TLS handshake.
 		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
@@ -164,6 +168,14 @@ func (s *Server) serveFeeds(writer *responder, request *http.Request) {
 		refuse(http.StatusMethodNotAllowed, &provider.ProxyError{Outcome: driver.OutcomeRejected, Message: "method is not POST"})
 		return
 	}
+	from := findCaller(request, s.options.ClientAddressHeader)
+	if request.ContentLength < 0 || request.ContentLength > smallRequestBytes {
+		defer s.largeRequests.addCount(from, -1)
+		if count, _ := s.largeRequests.addCount(from, 1); count > maxLargeRequestCount {
+			refuse(http.StatusTooManyRequests, &provider.ProxyError{Outcome: driver.OutcomeThrottled, RetryAfter: time.Second, Message: "address has 32 open requests of over 4096 bytes"})
+			return
+		}
+	}
 	body, err := io.ReadAll(http.MaxBytesReader(writer.ResponseWriter, request.Body, maxRequestBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		refuse(http.StatusRequestEntityTooLarge, &provider.ProxyError{Outcome: driver.OutcomeRejected, Cause: driver.ItemErrorOversized, Message: "body has more than 1048576 bytes"})
@@ -177,10 +189,10 @@ func (s *Server) serveFeeds(writer *responder, request *http.Request) {
 		refuse(http.StatusBadRequest, refusal)
 		return
 	}
-	s.serveParsedRequest(writer, request, parsed)
+	s.serveParsedRequest(request.Context(), writer, parsed, from)
 }
 
-func (s *Server) serveParsedRequest(writer *responder, request *http.Request, parsed *provider.ProxyRequest) {
+func (s *Server) serveParsedRequest(ctx context.Context, writer *responder, parsed *provider.ProxyRequest, from caller) {
 	u := s.upstreams[parsed.Upstream]
 	u.metrics.requests.Inc()
 	feeds := slices.DeleteFunc(slices.Clone(parsed.Feeds), func(feed *provider.Feed) bool { return feed == nil })
@@ -192,12 +204,12 @@ func (s *Server) serveParsedRequest(writer *responder, request *http.Request, pa
 	}
 	result := &flightResult{}
 	if len(feeds) > 0 {
-		flight, refusal := u.joinFlight(feeds, findCaller(request, s.options.ClientAddressHeader))
+		flight, refusal := u.joinFlight(feeds, from)
 		if refusal != nil {
 			writer.writeError(http.StatusTooManyRequests, refusal)
 			return
 		}
-		if !writer.waitUntilDone(request.Context(), flight.done) {
+		if !writer.waitUntilDone(ctx, flight.done) {
 			return
 		}
 		result = &flight.flightResult

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -177,6 +178,25 @@ func TestFloodStaysUnderTheCapAndStarvesNoOtherCaller(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOpenLargeRequestsOfOneAddressAreLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startTestProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+			time.Sleep(100 * time.Millisecond)
+			servePrice(writer, request)
+		}, buildPricesSource(sampledMembers))
+		large := buildPriceBody("eth") + strings.Repeat(" ", smallRequestBytes)
+		for range maxLargeRequestCount {
+			go p.post("192.0.2.1", large)
+		}
+		synctest.Wait()
+		statuses := []int{p.post("192.0.2.1", large).Code, p.post("192.0.2.2", large).Code}
+		synctest.Wait()
+		if statuses = append(statuses, p.post("192.0.2.1", large).Code); !slices.Equal(statuses, []int{429, 200, 200}) {
+			t.Errorf("statuses are %v, expected 429, then 200 for another address and for a later request", statuses)
+		}
+	})
 }
 
 func TestRedirectsCountTowardTheCap(t *testing.T) {
