@@ -15,7 +15,8 @@ const PREFLIGHT_COUNTS = { post: 1, uncacheable: 2, cacheable: 2, restricted: In
 const MISSED_TARGETS = ['uncacheable'];
 /** Firefox repeats this many by itself. */
 const FIREFOX_EXTRA_COUNT = 2;
-const CACHEABLE = { 'cache-control': 'public, max-age=600', 'last-modified': 'Wed, 01 Jan 2020 00:00:00 GMT' };
+/** Only the browser may cache it. If a shared cache could, a response would count as 10 minutes old. */
+const CACHEABLE = { 'cache-control': 'private, max-age=600', 'last-modified': 'Wed, 01 Jan 2020 00:00:00 GMT' };
 const CASES = {
   post: { headers: CACHEABLE, allowedHeaders: 'content-type, x-api-key' },
   uncacheable: { headers: {}, allowedHeaders: 'x-api-key' },

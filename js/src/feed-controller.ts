@@ -328,7 +328,9 @@ export class FeedController<T> implements EngineSubscriber {
   }
 
   private checkProviderTimes(entry: Entry): void {
-    if (hasUsableTimes(this.feed.contract, { ...toSample(entry), nextAt: entry.nextAt ?? 0 })) this.context.referenceClock.checkProviderTime(entry.asOf || entry.publishedAt || 0);
+    const { contract } = this.feed;
+    // A record's hint does not reach the page.
+    if (contract.timing === 'hint' || hasUsableTimes(contract, toSample(entry))) this.context.referenceClock.checkProviderTime(entry.asOf || entry.publishedAt || 0);
   }
 
   private emitRequest(mode: Mode, durationMs: number, error: Error | undefined): void {

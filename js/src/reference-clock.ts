@@ -106,9 +106,8 @@ export class ReferenceClock {
     return withTimeout('the sample', MAX_WAIT_MS, new Promise<void>((resolve) => this.waiters.push(resolve))).catch(() => undefined);
   }
 
-  /** Reports an error if the clock is why a feed whose latest provider time is `providerTime`, in Unix milliseconds, cannot be live. */
+  /** Reports an error if the clock is why a feed whose latest provider time is `providerTime`, in Unix milliseconds or zero, cannot be live. */
   checkProviderTime(providerTime: number): void {
-    if (providerTime === 0) return;
     this.isNeeded = true;
     const offsets = this.getOffsets();
     if (!offsets || this.isWide()) return this.reportFailure();

@@ -187,6 +187,13 @@ test('each Worker gets the bounds before its first subscription, and again when 
   expect(events.filter(({ type }) => type === 'error')).toEqual([]);
 });
 
+test('a hinted feed of the mesh also reports a missing clock', async () => {
+  origin.isReachable = false;
+  await watchFeed(openMesh(), declarePrices({ response: { version: 'version', content: 'price', nextAt: 'next' }, timing: { mode: 'hint' } }));
+  await getWorker().display(1, 100);
+  expect(events.filter(({ type }) => type === 'error')).toMatchObject([{ error: { message: expect.stringContaining('is unavailable: Failed to fetch') } }]);
+});
+
 test('a page without a running feed sends no request for the time', async () => {
   const request = vi.spyOn(ReferenceClock.prototype, 'requestHeaders');
   openMesh();
