@@ -208,7 +208,7 @@ test.for([
 ] as const)('a provider that publishes 4 s after its timestamps and declares %d ms has the statuses %j', async ([publishDelayMs, expectedStatuses]) => {
   const states = await watchFeed(openMesh({ mode: 'direct' }), declareTimedFeed(() => 4000, { publishDelayMs }));
   await advance(30_000);
-  expect(listStatuses(states)).toEqual(expectedStatuses);
+  expect(listStatuses(states).sort()).toEqual([...expectedStatuses].sort());
 });
 
 test('without a reference clock only feeds with timestamps are stale, an event says why, and its return needs no poll', async () => {

@@ -283,7 +283,7 @@ test('a watcher gets each block, also a lower one in a new epoch, and none after
 });
 
 test('after a receipt, reads go to the provider until the feed has its block', async () => {
-  const { client } = openReads();
+  const { client } = openReads(EARLY_BLOCKS);
   await settle(client.readContract(supply));
   node.startTime -= BLOCK_TIME_MS;
   expect(await settle(client.waitForTransactionReceipt({ hash: toWord(1) }))).toMatchObject({ blockNumber: 101n });
@@ -407,7 +407,7 @@ test.for<[string, (config: ReturnType<typeof createConfig>, reads: SharedReads) 
   ['a request', (_, reads) => reads.extend(providerClient).request({ method: 'eth_getTransactionReceipt', params: [toWord(1)] })],
   ['an extended wallet client', (_, reads) => reads.extend(createWalletClient({ account: WALLET, chain: mainnet, transport: custom(new WalletProvider(1)) })).sendTransactionSync({ to: TOKEN })],
 ])('connectors-2: a read after a receipt from %s does not come from before it', async ([, getReceipt]) => {
-  const { reads } = openReads();
+  const { reads } = openReads(EARLY_BLOCKS);
   const config = openWagmi(reads);
   await connectWallet(config, mainnet.id);
   expect(await settle(readContract(config, supply))).toBe(100n);
@@ -419,7 +419,7 @@ test.for<[string, (config: ReturnType<typeof createConfig>, reads: SharedReads) 
 });
 
 test("a call status with another chainId than its wallet's counts, as wagmi's mock connector gives one", async () => {
-  const { client, reads } = openReads();
+  const { client, reads } = openReads(EARLY_BLOCKS);
   const request = async (call: Parameters<typeof answerProvider>[0]): Promise<unknown> => ({ ...((await answerProvider(call)) as object), chainId: numberToHex(optimism.id) });
   const wallet = reads.extend(createWalletClient({ account: WALLET, chain: mainnet, transport: custom({ request }) }));
   expect(await settle(client.readContract(supply))).toBe(100n);
@@ -429,7 +429,7 @@ test("a call status with another chainId than its wallet's counts, as wagmi's mo
 });
 
 test("a receipt of the wallet's other chain does not stop the sharing", async () => {
-  const { client, reads } = openReads();
+  const { client, reads } = openReads(EARLY_BLOCKS);
   const config = openWagmi(reads);
   await connectWallet(config, optimism.id);
   await settle(client.readContract(supply));
@@ -636,7 +636,7 @@ test.for([0, 1, 2, 4])('a read that is refetched on each block of 1 s is never 2
 });
 
 test.fails('wake-4: a refetch on a log every second costs no more requests than without fetchmesh', async () => {
-  const { client } = openReads();
+  const { client } = openReads(EARLY_BLOCKS);
   await settle(client.readContract(supply));
   for (let index = 0; index < 20; index++) {
     node.startTime -= BLOCK_TIME_MS;
