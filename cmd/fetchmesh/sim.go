@@ -1,8 +1,10 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -14,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/fetchmesh/fetchmesh/internal/testbed/breakdown"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/sim"
 )
@@ -35,6 +38,7 @@ func init() { commands = append(commands, newSimCommand) }
 type simFlags struct {
 	runFlags
 	workerCount                     int
+	breakdownPath                   string
 	cpuProfilePath, heapProfilePath string
 }
 
@@ -49,6 +53,7 @@ func newSimCommand() *cobra.Command {
 	}
 	flags.addFlags(command)
 	command.Flags().IntVar(&flags.workerCount, "workers", min(runtime.GOMAXPROCS(0), maxWorkerCount), "number of threads")
+	command.Flags().StringVar(&flags.breakdownPath, "breakdown", "", "write the phases of the latencies to this JSON file, and print them as tables")
 	command.Flags().StringVar(&flags.cpuProfilePath, "cpuprofile", "", "write a pprof CPU profile to this file")
 	command.Flags().StringVar(&flags.heapProfilePath, "memprofile", "", "write a pprof heap profile of the last second to this file")
 	return command
@@ -66,23 +71,29 @@ func (f *simFlags) runSimulation(command *cobra.Command, arguments []string) (er
 	if f.workerCount < 1 || f.workerCount > maxWorkerCount {
 		return newBadInputError(fmt.Errorf("--workers is %d, expected 1 to %d", f.workerCount, maxWorkerCount))
 	}
-	if err := validateOutputPath("report", f.reportPath, arguments[0], f.tracePath); err != nil {
+	if err := validateOutputPath("report", f.reportPath, arguments[0], f.tracePath, f.breakdownPath); err != nil {
 		return err
 	}
-	var files [3]*os.File
-	for index, output := range [...][2]string{{"trace", f.tracePath}, {"cpuprofile", f.cpuProfilePath}, {"memprofile", f.heapProfilePath}} {
+	openedPaths := []string{arguments[0]}
+	var files [4]*os.File
+	for index, output := range [...][2]string{{"trace", f.tracePath}, {"cpuprofile", f.cpuProfilePath}, {"memprofile", f.heapProfilePath}, {"breakdown", f.breakdownPath}} {
 		if output[1] == "" {
 			continue
 		}
-		if err := validateOutputPath(output[0], output[1], arguments[0]); err != nil {
+		if err := validateOutputPath(output[0], output[1], openedPaths...); err != nil {
 			return err
 		}
 		if files[index], err = os.Create(output[1]); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, files[index].Close()) }()
+		openedPaths = append(openedPaths, output[1])
 	}
-	traceFile, cpuProfile, heapProfile := files[0], files[1], files[2]
+	traceFile, cpuProfile, heapProfile, breakdownFile := files[0], files[1], files[2], files[3]
+	var phases *breakdown.Report
+	if breakdownFile != nil {
+		options.OnBreakdown = func(report *breakdown.Report) { phases = report }
+	}
 	if traceFile != nil {
 		options.Trace = traceFile
 	}
@@ -116,7 +127,21 @@ func (f *simFlags) runSimulation(command *cobra.Command, arguments []string) (er
 	}
 	command.PrintErrf("%s, seed %d: simulated %d tabs for %v after %v of warmup, %.1f million events in %.1f s\n",
 		source.Name, source.Seed, source.Tabs.Count, source.Duration, source.Warmup, float64(eventCount)/1e6, time.Since(start).Seconds())
-	return f.writeReports(command, source, report)
+	reportErr := f.writeReports(command, source, report)
+	if phases != nil {
+		if err := writeBreakdown(command.OutOrStdout(), breakdownFile, phases); err != nil {
+			return fmt.Errorf("--breakdown: %w", err)
+		}
+	}
+	return reportErr
+}
+
+// writeBreakdown writes report to output as Markdown, and to file as JSON.
+func writeBreakdown(output, file io.Writer, report *breakdown.Report) error {
+	encoder := json.NewEncoder(file)
+	encoder.SetIndent("", "  ")
+	_, err := io.WriteString(output, report.FormatMarkdown())
+	return errors.Join(err, encoder.Encode(report))
 }
 
 // configureHeap tunes the Go runtime for source. GOGC and GOMEMLIMIT in the environment take precedence.

@@ -59,6 +59,8 @@ type Shard struct {
 	observer   *Observer
 	totals     totals
 	violations [violationKindCount]violationLog
+	// listener may be nil.
+	listener LatencyListener
 }
 
 // Observe processes one event of tab whose Kind.IsLocal. Each tab's events come in time order.
@@ -215,7 +217,7 @@ func (s *Shard) setStatus(tab *Tab, w *watch, now int64, event *Event) {
 	tab.isConnected = true
 	if w.isAwaitingLive {
 		w.isAwaitingLive = false
-		s.addFirstLiveValue(tab, w, now)
+		s.addFirstLiveValue(tab, w, now, event.Feed)
 	}
 	s.checkFreshness(tab, w, now, event.Feed, true)
 }
@@ -255,7 +257,7 @@ func (s *Shard) settleWatch(tab *Tab, w *watch, now int64, feed int) {
 			s.addFirstValue(tab, w, now)
 		}
 		if w.isAwaitingLive {
-			s.addFirstLiveValue(tab, w, now)
+			s.addFirstLiveValue(tab, w, now, feed)
 		}
 	}
 	w.isAwaitingValue, w.isAwaitingLive = false, false
@@ -279,6 +281,9 @@ func (s *Shard) addPairs(tab *Tab, w *watch, now int64, feed, endIndex int, disp
 		p := pair{feed: feed, latency: now - v.publishedAt, isSkipped: isDisplayed && index < endIndex-1}
 		if !isDisplayed && p.latency <= freshnessBound {
 			continue
+		}
+		if s.listener != nil {
+			s.notifyPair(tab, w, feed, now, v, &f.versions[endIndex-1], isDisplayed)
 		}
 		group := getElement(&s.totals.groups, f.group)
 		group.addPair(p, f.groupDecile, fineDigits)
@@ -323,8 +328,11 @@ func (s *Shard) addFirstValue(tab *Tab, w *watch, now int64) {
 	}
 }
 
-func (s *Shard) addFirstLiveValue(tab *Tab, w *watch, now int64) {
+func (s *Shard) addFirstLiveValue(tab *Tab, w *watch, now int64, feed int) {
 	if w.requestedAt >= s.observer.start && w.isInitial {
 		getElement(&s.totals.classes, tab.class).firstLiveValue.addMicroseconds(now-w.requestedAt, fineDigits)
+		if s.listener != nil {
+			s.listener.AddFirstLiveValue(tab.id, feed, toDuration(w.requestedAt), toDuration(now))
+		}
 	}
 }

@@ -26,6 +26,13 @@ type Options struct {
 	Epoch time.Time
 	// IsTracing makes every Recorder log all events, not only the global ones.
 	IsTracing bool
+	// IsObservingRecords requires every Driver to be a RecordObserver.
+	IsObservingRecords bool
+}
+
+// RecordObserver is told of each record that its tab's Peer verifies.
+type RecordObserver interface {
+	ObserveRecord(id core.FeedID, verified *core.Record)
 }
 
 // Harness is what the slots of one run share. Only Observer changes.
@@ -100,6 +107,21 @@ func (h *Harness) scheduleEvent(event *workload.Event) {
 		count = len(event.Feeds)
 	}
 	h.Observer.AddEventCount(string(event.Type), count)
+}
+
+// getVerifier returns the driver.Options.VerifyRecord of owner's tabs.
+func (h *Harness) getVerifier(owner Driver) func(core.FeedID, *core.Descriptor, []byte) (*core.Record, error) {
+	if !h.options.IsObservingRecords {
+		return h.verifyRecord
+	}
+	observer := owner.(RecordObserver)
+	return func(id core.FeedID, descriptor *core.Descriptor, encoded []byte) (*core.Record, error) {
+		verified, err := h.verifyRecord(id, descriptor, encoded)
+		if err == nil {
+			observer.ObserveRecord(id, verified)
+		}
+		return verified, err
+	}
 }
 
 // GetFeedIndex returns the index in Workload.Feeds of the feed with id.

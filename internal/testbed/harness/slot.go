@@ -202,7 +202,7 @@ func (s *Slot) openTab() {
 	peer, err := core.NewPeer(s.GetPeerTime(), driver.Options{
 		Config: s.harness.options.Config, Namespace: workload.Namespace, Seed: s.tab.Seed,
 		WallClock: s.readWallClock(),
-		IsMobile:  s.tab.Class.IsMobile, VerifyRecord: s.harness.verifyRecord, Storage: s,
+		IsMobile:  s.tab.Class.IsMobile, VerifyRecord: s.harness.getVerifier(s.driver), Storage: s,
 	}, s.driver)
 	if err != nil {
 		panic(fmt.Errorf("core.NewPeer rejected validated options: %w", err))

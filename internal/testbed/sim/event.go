@@ -70,6 +70,7 @@ type detail struct {
 	probe   check.Probe
 	request mockprovider.Request
 	reply   mockprovider.Reply
+	history
 }
 
 func compareEvents(a, b *event) int {

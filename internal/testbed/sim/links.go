@@ -8,19 +8,23 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkhost"
 )
 
-func newLinkEvent(e *linkhost.Event) event {
-	return event{time: e.Time, kind: eventLink, linkKind: e.Kind, id: e.LinkID, isLost: e.IsLost, payload: e.Payload}
+func (t *tab) newLinkEvent(e *linkhost.Event) event {
+	converted := event{time: e.Time, kind: eventLink, linkKind: e.Kind, id: e.LinkID, isLost: e.IsLost, payload: e.Payload}
+	if t.tracer != nil {
+		t.attachHistory(&converted)
+	}
+	return converted
 }
 
 // SendLinkEvent implements linkhost.Scheduler.
 func (t *tab) SendLinkEvent(target linkhost.Address, e linkhost.Event) {
-	sent := newLinkEvent(&e)
+	sent := t.newLinkEvent(&e)
 	sent.target = address{target.Slot, target.Generation}
 	t.post(sent)
 }
 
 // ScheduleLinkEvent implements linkhost.Scheduler.
-func (t *tab) ScheduleLinkEvent(e linkhost.Event) { t.schedule(newLinkEvent(&e)) }
+func (t *tab) ScheduleLinkEvent(e linkhost.Event) { t.schedule(t.newLinkEvent(&e)) }
 
 // CancelSetupTimeout implements linkhost.Scheduler. It keeps the local events empty for most of a tab's life.
 func (t *tab) CancelSetupTimeout(linkID uint32) {

@@ -32,6 +32,7 @@ type openRequest struct {
 	request mockprovider.Request
 	replies []mockprovider.Reply
 	stream  linkmodel.Stream
+	history history
 	// isHeld marks a long poll that waits for a version.
 	isHeld bool
 }
@@ -49,6 +50,8 @@ type provider struct {
 	random     rand.PCG
 	requests   map[connectionKey]*openRequest
 	publishes  []nextPublish
+	// lastRequestTimes has the arrival of each feed's last request.
+	lastRequestTimes []time.Duration
 	// events has the publish and request events of the window.
 	events []check.Event
 }
@@ -94,7 +97,8 @@ func (p *provider) handleEvent(e *event) {
 	case e.kind == eventSendReply:
 		reply, path := open.replies[0], p.simulation.network.GetServerPath(p.now, int(key.tab.slot))
 		arrival := open.stream.DrawArrival(p.now, p.getReplyBytes(reply), &path, &p.random)
-		p.worker.send(p.stamp(event{time: arrival, target: key.tab, kind: eventReply, id: key.id, detail: &detail{reply: reply}}))
+		fields := &detail{request: open.request, reply: reply, history: open.history}
+		p.worker.send(p.stamp(event{time: arrival, target: key.tab, kind: eventReply, id: key.id, detail: fields}))
 		if !reply.IsHeartbeat {
 			p.closeRequest(key, reply)
 			return
@@ -111,7 +115,11 @@ func (p *provider) admitRequest(key connectionKey, e *event) {
 	if request.ClassStatus == 0 {
 		admission = p.model.Admit(p.now)
 	}
-	open := &openRequest{request: request, replies: p.model.Respond(request, admission)}
+	open := &openRequest{request: request, replies: p.model.Respond(request, admission), history: e.detail.history}
+	open.history.previousRequestAt, p.lastRequestTimes[request.Feed] = p.lastRequestTimes[request.Feed], p.now
+	for _, feed := range request.Batch {
+		p.lastRequestTimes[feed] = p.now
+	}
 	open.isHeld = admission == http.StatusOK && request.HasKnownVersion &&
 		p.simulation.workload.Feeds[request.Feed].Group.Timing == scenario.TimingLongPoll && request.KnownVersion >= p.model.GetVersion(request.Feed, p.now)
 	p.requests[key] = open

@@ -32,6 +32,8 @@ type trackerClient struct {
 // sendToServer sends a TCP message of payloadBytes that can leave from readyAt on.
 func (t *tab) sendToServer(server *service, stream *linkmodel.Stream, readyAt time.Duration, payloadBytes int, e event) {
 	e.time, e.target, e.detail.source = t.DrawServerArrival(stream, readyAt, payloadBytes), address{slot: server.slot}, t.address
+	dequeuedAt := t.Now + t.Uplink.GetQueueDelay(t.Now)
+	e.detail.history = history{requestedAt: t.Now, dequeuedAt: dequeuedAt, departedAt: max(readyAt, dequeuedAt)}
 	t.post(e)
 }
 
@@ -73,6 +75,9 @@ func (t *tab) receiveReply(e *event) {
 	t.Uplink.AcknowledgeSegments(t.Now, s.provider.getReplyBytes(reply))
 	t.UseProviderConnection()
 	if reply.Status != http.StatusOK || !t.CrashWinner(scenario.PhaseAfterFetch) {
+		if t.tracer != nil {
+			t.traceReply(e.detail)
+		}
 		t.Peer.HandleFetchResult(t.GetPeerTime(), driver.RequestID(e.id), s.provider.model.BuildResult(reply))
 	}
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/breakdown"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/harness"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
@@ -42,6 +43,8 @@ type Options struct {
 	Trace io.Writer
 	// OnSecond is called after each simulated second, while no tab runs. It may be nil.
 	OnSecond func(Snapshot)
+	// OnBreakdown is called at the end of the run, with the phases of its latencies. If it is nil, they are not traced.
+	OnBreakdown func(*breakdown.Report)
 	// IsSeparated is passed to check.Observer.SetSeparation. It may be nil.
 	IsSeparated func(a, b int, from, until time.Duration) bool
 
@@ -82,6 +85,8 @@ type simulation struct {
 	harness    *harness.Harness
 	controller *harness.Controller
 	trace      *check.TraceWriter
+	// samplers has one element per worker, if Options.OnBreakdown is set.
+	samplers []*breakdown.Sampler
 
 	slotCount     int
 	partitionBits int
@@ -126,7 +131,9 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (*chec
 
 func newSimulation(source *workload.Workload, options Options) *simulation {
 	s := &simulation{options: options, workload: source, network: linkmodel.NewNetwork(source), slotCount: len(source.Slots)}
-	s.harness = harness.New(source, harness.Options{Config: options.Config, Epoch: epoch, IsTracing: options.Trace != nil})
+	s.harness = harness.New(source, harness.Options{
+		Config: options.Config, Epoch: epoch, IsTracing: options.Trace != nil, IsObservingRecords: options.OnBreakdown != nil,
+	})
 	s.harness.Observer.SetSeparation(options.IsSeparated)
 	s.controller = s.harness.NewController(s)
 	s.window = computeWindow(s.network.GetMinLatency())
@@ -142,6 +149,9 @@ func newSimulation(source *workload.Workload, options Options) *simulation {
 			w.outboxes[index].events = make([]chunkList[event], len(s.partitions)+serviceCount)
 		}
 		s.workers = append(s.workers, w)
+	}
+	if options.OnBreakdown != nil {
+		s.startBreakdown()
 	}
 	return s
 }
@@ -168,6 +178,7 @@ func (s *simulation) createServices() {
 	s.provider = provider{
 		service: newService(providerIndex), simulation: s, model: mockprovider.NewModel(s.workload, mockprovider.Options{Epoch: epoch}),
 		requests: map[connectionKey]*openRequest{}, publishes: make([]nextPublish, len(s.workload.Feeds)),
+		lastRequestTimes: make([]time.Duration, len(s.workload.Feeds)),
 	}
 	s.provider.random.Seed(s.workload.ComputeHash("provider links", 0, 0), 0)
 	s.tracker = tracker{
@@ -366,6 +377,9 @@ func (s *simulation) finishRun() (*check.Report, error) {
 		if err := s.trace.Flush(); err != nil {
 			return nil, fmt.Errorf("write the trace: %w", err)
 		}
+	}
+	if s.options.OnBreakdown != nil {
+		s.options.OnBreakdown(breakdown.BuildReport(s.samplers))
 	}
 	return s.harness.Observer.Finish(), nil
 }

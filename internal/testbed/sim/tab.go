@@ -22,6 +22,8 @@ type tab struct {
 	flushAt time.Duration
 	// local has the events that the tab scheduled for itself.
 	local eventHeap
+	// tracer is nil unless Options.OnBreakdown is set.
+	tracer *tracer
 	linkhost.Host
 	harness.Slot
 
@@ -87,6 +89,9 @@ func (t *tab) handleEvent(e *event) {
 		t.deferEvent(e)
 		return
 	}
+	if t.tracer != nil {
+		t.traceEvent(e)
+	}
 	switch e.kind {
 	case eventLink:
 		t.HandleLinkEvent(&linkhost.Event{Kind: e.linkKind, LinkID: e.id, IsLost: e.isLost, Payload: e.payload})
@@ -96,6 +101,9 @@ func (t *tab) handleEvent(e *event) {
 		t.Probe(e.detail.probe)
 	default:
 		t.handleTrackerEvent(e)
+	}
+	if t.tracer != nil {
+		t.tracer.EndReceiving()
 	}
 	t.FinishCall()
 }
@@ -126,6 +134,9 @@ func (t *tab) ResumeTab() {
 func (t *tab) StartTab() {
 	s := t.worker.simulation
 	t.address = address{uint32(t.Index), uint32(t.Generation)}
+	if s.options.OnBreakdown != nil {
+		t.tracer = &tracer{}
+	}
 	t.StartNetwork(&t.Slot, s.harness, s.network, t)
 	t.flushAt = t.Now + time.Second - ((t.Now-s.workload.MeasureStart)%time.Second+time.Second)%time.Second
 }

@@ -1,0 +1,211 @@
+package breakdown
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// logRetention exceeds the time for which a peer retransmits a packet.
+	logRetention = 12 * time.Second
+	// minLogRoom is the least number of free elements in a new array of a log.
+	minLogRoom = 8
+	// suffixBytes is how much of its end identifies a publication, whose record no router changes.
+	suffixBytes = 8
+)
+
+// Tab traces one tab, from its opening to its end. Only the goroutine that runs the tab may call it.
+type Tab struct {
+	// No element of a log changes, so a packet refers to the log's current slice, and its receiver reads that without a lock.
+	acquisitions []acquisition
+	requests     []contentRequest
+
+	attempts     []firstAttempt
+	publications []publication
+	// received is the packet that the peer is handling, or nil. isHandlingPacket and isHandlingAck also cover untraced packets.
+	received                        *Packet
+	isHandlingPacket, isHandlingAck bool
+
+	join joinTimes
+}
+
+// publication is a received message that the tab may pass on without verifying it.
+type publication struct {
+	// suffix is zero for a fragment.
+	suffix [suffixBytes]byte
+	packet *Packet
+}
+
+func getSuffix(info *transport.PacketInfo, body []byte) (suffix [suffixBytes]byte) {
+	if info.Type != wire.MsgFragment {
+		copy(suffix[:], body[max(len(body)-suffixBytes, 0):])
+	}
+	return suffix
+}
+
+// appendToLog appends entry. If log is full, it first copies the elements that are not expired to a new array.
+func appendToLog[T any](log []T, entry T, isExpired func(index int) bool) []T {
+	if len(log) < cap(log) {
+		return append(log, entry)
+	}
+	var kept []T
+	for index := range log {
+		if !isExpired(index) {
+			kept = append(kept, log[index])
+		}
+	}
+	return append(append(make([]T, 0, len(kept)*3/2+minLogRoom), kept...), entry)
+}
+
+// isTraced is false for the packets that carry no message.
+func isTraced(info *transport.PacketInfo) bool {
+	return info.Type != wire.MsgAck && info.Type != wire.MsgPing
+}
+
+// getRequestedFeed returns the feed of a subscription or a pull, or zero.
+func getRequestedFeed(kind wire.MessageType, body []byte) wire.FeedID {
+	if kind != wire.MsgSubscribe && kind != wire.MsgPull {
+		return 0
+	}
+	return wire.FeedID((&wire.Reader{Bytes: body}).GetUint64())
+}
+
+// Send returns the history of a packet that the peer passes to Host.Send, or nil if it needs none.
+func (t *Tab) Send(now time.Duration, link uint32, payload []byte) *Packet {
+	t.join.reach(joinFirstLink, now)
+	info, isValid := transport.InspectPacket(payload)
+	if !isValid || !isTraced(&info) {
+		return nil
+	}
+	p := &Packet{acquisitions: t.acquisitions, requests: t.requests, sentAt: now}
+	if info.IsRetransmission && !info.IsRelayed {
+		for _, attempt := range slices.Backward(t.attempts) {
+			if attempt.link == link && attempt.sequence == info.Sequence {
+				p.firstAttempt = attempt
+				return p
+			}
+		}
+	}
+	p.firstAttempt = firstAttempt{
+		firstSentAt: now, link: link, sequence: info.Sequence,
+		wasQueued: t.isHandlingAck || info.Type == wire.MsgBundle || info.Type == wire.MsgFragment,
+	}
+	if info.IsRelayed {
+		p.addUpstream(t.received)
+		return p
+	}
+	info.ForEachMessage(func(kind wire.MessageType, body []byte) {
+		switch kind {
+		case wire.MsgSubscribe:
+			t.join.reachForFeed(getRequestedFeed(kind, body), joinSubscription, now)
+		case wire.MsgPublish:
+			p.addUpstream(t.findPublication(getSuffix(&info, body), now))
+		}
+	})
+	t.attempts = appendToLog(t.attempts, p.firstAttempt, func(index int) bool { return now-t.attempts[index].firstSentAt > logRetention })
+	return p
+}
+
+func (p *Packet) addUpstream(upstream *Packet) {
+	if upstream != nil && upstream.depth < network.MaxHops {
+		p.upstream, p.depth = append(p.upstream, upstream), max(p.depth, upstream.depth+1)
+	}
+}
+
+func (t *Tab) findPublication(suffix [suffixBytes]byte, now time.Duration) *Packet {
+	for _, received := range slices.Backward(t.publications) {
+		if received.suffix == suffix && now-received.packet.arrivesAt <= logRetention {
+			return received.packet
+		}
+	}
+	return nil
+}
+
+// Transmit notes that p joined the uplink's queue at now, waited there for queueDelay, and has left by departedAt.
+func (p *Packet) Transmit(now, queueDelay, departedAt, arrivesAt time.Duration) {
+	p.releasedAt, p.dequeuedAt, p.departedAt, p.arrivesAt = now, now+queueDelay, departedAt, arrivesAt
+}
+
+// StartReceiving precedes Peer.HandlePacket. p is the result of the sender's Send.
+func (t *Tab) StartReceiving(now time.Duration, link uint32, payload []byte, p *Packet) {
+	info, _ := transport.InspectPacket(payload)
+	t.received, t.isHandlingPacket, t.isHandlingAck = p, true, info.Type == wire.MsgAck
+	if p == nil {
+		return
+	}
+	info.ForEachMessage(func(kind wire.MessageType, body []byte) {
+		if feed := getRequestedFeed(kind, body); feed != 0 {
+			request := contentRequest{feed: feed, receivedAt: now, link: link, phase: hopRepair}
+			if kind == wire.MsgPull {
+				request.phase = hopPull
+			}
+			t.requests = appendToLog(t.requests, request, func(index int) bool { return now-t.requests[index].receivedAt > logRetention })
+		}
+		if kind == wire.MsgPublish {
+			t.addPublication(publication{getSuffix(&info, body), p}, now)
+		}
+	})
+}
+
+func (t *Tab) addPublication(received publication, now time.Duration) {
+	first := t.findPublication(received.suffix, now)
+	if isDuplicate := first != nil && first.link == received.packet.link && first.sequence == received.packet.sequence; !isDuplicate {
+		t.publications = slices.DeleteFunc(t.publications, func(old publication) bool { return now-old.packet.arrivesAt > logRetention })
+		t.publications = append(t.publications, received)
+	}
+}
+
+// EndReceiving follows Peer.HandlePacket.
+func (t *Tab) EndReceiving() { t.received, t.isHandlingPacket, t.isHandlingAck = nil, false, false }
+
+// AddRecord notes that the peer has verified a record. getPublishTime is called only if the record's path is unknown.
+func (t *Tab) AddRecord(now time.Duration, feed wire.FeedID, verified *record.Record, getPublishTime func() time.Duration) {
+	if !t.isHandlingPacket {
+		return
+	}
+	t.join.reachForFeed(feed, joinFirstUpdate, now)
+	if !verified.HasContent || t.hasVersion(feed, verified.Version) {
+		return
+	}
+	var path timeline
+	isTraced := false
+	if t.received != nil {
+		path, isTraced = t.received.tracePath(feed, verified.Version)
+	}
+	if !isTraced {
+		path = timeline{end: min(getPublishTime(), now), hopCount: 1}
+		path.extend(phaseUntraced, now)
+	}
+	t.addAcquisition(acquisition{feed, verified.Version, path})
+}
+
+// AddResponse precedes Peer.HandleFetchResult.
+func (t *Tab) AddResponse(now time.Duration, response *Response) {
+	t.join.reachForFeed(response.Feed, joinFirstUpdate, now)
+	if !t.hasVersion(response.Feed, response.Version) {
+		t.addAcquisition(acquisition{response.Feed, response.Version, response.traceFetch(now)})
+	}
+}
+
+// hasVersion reports whether the tab has acquired version or a later one.
+func (t *Tab) hasVersion(feed wire.FeedID, version uint64) bool {
+	found, isOutdated := findAcquisition(t.acquisitions, feed, version)
+	return found != nil || isOutdated
+}
+
+// addAcquisition keeps each feed's latest version, and the others for logRetention.
+func (t *Tab) addAcquisition(added acquisition) {
+	log := t.acquisitions
+	t.acquisitions = appendToLog(log, added, func(index int) bool {
+		if added.end-log[index].end <= logRetention {
+			return false
+		}
+		_, isOutdated := findAcquisition(log[index+1:], log[index].feed, log[index].version)
+		return isOutdated
+	})
+}
