@@ -25,27 +25,37 @@ type Tab struct {
 	acquisitions []acquisition
 	requests     []contentRequest
 
-	attempts     []firstAttempt
-	publications []publication
-	// received is the packet that the peer is handling, or nil. isHandlingPacket and isHandlingAck also cover untraced packets.
-	received                        *Packet
-	isHandlingPacket, isHandlingAck bool
+	attempts []firstAttempt
+	// publications has the received messages that the tab may pass on without verifying them.
+	publications []receivedMessage
+	fragments    []receivedMessage
+	// received is the packet that the peer is handling, or nil.
+	received     *Packet
+	receivedLink uint32
+	// isHandlingGet marks the answer to a Get, whose record is neither displayed nor forwarded.
+	isHandlingAck, isHandlingGet bool
 
 	join joinTimes
 }
 
-// publication is a received message that the tab may pass on without verifying it.
-type publication struct {
-	// suffix is zero for a fragment.
+// receivedMessage is a message or a fragment, with the packet that carried it.
+type receivedMessage struct {
 	suffix [suffixBytes]byte
+	link   uint32
 	packet *Packet
 }
 
-func getSuffix(info *transport.PacketInfo, body []byte) (suffix [suffixBytes]byte) {
-	if info.Type != wire.MsgFragment {
-		copy(suffix[:], body[max(len(body)-suffixBytes, 0):])
-	}
+func getSuffix(body []byte) (suffix [suffixBytes]byte) {
+	copy(suffix[:], body[max(len(body)-suffixBytes, 0):])
 	return suffix
+}
+
+// appendMessage appends added to messages, and removes those older than logRetention.
+func appendMessage(messages []receivedMessage, added receivedMessage) []receivedMessage {
+	if len(messages) == cap(messages) {
+		messages = slices.DeleteFunc(messages, func(old receivedMessage) bool { return added.packet.arrivesAt-old.packet.arrivesAt > logRetention })
+	}
+	return append(messages, added)
 }
 
 // appendToLog appends entry. If log is full, it first copies the elements that are not expired to a new array.
@@ -104,7 +114,7 @@ func (t *Tab) Send(now time.Duration, link uint32, payload []byte) *Packet {
 		case wire.MsgSubscribe:
 			t.join.reachForFeed(getRequestedFeed(kind, body), joinSubscription, now)
 		case wire.MsgPublish:
-			p.addUpstream(t.findPublication(getSuffix(&info, body), now))
+			p.addUpstream(t.findPublication(getSuffix(body), now))
 		}
 	})
 	t.attempts = appendToLog(t.attempts, p.firstAttempt, func(index int) bool { return now-t.attempts[index].firstSentAt > logRetention })
@@ -134,7 +144,7 @@ func (p *Packet) Transmit(now, queueDelay, departedAt, arrivesAt time.Duration) 
 // StartReceiving precedes Peer.HandlePacket. p is the result of the sender's Send.
 func (t *Tab) StartReceiving(now time.Duration, link uint32, payload []byte, p *Packet) {
 	info, _ := transport.InspectPacket(payload)
-	t.received, t.isHandlingPacket, t.isHandlingAck = p, true, info.Type == wire.MsgAck
+	t.received, t.receivedLink, t.isHandlingAck = p, link, info.Type == wire.MsgAck
 	if p == nil {
 		return
 	}
@@ -146,42 +156,51 @@ func (t *Tab) StartReceiving(now time.Duration, link uint32, payload []byte, p *
 			}
 			t.requests = appendToLog(t.requests, request, func(index int) bool { return now-t.requests[index].receivedAt > logRetention })
 		}
+		message := receivedMessage{getSuffix(body), link, p}
 		if kind == wire.MsgPublish {
-			t.addPublication(publication{getSuffix(&info, body), p}, now)
+			first := t.findPublication(message.suffix, now)
+			if isDuplicate := first != nil && first.link == p.link && first.sequence == p.sequence; !isDuplicate {
+				t.publications = appendMessage(t.publications, message)
+			}
+		}
+		if t.isHandlingGet = kind == wire.MsgGot && info.Type != wire.MsgBundle; info.Type == wire.MsgFragment {
+			t.fragments = appendMessage(t.fragments, message)
 		}
 	})
 }
 
-func (t *Tab) addPublication(received publication, now time.Duration) {
-	first := t.findPublication(received.suffix, now)
-	if isDuplicate := first != nil && first.link == received.packet.link && first.sequence == received.packet.sequence; !isDuplicate {
-		t.publications = slices.DeleteFunc(t.publications, func(old publication) bool { return now-old.packet.arrivesAt > logRetention })
-		t.publications = append(t.publications, received)
-	}
-}
-
 // EndReceiving follows Peer.HandlePacket.
-func (t *Tab) EndReceiving() { t.received, t.isHandlingPacket, t.isHandlingAck = nil, false, false }
+func (t *Tab) EndReceiving() { t.received, t.isHandlingAck, t.isHandlingGet = nil, false, false }
 
 // AddRecord notes that the peer has verified a record. getPublishTime is called only if the record's path is unknown.
 func (t *Tab) AddRecord(now time.Duration, feed wire.FeedID, verified *record.Record, getPublishTime func() time.Duration) {
-	if !t.isHandlingPacket {
+	if t.received == nil || t.isHandlingGet {
 		return
 	}
 	t.join.reachForFeed(feed, joinFirstUpdate, now)
 	if !verified.HasContent || t.hasVersion(feed, verified.Version) {
 		return
 	}
-	var path timeline
-	isTraced := false
-	if t.received != nil {
-		path, isTraced = t.received.tracePath(feed, verified.Version)
-	}
+	path, isTraced := t.traceReceived(feed, verified.Version)
 	if !isTraced {
 		path = timeline{end: min(getPublishTime(), now), hopCount: 1}
 		path.extend(phaseUntraced, now)
 	}
 	t.addAcquisition(acquisition{feed, verified.Version, path})
+}
+
+// traceReceived returns the timeline of a version that the current packet has completed. If that is a fragment, its
+// source may show only in the message's last one: the others can leave before their sender has the whole version.
+func (t *Tab) traceReceived(feed wire.FeedID, version uint64) (path timeline, isTraced bool) {
+	path, isTraced = t.received.tracePath(feed, version)
+	for index := len(t.fragments) - 1; index >= 0 && !isTraced; index-- {
+		if other := t.fragments[index]; other.link == t.receivedLink {
+			merged := *t.received
+			merged.upstream, merged.acquisitions = other.packet.upstream, other.packet.acquisitions
+			path, isTraced = merged.tracePath(feed, version)
+		}
+	}
+	return path, isTraced
 }
 
 // AddResponse precedes Peer.HandleFetchResult.
