@@ -48,7 +48,7 @@ type Options struct {
 	// Trackers are the ws:// or wss:// URLs of WebTorrent trackers, for first contact.
 	Trackers []string
 	// ClockURL is an http:// or https:// URL whose Date header is the reference clock, on which leases rest.
-	// If it is empty or fails, a tracker's is used, and failing that the system clock.
+	// If it is empty, a tracker's is used. The system clock stands in until that server has answered.
 	ClockURL string
 	// ICEServers has no default. Without STUN only peers on one network can link.
 	ICEServers []ICEServer

@@ -9,6 +9,7 @@ import { Deployment } from './harness/deployment.ts';
 import { startHttpServer } from './harness/http.ts';
 import type { Peer } from './harness/peers.ts';
 import type { Scope } from './harness/scope.ts';
+import { waitUntil } from './harness/wait.ts';
 import type { SourceDocument } from './page/types.ts';
 
 const LAGS_MS = { current: 0, lagging: 20_000 };
@@ -35,9 +36,10 @@ async function startDeployment(scope: Scope): Promise<Deployment> {
 }
 
 /** Serves the deployment's site with the headers of `buildHeaders`, as if it had been cached for an hour. */
-async function startSite(scope: Scope, { siteUrl }: Deployment, buildHeaders: HeaderBuilder): Promise<string> {
+async function startSite(scope: Scope, { siteUrl }: Deployment, buildHeaders: HeaderBuilder, serviceWorkerScript = ''): Promise<string> {
   const storedAt = Date.now() - 3_600_000;
   const { url } = await startHttpServer(scope, (request, response) => {
+    if (request.url === '/sw.js') return void response.writeHead(200, { 'content-type': 'text/javascript' }).end(serviceWorkerScript);
     response.sendDate = false;
     sendRequest(siteUrl + request.url, (upstream) => {
       const status = request.method === 'OPTIONS' ? 405 : (upstream.statusCode ?? 502);
@@ -75,12 +77,33 @@ test('a slow device tells a current provider from a lagging one', { concurrency:
   await Promise.all([...cases, nativeCase]);
 });
 
+const SERVICE_WORKERS = {
+  "answers the page's path from its cache": `if (new URL(request.url).pathname === '/') event.respondWith(caches.match('/').then((stored) => stored ?? fetch(request)))`,
+  'fails every method but GET': `event.respondWith(fetch(request).then(async (response) => (await (await caches.open('all')).put(request, response.clone()), response)))`,
+};
+
+for (const [name, handler] of Object.entries(SERVICE_WORKERS)) {
+  test(`a feed is live behind a service worker that ${name}`, async (context) => {
+    const [deployment, browser] = await Promise.all([startDeployment(context), launchChromium(context)]);
+    const script = `addEventListener('install', (event) => event.waitUntil(caches.open('shell').then((cache) => cache.add('/'))));
+      addEventListener('fetch', (event) => { const { request } = event; if (request.url.startsWith(location.origin)) ${handler}; });`;
+    const siteUrl = await startSite(context, deployment, () => ({ date: formatDate(getUtc()) }), script);
+    const { page } = await deployment.openTab(browser, { siteUrl, options: { mode: 'off' } });
+    await page.evaluate(() => navigator.serviceWorker.register('/sw.js').then(() => navigator.serviceWorker.ready).then(() => undefined));
+    const tab = await deployment.openTab(browser, { siteUrl, options: { mode: 'direct' } });
+    assert.ok(await tab.page.evaluate(() => navigator.serviceWorker.controller !== null));
+    await assertOnlyCurrentSourceIsLive(tab);
+    assert.deepEqual(await tab.listEventsOfType('error'), []);
+  });
+}
+
 test('behind an origin without Date a feed is stale and an event says why, unless clockUrl names another', async (context) => {
   const [deployment, browser] = await Promise.all([startDeployment(context), launchChromium(context)]);
   const siteUrl = await startSite(context, deployment, () => ({}));
   const tab = await deployment.openTab(browser, { siteUrl, options: { mode: 'direct' } });
   await waitForStatus(tab, 'current', 'stale');
-  assert.match((await tab.listEventsOfType('error'))[0]?.message ?? '', /reference clock .* no Date header/);
+  const error = await waitUntil('the tab reports an error', async () => (await tab.listEventsOfType('error'))[0]);
+  assert.match(error.message ?? '', /reference clock .* no Date header/);
   const clockUrl = await startSite(context, deployment, () => ({ date: formatDate(getUtc()), 'access-control-allow-origin': '*', 'access-control-expose-headers': 'date' }));
   await assertOnlyCurrentSourceIsLive(await deployment.openTab(browser, { siteUrl, options: { clockUrl } }));
   assert.deepEqual((await tab.listStates()).filter(({ status }) => status === 'live'), []);

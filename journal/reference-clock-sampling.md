@@ -30,13 +30,22 @@ The first design added `Age` to `Date`, as RFC 9111 does. That is right for a ca
 
 A response with `Age` is still a sample, as wide as both readings.
 
+We guessed that a cache which keeps `Date` always sends `Age`. An independent test with one that does not showed a 60 s old copy as live. A `Cache-Control` that allows a shared copy now counts like `Age`.
+Bisection could not notice the stored `Date` either, because all its samples then fall within one second. A series now ends only after `Date` has advanced, which costs a fifth request in about one series of eight (reasoned).
+
 ## Which URL
 
 The page's own path exists, and needs no option. Its query is left out, because it can hold a one-time token. The module's URL was rejected: `direct` mode must work when that file is blocked.
 `/favicon.ico` is often missing. The cost is a rendering for each `HEAD` of a page that a server renders, which `clockUrl` avoids.
+
+A service worker that serves the page's path from its cache, or fails every method but `GET`, kept feeds stale. After a failure under a service worker the page therefore uses `GET` on a path that has no route.
+
+A native peer with `clockUrl` at first fell back to a tracker. One refused connection then gave a third party's wrong clock 10 minutes, so a configured URL now excludes the trackers.
+Trying silent servers in turn also delayed private feeds by 5 to 10 s; the system clock now stands in after 2 s.
 
 A page without a `Date` fails closed. Falling back to its wall clock would bring back every case of a slow device behind a lagging node, silently. A native peer does fall back, with a warning, because servers usually run NTP; it does so only while no server has answered since its start or last sleep.
 
 ## Limit
 
 A server that refreshes its `Date` on an unaligned timer sends one that is up to a second old, and bisection then ends that much too low. That is within the assumption that the origin's clock is UTC to a second.
+A stored `Date` with neither `Age` nor a cacheable `Cache-Control` is believed until it fails to advance, for about 2 s of a page, or of each series of a native peer.

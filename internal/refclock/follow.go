@@ -7,10 +7,13 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 )
 
 const (
+	// fallbackDelay is how long a server that neither answers nor fails keeps feeds from being live.
+	fallbackDelay = 2 * time.Second
 	// refreshInterval keeps the drift that the bounds allow for at 60 ms.
 	refreshInterval              = 10 * time.Minute
 	minRetryDelay, maxRetryDelay = time.Second, time.Minute
@@ -18,7 +21,7 @@ const (
 
 // Options names the servers whose clocks may be used.
 type Options struct {
-	// URL is tried first, unless it is empty. Then the first of Trackers to answer is used.
+	// URL is the only server, unless it is empty. Then the first of Trackers to answer is used.
 	URL      string
 	Trackers []string
 	// Transport may be nil.
@@ -26,30 +29,26 @@ type Options struct {
 }
 
 // Measure takes one series of samples from the first server that answers, and calls report after each. It returns
-// the host of that server, or "" if none has answered. err has the failures of the servers that take precedence.
+// the host of that server, or "" and the failures if none has answered.
 func Measure(ctx context.Context, options Options, report func(Bounds)) (host string, err error) {
 	if options.Transport == nil {
 		transport := &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true}
 		defer transport.CloseIdleConnections()
 		options.Transport = transport
 	}
-	var s *sampler
-	if options.URL != "" {
-		s, err = selectSampler(ctx, options.Transport, []string{options.URL})
-	}
-	if s == nil {
-		var addresses []string
+	addresses := []string{options.URL}
+	if options.URL == "" {
+		addresses = nil
 		for _, address := range options.Trackers {
 			addresses = append(addresses, "http"+address[len("ws"):])
 		}
-		var trackerErr error
-		s, trackerErr = selectSampler(ctx, options.Transport, addresses)
-		if err = errors.Join(err, trackerErr); s == nil {
-			return "", err
-		}
+	}
+	s, err := selectSampler(ctx, options.Transport, addresses)
+	if s == nil {
+		return "", err
 	}
 	s.narrow(ctx, report)
-	return getHost(s.url), err
+	return getHost(s.url), nil
 }
 
 // selectSampler returns the sampler of the first of addresses to answer, with one sample.
@@ -89,26 +88,36 @@ func getHost(address string) string {
 // Follow calls report with bounds on UTC until ctx ends. It reports readSystemClock only while no server has ever answered:
 // after that the receiver's monotonic clock is the better evidence. A sleep stops that clock, so it needs a new call.
 func Follow(ctx context.Context, options Options, readSystemClock func(time.Time) time.Time, logger *slog.Logger, report func(Bounds)) {
-	hasSample, retryDelay := false, minRetryDelay
-	for {
-		host, err := Measure(ctx, options, report)
-		if ctx.Err() != nil {
+	// mutex keeps a reading of the system clock from following a server's sample.
+	var mutex sync.Mutex
+	var hasSample, hasWarned bool
+	reportSample := func(bounds Bounds) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		hasSample = true
+		report(bounds)
+	}
+	reportSystemClock := func(cause error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if hasSample || ctx.Err() != nil {
 			return
 		}
+		if !hasWarned {
+			logger.Warn("no server gave its time, so the reference clock is the system's", "error", cause)
+		}
+		now := time.Now()
+		hasWarned = true
+		report(Bounds{now, readSystemClock(now), readSystemClock(now)})
+	}
+	timer := time.AfterFunc(fallbackDelay, func() { reportSystemClock(errors.New("no answer within " + fallbackDelay.String())) })
+	defer timer.Stop()
+	for retryDelay := minRetryDelay; ; {
 		delay := refreshInterval
-		switch {
-		case host != "":
-			if hasSample, retryDelay = true, minRetryDelay; err != nil {
-				logger.Warn("clockUrl failed, so the reference clock is a tracker's", "tracker", host, "error", err)
-			}
-		case !hasSample:
-			if retryDelay == minRetryDelay {
-				logger.Warn("no server gave its time, so the reference clock is the system's", "error", err)
-			}
-			now := time.Now()
-			report(Bounds{now, readSystemClock(now), readSystemClock(now)})
-			fallthrough
-		default:
+		if host, err := Measure(ctx, options, reportSample); host != "" {
+			retryDelay = minRetryDelay
+		} else {
+			reportSystemClock(err)
 			delay, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay)
 		}
 		if !wait(ctx, delay) {

@@ -88,6 +88,7 @@ func TestSamplesContainUTCAndNarrowToARoundTrip(t *testing.T) {
 		"an origin":                          {func() handler { return sendCurrentDate }, 0},
 		"a cache that sends the stored Date": {func() handler { return newCache(time.Hour, true) }, maxSampleCount},
 		"a cache with a new copy":            {func() handler { return newCache(900*time.Millisecond, true) }, maxSampleCount},
+		"a cache without Age":                {func() handler { return sendStoredDate("public, max-age=600") }, maxSampleCount},
 		"a cache that sends a current Date":  {func() handler { return newCache(time.Hour, false) }, 1},
 	} {
 		for phase := time.Duration(0); phase < time.Second; phase += 37 * time.Millisecond {
@@ -106,29 +107,54 @@ func TestSamplesContainUTCAndNarrowToARoundTrip(t *testing.T) {
 	}
 }
 
-func TestURLPrecedesTrackersWhichPrecedeTheSystemClock(t *testing.T) {
+// sendStoredDate returns a cache that answers HEAD with the Date of a minute before its first request, and without Age.
+func sendStoredDate(cacheControl string) handler {
+	cache := newCache(time.Minute, true)
+	return func(method string, utc time.Time, header http.Header) {
+		cache(method, utc, header)
+		header.Del("Age")
+		header.Set("Cache-Control", cacheControl)
+	}
+}
+
+func TestDateThatNeverAdvancesIsReplacedThoughNoHeaderShowsACache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &fakeNetwork{handlers: map[string]handler{"https://site.test": sendStoredDate("")}}
+		var last Bounds
+		if _, err := Measure(t.Context(), Options{URL: "https://site.test/", Transport: network}, func(bounds Bounds) { last = bounds }); err != nil {
+			t.Fatal(err)
+		}
+		if excess := network.checkBounds(t, last); excess > resolution/2 {
+			t.Errorf("the upper bound is %v ahead after the requests %v", excess, network.methods)
+		}
+	})
+}
+
+func TestURLExcludesTrackersAndTheSystemClockIsTheFallback(t *testing.T) {
 	sendNoDate := func(string, time.Time, http.Header) {}
 	sendWrongDate := func(method string, utc time.Time, header http.Header) {
 		sendCurrentDate(method, utc.Add(time.Hour), header)
 	}
+	sendLateDate := func(string, time.Time, http.Header) { time.Sleep(requestTimeout) }
 	for name, test := range map[string]struct {
+		url           string
 		handlers      map[string]handler
 		isSystemClock bool
 	}{
-		"the URL":              {handlers: map[string]handler{"https://site.test": sendCurrentDate, "http://first.test": sendWrongDate}},
-		"a tracker":            {handlers: map[string]handler{"https://second.test": sendCurrentDate}},
-		"a URL without a Date": {handlers: map[string]handler{"https://site.test": sendNoDate, "http://first.test": sendCurrentDate}},
-		"no server":            {isSystemClock: true},
+		"the URL":              {"https://site.test/", map[string]handler{"https://site.test": sendCurrentDate, "http://first.test": sendWrongDate}, false},
+		"a tracker":            {"", map[string]handler{"https://second.test": sendCurrentDate}, false},
+		"a URL that is down":   {"https://site.test/", map[string]handler{"http://first.test": sendWrongDate}, true},
+		"a URL without a Date": {"https://site.test/", map[string]handler{"https://site.test": sendNoDate}, true},
+		"a silent tracker":     {"", map[string]handler{"http://first.test": sendLateDate}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				network := &fakeNetwork{offset: time.Minute, handlers: test.handlers}
-				reports := startFollowing(t, network)
-				bounds := <-reports
+				network, startedAt := &fakeNetwork{offset: time.Minute, handlers: test.handlers}, time.Now()
+				bounds := <-startFollowing(t, network, test.url)
 				if !test.isSystemClock {
 					network.checkBounds(t, bounds)
-				} else if !bounds.Latest.Equal(bounds.ReadAt) {
-					t.Errorf("got %+v, expected the system clock", bounds)
+				} else if !bounds.Latest.Equal(bounds.ReadAt) || time.Since(startedAt) > fallbackDelay {
+					t.Errorf("got %+v after %v, expected the system clock within %v", bounds, time.Since(startedAt), fallbackDelay)
 				}
 			})
 		})
@@ -138,14 +164,14 @@ func TestURLPrecedesTrackersWhichPrecedeTheSystemClock(t *testing.T) {
 func TestServerReplacesTheSystemClockAndItsOutageDoesNotBringThatBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := &fakeNetwork{offset: time.Minute}
-		reports := startFollowing(t, network)
+		reports := startFollowing(t, network, "https://site.test/")
 		<-reports
-		network.setHandlers(map[string]handler{"http://first.test": sendCurrentDate})
+		network.setHandlers(map[string]handler{"https://site.test": sendCurrentDate})
 		time.Sleep(10 * time.Second)
 		network.setHandlers(nil)
 		time.Sleep(time.Hour)
 		if len(reports) == 0 {
-			t.Fatal("got no sample from the tracker that came up")
+			t.Fatal("got no sample from the server that came up")
 		}
 		for len(reports) > 0 {
 			network.checkBounds(t, <-reports)
@@ -155,14 +181,14 @@ func TestServerReplacesTheSystemClockAndItsOutageDoesNotBringThatBack(t *testing
 	})
 }
 
-func startFollowing(t *testing.T, network *fakeNetwork) <-chan Bounds {
+func startFollowing(t *testing.T, network *fakeNetwork, address string) <-chan Bounds {
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(func() {
 		cancel()
-		time.Sleep(roundTrip) // Open requests end.
+		time.Sleep(requestTimeout + roundTrip) // Open requests end.
 	})
 	reports := make(chan Bounds, 1000)
-	options := Options{URL: "https://site.test/", Trackers: []string{"ws://first.test/announce", "wss://second.test"}, Transport: network}
+	options := Options{URL: address, Trackers: []string{"ws://first.test/announce", "wss://second.test"}, Transport: network}
 	go Follow(ctx, options, func(now time.Time) time.Time { return now }, slog.New(slog.DiscardHandler), func(bounds Bounds) { reports <- bounds })
 	return reports
 }

@@ -22,7 +22,7 @@ const (
 	resolution = time.Second
 	// targetWidth is the width of the bounds, beyond a round trip, at which a series of samples ends.
 	targetWidth    = 200 * time.Millisecond
-	maxSampleCount = 6
+	maxSampleCount = 10
 	requestTimeout = 5 * time.Second
 )
 
@@ -56,6 +56,9 @@ type sampler struct {
 	// ambiguousCount is the number of responses whose Date may have been that of a stored copy, and isAmbiguous whether the last was one.
 	ambiguousCount int
 	isAmbiguous    bool
+	// isDateCurrent means that Date has advanced, or has come with a response that no cache stores.
+	isDateCurrent bool
+	lastDate      time.Time
 }
 
 func newSampler(address string, transport http.RoundTripper) *sampler {
@@ -97,28 +100,44 @@ func (s *sampler) addSample(ctx context.Context) error {
 	}
 	s.roundTrip = receivedAt.Sub(startedAt) - time.Duration(connectionTime.Load())
 	latest := date.Add(resolution + s.roundTrip)
-	// With Age, some caches send the Date of the stored copy, and others the current one.
-	age, hasAge := provider.ParseAge(strings.Join(response.Header.Values("Age"), ","))
 	known, isKnown := s.getBounds(receivedAt)
-	isCurrent := !hasAge || (method == http.MethodOptions && age == 0) || (isKnown && date.Add(age-resolution).After(known.Latest))
-	if s.isAmbiguous = !isCurrent; s.isAmbiguous {
+	isOld := isKnown && latest.Before(known.Earliest)
+	// Some caches send the Date of the stored copy, and others the current one. Some send no Age.
+	age, hasAge := provider.ParseAge(strings.Join(response.Header.Values("Age"), ","))
+	lifetime, maxStale := provider.ParseCacheControl(strings.Join(response.Header.Values("Cache-Control"), ","))
+	maxAge := lifetime + maxStale
+	if hasAge {
+		maxAge = age + resolution
+	}
+	if (method == http.MethodOptions && age == 0) || (isKnown && !isOld && date.Add(age-resolution).After(known.Latest)) {
+		maxAge = 0
+	}
+	if s.isAmbiguous = maxAge > 0 || (isOld && method == http.MethodHead); s.isAmbiguous {
 		s.ambiguousCount++
-		latest = latest.Add(age + resolution)
+		latest = latest.Add(maxAge)
+	}
+	s.isDateCurrent = s.isDateCurrent || (!s.isAmbiguous && (method == http.MethodOptions || (isKnown && !date.Equal(s.lastDate))))
+	if s.lastDate = date; s.isAmbiguous && isOld {
+		return nil
 	}
 	s.clock.AddSample(receivedAt.Sub(s.startedAt), date, latest)
 	return nil
 }
 
 // getSampleDelay returns the time until a request would reach the server when its Date changes, by the middle of the bounds.
-// Either Date then halves them. isUseful is false if they are narrow already.
+// Either Date then halves them. isUseful is false if they are narrow already, and Date is current.
 func (s *sampler) getSampleDelay() (delay time.Duration, isUseful bool) {
 	bounds, _ := s.getBounds(time.Now())
 	width := bounds.Latest.Sub(bounds.Earliest)
-	if width > 2*resolution+s.roundTrip {
+	if width > 2*resolution+s.roundTrip || (s.isAmbiguous && !s.isDateCurrent) {
 		return 0, true
 	}
+	if width <= s.roundTrip+targetWidth {
+		// Samples within one second also agree with a stored Date that no header reveals.
+		return resolution + s.roundTrip, !s.isDateCurrent
+	}
 	arrival := bounds.Earliest.Add(width/2 + s.roundTrip/2)
-	return arrival.Truncate(resolution).Add(resolution).Sub(arrival), width > s.roundTrip+targetWidth
+	return arrival.Truncate(resolution).Add(resolution).Sub(arrival), true
 }
 
 // narrow calls report with the current bounds, and again after each further sample, until they are narrow or a request fails.

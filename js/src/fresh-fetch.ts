@@ -20,6 +20,8 @@ const EXACT_URL_MESSAGE =
 export interface FreshRequest extends HttpRequest {
   isStream?: boolean;
   isPrivate?: boolean;
+  /** Set if only the headers are read, of a response with any status. */
+  isStatusIgnored?: boolean | undefined;
   /** Replaces the global `fetch`. */
   fetch?: ((url: string, init: RequestInit) => Promise<Response>) | undefined;
   /** False is the application's guarantee that its `fetch` and its service worker pass the request on to the network. */
@@ -53,7 +55,7 @@ function isSamePath(responseUrl: string, requestUrl: string): boolean {
   return splitQuery(responseUrl)[0] === splitQuery(new URL(requestUrl, location.href).href)[0];
 }
 
-/** Only a source or the remote configuration reads a body. Other methods read the headers of any status, at a URL that may be the page's own. */
+/** Other methods read only headers, at a URL that may be that of the page, whose copy must stay. */
 const isBodyRead = (method: string): boolean => method === 'GET' || method === 'POST';
 
 function refuseResponse(response: Response, error: ProviderError): never {
@@ -91,7 +93,7 @@ export class FreshFetcher {
     let nonce = isAccepted === false ? undefined : createNonce();
     let response = await this.sendVerified(request, nonce, signal);
     const mayBeRefusal = REFUSAL_STATUSES.includes(response.status) && !response.headers.has('Retry-After');
-    if (isAccepted === undefined && mayBeRefusal && isBodyRead(request.method)) {
+    if (isAccepted === undefined && mayBeRefusal && !request.isStatusIgnored) {
       response.body?.cancel().catch(() => undefined);
       request.onRepeat?.();
       response = await this.sendVerified(request, (nonce = undefined), signal);
@@ -107,7 +109,7 @@ export class FreshFetcher {
     const hadCopy = await deleteCopies(request.method, sentUrl);
     const isReusable = this.httpCache.createReuseTest();
     const response = await this.sendToUrl(request, nonce ? addNonce(request.url, nonce) : request.url, signal);
-    if (!response.ok && isBodyRead(request.method)) return response;
+    if (!response.ok && !request.isStatusIgnored) return response;
     if (isPageControlled() && isConstructedResponse(response)) refuseResponse(response, new ProviderError(CONSTRUCTED_MESSAGE, 'failed'));
     const hasNonce = response.url.includes(`${NONCE_PARAMETER}=`);
     // The source's `fetch` may have chosen another path.
@@ -162,6 +164,6 @@ async function mayBeFromCacheStorage({ method, url, isPrivate }: FreshRequest, r
 let siteFetcher: FreshFetcher | undefined;
 
 /** Sends a request of the page that is not a source's. */
-export function fetchFresh(url: string, { signal, method = 'GET' }: { signal: AbortSignal; method?: 'GET' | 'HEAD' | 'OPTIONS' }): Promise<Response> {
-  return (siteFetcher ??= new FreshFetcher()).send({ method, url, headers: [], body: undefined }, signal);
+export function fetchFresh(url: string, { signal, method = 'GET', isStatusIgnored = method !== 'GET' }: { signal: AbortSignal; method?: 'GET' | 'HEAD' | 'OPTIONS'; isStatusIgnored?: boolean }): Promise<Response> {
+  return (siteFetcher ??= new FreshFetcher()).send({ method, url, headers: [], body: undefined, isStatusIgnored }, signal);
 }

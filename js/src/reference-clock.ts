@@ -3,15 +3,20 @@ import { readCacheHeaders } from './direct/headers.ts';
 import { toError, withTimeout } from './errors.ts';
 import { fetchFresh } from './fresh-fetch.ts';
 import { DRIFT_DIVISOR, RESOLUTION } from './lease/shortfall.ts';
+import { isPageControlled } from './service-worker.ts';
 
 /** The width of the bounds, beyond a round trip, at which a series of samples ends. */
 const TARGET_WIDTH_MS = 200;
-const MAX_SAMPLE_COUNT = 6;
+const MAX_SAMPLE_COUNT = 10;
+/** A path of the page's origin that no service worker has a route or a copy for. */
+const UNUSED_PATH = '/_fetchmesh-clock';
 const REQUEST_TIMEOUT_MS = 10_000;
 /** How long a value waits for the first sample, so that it need not show as stale first. */
 const MAX_WAIT_MS = 2000;
 /** It keeps the drift that the bounds allow for at 60 ms. */
 const REFRESH_INTERVAL_MS = 600_000;
+/** This many failures in a row have tried every method. */
+const REPORTED_FAILURE_COUNT = 3;
 const MIN_RETRY_DELAY_MS = 250;
 const MAX_RETRY_DELAY_MS = 60_000;
 /** A server that has answered before a sleep most likely lacks only the network, whose return fires no event behind a router. */
@@ -38,6 +43,11 @@ export class ReferenceClock {
   /** The number of responses whose Date may have been that of a stored copy, and whether the last was one. */
   private ambiguousCount = 0;
   private isAmbiguous = false;
+  /** Set once Date has advanced, or has come with a response that no cache stores. */
+  private isDateCurrent = false;
+  private lastDate = 0;
+  /** Set if a service worker may answer the page's own path itself, or fail every method but GET. */
+  private isPathIntercepted = false;
   private sampleCount = 0;
   private failureCount = 0;
   private hasAnswered = false;
@@ -122,16 +132,16 @@ export class ReferenceClock {
   }
 
   /** Sends one request. Any HTTP status will do. */
-  async requestHeaders(method: 'HEAD' | 'OPTIONS', signal: AbortSignal): Promise<Pick<Response, 'headers' | 'type'>> {
+  async requestHeaders(method: 'GET' | 'HEAD' | 'OPTIONS', signal: AbortSignal): Promise<Pick<Response, 'headers' | 'type'>> {
     if (this.url === undefined && !/^https?:$/.test(location.protocol)) throw new Error(`a ${location.protocol} page has no server`);
-    const response = await fetchFresh(this.getUrl(), { method, signal });
+    const response = await fetchFresh(this.getUrl(), { method, signal, isStatusIgnored: true });
     response.body?.cancel().catch(() => undefined);
     return response;
   }
 
   /** The page's query may hold a token that works once. */
   private getUrl(): string {
-    return this.url ?? location.origin + location.pathname;
+    return this.url ?? location.origin + (this.isPathIntercepted ? UNUSED_PATH : location.pathname);
   }
 
   private getWidth(): number {
@@ -173,7 +183,7 @@ export class ReferenceClock {
     const request = (this.request = new AbortController());
     // No cache stores the response to OPTIONS, so one such sample usually shows whether the Date of a cached HEAD is current. A server may also fail only one method.
     const isCached = this.isAmbiguous || this.ambiguousCount > 1;
-    const method = isCached === (this.failureCount % 2 === 0) ? 'OPTIONS' : 'HEAD';
+    const method = isCached === (this.failureCount % 2 === 0) ? 'OPTIONS' : this.isPathIntercepted ? 'GET' : 'HEAD';
     const [sentAt, sentAtWallMs] = [performance.now(), Date.now()];
     const outcome = await withTimeout('the request', REQUEST_TIMEOUT_MS, this.requestHeaders(method, request.signal)).catch(toError);
     const known = this.getOffsets();
@@ -186,29 +196,46 @@ export class ReferenceClock {
 
     const now = performance.now();
     this.roundTripMs = Math.max(now - sentAt, Date.now() - sentAtWallMs);
-    // With Age, some caches send the Date of the stored copy, and others the current one. Only CORS can hide that header.
-    const mayBeStored = ageMs === undefined ? outcome.type === 'cors' && method === 'HEAD' : method === 'HEAD' || ageMs > 0;
-    const isRefuted = known !== undefined && date + RESOLUTION > sentAt + known.minOffset && date + (ageMs ?? 0) - RESOLUTION > now + known.maxOffset;
-    const maxAgeMs = mayBeStored && !isRefuted ? (ageBoundMs ?? 0) : 0;
-    this.isAmbiguous = maxAgeMs > 0;
+    const sample = { minOffset: date - now, maxOffset: date + RESOLUTION + this.roundTripMs - now };
+    const isOld = known !== undefined && sample.maxOffset < known.minOffset;
+    // Some caches send the Date of the stored copy, and others the current one. Some send no Age.
+    const isUncached = method === 'OPTIONS' && !ageMs;
+    const isAgeRefuted = known !== undefined && !isOld && date + (ageMs ?? 0) - RESOLUTION > now + known.maxOffset;
+    const maxAgeMs = isUncached || isAgeRefuted ? 0 : (ageBoundMs ?? 0);
+    this.isAmbiguous = maxAgeMs > 0 || (isOld && !isUncached);
     if (this.isAmbiguous) this.ambiguousCount++;
-    const [minOffset, maxOffset] = [date - now, date + RESOLUTION + maxAgeMs + this.roundTripMs - now];
-    // Of two samples that contradict each other, only the newer can be repeated.
-    const isConsistent = known !== undefined && minOffset <= known.maxOffset && maxOffset >= known.minOffset;
-    this.bounds = { minOffset: isConsistent ? Math.max(minOffset, known.minOffset) : minOffset, maxOffset: isConsistent ? Math.min(maxOffset, known.maxOffset) : maxOffset, sampledAt: now };
-    this.hasReportedError &&= isConsistent;
-    [this.wallOffset, this.failure, this.failureCount, this.hasAnswered] = [getWallOffset(), undefined, 0, true];
-    if (++this.sampleCount < MAX_SAMPLE_COUNT && !this.isNarrow()) {
-      this.scheduleBisection(0);
-    } else {
-      this.sampleCount = 0;
-      this.scheduleBisection(REFRESH_INTERVAL_MS);
-    }
+    this.isDateCurrent ||= !this.isAmbiguous && (isUncached || (known !== undefined && date !== this.lastDate));
+    if (!this.isAmbiguous || !isOld) this.mergeSample({ ...sample, maxOffset: sample.maxOffset + maxAgeMs }, known);
+    [this.lastDate, this.failure, this.failureCount, this.hasAnswered] = [date, undefined, 0, true];
+    this.scheduleNextSample();
     this.onChange();
     this.releaseWaiters();
   }
 
+  /** Of two samples that contradict each other, only the newer can be repeated. */
+  private mergeSample(sample: UtcOffsets, known: UtcOffsets | undefined): void {
+    const overlap = known && { minOffset: Math.max(sample.minOffset, known.minOffset), maxOffset: Math.min(sample.maxOffset, known.maxOffset) };
+    const isConsistent = overlap !== undefined && overlap.minOffset <= overlap.maxOffset;
+    this.bounds = { ...(isConsistent ? overlap : sample), sampledAt: performance.now() };
+    this.hasReportedError &&= isConsistent;
+    this.wallOffset = getWallOffset();
+  }
+
+  private scheduleNextSample(): void {
+    const isConfirmed = this.isDateCurrent && !this.isAmbiguous;
+    if (++this.sampleCount >= MAX_SAMPLE_COUNT || (isConfirmed && this.isNarrow())) {
+      this.sampleCount = 0;
+      this.scheduleBisection(REFRESH_INTERVAL_MS);
+    } else if (this.isNarrow()) {
+      // Samples within one second also agree with a stored Date that no header reveals.
+      this.schedule(this.isAmbiguous ? 0 : RESOLUTION + this.roundTripMs);
+    } else {
+      this.scheduleBisection(0);
+    }
+  }
+
   private handleFailure(failure: Error): void {
+    this.isPathIntercepted ||= this.url === undefined && isPageControlled();
     this.failure = failure;
     const maxDelayMs = this.hasAnswered && !this.bounds ? MAX_RESUME_RETRY_DELAY_MS : MAX_RETRY_DELAY_MS;
     this.schedule(Math.min(MIN_RETRY_DELAY_MS * 2 ** this.failureCount++, maxDelayMs) * (1 + Math.random() / 2));
@@ -227,8 +254,8 @@ export class ReferenceClock {
   private reportFailure(): void {
     // An offline page has its own stale reason.
     if (!this.isNeeded || !navigator.onLine || this.isSamplePending()) return;
-    if (this.failure) this.reportError(`is unavailable: ${this.failure.message}`, this.failure);
-    else if (this.isAmbiguous) this.reportError('is unavailable: a cache answers every request');
+    if (this.failure && this.failureCount >= REPORTED_FAILURE_COUNT) this.reportError(`is unavailable: ${this.failure.message}`, this.failure);
+    else if (!this.failure && this.isAmbiguous) this.reportError('is unavailable: a cache answers every request');
   }
 
   private reportError(problem: string, cause?: Error): void {

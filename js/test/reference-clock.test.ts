@@ -59,6 +59,7 @@ describe('with real requests', () => {
     ['a cache that sends the stored Date', () => createCache(HOUR_MS, true), 'basic', 5],
     ['a cache with a new copy', () => createCache(900, true), 'basic', 5],
     ['a cache that sends a current Date with its Age', () => createCache(HOUR_MS, false), 'basic', 1],
+    ['a cache without Age', () => createCache(HOUR_MS, true, false), 'basic', 5],
     ['a cache whose Age CORS hides', () => createCache(HOUR_MS, true, false), 'cors', 5],
   ] as const)('the bounds from %s contain UTC and narrow to a round trip', async ([, createResponder, type, maxOptionsCount]) => {
     setDeviceClockError(-180_000);
@@ -139,7 +140,16 @@ describe('with real requests', () => {
     await vi.advanceTimersByTimeAsync(60_000);
     clock.checkProviderTime(getUtc());
     expect([clock.waitForSample(), site.errors]).toEqual([undefined, [expect.stringContaining('a cache answers every request')]]);
-    expect(site.requests.length).toBeLessThanOrEqual(6);
+    expect(site.requests.length).toBeLessThanOrEqual(10);
+  });
+
+  test('a Date that never advances is replaced, although no header shows a cache', async () => {
+    const storedDate = formatDate(getUtc() - 60_000);
+    site.respond = (method) => (method === 'HEAD' ? { Date: storedDate } : sendCurrentDate(method));
+    const clock = startClock(undefined, false);
+    await vi.advanceTimersByTimeAsync(10_000);
+    expect(getExcessMs(clock)).toBeGreaterThanOrEqual(0);
+    expect(getExcessMs(clock)).toBeLessThan(500);
   });
 
   test('a page without a server sends nothing, unless it has a clockUrl', async () => {
@@ -191,6 +201,7 @@ test('a hinted feed of the mesh also reports a missing clock', async () => {
   origin.isReachable = false;
   await watchFeed(openMesh(), declarePrices({ response: { version: 'version', content: 'price', nextAt: 'next' }, timing: { mode: 'hint' } }));
   await getWorker().display(1, 100);
+  await advance(2000);
   expect(events.filter(({ type }) => type === 'error')).toMatchObject([{ error: { message: expect.stringContaining('is unavailable: Failed to fetch') } }]);
 });
 
