@@ -564,6 +564,7 @@ test.for<[string, bigint, (client: TestClient) => Promise<unknown>]>([
   ['getFilterLogs', 101n, (client) => client.getFilterLogs({ filter: { id: '0x1', type: 'event', request: client.request } as never })],
   ['emitMissed', 101n, (client) => new Promise((onBlockNumber) => client.watchBlockNumber({ onBlockNumber, emitMissed: true, emitOnBegin: true }))],
   ['getBlock', 101n, (client) => client.getBlock()],
+  ['getTransactionConfirmations', 101n, (client) => client.getTransactionConfirmations({ hash: toWord(1) })],
   ['getTransaction', 101n, (client) => client.getTransaction({ hash: toWord(1) })],
   ['an action of viem/actions', 101n, (client) => getLogs(client)],
   ['a request for the block number', 101n, (client) => client.request({ method: 'eth_blockNumber' })],
@@ -696,6 +697,31 @@ test("clients-18: a receipt at the feed's own height may be of a reorg, so reads
   expect(await settle(client.waitForTransactionReceipt({ hash: toWord(1) }))).toMatchObject({ blockNumber: 100n });
   expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
   await advance(BLOCK_TIME_MS + 4000);
+  expect(await settle(client.readContract(supply))).toBe(101n);
+});
+
+test.for<[string, number, (client: TestClient) => Promise<unknown>]>([
+  ['getBlock', 0, (client) => client.getBlock()],
+  ['getLogs', 1, (client) => client.getLogs()],
+  ['getTransaction', 1, (client) => client.getTransaction({ hash: toWord(1) })],
+  ['getTransactionReceipt', 1, (client) => client.getTransactionReceipt({ hash: toWord(1) })],
+])("after %s has shown a block at the feed's height, with %d requests for its timestamp, no read is of a block that it has replaced", async ([, lookupCount, observeChain]) => {
+  let timestamp = 1000;
+  const request = async (call: Parameters<typeof answerProvider>[0]): Promise<unknown> => {
+    const result = await answerProvider(call);
+    return call.method === 'eth_getBlockByNumber' ? { ...(result as object), timestamp: numberToHex(timestamp) } : result;
+  };
+  const client = openReads({ mesh: openMesh() }).reads.extend(createPublicClient({ chain: mainnet, batch, transport: custom({ request }) }));
+  await settle(client.readContract(supply));
+  await getWorker().display(100, { ...encodeResults(100, 1), timestamp });
+  await settle(observeChain(client));
+  node.providerMethods = [];
+  expect(await settle(Promise.all([client.readContract(supply), client.readContract(supply)]))).toEqual([100n, 100n]);
+  expect(node.providerMethods).toEqual(Array(lookupCount).fill('eth_getBlockByNumber'));
+  timestamp += 12;
+  await settle(observeChain(client));
+  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
+  await getWorker().display(101, { ...encodeResults(101, 1), timestamp: timestamp + 12 });
   expect(await settle(client.readContract(supply))).toBe(101n);
 });
 

@@ -50,7 +50,7 @@ export interface ActionContext extends RouterContext {
 
 /** Returns the actions that `client` has, or else viem's own for it. */
 function bindProviderActions(client: Client): SharedActions {
-  const actions = { getBalance, getBlockNumber, getTransactionConfirmations, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent };
+  const actions = { getBalance, getBlockNumber, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent };
   const blockActions = { getBlock, getContractEvents, getFilterChanges, getFilterLogs, getLogs, getTransaction, watchBlocks };
   return Object.fromEntries(Object.entries({ ...actions, ...blockActions }).map(([name, action]) => [name, getAction(client, action as never, name)])) as unknown as SharedActions;
 }
@@ -78,7 +78,9 @@ export function createSharedClient(client: Client, context: ActionContext): Clie
 function createActions(client: Client, context: ActionContext): SharedActions {
   const { allowlist, calls, barrier } = context;
   const provider = bindProviderActions(client);
-  const router = new ReadRouter(context, () => provider.getBlockNumber({ cacheTime: 0 }));
+  const fetchTimestamp = async (blockNumber: number): Promise<number> => Number((await provider.getBlock({ blockNumber: BigInt(blockNumber) })).timestamp);
+  const router = new ReadRouter(context, () => provider.getBlockNumber({ cacheTime: 0 }), fetchTimestamp);
+  const observed = observeBlocks(provider, barrier);
   const batch = client.batch?.multicall;
 
   /** Reports whether a read with these further `options` is for the latest block, with no caller or override. */
@@ -137,7 +139,7 @@ function createActions(client: Client, context: ActionContext): SharedActions {
 
   return {
     ...provider,
-    ...observeBlocks(provider, barrier),
+    ...observed,
     readContract: ((parameters: ReadContractParameters) => {
       const { address, abi, functionName, args, ...options } = parameters;
       // An application turns batching off because its calls differ inside Multicall3.
@@ -161,11 +163,20 @@ function createActions(client: Client, context: ActionContext): SharedActions {
       return readItem(item, batch ? 'batched balance' : 'eth_getBalance', (block) => provider.getBalance({ ...parameters, ...block })) as Promise<bigint>;
     },
     getBlockNumber: () => router.readBlockNumber(),
+    getTransactionConfirmations(parameters) {
+      // A count implies the transaction's block and the provider's head.
+      const getBlockNumber = async (): Promise<bigint> => {
+        const head = await provider.getBlockNumber();
+        barrier.addMinBlock(Number(head));
+        return head;
+      };
+      return getTransactionConfirmations({ ...client, ...observed, getBlockNumber } as Client, parameters);
+    },
     watchBlockNumber(parameters) {
       // A feed may skip blocks.
       if (parameters.emitMissed) {
         const onBlockNumber = (blockNumber: bigint, previous: bigint | undefined): void => {
-          barrier.addObservedBlock(Number(blockNumber));
+          barrier.addObservedBlock(Number(blockNumber), undefined);
           parameters.onBlockNumber(blockNumber, previous);
         };
         return provider.watchBlockNumber({ ...parameters, onBlockNumber });

@@ -3,7 +3,7 @@ const BARRIER_TIMEOUT_MS = 60_000;
 /** A receipt this close to the feed's block may be in a block that has replaced the feed's. */
 const MAX_REORG_DEPTH = 2;
 
-/** Block numbers that each count for `BARRIER_TIMEOUT_MS`. */
+/** Block numbers or timestamps that each count for `BARRIER_TIMEOUT_MS`. */
 class RecentBlocks {
   private readonly expiryTimes = new Map<number, number>();
 
@@ -35,6 +35,11 @@ export class BlockBarrier {
   private readonly bypassBlocks = new RecentBlocks();
   /** Shared reads wait for these. */
   private readonly minBlocks = new RecentBlocks();
+  /** An answer with a lower timestamp than these is of a fork that a seen block has replaced. */
+  private readonly seenTimestamps = new RecentBlocks();
+  /** A seen block without a timestamp, at a height that the feed already had. */
+  private undatedBlockNumber: number | undefined;
+  private timestampRequest: Promise<void> | undefined;
   /** The `performance.now()` at which the provider last answered each call that a feed could not. */
   private readonly unsharedTimes = new Map<string, number>();
   private bypassedReadCount = 0;
@@ -50,18 +55,20 @@ export class BlockBarrier {
 
   /**
    * A feed has no block hash, so one that already has the height of the application's own transaction may be on a replaced fork,
-   * and must advance first. A page that lists other people's receipts would then never share.
+   * and must advance first. A page that lists other people's receipts would then never share, so their blocks are compared by timestamp.
    */
   addReceiptBlock(blockNumber: number, isOwnTransaction: boolean): void {
     const liveBlockNumber = this.getLiveBlockNumber() ?? -1;
     if (blockNumber > liveBlockNumber || (isOwnTransaction && blockNumber > liveBlockNumber - MAX_REORG_DEPTH)) this.bypassBlocks.add(Math.max(blockNumber, liveBlockNumber + 1));
+    else this.addTimestamp(blockNumber, undefined);
   }
 
   /**
    * Takes in a block that the application has seen, or of which it has seen a log. A refetch cancels the previous one, so reads
    * wait for it only if the feed has the last such block: otherwise the feed is the slower source, and each wait could be canceled.
    */
-  addObservedBlock(blockNumber: number): void {
+  addObservedBlock(blockNumber: number, timestamp: number | undefined): void {
+    this.addTimestamp(blockNumber, timestamp);
     const minBlockNumber = this.getMinBlock();
     if (blockNumber > minBlockNumber && (this.getLiveBlockNumber() ?? Infinity) < minBlockNumber) this.bypassBlocks.add(blockNumber);
     this.addMinBlock(blockNumber);
@@ -80,6 +87,20 @@ export class BlockBarrier {
   /** Ends the waits for blocks that the chain may have withdrawn. */
   handleWithdrawal(): void {
     this.minBlocks.clear();
+    this.seenTimestamps.clear();
+  }
+
+  /** Returns the lowest timestamp that an answer may have now. It calls `fetchTimestamp` for a seen block that may have replaced the feed's. */
+  async getMinTimestamp(fetchTimestamp: (blockNumber: number) => Promise<number>): Promise<number> {
+    const blockNumber = this.undatedBlockNumber;
+    this.undatedBlockNumber = undefined;
+    if (blockNumber !== undefined && this.mayReplaceLiveBlock(blockNumber)) {
+      const nextBlockNumber = (this.getLiveBlockNumber() ?? -1) + 1;
+      const request = fetchTimestamp(blockNumber).then((timestamp) => this.seenTimestamps.add(timestamp), () => this.addMinBlock(nextBlockNumber));
+      this.timestampRequest = Promise.all([this.timestampRequest, request]).then(() => undefined);
+    }
+    await this.timestampRequest;
+    return this.seenTimestamps.getHighest();
   }
 
   isBlocking(): boolean {
@@ -113,6 +134,16 @@ export class BlockBarrier {
     const requiredCount = performance.now() - this.lastBypassedAt < BARRIER_TIMEOUT_MS ? this.bypassedReadCount : 0;
     while (this.coveredReadCount < requiredCount) await (this.headRequest ??= this.coverBypassedReads(fetchHead).finally(() => (this.headRequest = undefined)));
     return read(this.getMinBlock());
+  }
+
+  private addTimestamp(blockNumber: number, timestamp: number | undefined): void {
+    if (timestamp !== undefined) this.seenTimestamps.add(timestamp);
+    else if (this.mayReplaceLiveBlock(blockNumber)) this.undatedBlockNumber = Math.max(blockNumber, this.undatedBlockNumber ?? -1);
+  }
+
+  private mayReplaceLiveBlock(blockNumber: number): boolean {
+    const depth = (this.getLiveBlockNumber() ?? -Infinity) - blockNumber;
+    return blockNumber >= 0 && depth >= 0 && depth < MAX_REORG_DEPTH;
   }
 
   private countBypassedRead(): void {

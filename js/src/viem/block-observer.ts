@@ -7,15 +7,23 @@ const CALLBACK_NAMES = { watchBlocks: 'onBlock', watchContractEvent: 'onLogs', w
 /** Matches the JSON-RPC methods behind those actions. */
 const METHOD_PATTERN = /^eth_get(BlockBy|TransactionBy|Logs$|Filter)/;
 
+interface SeenBlock {
+  blockNumber: number;
+  /** Unix seconds. Only some nodes give it with a log or a transaction. */
+  timestamp: number | undefined;
+}
+
+const NO_BLOCK: SeenBlock = { blockNumber: -1, timestamp: undefined };
+
 type Action = (parameters?: Record<string, unknown>) => unknown;
 type ObservedActions = Record<(typeof QUERY_NAMES)[number] | keyof typeof CALLBACK_NAMES, unknown>;
 
-/** Returns the number of a block, that of a transaction, or the highest in a list of logs, or else -1. */
-function findBlockNumber(result: unknown): number {
-  if (Array.isArray(result)) return result.reduce((highest: number, item) => Math.max(highest, findBlockNumber(item)), -1);
-  const { number, blockNumber = number, removed } = (result ?? {}) as { number?: unknown; blockNumber?: unknown; removed?: unknown };
-  const found = Number(blockNumber ?? -1);
-  return Number.isSafeInteger(found) && !removed ? found : -1;
+/** Returns a block, that of a transaction, or the highest of a list of logs. Its number is -1 if there is none. */
+function findBlock(result: unknown): SeenBlock {
+  if (Array.isArray(result)) return result.map(findBlock).reduce((highest, block) => (block.blockNumber > highest.blockNumber ? block : highest), NO_BLOCK);
+  const { number, blockNumber = number, timestamp, blockTimestamp = timestamp, removed } = (result ?? {}) as Record<string, unknown>;
+  const found = { blockNumber: Number(blockNumber ?? -1), timestamp: Number(blockTimestamp) || undefined };
+  return Number.isSafeInteger(found.blockNumber) && found.blockNumber >= 0 && !removed ? found : NO_BLOCK;
 }
 
 /** `parameters` are those of an action, or one element of those of a JSON-RPC request. */
@@ -25,7 +33,8 @@ function isPending(parameters: unknown): boolean {
 }
 
 function observeResult<Result>(barrier: BlockBarrier, result: Result, parameters: unknown): Result {
-  if (!isPending(parameters)) barrier.addObservedBlock(findBlockNumber(result));
+  const { blockNumber, timestamp } = isPending(parameters) ? NO_BLOCK : findBlock(result);
+  barrier.addObservedBlock(blockNumber, timestamp);
   return result;
 }
 
@@ -48,7 +57,7 @@ export function observeRequests(client: Client, barrier: BlockBarrier): Client['
   const request = client.request as (call: object, options: unknown) => Promise<unknown>;
   return (async (call: { method: string; params?: unknown[] }, options: unknown) => {
     const result = await request(call, options);
-    if (call.method === 'eth_blockNumber') barrier.addMinBlock(findBlockNumber({ number: result }));
+    if (call.method === 'eth_blockNumber') barrier.addMinBlock(findBlock({ number: result }).blockNumber);
     return METHOD_PATTERN.test(call.method) ? observeResult(barrier, result, call.params?.[0]) : result;
   }) as Client['request'];
 }

@@ -41,10 +41,12 @@ export interface RouterContext {
 export class ReadRouter {
   private readonly context: RouterContext;
   private readonly fetchHead: () => Promise<bigint>;
+  private readonly fetchTimestamp: (blockNumber: number) => Promise<number>;
 
-  constructor(context: RouterContext, fetchHead: () => Promise<bigint>) {
+  constructor(context: RouterContext, fetchHead: () => Promise<bigint>, fetchTimestamp: (blockNumber: number) => Promise<number>) {
     this.context = context;
     this.fetchHead = fetchHead;
+    this.fetchTimestamp = fetchTimestamp;
   }
 
   async readBlockNumber(): Promise<bigint> {
@@ -67,12 +69,14 @@ export class ReadRouter {
       return outcomes;
     };
 
+    const minTimestamp = await barrier.getMinTimestamp(this.fetchTimestamp);
     for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT && !barrier.isBlocking(); attempt++) {
       if (items.some(({ call }) => calls.isExcluded(call)) || keys.some((key) => comparisons.isUnshared(key))) return readUnshared();
       const settled = await Promise.allSettled(items.map(({ call }) => this.readCall(call)));
       const answers = settled.map((outcome) => (outcome.status === 'fulfilled' ? outcome.value : undefined));
       const outcomes = settled.map((outcome, index) => (outcome.status === 'rejected' ? outcome : decodeResult(items[index] as SharedItem, outcome.value?.result, route)));
       if (!outcomes.every((outcome) => outcome !== undefined)) return readUnshared();
+      if (answers.some((answer) => answer && answer.timestamp < minTimestamp)) break;
       // A call that is new to the tab is answered later than the others.
       const blocks = new Set(answers.flatMap((answer) => (answer ? `${answer.blockNumber} ${answer.timestamp}` : [])));
       if (blocks.size > 1 || barrier.resumeSharedCalls(keys)) continue;
