@@ -14,8 +14,13 @@ const maxResponseSpan = 20 * time.Second
 
 // Adopt restarts h at adopted, which was fetched without h and which the provider last served after checkedAt and before now.
 func (h *History) Adopt(contract *Contract, adopted *Record, checkedAt, now wire.Time) {
+	previous := h.dispute
 	if *h = (History{clock: h.clock, generatedBefore: now}); checkedAt != 0 {
 		h.generatedBefore = min(now, checkedAt+maxResponseSpan+contract.MaxLag)
+	}
+	if previous.isLater && checkedAt != 0 && previous.startedAt > checkedAt && previous.lastVersion < adopted.Version {
+		// Lower versions that were served after adopted dispute it too.
+		h.dispute = previous
 	}
 	if h.clock.isSet {
 		h.clock.raiseReading(getFetchTime(contract, adopted), now)
