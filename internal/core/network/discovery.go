@@ -167,8 +167,8 @@ func (p *Protocol) HandleFound(m *Routed, r *wire.Reader) {
 	switch {
 	case m.Feed != 0:
 		isClosest := !slices.ContainsFunc(peers, func(peer wire.PeerID) bool { return uint64(peer)^key < uint64(p.ID)^key })
-		// An answer from anyone but a runner-up only shows that the lookup met a gap.
-		isRunnerUp := slices.ContainsFunc(p.Table.ListClosest(key, driver.HolderCount), func(r Router) bool { return r.Peer == responder })
+		// An answer from anyone but a runner-up only shows that the lookup met a gap. This peer may still lack a link to that one.
+		isRunnerUp := slices.ContainsFunc(p.Table.ListClosest(key, driver.HolderCount), func(r Router) bool { return uint64(responder)^key <= uint64(r.Peer)^key })
 		if isRunnerUp || !isClosest {
 			p.handler.HandleRootProbe(m.Feed, isClosest, p.Links.GetUsable(path[min(1, len(path)-1)]))
 		}
