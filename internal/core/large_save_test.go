@@ -64,8 +64,8 @@ func TestLargestContentIsSavedAndBoughtOnceOnSlowUplinks(t *testing.T) {
 }
 
 // measureRelayedSaves has three tabs, so no spare can take the part of the replica whose link is relayed.
-func measureRelayedSaves(t *testing.T) (savedCount, versionCount int) {
-	n := newTestNetwork(t, 3)
+func measureRelayedSaves(t *testing.T, seed uint64) (savedCount, versionCount int) {
+	n := newSeededTestNetwork(t, seed, 3)
 	n.contentBytes = 150_000
 	descriptor := newTestDescriptor("eth")
 	closest := n.listClosestTabs(descriptor.ComputeID("test"))
@@ -78,7 +78,7 @@ func measureRelayedSaves(t *testing.T) (savedCount, versionCount int) {
 
 func TestOverloadedRelayedLinkSavesWhatItCanCarry(t *testing.T) {
 	t.Parallel()
-	if savedCount, versionCount := measureRelayedSaves(t); savedCount < versionCount/3 {
+	if savedCount, versionCount := measureRelayedSaves(t, 1); savedCount < versionCount/3 {
 		t.Errorf("%d of %d versions were saved, expected at least a third", savedCount, versionCount)
 	}
 }
@@ -86,8 +86,10 @@ func TestOverloadedRelayedLinkSavesWhatItCanCarry(t *testing.T) {
 func TestEveryVersionIsSavedOverAnOverloadedRelayedLink(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K13", "versions were saved", func(t *testing.T) {
-		if savedCount, versionCount := measureRelayedSaves(t); savedCount < versionCount {
-			t.Errorf("%d of %d versions were saved, expected all", savedCount, versionCount)
+		for seed := uint64(1); seed <= 10 && !t.Failed(); seed++ {
+			if savedCount, versionCount := measureRelayedSaves(t, seed); savedCount < versionCount {
+				t.Errorf("seed %d: %d of %d versions were saved, expected all", seed, savedCount, versionCount)
+			}
 		}
 	})
 }

@@ -24,7 +24,7 @@ func TestUnversionedFeedWithASlowDateIsDatedByItsRequestsAfterARestartOfAllPeers
 }
 
 // checkVersionsAfterRestart restarts all watchers of an unversioned feed whose provider's Date is 13 s slow.
-// Each version that they then display must be within 250 ms of a request for its content, or be that request's Date.
+// Each version that they then display must be within 250 ms of a request for its content, or of that request's Date.
 func checkVersionsAfterRestart(n *testNetwork, downtime time.Duration) {
 	const dateLag, tolerance = 13 * time.Second, 250 * time.Millisecond
 	s := newStoppableSource(n, Contract{Timing: record.TimingDeclared, Period: 4 * time.Second, IsUnversioned: true}, 4*time.Second)
@@ -58,7 +58,7 @@ func checkVersionsAfterRestart(n *testNetwork, downtime time.Duration) {
 			number, _ = strconv.ParseUint(string(shown.Content), 10, 64)
 			datedAt := time.Duration(int64(shown.Version)-testEpoch) * time.Millisecond
 			if !slices.ContainsFunc(s.requestTimes[number], func(at Time) bool {
-				return (datedAt-at).Abs() <= tolerance || datedAt == (at-dateLag).Truncate(time.Second)
+				return (datedAt-at).Abs() <= tolerance || (datedAt-(at-dateLag).Truncate(time.Second)).Abs() <= tolerance
 			}) {
 				n.t.Fatalf("a version is dated %v, expected within %v of a request at %v", datedAt, tolerance, s.requestTimes[number])
 			}

@@ -273,13 +273,13 @@ export class FeedDisplay<T> {
     const lastTime = last[name] ?? 0;
     // Later responses with the same content advance `asOf`, but reach the page only as leases.
     const renewedMs = name === 'asOf' ? Math.max(Math.min(getEvidenceTime(candidate), Date.now()) - receivedAt - FRESHNESS_BOUND_MS, 0) : 0;
-    return (entry[name] || Infinity) + renewedMs < lastTime && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE && !(last.content && areBytesEqual(last.content, entry.content));
+    return (entry[name] || Infinity) + renewedMs < lastTime && !this.pollJudge.isInFuture(lastTime) && !(last.content && areBytesEqual(last.content, entry.content));
   }
 
   /** Reports whether a higher version can be from a numbering that the provider had left when it returned `last`. */
   private mayBeWithdrawn(candidate: Candidate<T>, { epoch, publishedAt: lastTime = 0 }: StoredEntry): boolean {
     const { publishedAt = 0 } = candidate.entry;
-    const hasTimes = publishedAt !== 0 && lastTime !== 0 && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE;
+    const hasTimes = publishedAt !== 0 && lastTime !== 0 && !this.pollJudge.isInFuture(lastTime);
     const isSuspect = hasTimes ? publishedAt < lastTime : epoch > 0 && this.feed.isVersioned;
     return isSuspect && getEvidenceTime(candidate) < this.getConfirmationTime();
   }
@@ -287,7 +287,7 @@ export class FeedDisplay<T> {
   /** Any relay can repeat what the provider has signed, so only a signed time shows that a lower version is the later one. */
   private mayBeReplay({ publishedAt = 0 }: Entry, { publishedAt: lastTime = 0 }: StoredEntry): boolean {
     const { trust, proxy } = this.feed.options;
-    return (proxy !== undefined || (typeof trust === 'object' && 'publicKey' in trust)) && publishedAt <= lastTime && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE;
+    return (proxy !== undefined || (typeof trust === 'object' && 'publicKey' in trust)) && publishedAt <= lastTime && !this.pollJudge.isInFuture(lastTime);
   }
 
   /** Without the provider's versions, a version is a time on its fetcher's clock, and does not order a record after a poll of this browser. */

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
@@ -62,7 +63,7 @@ func (p *Protocol) getMaxLeaseTime(f *Feed) wire.Time {
 	contract := &f.Descriptor.Contract
 	interval := max(contract.Period, contract.MinInterval)
 	if contract.Timing == record.TimingHint {
-		interval = max(interval, f.Announcement.GetHintDelay(p.GetWallClock()))
+		interval = max(interval, f.Announcement.GetHintDelay(cmp.Or(p.GetUTC(), p.GetWallClock())))
 	}
 	return p.Now + interval
 }

@@ -173,12 +173,12 @@ func (p *Protocol) isWithdrawnFork(f *Feed) bool {
 	if !isSameVersion || next.Hash == previous.Hash || next.IsPublishedAfter(previous) || (!contract.IsUnversioned && next.IsServedAfter(previous)) {
 		return false
 	}
-	hasEarlierAsOf := next.AsOf != 0 && next.AsOf < previous.AsOf && previous.AsOf <= p.GetWallClock()+record.WallClockTolerance.Milliseconds()
+	hasEarlierAsOf := next.AsOf != 0 && next.AsOf < previous.AsOf && !p.IsInFuture(previous.AsOf, record.WallClockTolerance)
 	return hasEarlierAsOf || (contract.HasReorgs && !contract.IsUnversioned && p.IsPublishedBeforeDisplayed(f))
 }
 
 func (p *Protocol) isDisplayedInFuture(f *Feed) bool {
-	return f.Displayed.PublishedAt > p.GetWallClock()+record.WallClockTolerance.Milliseconds()
+	return p.IsInFuture(f.Displayed.PublishedAt, record.WallClockTolerance)
 }
 
 // mayPrecedeDisplayed reports whether f.record can be older than the displayed record, whatever their order. Each side of a partition

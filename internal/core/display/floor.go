@@ -2,6 +2,7 @@ package display
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -80,11 +81,11 @@ func (p *Protocol) overrulesFloor(f *Feed) bool {
 	case p.Now-s.reviewedAt < floorReviewInterval:
 		return false
 	case contract.IsUnversioned || f.Record.Version == f.Displayed.Version:
-		return f.Announcement.PublishedAt >= f.Displayed.PublishedAt || f.Displayed.PublishedAt > p.GetWallClock()
+		return f.Announcement.PublishedAt >= f.Displayed.PublishedAt || p.IsInFuture(f.Displayed.PublishedAt, time.Second)
 	}
 	s.reviewedAt = p.Now
 	candidate := record.Record{Version: f.Record.Version, Hash: f.Record.Hash, PublishedAt: f.Record.PublishedAt}
-	response := record.Response{ReceivedAt: p.Now, WallClock: p.GetWallClock(), MaxTime: record.MaxUnixMilliseconds}
+	response := record.Response{ReceivedAt: p.Now, WallClock: p.GetWallClock(), UTC: p.GetUTC(), MaxTime: record.MaxUnixMilliseconds}
 	return s.history.Judge(contract, f.Displayed, &candidate, &response) == record.VerdictNewEpoch
 }
 
@@ -97,7 +98,7 @@ func (p *Protocol) continuesRestoredNumbering(f *Feed) bool {
 	}
 	rate := float64(f.Record.Version-first.version) / (f.Notice.CheckedAt - first.checkedAt).Seconds()
 	// The restored publish time is at most WallClockTolerance ahead, or isDisplayedInFuture would have decided.
-	seconds := float64(p.GetWallClock()-f.Displayed.PublishedAt)/1000 + record.WallClockTolerance.Seconds() - (p.Now - first.checkedAt).Seconds()
+	seconds := float64(p.GetUTC()-f.Displayed.PublishedAt)/1000 + record.WallClockTolerance.Seconds() - (p.Now - first.checkedAt).Seconds()
 	return float64(first.version-f.Displayed.Version) <= maxRateFactor*rate*max(seconds, driver.FreshnessBound.Seconds())
 }
 

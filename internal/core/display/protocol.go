@@ -16,7 +16,6 @@ type Protocol struct {
 
 	Clocks          []ProviderClock
 	TimerDelay      lease.TimerDelay
-	Reference       lease.ReferenceClock
 	missingVersions lease.MissingVersions
 }
 

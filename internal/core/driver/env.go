@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
@@ -34,6 +35,7 @@ type Env struct {
 	LastRequestID      RequestID
 	StartedAt          wire.Time
 	Options            Options
+	Reference          lease.ReferenceClock
 	// IsVolatile means that the peer has no storage, and so does not count toward a saved version.
 	IsVolatile bool
 }
@@ -43,8 +45,17 @@ func AppendBounded[T any](list []T, value T, limit int) []T {
 	return append(list[max(0, len(list)-limit+1):], value)
 }
 
-// GetWallClock returns the device's calendar time in Unix milliseconds.
+// GetWallClock returns the device's wall clock in Unix milliseconds. No provider time is judged by it.
 func (e *Env) GetWallClock() int64 { return e.Options.WallClock.Add(e.Now - e.StartedAt).UnixMilli() }
+
+// GetUTC returns the reference clock's estimate in Unix milliseconds, or zero without one.
+func (e *Env) GetUTC() int64 { return e.Reference.EstimateUTC(e.Now) }
+
+// IsInFuture reports whether the reference clock shows providerTime, in Unix milliseconds, to be over tolerance ahead. Without that clock none is.
+func (e *Env) IsInFuture(providerTime int64, tolerance time.Duration) bool {
+	utc := e.GetUTC()
+	return utc != 0 && providerTime > utc+tolerance.Milliseconds()
+}
 
 // ToStamp returns the form of t in messages.
 func ToStamp(t wire.Time) uint32 { return wire.ToStamp(t) }

@@ -79,9 +79,9 @@ func (n *Notice) GetClaim() lease.Claim {
 	return lease.Claim{LeaseAt: n.LeaseAt, Basis: n.Basis, CheckedAt: n.CheckedAt}
 }
 
-// ExtendLease takes the lease of other, a notice of the same version, if that starts later. A timed one is no evidence without its basis.
+// ExtendLease takes the lease of other, a notice of the same version, if that starts later. A timed one belongs to its own record and basis.
 func (n *Notice) ExtendLease(other *Notice) {
-	if n.Basis.IsTimed == other.Basis.IsTimed {
+	if !n.Basis.IsTimed && !other.Basis.IsTimed {
 		n.LeaseAt = max(n.LeaseAt, other.LeaseAt)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // signer sets a peer therefore drops such records unless they still verify. The next response replaces any other record of a removed set.
 
 func (p *Protocol) isInFuture(r *record.Record) bool {
-	return r != nil && r.PublishedAt > p.GetWallClock()+record.WallClockTolerance.Milliseconds()
+	return r != nil && p.IsInFuture(r.PublishedAt, record.WallClockTolerance)
 }
 
 // isRevoked reports whether r, which may be nil, has a time in the future and no accepted signers.

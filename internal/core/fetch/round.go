@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -115,7 +116,7 @@ func (p *Protocol) StartRound(f *Feed, next Round) {
 		}
 	}
 	e.Round, e.Pending = next, nil
-	e.Plan.LimitDueTime(&f.Descriptor.Contract, e.Record.GetHintDelay(p.GetWallClock()), p.Now)
+	e.Plan.LimitDueTime(&f.Descriptor.Contract, e.Record.GetHintDelay(cmp.Or(p.GetUTC(), p.GetWallClock())), p.Now)
 	e.Shortlist.StartRound(e.GetSeed(f.ID), e.GetDueTime(), p.Now)
 	e.Shortlist.RemoveSilent(p.ID, p.Now)
 	if own := f.Membership; own != nil {

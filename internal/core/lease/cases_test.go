@@ -95,6 +95,7 @@ type caseResponse struct {
 	AsOf         int64       `json:"asOf,omitempty"`
 	NextAt       int64       `json:"nextAt,omitempty"`
 	Date         int64       `json:"date,omitempty"`
+	AgeBoundMs   int64       `json:"ageBoundMs,omitempty"`
 	AgeSeconds   *int64      `json:"ageSeconds,omitempty"`
 	Expected     caseOutcome `json:"expected"`
 }
@@ -128,7 +129,7 @@ func (c *leaseCase) run() (outcomes []caseOutcome) {
 	for _, r := range c.Responses {
 		o := Observation{
 			SentAt: localOrigin + toDuration(r.SentAtMs), ReceivedAt: localOrigin + toDuration(r.ReceivedAtMs),
-			Date: r.Date, WallClock: providerOrigin + r.ReceivedAtMs + c.DeviceErrorMs, BlockTime: toDuration(c.Contract.BlockTimeMs), IsDelayed: c.Contract.IsDelayed,
+			Date: r.Date, AgeBound: toDuration(r.AgeBoundMs), WallClock: providerOrigin + r.ReceivedAtMs + c.DeviceErrorMs, BlockTime: toDuration(c.Contract.BlockTimeMs), IsDelayed: c.Contract.IsDelayed,
 		}
 		if r.AgeSeconds != nil {
 			o.Age, o.HasAge = time.Duration(*r.AgeSeconds)*time.Second, true

@@ -168,7 +168,7 @@ func (e *Evidence) Widen(uncertainty time.Duration) {
 	}
 }
 
-// Encode writes b, which takes one byte unless its adjustment is large.
+// Encode writes b.
 func (b Basis) Encode(w *wire.Writer) {
 	milliseconds := min(max(b.Adjustment, -unknownAge), record.MaxContractDuration).Milliseconds()
 	// The low bit is IsTimed, and the next one the sign.
@@ -176,12 +176,18 @@ func (b Basis) Encode(w *wire.Writer) {
 	if b.IsTimed {
 		encoded++
 	}
-	w.PutUvarint(encoded)
+	if w.PutUvarint(encoded); b.IsTimed {
+		w.PutDuration(b.Slack)
+	}
 }
 
 // DecodeBasis reads what Basis.Encode wrote.
 func DecodeBasis(r *wire.Reader) Basis {
 	encoded := r.GetUvarint()
 	milliseconds := min(int64(encoded>>2), unknownAge.Milliseconds()) ^ -int64(encoded>>1&1)
-	return Basis{IsTimed: encoded&1 != 0, Adjustment: toDuration(milliseconds)}
+	b := Basis{IsTimed: encoded&1 != 0, Adjustment: toDuration(milliseconds)}
+	if b.IsTimed {
+		b.Slack = min(max(r.GetDuration(), 0), record.MaxContractDuration)
+	}
+	return b
 }

@@ -155,6 +155,7 @@ func (e *Evidence) Observe(contract *record.Contract, known, fetched *record.Rec
 		e.extendByTimes(contract, fetched, latest, o)
 	} else {
 		e.extendByRequests(contract, addPublishDelay(contract, known), addPublishDelay(contract, fetched), missedAt, o)
+		e.extendByPublishTime(contract, fetched, o)
 	}
 	// What no lease or plan needs does not travel.
 	_, isPredicted := getMaxInterval(contract, fetched)
@@ -202,7 +203,8 @@ func (e *Evidence) carryBounds(contract *record.Contract, known, fetched *record
 
 func (e *Evidence) describeResponse(contract *record.Contract, known, fetched *record.Record, o *Observation) record.Response {
 	response := record.Response{
-		Fetcher: o.Fetcher, GeneratedAfter: o.SentAt, GeneratedBefore: o.ReceivedAt, ReceivedAt: o.ReceivedAt, WallClock: o.WallClock,
+		Fetcher: o.Fetcher, GeneratedAfter: o.SentAt, GeneratedBefore: o.ReceivedAt, ReceivedAt: o.ReceivedAt,
+		WallClock: o.WallClock, UTC: toUTC(o.ReferenceOffset, o.ReceivedAt),
 	}
 	if e.mayHaveBacklog = false; o.IsHeld {
 		response.GeneratedAfter = e.observeHeldReply(contract, known, fetched, o)

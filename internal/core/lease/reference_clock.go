@@ -48,3 +48,13 @@ func (c *ReferenceClock) EstimateOffset(now wire.Time) time.Duration {
 	}
 	return minOffset + min(maxOffset-minOffset, resolution)/2
 }
+
+// EstimateUTC returns the time by EstimateOffset in Unix milliseconds, or zero without a sample.
+func (c *ReferenceClock) EstimateUTC(now wire.Time) int64 { return toUTC(c.EstimateOffset(now), now) }
+
+func toUTC(referenceOffset time.Duration, now wire.Time) int64 {
+	if referenceOffset == 0 {
+		return 0
+	}
+	return (now + referenceOffset).Milliseconds()
+}

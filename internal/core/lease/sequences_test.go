@@ -144,8 +144,10 @@ func generateSequence(seed uint64) *sequence {
 		}
 		s.breaksContract = s.breaksContract || (s.Contract.MaxLagMs != nil && lag > *s.Contract.MaxLagMs)
 		response := s.respond(generatedAt-age, generatedAt-age-lag, activeError)
-		if response.SentAtMs, response.ReceivedAtMs = sentAt, now; s.hasCaching {
+		if response.SentAtMs, response.ReceivedAtMs = sentAt, now; s.hasCaching && seed%2 == 0 {
 			response.AgeSeconds = new(age / 1000)
+		} else if s.hasCaching {
+			response.AgeBoundMs = 4000
 		}
 		s.Responses = append(s.Responses, response)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // maxReadingAge is the part of a response time that counts as transit. The rest may have passed before the provider read its clock.
@@ -14,26 +15,18 @@ const maxReadingAge = 200 * time.Millisecond
 func (e *Evidence) extendByTimes(contract *record.Contract, fetched, latest *record.Record, o *Observation) {
 	e.noteEarliness(getPublishLead(fetched), o)
 	bound := max(computeTimeBound(contract, fetched, e.maxDelay, e.getAdvance()), toDuration(latest.AsOf)+contract.PublishDelay)
-	// Each of these shows a time that UTC had passed, if the provider keeps its contract. The highest gives the shortest lease.
-	offset := max(o.ReferenceOffset, max(getClockReading(fetched), toDuration(latest.AsOf))+contract.PublishDelay-o.ReceivedAt)
-	if fetched.AsOf != 0 {
-		// The provider has read its clock up to a round trip ago.
-		offset = max(offset, toDuration(fetched.AsOf)+contract.PublishDelay-max(o.SentAt, o.ReceivedAt-min(e.roundTrip, maxReadingAge)))
-	}
-	if o.Date != 0 && e.date.low > offset+resolution/2 {
-		// The provider's times may be on that clock, which is ahead.
-		offset = e.date.getHigh(o)
-	}
-	if getClockReading(fetched) == 0 && o.ReferenceOffset == 0 {
+	providerOffset := e.getProviderOffset(contract, max(getClockReading(fetched), toDuration(latest.AsOf)), fetched.AsOf, o)
+	offset := max(o.ReferenceOffset, providerOffset)
+	if getClockReading(fetched) == 0 {
 		offset = max(offset, o.getUTCOffset())
 	}
-	e.LeaseAt = bound - offset
+	maxLeaseAt := wire.Never
 	if o.BlockTime != 0 && fetched.AsOf == 0 {
 		// The block time is no shortest interval, so it extends no lease beyond the request.
-		bound += o.BlockTime
-		e.LeaseAt = min(bound-offset, e.CheckedAt)
+		bound, maxLeaseAt = bound+o.BlockTime, e.CheckedAt
 	}
-	e.Basis = Basis{IsTimed: true, Adjustment: bound - computeTimeBound(contract, dropRefutedTimes(contract, latest), contract.Jitter, 0)}
+	e.LeaseAt = min(bound-offset, maxLeaseAt)
+	e.Basis = newTimedBasis(contract, latest, bound, min(bound-providerOffset, maxLeaseAt)-e.LeaseAt)
 	maxInterval, _ := getMaxInterval(contract, fetched)
 	existedAt := e.publishedBefore
 	if fetched.PublishedAt != 0 {
@@ -48,6 +41,39 @@ func (e *Evidence) extendByTimes(contract *record.Contract, fetched, latest *rec
 	if o.ReferenceOffset != 0 && getClockReading(fetched) > o.ReceivedAt+o.ReferenceOffset+maxClockLead {
 		// The correction of that clock must not pass for an early publication.
 		e.isPublishTimeOutdated = true
+	}
+}
+
+// getProviderOffset returns the offset of UTC that the provider's own times show, if it keeps its contract. A higher one gives a shorter lease.
+// reading is the highest of those times, and asOf that of the response or zero.
+func (e *Evidence) getProviderOffset(contract *record.Contract, reading time.Duration, asOf int64, o *Observation) time.Duration {
+	offset := reading + contract.PublishDelay - o.ReceivedAt
+	if asOf != 0 {
+		// The provider has read its clock up to a round trip ago.
+		offset = max(offset, toDuration(asOf)+contract.PublishDelay-max(o.SentAt, o.ReceivedAt-min(e.roundTrip, maxReadingAge)))
+	}
+	if o.Date != 0 && e.date.low > max(offset, o.ReferenceOffset)+resolution/2 {
+		// The provider's times may be on that clock, which is ahead.
+		return e.date.getHigh(o)
+	}
+	return offset
+}
+
+// newTimedBasis returns the basis of a lease that starts at bound, in UTC, for the watchers of current.
+func newTimedBasis(contract *record.Contract, current *record.Record, bound, slack time.Duration) Basis {
+	adjustment := bound - computeTimeBound(contract, dropRefutedTimes(contract, current), contract.Jitter, 0)
+	return Basis{IsTimed: true, Adjustment: adjustment, Slack: min(slack, record.MaxContractDuration)}
+}
+
+// extendByPublishTime follows extendByRequests for a response that a cache may have kept for an unknown time. No copy is older than its publish time.
+func (e *Evidence) extendByPublishTime(contract *record.Contract, fetched *record.Record, o *Observation) {
+	reading := toDuration(fetched.PublishedAt)
+	if o.AgeBound <= 0 || o.HasAge || o.IsDelayed || reading == 0 || o.ReferenceOffset == 0 || reading > o.ReceivedAt+o.ReferenceOffset+maxClockLead {
+		return
+	}
+	bound, providerOffset := computeTimeBound(contract, fetched, e.maxDelay, e.getAdvance()), e.getProviderOffset(contract, reading, 0, o)
+	if leaseAt := bound - max(o.ReferenceOffset, providerOffset); leaseAt > e.LeaseAt {
+		e.LeaseAt, e.Basis = leaseAt, newTimedBasis(contract, fetched, bound, bound-providerOffset-leaseAt)
 	}
 }
 

@@ -22,6 +22,8 @@ type Basis struct {
 	IsTimed bool
 	// Adjustment is the fetcher's bound on the next version minus the one that the record and the contract give by themselves.
 	Adjustment time.Duration
+	// Slack is the part by which the fetcher's own reference clock has shortened its lease. That clock binds no watcher.
+	Slack time.Duration
 }
 
 // Claim is what a fetcher tells the watchers of a record about its lease.
@@ -76,7 +78,7 @@ func (w *Watch) Observe(contract *record.Contract, current *record.Record, claim
 }
 
 // GetLeaseTime returns the earliest local time at which a version after current, the last observed record, can exist. It is never
-// later than claim.LeaseAt. isClaimTrusted is false for a signed record from another peer, which could attach a new claim to an old record.
+// later than claim allows. isClaimTrusted is false for a signed record from another peer, which could attach a new claim to an old record.
 func (w *Watch) GetLeaseTime(contract *record.Contract, current *record.Record, claim Claim, isClaimTrusted bool, reference *ReferenceClock, now wire.Time) wire.Time {
 	current = dropRefutedTimes(contract, current)
 	bound := computeTimeBound(contract, current, contract.Jitter, 0) + claim.Adjustment
@@ -106,7 +108,7 @@ func (w *Watch) GetLeaseTime(contract *record.Contract, current *record.Record, 
 	if hasReading {
 		offset = max(offset, providerOffset+contract.PublishDelay)
 	}
-	return min(claim.LeaseAt, bound-offset)
+	return min(claim.LeaseAt+claim.Slack, bound-offset)
 }
 
 // isTimed reports whether the lease of current rests on its provider times, so that no lagging replica can extend it.

@@ -60,8 +60,8 @@ type Response struct {
 	// The provider generated the response between GeneratedAfter and GeneratedBefore.
 	GeneratedAfter, GeneratedBefore wire.Time
 	ReceivedAt                      wire.Time
-	// WallClock is the calendar time at ReceivedAt, in Unix milliseconds.
-	WallClock int64
+	// WallClock is the device's wall clock at ReceivedAt, which dates requests, and UTC the reference clock or zero. Both are Unix milliseconds.
+	WallClock, UTC int64
 	// MaxTime is the latest reading that the provider's clock can have at ReceivedAt.
 	MaxTime int64
 }
@@ -189,9 +189,9 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	isSigned := len(fetched.Signature) != 0
 	hasTimes := known.PublishedAt != 0 && fetched.PublishedAt != 0
 	tolerance := WallClockTolerance.Milliseconds()
-	// The device's clock decides only if fetched agrees with it.
-	isKnownInFuture := known.PublishedAt > max(response.WallClock, fetched.PublishedAt)+tolerance &&
-		max(fetched.PublishedAt-response.WallClock, response.WallClock-fetched.PublishedAt) <= tolerance
+	// The reference clock decides only if fetched agrees with it.
+	isKnownInFuture := response.UTC != 0 && known.PublishedAt > max(response.UTC, fetched.PublishedAt)+tolerance &&
+		max(fetched.PublishedAt-response.UTC, response.UTC-fetched.PublishedAt) <= tolerance
 	isEarlier := hasTimes && fetched.PublishedAt < known.PublishedAt && !isKnownInFuture
 	switch isSameVersion := contract.IsUnversioned || fetched.Version == known.Version; {
 	case isSigned && fetched.Compare(known) < 0:

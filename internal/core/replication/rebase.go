@@ -36,7 +36,7 @@ func (p *Protocol) RebaseOnStorage(f *Feed, s *RebaseState, published *record.Re
 	if s.checkedAt = n.CheckedAt; s.held != held.GetPosition() {
 		s.held, s.history = held.GetPosition(), record.History{}
 	}
-	response := record.Response{GeneratedAfter: n.CheckedAt, ReceivedAt: p.Now, WallClock: p.GetWallClock(), MaxTime: record.MaxUnixMilliseconds}
+	response := record.Response{GeneratedAfter: n.CheckedAt, ReceivedAt: p.Now, WallClock: p.GetWallClock(), UTC: p.GetUTC(), MaxTime: record.MaxUnixMilliseconds}
 	rebased := s.history.Rebase(&f.Descriptor.Contract, held, published, &response)
 	if rebased != nil && f.Descriptor.Contract.IsUnversioned {
 		n.RedateRebased(rebased, published, held)

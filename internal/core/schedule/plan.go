@@ -175,7 +175,9 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	p.dueAt = max(p.dueAt, ledger.getReservedRequestTime(contract))
 	// A timed feed's probes and confirmations are unchanged without any cache.
 	isTimed := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint
-	if o.HasAge || (o.Verdict == record.VerdictSame && (!isTimed || p.lateCount > 2)) || (o.isNew() && contract.Timing == record.TimingNone) {
+	// An origin without a cache sends that Age too, and the wait would outlast every lease. The next response tells the two apart.
+	mayBeUncached := o.HasAge && o.Age == 0 && o.MaxAge > lease.FreshnessBound
+	if !mayBeUncached && (o.HasAge || (o.Verdict == record.VerdictSame && (!isTimed || p.lateCount > 2)) || (o.isNew() && contract.Timing == record.TimingNone)) {
 		// A cache would return the same response until then.
 		p.dueAt = max(p.dueAt, o.ServedAt+min(o.MaxAge-o.Age, costWindow))
 	}

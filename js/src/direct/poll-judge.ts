@@ -3,7 +3,7 @@ import { Deadline } from '../deadline.ts';
 import { withTimeout } from '../errors.ts';
 import { getMaxInterval, type Contract, type Sample } from '../lease/contract.ts';
 import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
-import { hasSameContent, isAccepted, isOfHigherMagnitude } from '../lease/history.ts';
+import { hasSameContent, isAccepted, isOfHigherMagnitude, WALL_CLOCK_TOLERANCE } from '../lease/history.ts';
 import { Watch } from '../lease/watch.ts';
 import type { ReferenceClock } from '../reference-clock.ts';
 import type { RefusedVersions } from '../refused-versions.ts';
@@ -113,6 +113,12 @@ export class PollJudge {
     this.feed = feed;
     this.providers = providers;
     this.referenceClock = referenceClock;
+  }
+
+  /** Reports whether the reference clock shows `providerTime` to be wrong. Without that clock none is. */
+  isInFuture(providerTime: number): boolean {
+    const offsets = this.referenceClock.getOffsets();
+    return offsets !== undefined && providerTime > performance.now() + offsets.maxOffset + WALL_CLOCK_TOLERANCE;
   }
 
   /** Lets a batch's responses be compared with `value`, which may be from storage or from the mesh. */

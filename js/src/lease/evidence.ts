@@ -100,8 +100,12 @@ export class Evidence {
     [known, fetched] = this.credibility.reviewTimes(contract, known, fetched, this.confirmedAt && this.publishedBefore, this.confirmedAt, observation);
     this.isInDoubt = false;
     this.carryBounds(known, fetched, verdict, hasStalled ? { ...observation, sentAt: receivedAt } : observation);
-    if (hasUsableTimes(contract, fetched)) this.extendByTimes(fetched, latestAsOf, observation);
-    else this.extendByRequests(known && addPublishDelay(contract, known), addPublishDelay(contract, fetched), missedAt, observation);
+    if (hasUsableTimes(contract, fetched)) {
+      this.extendByTimes(fetched, latestAsOf, observation);
+    } else {
+      this.extendByRequests(known && addPublishDelay(contract, known), addPublishDelay(contract, fetched), missedAt, observation);
+      this.extendByPublishTime(fetched, observation);
+    }
     if (!getMaxInterval(contract, fetched)[1] || fetched.asOf) this.hitSentAt = 0;
     return verdict;
   }
@@ -144,6 +148,7 @@ export class Evidence {
       generatedBefore: receivedAt - Math.min(age ?? 0, UNKNOWN_AGE),
       receivedAt,
       wallClock,
+      utc: observation.referenceOffset === undefined ? undefined : getUtc(observation),
       maxTime: this.getMaxProviderTime(known, fetched, observation),
     };
     this.dateClock.limitResponse(response, observation);
@@ -236,17 +241,12 @@ export class Evidence {
   /** Sets the lease of a sample with usable times. `latestAsOf` is the highest of its version. */
   private extendByTimes(fetched: Sample, latestAsOf: number, observation: Observation): void {
     const { contract } = this;
-    const { receivedAt, date, referenceOffset } = observation;
+    const { receivedAt, referenceOffset } = observation;
     const reading = getClockReading(fetched);
     this.noteEarliness(getPublishLead(fetched), receivedAt);
     const blockTime = fetched.asOf ? 0 : contract.blockTime;
     const timeBound = Math.max(computeTimeBound(contract, fetched, this.slotDelays.max, this.getAdvance()), latestAsOf + contract.publishDelay) + blockTime;
-    // Each of these shows a time that UTC had passed, if the provider keeps its contract. The highest gives the shortest lease.
-    let offset = Math.max(referenceOffset ?? (reading ? -Infinity : getUtcOffset(observation)), Math.max(reading, latestAsOf) + contract.publishDelay - receivedAt);
-    // The provider has read its clock up to a round trip ago.
-    if (fetched.asOf) offset = Math.max(offset, fetched.asOf + contract.publishDelay - receivedAt + Math.min(this.roundTrip, MAX_READING_AGE));
-    // The provider's times may be on the clock of its Date header, which is ahead.
-    if (date && this.dateClock.low > offset + RESOLUTION / 2) offset = this.dateClock.getHigh(observation);
+    const offset = Math.max(referenceOffset ?? (reading ? -Infinity : getUtcOffset(observation)), this.getProviderOffset(Math.max(reading, latestAsOf), fetched.asOf, observation));
     // The block time is no shortest interval, so it extends no lease beyond the request.
     [this.leaseAt, this.timeBound] = [Math.min(timeBound - offset, blockTime ? this.checkedAt : Infinity), timeBound];
     if (!fetched.asOf && this.checkedAt > this.leaseAt) {
@@ -259,6 +259,25 @@ export class Evidence {
     this.confirmedAt = this.checkedAt;
     // The correction of a clock that is ahead must not pass for an early publication.
     if (referenceOffset !== undefined && reading > receivedAt + referenceOffset + MAX_CLOCK_LEAD) this.isPublishTimeOutdated = true;
+  }
+
+  /** Returns the offset of UTC that the provider's own times show, of which `reading` is the highest. A higher one gives a shorter lease. */
+  private getProviderOffset(reading: number, asOf: number, observation: Observation): number {
+    const { receivedAt, date, referenceOffset = -Infinity } = observation;
+    // The provider has read its clock up to a round trip ago.
+    const offset = Math.max(reading, asOf && asOf + Math.min(this.roundTrip, MAX_READING_AGE)) + this.contract.publishDelay - receivedAt;
+    // The provider's times may be on the clock of its Date header, which is ahead.
+    return date && this.dateClock.low > Math.max(offset, referenceOffset) + RESOLUTION / 2 ? this.dateClock.getHigh(observation) : offset;
+  }
+
+  /** For a response that a cache may have kept for an unknown time: no copy is older than its publish time. */
+  private extendByPublishTime(fetched: Sample, observation: Observation): void {
+    const { receivedAt, age, ageBound, referenceOffset } = observation;
+    const { publishedAt } = fetched;
+    if (ageBound <= 0 || age !== undefined || this.contract.isDelayed || !publishedAt || referenceOffset === undefined || publishedAt > receivedAt + referenceOffset + MAX_CLOCK_LEAD) return;
+    const timeBound = computeTimeBound(this.contract, fetched, this.slotDelays.max, this.getAdvance());
+    const leaseAt = timeBound - Math.max(referenceOffset, this.getProviderOffset(publishedAt, 0, observation));
+    if (leaseAt > this.leaseAt) [this.leaseAt, this.timeBound] = [leaseAt, timeBound];
   }
 
   /** Sets the lease of a sample without usable times. A response from `missedAt`, which may be zero, had `known`. */

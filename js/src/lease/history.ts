@@ -24,7 +24,10 @@ export interface ResponseTimes {
   generatedAfter: number;
   generatedBefore: number;
   receivedAt: number;
+  /** The device's wall clock, which dates requests. */
   wallClock: number;
+  /** The reference clock at `receivedAt`, if the page has one. */
+  utc: number | undefined;
   /** The latest reading that the provider's clock can have at `receivedAt`. */
   maxTime: number;
 }
@@ -133,10 +136,11 @@ export class History {
     const holdBack = (verdict: Verdict, isImplausible = isInFuture): Verdict => (isImplausible && !isConfirmed(this.addDispute(contract, false, fetched, response), response) ? 'held' : verdict);
     if (!known) return holdBack('new');
     const hasTimes = known.publishedAt !== 0 && fetched.publishedAt !== 0;
-    // The device's clock decides only if `fetched` agrees with it.
+    // The reference clock decides only if `fetched` agrees with it.
     const isKnownInFuture =
-      known.publishedAt > Math.max(response.wallClock, fetched.publishedAt) + WALL_CLOCK_TOLERANCE &&
-      Math.abs(fetched.publishedAt - response.wallClock) <= WALL_CLOCK_TOLERANCE;
+      response.utc !== undefined &&
+      known.publishedAt > Math.max(response.utc, fetched.publishedAt) + WALL_CLOCK_TOLERANCE &&
+      Math.abs(fetched.publishedAt - response.utc) <= WALL_CLOCK_TOLERANCE;
     const isEarlier = hasTimes && fetched.publishedAt < known.publishedAt && !isKnownInFuture;
     if (contract.isUnversioned || fetched.version === known.version) {
       if (hasSameContent(known, fetched)) return holdBack('same');
