@@ -51,7 +51,7 @@ func getShortestGap(contract *record.Contract, feedCount int, meanGap time.Durat
 func estimateBill(feed *provider.Feed, feedCount int, meanGap time.Duration, options *Options) (Bill, bool) {
 	source, tabs := feed.Source, float64(options.TabCount)
 	// A tab that polls by itself, today or for a private source, can fill each of its requests.
-	contract, pollRequestCount := source.Contract, math.Ceil(float64(feedCount)/float64(max(feed.Descriptor.Batch.Limit, 1)))
+	contract, pollRequestCount := source.Contract, math.Ceil(float64(feedCount)/float64(max(feed.Descriptor.GetRequestLimit(), 1)))
 	var requestsPerSecond float64
 	if source.IsPrivate {
 		// Each tab polls, however often the feed changes.

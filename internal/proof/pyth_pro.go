@@ -24,10 +24,17 @@ func registerPro(name string, algorithm Algorithm, productionKey string, f *proF
 	register(&Scheme{
 		Name: name, Algorithm: algorithm, ResponseMember: f.name, ProductionSigners: buildSignerSet(1, productionKey),
 		ParseID: parseProID, BuildRequest: f.buildRequest, Cut: f.cutUpdate, Parse: f.parseProof, GetSigned: f.getSigned,
+		BaseProofBytes: len(f.magic) + f.signatureBytes + 2 + proPayloadHeadBytes, ProofBytesPerFeed: proFeedBytes,
 	})
 }
 
-const proPayloadMagic = "\x75\xd3\xc7\x93"
+const (
+	proPayloadMagic = "\x75\xd3\xc7\x93"
+	// proPayloadHeadBytes holds the magic number, the time, the channel and the count of the feeds.
+	proPayloadHeadBytes = len(proPayloadMagic) + 8 + 1 + 1
+	// proFeedBytes holds an id, the count of the properties, and the number and value of each that buildRequest names.
+	proFeedBytes = 4 + 1 + (1 + 8) + (1 + 2) + (1 + 8) + (1 + 9)
+)
 
 // The numbers of the properties that the content has.
 const (

@@ -21,6 +21,9 @@ var (
 	ErrUnavailable = errors.New("secp256k1 is not loaded")
 )
 
+// MaxUpdateFeedCount is the most feeds that one request to an oracle names. An update counts its feeds in one byte.
+const MaxUpdateFeedCount = 255
+
 // Scheme is one provider's format of requests and signed updates.
 type Scheme struct {
 	// Name is the scheme's name in source documents and descriptors.
@@ -36,6 +39,9 @@ type Scheme struct {
 	ResponseMember string
 	// Cut returns the smallest proof of each feed in update. It verifies nothing.
 	Cut func(update []byte) ([]Item, error)
+	// A proof of the response to BuildRequest has BaseProofBytes, plus ProofBytesPerFeed for each feed of the request.
+	// Both are zero if the size of a proof does not depend on the request.
+	BaseProofBytes, ProofBytesPerFeed int
 	// Parse returns what proof says about the feed name. It verifies nothing.
 	Parse func(proof []byte, name string) (Statement, error)
 	// GetSigned returns the signed part of proof, and fails unless that part commits to all that Parse reads.

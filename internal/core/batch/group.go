@@ -29,6 +29,10 @@ const GroupSize = 40
 // blindGroupSize replaces it for feeds with unknown publish times, whose fetchers upload twice as often.
 const blindGroupSize = 32
 
+// maxProofBytes bounds a proof that grows with its request. The rest of a packet holds a price, the other fields of its record,
+// and a publication's route, notice, first-hop relays and descriptor. journal/shared-proofs.md has the effect of other values.
+const maxProofBytes = wire.MaxPacketBytes - 440
+
 // DescribeGroup returns the descriptor of the group at level on the path of the feed with id.
 func DescribeGroup(feed *record.Descriptor, id wire.FeedID, level uint8) *record.Descriptor {
 	return describe(feed, level, uint64(id)&(1<<(level-1)-1))
@@ -86,6 +90,16 @@ func IsSameSource(a, b *record.Descriptor) bool {
 		bytes.Equal(a.EncodeTrust(), b.EncodeTrust()) && encodeSharedContract(a) == encodeSharedContract(b)
 }
 
+// GetRequestLimit returns the most feeds that one request of group names. Where each feed's proof is the whole
+// response, n feeds cost the mesh n^2 bytes, so a request names only as many as leave each record in one packet.
+func GetRequestLimit(group *record.Descriptor) int {
+	limit := group.GetRequestLimit()
+	if policy := group.Proof; policy != nil && policy.Scheme.ProofBytesPerFeed != 0 && group.Batch.GroupLevel != LocalLevel {
+		limit = min(limit, max((maxProofBytes-policy.Scheme.BaseProofBytes)/policy.Scheme.ProofBytesPerFeed, 1))
+	}
+	return limit
+}
+
 // GetCapacity returns the capacity of group.
 func GetCapacity(group *record.Descriptor) Capacity {
 	size := GroupSize
@@ -94,7 +108,7 @@ func GetCapacity(group *record.Descriptor) Capacity {
 	} else if isBlindGroup(group) {
 		size = blindGroupSize
 	}
-	return Capacity{FeedCount: min(group.Batch.Limit, size), Load: size}
+	return Capacity{FeedCount: min(GetRequestLimit(group), size), Load: size}
 }
 
 // GetSpacing returns the least time between two requests of group that name less than half of its feeds.

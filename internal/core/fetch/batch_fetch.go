@@ -70,7 +70,7 @@ func (p *Protocol) selectBatch(group *Feed) *batchRequest {
 	}
 	selected := &batchRequest{source: source.ID, share: p.getElectionShare(group)}
 	selected.items = table.Select(&batch.Request{
-		SentAt: p.Now, ArrivesAt: p.Now + p.getLead(group), Share: selected.share, Limit: group.Descriptor.Batch.Limit,
+		SentAt: p.Now, ArrivesAt: p.Now + p.getLead(group), Share: selected.share, Limit: batch.GetRequestLimit(group.Descriptor),
 		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group), IsInDebt: p.isGroupInDebt(group),
 	})
 	for _, item := range selected.items {

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
 const (
@@ -27,6 +28,14 @@ type Batch struct {
 
 // IsBatched reports whether d describes a feed that is requested in batches.
 func (d *Descriptor) IsBatched() bool { return d.Batch.Limit != 0 && d.Batch.GroupLevel == 0 }
+
+// GetRequestLimit returns Batch.Limit, or the most feeds that an oracle's update can have if that is less.
+func (d *Descriptor) GetRequestLimit() int {
+	if d.Proof != nil && !d.Proof.IsProxy() {
+		return min(d.Batch.Limit, proof.MaxUpdateFeedCount)
+	}
+	return d.Batch.Limit
+}
 
 // GetParameter returns the parameter that names d's feed in a batch.
 func (d *Descriptor) GetParameter() string {

@@ -12,6 +12,8 @@ import type { Section } from './section.ts';
 import { checkSignerSet } from './signers.ts';
 
 const DEFAULT_PERIOD_MS = 2000;
+/** An update counts its feeds in one byte. */
+const MAX_UPDATE_FEED_COUNT = 255;
 
 export interface OracleOptions extends Omit<CommonSourceOptions, 'trust' | 'timing'> {
   scheme: 'pyth-hermes' | 'pyth-pro-ed25519' | 'pyth-pro-ecdsa' | (string & {});
@@ -72,7 +74,7 @@ export function oracle(declared: OracleOptions | Proxied<OracleOptions>): Source
   const withParameters = (values: FeedParameters): Feed<OraclePrice> => {
     checkParameters(key, { ...values }, ['id']);
     const parameters = { id: normalizeId(String(values.id)) };
-    const format = new VerifiedFormat(document, parameters, options.batch && { key: JSON.stringify(document), weight: 1 / options.batch.limit });
+    const format = new VerifiedFormat(document, parameters, options.batch && { key: JSON.stringify(document), weight: 1 / Math.min(options.batch.limit, MAX_UPDATE_FEED_COUNT) });
     return defineFeed({ key, parameters, options, timing, document, endpoint, identity: scheme, format1Identity: scheme, isVersioned: true, format, parse: parsePrice });
   };
   return { id: key, key, parameters: {}, withParameters };
