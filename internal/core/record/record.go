@@ -107,6 +107,16 @@ func CutAnnouncement(partial []byte) []byte {
 	return partial[:len(partial)-len(r.Bytes)]
 }
 
+// FindSignature returns the range of the signature in an encoded record. It is empty if encoded does not start with an announcement.
+func FindSignature(encoded []byte) (start, end int) {
+	r, decoded := wire.Reader{Bytes: encoded}, Record{}
+	if decoded.decodeAnnouncement(&r); r.HasFailed {
+		return 0, 0
+	}
+	end = len(encoded) - len(r.Bytes)
+	return end - len(decoded.Signature), end
+}
+
 func (r *Record) decodeAnnouncement(source *wire.Reader) {
 	format := source.GetByte()
 	if format == formatLaterEpoch {

@@ -22,7 +22,7 @@ func (t *Transport) sendAck(l *Link, header []byte) {
 	if units := (t.typicalBaseRoundTrip + ackRoundTripUnit - 1) / ackRoundTripUnit; units <= 255 {
 		ack[9] = byte(units)
 	}
-	t.transmit(l, ack[:], nil, nil)
+	t.transmit(l, ack[:])
 }
 
 func (t *Transport) handleAck(l *Link, ack []byte) {
@@ -70,7 +70,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 		t.hastenEarlierFragments(l, sentAt, sequence)
 	}
 	if attempt == 0 || sentAt == packet.sentAt {
-		t.adaptWindow(t.now, packet.getWireBytes(), t.now-sentAt-baseRoundTrip)
+		t.adaptWindow(t.now, packet.getFirstAttemptBytes(), t.now-sentAt-baseRoundTrip)
 		t.sampleRoundTrip(l, &packet, sentAt, ack)
 	} else if !l.hasClock {
 		// The time since the first attempt is too long, but it gives valid bounds, and the link can open.

@@ -60,6 +60,9 @@ type Link struct {
 	bulkFeed                 wire.FeedID // The feed of the last update sent as fragments.
 	bulkInFlight, bulkWindow uint16
 	assemblies               []*Assembly
+
+	// proofs is nil unless the link has lately carried one.
+	proofs *linkProofs
 }
 
 // MarkReady lets l carry all messages, and starts its failure detection.

@@ -17,6 +17,9 @@ const (
 	attemptUnreliable = 7
 	// slowFlag, in the attempt's byte, says that the sender finds the receiver slow.
 	slowFlag = 0x80
+	// proofFlag says that the body starts with a proofHeader, and omittedFlag that it lacks the bytes which that describes.
+	proofFlag   = 0x40
+	omittedFlag = 0x20
 
 	headerBytes = 4
 	// MaxEnvelopeBytes is what a handler may add to a packet.
@@ -53,12 +56,18 @@ type unacknowledged struct {
 	isBulk      bool
 	isRerouted  bool
 	windowBytes uint16
-	retryAt     wire.Time
+	// savedBytes is by how much the first attempt was shorter than the message.
+	savedBytes int16
+	retryAt    wire.Time
 	// firstSentAt and sentAt are when the first and the last attempt were passed to the driver.
 	firstSentAt, sentAt wire.Time
 	// uplinkDelay is the last attempt's modelled wait in the driver's queue.
 	uplinkDelay time.Duration
 	Message
+}
+
+func (packet *unacknowledged) getFirstAttemptBytes() int {
+	return packet.getWireBytes() - int(packet.savedBytes)
 }
 
 // SendNow transmits a one-packet message, whatever the window, until it is acknowledged. It returns its sequence number.
@@ -67,9 +76,9 @@ func (t *Transport) SendNow(l *Link, m Message) uint16 {
 	packet := unacknowledged{link: l, sequence: l.nextSequence, firstSentAt: t.now, Message: m}
 	t.transmitAttempt(&packet)
 	if len(t.unacknowledged) < maxUnacknowledged {
-		packet.windowBytes = uint16(m.getWireBytes())
-		t.inFlightBytes += m.getWireBytes()
-		l.inFlightBytes += m.getWireBytes()
+		packet.windowBytes = uint16(packet.getFirstAttemptBytes())
+		t.inFlightBytes += int(packet.windowBytes)
+		l.inFlightBytes += int(packet.windowBytes)
 		t.unacknowledged = append(t.unacknowledged, packet)
 		t.deadline = min(t.deadline, packet.retryAt)
 	}
@@ -78,8 +87,7 @@ func (t *Transport) SendNow(l *Link, m Message) uint16 {
 
 // SendDuplicate transmits m once more with the sequence number that SendNow or SendUpdate returned, which hides one loss.
 func (t *Transport) SendDuplicate(l *Link, m Message, sequence uint16) {
-	header := [...]byte{byte(m.Type), l.encodeAttempt(attemptUnreliable), byte(sequence >> 8), byte(sequence)}
-	t.transmit(l, header[:], m.Head, m.Body)
+	t.transmitMessage(l, m, attemptUnreliable, sequence)
 }
 
 // SendOnce transmits a one-packet message that is not acknowledged.
@@ -89,15 +97,16 @@ func (t *Transport) SendOnce(l *Link, m Message) {
 }
 
 // SendRaw transmits a packet that has no header but its type: wire.MsgBye, wire.MsgRelay or wire.MsgRelayed.
-func (t *Transport) SendRaw(l *Link, head, body []byte) { t.transmit(l, head, body, nil) }
+func (t *Transport) SendRaw(l *Link, head, body []byte) { t.transmit(l, head, body) }
 
 // IsUplinkFull reports whether a packet would wait long in the driver's queue.
 func (t *Transport) IsUplinkFull() bool { return t.uplinkFreeAt-t.now >= congestionDelay }
 
 func (t *Transport) transmitAttempt(packet *unacknowledged) {
 	l := packet.link
-	header := [...]byte{byte(packet.Type), l.encodeAttempt(packet.attempt), byte(packet.sequence >> 8), byte(packet.sequence)}
-	t.transmit(l, header[:], packet.Head, packet.Body)
+	if savedBytes := t.transmitMessage(l, packet.Message, packet.attempt, packet.sequence); packet.attempt == 0 {
+		packet.savedBytes = int16(savedBytes)
+	}
 	t.startWaiting(l)
 	timeout := l.GetRetryTimeout()
 	if t.now-l.heardAt < idleInterval {
@@ -111,11 +120,35 @@ func (t *Transport) transmitAttempt(packet *unacknowledged) {
 	packet.retryAt = t.uplinkFreeAt + timeout
 }
 
-func (t *Transport) transmit(l *Link, header, head, body []byte) {
+// transmitMessage returns by how many bytes the packet's body is shorter than m.
+func (t *Transport) transmitMessage(l *Link, m Message, attempt uint8, sequence uint16) (savedBytes int) {
+	header := [...]byte{byte(m.Type), l.encodeAttempt(attempt), byte(sequence >> 8), byte(sequence)}
+	start, end := m.findProof()
+	if start == end {
+		t.transmit(l, header[:], m.Head, m.Body)
+		return 0
+	}
+	id, size, isSent := l.openProofs().findOrAddSent(m.Body[start:end], sequence, t.now)
+	encoded := proofHeader{id: id, offset: len(m.Head) + start, size: size}.encode()
+	header[1] |= proofFlag
+	// A retransmission is whole, because the earlier attempts may have failed for lack of the proof.
+	if isSent && (attempt == 0 || attempt == attemptUnreliable) {
+		header[1] |= omittedFlag
+		t.transmit(l, header[:], encoded[:], m.Head, m.Body[:start], m.Body[start+size:])
+		return size - proofHeaderBytes
+	}
+	t.transmit(l, header[:], encoded[:], m.Head, m.Body)
+	return -proofHeaderBytes
+}
+
+func (t *Transport) transmit(l *Link, parts ...[]byte) {
 	if l.state == stateClosed {
 		return
 	}
-	t.buffer = append(append(append(t.buffer[:0], header...), head...), body...)
+	t.buffer = t.buffer[:0]
+	for _, part := range parts {
+		t.buffer = append(t.buffer, part...)
+	}
 	t.chargeUplink(len(t.buffer) + int(l.envelopeBytes))
 	t.handler.SendPacket(l, t.buffer)
 }
@@ -149,12 +182,21 @@ func (t *Transport) Receive(l *Link, packet []byte) {
 		t.handleAck(l, packet)
 	case kind == wire.MsgHello || (l.state == stateReady && l.hasClock):
 		l.isReportedSlow = packet[1]&slowFlag != 0
-		if packet[1]&attemptMask != attemptUnreliable {
-			t.sendAck(l, packet)
+		if packet[1]&proofFlag == 0 {
+			t.acceptPacket(l, packet, packet[headerBytes:])
+		} else if kind != wire.MsgHello {
+			t.receiveWithProof(l, packet)
 		}
-		if kind != wire.MsgPing && l.markReceived(binary.BigEndian.Uint16(packet[2:])) {
-			t.deliver(l, kind, packet[headerBytes:])
-		}
+	}
+}
+
+// acceptPacket acknowledges the packet that starts with header, and delivers body unless it is a duplicate.
+func (t *Transport) acceptPacket(l *Link, header, body []byte) {
+	if header[1]&attemptMask != attemptUnreliable {
+		t.sendAck(l, header)
+	}
+	if kind := wire.MessageType(header[0]); kind != wire.MsgPing && l.markReceived(binary.BigEndian.Uint16(header[2:])) {
+		t.deliver(l, kind, body)
 	}
 }
 

@@ -159,7 +159,7 @@ func (t *Transport) sendBundle(queue *[]queuedMessage) bool {
 	var bundle wire.Writer
 	keptCount := index
 	for _, q := range (*queue)[index+1:] {
-		if q.link == first.link && len(bundle.Bytes)+first.Size()+q.Size()+2*partHeaderBytes <= MaxBodyBytes {
+		if q.link == first.link && len(bundle.Bytes)+first.Size()+q.Size()+2*partHeaderBytes <= MaxBodyBytes && !first.hasProof() && !q.hasProof() {
 			putPart(&bundle, q.Message)
 		} else {
 			(*queue)[keptCount] = q

@@ -1,5 +1,5 @@
 // Package transport carries opaque messages over lossy, unordered links. It retransmits,
-// shares one window among the links, fragments, detects failures and measures clock offsets.
+// shares one window among the links, fragments, omits repeated proofs, detects failures and measures clock offsets.
 //
 // Invariant: a message that is sent reliably is retransmitted until it is acknowledged,
 // its link is removed or its lifetime ends. Queues and buffers are bounded. A link is
@@ -111,6 +111,11 @@ func (t *Transport) RunTimers() {
 func (t *Transport) Tick() {
 	t.reviewLinks()
 	t.expireAllAssemblies(maxAssembliesPerLink)
+	for _, l := range t.links {
+		if l.proofs != nil && !l.proofs.expire(t.now) {
+			l.proofs = nil
+		}
+	}
 }
 
 // AddLink registers a link that carries no packets yet. firstSequence is random, and
@@ -137,7 +142,7 @@ func (t *Transport) discardLink(l *Link) {
 		t.assemblyBytes -= a.size
 		t.cancelStream(a)
 	}
-	l.assemblies = nil
+	l.assemblies, l.proofs = nil, nil
 	for index := len(t.unacknowledged) - 1; index >= 0; index-- {
 		if t.unacknowledged[index].link == l {
 			t.release(index)
