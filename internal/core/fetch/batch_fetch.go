@@ -355,7 +355,8 @@ func (p *Protocol) publishItem(group *Feed, outcome *itemOutcome, dueAt wire.Tim
 // It takes the least popular of those with a new version, whose leases leave time for the move.
 func (p *Protocol) moveSurplusItems(group *Feed, outcomes []itemOutcome) {
 	table, capacity := group.GetTable(), batch.GetCapacity(group.Descriptor)
-	if !table.Exceeds(capacity, 1) {
+	// A feed that does not fit into the request would wait a whole period for the next.
+	if !table.Exceeds(capacity, 1) && table.CountWatched() <= batch.GetRequestLimit(group.Descriptor) {
 		return
 	}
 	for _, outcome := range slices.Backward(outcomes) {
