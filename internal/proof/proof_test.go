@@ -2,6 +2,7 @@ package proof_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -92,6 +93,18 @@ func TestBatchGivesOneProofPerFeedAndIsVerifiedOnce(t *testing.T) {
 		}
 		if expected := map[string]int{"pyth-hermes": 3, "pyth-pro-ecdsa": 1}[scheme]; curve.recoveryCount != expected || (expected == 0 && curve.loadCount > 0) {
 			t.Errorf("got %d recoveries and %d loads, expected %d recoveries", curve.recoveryCount, curve.loadCount, expected)
+		}
+	})
+}
+
+func TestSchemeDeclaresHowItsProofsGrowWithTheRequest(t *testing.T) {
+	runForEachScheme(t, func(t *testing.T, name string) {
+		scheme, singleBytes := proof.FindScheme(name), len(buildItems(t, name, 0, 1)[0].Proof)
+		for _, feedCount := range []int{1, 2, proof.MaxUpdateFeedCount} {
+			expected := cmp.Or(scheme.BaseProofBytes+feedCount*scheme.ProofBytesPerFeed, singleBytes)
+			if size := len(buildItems(t, name, 0, feedCount)[0].Proof); size != expected {
+				t.Errorf("a proof among %d feeds has %d bytes, expected %d", feedCount, size, expected)
+			}
 		}
 	})
 }

@@ -27,12 +27,11 @@ function declareOracle(options: Partial<Package.OracleOptions>, body: object = {
 const PRO_KEYS = generateKeyPairSync('ed25519');
 const PRO_PUBLIC_KEY = PRO_KEYS.publicKey.export({ format: 'der', type: 'spki' }).subarray(-32);
 
-/** Declares a Pyth Pro oracle whose feeds have the price 7, and their id as the confidence. `requests` gets the ids of each request. */
-function declareProOracle(requests: number[][] = [], options: Partial<Package.OracleOptions> = {}): ReturnType<typeof oracle> {
+/** Declares a Pyth Pro oracle whose feeds have the price 7, and their id as the confidence. */
+function declareProOracle(options: Partial<Package.OracleOptions> = {}): ReturnType<typeof oracle> {
   const encodeInteger = (value: number, size: number): Buffer => Buffer.from(new BigInt64Array([BigInt(value)]).buffer, 0, size);
   const fetch = async (_url: unknown, init?: RequestInit): Promise<Response> => {
     const { priceFeedIds } = (await new Response(init?.body).json()) as { priceFeedIds: number[] };
-    requests.push(priceFeedIds);
     const time = encodeInteger(Date.now() * 1000, 8);
     const feeds = priceFeedIds.flatMap((id) => [encodeInteger(id, 4), Buffer.of(4, 0), encodeInteger(7, 8), Buffer.of(4), encodeInteger(-8, 2), Buffer.of(5), encodeInteger(id, 8), Buffer.of(12, 1), time]);
     const payload = Buffer.concat([Buffer.from('75d3c793', 'hex'), time, Buffer.of(4, priceFeedIds.length), ...feeds]);
@@ -48,6 +47,11 @@ test('an absent confidence is undefined, also in a content that release 0.3.0 st
   expect(values.map(({ data }) => [data.price, data.confidence])).toEqual([[7n, undefined], [7n, 5n]]);
   const stored = new TextEncoder().encode('{"price":"7","confidence":"0","exponent":-8,"publishTime":9}');
   expect(await getDefinition(source.withParameters({ id: 0 })).decode(stored)).toMatchObject({ price: 7n, confidence: undefined });
+});
+
+test.for([[100, 100], [1000, 255]] as const)('a poll of an oracle with the limit %i has room for %i feeds', ([limit, feedCount]) => {
+  const { format } = getDefinition(declareProOracle({ batch: { limit } }).withParameters({ id: 1 }));
+  expect(format.batch?.weight).toBe(1 / feedCount);
 });
 
 test.skipIf(!vectorDirectory)('production payloads verify, and not under other signers', { timeout: 30_000 }, async () => {

@@ -51,6 +51,7 @@ type testEnd struct {
 	isCut           bool
 	received        [][]byte
 	sentCounts      [testType + 1]int
+	sentBytes       int
 	eventTimes      [EventTimedOut + 1][]wire.Time
 }
 
@@ -132,6 +133,7 @@ func (end *testEnd) setCut(isCut bool) { end.isCut, end.remote.isCut = isCut, is
 
 func (node *testNode) SendPacket(l *Link, packet []byte) {
 	n, end := node.network, l.Owner.(*testEnd)
+	end.sentBytes += len(packet)
 	if end.sentCounts[packet[0]]++; end.isCut || n.random.Float64() < n.loss {
 		return
 	}
