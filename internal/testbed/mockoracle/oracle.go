@@ -21,8 +21,9 @@ import (
 const (
 	// Exponent is the same for every price.
 	Exponent = -8
-	// Confidence is the same for every price but that of the feed IDWithoutConfidence, which has the 0 that stands for none.
-	Confidence          = 5000
+	// Confidence is the same for every price that has one.
+	Confidence = 5000
+	// IDWithoutConfidence is the feed whose confidence is the 0 that stands for none.
 	IDWithoutConfidence = 0xfffe
 	// HermesEmitter is the emitter's address in Pyth's production updates.
 	HermesEmitter = "PythnetPythnetPythnetPythnetPyth"
