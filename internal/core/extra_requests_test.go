@@ -191,12 +191,12 @@ func TestRedirectedBatchWithQuietFeedsKeepsTheAverageCost(t *testing.T) {
 	}
 }
 
-func TestExtraRequestForASkippedVersionDoesNotSlowASampledFeed(t *testing.T) {
+func TestExtraRequestForASkippedVersionDoesNotSlowItsFeed(t *testing.T) {
 	t.Parallel()
 	const period, blockTime, window = 2 * time.Second, time.Second, 10 * time.Minute
 	n := newTestNetwork(t, 8)
 	descriptor := newTestDescriptor("chain")
-	descriptor.Contract = Contract{Timing: record.TimingSampled, Period: period}
+	descriptor.Contract = Contract{Timing: record.TimingDeclared, Period: period}
 	n.respond = func(*Descriptor) driver.FetchResult {
 		return n.signResponse(descriptor, uint64(n.now/blockTime)+1, n.now.Truncate(blockTime))
 	}
@@ -210,8 +210,8 @@ func TestExtraRequestForASkippedVersionDoesNotSlowASampledFeed(t *testing.T) {
 		tab.subscribe(descriptor, driver.SubscribeOptions{})
 	}
 	n.run(window)
-	sampleCount := len(n.requestTimes)
-	if cost := 2 * float64(sampleCount) / float64(window/blockTime); sampleCount < int(window/period)*95/100 || cost > 1.5 {
-		t.Errorf("%d samples at %.2f requests per version, expected one every %v at a cost of at most 1.5", sampleCount, cost, period)
+	fetchCount := len(n.requestTimes)
+	if cost := 2 * float64(fetchCount) / float64(window/blockTime); fetchCount < int(window/period)*95/100 || cost > 1.5 {
+		t.Errorf("%d fetches at %.2f requests per version, expected one every %v at a cost of at most 1.5", fetchCount, cost, period)
 	}
 }

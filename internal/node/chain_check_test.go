@@ -137,23 +137,28 @@ func TestContentIsUsedOnlyAfterItsCheck(t *testing.T) {
 }
 
 func TestBlockOfAnotherPeerReplacesTheCheckOfItsChild(t *testing.T) {
-	declared := parseChainFeed(t, []byte(`{"kind":"ethereum","query":"block","chainId":1,"scope":"public","trust":"trustPeers","url":"https://rpc.test"}`))
+	feeds := map[int]*provider.Feed{}
+	for _, blockTimeMs := range []int{12000, 1000} {
+		feeds[blockTimeMs] = parseChainFeed(t, fmt.Appendf(nil, `{"kind":"ethereum","query":"block","chainId":1,"blockTimeMs":%d,"scope":"public","trust":"trustPeers","url":"https://rpc.test"}`, blockTimeMs))
+	}
 	formatLink := func(number int) string {
 		return fmt.Sprintf(`"hash":"0x%064x","parentHash":"0x%064x"`, number, number-1)
 	}
 	for _, step := range []struct {
-		knownNumber, number          int
-		isChecked, hasSkippedVersion bool
+		blockTimeMs, knownNumber, number int
+		isChecked, hasSkippedVersion     bool
 	}{
-		{knownNumber: 15, number: 16, isChecked: true}, // The known block may be from storage.
-		{knownNumber: 19, number: 20},
-		{knownNumber: 21, number: 23, isChecked: true, hasSkippedVersion: true},
+		{blockTimeMs: 12000, knownNumber: 15, number: 16, isChecked: true}, // The known block may be from storage.
+		{blockTimeMs: 12000, knownNumber: 19, number: 20},
+		{blockTimeMs: 12000, knownNumber: 21, number: 23, isChecked: true, hasSkippedVersion: true},
+		{blockTimeMs: 1000, knownNumber: 15, number: 16, isChecked: true},
+		{blockTimeMs: 1000, knownNumber: 21, number: 23, isChecked: true}, // Only samples are updates.
 	} {
 		responses := []scriptedResponse{{Body: fmt.Sprintf(`{"result":{"number":"0x%x","timestamp":"0x1",%s}}`, step.number, formatLink(step.number))}}
 		if step.isChecked {
 			responses = append(responses, scriptedResponse{Request: "blockHash", Body: fmt.Sprintf(`{"result":"0x%064x%064x%064x%064x"}`, step.number, 1, 1, 1)})
 		}
-		feed, checkResponsesUsed := scriptResponses(t, declared, responses...)
+		feed, checkResponsesUsed := scriptResponses(t, feeds[step.blockTimeMs], responses...)
 		hasSkippedVersion := false
 		feed.AdmitExtraRequest = func(hasSkipped bool) bool {
 			hasSkippedVersion = hasSkipped

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -39,6 +40,7 @@ type chainEvidence struct {
 type Check struct {
 	Request Request
 	// HasSkippedVersion means that the check is needed because a version was not fetched, and so replaces the request for that one.
+	// A sampled source has none: its updates are its samples.
 	HasSkippedVersion bool
 
 	feed *Feed
@@ -177,7 +179,7 @@ func (f *ethereumFormat) buildBlockCheck(feed *Feed, knownContent, content []byt
 	}
 	subject := "the chain of block " + strconv.FormatUint(block.number, 10) + " with eth_call"
 	check := newCheck(feed, subject, "eth_call", f.batch.encodeTransaction()+`,{"blockHash":"`+block.hash+`"}`)
-	check.HasSkippedVersion = len(chain.knownHashes) > 0 && block.number > chain.lastNumber+1
+	check.HasSkippedVersion = len(chain.knownHashes) > 0 && block.number > chain.lastNumber+1 && feed.Source.Contract.Timing != record.TimingSampled
 	check.acceptResult = func(value *node) (driver.Outcome, error) {
 		encoded, _ := wire.DecodeHex(value.text)
 		switch output, ok := f.batch.decodeOutput(encoded); {
