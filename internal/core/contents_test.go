@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
@@ -129,5 +130,26 @@ func TestCallerThatReachesNoRootDoesNotReturnItsOwnContent(t *testing.T) {
 	}
 	if n.run(replication.GetTimeLimit); !slices.Equal(caller.unconfirmed[byVersion], []*Record{withdrawn}) {
 		t.Errorf("Get returned %v and listed %d contents, expected the caller's own as unconfirmed", caller.gets[byVersion], len(caller.unconfirmed[byVersion]))
+	}
+}
+
+func TestContentWithoutProviderVersionsIsRetrievedByItsHashUnderAnyNumber(t *testing.T) {
+	t.Parallel()
+	for _, isUnversioned := range []bool{true, false} {
+		n := newTestNetwork(t, 12)
+		descriptor := &Descriptor{Source: "numbered", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second, IsUnversioned: isUnversioned}}
+		id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
+		n.run(20 * time.Second)
+		shown := n.tabs[0].values[id].Record
+		n.run(10 * time.Second)
+		caller, otherVersion := n.listClosestTabs(id)[11], shown.Version+1_000_000
+		byVersion, byHash := caller.startGets(descriptor, otherVersion, shown.Content)
+		n.run(replication.GetTimeLimit)
+		if found := caller.gets[byHash]; (found != nil && found.Hash == shown.Hash) != isUnversioned {
+			t.Errorf("IsUnversioned is %v, and GetByHash under another version returned %+v", isUnversioned, found)
+		}
+		if n.run(replication.GetTimeout); len(caller.listFound(byVersion)) > 0 {
+			t.Errorf("Get of version %d returned %+v, expected nothing", otherVersion, caller.listFound(byVersion))
+		}
 	}
 }

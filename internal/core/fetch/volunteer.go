@@ -268,7 +268,7 @@ func (p *Protocol) SpreadCall(f *Feed, level election.CallLevel, failure driver.
 		}
 	}
 	if f.Record == nil && f.Notice.Failure != failure {
-		f.Notice.Failure = failure
+		f.SetFailure(failure)
 		p.display.UpdateStatus(f.AsDisplay())
 	}
 	if level != 0 && f.IsWatched {
@@ -292,7 +292,7 @@ func (p *Protocol) HandleCall(l *network.Link, r *wire.Reader) {
 	f, level, failure := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))), election.CallLevel(r.GetByte()), feed.GetFailure(r)
 	if !r.HasFailed && f != nil && l == f.Parent && (f.Node.FindChild(l) == nil || f.Node.FindChild(l).Weight == 0) {
 		if f.Descriptor.IsBatched() {
-			f.Notice.Group = feed.DecodeGroupNotice(r)
+			f.SetGroup(feed.DecodeGroupNotice(r))
 		}
 		p.SpreadCall(f, level, failure)
 		p.feeds.Schedule(f.AsFeed())

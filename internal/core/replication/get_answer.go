@@ -36,7 +36,18 @@ func (f *Feed) ListContents(version, digest uint64) (contents []*record.Record, 
 			contents = appendContent(contents, known)
 		}
 	}
+	if len(contents) == 0 && f.Holding != nil && isNamedByHash(f.Descriptor, digest) {
+		if held := f.Holding.History.FindContent(digest); held != nil {
+			contents = append(contents, held)
+		}
+	}
 	return contents, isComplete
+}
+
+// isNamedByHash reports whether a Get for digest accepts any version. If the provider has no versions,
+// each fetcher and each polling page numbers a content by its own clock, so only the hash is the same everywhere.
+func isNamedByHash(descriptor *record.Descriptor, digest uint64) bool {
+	return digest != 0 && descriptor.Contract.IsUnversioned
 }
 
 // listRequested returns this peer's records of the contents that q asks for.
@@ -189,7 +200,7 @@ func (p *Protocol) askKnownHolders(m network.Routed, q GetQuery) []wire.Address 
 	if q.AttemptCount == 0 || len(p.listRequested(&m, q)) > 0 {
 		count = minAskedHolders
 	}
-	holders := selectRoundRobin(p.listKnownHolders(m.Feed, q.Version), q.AttemptCount, count)
+	holders := selectRoundRobin(p.listKnownHolders(m.Feed, q), q.AttemptCount, count)
 	q.isFinal = true
 	m.Payload = q.Encode()
 	for _, holder := range holders {
@@ -198,10 +209,12 @@ func (p *Protocol) askKnownHolders(m network.Routed, q GetQuery) []wire.Address 
 	return holders
 }
 
-// listKnownHolders returns the holders whose last inventory covers version, the most recently heard first.
-func (p *Protocol) listKnownHolders(id wire.FeedID, version uint64) (holders []wire.Address) {
+// listKnownHolders returns the holders whose last inventory may cover what q asks for, the most recently heard first.
+func (p *Protocol) listKnownHolders(id wire.FeedID, q GetQuery) (holders []wire.Address) {
+	f := p.feeds.GetPublic(id)
+	acceptsAnyVersion := f != nil && isNamedByHash(f.Descriptor, q.digest)
 	for _, k := range slices.Backward(p.KnownHolders) {
-		if k.Feed == id && k.first <= version && version <= k.last && p.Now-k.seenAt <= knownHolderLifetime {
+		if k.Feed == id && (acceptsAnyVersion || (k.first <= q.Version && q.Version <= k.last)) && p.Now-k.seenAt <= knownHolderLifetime {
 			holders = append(holders, k.Address)
 		}
 	}

@@ -147,14 +147,14 @@ func (p *Protocol) HandleGot(m *network.Routed) {
 		return
 	}
 	answer, err := p.Options.VerifyStoredRecord(m.Feed, p.Gets[index].descriptor, m.Record)
-	if err != nil || answer.Version != q.Version || !answer.HasContent {
+	if err != nil || !answer.HasContent {
 		return
 	}
-	if answered := p.Gets[index]; len(answered.Contents) == 0 && len(m.Record) > network.MaxBodyBytes {
+	if answered := p.Gets[index]; len(answered.Contents) == 0 && answer.Version == q.Version && len(m.Record) > network.MaxBodyBytes {
 		p.postponeRetries(answered)
 	}
 	p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
-		if !isWaiting(get) {
+		if !isWaiting(get) || (answer.Version != get.version && !isNamedByHash(get.descriptor, get.getDigest())) {
 			return false
 		}
 		if len(get.Contents) == 0 {

@@ -125,6 +125,16 @@ func (h *History) ListRecords(version uint64) (records []*record.Record, isCompl
 	return records, isComplete
 }
 
+// FindContent returns the last record whose hash has digest, or nil.
+func (h *History) FindContent(digest uint64) *record.Record {
+	for index := range slices.Backward(h.versions) {
+		if v := &h.versions[index]; v.ID.GetDigest() == digest {
+			return v.Record
+		}
+	}
+	return nil
+}
+
 // ListForks returns the ascending ids of the forks that have the number of one of the ascending ids, and are not among them.
 func (h *History) ListForks(ids []ID) (forks []ID) {
 	var numbers []uint64
