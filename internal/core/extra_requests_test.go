@@ -215,3 +215,37 @@ func TestExtraRequestForASkippedVersionDoesNotSlowItsFeed(t *testing.T) {
 		t.Errorf("%d fetches at %.2f requests per version, expected one every %v at a cost of at most 1.5", fetchCount, cost, period)
 	}
 }
+
+// knownContentHost notes for each request whether it has KnownContent.
+type knownContentHost struct {
+	*testTab
+	hasContents *[]bool
+}
+
+func (h knownContentHost) Fetch(request driver.FetchRequest) {
+	*h.hasContents = append(*h.hasContents, request.KnownContent != nil)
+	h.testTab.Fetch(request)
+}
+
+func TestRequestHasKnownContentOnlyOnceItsFeedHasBeenLive(t *testing.T) {
+	t.Parallel()
+	const period = 4 * time.Second
+	for lag, expected := range map[time.Duration]bool{0: true, time.Minute: false} {
+		n := newTestNetwork(t, 1)
+		n.run(2 * time.Minute)
+		descriptor := newTestDescriptor("chain")
+		descriptor.Contract = Contract{Timing: record.TimingDeclared, Period: period}
+		n.respond = func(*Descriptor) driver.FetchResult {
+			n.now -= lag // The response is that of an earlier time, also in AsOf.
+			defer func() { n.now += lag }()
+			return n.signResponse(descriptor, uint64(n.now/period)+1, n.now.Truncate(period))
+		}
+		var hasContents []bool
+		n.tabs[0].peer.env.Host = knownContentHost{n.tabs[0], &hasContents}
+		n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
+		n.run(time.Minute)
+		if len(hasContents) < 3 || hasContents[0] || hasContents[len(hasContents)-1] != expected {
+			t.Errorf("lag %v: got %v, expected the last to be %t", lag, hasContents, expected)
+		}
+	}
+}

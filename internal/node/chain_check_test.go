@@ -148,10 +148,10 @@ func TestBlockOfAnotherPeerReplacesTheCheckOfItsChild(t *testing.T) {
 		blockTimeMs, knownNumber, number int
 		isChecked, hasSkippedVersion     bool
 	}{
-		{blockTimeMs: 12000, knownNumber: 15, number: 16, isChecked: true}, // The known block may be from storage.
+		{blockTimeMs: 12000, knownNumber: 15, number: 16},
 		{blockTimeMs: 12000, knownNumber: 19, number: 20},
 		{blockTimeMs: 12000, knownNumber: 21, number: 23, isChecked: true, hasSkippedVersion: true},
-		{blockTimeMs: 1000, knownNumber: 15, number: 16, isChecked: true},
+		{blockTimeMs: 12000, knownNumber: 20, number: 19},
 		{blockTimeMs: 1000, knownNumber: 21, number: 23, isChecked: true}, // Only samples are updates.
 	} {
 		responses := []scriptedResponse{{Body: fmt.Sprintf(`{"result":{"number":"0x%x","timestamp":"0x1",%s}}`, step.number, formatLink(step.number))}}
@@ -167,6 +167,23 @@ func TestBlockOfAnotherPeerReplacesTheCheckOfItsChild(t *testing.T) {
 		fetch := driver.FetchRequest{KnownContent: fmt.Appendf(nil, `{"number":%d,%s}`, step.knownNumber, formatLink(step.knownNumber))}
 		if _, err := feed.Request(t.Context(), fetch, nil); err != nil || hasSkippedVersion != step.hasSkippedVersion {
 			t.Errorf("%+v: got hasSkippedVersion %t and error %v", step, hasSkippedVersion, err)
+		}
+		checkResponsesUsed()
+	}
+}
+
+func TestBalanceOfAnotherPeerReplacesTheCheckOfItsUnit(t *testing.T) {
+	address := "0x" + strings.Repeat("aa", 20)
+	for knownBalance, isChecked := range map[int]bool{0: true, 7: false} {
+		declared := parseChainFeed(t, []byte(`{"kind":"ethereum","query":"balances","addresses":["`+address+`"],"chainId":1,"scope":"public","trust":"trustPeers","url":"https://rpc.test","multicall":"deployless"}`))
+		responses := []scriptedResponse{{Body: fmt.Sprintf(`{"result":"0x%064x%064x%064x%064x%064x%064x"}`, 16, 1, 1, 0x41, 250, 1)}}
+		if isChecked {
+			responses = append(responses, scriptedResponse{Request: "eth_getBalance", Body: `{"result":"0xfa"}`})
+		}
+		feed, checkResponsesUsed := scriptResponses(t, declared, responses...)
+		fetch := driver.FetchRequest{KnownContent: fmt.Appendf(nil, `{"blockNumber":15,"timestamp":1,"balances":{%q:"%d"}}`, address, knownBalance)}
+		if _, err := feed.Request(t.Context(), fetch, nil); err != nil {
+			t.Errorf("known balance %d: %v", knownBalance, err)
 		}
 		checkResponsesUsed()
 	}

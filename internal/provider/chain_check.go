@@ -23,7 +23,7 @@ const (
 // chainEvidence is what the checks of one peer have shown about its node. The feeds built from one declaration share it.
 type chainEvidence struct {
 	mutex sync.Mutex
-	// knownHashes has recent blocks of the declared chain, oldest first. It is empty until a check has passed.
+	// knownHashes has recent blocks of the declared chain, oldest first.
 	knownHashes []string
 	// lastNumber is the highest number of those blocks.
 	lastNumber uint64
@@ -55,6 +55,7 @@ type Check struct {
 }
 
 // BuildCheck returns the check that results, one for each of the feeds of fetch, still need, or nil.
+// fetch.KnownContent counts as checked by its fetcher. Otherwise every new member of a mesh would pay for a check.
 func BuildCheck(feeds []*Feed, fetch driver.FetchRequest, results []driver.FetchResult) *Check {
 	format := feeds[0].getEthereumFormat()
 	if format == nil || len(results) == 0 || feeds[0].Source.proxy != nil { // A proxy makes the checks before it signs.
@@ -66,6 +67,9 @@ func BuildCheck(feeds []*Feed, fetch driver.FetchRequest, results []driver.Fetch
 	if format.query == queryBlock && results[0].Outcome == driver.OutcomeContent {
 		check = format.buildBlockCheck(feeds[0], fetch.KnownContent, results[0].Content)
 	} else {
+		for _, known := range format.listNativeBalances(fetch.KnownContent) {
+			format.chain.addEqualBalance(known.text)
+		}
 		check = format.buildBalanceCheck(feeds, results)
 	}
 	if check != nil && len(fetch.Items) == 0 {
@@ -166,10 +170,14 @@ func (c *chainEvidence) addBlock(block blockLink) {
 	c.lastNumber = max(c.lastNumber, block.number)
 }
 
-// buildBlockCheck counts knownContent, which another peer may have fetched and checked, only after a check of its own: that content can be from storage.
+func (c *chainEvidence) addEqualBalance(text string) {
+	c.hasEqualBalance, c.hasEqualUnit = true, c.hasEqualUnit || text != "0"
+}
+
 func (f *ethereumFormat) buildBlockCheck(feed *Feed, knownContent, content []byte) *Check {
 	chain := f.chain
-	if known, ok := parseBlockLink(knownContent); ok && len(chain.knownHashes) > 0 {
+	known, hasKnown := parseBlockLink(knownContent)
+	if hasKnown {
 		chain.addBlock(known)
 	}
 	block, _ := parseBlockLink(content)
@@ -179,7 +187,7 @@ func (f *ethereumFormat) buildBlockCheck(feed *Feed, knownContent, content []byt
 	}
 	subject := "the chain of block " + strconv.FormatUint(block.number, 10) + " with eth_call"
 	check := newCheck(feed, subject, "eth_call", f.batch.encodeTransaction()+`,{"blockHash":"`+block.hash+`"}`)
-	check.HasSkippedVersion = len(chain.knownHashes) > 0 && block.number > chain.lastNumber+1 && feed.Source.Contract.Timing != record.TimingSampled
+	check.HasSkippedVersion = hasKnown && block.number > chain.lastNumber+1 && feed.Source.Contract.Timing != record.TimingSampled
 	check.acceptResult = func(value *node) (driver.Outcome, error) {
 		encoded, _ := wire.DecodeHex(value.text)
 		switch output, ok := f.batch.decodeOutput(encoded); {
@@ -208,8 +216,8 @@ func (f *ethereumFormat) listNativeBalances(content []byte) (balances []nativeBa
 	document, _ := parseJSON(content)
 	for index, call := range f.batch.calls {
 		address := formatHexData(call.to)
-		if f.query == queryBalances {
-			balances = append(balances, nativeBalance{address, document.findText("balances", address)})
+		if text := document.findText("balances", address); text != "" {
+			balances = append(balances, nativeBalance{address, text})
 		} else if word, ok := parseQuantity(document.findText("results", strconv.Itoa(index), "data")); ok && isChecked(call) {
 			balances = append(balances, nativeBalance{address, formatDecimal(word)})
 		}
@@ -248,7 +256,7 @@ func (f *ethereumFormat) buildBalanceCheck(feeds []*Feed, results []driver.Fetch
 		} else if text := formatDecimal(balance); text != compared.text {
 			return driver.OutcomeRejected, errors.New(compared.address + " has " + text + ", and " + compared.text + " by the opcode BALANCE")
 		}
-		f.chain.hasEqualBalance, f.chain.hasEqualUnit = true, f.chain.hasEqualUnit || compared.text != "0"
+		f.chain.addEqualBalance(compared.text)
 		return driver.OutcomeContent, nil
 	}
 	return check

@@ -26,7 +26,9 @@ type State struct {
 	Displayed *record.Record
 	epoch     uint64
 	Status    driver.Status
-	StaleAt   wire.Time // When the status must be evaluated again, or zero.
+	// HasBeenLive means that a fetcher has confirmed a record in this run, so the feed's record no longer rests on storage alone.
+	HasBeenLive bool
+	StaleAt     wire.Time // When the status must be evaluated again, or zero.
 	// DisplayedAt is when displayed was set, so its version existed by then.
 	DisplayedAt wire.Time
 	// servedBefore is the latest time at which the provider can have first served displayed, or zero if unknown.
@@ -87,6 +89,7 @@ func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 		}
 	}
 	f.Status, f.StaleAt = p.explainStatus(f, status), changeAt
+	f.HasBeenLive = f.HasBeenLive || f.Status == driver.StatusLive
 	if !isShown {
 		if p.Now < f.catchUpUntil {
 			f.StaleAt = min(cmp.Or(f.StaleAt, wire.Never), f.catchUpUntil, p.Now+floorReviewInterval)

@@ -143,7 +143,7 @@ func (p *Protocol) startFetch(f *Feed, rankedAt wire.Time, selected *batchReques
 	if hasKnownVersion {
 		fetch.KnownVersion = f.Record.Version
 	}
-	if f.Record != nil {
+	if f.Record != nil && f.HasBeenLive {
 		fetch.KnownContent = f.Record.Content
 	}
 	if selected != nil {
