@@ -25,7 +25,7 @@ interface Provider {
   isRefused: (url: URL) => boolean;
   /** The URLs of all requests but preflights. */
   requestUrls: URL[];
-  /** Returns a source without versions. At a path that starts with `strict`, an unknown parameter is an error. */
+  /** Returns a source without versions. At a path that starts with `strict`, an unknown parameter is an error, and only the strategy `http-cache` gets a lifetime. */
   declareSource(key: string, strategy: string): HttpDocument;
 }
 
@@ -33,7 +33,8 @@ interface Provider {
 async function startProvider(context: TestContext): Promise<Provider> {
   const { url: origin } = await startHttpServer(context, (request, response) => {
     const url = new URL(request.url ?? '', origin);
-    const headers = { 'access-control-allow-origin': '*', 'access-control-allow-headers': 'authorization, content-type', 'cache-control': 'private, max-age=600' };
+    const cacheControl = url.pathname.startsWith('/strict') && url.searchParams.get('strategy') !== 'http-cache' ? 'no-cache' : 'private, max-age=600';
+    const headers = { 'access-control-allow-origin': '*', 'access-control-allow-headers': 'authorization, content-type', 'cache-control': cacheControl };
     if (request.method === 'OPTIONS') return void response.writeHead(204, headers).end();
     provider.requestUrls.push(url);
     if (provider.isRefused(url)) return void response.writeHead(429).end();
@@ -60,12 +61,12 @@ interface Site {
 }
 
 /** Serves the test page with a service worker's script. */
-async function startSite(context: TestContext, sources: SourceDocument[]): Promise<Site> {
+async function startSite(context: TestContext, sources: SourceDocument[], headers: Record<string, string> = {}): Promise<Site> {
   const deployment = await Deployment.start(context, (await startTracker(context)).url, sources);
   const directory = createTemporaryDirectory();
   writeServiceWorker(directory);
   for (const name of ['index.html', 'other.html', 'app.js']) writeFileSync(join(directory, name), await (await fetch(`${deployment.siteUrl}/${name}`)).text());
-  const { url } = await serveDirectories(context, { '/dist/': join(REPOSITORY_ROOT, 'dist'), '/': directory });
+  const { url } = await serveDirectories(context, { '/dist/': join(REPOSITORY_ROOT, 'dist'), '/': directory }, headers);
   return { deployment, siteUrl: url, directory };
 }
 
@@ -83,13 +84,18 @@ async function checkOutage(context: TestContext, browser: Browser, mode: 'direct
   const provider = await startProvider(context);
   const sources = [
     ...STRATEGIES.map((strategy) => provider.declareSource(strategy, strategy)),
-    ...['network-first', 'cache-first'].map((strategy) => provider.declareSource(`strict-${strategy}`, strategy)),
+    ...['network-first', 'cache-first', 'stale-while-revalidate'].map((strategy) => provider.declareSource(`strict-${strategy}`, strategy)),
   ];
   const { deployment, siteUrl } = await startSite(context, sources);
   // Firefox reports each failed request as an error of the page.
   const tab = await deployment.openTab(browser, { siteUrl, options: { mode }, preparePage: (page) => registerServiceWorker(page.removeAllListeners('pageerror'), siteUrl) });
   const declareAccount = (source: HttpDocument, user: string): HttpDocument => ({ ...source, scope: 'private', trust: undefined, headers: { Authorization: user } }) as HttpDocument;
-  const accounts = sources.slice(0, STRATEGIES.length).map((source) => ({ ...source, url: source.url.replace('?', '/account?') }));
+  const accounts = sources.map((source) => ({ ...source, url: source.url.replace('?', '/account?') }));
+  // A service worker that ignores the query would answer with these, which fails the request.
+  const draftUrls = sources.filter(({ key }) => !key.includes('ignore-search')).map(({ url }) => `${url}&draft=1`);
+  await tab.page.evaluate(async (urls) => {
+    for (const url of urls) await (await caches.open('drafts')).put(url, new Response('an unsent order'));
+  }, draftUrls);
 
   for (const source of sources) {
     await waitUntil(`${source.key} has shown 4 responses`, async () => new Set(await listNumbers(tab, source.key)).size >= 4);
@@ -99,12 +105,13 @@ async function checkOutage(context: TestContext, browser: Browser, mode: 'direct
       // A poll of the same path can store its response between this request's deletion and its lookup.
       return !(source.key === 'cache-first-ignore-search' && result.message) && result;
     });
-    // For an exact URL that poll's response counts, and it can be one that was already open.
-    assert.ok(number > lastNumber - (source.key.startsWith('strict') ? sources.length : 0), `fetchDirect of ${source.key} gave ${message ?? number} after response ${lastNumber}`);
+    assert.ok(number > lastNumber, `fetchDirect of ${source.key} gave ${message ?? number} after response ${lastNumber}`);
   }
   for (const account of accounts) {
     for (const user of ['alice', 'bob', 'alice']) assert.equal((await fetchDirect(tab, declareAccount(account, user))).user, user, account.key);
   }
+  const unprovableAccount = provider.declareSource('strict-http-cache', 'http-cache');
+  for (const user of ['alice', 'bob']) assert.match((await fetchDirect(tab, declareAccount(unprovableAccount, user))).message ?? '', /a cache in the browser may have answered/);
   const storedCount = await tab.page.evaluate(async () => (await (await caches.open('runtime')).keys()).length);
   assert.ok(storedCount <= 2 * sources.length + accounts.length, `Cache Storage has ${storedCount} responses after ${provider.requestUrls.length} requests`);
 
@@ -121,6 +128,7 @@ async function checkOutage(context: TestContext, browser: Browser, mode: 'direct
   }, accounts.map((account) => declareAccount(account, 'bob')), 2 * PERIOD_MS);
   assert.deepEqual(statuses.filter((status) => status !== 'loading undefined'), []);
   for (const source of sources) assert.equal((await tab.getState(source.key))?.status, 'stale', source.key);
+  assert.deepEqual(await tab.page.evaluate(async () => (await (await caches.open('drafts')).keys()).map(({ url }) => url)), draftUrls);
   assert.deepEqual(await tab.listEventsOfType('uncaught'), []);
 }
 
@@ -138,19 +146,32 @@ describe('behind a service worker', { concurrency: 3 }, () => {
     test(`${browserName} follows a precached configuration to off, also after pushState`, { skip }, async (context) => {
       const { deployment, siteUrl, directory } = await startSite(context, [(await startProvider(context)).declareSource('price', 'network-only')]);
       const names = ['cache-first.json', 'cache-first-ignore-search.json', 'stale-while-revalidate.json'];
-      const writeConfig = (mode: string): void => names.forEach((name) => writeFileSync(join(directory, name), JSON.stringify({ mode })));
+      const otherOrigin = await serveDirectories(context, { '/': directory }, { 'access-control-allow-origin': siteUrl });
+      const writeConfig = (mode: string): void => [...names, 'add-headers.json'].forEach((name) => writeFileSync(join(directory, name), JSON.stringify({ mode })));
       const browser = await launch(context);
       writeConfig('direct');
       await registerServiceWorker(await createPage(browser), siteUrl, { precachedPaths: names });
       const tabs: Tab[] = [];
-      for (const name of names) {
-        const tab = await deployment.openTab(browser, { siteUrl, options: { namespace: name, remoteConfigUrl: `./${name}`, remoteConfigIntervalMs: 200 } });
+      for (const [index, remoteConfigUrl] of [...names.map((name) => `./${name}`), `${otherOrigin.url}/add-headers.json`].entries()) {
+        const tab = await deployment.openTab(browser, { siteUrl, options: { namespace: `site-${index}`, remoteConfigUrl, remoteConfigIntervalMs: 200 } });
         await waitForStatus(tab, 'price', 'live');
         await tab.page.evaluate(() => history.pushState(null, '', '/markets/btc/'));
         tabs.push(tab);
       }
       writeConfig('off');
       for (const tab of tabs) await waitForStatus(tab, 'price', 'stale', 'off');
+      assert.equal(await tabs[0]?.page.evaluate(async () => (await (await caches.open('precache')).keys()).length), names.length);
+    });
+
+    test(`${browserName} follows a configuration to off although the service worker has a copy for every spelling of its path`, { skip }, async (context) => {
+      const { deployment, siteUrl, directory } = await startSite(context, [(await startProvider(context)).declareSource('price', 'network-only')], { 'access-control-allow-origin': '*' });
+      const browser = await launch(context);
+      writeFileSync(join(directory, 'by-name.json'), '{"mode":"direct"}');
+      await registerServiceWorker(await createPage(browser), siteUrl, { precachedPaths: ['by-name.json'] });
+      const tab = await deployment.openTab(browser, { siteUrl, options: { remoteConfigUrl: './by-name.json', remoteConfigIntervalMs: 200 } });
+      await waitForStatus(tab, 'price', 'live');
+      writeFileSync(join(directory, 'by-name.json'), '{"mode":"off"}');
+      await waitForStatus(tab, 'price', 'stale', 'off');
     });
   }
 

@@ -45,7 +45,7 @@ export function serveDirectories(
       response.writeHead(404).end();
       return;
     }
-    readFile(join(mount[1], path.slice(mount[0].length))).then(
+    readFile(join(mount[1], decodeURI(path.slice(mount[0].length)))).then(
       (body) => response.writeHead(200, { 'content-type': CONTENT_TYPES[extname(path)] ?? 'text/plain', ...headers }).end(body),
       () => response.writeHead(404).end(),
     );

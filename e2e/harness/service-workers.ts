@@ -28,6 +28,12 @@ const strategies = {
     return stored ?? revalidation;
   },
   'http-cache': (request) => fetch(request.url, { headers: request.headers, cache: 'force-cache' }),
+  'add-headers': async (request) => {
+    const response = await fetch(request);
+    return new Response(response.body, { status: response.status, headers: [...response.headers, ['Cross-Origin-Resource-Policy', 'cross-origin']] });
+  },
+  // It answers every spelling of a path, from one entry.
+  'by-name': (request) => caches.match(decodeURI(new URL(request.url).pathname)),
   post: async (request) => {
     const key = await buildPostKey(request);
     return fetchAndStore(request, key).catch(async () => (await caches.match(key)) ?? Response.error());
@@ -47,7 +53,7 @@ self.addEventListener('install', (event) => {
 self.addEventListener('activate', (event) => event.waitUntil(self.clients.claim()));
 self.addEventListener('fetch', (event) => {
   const { pathname, searchParams } = new URL(event.request.url);
-  const strategy = strategies[searchParams.get('strategy') ?? /([\\w-]+)\\.json$/.exec(pathname)?.[1]];
+  const strategy = strategies[searchParams.get('strategy') ?? /([\\w-]+)\\.json$/.exec(decodeURI(pathname))?.[1]];
   if (strategy) event.respondWith(strategy(event.request));
 });
 `;

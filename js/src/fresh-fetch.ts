@@ -1,21 +1,29 @@
 // Every request to a provider, for the remote configuration and for the time goes through this file.
+import { deleteQueryNonceEntries, findNetworkResponse, hasOtherEntry, sendWithFragmentNonce } from './cache-storage.ts';
 import { ProviderError } from './direct/provider-error.ts';
 import { toError } from './errors.ts';
 import { HttpCacheBypass, selectCacheMode } from './http-cache.ts';
+import { addQueryNonce, createNonce, hasNonce, removeFragment } from './nonce.ts';
 import { RedirectMemory, splitQuery } from './redirects.ts';
-import { deleteStoredResponses, hasStoredResponse, isConstructedResponse, isPageControlled } from './service-worker.ts';
+import { hasCurrentDate, isConstructedResponse, isPageControlled } from './service-worker.ts';
 import type { HttpRequest } from './sources/feed-definition.ts';
 
-const NONCE_PARAMETER = '_fetchmesh';
 /** The statuses with which providers refuse an unknown parameter, or a signed URL that has changed. */
 const REFUSAL_STATUSES = [400, 401, 403, 404, 422];
 const MAX_PATH_COUNT = 4096;
 
 const STORED_MESSAGE = "a cache in the browser has answered with the response to an earlier request: exclude this URL from the service worker's routes";
 const CONSTRUCTED_MESSAGE = 'a service worker has constructed the response: exclude this URL from its routes';
-const EXACT_URL_MESSAGE =
-  `a cache in the browser may have answered, because the query parameter ${NONCE_PARAMETER} was refused or dropped: ` +
-  "set cacheBusting to false if the source's fetch passes on init.cache and no service worker caches this URL";
+const DATE_MESSAGE = "the response's Date is not the time of the request, so a service worker may have constructed it from a copy: exclude this URL from its routes";
+const UNPROVEN_MESSAGE =
+  "a cache in the browser may have answered, because the response's URL lacks the query parameter _fetchmesh: " +
+  "set cacheBusting to false if no service worker caches this URL, and if both that and the source's fetch pass on the request's cache mode";
+
+/** A response that may not be the server's answer to its request. */
+export class UnverifiedResponseError extends ProviderError {}
+
+/** The bounds on UTC minus `performance.now()`, or undefined if they are unknown. */
+type OffsetSource = () => Promise<{ minOffset: number; maxOffset: number } | undefined>;
 
 export interface FreshRequest extends HttpRequest {
   isStream?: boolean;
@@ -26,8 +34,12 @@ export interface FreshRequest extends HttpRequest {
   fetch?: ((url: string, init: RequestInit) => Promise<Response>) | undefined;
   /** False is the application's guarantee that its `fetch` and its service worker pass the request on to the network. */
   cacheBusting?: boolean | undefined;
+  /** Adds the nonce although nothing in the browser intercepts the request, so that a CDN has no copy. */
+  needsNonce?: boolean | undefined;
   /** Called before a second request, which repeats one that the provider has refused. */
   onRepeat?: (() => void) | undefined;
+  /** Gets the clone of a response that is refused although it may be the server's: a service worker may have constructed it, or taken it from the HTTP cache. */
+  onUnproven?: ((response: Response) => void) | undefined;
 }
 
 /** `fetch` refuses `user:password@` in a URL. As in a native peer, it becomes the `Authorization` header, unless the source has one. */
@@ -41,26 +53,20 @@ function moveUserInfo(request: FreshRequest): FreshRequest {
   return { ...request, url, headers: [...request.headers, ['Authorization', `Basic ${credentials}`]] };
 }
 
-function createNonce(): string {
-  return Array.from(crypto.getRandomValues(new Uint32Array(2)), (part) => part.toString(16).padStart(8, '0')).join('');
-}
+const resolveUrl = (url: string): string => removeFragment(new URL(url, globalThis.document?.baseURI ?? location.href).href);
 
-/** Leaves the other parameters as they are spelled, which `URLSearchParams` would not. */
-function addNonce(url: string, nonce: string): string {
-  const [address = ''] = url.split('#');
-  return `${address}${address.includes('?') ? '&' : '?'}${NONCE_PARAMETER}=${nonce}`;
-}
-
-function isSamePath(responseUrl: string, requestUrl: string): boolean {
-  return splitQuery(responseUrl)[0] === splitQuery(new URL(requestUrl, location.href).href)[0];
-}
-
-/** Other methods read only headers, at a URL that may be that of the page, whose copy must stay. */
-const isBodyRead = (method: string): boolean => method === 'GET' || method === 'POST';
-
-function refuseResponse(response: Response, error: ProviderError): never {
+function refuseResponse(response: Response, message: string): never {
   response.body?.cancel().catch(() => undefined);
-  throw error;
+  throw new UnverifiedResponseError(message, message === UNPROVEN_MESSAGE ? 'rejected' : 'failed');
+}
+
+/** One request on its way through a service worker or a source's `fetch`. */
+interface Attempt {
+  request: FreshRequest;
+  nonce: string;
+  hasQueryNonce: boolean;
+  /** Reports whether Cache Storage had an entry before the request that can be the response with `responseUrl`. */
+  hadCopy: (responseUrl: string) => boolean;
 }
 
 /**
@@ -68,7 +74,7 @@ function refuseResponse(response: Response, error: ProviderError): never {
  *
  * The cache mode is enough while the request goes straight to the network. A service worker or a source's `fetch` can ignore it,
  * so a request that passes through either has a nonce in its URL. No cache has an entry for that URL, and a stored response keeps the URL
- * of its own request. A response without the nonce counts only if no cache can have had a copy.
+ * of its own request. A response without the nonce counts only if no cache can have had a copy, or if Cache Storage has it under this request's nonce.
  * A CDN is beyond the page's control: `readCacheHeaders` bounds the age of its copy.
  */
 export class FreshFetcher {
@@ -76,56 +82,85 @@ export class FreshFetcher {
   private readonly redirects = new RedirectMemory();
   /** Whether the provider accepts the nonce, by URL without its query, once a request has succeeded. */
   private readonly isNonceAccepted = new Map<string, boolean>();
+  /** Measures UTC, which `Date` must agree with. The device's clock replaces a missing result. */
+  measureOffsets: OffsetSource = () => Promise.resolve(undefined);
 
   /** The message of its error has no URL, which can hold credentials. */
   async send(declared: FreshRequest, signal: AbortSignal): Promise<Response> {
     const request = moveUserInfo(declared);
     // The HTTP cache keeps no response to a POST.
-    const isIntercepted = isPageControlled() || (request.fetch !== undefined && request.method !== 'POST');
-    if (!isIntercepted) return this.sendToUrl(request, request.url, signal);
-    if (request.cacheBusting === false) {
-      await deleteCopies(request.method, this.redirects.resolve(request.url));
-      return this.sendToUrl(request, request.url, signal);
-    }
+    const isIntercepted = request.needsNonce || isPageControlled() || (request.fetch !== undefined && request.method !== 'POST');
+    if (!isIntercepted || request.cacheBusting === false) return this.sendToUrl(request, request.url, signal);
 
     const [path] = splitQuery(request.url);
     const isAccepted = this.isNonceAccepted.get(path);
-    let nonce = isAccepted === false ? undefined : createNonce();
-    let response = await this.sendVerified(request, nonce, signal);
+    let hasQueryNonce = isAccepted !== false;
+    let response = await this.sendVerified(request, hasQueryNonce, signal);
     const mayBeRefusal = REFUSAL_STATUSES.includes(response.status) && !response.headers.has('Retry-After');
     if (isAccepted === undefined && mayBeRefusal && !request.isStatusIgnored) {
       response.body?.cancel().catch(() => undefined);
       request.onRepeat?.();
-      response = await this.sendVerified(request, (nonce = undefined), signal);
+      response = await this.sendVerified(request, (hasQueryNonce = false), signal);
     }
     if (this.isNonceAccepted.size >= MAX_PATH_COUNT) this.isNonceAccepted.clear();
-    if (response.ok) this.isNonceAccepted.set(path, nonce !== undefined);
+    if (response.ok) this.isNonceAccepted.set(path, hasQueryNonce);
     return response;
   }
 
   /** Rejects if a cache can have answered. */
-  private async sendVerified(request: FreshRequest, nonce: string | undefined, signal: AbortSignal): Promise<Response> {
-    const sentUrl = this.redirects.resolve(request.url);
-    const hadCopy = await deleteCopies(request.method, sentUrl);
-    const isReusable = this.httpCache.createReuseTest();
-    const response = await this.sendToUrl(request, nonce ? addNonce(request.url, nonce) : request.url, signal);
-    if (!response.ok && !request.isStatusIgnored) return response;
-    if (isPageControlled() && isConstructedResponse(response)) refuseResponse(response, new ProviderError(CONSTRUCTED_MESSAGE, 'failed'));
-    const hasNonce = response.url.includes(`${NONCE_PARAMETER}=`);
-    // The source's `fetch` may have chosen another path.
-    if (hasNonce && isPageControlled() && !isSamePath(response.url, sentUrl)) deleteCopies(request.method, response.url).catch(() => undefined);
-    // A response that it has constructed has no URL.
-    if (nonce && (response.url === '' || response.url.includes(nonce))) return response;
-    const mayDropNonce = !nonce || response.redirected || request.fetch !== undefined;
-    if (!mayDropNonce || hasNonce) refuseResponse(response, new ProviderError(STORED_MESSAGE, 'failed'));
-
-    const mayBeFromHttpCache = request.fetch !== undefined && request.method !== 'POST' && isReusable(response);
-    if (mayBeFromHttpCache || (isPageControlled() && (await mayBeFromCacheStorage({ ...request, url: sentUrl }, response, hadCopy)))) {
-      // The provider may have refused the nonce's request for another reason, such as an expired token.
-      if (!nonce) this.isNonceAccepted.delete(splitQuery(request.url)[0]);
-      refuseResponse(response, new ProviderError(EXACT_URL_MESSAGE, 'rejected'));
+  private async sendVerified(request: FreshRequest, hasQueryNonce: boolean, signal: AbortSignal): Promise<Response> {
+    const nonce = createNonce();
+    const url = hasQueryNonce ? addQueryNonce(request.url, nonce) : request.url;
+    if (!isPageControlled()) return this.sendAttempt({ request, nonce, hasQueryNonce, hadCopy: () => false }, url, signal);
+    const storedUrl = resolveUrl(this.redirects.resolve(request.url));
+    const { deletedCount, keptCount } = await deleteQueryNonceEntries(storedUrl);
+    // A source's `fetch` may append to the URL, and would then extend the fragment.
+    if (!hasQueryNonce && !request.fetch && request.method === 'GET') {
+      return sendWithFragmentNonce(storedUrl, nonce, signal, (fragment, hadCopy) => this.sendAttempt({ request, nonce, hasQueryNonce, hadCopy }, removeFragment(url) + fragment, signal));
     }
-    return response;
+    return this.sendAttempt({ request, nonce, hasQueryNonce, hadCopy: () => keptCount > 0 || (deletedCount > 0 && !request.fetch) }, url, signal);
+  }
+
+  private async sendAttempt(attempt: Attempt, url: string, signal: AbortSignal): Promise<Response> {
+    const { request, nonce, hasQueryNonce } = attempt;
+    const [sentUrl, sentAt, isReusable] = [this.redirects.resolve(url), performance.now(), this.httpCache.createReuseTest()];
+    const response = await this.sendToUrl(request, url, signal);
+    if (!response.ok && !request.isStatusIgnored) return response;
+    if (isPageControlled()) await this.checkConstruction(request, response, sentAt);
+    if (response.url.includes(nonce)) {
+      // The source's `fetch` may have chosen another path, whose entries no request would delete.
+      if (request.fetch && isPageControlled() && splitQuery(response.url)[0] !== splitQuery(resolveUrl(sentUrl))[0]) deleteQueryNonceEntries(response.url).catch(() => undefined);
+      return response;
+    }
+    const isOtherUrl = isPageControlled() && !request.fetch && !response.redirected && response.url !== resolveUrl(sentUrl);
+    if (isOtherUrl || hasNonce(response.url)) refuseResponse(response, STORED_MESSAGE);
+
+    // A response that the source's `fetch` has constructed has no URL. That function has promised to pass on the nonce.
+    const mayHaveNonce = hasQueryNonce && response.url === '';
+    // Whatever intercepts a request can replace its cache mode.
+    const mayBeFromHttpCache = (request.fetch !== undefined || isPageControlled()) && !mayHaveNonce && request.method !== 'POST' && isReusable(response);
+    const verified = isPageControlled() ? await ruleOutCacheStorage(attempt, resolveUrl(sentUrl), response) : response;
+    if (verified !== response) response.body?.cancel().catch(() => undefined);
+    if (!verified || mayBeFromHttpCache) {
+      if (verified) request.onUnproven?.(verified.clone());
+      // The provider may have refused the nonce's request for another reason, such as an expired token.
+      if (!hasQueryNonce) this.isNonceAccepted.delete(splitQuery(request.url)[0]);
+      refuseResponse(verified ?? response, UNPROVEN_MESSAGE);
+    }
+    return verified;
+  }
+
+  /** Rejects if a service worker may have constructed `response` from a copy. The reference clock judges its own samples' `Date`. */
+  private async checkConstruction(request: FreshRequest, response: Response, sentAt: number): Promise<void> {
+    let message = isConstructedResponse(response) ? CONSTRUCTED_MESSAGE : undefined;
+    if (!message && response.type === 'basic' && !request.isStatusIgnored) {
+      const wallOffset = Date.now() - performance.now();
+      const { minOffset, maxOffset } = (await this.measureOffsets()) ?? { minOffset: wallOffset, maxOffset: wallOffset };
+      if (!hasCurrentDate(response, sentAt + minOffset, performance.now() + maxOffset, request.isPrivate ?? false)) message = DATE_MESSAGE;
+    }
+    if (!message) return;
+    request.onUnproven?.(response.clone());
+    refuseResponse(response, message);
   }
 
   private async sendToUrl(request: FreshRequest, declaredUrl: string, signal: AbortSignal): Promise<Response> {
@@ -134,7 +169,7 @@ export class FreshFetcher {
     try {
       // That function may replace the headers, so only the cache mode can bypass the cache.
       const response = await (fetchOption ? fetchOption(url, { method, headers, body, signal, cache: selectCacheMode(method) }) : this.httpCache.send({ ...request, url }, signal));
-      this.redirects.update(declaredUrl, response);
+      this.redirects.update(removeFragment(declaredUrl), response);
       return response;
     } catch (error) {
       const message = toError(error).message.replace(/\bhttps?:\/\/\S+/gi, '(URL)').replaceAll(url, url.length > 1 ? '(URL)' : url);
@@ -143,27 +178,23 @@ export class FreshFetcher {
   }
 }
 
-/**
- * Deletes what a service worker has stored for the path of `url`, and reports whether there was anything. A service worker that ignores
- * the query then reaches the network, and one that stores each URL does not fill the origin's quota.
- */
-async function deleteCopies(method: string, url: string): Promise<boolean> {
-  return isPageControlled() && isBodyRead(method) && deleteStoredResponses(url);
+/** Returns the network's response to a request whose `response` lacks the nonce, or undefined if that may be from Cache Storage. */
+async function ruleOutCacheStorage({ request, nonce, hasQueryNonce, hadCopy }: Attempt, url: string, response: Response): Promise<Response | undefined> {
+  // Cache Storage takes only a GET, so a service worker stores other methods under keys of its own.
+  if (request.method !== 'GET') return hasQueryNonce && response.url === '' ? response : undefined;
+  if (!request.fetch) return findNetworkResponse(url, nonce, response, hadCopy(response.url));
+  // A stored response cannot replace one that the source's `fetch` may have changed.
+  return hadCopy(response.url) || (await hasOtherEntry(url, nonce)) || (await hasOtherEntry(response.url || url, nonce)) ? undefined : response;
 }
 
-/** Judges a response without the nonce. `hadCopy` is the result of `deleteCopies` before its request. */
-async function mayBeFromCacheStorage({ method, url, isPrivate }: FreshRequest, response: Response, hadCopy: boolean): Promise<boolean> {
-  // Cache Storage takes only a GET, so a service worker stores other methods under keys of its own.
-  if (method !== 'GET') return true;
-  const isPathCleared = response.redirected || response.url === '' || isSamePath(response.url, url);
-  // A request that overlaps this one can store its response after the deletion. That is recent, but may be another user's.
-  if (isPathCleared && !isPrivate) return false;
-  return hadCopy || hasStoredResponse(isPathCleared ? url : response.url);
+interface SiteRequestOptions extends Pick<FreshRequest, 'isStatusIgnored' | 'onUnproven' | 'needsNonce'> {
+  signal: AbortSignal;
+  method?: 'GET' | 'HEAD' | 'OPTIONS';
 }
 
 let siteFetcher: FreshFetcher | undefined;
 
 /** Sends a request of the page that is not a source's. */
-export function fetchFresh(url: string, { signal, method = 'GET', isStatusIgnored = method !== 'GET' }: { signal: AbortSignal; method?: 'GET' | 'HEAD' | 'OPTIONS'; isStatusIgnored?: boolean }): Promise<Response> {
-  return (siteFetcher ??= new FreshFetcher()).send({ method, url, headers: [], body: undefined, isStatusIgnored }, signal);
+export function fetchFresh(url: string, { signal, method = 'GET', isStatusIgnored = method !== 'GET', onUnproven, needsNonce }: SiteRequestOptions): Promise<Response> {
+  return (siteFetcher ??= new FreshFetcher()).send({ method, url, headers: [], body: undefined, isStatusIgnored, onUnproven, needsNonce }, signal);
 }

@@ -18,7 +18,8 @@ export class ProviderClient {
   readonly retryDelays = new RetryDelays();
   /** Called for the second request that a redirect, a refused nonce or a silent proxy has caused, which has no token. */
   onExtraRequest: ((feed: FeedDefinition) => void) | undefined;
-  private readonly fetcher = new ProxyFailover(new FreshFetcher());
+  readonly freshFetcher = new FreshFetcher();
+  private readonly fetcher = new ProxyFailover(this.freshFetcher);
   /** In the order of their last use. */
   private readonly chainChecks = new Map<string, ChainCheck>();
 

@@ -59,6 +59,7 @@ export class ReferenceClock {
   private hasReportedError = false;
   private isRunning = false;
   private request: AbortController | undefined;
+  private singleSample: Promise<void> | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private readonly waiters: (() => void)[] = [];
   private readonly url: string | undefined;
@@ -114,6 +115,15 @@ export class ReferenceClock {
   waitForSample(): Promise<void> | undefined {
     if (!this.isSamplePending()) return undefined;
     return withTimeout('the sample', MAX_WAIT_MS, new Promise<void>((resolve) => this.waiters.push(resolve))).catch(() => undefined);
+  }
+
+  /** Returns the bounds for a single use. Without them it waits for a sample, which it requests if the clock is stopped. */
+  async measureOffsets(): Promise<UtcOffsets | undefined> {
+    if (this.isRunning) await this.waitForSample();
+    else if (this.isWide()) await (this.singleSample ??= this.addSample().finally(() => (this.singleSample = undefined)));
+    // Starting the clock cancels the single sample.
+    if (!this.bounds) await this.waitForSample();
+    return this.getOffsets();
   }
 
   /** Reports an error if the clock is why a feed whose latest provider time is `providerTime`, in Unix milliseconds or zero, cannot be live. */

@@ -1,13 +1,12 @@
 import { toError } from './errors.ts';
-import { fetchFresh } from './fresh-fetch.ts';
 import { getDeviceId, readSetting, writeSetting } from './local-settings.ts';
 import { buildConfig, parseRemoteConfig, type ResolvedConfig } from './remote-config.ts';
+import { RemoteFile } from './remote-file.ts';
 import type { MeshOptions, Mode, RemoteConfig, Rollout, Signers } from './types.ts';
 
 const DEFAULT_INTERVAL_MS = 30_000;
 /** How long a new tab waits for the file before it starts in the cached or default mode. */
 const FIRST_READ_TIMEOUT_MS = 2000;
-const READ_TIMEOUT_MS = 15_000;
 
 /** Returns the mode of a browser whose `percentile` is from 0 up to 100. Raising a percentage only adds browsers. */
 export function selectMode(rollout: Rollout, percentile: number): Mode {
@@ -21,6 +20,7 @@ export class RolloutController {
   private config: ResolvedConfig | undefined;
   /** The configuration before a rollback, whose `mesh` modes hold until `rollbackTimer` fires. */
   private configBeforeRollback: RemoteConfig | undefined;
+  private file: RemoteFile | undefined;
   private configText: string | undefined;
   /** The last configuration that a tab of this browser resolved, as far as this tab has read it, and its text in localStorage. */
   private lastConfig: ResolvedConfig | undefined;
@@ -78,10 +78,9 @@ export class RolloutController {
   }
 
   private async readConfig(url: string): Promise<void> {
+    const intervalMs = this.options.remoteConfigIntervalMs ?? DEFAULT_INTERVAL_MS;
     try {
-      const response = await fetchFresh(new URL(url, this.baseUrl).href, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
-      if (!response.ok) throw new Error(`HTTP ${response.status}`);
-      const text = await response.text();
+      const text = await (this.file ??= new RemoteFile(new URL(url, this.baseUrl), this.options.namespace, intervalMs)).readText();
       if (this.isClosed) return;
       if (text !== this.configText) {
         const previous = this.readStoredConfig();
@@ -101,7 +100,6 @@ export class RolloutController {
       this.applyFallback();
     }
     if (this.isClosed) return;
-    const intervalMs = this.options.remoteConfigIntervalMs ?? DEFAULT_INTERVAL_MS;
     this.readTimer = setTimeout(() => void this.readConfig(url), intervalMs * (0.75 + Math.random() / 2));
   }
 

@@ -1,10 +1,10 @@
-// What a page can learn about the service workers of its origin. It cannot send a request that bypasses them.
-import { withTimeout } from './errors.ts';
+// What a page can learn about the service workers of its origin. Its `fetch` cannot bypass them.
+import { readCacheHeaders } from './direct/headers.ts';
 
 /** No event announces a registration whose scope has the Worker's script and not the page. */
 const REGISTRATION_CHECK_INTERVAL_MS = 5000;
-const STORAGE_TIMEOUT_MS = 5000;
-const SAME_PATH: CacheQueryOptions = { ignoreSearch: true, ignoreVary: true };
+/** `Date` counts whole seconds, a server may update it late, and an origin's servers differ slightly. */
+const DATE_TOLERANCE_MS = 2500;
 
 /** It is absent on a server and in an insecure context, and its getter throws in a sandboxed frame. */
 function getContainer(): ServiceWorkerContainer | undefined {
@@ -40,24 +40,20 @@ export function watchServiceWorkers(onFound: () => void): () => void {
   };
 }
 
-/** Reports whether Cache Storage has a response for the path of `url`. One that fails for the page fails for its service worker too. */
-export function hasStoredResponse(url: string): Promise<boolean> {
-  const findMatch = async (): Promise<boolean> => (await caches.match(url, SAME_PATH)) !== undefined;
-  return withTimeout('reading Cache Storage', STORAGE_TIMEOUT_MS, findMatch().catch(() => false));
-}
-
-/** Deletes the responses for the path of `url` from Cache Storage, and reports whether there was one. */
-export async function deleteStoredResponses(url: string): Promise<boolean> {
-  if (!(await hasStoredResponse(url))) return false;
-  const deleteMatches = async (): Promise<unknown> => Promise.all((await caches.keys()).map(async (name) => (await caches.open(name)).delete(url, SAME_PATH)));
-  await withTimeout('deleting from Cache Storage', STORAGE_TIMEOUT_MS, deleteMatches());
-  return true;
-}
-
 /**
  * Reports whether a service worker has constructed `response`, which then has the URL of the request whatever its content.
  * The browser gives it the type of a same-origin response (Fetch, "main fetch"), and it has no `Date` unless that was copied.
  */
 export function isConstructedResponse({ type, url, headers }: Response): boolean {
   return type === 'basic' && (new URL(url, location.href).origin !== location.origin || !headers.has('Date'));
+}
+
+/**
+ * Reports whether the `Date` of a same-origin response is that of a request between `sentAt` and `receivedAt`, in Unix milliseconds.
+ * Nothing else reveals a response that a service worker has constructed from a stored body and its headers. A CDN's copy may be as old
+ * as its headers allow, but a private response only as old as its `Age` states.
+ */
+export function hasCurrentDate({ headers }: Response, sentAt: number, receivedAt: number, isPrivate: boolean): boolean {
+  const { date = 0, ageMs = 0, ageBoundMs = 0 } = readCacheHeaders(headers);
+  return date >= sentAt - (isPrivate ? ageMs : ageBoundMs) - DATE_TOLERANCE_MS && date <= receivedAt + DATE_TOLERANCE_MS;
 }

@@ -118,19 +118,53 @@ test.for<[string, Partial<FreshRequest>, string]>([
   expect(await readOutcome(new FreshFetcher(), { ...request, fetch })).toBe(expectedUrl);
 });
 
-/** Makes `respond` the service worker of a page of https://site.test. Returns the URLs in Cache Storage. */
-function installServiceWorker(respond: (url: string) => Response): Set<string> {
-  const storedUrls = new Set<string>();
-  const listMatches = (url: string): string[] => [...storedUrls].filter((stored) => stored.split('?')[0] === url.split('?')[0]);
+/** The one cache of Cache Storage. A key keeps its fragment, which no lookup compares. */
+class CacheModel {
+  readonly entries = new Map<string, [responseUrl: string, body: string, fields: { redirected: boolean }]>();
+
+  listKeys(url: string, { ignoreSearch }: CacheQueryOptions = {}): string[] {
+    const trim = (text: string): string => text.replace(ignoreSearch ? /[?#].*/ : /#.*/, '');
+    return [...this.entries.keys()].filter((key) => trim(key) === trim(url));
+  }
+
+  /** Stores a response that was received at `responseUrl`, and returns it. */
+  put(url: string, body: string, responseUrl = url.replace(/#.*/, '')): Response {
+    for (const key of this.listKeys(url)) this.entries.delete(key);
+    this.entries.set(url, [responseUrl, body, { redirected: !url.startsWith(responseUrl) }]);
+    return this.find(url) as Response;
+  }
+
+  findAll(url: string, options?: CacheQueryOptions): Response[] {
+    const keys = this.listKeys(url, options);
+    return [...this.entries].filter(([key]) => keys.includes(key)).map(([, [responseUrl, body, fields]]) => createResponse(responseUrl, body, {}, fields));
+  }
+
+  find(url: string, options?: CacheQueryOptions): Response | undefined {
+    return this.findAll(url, options)[0];
+  }
+}
+
+/** Makes `respond` the service worker of a page of https://site.test. */
+function installServiceWorker(respond: (url: string, cache: CacheModel) => Response | Promise<Response>): CacheModel {
+  const cache = new CacheModel();
+  let lastRequest: Promise<unknown> = Promise.resolve();
+  const requestLock = (_: string, { mode }: LockOptions, run: () => Promise<unknown>): Promise<unknown> => (mode === 'shared' ? run() : (lastRequest = lastRequest.then(run, run)));
   vi.stubGlobal('location', new URL('https://site.test'));
-  vi.stubGlobal('navigator', { serviceWorker: { controller: {} } });
-  vi.stubGlobal('fetch', (url: string) => Promise.resolve(respond(url)));
-  vi.stubGlobal('caches', {
-    match: (url: string) => Promise.resolve(listMatches(url)[0]),
-    keys: () => Promise.resolve(['runtime']),
-    open: () => Promise.resolve({ delete: (url: string) => Promise.resolve(listMatches(url).map((stored) => storedUrls.delete(stored))) }),
-  });
-  return storedUrls;
+  vi.stubGlobal('navigator', { serviceWorker: { controller: {} }, locks: { request: requestLock } });
+  vi.stubGlobal('fetch', async (url: string) => respond(url, cache));
+  const methods = {
+    keys: (url: string, options: CacheQueryOptions) => Promise.resolve(cache.listKeys(url, options).map((key) => ({ url: key }))),
+    match: ({ url }: Request) => Promise.resolve(cache.find(url)),
+    matchAll: (url: string, options: CacheQueryOptions) => Promise.resolve(cache.findAll(url, options)),
+    delete: ({ url }: Request) => Promise.resolve(cache.listKeys(url).map((key) => cache.entries.delete(key))),
+  };
+  vi.stubGlobal('caches', { match: (url: string, options: CacheQueryOptions) => Promise.resolve(cache.find(url, options)), keys: () => Promise.resolve(['runtime']), open: () => Promise.resolve(methods) });
+  return cache;
+}
+
+/** As `installServiceWorker`, before a provider that refuses the nonce in the query. */
+function installBeforeStrictProvider(respond: Parameters<typeof installServiceWorker>[0]): CacheModel {
+  return installServiceWorker((url, cache) => (/[?&]_fetchmesh/.test(url) ? createResponse(url, '', { status: 400 }) : respond(url, cache)));
 }
 
 test.for<[string, (url: string) => Response]>([
@@ -144,37 +178,110 @@ test.for<[string, (url: string) => Response]>([
 });
 
 test("a response from the page's origin counts as constructed unless it has a Date", async () => {
-  installServiceWorker((url) => createResponse(url, 'new', { headers: url.includes('dated') ? { Date: 'x' } : {} }, { type: 'basic' }));
+  installServiceWorker((url) => createResponse(url, 'new', { headers: url.includes('dated') ? { Date: new Date().toUTCString() } : {} }, { type: 'basic' }));
   expect(await readOutcome(new FreshFetcher(), { url: 'https://site.test/dated' })).toBe('new');
   expect(await readOutcome(new FreshFetcher(), { url: 'https://site.test/price' })).toContain('has constructed the response');
 });
 
-test.for<[string, Partial<FreshRequest>, boolean, string]>([
-  ['a public GET', {}, true, 'new'],
-  ['a private GET that it does not store', { isPrivate: true }, false, 'new'],
-  ['a private GET that it stores', { isPrivate: true }, true, 'set cacheBusting to false'],
-  ['a POST', { method: 'POST' }, false, 'set cacheBusting to false'],
-  ['a POST without cacheBusting', { method: 'POST', cacheBusting: false }, false, 'new'],
-])('with a service worker and a provider that refuses the nonce, the outcome of %s', async ([, request, isStoring, expectedOutcome]) => {
-  const storedUrls = installServiceWorker((url) => {
-    if (url.includes('_fetchmesh')) return createResponse(url, '', { status: 400 });
-    const body = storedUrls.has(url) ? 'old' : 'new';
-    if (isStoring) storedUrls.add(url);
-    return createResponse(url, body);
-  });
+test.for<[string, number, ResponseHeaders, boolean, string]>([
+  ['a current Date', 0, {}, true, 'body'],
+  ['a Date 10 s ago', -10_000, {}, false, 'Date is not the time'],
+  ['a Date in 10 s', 10_000, {}, false, 'Date is not the time'],
+  ['a Date as old as its Age', -10_000, { Age: '10' }, true, 'body'],
+  ['a Date within max-age', -10_000, { 'Cache-Control': 'max-age=60' }, false, 'body'],
+  ['a Date within max-age, for a private source', -10_000, { 'Cache-Control': 'max-age=60' }, true, 'Date is not the time'],
+])("the outcome of a response from the page's origin with %s, on a device whose clock is an hour ahead", async ([, shiftMs, headers, isPrivate, expectedOutcome]) => {
+  const offset = Date.now() - 3_600_000 - performance.now();
+  installServiceWorker((url) => createResponse(url, 'body', { headers: { ...headers, Date: new Date(performance.now() + offset + shiftMs).toUTCString() } }, { type: 'basic' }));
+  const fetcher = Object.assign(new FreshFetcher(), { measureOffsets: () => Promise.resolve({ minOffset: offset, maxOffset: offset }) });
+  expect(await readOutcome(fetcher, { url: 'https://site.test/account', isPrivate })).toContain(expectedOutcome);
+});
+
+type Strategy = (url: string, cache: CacheModel, body: string) => Response;
+
+test.for<[string, Strategy]>([
+  ['stores nothing', (_, __, body) => createResponse(ACCOUNT_URL, body)],
+  ['is network-first', (url, cache, body) => cache.put(url, body)],
+  ['is cache-first', (url, cache, body) => cache.find(url) ?? cache.put(url, body)],
+  ['stores a response after it has returned it', (url, cache, body) => (setTimeout(() => cache.put(url, body), 15), cache.find(url) ?? createResponse(ACCOUNT_URL, body))],
+])("if the provider refuses the nonce and the service worker %s, each request gets its own response", async ([, respond]) => {
+  let count = 0;
+  installBeforeStrictProvider((url, cache) => respond(url, cache, String(++count)));
   const fetcher = new FreshFetcher();
-  for (let index = 0; index < 3; index++) expect(await readOutcome(fetcher, request)).toContain(expectedOutcome);
+  for (const expectedBody of ['1', '2']) {
+    expect(await readOutcome(fetcher, { isPrivate: true })).toBe(expectedBody);
+    await new Promise((resolve) => setTimeout(resolve, 30));
+  }
+  expect(await Promise.all([readOutcome(fetcher, {}), readOutcome(fetcher, {})])).toEqual(['3', '4']);
+});
+
+test.for<[string, Partial<FreshRequest>, (cache: CacheModel) => Response]>([
+  ['of an overlapping request', {}, (cache) => cache.put(`${ACCOUNT_URL}#_fetchmesh=0123456789abcdef`, 'old')],
+  ["of the application's overlapping request", {}, (cache) => cache.put(ACCOUNT_URL, 'old')],
+  ['for another query', {}, (cache) => cache.put(`${ACCOUNT_URL}?id=2`, 'old')],
+  ['for another query, after a redirect', {}, (cache) => cache.put(`${ACCOUNT_URL}?id=2`, 'old', 'https://api.test/2')],
+  ['for another query, through a fetch option', { fetch: (url) => fetch(url) }, (cache) => cache.put(`${ACCOUNT_URL}?id=2`, 'old')],
+  ['that the HTTP cache can have kept', {}, () => createResponse(ACCOUNT_URL, 'old', { headers: CACHEABLE })],
+  ['to a POST', { method: 'POST' }, () => createResponse(ACCOUNT_URL, 'old')],
+])("if the provider refuses the nonce, a service worker's response %s is refused", async ([, request, respond]) => {
+  installBeforeStrictProvider((_, cache) => respond(cache));
+  expect(await readOutcome(new FreshFetcher(), request)).toContain('a cache in the browser');
+});
+
+test('a copy that the service worker deletes as it answers is refused', async () => {
+  const cache = installBeforeStrictProvider((url) => {
+    const copy = cache.find(url) as Response;
+    cache.entries.clear();
+    return copy;
+  });
+  cache.put(ACCOUNT_URL, 'old');
+  expect(await readOutcome(new FreshFetcher(), {})).toContain('a cache in the browser');
+});
+
+test('a POST without cacheBusting is accepted from a provider that refuses the nonce', async () => {
+  installBeforeStrictProvider((url) => createResponse(url, 'new'));
+  expect(await readOutcome(new FreshFetcher(), { method: 'POST', cacheBusting: false })).toBe('new');
+});
+
+test.for<[string, Partial<FreshRequest>, typeof installServiceWorker]>([
+  ['a GET', {}, installServiceWorker],
+  ['a POST', { method: 'POST' }, installServiceWorker],
+  ['a GET without cacheBusting', { cacheBusting: false }, installServiceWorker],
+  ['a GET whose nonce is refused', { url: `${ACCOUNT_URL}?id=1` }, installBeforeStrictProvider],
+])("%s leaves the application's entries for its path in Cache Storage", async ([, request, install]) => {
+  const cache = install((url) => createResponse(url.replace(/#.*/, ''), 'new'));
+  const keys = [ACCOUNT_URL, `${ACCOUNT_URL}?draft=1`, `${ACCOUNT_URL}?_fetchmesh=mine`];
+  for (const key of keys) cache.put(key, 'saved');
+  expect(await readOutcome(new FreshFetcher(), request)).toBe('new');
+  expect([...cache.entries.keys()]).toEqual(keys);
+});
+
+test("a response that has replaced the application's entry stays for an outage", async () => {
+  let isDown = false;
+  const cache = installBeforeStrictProvider((url) => (isDown ? (cache.find(url) as Response) : cache.put(url, 'new')));
+  const fetcher = new FreshFetcher();
+  cache.put(ACCOUNT_URL, 'saved');
+  for (let index = 0; index < 2; index++) expect(await readOutcome(fetcher, {})).toBe('new');
+  isDown = true;
+  expect(await readOutcome(fetcher, {})).toContain('a cache in the browser');
+  expect(await cache.find(ACCOUNT_URL)?.text()).toBe('new');
 });
 
 test("a service worker's copy of a URL that the fetch option has chosen is refused", async () => {
-  installServiceWorker((url) => createResponse(url, 'old')).add('https://other.test/account');
+  installServiceWorker((url) => createResponse(url, 'old')).put('https://other.test/account', 'old');
   expect(await readOutcome(new FreshFetcher(), { fetch: () => fetch('https://other.test/account') })).toContain('set cacheBusting to false');
 });
 
+test("the application's entry is refused if a fetch option constructs its response from it", async () => {
+  installServiceWorker((url, cache) => cache.find(url, { ignoreSearch: true }) as Response).put(ACCOUNT_URL, 'old');
+  expect(await readOutcome(new FreshFetcher(), { fetch: async (url) => new Response(await (await fetch(url)).text()) })).toContain('set cacheBusting to false');
+});
+
 test("the site's offline page is refused as an answer, and stays in Cache Storage", async () => {
-  const storedUrls = installServiceWorker(() => createResponse('https://site.test/offline', 'old')).add('https://site.test/offline');
+  const cache = installServiceWorker(() => createResponse('https://site.test/offline', 'old'));
+  cache.put('https://site.test/offline', 'old');
   for (const request of [{}, { fetch }]) expect(await readOutcome(new FreshFetcher(), request)).toContain('a cache in the browser');
-  expect(storedUrls.size).toBe(1);
+  expect(cache.entries.size).toBe(1);
 });
 
 test.for<[string, Partial<FreshRequest>]>([
@@ -182,17 +289,15 @@ test.for<[string, Partial<FreshRequest>]>([
   ['that redirects to a trailing slash', { url: `${ACCOUNT_URL}s` }],
   ['that the fetch option replaces', { fetch: (url) => fetch(`https://proxy.test/?url=${url}`) }],
 ])('a service worker that stores every response keeps at most two for a path %s', async ([, request]) => {
-  const storedUrls = installServiceWorker((url) => {
-    storedUrls.add(url);
-    return createResponse(url.replace('accounts?', 'accounts/?'), 'new', {}, { redirected: url.includes('accounts?') });
-  });
+  const cache = installServiceWorker((url) => cache.put(url, 'new', url.replace('accounts?', 'accounts/?')));
   const fetcher = new FreshFetcher();
   for (let index = 0; index < 10; index++) expect(await readOutcome(fetcher, request)).toBe('new');
-  expect(storedUrls.size).toBeLessThanOrEqual(2);
+  expect(cache.entries.size).toBeLessThanOrEqual(2);
 });
 
 test("a HEAD deletes no copy of the site's page, and its response is checked whatever its status", async () => {
-  const storedUrls = installServiceWorker(() => createResponse('https://site.test/', '', { status: 404, headers: { Date: 'x' } }, { type: 'basic' })).add('https://site.test/');
+  const cache = installServiceWorker(() => createResponse('https://site.test/', '', { status: 404, headers: { Date: 'x' } }, { type: 'basic' }));
+  cache.put('https://site.test/', 'page');
   await expect(fetchFresh('https://site.test/', { method: 'HEAD', signal })).rejects.toThrow('an earlier request');
-  expect(storedUrls.size).toBe(1);
+  expect(cache.entries.size).toBe(1);
 });
