@@ -10,20 +10,26 @@ import (
 )
 
 // readAge returns the Age of a response, and its age bound for a peer that cannot read that header.
-func readAge(header http.Header) (age, boundWithoutAge time.Duration) {
+func readAge(header http.Header, isDateReadable bool) (age, boundWithoutAge time.Duration) {
 	age, _ = provider.ParseAge(strings.Join(header.Values("Age"), ","))
-	lifetime, maxStale := provider.ParseCacheControl(strings.Join(header.Values("Cache-Control"), ","))
-	return age, lifetime + maxStale
+	date := ""
+	if isDateReadable {
+		date = header.Get("Date")
+	}
+	return age, provider.GetReuseTime(strings.Join(header.Values("Cache-Control"), ","), header.Get("Expires"), date)
 }
 
-// checkAgeBounds reports the responses whose age a peer must take from Cache-Control, because they have no Age or a tab cannot read it.
+// checkAgeBounds reports the responses whose age a peer must take from Cache-Control or Expires, because they have no Age or a tab cannot read it.
 // checkStaleness covers a readable Age.
 func (c *check) checkAgeBounds(feed *provider.Feed, headers []http.Header, samples []sample, origin string) {
 	var longestBound time.Duration
 	isAgeHidden, isAlwaysOld := false, true
 	for _, header := range headers {
-		age, bound := readAge(header)
-		isReadable := isSameOrigin(feed, origin) || isOriginAllowed(header, origin) && isExposed(header, "age")
+		canRead := func(name string) bool {
+			return isSameOrigin(feed, origin) || isOriginAllowed(header, origin) && isExposed(header, name)
+		}
+		age, bound := readAge(header, canRead("date"))
+		isReadable := canRead("age")
 		if header.Get("Age") != "" && isReadable {
 			bound = 0
 		} else if age > bound {
@@ -44,6 +50,10 @@ func (c *check) checkAgeBounds(feed *provider.Feed, headers []http.Header, sampl
 	// A source's own times can show that an old copy is current.
 	if isAlwaysOld && len(samples) > 0 && samples[0].asOf == 0 && samples[0].publishedAt == 0 && samples[0].nextAt == 0 {
 		level = LevelFail
+	}
+	if longestBound == provider.UnknownReuseTime {
+		c.add(level, "Expires or Cache-Control lets a shared cache answer with a copy of any age, and %s, so the response counts as old: %s", cause, advice)
+		return
 	}
 	c.add(level, "Cache-Control lets a shared cache answer for %v, and %s, so the response counts as that old: %s", longestBound, cause, advice)
 }

@@ -10,6 +10,16 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
+func TestExpiresWithoutAReadableAgeIsReported(t *testing.T) {
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		writer.Header().Set("Expires", "Fri, 01 Jan 2100 00:00:00 GMT")
+		fmt.Fprint(writer, "1")
+	}))
+	feed := newFeed(t, `"scope":"public","url":"`+url+`/"`)
+	expectFindings(t, Run(t.Context(), Options{Feeds: []*provider.Feed{feed}, Origin: "https://app.test"}), "fail: Expires or Cache-Control lets a shared cache answer with a copy of any age")
+}
+
 func TestCacheControlWithoutAReadableAgeIsReported(t *testing.T) {
 	const finding = "Cache-Control lets a shared cache answer for "
 	for _, test := range []struct{ cacheControl, age, members, expected string }{

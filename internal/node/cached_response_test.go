@@ -1,11 +1,14 @@
 package node
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
@@ -44,6 +47,38 @@ func TestFetchDirectRefusesAResponseThatMayBeAnOldCopy(t *testing.T) {
 		_, err := n.FetchDirect(t.Context(), Feed{Feed: feed})
 		if test.mayBeOld != (err != nil) || err != nil && !strings.Contains(err.Error(), "cached copy") {
 			t.Errorf("%+v: got the error %v", test, err)
+		}
+	}
+}
+
+// js/test/cache-headers.test.ts runs the same table.
+func TestFetchDirectAcceptsACacheableResponseThatItsTimesProveCurrent(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile("../../testdata/cached-times-cases.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var cases []struct {
+		Name, Field string
+		Timing      json.RawMessage
+		OffsetMs    int64
+		IsCurrent   bool
+	}
+	if err := json.Unmarshal(text, &cases); err != nil {
+		t.Fatal(err)
+	}
+	n := startNode(t, meshtest.StartTracker(t), Options{})
+	for _, test := range cases {
+		url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Cache-Control", "max-age=60")
+			fmt.Fprintf(writer, `{"price":1,"time":%d}`, time.Now().UnixMilli()+test.OffsetMs)
+		}))
+		const layout = `{"key":"prices","scope":"private","url":%q,"timing":%s,"response":{"content":"price",%q:"time"}}`
+		subscription, feed := subscribeDocument(t, n, fmt.Sprintf(layout, url, test.Timing, test.Field))
+		subscription.Close()
+		_, err := n.FetchDirect(t.Context(), Feed{Feed: feed})
+		if test.IsCurrent != (err == nil) || err != nil && !strings.Contains(err.Error(), "cached copy") {
+			t.Errorf("%s: got the error %v", test.Name, err)
 		}
 	}
 }

@@ -18,6 +18,8 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
@@ -281,12 +283,25 @@ func (n *Node) FetchDirect(ctx context.Context, feed Feed) (driver.FetchResult, 
 	result, err := n.applyDefaultFetch(feed, 0).Request(ctx, driver.FetchRequest{}, nil)
 	if err == nil && result.Outcome != driver.OutcomeContent {
 		err = errors.New("response has no content")
-	} else if err == nil && result.AgeBound > driver.FreshnessBound {
-		err = fmt.Errorf("the response may be a cached copy that is %v old by its Age or Cache-Control header, expected at most %v", result.AgeBound, driver.FreshnessBound)
+	} else if err == nil && result.AgeBound > driver.FreshnessBound && !n.isCurrentByTimes(&feed.Source.Contract, &result) {
+		err = fmt.Errorf("the response may be a cached copy that is %v old by its Age, Cache-Control or Expires header, expected at most %v or times that show it to be current", result.AgeBound, driver.FreshnessBound)
 	} else if age := feed.Source.GetSignedAge(&result); err == nil && age > driver.FreshnessBound {
 		err = fmt.Errorf("proxy signs the value as current only until %v ago, expected at most %v: its provider lags or answers from a cache", age, driver.FreshnessBound)
 	}
 	return result, err
+}
+
+// isCurrentByTimes reports whether the times of result and the reference clock prove it current, whichever cache has kept it.
+func (n *Node) isCurrentByTimes(contract *record.Contract, result *driver.FetchResult) (isCurrent bool) {
+	n.waitForReference()
+	n.call(func(core.Time) {
+		if !n.reference.ReadAt.IsZero() {
+			_, latest := n.reference.Convert(n.readAt)
+			times := &record.Record{PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt}
+			isCurrent = lease.IsCurrentAt(contract, times, latest.UnixMilli())
+		}
+	})
+	return isCurrent
 }
 
 func (h host) Preconnect(id core.FeedID) {

@@ -12,6 +12,8 @@ const (
 	maxRetryAfter = 24 * time.Hour
 	// maxDeltaSeconds replaces a larger Age or max-age (RFC 9111, section 1.2.2).
 	maxDeltaSeconds = 1 << 31
+	// An Expires before firstCurrentYear is in the past by any clock.
+	firstCurrentYear = 2025
 )
 
 // Header is one HTTP header field. A response joins the values of a repeated field with commas.
@@ -47,20 +49,46 @@ func parseRetryAfter(headers []Header) time.Duration {
 	return time.Duration(min(milliseconds, uint64(maxRetryAfter.Milliseconds()))) * time.Millisecond
 }
 
-// readCacheHeaders sets the fields of result that Age, Cache-Control and Date give (RFC 9111).
+// readCacheHeaders sets the fields of result that Age, Cache-Control, Expires and Date give (RFC 9111).
 func readCacheHeaders(result *driver.FetchResult, headers []Header) {
 	result.Age, result.HasAge = ParseAge(findHeader(headers, "Age"))
 	if date, ok := parseHTTPDate(findHeader(headers, "Date")); ok && date <= maxUnixMilliseconds {
 		result.Date = int64(date)
 	}
-	var maxStale time.Duration
-	result.MaxAge, maxStale = ParseCacheControl(findHeader(headers, "Cache-Control"))
+	cacheControl := findHeader(headers, "Cache-Control")
+	result.MaxAge, _, _ = parseCacheControl(cacheControl)
 	if result.HasAge {
 		result.AgeBound = result.Age + time.Second
 	} else {
 		// CORS hides Age by default, and some caches omit it, so its absence does not show that the origin has answered.
-		result.AgeBound = result.MaxAge + maxStale
+		result.AgeBound = GetReuseTime(cacheControl, findHeader(headers, "Expires"), findHeader(headers, "Date"))
 	}
+}
+
+// UnknownReuseTime is the result of GetReuseTime if the headers give no bound.
+const UnknownReuseTime = maxDeltaSeconds * time.Second
+
+// GetReuseTime returns the longest time for which a response with these header values lets a shared cache serve it.
+// Expires gives the end of that time but not its start, because some caches replace Date by the current time.
+func GetReuseTime(cacheControl, expires, date string) time.Duration {
+	lifetime, maxStale, hasLifetime := parseCacheControl(cacheControl)
+	if !hasLifetime && !hasExpired(expires, date) {
+		return UnknownReuseTime
+	}
+	return lifetime + maxStale
+}
+
+// hasExpired reports whether expires is absent, no date (RFC 9111, section 5.3), or certainly not after date.
+// It finds an old year in any format, because servers forbid caching with constants of their own spelling.
+func hasExpired(expires, date string) bool {
+	for digits := range strings.FieldsFuncSeq(expires, func(r rune) bool { return r < '0' || r > '9' }) {
+		if year, _ := strconv.Atoi(digits); year >= 1900 && year < firstCurrentYear {
+			return true
+		}
+	}
+	expiresAt, isValid := parseHTTPDate(expires)
+	sentAt, hasDate := parseHTTPDate(date)
+	return !strings.Contains(expires, ":") || isValid && hasDate && expiresAt <= sentAt
 }
 
 // ParseAge parses the values of an Age header, joined by commas. Stacked caches may each add one, and the largest is the safe one.
@@ -73,9 +101,10 @@ func ParseAge(values string) (maxAge time.Duration, hasAge bool) {
 	return maxAge, hasAge
 }
 
-// ParseCacheControl returns a response's freshness lifetime in a shared cache, and the time after it
+// parseCacheControl returns a response's freshness lifetime in a shared cache, and the time after it
 // for which that cache may serve the response stale (RFC 5861). A repeated directive has its largest value.
-func ParseCacheControl(text string) (lifetime, maxStale time.Duration) {
+// hasLifetime means that a directive overrides Expires.
+func parseCacheControl(text string) (lifetime, maxStale time.Duration, hasLifetime bool) {
 	var maxAge, sharedMaxAge time.Duration
 	hasSharedMaxAge := false
 	for directive := range strings.SplitSeq(strings.ToLower(text), ",") {
@@ -84,10 +113,10 @@ func ParseCacheControl(text string) (lifetime, maxStale time.Duration) {
 		switch name {
 		case "no-store", "no-cache", "private":
 			if !hasValue {
-				return 0, 0
+				return 0, 0, true
 			}
 		case "max-age":
-			maxAge = max(maxAge, delta)
+			maxAge, hasLifetime = max(maxAge, delta), hasLifetime || isValid
 		case "s-maxage":
 			sharedMaxAge, hasSharedMaxAge = max(sharedMaxAge, delta), hasSharedMaxAge || isValid
 		case "stale-while-revalidate", "stale-if-error":
@@ -99,9 +128,9 @@ func ParseCacheControl(text string) (lifetime, maxStale time.Duration) {
 		}
 	}
 	if hasSharedMaxAge {
-		return sharedMaxAge, maxStale
+		return sharedMaxAge, maxStale, true
 	}
-	return maxAge, maxStale
+	return maxAge, maxStale, hasLifetime
 }
 
 func parseDeltaSeconds(text string) (time.Duration, bool) {

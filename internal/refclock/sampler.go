@@ -104,8 +104,7 @@ func (s *sampler) addSample(ctx context.Context) error {
 	isOld := isKnown && latest.Before(known.Earliest)
 	// Some caches send the Date of the stored copy, and others the current one. Some send no Age.
 	age, hasAge := provider.ParseAge(strings.Join(response.Header.Values("Age"), ","))
-	lifetime, maxStale := provider.ParseCacheControl(strings.Join(response.Header.Values("Cache-Control"), ","))
-	maxAge := lifetime + maxStale
+	maxAge := provider.GetReuseTime(strings.Join(response.Header.Values("Cache-Control"), ","), response.Header.Get("Expires"), response.Header.Get("Date"))
 	if hasAge {
 		maxAge = age + resolution
 	}

@@ -22,8 +22,19 @@ const UNPROVEN_MESSAGE =
 /** A response that may not be the server's answer to its request. */
 export class UnverifiedResponseError extends ProviderError {}
 
-/** The bounds on UTC minus `performance.now()`, or undefined if they are unknown. */
-type OffsetSource = () => Promise<{ minOffset: number; maxOffset: number } | undefined>;
+/** The bounds on UTC minus `performance.now()`. */
+export interface UtcOffsets {
+  minOffset: number;
+  maxOffset: number;
+}
+
+/** Its result is undefined if the reference clock is unavailable. */
+export type OffsetSource = () => Promise<UtcOffsets | undefined>;
+
+export function getWallOffsets(): UtcOffsets {
+  const offset = Date.now() - performance.now();
+  return { minOffset: offset, maxOffset: offset };
+}
 
 export interface FreshRequest extends HttpRequest {
   isStream?: boolean;
@@ -82,8 +93,12 @@ export class FreshFetcher {
   private readonly redirects = new RedirectMemory();
   /** Whether the provider accepts the nonce, by URL without its query, once a request has succeeded. */
   private readonly isNonceAccepted = new Map<string, boolean>();
-  /** Measures UTC, which `Date` must agree with. The device's clock replaces a missing result. */
-  measureOffsets: OffsetSource = () => Promise.resolve(undefined);
+  private readonly measureOffsets: OffsetSource | undefined;
+
+  /** `measureOffsets` measures UTC, which `Date` must agree with. The device's clock replaces a missing result. */
+  constructor(measureOffsets?: OffsetSource) {
+    this.measureOffsets = measureOffsets;
+  }
 
   /** The message of its error has no URL, which can hold credentials. */
   async send(declared: FreshRequest, signal: AbortSignal): Promise<Response> {
@@ -154,8 +169,7 @@ export class FreshFetcher {
   private async checkConstruction(request: FreshRequest, response: Response, sentAt: number): Promise<void> {
     let message = isConstructedResponse(response) ? CONSTRUCTED_MESSAGE : undefined;
     if (!message && response.type === 'basic' && !request.isStatusIgnored) {
-      const wallOffset = Date.now() - performance.now();
-      const { minOffset, maxOffset } = (await this.measureOffsets()) ?? { minOffset: wallOffset, maxOffset: wallOffset };
+      const { minOffset, maxOffset } = (await this.measureOffsets?.()) ?? getWallOffsets();
       if (!hasCurrentDate(response, sentAt + minOffset, performance.now() + maxOffset, request.isPrivate ?? false)) message = DATE_MESSAGE;
     }
     if (!message) return;

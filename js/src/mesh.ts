@@ -91,11 +91,11 @@ class PageMesh implements Mesh {
       this.updateFeeds();
     };
     const referenceClock = new ReferenceClock(options.clockUrl, handleClockChange, reportError);
-    client.freshFetcher.measureOffsets = () => referenceClock.measureOffsets();
     engine.getUtcOffsets = () => referenceClock.getOffsets();
     this.context = { options, client, caps, engine, emit, referenceClock, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError), startEpoch: new StartEpoch(options.namespace, referenceClock) };
     if (typeof document === 'undefined') return;
 
+    client.measureOffsets = () => referenceClock.measureOffsets();
     deleteOldestFloors();
     this.rollout = new RolloutController(options, () => this.applyModes(), reportError);
     watchLifecycle(

@@ -1,7 +1,7 @@
 import { ChainCheck } from './direct/chain-check.ts';
 import { ProviderError } from './direct/provider-error.ts';
 import { RetryDelays } from './direct/retry-after.ts';
-import { FreshFetcher } from './fresh-fetch.ts';
+import { FreshFetcher, getWallOffsets, type OffsetSource } from './fresh-fetch.ts';
 import { ProxyFailover } from './proxy-failover.ts';
 import type { FeedDefinition, HttpRequest } from './sources/feed-definition.ts';
 import { getCredentialsKey } from './sources/request-settings.ts';
@@ -18,8 +18,9 @@ export class ProviderClient {
   readonly retryDelays = new RetryDelays();
   /** Called for the second request that a redirect, a refused nonce or a silent proxy has caused, which has no token. */
   onExtraRequest: ((feed: FeedDefinition) => void) | undefined;
-  readonly freshFetcher = new FreshFetcher();
-  private readonly fetcher = new ProxyFailover(this.freshFetcher);
+  /** Measures UTC by the reference clock. On a server the system's clock replaces that. */
+  measureOffsets: OffsetSource = () => Promise.resolve(getWallOffsets());
+  private readonly fetcher = new ProxyFailover(new FreshFetcher(() => this.measureOffsets()));
   /** In the order of their last use. */
   private readonly chainChecks = new Map<string, ChainCheck>();
 

@@ -1,7 +1,7 @@
 // internal/refclock for a page, which measures UTC by the Date header of its own origin.
 import { readCacheHeaders } from './direct/headers.ts';
 import { toError, withTimeout } from './errors.ts';
-import { fetchFresh } from './fresh-fetch.ts';
+import { fetchFresh, type UtcOffsets } from './fresh-fetch.ts';
 import { DRIFT_DIVISOR, RESOLUTION } from './lease/shortfall.ts';
 import { isPageControlled } from './service-worker.ts';
 
@@ -25,12 +25,6 @@ const MAX_RESUME_RETRY_DELAY_MS = 2000;
 const SLEEP_THRESHOLD_MS = 1000;
 /** Two clocks that differ by more than this cannot both be UTC. */
 const MAX_DISAGREEMENT_MS = 5000;
-
-/** The bounds on UTC minus `performance.now()`. */
-export interface UtcOffsets {
-  minOffset: number;
-  maxOffset: number;
-}
 
 const getWallOffset = (): number => Date.now() - performance.now();
 
@@ -59,7 +53,7 @@ export class ReferenceClock {
   private hasReportedError = false;
   private isRunning = false;
   private request: AbortController | undefined;
-  private singleSample: Promise<void> | undefined;
+  private singleMeasurement: Promise<void> | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private readonly waiters: (() => void)[] = [];
   private readonly url: string | undefined;
@@ -120,8 +114,8 @@ export class ReferenceClock {
   /** Returns the bounds for a single use. Without them it waits for a sample, which it requests if the clock is stopped. */
   async measureOffsets(): Promise<UtcOffsets | undefined> {
     if (this.isRunning) await this.waitForSample();
-    else if (this.isWide()) await (this.singleSample ??= this.addSample().finally(() => (this.singleSample = undefined)));
-    // Starting the clock cancels the single sample.
+    else if (this.isWide()) await (this.singleMeasurement ??= this.measureOnce().finally(() => (this.singleMeasurement = undefined)));
+    // Starting the clock cancels the single measurement.
     if (!this.bounds) await this.waitForSample();
     return this.getOffsets();
   }
@@ -166,6 +160,12 @@ export class ReferenceClock {
   /** Reports whether the bounds are missing, or wider than those of any response that no cache has kept. */
   private isWide(): boolean {
     return this.getWidth() > 2 * RESOLUTION + this.roundTripMs;
+  }
+
+  /** The second sample is the OPTIONS that follows a response which a cache may have kept. */
+  private async measureOnce(): Promise<void> {
+    await this.addSample();
+    if (this.isAmbiguous && !this.isRunning) await this.addSample();
   }
 
   private cancelSample(): void {

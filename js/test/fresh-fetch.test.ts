@@ -193,7 +193,7 @@ test.for<[string, number, ResponseHeaders, boolean, string]>([
 ])("the outcome of a response from the page's origin with %s, on a device whose clock is an hour ahead", async ([, shiftMs, headers, isPrivate, expectedOutcome]) => {
   const offset = Date.now() - 3_600_000 - performance.now();
   installServiceWorker((url) => createResponse(url, 'body', { headers: { ...headers, Date: new Date(performance.now() + offset + shiftMs).toUTCString() } }, { type: 'basic' }));
-  const fetcher = Object.assign(new FreshFetcher(), { measureOffsets: () => Promise.resolve({ minOffset: offset, maxOffset: offset }) });
+  const fetcher = new FreshFetcher(() => Promise.resolve({ minOffset: offset, maxOffset: offset }));
   expect(await readOutcome(fetcher, { url: 'https://site.test/account', isPrivate })).toContain(expectedOutcome);
 });
 

@@ -7,7 +7,7 @@ import { ethereum, httpSource, type Timing } from '../src/index.ts';
 import { buildContract, type Contract } from '../src/lease/contract.ts';
 import { Evidence } from '../src/lease/evidence.ts';
 import { DRIFT_DIVISOR } from '../src/lease/shortfall.ts';
-import type { UtcOffsets } from '../src/reference-clock.ts';
+import type { UtcOffsets } from '../src/fresh-fetch.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
 import type { StoredEntry } from '../src/value-store.ts';
 

@@ -47,6 +47,16 @@ describe('with real requests', () => {
     return clock;
   }
 
+  test('a stopped clock measures once for concurrent callers, also behind a cache', async () => {
+    site.respond = createCache(HOUR_MS, true);
+    const clock = new ReferenceClock(undefined, () => undefined, () => undefined);
+    const measurements = Promise.all([clock.measureOffsets(), clock.measureOffsets()]);
+    await advance(HOUR_MS);
+    expect(await measurements).toEqual([expect.any(Object), expect.any(Object)]);
+    expect(getExcessMs(clock)).toBeLessThan(2000);
+    expect(site.requests.map((request) => request.split(' ')[0])).toEqual(['HEAD', 'OPTIONS']);
+  });
+
   /** Returns how far the upper bound is ahead of UTC: negative if the bounds exclude it, and Infinity if there are none. */
   function getExcessMs(clock: ReferenceClock): number {
     const { minOffset = -Infinity, maxOffset = Infinity } = clock.getOffsets() ?? {};

@@ -181,7 +181,7 @@ type FetchResult struct {
 	// MaxAge is the lifetime in a shared cache that Cache-Control gives, or zero.
 	MaxAge time.Duration
 	// AgeBound is the upper bound on the response's age when its request was sent: Age + 1 s if HasAge,
-	// and otherwise the longest time for which Cache-Control lets a shared cache serve it.
+	// and otherwise the longest time for which Cache-Control or Expires lets a shared cache serve it.
 	AgeBound time.Duration
 	// Date is the HTTP Date header, which counts whole seconds.
 	Date int64

@@ -1,6 +1,7 @@
 import { Deadline } from '../deadline.ts';
 import { toError, withTimeout } from '../errors.ts';
 import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
+import { isCurrentAt } from '../lease/single-response.ts';
 import { readBody, type ProviderClient } from '../provider-client.ts';
 import { readProxyError } from '../proxy-failover.ts';
 import type { FeedDefinition, Reading, ResponseCheck } from '../sources/feed-definition.ts';
@@ -47,13 +48,20 @@ interface UncheckedResponse {
 /** For each node, the response whose check the caps did not allow. */
 const deferredResponses = new WeakMap<ChainCheck, UncheckedResponse>();
 
+/** Reports whether the times of `reading` and the reference clock prove it current, whichever cache has kept it. */
+async function isCurrentByTimes(client: ProviderClient, { contract }: FeedDefinition, { content, publishedAt = 0, asOf = 0, nextAt = 0 }: Reading): Promise<boolean> {
+  const offsets = publishedAt || asOf || nextAt ? await client.measureOffsets() : undefined;
+  return offsets !== undefined && isCurrentAt(contract, { epoch: 0, version: 0n, revision: 0n, content, publishedAt, asOf, nextAt }, performance.now() + offsets.maxOffset);
+}
+
 /** Sends one request for the current value of one feed without the mesh engine. The caller has a token of RequestCaps. */
 export async function fetchReading<T>(client: ProviderClient, feed: FeedDefinition<T>, signal: AbortSignal, takeToken?: () => void): Promise<DirectResult<T>> {
   const outcome = await (await fetchReadings(client, [feed], signal, takeToken, true))[0];
   if (outcome instanceof Error) throw outcome;
-  const { ageBoundMs = 0, date = 0, asOf = 0 } = (outcome as DirectResult<T>).reading;
-  if (ageBoundMs > FRESHNESS_BOUND_MS) {
-    throw new ProviderError(`the response may be a cached copy that is ${ageBoundMs} ms old by its Age or Cache-Control header, expected at most ${FRESHNESS_BOUND_MS}`, 'failed');
+  const { reading } = outcome as DirectResult<T>;
+  const { ageBoundMs = 0, date = 0, asOf = 0 } = reading;
+  if (ageBoundMs > FRESHNESS_BOUND_MS && !(await isCurrentByTimes(client, feed, reading))) {
+    throw new ProviderError(`the response may be a cached copy that is ${ageBoundMs} ms old by its Age, Cache-Control or Expires header, expected at most ${FRESHNESS_BOUND_MS} or times that show it to be current`, 'failed');
   }
   // A proxy accounts for its provider's caches and lag in `asOf`. `Date` is on the same clock.
   const signedAgeMs = feed.options.proxy?.publicKey === undefined ? 0 : date - asOf - feed.contract.publishDelay;
