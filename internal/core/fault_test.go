@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"bytes"
@@ -7,118 +7,122 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
 func TestSilentLossOfAllLinksMarksStaleWithinTheBound(t *testing.T) {
-	n := newTestNetwork(t, 20)
-	descriptor := newTestDescriptor("eth")
-	id := n.subscribeAll(descriptor)
-	n.run(10 * time.Second)
-	tab := n.tabs[7]
-	n.isCut = func(from, to *testTab) bool { return from == tab || to == tab }
+	n := coretest.NewNetwork(t, 20)
+	descriptor := coretest.NewDescriptor("eth")
+	id := n.SubscribeAll(descriptor)
+	n.Run(10 * time.Second)
+	tab := n.Tabs[7]
+	n.IsCut = func(from, to *coretest.Tab) bool { return from == tab || to == tab }
 	for range 400 {
-		n.run(50 * time.Millisecond)
-		value := tab.values[id]
+		n.Run(50 * time.Millisecond)
+		value := tab.Values[id]
 		supersededAt := time.Duration(value.Record.Version) * descriptor.Contract.Period
-		if value.Status == driver.StatusLive && n.now > supersededAt+driver.FreshnessBound {
-			t.Fatalf("version %d is live %v after it was superseded", value.Record.Version, n.now-supersededAt)
+		if value.Status == driver.StatusLive && n.Now > supersededAt+driver.FreshnessBound {
+			t.Fatalf("version %d is live %v after it was superseded", value.Record.Version, n.Now-supersededAt)
 		}
 	}
-	if status := tab.values[id].Status; status != driver.StatusIsolated {
+	if status := tab.Values[id].Status; status != driver.StatusIsolated {
 		t.Errorf("status is %v, expected isolated", status)
 	}
-	n.isCut = nil
-	n.run(40 * time.Second)
-	n.requireLive(n.tabs, descriptor)
+	n.IsCut = nil
+	n.Run(40 * time.Second)
+	n.RequireLive(n.Tabs, descriptor)
 }
 
 func TestSubscriberAtAnyPhaseGetsTheVersionWithoutPaying(t *testing.T) {
-	n := newTestNetwork(t, 50)
-	descriptor := newTestDescriptor("eth")
-	for _, tab := range n.tabs[:10] {
-		tab.subscribe(descriptor, driver.SubscribeOptions{})
+	n := coretest.NewNetwork(t, 50)
+	descriptor := coretest.NewDescriptor("eth")
+	for _, tab := range n.Tabs[:10] {
+		tab.Subscribe(descriptor, driver.SubscribeOptions{})
 	}
-	n.run(10 * time.Second)
-	start, before := n.now, len(n.requestTimes)
-	for _, tab := range n.tabs[10:] {
-		tab.subscribe(descriptor, driver.SubscribeOptions{})
-		n.run(1050 * time.Millisecond)
-		n.requireLive([]*testTab{tab}, descriptor)
+	n.Run(10 * time.Second)
+	start, before := n.Now, len(n.RequestTimes)
+	for _, tab := range n.Tabs[10:] {
+		tab.Subscribe(descriptor, driver.SubscribeOptions{})
+		n.Run(1050 * time.Millisecond)
+		n.RequireLive([]*coretest.Tab{tab}, descriptor)
 	}
-	if count, updateCount := len(n.requestTimes)-before, int((n.now-start)/descriptor.Contract.Period); count > updateCount+1 {
+	if count, updateCount := len(n.RequestTimes)-before, int((n.Now-start)/descriptor.Contract.Period); count > updateCount+1 {
 		t.Errorf("%d updates cost %d requests", updateCount, count)
 	}
 }
 
 func TestResumedPeerIsStaleAtOnceAndCatchesUp(t *testing.T) {
 	for _, isSleep := range []bool{false, true} {
-		n := newTestNetwork(t, 20)
-		descriptor := newTestDescriptor("eth")
-		id := n.subscribeAll(descriptor)
-		n.run(10 * time.Second)
-		tab := n.listRoots(id)[0]
-		tab.isStopped = true
-		n.run(time.Minute)
-		tab.isStopped = false
-		paidCount := tab.peer.env.Stats.PaidRequestCount
+		n := coretest.NewNetwork(t, 20)
+		descriptor := coretest.NewDescriptor("eth")
+		id := n.SubscribeAll(descriptor)
+		n.Run(10 * time.Second)
+		tab := n.ListRoots(id)[0]
+		tab.IsStopped = true
+		n.Run(time.Minute)
+		tab.IsStopped = false
+		paidCount := tab.Peer.Env.Stats.PaidRequestCount
 		if isSleep {
-			tab.origin += time.Minute
-			tab.sleep(0)
+			tab.Origin += time.Minute
+			tab.Sleep(0)
 		} else {
-			tab.call(tab.peer.HandleTimer)
+			tab.Call(tab.Peer.HandleTimer)
 		}
-		if tab.values[id].Status == driver.StatusLive {
+		if tab.Values[id].Status == driver.StatusLive {
 			t.Fatalf("isSleep %v: a minute-old value is live", isSleep)
 		}
-		for tab.values[id].Status != driver.StatusLive && n.now < 3*time.Minute {
-			if tab.peer.env.Stats.PaidRequestCount != paidCount {
+		for tab.Values[id].Status != driver.StatusLive && n.Now < 3*time.Minute {
+			if tab.Peer.Env.Stats.PaidRequestCount != paidCount {
 				t.Fatalf("isSleep %v: the peer paid before it caught up", isSleep)
 			}
-			n.run(100 * time.Millisecond)
+			n.Run(100 * time.Millisecond)
 		}
-		n.run(10 * time.Second)
-		n.requireLive(n.tabs, descriptor)
+		n.Run(10 * time.Second)
+		n.RequireLive(n.Tabs, descriptor)
 	}
 }
 
 func TestRestoredVersionVetoesAnOlderOne(t *testing.T) {
-	n := newTestNetwork(t, 5)
-	descriptor := newTestDescriptor("eth")
-	id := n.subscribeAll(descriptor)
-	n.run(10 * time.Second)
-	restored := n.tabs[0].values[id].Record
-	n.respond = func(descriptor *Descriptor) driver.FetchResult {
-		defer func(now Time) { n.now = now }(n.now)
-		n.now = time.Second
-		return n.buildResponse(descriptor)
+	n := coretest.NewNetwork(t, 5)
+	descriptor := coretest.NewDescriptor("eth")
+	id := n.SubscribeAll(descriptor)
+	n.Run(10 * time.Second)
+	restored := n.Tabs[0].Values[id].Record
+	n.Respond = func(descriptor *core.Descriptor) driver.FetchResult {
+		defer func(now core.Time) { n.Now = now }(n.Now)
+		n.Now = time.Second
+		return n.BuildResponse(descriptor)
 	}
-	for _, tab := range n.tabs {
-		tab.isStopped = true
+	for _, tab := range n.Tabs {
+		tab.IsStopped = true
 	}
-	tab := n.addTab(driver.Options{})
-	tab.subscribe(descriptor, driver.SubscribeOptions{Restored: restored.Encoded})
-	if count := n.countRequests(20 * time.Second); count == 0 {
+	tab := n.AddTab(driver.Options{})
+	tab.Subscribe(descriptor, driver.SubscribeOptions{Restored: restored.Encoded})
+	if count := n.CountRequests(20 * time.Second); count == 0 {
 		t.Fatal("the restarted peer never fetched")
 	}
-	if value := tab.values[id]; value.Record != nil || value.Status == driver.StatusLive {
+	if value := tab.Values[id]; value.Record != nil || value.Status == driver.StatusLive {
 		t.Errorf("the peer shows %+v, expected no value below version %d", value, restored.Version)
 	}
 }
 
 func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
-	n := newTestNetwork(t, 80)
-	descriptor := newTestDescriptor("eth")
-	id := n.tabs[0].subscribe(descriptor, driver.SubscribeOptions{})
-	n.run(20 * time.Second)
-	version := n.getVersion(descriptor) - 3
-	n.tabs[0].isStopped = true
-	listHolders := func() []*testTab {
-		return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return findVersion(fetch.FeedOf(tab.peer.feeds.Get(id)), version) == nil })
+	n := coretest.NewNetwork(t, 80)
+	descriptor := coretest.NewDescriptor("eth")
+	id := n.Tabs[0].Subscribe(descriptor, driver.SubscribeOptions{})
+	n.Run(20 * time.Second)
+	version := n.GetVersion(descriptor) - 3
+	n.Tabs[0].IsStopped = true
+	listHolders := func() []*coretest.Tab {
+		return slices.DeleteFunc(n.ListRunning(), func(tab *coretest.Tab) bool {
+			return coretest.FindVersion(fetch.FeedOf(tab.Peer.Feeds.Get(id)), version) == nil
+		})
 	}
 	for range 3 {
 		holders := listHolders()
@@ -126,99 +130,99 @@ func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
 			t.Fatalf("version %d has %d holders", version, len(holders))
 		}
 		for _, holder := range holders[1:] {
-			holder.isStopped = true
+			holder.IsStopped = true
 		}
-		asker := n.listRunning()[n.random.IntN(len(n.listRunning()))]
-		byVersion, byHash := asker.startGets(descriptor, version, n.signResponse(descriptor, version, 0).Content)
-		if n.countRequests(10*time.Second) != 0 || asker.gets[byHash] == nil || len(asker.listFound(byVersion)) != 1 {
+		asker := n.ListRunning()[n.Random.IntN(len(n.ListRunning()))]
+		byVersion, byHash := asker.StartGets(descriptor, version, n.SignResponse(descriptor, version, 0).Content)
+		if n.CountRequests(10*time.Second) != 0 || asker.Gets[byHash] == nil || len(asker.ListFound(byVersion)) != 1 {
 			t.Fatalf("version %d was not retrieved for free within 10s", version)
 		}
-		n.run(5 * time.Second)
+		n.Run(5 * time.Second)
 	}
 }
 
 func TestTabsOfOneDeviceNeverSaveAlone(t *testing.T) {
-	n := newTestNetwork(t, 0)
+	n := coretest.NewNetwork(t, 0)
 	for _, device := range []uint32{7, 7, 7, 8} {
-		n.addTab(driver.Options{Device: device})
-		n.run(4 * time.Second)
+		n.AddTab(driver.Options{Device: device})
+		n.Run(4 * time.Second)
 	}
-	descriptor := newTestDescriptor("eth")
-	n.subscribeAll(descriptor)
+	descriptor := coretest.NewDescriptor("eth")
+	n.SubscribeAll(descriptor)
 	countSaved := func() (count int) {
-		n.run(20 * time.Second)
-		for _, tab := range n.tabs {
-			count += len(slices.DeleteFunc(slices.Clone(tab.events), func(e driver.Event) bool { return e.Kind != driver.EventSaved }))
+		n.Run(20 * time.Second)
+		for _, tab := range n.Tabs {
+			count += len(slices.DeleteFunc(slices.Clone(tab.Events), func(e driver.Event) bool { return e.Kind != driver.EventSaved }))
 		}
 		return count
 	}
 	if count := countSaved(); count != 0 {
 		t.Errorf("two devices saved %d versions", count)
 	}
-	n.addTab(driver.Options{Device: 9})
+	n.AddTab(driver.Options{Device: 9})
 	if countSaved() == 0 {
 		t.Error("three devices saved nothing")
 	}
 }
 
 func TestPrivateFeedSendsNothingToPeers(t *testing.T) {
-	n := newTestNetwork(t, 5)
-	descriptor := newTestDescriptor("secret-wallet")
+	n := coretest.NewNetwork(t, 5)
+	descriptor := coretest.NewDescriptor("secret-wallet")
 	id := descriptor.ComputeID("test")
 	w := wire.Writer{}
 	w.PutUint64(uint64(id))
-	n.onPacket = func(_, _ *testTab, packet []byte) {
+	n.OnPacket = func(_, _ *coretest.Tab, packet []byte) {
 		if bytes.Contains(packet, []byte(descriptor.Name)) || bytes.Contains(packet, w.Bytes) {
 			t.Fatalf("a %s packet names the private feed", wire.ListMessageNames()[packet[0]])
 		}
 	}
-	n.tabs[2].subscribe(descriptor, driver.SubscribeOptions{IsPrivate: true})
-	n.run(30 * time.Second)
-	n.requireLive(n.tabs[2:3], descriptor)
-	n.tabs[2].call(func(now Time) { n.tabs[2].peer.Unsubscribe(now, id) })
-	n.run(time.Second)
-	if count := n.countRequests(20 * time.Second); count != 0 {
+	n.Tabs[2].Subscribe(descriptor, driver.SubscribeOptions{IsPrivate: true})
+	n.Run(30 * time.Second)
+	n.RequireLive(n.Tabs[2:3], descriptor)
+	n.Tabs[2].Call(func(now core.Time) { n.Tabs[2].Peer.Unsubscribe(now, id) })
+	n.Run(time.Second)
+	if count := n.CountRequests(20 * time.Second); count != 0 {
 		t.Errorf("an unwatched feed cost %d requests", count)
 	}
 }
 
 func TestLargePayloadKeepsQueuesBoundedWhenANeighborStopsReading(t *testing.T) {
-	n := newTestNetwork(t, 8)
-	n.contentBytes = 40_000
-	descriptor := newTestDescriptor("book")
+	n := coretest.NewNetwork(t, 8)
+	n.ContentBytes = 40_000
+	descriptor := coretest.NewDescriptor("book")
 	descriptor.Contract.Period = 10 * time.Second
-	id := n.subscribeAll(descriptor)
-	n.run(30 * time.Second)
-	stopped := slices.IndexFunc(n.tabs, func(tab *testTab) bool { return fetch.FeedOf(tab.peer.feeds.Get(id)).Root == nil })
-	n.tabs[stopped].isStopped = true
-	n.run(59*time.Second - n.now%descriptor.Contract.Period)
-	n.requireLive(n.listRunning(), descriptor)
-	for _, tab := range n.listRunning() {
-		if usage := tab.peer.network.Transport.GetUsage(); usage.TransferCount > 0 || usage.InFlightBytes > 2000 {
-			t.Errorf("tab %d still queues %d transfers and %d bytes", tab.index, usage.TransferCount, usage.InFlightBytes)
+	id := n.SubscribeAll(descriptor)
+	n.Run(30 * time.Second)
+	stopped := slices.IndexFunc(n.Tabs, func(tab *coretest.Tab) bool { return fetch.FeedOf(tab.Peer.Feeds.Get(id)).Root == nil })
+	n.Tabs[stopped].IsStopped = true
+	n.Run(59*time.Second - n.Now%descriptor.Contract.Period)
+	n.RequireLive(n.ListRunning(), descriptor)
+	for _, tab := range n.ListRunning() {
+		if usage := tab.Peer.Network.Transport.GetUsage(); usage.TransferCount > 0 || usage.InFlightBytes > 2000 {
+			t.Errorf("tab %d still queues %d transfers and %d bytes", tab.Index, usage.TransferCount, usage.InFlightBytes)
 		}
 	}
 }
 
 func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
-	n := newTestNetwork(t, 60)
-	n.contentBytes = 12_000
-	descriptor := newTestDescriptor("book")
+	n := coretest.NewNetwork(t, 60)
+	n.ContentBytes = 12_000
+	descriptor := coretest.NewDescriptor("book")
 	descriptor.Contract.Period = 10 * time.Second
-	id := n.subscribeAll(descriptor)
-	n.run(30 * time.Second)
-	relay := n.findTab(fetch.FeedOf(n.listRoots(id)[0].peer.feeds.Get(id)).Node.ListChildren()[0].Peer)
-	relay.peer.SetFaults(driver.Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
+	id := n.SubscribeAll(descriptor)
+	n.Run(30 * time.Second)
+	relay := n.FindTab(fetch.FeedOf(n.ListRoots(id)[0].Peer.Feeds.Get(id)).Node.ListChildren()[0].Peer)
+	relay.Peer.SetFaults(driver.Faults{RewriteRecord: func(_ core.FeedID, encoded []byte) []byte {
 		return append(slices.Clone(encoded[:len(encoded)-1]), encoded[len(encoded)-1]^1)
 	}})
-	n.run(59*time.Second - n.now%descriptor.Contract.Period)
+	n.Run(59*time.Second - n.Now%descriptor.Contract.Period)
 	rejectionCount := 0
-	for _, tab := range n.tabs {
-		for _, event := range tab.events {
+	for _, tab := range n.Tabs {
+		for _, event := range tab.Events {
 			if event.Kind == driver.EventRejected {
 				rejectionCount++
-				if sender := tab.peer.network.Links.GetByPeer(event.Peer); event.Peer != relay.peer.env.ID && sender != nil && sender.DistrustedUntil != 0 {
-					t.Errorf("tab %d distrusts an honest neighbor", tab.index)
+				if sender := tab.Peer.Network.Links.GetByPeer(event.Peer); event.Peer != relay.Peer.Env.ID && sender != nil && sender.DistrustedUntil != 0 {
+					t.Errorf("tab %d distrusts an honest neighbor", tab.Index)
 				}
 			}
 		}
@@ -226,59 +230,59 @@ func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
 	if rejectionCount == 0 {
 		t.Error("no corrupt update was sent")
 	}
-	n.requireLive(n.tabs, descriptor)
+	n.RequireLive(n.Tabs, descriptor)
 }
 
-func newTrustPeersDescriptor(n *testNetwork) *Descriptor {
-	descriptor := newTestDescriptor("eth")
+func newTrustPeersDescriptor(n *coretest.Network) *core.Descriptor {
+	descriptor := coretest.NewDescriptor("eth")
 	descriptor.PublicKey, descriptor.Contract.MaxVersionsPerSecond = nil, 1
-	n.subscribeAll(descriptor)
-	n.run(10*time.Second + 1200*time.Millisecond - n.now%(2*time.Second))
+	n.SubscribeAll(descriptor)
+	n.Run(10*time.Second + 1200*time.Millisecond - n.Now%(2*time.Second))
 	return descriptor
 }
 
 // publishForgery makes tab report content that the provider never sent.
-func publishForgery(tab *testTab, id FeedID, version uint64) {
-	tab.call(func(now Time) {
-		p := tab.peer
-		p.beginCall(now)
-		f := fetch.FeedOf(p.feeds.Get(id))
+func publishForgery(tab *coretest.Tab, id core.FeedID, version uint64) {
+	tab.Call(func(now core.Time) {
+		p := tab.Peer
+		p.BeginCall(now)
+		f := fetch.FeedOf(p.Feeds.Get(id))
 		record := *f.Record
 		record.Version, record.Content, record.Hash = version, []byte("forged"), sha256.Sum256([]byte("forged"))
-		p.feeds.SignRecord(f.AsFeed(), &record)
+		p.Feeds.SignRecord(f.AsFeed(), &record)
 		w := wire.Writer{}
-		w.PutUint32(driver.ToStamp(p.env.Now))
+		w.PutUint32(driver.ToStamp(p.Env.Now))
 		feed.PutNotice(&w, &f.Notice)
 		w.PutPeers(nil)
 		feed.PutDescriptor(&w, f.Descriptor)
-		p.network.SendToRoot(f.AsFeed(), wire.MsgPublish, w.Bytes, record.Encode())
-		p.finishCall()
+		p.Network.SendToRoot(f.AsFeed(), wire.MsgPublish, w.Bytes, record.Encode())
+		p.FinishCall()
 	})
 }
 
 func TestTrustPeersAbandonsAForgedVersionFarAhead(t *testing.T) {
-	n := newTestNetwork(t, 30)
+	n := coretest.NewNetwork(t, 30)
 	descriptor := newTrustPeersDescriptor(n)
 	id := descriptor.ComputeID("test")
-	n.allowsNewEpochs = true
-	publishForgery(n.tabs[3], id, n.getVersion(descriptor)+1000)
-	n.run(6 * time.Second)
-	n.requireLive(n.tabs, descriptor)
-	for _, tab := range n.tabs {
-		if version := tab.values[id].Record.Version; version > n.getVersion(descriptor) {
-			t.Errorf("tab %d shows forged version %d", tab.index, version)
+	n.AllowsNewEpochs = true
+	publishForgery(n.Tabs[3], id, n.GetVersion(descriptor)+1000)
+	n.Run(6 * time.Second)
+	n.RequireLive(n.Tabs, descriptor)
+	for _, tab := range n.Tabs {
+		if version := tab.Values[id].Record.Version; version > n.GetVersion(descriptor) {
+			t.Errorf("tab %d shows forged version %d", tab.Index, version)
 		}
 	}
 }
 
 func TestTrustPeersReplacesAForgeryWithinOnePeriod(t *testing.T) {
-	n := newTestNetwork(t, 30)
+	n := coretest.NewNetwork(t, 30)
 	descriptor := newTrustPeersDescriptor(n)
-	id, forger, observer := descriptor.ComputeID("test"), n.tabs[3], n.tabs[20]
+	id, forger, observer := descriptor.ComputeID("test"), n.Tabs[3], n.Tabs[20]
 	measureForgery := func() (displayed time.Duration) {
-		publishForgery(forger, id, n.getVersion(descriptor)+1)
+		publishForgery(forger, id, n.GetVersion(descriptor)+1)
 		for range 1000 {
-			if n.run(10 * time.Millisecond); string(observer.values[id].Record.Content) == "forged" {
+			if n.Run(10 * time.Millisecond); string(observer.Values[id].Record.Content) == "forged" {
 				displayed += 10 * time.Millisecond
 			}
 		}
@@ -289,108 +293,108 @@ func TestTrustPeersReplacesAForgeryWithinOnePeriod(t *testing.T) {
 	if displayed == 0 || displayed > descriptor.Contract.Period {
 		t.Errorf("the forgery was displayed for %v, expected over 0s and at most one period", displayed)
 	}
-	n.requireLive(n.tabs, descriptor)
+	n.RequireLive(n.Tabs, descriptor)
 }
 
 // countLinks counts from's links to one tab, in any state.
-func countLinks(from, to *testTab) int {
-	return len(slices.DeleteFunc(slices.Clone(from.peer.network.Links.All), func(l *network.Link) bool { return l.Peer != to.peer.env.ID }))
+func countLinks(from, to *coretest.Tab) int {
+	return len(slices.DeleteFunc(slices.Clone(from.Peer.Network.Links.All), func(l *network.Link) bool { return l.Peer != to.Peer.Env.ID }))
 }
 
 func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
 	for offset := range 20 {
-		n := newTestNetwork(t, 3)
-		n.loss = 0
-		a, b, via := n.tabs[0], n.tabs[1], n.tabs[2]
-		for _, pair := range [][2]*testTab{{a, b}, {b, a}} {
+		n := coretest.NewNetwork(t, 3)
+		n.Loss = 0
+		a, b, via := n.Tabs[0], n.Tabs[1], n.Tabs[2]
+		for _, pair := range [][2]*coretest.Tab{{a, b}, {b, a}} {
 			from, to := pair[0], pair[1]
-			from.peer.network.RemoveLink(from.peer.network.Links.GetByPeer(to.peer.env.ID))
-			from.callAfter(time.Duration(from.index*offset*20)*time.Millisecond, func(now Time) {
-				from.peer.beginCall(now)
-				from.peer.network.ConsiderPeer(network.LinkCandidate{Path: []PeerID{from.peer.env.ID, via.peer.env.ID, to.peer.env.ID}})
-				from.peer.finishCall()
+			from.Peer.Network.RemoveLink(from.Peer.Network.Links.GetByPeer(to.Peer.Env.ID))
+			from.CallAfter(time.Duration(from.Index*offset*20)*time.Millisecond, func(now core.Time) {
+				from.Peer.BeginCall(now)
+				from.Peer.Network.ConsiderPeer(network.LinkCandidate{Path: []core.PeerID{from.Peer.Env.ID, via.Peer.Env.ID, to.Peer.Env.ID}})
+				from.Peer.FinishCall()
 			})
 		}
-		n.run(2 * time.Second)
-		ab, ba := a.peer.network.Links.GetUsable(b.peer.env.ID), b.peer.network.Links.GetUsable(a.peer.env.ID)
-		if ab == nil || ba == nil || a.remotes[ab.ID] != (testEnd{b, ba.ID}) || countLinks(a, b) != 1 || countLinks(b, a) != 1 {
+		n.Run(2 * time.Second)
+		ab, ba := a.Peer.Network.Links.GetUsable(b.Peer.Env.ID), b.Peer.Network.Links.GetUsable(a.Peer.Env.ID)
+		if ab == nil || ba == nil || a.Remotes[ab.ID] != (coretest.End{Tab: b, Link: ba.ID}) || countLinks(a, b) != 1 || countLinks(b, a) != 1 {
 			t.Fatalf("offset %d: the peers do not share exactly one link", offset)
 		}
 	}
 }
 
 func TestReplayingMemberIsDismissed(t *testing.T) {
-	n := newTestNetwork(t, 40)
-	descriptor := newTestDescriptor("eth")
-	id := n.subscribeAll(descriptor)
-	n.run(20 * time.Second)
-	root := n.listRoots(id)[0]
-	f := fetch.FeedOf(root.peer.feeds.Get(id))
+	n := coretest.NewNetwork(t, 40)
+	descriptor := coretest.NewDescriptor("eth")
+	id := n.SubscribeAll(descriptor)
+	n.Run(20 * time.Second)
+	root := n.ListRoots(id)[0]
+	f := fetch.FeedOf(root.Peer.Feeds.Get(id))
 	replayed := f.Record.Encoded
-	n.run(4 * time.Second)
-	attacker := slices.DeleteFunc(n.listMembers(root, id), func(tab *testTab) bool { return tab == root })[0]
-	attacker.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
-	for paidCount := attacker.peer.env.Stats.PaidRequestCount; attacker.peer.env.Stats.PaidRequestCount == paidCount; n.run(10 * time.Millisecond) {
-		if !f.Election.Shortlist.Contains(attacker.peer.env.ID) {
+	n.Run(4 * time.Second)
+	attacker := slices.DeleteFunc(n.ListMembers(root, id), func(tab *coretest.Tab) bool { return tab == root })[0]
+	attacker.Peer.SetFaults(driver.Faults{RewriteRecord: func(core.FeedID, []byte) []byte { return replayed }})
+	for paidCount := attacker.Peer.Env.Stats.PaidRequestCount; attacker.Peer.Env.Stats.PaidRequestCount == paidCount; n.Run(10 * time.Millisecond) {
+		if !f.Election.Shortlist.Contains(attacker.Peer.Env.ID) {
 			t.Fatal("the member left the shortlist before its replay")
 		}
 	}
 	for answeredAt := f.Election.AnsweredAt; f.Election.AnsweredAt == answeredAt; {
-		n.run(10 * time.Millisecond)
+		n.Run(10 * time.Millisecond)
 	}
 	// It may volunteer again later, like any watcher.
-	if f.Election.Shortlist.Contains(attacker.peer.env.ID) {
+	if f.Election.Shortlist.Contains(attacker.Peer.Env.ID) {
 		t.Error("the member is still on the shortlist after its replay")
 	}
-	n.run(10 * time.Second)
-	n.requireLive(n.tabs, descriptor)
+	n.Run(10 * time.Second)
+	n.RequireLive(n.Tabs, descriptor)
 }
 
 func TestLaggingFirstResponseIsNotShownAsLive(t *testing.T) {
-	n := newTestNetwork(t, 1)
-	descriptor := newTestDescriptor("eth")
-	n.respond = func(descriptor *Descriptor) driver.FetchResult {
-		n.respond = n.buildResponse
-		now := n.now
-		defer func() { n.now = now }()
-		n.now = now.Truncate(descriptor.Contract.Period) - 3*descriptor.Contract.Period - time.Millisecond
-		return n.buildResponse(descriptor)
+	n := coretest.NewNetwork(t, 1)
+	descriptor := coretest.NewDescriptor("eth")
+	n.Respond = func(descriptor *core.Descriptor) driver.FetchResult {
+		n.Respond = n.BuildResponse
+		now := n.Now
+		defer func() { n.Now = now }()
+		n.Now = now.Truncate(descriptor.Contract.Period) - 3*descriptor.Contract.Period - time.Millisecond
+		return n.BuildResponse(descriptor)
 	}
-	id := n.subscribeAll(descriptor)
-	for n.tabs[0].values[id].Record == nil {
-		n.run(10 * time.Millisecond)
+	id := n.SubscribeAll(descriptor)
+	for n.Tabs[0].Values[id].Record == nil {
+		n.Run(10 * time.Millisecond)
 	}
-	if value := n.tabs[0].values[id]; value.Status == driver.StatusLive {
+	if value := n.Tabs[0].Values[id]; value.Status == driver.StatusLive {
 		t.Errorf("version %d is live, although it was replaced over 6 s ago", value.Record.Version)
 	}
-	n.run(2 * time.Second)
-	n.requireLive(n.tabs, descriptor)
+	n.Run(2 * time.Second)
+	n.RequireLive(n.Tabs, descriptor)
 }
 
 func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
-	n := newTestNetwork(t, 40)
-	descriptor := newTestDescriptor("eth")
+	n := coretest.NewNetwork(t, 40)
+	descriptor := coretest.NewDescriptor("eth")
 	descriptor.Contract.Period = 12 * time.Second
-	id := n.subscribeAll(descriptor)
-	n.run(30 * time.Second)
-	root := n.listRoots(id)[0]
-	root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
-	n.run(30 * time.Second)
-	for _, member := range n.listMembers(root, id) {
-		member.peer.SetFaults(driver.Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+	id := n.SubscribeAll(descriptor)
+	n.Run(30 * time.Second)
+	root := n.ListRoots(id)[0]
+	root.Call(func(now core.Time) { root.Peer.Unsubscribe(now, id) })
+	n.Run(30 * time.Second)
+	for _, member := range n.ListMembers(root, id) {
+		member.Peer.SetFaults(driver.Faults{RewriteRecord: func(core.FeedID, []byte) []byte { return nil }})
 	}
 	requestCounts := map[uint64]int{}
-	n.respond = func(descriptor *Descriptor) driver.FetchResult {
-		requestCounts[n.getVersion(descriptor)]++
-		return n.buildResponse(descriptor)
+	n.Respond = func(descriptor *core.Descriptor) driver.FetchResult {
+		requestCounts[n.GetVersion(descriptor)]++
+		return n.BuildResponse(descriptor)
 	}
-	n.run(time.Minute)
+	n.Run(time.Minute)
 	for version, count := range requestCounts {
 		if count > 8 {
 			t.Errorf("version %d was requested %d times, expected at most 8", version, count)
 		}
 	}
-	if held := fetch.FeedOf(root.peer.feeds.Get(id)).Holding.GetLatest().Version; held+1 < n.getVersion(descriptor) {
-		t.Errorf("the root holds version %d, expected %d", held, n.getVersion(descriptor))
+	if held := fetch.FeedOf(root.Peer.Feeds.Get(id)).Holding.GetLatest().Version; held+1 < n.GetVersion(descriptor) {
+		t.Errorf("the root holds version %d, expected %d", held, n.GetVersion(descriptor))
 	}
 }

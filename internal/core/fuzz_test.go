@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"encoding/hex"
@@ -6,17 +6,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
-func newFuzzNetwork(t testing.TB, onPacket func(from, to *testTab, packet []byte)) (*testNetwork, *Descriptor) {
-	n := newTestNetwork(t, 0)
-	n.onPacket = onPacket
-	n.grow(4)
-	descriptor := newTestDescriptor("eth")
-	n.subscribeAll(descriptor)
-	n.run(5 * time.Second)
+func newFuzzNetwork(t testing.TB, onPacket func(from, to *coretest.Tab, packet []byte)) (*coretest.Network, *core.Descriptor) {
+	n := coretest.NewNetwork(t, 0)
+	n.OnPacket = onPacket
+	n.Grow(4)
+	descriptor := coretest.NewDescriptor("eth")
+	n.SubscribeAll(descriptor)
+	n.Run(5 * time.Second)
 	return n, descriptor
 }
 
@@ -30,7 +32,7 @@ func buildDistantPacket(packet []byte) []byte {
 // peer may panic or display what the provider did not publish.
 func FuzzPacket(f *testing.F) {
 	var counts [wire.MessageTypeCount]int
-	newFuzzNetwork(f, func(_, _ *testTab, packet []byte) {
+	newFuzzNetwork(f, func(_, _ *coretest.Tab, packet []byte) {
 		if kind := packet[0]; counts[kind] < 2 {
 			counts[kind]++
 			f.Add(packet)
@@ -41,24 +43,24 @@ func FuzzPacket(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		n, descriptor := newFuzzNetwork(t, nil)
-		for _, tab := range n.tabs {
-			l := tab.peer.network.Links.All[0]
+		for _, tab := range n.Tabs {
+			l := tab.Peer.Network.Links.All[0]
 			// The first packet moves the window of duplicates far from the second.
 			for _, sent := range [...][]byte{buildDistantPacket(packet), packet} {
-				tab.call(func(now Time) { tab.peer.HandlePacket(now, l.ID, sent) })
+				tab.Call(func(now core.Time) { tab.Peer.HandlePacket(now, l.ID, sent) })
 			}
 		}
-		n.run(4 * time.Second)
-		for _, tab := range n.tabs {
-			if version := tab.values[descriptor.ComputeID("test")].Record.Version; version > n.getVersion(descriptor) {
-				t.Errorf("tab %d shows unpublished version %d", tab.index, version)
+		n.Run(4 * time.Second)
+		for _, tab := range n.Tabs {
+			if version := tab.Values[descriptor.ComputeID("test")].Record.Version; version > n.GetVersion(descriptor) {
+				t.Errorf("tab %d shows unpublished version %d", tab.Index, version)
 			}
 		}
 	})
 }
 
 func FuzzRecord(f *testing.F) {
-	f.Add((&Record{Version: 3, HasContent: true, Content: []byte("x"), Signature: make([]byte, 64)}).Encode())
+	f.Add((&core.Record{Version: 3, HasContent: true, Content: []byte("x"), Signature: make([]byte, 64)}).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decoded, err := record.Decode(encoded)
 		if err != nil {

@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"encoding/binary"
@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
 // boundaryValues are at the limits of the wire format's counts, durations and times. A varint reads an odd one as negative.
@@ -22,7 +24,7 @@ var boundaryValues = []uint64{
 }
 
 // mutationContracts has every timing mode, and the limits of each duration.
-var mutationContracts = []Contract{
+var mutationContracts = []core.Contract{
 	{},
 	{Timing: record.TimingDeclared, Period: 2 * time.Second},
 	{Timing: record.TimingDeclared, Period: 100 * time.Millisecond, Jitter: record.MaxContractDuration, MaxVersionsPerSecond: math.MaxUint64},
@@ -51,7 +53,7 @@ func mutateBytes(random *rand.Rand, original []byte) []byte {
 }
 
 // mutateRecord returns encoded with one field at a boundary, and with a valid signature if its feed trusts peers.
-func mutateRecord(random *rand.Rand, signer *testTab, descriptor *Descriptor, encoded []byte) []byte {
+func mutateRecord(random *rand.Rand, signer *coretest.Tab, descriptor *core.Descriptor, encoded []byte) []byte {
 	decoded, err := record.Decode(encoded)
 	if err != nil || descriptor == nil {
 		return encoded
@@ -62,17 +64,17 @@ func mutateRecord(random *rand.Rand, signer *testTab, descriptor *Descriptor, en
 	} else {
 		*[...]*int64{&changed.PublishedAt, &changed.AsOf, &changed.NextAt}[index-3] = int64(value)
 	}
-	return signer.signForged(descriptor, changed)
+	return signer.SignForged(descriptor, changed)
 }
 
 // mutateMessage keeps the route of a routed message, so that its handler gets it.
-func mutateMessage(random *rand.Rand, from *testTab, kind wire.MessageType, body []byte) []byte {
-	m := from.peer.network.DecodeRouted(kind, &wire.Reader{Bytes: body}, nil)
+func mutateMessage(random *rand.Rand, from *coretest.Tab, kind wire.MessageType, body []byte) []byte {
+	m := from.Peer.Network.DecodeRouted(kind, &wire.Reader{Bytes: body}, nil)
 	if kind < wire.MsgFind || m == nil || random.IntN(8) == 0 {
 		return mutateBytes(random, body)
 	}
 	if len(m.Record) > 0 && random.IntN(2) == 0 {
-		m.Record = mutateRecord(random, from, from.descriptors[m.Feed], m.Record)
+		m.Record = mutateRecord(random, from, from.Descriptors[m.Feed], m.Record)
 	}
 	m.Payload = mutateBytes(random, m.Payload)
 	encoded := m.Encode()
@@ -82,61 +84,61 @@ func mutateMessage(random *rand.Rand, from *testTab, kind wire.MessageType, body
 // runWithMutatedMessages runs a mesh in which changed copies precede the messages. No peer may panic, loop or break an invariant,
 // or display content of a signed feed that the provider has not published.
 func runWithMutatedMessages(t *testing.T, seed uint64) {
-	n, random := newSeededTestNetwork(t, seed, 4), rand.New(rand.NewPCG(seed, 3))
-	n.contentBytes, n.allowsNewEpochs = 1, true
+	n, random := coretest.NewSeededNetwork(t, seed, 4), rand.New(rand.NewPCG(seed, 3))
+	n.ContentBytes, n.AllowsNewEpochs = 1, true
 	contract, isSigned, hasTimes := mutationContracts[seed%uint64(len(mutationContracts))], random.IntN(3) == 0, random.IntN(2) == 0
-	describe := func(name string) *Descriptor {
-		descriptor := newUnsignedDescriptor(name)
+	describe := func(name string) *core.Descriptor {
+		descriptor := coretest.NewUnsignedDescriptor(name)
 		if descriptor.Contract = contract; isSigned && !contract.IsUnversioned && !contract.HasReorgs {
-			descriptor.PublicKey = newTestDescriptor(name).PublicKey
+			descriptor.PublicKey = coretest.NewDescriptor(name).PublicKey
 		}
 		if name != "eth" && contract.Timing != record.TimingLongPoll {
 			descriptor.Batch.Limit = 3
 		}
 		return descriptor
 	}
-	n.respond = func(descriptor *Descriptor) driver.FetchResult {
-		result := n.buildResponse(newTestDescriptor(descriptor.Name))
+	n.Respond = func(descriptor *core.Descriptor) driver.FetchResult {
+		result := n.BuildResponse(coretest.NewDescriptor(descriptor.Name))
 		if !hasTimes && !descriptor.IsSigned() {
 			result.PublishedAt, result.AsOf = 0, 0
 		}
 		return result
 	}
-	n.respondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
+	n.RespondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
 		for _, item := range items {
-			result.Items = append(result.Items, n.respond(describe(item.Parameter)))
+			result.Items = append(result.Items, n.Respond(describe(item.Parameter)))
 		}
 		return result
 	}
-	for _, tab := range n.tabs {
+	for _, tab := range n.Tabs {
 		for _, name := range []string{"eth", "coin0", "coin1", "coin2", "coin3"} {
-			tab.subscribe(describe(name), driver.SubscribeOptions{ResolveItem: describe})
+			tab.Subscribe(describe(name), driver.SubscribeOptions{ResolveItem: describe})
 		}
 	}
-	n.onPacket = func(from, to *testTab, packet []byte) {
+	n.OnPacket = func(from, to *coretest.Tab, packet []byte) {
 		const headerBytes = 4
 		kind := wire.MessageType(packet[0])
 		if kind <= wire.MsgBundle || random.IntN(2) == 0 {
 			return
 		}
 		body := mutateMessage(random, from, kind, packet[headerBytes:])
-		n.after(testLatency/2, func() {
-			to.runAction(func(p *Peer) {
-				if l := p.network.Links.GetByPeer(from.peer.env.ID); l != nil {
-					p.dispatchMessage(l, kind, body)
+		n.After(coretest.Latency/2, func() {
+			to.RunAction(func(p *core.Internals) {
+				if l := p.Network.Links.GetByPeer(from.Peer.Env.ID); l != nil {
+					p.DispatchMessage(l, kind, body)
 				}
 			})
 		})
 	}
 	for range 30 {
-		n.run(time.Second)
-		for _, tab := range n.tabs {
-			if err := tab.peer.CheckInvariants(); err != nil {
+		n.Run(time.Second)
+		for _, tab := range n.Tabs {
+			if err := tab.Peer.CheckInvariants(); err != nil {
 				t.Fatal(err)
 			}
-			for id, value := range tab.values {
-				if tab.descriptors[id].IsSigned() && value.Record != nil && value.Record.Version > n.getVersion(newTestDescriptor("")) {
-					t.Fatalf("tab %d shows unpublished version %d", tab.index, value.Record.Version)
+			for id, value := range tab.Values {
+				if tab.Descriptors[id].IsSigned() && value.Record != nil && value.Record.Version > n.GetVersion(coretest.NewDescriptor("")) {
+					t.Fatalf("tab %d shows unpublished version %d", tab.Index, value.Record.Version)
 				}
 			}
 		}
@@ -153,14 +155,14 @@ func FuzzMutatedMessages(f *testing.F) {
 
 // FuzzTable passes a changed table to everything that a member does with one.
 func FuzzTable(f *testing.F) {
-	n := newBatchNetwork(f, 2)
+	n := coretest.NewBatchNetwork(f, 2)
 	for index := range 3 {
-		n.tabs[0].subscribeItem("coin"+strconv.Itoa(index), false)
+		n.Tabs[0].SubscribeItem("coin"+strconv.Itoa(index), false)
 	}
-	n.run(20 * time.Second)
+	n.Run(20 * time.Second)
 	var w wire.Writer
-	group, now := batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel), n.tabs[0].peer.env.Now
-	fetch.FeedOf(n.tabs[0].peer.feeds.GetPublic(group.ComputeID("test"))).GetTable().Encode(&w, now)
+	group, now := batch.DescribeGroup(coretest.NewBatchedDescriptor("coin0"), 0, batch.TopLevel), n.Tabs[0].Peer.Env.Now
+	fetch.FeedOf(n.Tabs[0].Peer.Feeds.GetPublic(group.ComputeID("test"))).GetTable().Encode(&w, now)
 	for seed := range uint64(300) {
 		f.Add(mutateBytes(rand.New(rand.NewPCG(seed, 4)), w.Bytes))
 	}

@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"bytes"
@@ -6,95 +6,97 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
 // forbidInPackets fails the test if a packet has the name or the id of descriptor.
-func (n *testNetwork) forbidInPackets(descriptor *Descriptor) {
+func forbidInPackets(n *coretest.Network, descriptor *core.Descriptor) {
 	id := binary.BigEndian.AppendUint64(nil, uint64(descriptor.ComputeID("test")))
-	n.onPacket = func(_, _ *testTab, packet []byte) {
+	n.OnPacket = func(_, _ *coretest.Tab, packet []byte) {
 		if bytes.Contains(packet, []byte(descriptor.Name)) || bytes.Contains(packet, id) {
-			n.t.Fatalf("a %s packet names the private feed", wire.ListMessageNames()[packet[0]])
+			n.T.Fatalf("a %s packet names the private feed", wire.ListMessageNames()[packet[0]])
 		}
 	}
 }
 
 // runWithPrivateFeed runs test for an unbatched and for a batched feed that trusts peers. subscribe watches it privately.
-func runWithPrivateFeed(t *testing.T, test func(t *testing.T, n *testNetwork, descriptor *Descriptor, subscribe func(*testTab) FeedID)) {
+func runWithPrivateFeed(t *testing.T, test func(t *testing.T, n *coretest.Network, descriptor *core.Descriptor, subscribe func(*coretest.Tab) core.FeedID)) {
 	for name, limit := range map[string]int{"unbatched": 0, "batched": 100} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			describe := func(name string) *Descriptor {
-				descriptor := newUnsignedDescriptor(name)
+			describe := func(name string) *core.Descriptor {
+				descriptor := coretest.NewUnsignedDescriptor(name)
 				descriptor.Batch.Limit = limit
 				return descriptor
 			}
-			n := newTestNetwork(t, 5)
-			n.respondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
+			n := coretest.NewNetwork(t, 5)
+			n.RespondToBatch = func(items []driver.FetchItem) (result driver.FetchResult) {
 				for _, item := range items {
-					if result.Items = append(result.Items, n.respond(describe(item.Parameter))); result.Items[0].Outcome == driver.OutcomeThrottled {
+					if result.Items = append(result.Items, n.Respond(describe(item.Parameter))); result.Items[0].Outcome == driver.OutcomeThrottled {
 						return result.Items[0]
 					}
 				}
 				return result
 			}
 			descriptor := describe("secret-wallet")
-			test(t, n, descriptor, func(tab *testTab) FeedID {
-				return tab.subscribe(descriptor, driver.SubscribeOptions{IsPrivate: true, ResolveItem: describe})
+			test(t, n, descriptor, func(tab *coretest.Tab) core.FeedID {
+				return tab.Subscribe(descriptor, driver.SubscribeOptions{IsPrivate: true, ResolveItem: describe})
 			})
 		})
 	}
 }
 
 func TestPrivateFeedSendsNothingAfterAClockStep(t *testing.T) {
-	runWithPrivateFeed(t, func(_ *testing.T, n *testNetwork, descriptor *Descriptor, subscribe func(*testTab) FeedID) {
-		n.forbidInPackets(descriptor)
-		owner := n.tabs[2]
+	runWithPrivateFeed(t, func(_ *testing.T, n *coretest.Network, descriptor *core.Descriptor, subscribe func(*coretest.Tab) core.FeedID) {
+		forbidInPackets(n, descriptor)
+		owner := n.Tabs[2]
 		subscribe(owner)
-		n.run(10 * time.Second)
-		n.respond = func(*Descriptor) driver.FetchResult {
+		n.Run(10 * time.Second)
+		n.Respond = func(*core.Descriptor) driver.FetchResult {
 			return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: 10 * time.Second}
 		}
-		n.run(3 * time.Second)
-		n.respond = n.buildResponse
-		owner.sleep(2 * time.Second)
-		n.run(30 * time.Second)
-		n.requireLive([]*testTab{owner}, descriptor)
+		n.Run(3 * time.Second)
+		n.Respond = n.BuildResponse
+		owner.Sleep(2 * time.Second)
+		n.Run(30 * time.Second)
+		n.RequireLive([]*coretest.Tab{owner}, descriptor)
 	})
 }
 
 func TestPublicationDoesNotReachALaterPrivateSubscription(t *testing.T) {
-	runWithPrivateFeed(t, func(t *testing.T, n *testNetwork, descriptor *Descriptor, subscribe func(*testTab) FeedID) {
-		owner, visitor := n.tabs[2], n.addVisitor()
-		forged := visitor.signForged(descriptor, Record{Epoch: 1, Version: n.getVersion(descriptor) + 100, Content: []byte("forged")})
-		visitor.publishForged(owner, descriptor, forged, 24*time.Hour)
-		n.run(2 * time.Second)
-		if fetch.FeedOf(owner.peer.feeds.GetPublic(descriptor.ComputeID("test"))) == nil {
+	runWithPrivateFeed(t, func(t *testing.T, n *coretest.Network, descriptor *core.Descriptor, subscribe func(*coretest.Tab) core.FeedID) {
+		owner, visitor := n.Tabs[2], n.AddVisitor()
+		forged := visitor.SignForged(descriptor, core.Record{Epoch: 1, Version: n.GetVersion(descriptor) + 100, Content: []byte("forged")})
+		visitor.PublishForged(owner, descriptor, forged, 24*time.Hour)
+		n.Run(2 * time.Second)
+		if fetch.FeedOf(owner.Peer.Feeds.GetPublic(descriptor.ComputeID("test"))) == nil {
 			t.Fatal("the publication did not arrive")
 		}
 		id := subscribe(owner)
 		for range 20 {
-			visitor.publishForged(owner, descriptor, forged, 24*time.Hour)
-			if n.run(500 * time.Millisecond); owner.values[id].Record != nil && owner.values[id].Origin != driver.OriginProvider {
-				t.Fatalf("the private feed shows %q from a peer", owner.values[id].Record.Content)
+			visitor.PublishForged(owner, descriptor, forged, 24*time.Hour)
+			if n.Run(500 * time.Millisecond); owner.Values[id].Record != nil && owner.Values[id].Origin != driver.OriginProvider {
+				t.Fatalf("the private feed shows %q from a peer", owner.Values[id].Record.Content)
 			}
 		}
-		n.requireLive([]*testTab{owner}, descriptor)
+		n.RequireLive([]*coretest.Tab{owner}, descriptor)
 	})
 }
 
 func TestPrivateFeedAndPublicFeedWithOneIDShareNothing(t *testing.T) {
-	runWithPrivateFeed(t, func(t *testing.T, n *testNetwork, descriptor *Descriptor, subscribe func(*testTab) FeedID) {
-		id, watcher := descriptor.ComputeID("test"), n.addTab(driver.Options{})
-		n.run(15 * time.Second)
-		watcher.subscribe(descriptor, driver.SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
-		n.run(10 * time.Second)
+	runWithPrivateFeed(t, func(t *testing.T, n *coretest.Network, descriptor *core.Descriptor, subscribe func(*coretest.Tab) core.FeedID) {
+		id, watcher := descriptor.ComputeID("test"), n.AddTab(driver.Options{})
+		n.Run(15 * time.Second)
+		watcher.Subscribe(descriptor, driver.SubscribeOptions{ResolveItem: func(string) *core.Descriptor { return descriptor }})
+		n.Run(10 * time.Second)
 		// The owners are the public feed's root, holders and relays.
-		owners := n.tabs[:5]
+		owners := n.Tabs[:5]
 		for _, owner := range owners {
-			owner.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
+			owner.AlterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
 				if result.Content = []byte("owner-balance"); len(result.Items) > 0 {
 					result.Items[0].Content = result.Content
 				}
@@ -102,56 +104,56 @@ func TestPrivateFeedAndPublicFeedWithOneIDShareNothing(t *testing.T) {
 			}
 			subscribe(owner)
 		}
-		n.onPacket = func(_, _ *testTab, packet []byte) {
+		n.OnPacket = func(_, _ *coretest.Tab, packet []byte) {
 			if bytes.Contains(packet, []byte("owner-balance")) {
 				t.Fatalf("a %s packet has private content", wire.ListMessageNames()[packet[0]])
 			}
 		}
-		savedCount := len(n.listSaved())
-		n.run(21 * time.Second)
-		n.requireLive(n.tabs, descriptor)
+		savedCount := len(n.ListSaved())
+		n.Run(21 * time.Second)
+		n.RequireLive(n.Tabs, descriptor)
 		for _, owner := range owners {
-			if content := owner.values[id].Record.Content; string(content) != "owner-balance" {
-				t.Errorf("tab %d shows %q, expected its own response", owner.index, content)
+			if content := owner.Values[id].Record.Content; string(content) != "owner-balance" {
+				t.Errorf("tab %d shows %q, expected its own response", owner.Index, content)
 			}
-			if err := owner.peer.CheckInvariants(); err != nil {
+			if err := owner.Peer.CheckInvariants(); err != nil {
 				t.Error(err)
 			}
 		}
-		if count := len(n.listSaved()) - savedCount; count < 8 {
+		if count := len(n.ListSaved()) - savedCount; count < 8 {
 			t.Errorf("%d public versions were saved in 21 s, expected at least 8", count)
 		}
 	})
 }
 
 func TestPrivateSubscriptionGetsNothingOfThePreviousOne(t *testing.T) {
-	runWithPrivateFeed(t, func(t *testing.T, n *testNetwork, descriptor *Descriptor, subscribe func(*testTab) FeedID) {
-		owner, other := n.tabs[2], *descriptor
+	runWithPrivateFeed(t, func(t *testing.T, n *coretest.Network, descriptor *core.Descriptor, subscribe func(*coretest.Tab) core.FeedID) {
+		owner, other := n.Tabs[2], *descriptor
 		other.Name = "other-wallet"
 		id := subscribe(owner)
 		// This keeps the tab's own group alive.
-		owner.subscribe(&other, driver.SubscribeOptions{IsPrivate: true, ResolveItem: fetch.FeedOf(owner.peer.feeds.Get(id)).ResolveItem})
-		n.run(10 * time.Second)
-		for requestCount := len(n.requestTimes); len(n.requestTimes) == requestCount; {
-			n.run(time.Millisecond)
+		owner.Subscribe(&other, driver.SubscribeOptions{IsPrivate: true, ResolveItem: fetch.FeedOf(owner.Peer.Feeds.Get(id)).ResolveItem})
+		n.Run(10 * time.Second)
+		for requestCount := len(n.RequestTimes); len(n.RequestTimes) == requestCount; {
+			n.Run(time.Millisecond)
 		}
 		// A response for the first user is on its way, and the second user's versions are lower.
-		n.respond = func(requested *Descriptor) driver.FetchResult {
-			result := n.buildResponse(requested)
+		n.Respond = func(requested *core.Descriptor) driver.FetchResult {
+			result := n.BuildResponse(requested)
 			if requested.Name == descriptor.Name {
 				result.Version, result.Content = result.Version-10, []byte("second user")
 			}
 			return result
 		}
-		owner.call(func(now Time) { owner.peer.Unsubscribe(now, id) })
-		delete(owner.values, id)
+		owner.Call(func(now core.Time) { owner.Peer.Unsubscribe(now, id) })
+		delete(owner.Values, id)
 		subscribe(owner)
 		for range 300 {
-			if n.run(10 * time.Millisecond); owner.values[id].Record != nil && string(owner.values[id].Record.Content) != "second user" {
-				t.Fatalf("the second user sees version %d of the first", owner.values[id].Record.Version)
+			if n.Run(10 * time.Millisecond); owner.Values[id].Record != nil && string(owner.Values[id].Record.Content) != "second user" {
+				t.Fatalf("the second user sees version %d of the first", owner.Values[id].Record.Version)
 			}
 		}
-		if status := owner.values[id].Status; owner.values[id].Record == nil || status != driver.StatusLive {
+		if status := owner.Values[id].Status; owner.Values[id].Record == nil || status != driver.StatusLive {
 			t.Errorf("the second user's feed is %v after 3 s, expected live", status)
 		}
 	})
@@ -159,17 +161,17 @@ func TestPrivateSubscriptionGetsNothingOfThePreviousOne(t *testing.T) {
 
 func TestPrivateSubscriptionKeepsThePublicVersionsThatThePeerHolds(t *testing.T) {
 	t.Parallel()
-	n, descriptor := newTestNetwork(t, 3), newTestDescriptor("eth")
-	id := n.subscribeAll(descriptor)
-	n.run(10 * time.Second)
-	for _, tab := range n.tabs {
-		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
+	n, descriptor := coretest.NewNetwork(t, 3), coretest.NewDescriptor("eth")
+	id := n.SubscribeAll(descriptor)
+	n.Run(10 * time.Second)
+	for _, tab := range n.Tabs {
+		tab.Call(func(now core.Time) { tab.Peer.Unsubscribe(now, id) })
 	}
-	n.run(5 * time.Second)
-	for _, tab := range n.tabs {
-		heldCount := tab.peer.GetStats().HeldVersionCount
-		if tab.subscribe(descriptor, driver.SubscribeOptions{IsPrivate: true}); heldCount == 0 || tab.peer.GetStats().HeldVersionCount != heldCount {
-			t.Errorf("tab %d holds %d versions, expected the %d from before", tab.index, tab.peer.GetStats().HeldVersionCount, heldCount)
+	n.Run(5 * time.Second)
+	for _, tab := range n.Tabs {
+		heldCount := tab.Peer.GetStats().HeldVersionCount
+		if tab.Subscribe(descriptor, driver.SubscribeOptions{IsPrivate: true}); heldCount == 0 || tab.Peer.GetStats().HeldVersionCount != heldCount {
+			t.Errorf("tab %d holds %d versions, expected the %d from before", tab.Index, tab.Peer.GetStats().HeldVersionCount, heldCount)
 		}
 	}
 }

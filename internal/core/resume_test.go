@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"fmt"
@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
-	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
 // maxOwnFailureCount failures in a row can each be taken for the problem of one device, and be followed by a request at once.
@@ -18,60 +19,36 @@ const maxOwnFailureCount = 2
 
 // requireOwnRetryAfter fails the test if a tab requests a feed within the Retry-After that it got for that feed itself.
 // getName returns the feed of the request that the provider is answering.
-func (n *testNetwork) requireOwnRetryAfter(getName func() string) {
-	for _, tab := range n.tabs {
-		retryAt := map[string]Time{}
-		tab.alterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
-			if n.now < retryAt[getName()] {
-				n.t.Errorf("tab %d requested %s %v before the end of its own Retry-After", tab.index, getName(), retryAt[getName()]-n.now)
+func requireOwnRetryAfter(n *coretest.Network, getName func() string) {
+	for _, tab := range n.Tabs {
+		retryAt := map[string]core.Time{}
+		tab.AlterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
+			if n.Now < retryAt[getName()] {
+				n.T.Errorf("tab %d requested %s %v before the end of its own Retry-After", tab.Index, getName(), retryAt[getName()]-n.Now)
 			}
-			retryAt[getName()] = n.now + result.RetryAfter
+			retryAt[getName()] = n.Now + result.RetryAfter
 			return result, 0
 		}
 	}
 }
 
-// pauseTabs stops tabs for duration. They then receive what was sent to them meanwhile, as from a socket's buffer.
-func (n *testNetwork) pauseTabs(duration time.Duration, tabs ...*testTab) {
-	var deliveries []func()
-	n.onPacket = func(from, to *testTab, packet []byte) {
-		for link, remote := range to.remotes {
-			if to.isStopped && remote.tab == from && wire.MessageType(packet[0]) != wire.MsgBye {
-				deliveries = append(deliveries, func() { to.call(func(now Time) { to.peer.HandlePacket(now, link, packet) }) })
-			}
-		}
-	}
-	for _, tab := range tabs {
-		tab.isStopped = true
-	}
-	n.run(duration)
-	n.onPacket = nil
-	for _, tab := range tabs {
-		tab.isStopped = false
-		tab.call(tab.peer.HandleTimer)
-	}
-	for _, deliver := range deliveries {
-		deliver()
-	}
-}
-
 func TestHelloBufferedDuringAPauseDoesNotJoinThePeer(t *testing.T) {
-	n := newTestNetwork(t, 10)
-	n.loss = 0
-	tab := n.tabs[3]
-	n.after(time.Second, func() {
-		for _, other := range n.listRunning() {
-			if l := other.peer.network.Links.GetUsable(tab.peer.env.ID); l != nil {
-				other.call(func(Time) { other.peer.network.SendHello(l) })
+	n := coretest.NewNetwork(t, 10)
+	n.Loss = 0
+	tab := n.Tabs[3]
+	n.After(time.Second, func() {
+		for _, other := range n.ListRunning() {
+			if l := other.Peer.Network.Links.GetUsable(tab.Peer.Env.ID); l != nil {
+				other.Call(func(core.Time) { other.Peer.Network.SendHello(l) })
 			}
 		}
 	})
-	n.pauseTabs(10*time.Second, tab)
-	if tab.peer.GetStats().IsJoined {
+	n.PauseTabs(10*time.Second, tab)
+	if tab.Peer.GetStats().IsJoined {
 		t.Fatal("the peer is joined, although all its neighbors have closed their links")
 	}
-	n.run(20 * time.Second)
-	if !tab.peer.GetStats().IsJoined {
+	n.Run(20 * time.Second)
+	if !tab.Peer.GetStats().IsJoined {
 		t.Error("the peer has not joined again after 20 s")
 	}
 }
@@ -79,35 +56,35 @@ func TestHelloBufferedDuringAPauseDoesNotJoinThePeer(t *testing.T) {
 func TestRetryAfterHoldsWhileFormerRootsResume(t *testing.T) {
 	const retryAfter, feedCount = 2 * time.Second, 20
 	for _, seed := range []uint64{20, 28, 29, 34, 41, 54} { // Each has had two roots or a clock error.
-		n := newTestNetwork(t, 0)
-		n.random, n.loss = rand.New(rand.NewPCG(seed, 0)), 0
-		n.grow(44)
+		n := coretest.NewNetwork(t, 0)
+		n.Random, n.Loss = rand.New(rand.NewPCG(seed, 0)), 0
+		n.Grow(44)
 		for index := range feedCount {
-			descriptor := newTestDescriptor(fmt.Sprint("feed", index))
-			for _, position := range n.random.Perm(len(n.tabs))[:12] {
-				n.tabs[position].subscribe(descriptor, driver.SubscribeOptions{})
+			descriptor := coretest.NewDescriptor(fmt.Sprint("feed", index))
+			for _, position := range n.Random.Perm(len(n.Tabs))[:12] {
+				n.Tabs[position].Subscribe(descriptor, driver.SubscribeOptions{})
 			}
 		}
-		n.run(15 * time.Second)
-		for _, tab := range n.tabs {
-			tab.isOnTracker = false
+		n.Run(15 * time.Second)
+		for _, tab := range n.Tabs {
+			tab.IsOnTracker = false
 		}
-		n.isTrackerDown = true
-		n.pauseTabs(10*time.Second, n.tabs[:3]...)
-		throttledAt, requestCounts := map[string]Time{}, map[string]int{}
+		n.IsTrackerDown = true
+		n.PauseTabs(10*time.Second, n.Tabs[:3]...)
+		throttledAt, requestCounts := map[string]core.Time{}, map[string]int{}
 		var lastName string
-		n.requireOwnRetryAfter(func() string { return lastName })
-		n.respond = func(descriptor *Descriptor) driver.FetchResult {
+		requireOwnRetryAfter(n, func() string { return lastName })
+		n.Respond = func(descriptor *core.Descriptor) driver.FetchResult {
 			lastName = descriptor.Name
 			// A request sent before the response could have been shared is not early.
 			requestCounts[descriptor.Name]++
-			if delay := n.now - throttledAt[descriptor.Name]; requestCounts[descriptor.Name] > maxOwnFailureCount+1 && delay > 4*testLatency && delay < retryAfter {
-				t.Errorf("seed %d: %s at %v was requested %v after a 429", seed, descriptor.Name, n.now, delay)
+			if delay := n.Now - throttledAt[descriptor.Name]; requestCounts[descriptor.Name] > maxOwnFailureCount+1 && delay > 4*coretest.Latency && delay < retryAfter {
+				t.Errorf("seed %d: %s at %v was requested %v after a 429", seed, descriptor.Name, n.Now, delay)
 			}
-			throttledAt[descriptor.Name] = n.now
+			throttledAt[descriptor.Name] = n.Now
 			return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: retryAfter}
 		}
-		n.run(12 * time.Second)
+		n.Run(12 * time.Second)
 		if len(throttledAt) != feedCount {
 			t.Errorf("seed %d: %d feeds were requested, expected %d", seed, len(throttledAt), feedCount)
 		}
@@ -115,120 +92,122 @@ func TestRetryAfterHoldsWhileFormerRootsResume(t *testing.T) {
 }
 
 func TestResumedRootKeepsTheRetryAfterOfItsSuccessor(t *testing.T) {
-	n := newTestNetwork(t, 20)
-	descriptor := newTestDescriptor("eth")
-	id := n.subscribeAll(descriptor)
-	n.run(10 * time.Second)
-	root := n.listRoots(id)[0]
-	root.isStopped = true
-	n.respond = func(*Descriptor) driver.FetchResult {
+	n := coretest.NewNetwork(t, 20)
+	descriptor := coretest.NewDescriptor("eth")
+	id := n.SubscribeAll(descriptor)
+	n.Run(10 * time.Second)
+	root := n.ListRoots(id)[0]
+	root.IsStopped = true
+	n.Respond = func(*core.Descriptor) driver.FetchResult {
 		return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: time.Minute}
 	}
-	if count := n.countRequests(12 * time.Second); count == 0 {
+	if count := n.CountRequests(12 * time.Second); count == 0 {
 		t.Fatal("no request was sent while the root was paused")
 	}
-	root.isStopped = false
-	root.call(root.peer.HandleTimer)
-	if count := n.countRequests(40 * time.Second); count != 0 {
+	root.IsStopped = false
+	root.Call(root.Peer.HandleTimer)
+	if count := n.CountRequests(40 * time.Second); count != 0 {
 		t.Errorf("%d requests were sent within Retry-After", count)
 	}
-	n.respond = n.buildResponse
-	n.run(30 * time.Second)
-	n.requireLive(n.tabs, descriptor)
+	n.Respond = n.BuildResponse
+	n.Run(30 * time.Second)
+	n.RequireLive(n.Tabs, descriptor)
 }
 
 func TestRetryAfterHoldsWhileTwoRootsCannotLink(t *testing.T) {
 	const retryAfter = 2 * time.Second
 	for _, seed := range []uint64{27, 33, 57, 73} { // In each, a report has reached only the new root.
-		n := newTestNetwork(t, 0)
-		n.random, n.loss = rand.New(rand.NewPCG(seed, 0)), 0
-		n.grow(30)
-		id := n.subscribeAll(newTestDescriptor("eth"))
-		n.run(10 * time.Second)
-		former := n.listRoots(id)[0]
-		n.pauseTabs(10*time.Second, former)
-		roots := n.listRoots(id)
-		n.isCut = func(from, to *testTab) bool { return slices.Contains(roots, from) && slices.Contains(roots, to) }
-		var throttledAt Time
+		n := coretest.NewNetwork(t, 0)
+		n.Random, n.Loss = rand.New(rand.NewPCG(seed, 0)), 0
+		n.Grow(30)
+		id := n.SubscribeAll(coretest.NewDescriptor("eth"))
+		n.Run(10 * time.Second)
+		former := n.ListRoots(id)[0]
+		n.PauseTabs(10*time.Second, former)
+		roots := n.ListRoots(id)
+		n.IsCut = func(from, to *coretest.Tab) bool { return slices.Contains(roots, from) && slices.Contains(roots, to) }
+		var throttledAt core.Time
 		requestCount := 0
-		n.requireOwnRetryAfter(func() string { return "eth" })
-		n.respond = func(*Descriptor) driver.FetchResult {
+		requireOwnRetryAfter(n, func() string { return "eth" })
+		n.Respond = func(*core.Descriptor) driver.FetchResult {
 			requestCount++
-			if delay := n.now - throttledAt; requestCount > maxOwnFailureCount+1 && delay > 4*testLatency && delay < retryAfter {
-				t.Errorf("seed %d: a request at %v came %v after a 429", seed, n.now, delay)
+			if delay := n.Now - throttledAt; requestCount > maxOwnFailureCount+1 && delay > 4*coretest.Latency && delay < retryAfter {
+				t.Errorf("seed %d: a request at %v came %v after a 429", seed, n.Now, delay)
 			}
-			throttledAt = n.now
+			throttledAt = n.Now
 			return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: retryAfter}
 		}
-		if count := n.countRequests(20 * time.Second); count < maxOwnFailureCount+2 {
+		if count := n.CountRequests(20 * time.Second); count < maxOwnFailureCount+2 {
 			t.Errorf("seed %d: %d requests in 20 s, expected at least %d", seed, count, maxOwnFailureCount+2)
 		}
 	}
 }
 
 func TestRejoinedHolderReportsToTheRootAtOnce(t *testing.T) {
-	n := newTestNetwork(t, 60)
-	n.loss = 0
-	descriptor := newTestDescriptor("eth")
-	id := n.subscribeAll(descriptor)
-	n.run(10 * time.Second)
-	version := n.getVersion(descriptor) - 2
-	holders := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return findVersion(fetch.FeedOf(tab.peer.feeds.Get(id)), version) == nil })
-	n.isTrackerDown = true
-	n.pauseTabs(40*time.Second, holders...)
-	n.run(15 * time.Second)
-	n.isTrackerDown = false
-	isJoined := func(tab *testTab) bool { return tab.peer.GetStats().IsJoined }
+	n := coretest.NewNetwork(t, 60)
+	n.Loss = 0
+	descriptor := coretest.NewDescriptor("eth")
+	id := n.SubscribeAll(descriptor)
+	n.Run(10 * time.Second)
+	version := n.GetVersion(descriptor) - 2
+	holders := slices.DeleteFunc(n.ListRunning(), func(tab *coretest.Tab) bool {
+		return coretest.FindVersion(fetch.FeedOf(tab.Peer.Feeds.Get(id)), version) == nil
+	})
+	n.IsTrackerDown = true
+	n.PauseTabs(40*time.Second, holders...)
+	n.Run(15 * time.Second)
+	n.IsTrackerDown = false
+	isJoined := func(tab *coretest.Tab) bool { return tab.Peer.GetStats().IsJoined }
 	for !slices.ContainsFunc(holders, isJoined) {
-		if n.run(100 * time.Millisecond); n.now > 5*time.Minute {
+		if n.Run(100 * time.Millisecond); n.Now > 5*time.Minute {
 			t.Fatal("no holder has joined again")
 		}
 	}
 	holder := holders[slices.IndexFunc(holders, isJoined)]
-	n.run(600 * time.Millisecond)
-	if !slices.ContainsFunc(n.listRoots(id), func(root *testTab) bool {
-		return slices.ContainsFunc(root.peer.replication.KnownHolders, func(k replication.KnownHolder) bool { return k.Feed == id && k.Peer == holder.peer.env.ID })
+	n.Run(600 * time.Millisecond)
+	if !slices.ContainsFunc(n.ListRoots(id), func(root *coretest.Tab) bool {
+		return slices.ContainsFunc(root.Peer.Replication.KnownHolders, func(k replication.KnownHolder) bool { return k.Feed == id && k.Peer == holder.Peer.Env.ID })
 	}) {
 		t.Error("the root does not know the holder 600 ms after it has joined")
 	}
 }
 
 func TestStepOfTheWallClockKeepsTheLinksDuringATrackerOutage(t *testing.T) {
-	n := newTestNetwork(t, 10)
-	descriptor := newTestDescriptor("eth")
-	id := n.subscribeAll(descriptor)
-	n.run(10 * time.Second)
-	for _, tab := range n.tabs {
-		tab.isOnTracker = false
+	n := coretest.NewNetwork(t, 10)
+	descriptor := coretest.NewDescriptor("eth")
+	id := n.SubscribeAll(descriptor)
+	n.Run(10 * time.Second)
+	for _, tab := range n.Tabs {
+		tab.IsOnTracker = false
 	}
-	n.isTrackerDown = true
-	tab := n.listRoots(id)[0]
-	tab.sleep(time.Hour)
-	n.run(time.Second)
-	if !tab.peer.GetStats().IsJoined {
+	n.IsTrackerDown = true
+	tab := n.ListRoots(id)[0]
+	tab.Sleep(time.Hour)
+	n.Run(time.Second)
+	if !tab.Peer.GetStats().IsJoined {
 		t.Error("the peer is not joined 1 s after the step")
 	}
-	n.run(10 * time.Second)
-	n.requireLive(n.tabs, descriptor)
+	n.Run(10 * time.Second)
+	n.RequireLive(n.Tabs, descriptor)
 }
 
 func TestLeafKeepsItsPausedRoutersDuringATrackerOutage(t *testing.T) {
 	// The leaf reviews its links once a second, so the pauses end at several points of that second.
 	for duration := 12 * time.Second; duration < 13*time.Second; duration += 100 * time.Millisecond {
-		n := newTestNetwork(t, 12)
-		leaf := n.addTab(driver.Options{IsMobile: true})
-		n.run(20 * time.Second)
-		for _, tab := range n.tabs {
-			tab.isOnTracker = false
+		n := coretest.NewNetwork(t, 12)
+		leaf := n.AddTab(driver.Options{IsMobile: true})
+		n.Run(20 * time.Second)
+		for _, tab := range n.Tabs {
+			tab.IsOnTracker = false
 		}
-		n.isTrackerDown = true
-		var routers []*testTab
-		for _, r := range leaf.peer.network.Table.ListRouters() {
-			routers = append(routers, n.findTab(r.Peer))
-			leaf.call(func(Time) { leaf.peer.network.ProbeLink(r.Link) })
+		n.IsTrackerDown = true
+		var routers []*coretest.Tab
+		for _, r := range leaf.Peer.Network.Table.ListRouters() {
+			routers = append(routers, n.FindTab(r.Peer))
+			leaf.Call(func(core.Time) { leaf.Peer.Network.ProbeLink(r.Link) })
 		}
-		n.pauseTabs(duration, routers...)
-		if n.run(10 * time.Second); !leaf.peer.GetStats().IsJoined {
+		n.PauseTabs(duration, routers...)
+		if n.Run(10 * time.Second); !leaf.Peer.GetStats().IsJoined {
 			t.Errorf("the leaf is not joined 10 s after its routers' pause of %v", duration)
 		}
 	}

@@ -1,4 +1,4 @@
-package core
+package core_test
 
 import (
 	"fmt"
@@ -6,33 +6,31 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
-
-// deliveryLimit is the audit's limit for a version to reach a connected watcher.
-const deliveryLimit = 25 * time.Second
 
 func TestStalledProviderAnswersAtMost8RequestsWithOneVersion(t *testing.T) {
 	t.Parallel()
-	for name, source := range map[string]unreliableSource{
-		"2s":            {timing: record.TimingDeclared, period: 2 * time.Second},
-		"5s":            {timing: record.TimingDeclared, period: 5 * time.Second},
-		"hint":          {timing: record.TimingHint},
+	for name, source := range map[string]coretest.UnreliableSource{
+		"2s":            {Timing: record.TimingDeclared, Period: 2 * time.Second},
+		"5s":            {Timing: record.TimingDeclared, Period: 5 * time.Second},
+		"hint":          {Timing: record.TimingHint},
 		"blind":         {},
-		"batched 2s":    {timing: record.TimingDeclared, period: 2 * time.Second, isBatched: true},
-		"batched blind": {isBatched: true},
+		"batched 2s":    {Timing: record.TimingDeclared, Period: 2 * time.Second, IsBatched: true},
+		"batched blind": {IsBatched: true},
 	} {
-		source.isFast = true
+		source.IsFast = true
 		// The longest stall can take 7 of a version's requests, so the next version has no deadline.
 		for seed, test := range []struct{ duration, maxDelay time.Duration }{
-			{8 * time.Second, deliveryLimit}, {20 * time.Second, deliveryLimit}, {100 * time.Second, 0}, {30 * time.Second, deliveryLimit},
+			{8 * time.Second, coretest.DeliveryLimit}, {20 * time.Second, coretest.DeliveryLimit}, {100 * time.Second, 0}, {30 * time.Second, coretest.DeliveryLimit},
 		} {
 			t.Run(fmt.Sprint(name, "/", test.duration), func(t *testing.T) {
 				t.Parallel()
-				n := newUnreliableNetwork(t, uint64(seed), source)
-				n.sampleValues(90 * time.Second)
-				n.stalledUntil = n.now + test.duration
-				n.sampleValues(test.duration + time.Minute)
-				n.requireLimits(test.maxDelay)
+				n := coretest.NewUnreliableNetwork(t, uint64(seed), source)
+				n.SampleValues(90 * time.Second)
+				n.StalledUntil = n.Now + test.duration
+				n.SampleValues(test.duration + time.Minute)
+				n.RequireLimits(test.maxDelay)
 			})
 		}
 	}
@@ -41,24 +39,24 @@ func TestStalledProviderAnswersAtMost8RequestsWithOneVersion(t *testing.T) {
 // A split may delay a feed by its own length and the return of the share. A pause may use up the requests of a version.
 func TestFeedsSurviveARollingRestartAndSplits(t *testing.T) {
 	t.Parallel()
-	const splitDelay = time.Minute + deliveryLimit
+	const splitDelay = time.Minute + coretest.DeliveryLimit
 	for name, test := range map[string]struct {
-		source   unreliableSource
+		source   coretest.UnreliableSource
 		maxDelay time.Duration
 	}{
-		"2s":                   {unreliableSource{timing: record.TimingDeclared, period: 2 * time.Second}, deliveryLimit},
-		"batched jumps":        {unreliableSource{timing: record.TimingDeclared, period: 3 * time.Second, isBatched: true, hasJumps: true}, splitDelay},
-		"batched restarts":     {unreliableSource{timing: record.TimingDeclared, period: 3 * time.Second, isBatched: true, hasRestarts: true}, splitDelay},
-		"batched lagging":      {unreliableSource{timing: record.TimingHint, isBatched: true, isLagging: true, hasGlitches: true}, splitDelay},
-		"blind pauses":         {unreliableSource{hasPause: true}, 0},
-		"batched blind pauses": {unreliableSource{isBatched: true, hasPause: true}, 0},
+		"2s":                   {coretest.UnreliableSource{Timing: record.TimingDeclared, Period: 2 * time.Second}, coretest.DeliveryLimit},
+		"batched jumps":        {coretest.UnreliableSource{Timing: record.TimingDeclared, Period: 3 * time.Second, IsBatched: true, HasJumps: true}, splitDelay},
+		"batched restarts":     {coretest.UnreliableSource{Timing: record.TimingDeclared, Period: 3 * time.Second, IsBatched: true, HasRestarts: true}, splitDelay},
+		"batched lagging":      {coretest.UnreliableSource{Timing: record.TimingHint, IsBatched: true, IsLagging: true, HasGlitches: true}, splitDelay},
+		"blind pauses":         {coretest.UnreliableSource{HasPause: true}, 0},
+		"batched blind pauses": {coretest.UnreliableSource{IsBatched: true, HasPause: true}, 0},
 	} {
 		for seed := range uint64(2) {
 			t.Run(fmt.Sprint(name, "/seed ", seed), func(t *testing.T) {
 				t.Parallel()
-				n := newUnreliableNetwork(t, seed, test.source)
-				n.runFaults()
-				n.requireLimits(test.maxDelay)
+				n := coretest.NewUnreliableNetwork(t, seed, test.source)
+				n.RunFaults()
+				n.RequireLimits(test.maxDelay)
 			})
 		}
 	}

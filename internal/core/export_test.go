@@ -1,0 +1,6 @@
+package core
+
+const (
+	MaxRelayBytes   = maxRelayBytes
+	RelayEntryBytes = relayEntryBytes
+)

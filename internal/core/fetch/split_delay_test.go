@@ -1,0 +1,57 @@
+package fetch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// The audit's failure is not traced, so this may have another cause. About 1 seed in 10 fails. It stops at the first seed with a late version.
+func TestBatchedFeedsReachTheLargestSideOfASplitInTime(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K21", "lacked a version for", func(t *testing.T) {
+		for seed := uint64(50); seed < 250; seed++ {
+			n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingHint, IsBatched: true, IsLagging: true, HasGlitches: true})
+			n.RunFaults()
+			// A seed that breaks the order, a lease or the limit of 8 must not count as K21.
+			if n.RequireLimits(0); t.Failed() {
+				return
+			}
+			for _, f := range n.Feeds {
+				if f.MaxDelay > coretest.DeliveryLimit {
+					n.RequireLimits(coretest.DeliveryLimit)
+					return
+				}
+			}
+		}
+	})
+}
+
+// It stops at the first seed that misses DeliveryLimit in either way. Seed 51 has every version in time, and is not live.
+func TestBatchedFeedsAreLiveOnTheLargestSideOfASplit(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K21", "has not been live for|lacked a version for", func(t *testing.T) {
+		for seed := uint64(50); seed < 250 && !t.Failed(); seed++ {
+			n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingHint, IsBatched: true, IsLagging: true, HasGlitches: true})
+			n.RunFaults()
+			n.RequireLimits(coretest.DeliveryLimit)
+		}
+	})
+}
+
+// A blind batched feed behind lagging replicas has had no request for over 4 minutes after a split, in these seeds.
+func TestBlindBatchedFeedsContinueAfterSplits(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{7, 16, 24} {
+		n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingNone, IsBatched: true, IsLagging: true})
+		n.RunFaults()
+		for index, f := range n.Feeds {
+			if f.MaxDelay > 4*time.Minute {
+				t.Errorf("seed %d: a watcher of feed %d lacked a version for %v, expected at most 4m", seed, index, f.MaxDelay)
+			}
+		}
+	}
+}
