@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// A series that slow responses have left wider than maxFinalWidth is repeated, with a backoff from minRepeatDelay.
+	maxFinalWidth, minRepeatDelay = 500 * time.Millisecond, 5 * time.Second
 	// fallbackDelay is how long a server that neither answers nor fails keeps feeds from being live.
 	fallbackDelay = 2 * time.Second
 	// refreshInterval keeps the drift that the bounds allow for at 60 ms.
@@ -91,10 +93,11 @@ func Follow(ctx context.Context, options Options, readSystemClock func(time.Time
 	// mutex keeps a reading of the system clock from following a server's sample.
 	var mutex sync.Mutex
 	var hasSample, hasWarned bool
+	var width time.Duration
 	reportSample := func(bounds Bounds) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		hasSample = true
+		hasSample, width = true, bounds.Latest.Sub(bounds.Earliest)
 		report(bounds)
 	}
 	reportSystemClock := func(cause error) {
@@ -112,13 +115,16 @@ func Follow(ctx context.Context, options Options, readSystemClock func(time.Time
 	}
 	timer := time.AfterFunc(fallbackDelay, func() { reportSystemClock(errors.New("no answer within " + fallbackDelay.String())) })
 	defer timer.Stop()
-	for retryDelay := minRetryDelay; ; {
+	for retryDelay, repeatDelay := minRetryDelay, minRepeatDelay; ; {
 		delay := refreshInterval
-		if host, err := Measure(ctx, options, reportSample); host != "" {
-			retryDelay = minRetryDelay
-		} else {
+		switch host, err := Measure(ctx, options, reportSample); {
+		case host == "":
 			reportSystemClock(err)
 			delay, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay)
+		case width > maxFinalWidth:
+			delay, retryDelay, repeatDelay = repeatDelay, minRetryDelay, min(2*repeatDelay, refreshInterval)
+		default:
+			retryDelay, repeatDelay = minRetryDelay, minRepeatDelay
 		}
 		if !wait(ctx, delay) {
 			return

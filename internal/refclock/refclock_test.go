@@ -181,6 +181,27 @@ func TestServerReplacesTheSystemClockAndItsOutageDoesNotBringThatBack(t *testing
 	})
 }
 
+func TestBoundsNarrowSoonAfterASlowServerHasRecovered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recoversAt := time.Now().Add(20 * time.Second)
+		network := &fakeNetwork{handlers: map[string]handler{"https://site.test": func(method string, _ time.Time, header http.Header) {
+			if time.Now().Before(recoversAt) {
+				time.Sleep(1500 * time.Millisecond)
+			}
+			sendCurrentDate(method, time.Now(), header)
+		}}}
+		reports := startFollowing(t, network, "https://site.test/")
+		time.Sleep(time.Minute)
+		var excess time.Duration
+		for len(reports) > 0 {
+			excess = network.checkBounds(t, <-reports)
+		}
+		if excess > targetWidth+roundTrip {
+			t.Errorf("the upper bound is %v ahead, expected at most %v", excess, targetWidth+roundTrip)
+		}
+	})
+}
+
 func startFollowing(t *testing.T, network *fakeNetwork, address string) <-chan Bounds {
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(func() {

@@ -24,8 +24,8 @@ export class Contradiction {
     this.contract = contract;
   }
 
-  /** Adds a sample that seems to precede `shown`, and reports whether it must replace `shown` in a new epoch. */
-  add(shown: Sample, current: Sample, isShownFromPeer: boolean): boolean {
+  /** Adds a sample that seems to precede `shown`, and reports whether it must replace `shown` in a new epoch. `utc` is `PollJudge.getMaxUtc`. */
+  add(shown: Sample, current: Sample, isShownFromPeer: boolean, utc: number): boolean {
     const now = performance.now();
     const first = (this.first ??= { version: current.version, time: now });
     const elapsedMs = now - first.time;
@@ -33,10 +33,10 @@ export class Contradiction {
     const unchangedMs = now - this.last.time;
     const isRepeated = ++this.count >= CONTRADICTION_COUNT && elapsedMs >= CONTRADICTION_TIME;
     const hasTimes = shown.publishedAt !== 0 && current.publishedAt !== 0;
-    const isShownInFuture = shown.publishedAt > Math.max(Date.now(), current.publishedAt) + WALL_CLOCK_TOLERANCE;
+    const isShownInFuture = shown.publishedAt > Math.max(utc, current.publishedAt) + WALL_CLOCK_TOLERANCE;
     const [maxInterval] = getMaxInterval(this.contract, current);
     // A node that is syncing returns any low version, with an old time or none.
-    const isOverdue = hasTimes && maxInterval !== 0 && Math.min(Date.now(), shown.publishedAt) - current.publishedAt > maxInterval + WALL_CLOCK_TOLERANCE;
+    const isOverdue = hasTimes && maxInterval !== 0 && Math.min(utc, shown.publishedAt) - current.publishedAt > maxInterval + WALL_CLOCK_TOLERANCE;
     if (isOverdue) return false;
     const hasLostTime = shown.publishedAt !== 0 && current.publishedAt === 0;
     const isShownGlitch = isOfHigherMagnitude(shown.version, current.version) && !(hasLostTime && !isShownFromPeer);

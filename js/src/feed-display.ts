@@ -252,7 +252,7 @@ export class FeedDisplay<T> {
     if (entry.version > last.version && this.isVersionReliable(candidate, last)) return entry.epoch === last.epoch ? entry : { ...entry, epoch: last.epoch };
     if (entry.version < last.version && feed.isVersioned) {
       this.contradiction ??= new Contradiction(feed.contract, this.storage.refusedVersions);
-      const isAbandoned = (isOrderedByCore && entry.epoch > this.coreEpoch) || (isPreferred && !this.mayBeReplay(entry, last) && this.contradiction.add(toSample(last), toSample(entry), isOrderedByCore));
+      const isAbandoned = (isOrderedByCore && entry.epoch > this.coreEpoch) || (isPreferred && !this.mayBeReplay(entry, last) && this.contradiction.add(toSample(last), toSample(entry), isOrderedByCore, this.pollJudge.getMaxUtc()));
       return isAbandoned ? { ...entry, epoch: Math.max(entry.epoch, last.epoch + 1) } : undefined;
     }
     const asLast = { ...entry, epoch: last.epoch, version: last.version, revision: last.revision };

@@ -60,6 +60,28 @@ test.for([true, false])('lag-4: a replica that was seen to lag is not live at th
   expect(states.at(-1)).toMatch(/^live /);
 });
 
+test.for([false, true])('a device that is 2 minutes slow does not follow a replica that is 90 s behind (reloaded: %s)', async (isReloaded) => {
+  setDeviceClockError(-120_000);
+  let lagMs = 0;
+  const startedAt = getUtc() - 200_000;
+  const fetch = (): Promise<Response> => {
+    const version = Math.floor((getUtc() - lagMs - startedAt) / 2000);
+    return Promise.resolve(Response.json({ version, price: version, time: startedAt + version * 2000 }));
+  };
+  const feed = declarePrices({ fetch, response: { version: 'version', content: 'price', publishedAt: 'time' }, timing: { mode: 'declared', periodMs: 2000 } });
+  let mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, feed);
+  await advance(6000);
+  const { version } = mesh.getState(feed);
+  lagMs = 90_000;
+  if (isReloaded) {
+    mesh.close();
+    await watchFeed((mesh = openMesh({ mode: 'direct' })), feed);
+  }
+  await advance(30_000);
+  expect(mesh.getState(feed)).toMatchObject(isReloaded ? { status: 'loading', cached: { version } } : { status: 'stale', version });
+});
+
 test('a device that is 20 s fast is live from the first version with irregular hints', async () => {
   const intervalsMs = [3000, 11_000, 2000, 4000, 3000, 12_000, 2500];
   setDeviceClockError(20_000);

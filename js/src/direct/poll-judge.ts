@@ -117,8 +117,12 @@ export class PollJudge {
 
   /** Reports whether the reference clock shows `providerTime` to be wrong. Without that clock none is. */
   isInFuture(providerTime: number): boolean {
-    const offsets = this.referenceClock.getOffsets();
-    return offsets !== undefined && providerTime > performance.now() + offsets.maxOffset + WALL_CLOCK_TOLERANCE;
+    return providerTime > this.getMaxUtc() + WALL_CLOCK_TOLERANCE;
+  }
+
+  /** Returns the reference clock's upper bound on UTC, which is Infinity without a sample. */
+  getMaxUtc(): number {
+    return performance.now() + (this.referenceClock.getOffsets()?.maxOffset ?? Infinity);
   }
 
   /** Lets a batch's responses be compared with `value`, which may be from storage or from the mesh. */
@@ -179,7 +183,7 @@ export class PollJudge {
     const isAbandoned = known !== undefined && this.contradiction !== undefined && this.mayPrecede(known, fetched, response);
     if (known && isAbandoned) {
       this.refusals = { firstAt: this.refusals?.firstAt ?? receivedAt, lastAt: receivedAt };
-      if (!this.contradiction?.add(known, { ...fetched, version: contract.isUnversioned ? known.version : version }, shown?.record !== undefined)) return undefined;
+      if (!this.contradiction?.add(known, { ...fetched, version: contract.isUnversioned ? known.version : version }, shown?.record !== undefined, this.getMaxUtc())) return undefined;
       known = undefined;
     }
     // Content that was not stored cannot be compared, so a source without versions gets a new one.
