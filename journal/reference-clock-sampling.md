@@ -13,6 +13,8 @@ It counts whole seconds, and each millisecond of the bound's excess is lost from
 | responses at arbitrary times, such as those of `mesh.json` | falls as 1/n (reasoned) | about 8 for 125 ms, over 4 minutes, and only with that file |
 | **each request timed to arrive as the second changes**, by the middle of the bounds | a mean of 143 ms at a round trip of 160 ms (simulated, 10 phases) | 4, in about 2 s |
 
+A series ends within 200 ms of the round trip. An origin that took 3.5 s during a page's first 20 s thus left a healthy feed 16% live for 10 minutes, so a series that ends wider than 0.5 s is repeated after 5 s, then 10 s, and so on.
+
 The first sample already gives a lease, and runs beside the first poll. With equal round trips the first live value came at 160 ms with and without the clock (simulated).
 A polled lease is evaluated when it is read, so later samples lengthen it with no further paid request.
 

@@ -51,7 +51,8 @@ export class Contradiction {
     // A sequence that has stopped will not reach the shown version. If the provider gave that version to this browser, the sequence is a stuck replica's.
     const hasStopped = unchangedMs >= MAX_CATCH_UP_MS && isShownFromPeer;
     const growth = hasStopped ? 0 : Number(current.version - first.version);
-    if (growth > 0 && !isShownFromPeer && isWithinReplicaLag(shown, current, (1000 * growth) / Math.max(elapsedMs - unchangedMs, 1))) return false;
+    // The next version may have been imminent.
+    if (growth > 0 && !isShownFromPeer && isWithinReplicaLag(shown, current, (1000 * (growth + 1)) / Math.max(elapsedMs - unchangedMs, 1))) return false;
     if (growth > 0) return isRepeated && !hasTimes && (Number(shown.version - current.version) / growth) * elapsedMs > MAX_CATCH_UP_MS;
     // A replica that is stuck from its first response looks like a numbering that has restarted and rests. Only the latter advances again, possibly between page loads.
     if (mayBeStuckReplica && (refusedRate === 0 || isWithinReplicaLag(shown, current, refusedRate))) return false;

@@ -7,6 +7,9 @@ import { isPageControlled } from './service-worker.ts';
 
 /** The width of the bounds, beyond a round trip, at which a series of samples ends. */
 const TARGET_WIDTH_MS = 200;
+/** A series that slow responses have left wider than this is repeated, with a backoff from MIN_REPEAT_DELAY_MS. */
+const MAX_FINAL_WIDTH_MS = 500;
+const MIN_REPEAT_DELAY_MS = 5000;
 const MAX_SAMPLE_COUNT = 10;
 /** A path of the page's origin that no service worker has a route or a copy for. */
 const UNUSED_PATH = '/_fetchmesh-clock';
@@ -43,6 +46,8 @@ export class ReferenceClock {
   /** Set if a service worker may answer the page's own path itself, or fail every method but GET. */
   private isPathIntercepted = false;
   private sampleCount = 0;
+  /** The time to the next series, or zero unless the last one ended wider than MAX_FINAL_WIDTH_MS. */
+  private repeatDelayMs = 0;
   private failureCount = 0;
   private hasAnswered = false;
   /** Why the last request failed. */
@@ -73,7 +78,7 @@ export class ReferenceClock {
     this.isRunning = isRunning;
     this.cancelSample();
     this.releaseWaiters();
-    if (this.isNarrow()) this.schedule((this.bounds?.sampledAt ?? 0) + REFRESH_INTERVAL_MS - performance.now());
+    if (this.isNarrow()) this.schedule((this.bounds?.sampledAt ?? 0) + this.getRefreshDelay() - performance.now());
     else this.refresh();
   }
 
@@ -231,11 +236,16 @@ export class ReferenceClock {
     this.wallOffset = getWallOffset();
   }
 
+  private getRefreshDelay(): number {
+    return Math.min(this.repeatDelayMs || Infinity, REFRESH_INTERVAL_MS);
+  }
+
   private scheduleNextSample(): void {
     const isConfirmed = this.isDateCurrent && !this.isAmbiguous;
     if (++this.sampleCount >= MAX_SAMPLE_COUNT || (isConfirmed && this.isNarrow())) {
       this.sampleCount = 0;
-      this.scheduleBisection(REFRESH_INTERVAL_MS);
+      this.repeatDelayMs = !this.isAmbiguous && this.getWidth() > MAX_FINAL_WIDTH_MS ? Math.max(2 * this.repeatDelayMs, MIN_REPEAT_DELAY_MS) : 0;
+      this.scheduleBisection(this.getRefreshDelay());
     } else if (this.isNarrow()) {
       // Samples within one second also agree with a stored Date that no header reveals.
       this.schedule(this.isAmbiguous ? 0 : RESOLUTION + this.roundTripMs);

@@ -153,6 +153,22 @@ describe('with real requests', () => {
     expect(site.requests.length).toBeLessThanOrEqual(10);
   });
 
+  test('the bounds narrow soon after a slow origin has recovered, and a slow link costs few requests', async () => {
+    const { fetch: send } = globalThis;
+    let delayMs = 3500;
+    vi.stubGlobal('fetch', async (url: string, init: RequestInit) => new Promise((resolve) => setTimeout(resolve, delayMs)).then(() => send(url, init)));
+    const clock = startClock();
+    await vi.advanceTimersByTimeAsync(20_000);
+    delayMs = 0;
+    await vi.advanceTimersByTimeAsync(30_000);
+    expect(getExcessMs(clock)).toBeLessThan(ROUND_TRIP_MS + 210);
+    clock.setRunning(false);
+    [delayMs, site.requests] = [800, []];
+    startClock();
+    await vi.advanceTimersByTimeAsync(HOUR_MS);
+    expect(site.requests.length).toBeLessThan(25);
+  });
+
   test('a Date that never advances is replaced, although no header shows a cache', async () => {
     const storedDate = formatDate(getUtc() - 60_000);
     site.respond = (method) => (method === 'HEAD' ? { Date: storedDate } : sendCurrentDate(method));
