@@ -105,7 +105,7 @@ type FetchRequest struct {
 	// HasKnownVersion. A long poll waits for a later one; with none it returns at once.
 	KnownVersion    uint64
 	HasKnownVersion bool
-	// KnownContent is the content of the newest record that the peer has, or nil. It must not be modified.
+	// KnownContent is the content of the newest record that the peer has, or nil until the feed has been live in this run. It must not be modified.
 	KnownContent []byte
 	// Items is set for a batched source, and has 1 to Batch.Limit elements. The request is then for
 	// exactly these feeds. Feed is a watched feed that only identifies the source, and need not be among them.
