@@ -89,17 +89,26 @@ func (p *Protocol) SampleUpdateClock(f *Feed, received *record.Record, n feed.No
 	c := p.OpenClock(f.Clock)
 	switch c.Replicas.AddAnswer(&f.Descriptor.Contract, received, n.CheckedAt, p.Now); {
 	case received.AsOf != 0:
-		c.asOf.AddReading(time.Duration(received.AsOf)*time.Millisecond, p.Now)
+		c.addReading(received.AsOf, p.GetUTC(), p.Now)
 	case !isRepeated:
 		c.Arrivals.Add(f.ID, received.PublishedAt, p.Now)
 	}
 }
 
+// addReading takes in an AsOf. If it agrees with utc, which may be zero, earlier ones that were ahead of that no longer time requests.
+func (c *ProviderClock) addReading(asOf, utc int64, now wire.Time) {
+	maxTime, reading := time.Duration(utc)*time.Millisecond+maxTimingSampleLead, time.Duration(asOf)*time.Millisecond
+	if low, isKnown := c.asOf.GetMinOffset(); isKnown && utc != 0 && now+low > maxTime && reading <= maxTime {
+		c.asOf, c.timingSamples = lease.ProviderClock{}, nil
+	}
+	c.asOf.AddReading(reading, now)
+}
+
 // AddTimingSample notes that the provider's clock read asOf at about readAt, unless other readings show that the response lagged.
-func (c *ProviderClock) AddTimingSample(asOf int64, readAt, now wire.Time) {
+func (c *ProviderClock) AddTimingSample(asOf, utc int64, readAt, now wire.Time) {
 	c.SampledAt = readAt
 	offset := time.Duration(asOf)*time.Millisecond - readAt
-	c.asOf.AddReading(time.Duration(asOf)*time.Millisecond, now)
+	c.addReading(asOf, utc, now)
 	low, _ := c.asOf.GetMinOffset()
 	c.timingSamples = append(c.timingSamples[max(len(c.timingSamples)-timingSampleCount+1, 0):], offset)
 	c.timingSamples = slices.DeleteFunc(c.timingSamples, func(sample time.Duration) bool {

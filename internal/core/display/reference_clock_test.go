@@ -69,3 +69,33 @@ func TestOriginThatAllowsCachingIsLiveByItsAgeOrItsPublishTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestFeedIsLiveSoonAfterItsProvidersClockWasBrieflyAhead(t *testing.T) {
+	cases := map[string]timesCase{}
+	for _, lead := range []time.Duration{20 * time.Second, time.Hour} {
+		// The fault ends 10 s before the final window.
+		getClockError := func(elapsed time.Duration) time.Duration {
+			return during(4*time.Second, lead)(elapsed - timesRunTime + finalWindow + 14*time.Second)
+		}
+		cases[lead.String()] = timesCase{contract: core.Contract{Timing: record.TimingDeclared, Period: 3 * time.Second}, fields: "pa", getClockError: getClockError, minFinalLive: 0.95}
+	}
+	runTimesCases(t, cases, "unsigned", "batched", "private")
+}
+
+// The feed has a version every 3 s, so the replica reaches the stored one within 10 minutes.
+func TestReplicaWithoutTimesThatLagsBy9MinutesDoesNotLowerTheFloor(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		n := coretest.NewSeededNetwork(t, seed, 1)
+		n.Run(time.Duration(seed) * 300 * time.Millisecond)
+		descriptor := &core.Descriptor{Source: "prices", Contract: core.Contract{Timing: record.TimingDeclared, Period: 3 * time.Second}}
+		n.Respond = func(*core.Descriptor) driver.FetchResult {
+			return driver.FetchResult{Version: 1000 + n.GetVersion(descriptor), Content: fmt.Append(nil, n.GetVersion(descriptor))}
+		}
+		storedVersion := 1180 + n.GetVersion(descriptor)
+		id := n.Tabs[0].Subscribe(descriptor, driver.SubscribeOptions{IsPrivate: seed%2 == 0, Restored: encodeItemRecord(storedVersion)})
+		if n.Run(2 * time.Minute); n.Tabs[0].Values[id].Record != nil {
+			t.Errorf("seed %d: version %d is displayed, expected none below %d", seed, n.Tabs[0].Values[id].Record.Version, storedVersion)
+		}
+	}
+}

@@ -79,10 +79,10 @@ func (n *Notice) GetClaim() lease.Claim {
 	return lease.Claim{LeaseAt: n.LeaseAt, Basis: n.Basis, CheckedAt: n.CheckedAt}
 }
 
-// ExtendLease takes the lease of other, a notice of the same version, if that starts later. A timed one belongs to its own record and basis.
+// ExtendLease takes the lease of other, a notice of the same version, if that starts later and has the same kind of basis.
 func (n *Notice) ExtendLease(other *Notice) {
-	if !n.Basis.IsTimed && !other.Basis.IsTimed {
-		n.LeaseAt = max(n.LeaseAt, other.LeaseAt)
+	if gain := other.LeaseAt - n.LeaseAt; gain > 0 && n.Basis.IsTimed == other.Basis.IsTimed {
+		n.LeaseAt, n.Basis.Slack = other.LeaseAt, max(n.Basis.Slack-gain, 0)
 	}
 }
 

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -243,7 +244,7 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 	}
 	part.Age, part.HasAge, part.MaxAge, part.Date, part.IsOutdated = result.Age, result.HasAge, result.MaxAge, result.Date, result.IsOutdated
 	if q.batch.descriptors[index].IsSigned() {
-		item.DropUnconfirmed(part.Version, part.PublishedAt, p.GetWallClock(), p.Now)
+		item.DropUnconfirmed(part.Version, part.PublishedAt, cmp.Or(p.GetUTC(), p.GetWallClock()), p.Now)
 	}
 	view, o := p.buildItemView(group, item, q.batch.descriptors[index], part.Content), *whole
 	previous := view.Election.Round

@@ -106,12 +106,16 @@ func (p *Protocol) MayHaveCompetingRoot(f *Feed) bool {
 }
 
 // HandleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
-func (p *Protocol) HandleRootProbe(id wire.FeedID, isClosest bool, firstHop *network.Link) {
+func (p *Protocol) HandleRootProbe(id wire.FeedID, isClosest, isFromNeighbor bool, firstHop *network.Link) {
 	f := FeedOf(p.feeds.GetPublic(id))
 	if f == nil || f.Root == nil {
 		return
 	}
 	calls := f.Calls
+	if isClosest && !isFromNeighbor && calls.probeCount <= rootProbeCount {
+		// The answer shows a gap in this peer's table, which the next dials usually close.
+		return
+	}
 	if !isClosest {
 		calls.confirmationCount = 0
 		calls.probeAt = min(calls.probeAt, p.Now+rootProbeRetry)

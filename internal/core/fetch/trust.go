@@ -106,8 +106,8 @@ func (p *Protocol) sampleObservation(f *Feed, current *record.Record, o *Observa
 	// All feeds of a batch give one sample.
 	isRepeated := f.Descriptor.IsBatched() && c.SampledAt == o.ReadAt
 	if !o.hasFailed() && o.verdict.IsAccepted() && current != nil && current.AsOf != 0 && !isRepeated {
-		c.AddTimingSample(current.AsOf, o.ReadAt, p.Now)
+		c.AddTimingSample(current.AsOf, p.GetUTC(), o.ReadAt, p.Now)
 	} else if f.IsGroup() && o.batch.asOf != 0 {
-		c.AddTimingSample(o.batch.asOf, o.ReadAt, p.Now)
+		c.AddTimingSample(o.batch.asOf, p.GetUTC(), o.ReadAt, p.Now)
 	}
 }

@@ -168,25 +168,24 @@ func (e *Evidence) Widen(uncertainty time.Duration) {
 	}
 }
 
-// Encode writes b.
+// Encode writes b, which takes one byte if it has no durations.
 func (b Basis) Encode(w *wire.Writer) {
-	milliseconds := min(max(b.Adjustment, -unknownAge), record.MaxContractDuration).Milliseconds()
-	// The low bit is IsTimed, and the next one the sign.
-	encoded := uint64(milliseconds<<1^milliseconds>>63) << 1
-	if b.IsTimed {
-		encoded++
+	adjustment := min(max(b.Adjustment, -unknownAge), record.MaxContractDuration).Truncate(time.Millisecond)
+	if w.PutFlags(b.IsTimed, adjustment != 0, b.Slack >= time.Millisecond); adjustment != 0 {
+		w.PutDuration(adjustment)
 	}
-	if w.PutUvarint(encoded); b.IsTimed {
+	if b.Slack >= time.Millisecond {
 		w.PutDuration(b.Slack)
 	}
 }
 
 // DecodeBasis reads what Basis.Encode wrote.
-func DecodeBasis(r *wire.Reader) Basis {
-	encoded := r.GetUvarint()
-	milliseconds := min(int64(encoded>>2), unknownAge.Milliseconds()) ^ -int64(encoded>>1&1)
-	b := Basis{IsTimed: encoded&1 != 0, Adjustment: toDuration(milliseconds)}
-	if b.IsTimed {
+func DecodeBasis(r *wire.Reader) (b Basis) {
+	var hasAdjustment, hasSlack bool
+	if r.GetFlags(&b.IsTimed, &hasAdjustment, &hasSlack); hasAdjustment {
+		b.Adjustment = min(max(r.GetDuration(), -unknownAge), record.MaxContractDuration)
+	}
+	if hasSlack {
 		b.Slack = min(max(r.GetDuration(), 0), record.MaxContractDuration)
 	}
 	return b

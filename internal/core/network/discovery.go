@@ -170,7 +170,7 @@ func (p *Protocol) HandleFound(m *Routed, r *wire.Reader) {
 		// An answer from anyone but a runner-up only shows that the lookup met a gap. This peer may still lack a link to that one.
 		isRunnerUp := slices.ContainsFunc(p.Table.ListClosest(key, driver.HolderCount), func(r Router) bool { return uint64(responder)^key <= uint64(r.Peer)^key })
 		if isRunnerUp || !isClosest {
-			p.handler.HandleRootProbe(m.Feed, isClosest, p.Links.GetUsable(path[min(1, len(path)-1)]))
+			p.handler.HandleRootProbe(m.Feed, isClosest, slices.ContainsFunc(p.Table.ListRouters(), func(r Router) bool { return r.Peer == responder }), p.Links.GetUsable(path[min(1, len(path)-1)]))
 		}
 	case prefixBits == PrefixExact && key == uint64(p.ID):
 		// An answer far from where the peer count puts the nearest routers comes from a gap.

@@ -40,7 +40,7 @@ type Handler interface {
 	// MayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
 	MayServeChildren() bool
 	// HandleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
-	HandleRootProbe(id wire.FeedID, isClosest bool, firstHop *Link)
+	HandleRootProbe(id wire.FeedID, isClosest, isFromNeighbor bool, firstHop *Link)
 	// HasUnsentBudget reports whether this peer has made requests for a public provider that no neighbor has heard of.
 	HasUnsentBudget() bool
 	// EncodeBudgets writes the next budgets in rotation for the neighbor on l.

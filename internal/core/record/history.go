@@ -317,9 +317,9 @@ func (d *dispute) isConfirmed(response *Response) bool {
 	return d.count >= contradictionCount || (d.count > 1 && (response.Fetcher == 0 || response.Fetcher != d.fetcher))
 }
 
-// getRate returns the growth of the disputed versions per second.
+// getRate returns the highest growth of the disputed versions per second that they allow. The next one may have been imminent.
 func (d *dispute) getRate(response *Response) float64 {
-	return float64(d.lastVersion-d.version) / max(response.ReceivedAt-d.startedAt, time.Second).Seconds()
+	return (float64(d.lastVersion-d.version) + 1) / max(response.ReceivedAt-d.startedAt, time.Second).Seconds()
 }
 
 func (d *dispute) hasLasted(response *Response) bool {

@@ -143,8 +143,8 @@ func TestRotationThatEveryTabLacksCostsNoMoreThanAnOutage(t *testing.T) {
 	for _, tabCount := range []int{1, 2, 3, 30} {
 		t.Run(fmt.Sprint(tabCount, " tabs"), func(t *testing.T) {
 			t.Parallel()
-			countFailures := func(hasUnknownSigners bool) int {
-				n := coretest.NewNetwork(t, tabCount)
+			countFailures := func(seed uint64, hasUnknownSigners bool) int {
+				n := coretest.NewSeededNetwork(t, seed, tabCount)
 				descriptor := n.ServeOracle(0)
 				descriptor.Batch.Limit = 10
 				n.RespondToBatch = func([]driver.FetchItem) driver.FetchResult {
@@ -159,8 +159,14 @@ func TestRotationThatEveryTabLacksCostsNoMoreThanAnOutage(t *testing.T) {
 				}
 				return n.CountRequests(10 * time.Minute)
 			}
-			if count, outageCount := countFailures(true), countFailures(false); count > outageCount+1 {
-				t.Errorf("%d requests in 10 minutes, expected at most one more than the %d of an outage", count, outageCount)
+			// The retry delays are random, so only a mean can be compared. A further tab tries its signers at once, and the first retries come sooner.
+			const seedCount = 4
+			maxExcess, count, outageCount := 2*seedCount, 0, 0
+			for seed := range uint64(seedCount) {
+				count, outageCount = count+countFailures(1+seed, true), outageCount+countFailures(1+seed, false)
+			}
+			if t.Logf("%d requests in %d runs of 10 minutes, and %d in outages", count, seedCount, outageCount); count > outageCount+maxExcess {
+				t.Errorf("expected at most %d more", maxExcess)
 			}
 		})
 	}

@@ -91,6 +91,8 @@ type Plan struct {
 	lateCount uint8
 	// hasVersion is false before the first accepted response. wasWoken allows one Wake per version.
 	hasVersion, wasWoken bool
+	// hasCache means that a response has had an Age above zero.
+	hasCache bool
 
 	cadence   cadence
 	phase     phase
@@ -175,8 +177,9 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	p.dueAt = max(p.dueAt, ledger.getReservedRequestTime(contract))
 	// A timed feed's probes and confirmations are unchanged without any cache.
 	isTimed := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint
-	// An origin without a cache sends that Age too, and the wait would outlast every lease. The next response tells the two apart.
-	mayBeUncached := o.HasAge && o.Age == 0 && o.MaxAge > lease.FreshnessBound
+	// An origin without a cache sends an Age of zero too, and the wait would outlast every lease.
+	p.hasCache = p.hasCache || (o.HasAge && o.Age > 0)
+	mayBeUncached := o.HasAge && !p.hasCache && o.MaxAge > lease.FreshnessBound
 	if !mayBeUncached && (o.HasAge || (o.Verdict == record.VerdictSame && (!isTimed || p.lateCount > 2)) || (o.isNew() && contract.Timing == record.TimingNone)) {
 		// A cache would return the same response until then.
 		p.dueAt = max(p.dueAt, o.ServedAt+min(o.MaxAge-o.Age, costWindow))
@@ -364,7 +367,7 @@ func (p *Plan) Encode(w *wire.Writer, stamp wire.Time) {
 		presence[index] = *t != 0 && *t != wire.Never
 	}
 	w.PutFlags(presence[:]...)
-	w.PutFlags(p.hasVersion, p.wasWoken, p.phase.isKnown, p.phase.isConfirmed, p.phase.isSearching, p.numbering.wasOverdue)
+	w.PutFlags(p.hasVersion, p.wasWoken, p.phase.isKnown, p.phase.isConfirmed, p.phase.isSearching, p.numbering.wasOverdue, p.hasCache)
 	for index, t := range times {
 		if presence[index] {
 			w.PutDuration(*t - stamp)
@@ -384,7 +387,7 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	times, durations, counts := p.listFields()
 	var presence [len(times)]bool
 	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4], &presence[5])
-	r.GetFlags(&p.hasVersion, &p.wasWoken, &p.phase.isKnown, &p.phase.isConfirmed, &p.phase.isSearching, &p.numbering.wasOverdue)
+	r.GetFlags(&p.hasVersion, &p.wasWoken, &p.phase.isKnown, &p.phase.isConfirmed, &p.phase.isSearching, &p.numbering.wasOverdue, &p.hasCache)
 	for index, t := range times {
 		if presence[index] {
 			*t = cmp.Or(stamp+r.GetDuration(), 1)

@@ -166,8 +166,8 @@ export class History {
     }
     if (!isKnownInFuture && this.couldBeReplica(known, fetched)) return 'lagging';
     const dispute = this.addDispute(contract, true, fetched, response);
-    // Without a history, only the disputed responses show how fast the feed grows.
-    const disputedRate = (1000 * Number(fetched.version - dispute.version)) / Math.max(response.receivedAt - dispute.startedAt, 1000);
+    // Without a history, only the disputed responses show how fast the feed grows. The next version may have been imminent.
+    const disputedRate = (1000 * (Number(fetched.version - dispute.version) + 1)) / Math.max(response.receivedAt - dispute.startedAt, 1000);
     if (this.rate === 0 && dispute.hasAdvanced && !isKnownInFuture && isWithinReplicaLag(known, fetched, disputedRate)) return 'lagging';
     // A response that has lost its publish time is the likelier glitch.
     const isKnownGlitch = this.rate === 0 && isOfHigherMagnitude(known.version, fetched.version) && (!known.publishedAt || fetched.publishedAt !== 0);
