@@ -250,7 +250,7 @@ async function takeBackUpdates(delayMs: number): Promise<string> {
   return mesh.getState(source.withParameters({ id: 'coin7' })).status;
 }
 
-test('hooks-4: items that go back do not refute a quiet batch that has a later update than theirs', async () => {
+test('items that go back do not refute a quiet batch that has a later update than theirs', async () => {
   expect(await takeBackUpdates(4000)).toBe('live');
 });
 
@@ -262,7 +262,7 @@ test.fails('hooks-4: items that go back do not refute a quiet batch that was upd
   expect(await takeBackUpdates(0)).toBe('live');
 });
 
-test('tabs-5: a batch stays outdated when its older items are unsubscribed, until an item advances', async () => {
+test('a batch stays outdated when its older items are unsubscribed, until an item advances', async () => {
   const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' } });
   const [mesh, ids, versions] = [openMesh({ mode: 'direct' }), listIds(8), Array<number>(8).fill(100)];
   respond = () => Response.json(Object.fromEntries(ids.map((id, index) => [id, { price: id, version: versions[index] }])));
@@ -280,7 +280,7 @@ test('tabs-5: a batch stays outdated when its older items are unsubscribed, unti
   expectLive(mesh, source, ids.slice(2));
 });
 
-test('pages-10: a feed that fails every batch, and alone fails only as an item, is isolated once', async () => {
+test('a feed that fails every batch, and alone fails only as an item, is isolated once', async () => {
   const [mesh, source, ids] = [openMesh({ mode: 'direct' }), declareCoins(), listIds(16)];
   respond = (requested) => (requested.includes('unknown') && requested.length > 1 ? new Response('', { status: 400 }) : undefined);
   subscribeAll(mesh, source, [...ids, 'unknown']);
@@ -289,7 +289,7 @@ test('pages-10: a feed that fails every batch, and alone fails only as an item, 
   expectLive(mesh, source, ids);
 });
 
-test('final-1: an item that is subscribed again does not vouch for a stuck replica', async () => {
+test('an item that is subscribed again does not vouch for a stuck replica', async () => {
   const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' } });
   const [mesh, ids, versions] = [openMesh({ mode: 'direct' }), listIds(8), Array<number>(9).fill(100)];
   respond = () => Response.json(Object.fromEntries([...ids, 'returning'].map((id, index) => [id, { price: id, version: versions[index] }])));
@@ -310,7 +310,7 @@ test('final-1: an item that is subscribed again does not vouch for a stuck repli
   expect(mesh.getState(source.withParameters({ id: 'coin7' })).status).toBe('stale');
 });
 
-test('pages-3: an item that is first polled on a lagging replica does not vouch for it when it advances there', async () => {
+test('an item that is first polled on a lagging replica does not vouch for it when it advances there', async () => {
   const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' } });
   const [mesh, ids, versions] = [openMesh({ mode: 'direct' }), listIds(7), Array<number>(8).fill(100)];
   respond = () => Response.json(Object.fromEntries([...ids, 'added'].map((id, index) => [id, { price: id, version: versions[index] }])));

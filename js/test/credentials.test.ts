@@ -89,7 +89,7 @@ test.for(KINDS)('useFeed follows a change of the %s without a remount', async (k
   expect([...new Set(rendered)]).toEqual([undefined, 'bob']);
 });
 
-test("web-1: a public feed is never requested with the next feed's inline fetch", async () => {
+test("a public feed is never requested with the next feed's inline fetch", async () => {
   const mesh = openMesh({ mode: 'direct' });
   const requests = new Set<string>();
   function usePrice(currency: string): unknown {
@@ -154,7 +154,7 @@ test.for(RENDER_CASES)('a public feed with a new %s in every render loads, at ab
   expect(requestCount).toBeLessThanOrEqual(12);
 });
 
-test.for(RENDER_CASES)("page-2: a private feed with a new %s in every render names that error, stops its requests and shows no other user's data (built in the parent: %s)", async ([kind, isBuiltInParent]) => {
+test.for(RENDER_CASES)("a private feed with a new %s in every render names that error, stops its requests and shows no other user's data (built in the parent: %s)", async ([kind, isBuiltInParent]) => {
   const [state, requestCount, rendered] = await renderRepeatedly('private', kind, isBuiltInParent);
   expect(state).toMatchObject({ status: 'error', error: { message: expect.stringContaining('useMemo') } });
   expect(requestCount).toBeLessThanOrEqual(5);
@@ -175,7 +175,7 @@ test('a private feed loads after many quick changes of user', async () => {
   }
 });
 
-test.for(['header', 'fetch'])('recheck-1, web-2: tokens in the %s that change with the state of the feed do not hide a later change of user', async (kind) => {
+test.for(['header', 'fetch'])('tokens in the %s that change with the state of the feed do not hide a later change of user', async (kind) => {
   const mesh = openMesh({ mode: 'direct' });
   let token = 'alice';
   vi.stubGlobal('fetch', (_: string, init: RequestInit) => Promise.resolve(Response.json(`${new Headers(init.headers).get('Authorization')} at ${Date.now()}`)));
@@ -192,7 +192,7 @@ test.for(['header', 'fetch'])('recheck-1, web-2: tokens in the %s that change wi
   expect(result.current).toMatch(/^bob /);
 });
 
-test('web-3: a token that is derived during the render, one pass after the feed id, is used', async () => {
+test('a token that is derived during the render, one pass after the feed id, is used', async () => {
   const mesh = openMesh({ mode: 'direct' });
   function useAccount(user: string): unknown {
     const [token, setToken] = useState(user);
@@ -206,7 +206,7 @@ test('web-3: a token that is derived during the render, one pass after the feed 
   expect([result.current, requestUsers]).toEqual(['bob', ['alice', 'bob']]);
 });
 
-test("web-10: one user's Retry-After does not stop the next user, whose token is in fetch", async () => {
+test("one user's Retry-After does not stop the next user, whose token is in fetch", async () => {
   const mesh = openMesh({ mode: 'direct' });
   const throttled = declareAccount('cookie', '', { fetch: () => Promise.resolve(new Response('', { status: 429, headers: { 'Retry-After': '600' } })) });
   const unsubscribe = mesh.subscribe(throttled, () => undefined);
@@ -265,7 +265,7 @@ test.for([
   ['Retry-After of a refusal', 1000, { status: 403, headers: { 'Retry-After': '600' } }, 1],
   ['pollIntervalMs', 60_000, {}, 2],
   ['backoff', 50_000, { status: 503 }, 2],
-] as const)('hooks-3: a public feed with a new header in every render keeps its %s', async ([, pollIntervalMs, init, expectedCount]) => {
+] as const)('a public feed with a new header in every render keeps its %s', async ([, pollIntervalMs, init, expectedCount]) => {
   const mesh = openMesh({ mode: 'direct' });
   const fetch = vi.fn(() => Promise.resolve(Response.json('price', init)));
   const { rerender } = renderHook((id: number) => useFeed(mesh, declareAccount('header', String(id), { scope: 'public', trust: 'trustPeers', pollIntervalMs, fetch })), { initialProps: 0 });
@@ -276,7 +276,7 @@ test.for([
   expect(fetch).toHaveBeenCalledTimes(expectedCount);
 });
 
-test.for([1, 1.5, 2])('pages-6: a feed with a new header in every render keeps its position in the queue of a cap of %d', async (maxRequestsPerMinute) => {
+test.for([1, 1.5, 2])('a feed with a new header in every render keeps its position in the queue of a cap of %d', async (maxRequestsPerMinute) => {
   const mesh = openMesh({ mode: 'direct' });
   const urls: string[] = [];
   const fetch = (url: string): Promise<Response> => (urls.push(url), Promise.resolve(Response.json('price')));
@@ -335,7 +335,7 @@ test.for([
   expect(worker.getHandle() === handle).toBe(status === 'live');
 });
 
-test('wake-3: a feed of the mesh restarts if a request with its previous token is open', async () => {
+test('a feed of the mesh restarts if a request with its previous token is open', async () => {
   const declareFeed = (user: string): Feed<string> => httpSource<string>({ key: 'prices', scope: 'public', trust: 'trustPeers', url: '/prices', headers: { Authorization: user } });
   const mesh = openMesh({ mode: 'mesh' });
   const unsubscribe = mesh.subscribe(declareFeed('alice'), () => undefined);

@@ -17,11 +17,11 @@ test.for<[string, Step, Step]>([
   ['a lower version after a withdrawal, in the same epoch', { version: 5, content: 'withdrawn' }, { version: 4 }],
   ['a return to withdrawn content', { version: 1 }, { version: 5, content: 'withdrawn' }],
   ['an earlier publication under a higher version', { version: 5, publishedAt: 2000 }, { version: 6, publishedAt: 1000 }],
-])('T3: the order check rejects %s', ([, first, second]) => {
+])('the order check rejects %s', ([, first, second]) => {
   expect(() => checkOrder(first, second)).toThrow('tab showed version');
 });
 
-test('T3: the order check accepts a new epoch after a withdrawal, and states without a value', () => {
+test('the order check accepts a new epoch after a withdrawal, and states without a value', () => {
   expect(() => checkOrder({}, { version: 5, content: 'withdrawn' }, {}, { epoch: 1, version: 1 }, { epoch: 1, version: 2 })).not.toThrow();
 });
 
@@ -32,18 +32,18 @@ test("the order check accepts a start's higher epoch, and compares versions acro
   expect(() => checkOrder({ epoch: 1, version: 5 }, {}, { epoch: 8, version: 5 }, { epoch: 9, version: 6 })).toThrow('tab showed version');
 });
 
-test('T3: the order check rejects older content under a higher version without publishedAt', () => {
+test('the order check rejects older content under a higher version without publishedAt', () => {
   expect(() => checkOrder({ version: 1, content: 'first' }, { version: 2, content: 'second' }, { version: 3, content: 'first' })).toThrow('with the content of version 1');
   expect(() => checkOrder({ version: 1, content: 'first' }, { version: 2, content: 'first' }, { version: 3, content: 'second' })).not.toThrow();
 });
 
-test('T7: the bill check allows 8 requests per feed beyond the mean, and none in a whole window', () => {
+test('the bill check allows 8 requests per feed beyond the mean, and none in a whole window', () => {
   const bill = { updateCount: 48, feedCount: 2, durationMs: 48_000 };
   expect(() => assertBill({ ...bill, requestCount: 88 }, 1.5)).not.toThrow();
   expect(() => assertBill({ ...bill, requestCount: 89 }, 1.5)).toThrow('expected at most 88');
   expect(() => assertBill({ ...bill, requestCount: 73, durationMs: 600_000 }, 1.5)).toThrow('expected at most 72');
 });
 
-test.for([[8, 1.5], [4, 1.3], [10, 1.3], [24, 1.5], [14, 1.3]] as const)('T7: the bill check rejects a steady 2 requests per update over %i updates', ([updateCount, maxRequestsPerUpdate]) => {
+test.for([[8, 1.5], [4, 1.3], [10, 1.3], [24, 1.5], [14, 1.3]] as const)('the bill check rejects a steady 2 requests per update over %i updates', ([updateCount, maxRequestsPerUpdate]) => {
   expect(() => assertBill({ requestCount: 2 * updateCount, updateCount, feedCount: 1, durationMs: 60_000 }, maxRequestsPerUpdate)).toThrow();
 });

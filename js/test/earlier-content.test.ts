@@ -18,7 +18,7 @@ async function watchValues(feed: Feed<number>, mode: 'direct' | 'mesh'): Promise
   return { values, close: () => mesh.close() };
 }
 
-test.for([false, true])('web-5: a record without versions that was published before the polled value never shows (hasAsOf: %s)', async (hasAsOf) => {
+test.for([false, true])('a record without versions that was published before the polled value never shows (hasAsOf: %s)', async (hasAsOf) => {
   server.remoteConfig = { mode: 'direct' };
   const mesh = openMesh({ remoteConfigUrl: '/mesh.json', remoteConfigIntervalMs: 500 });
   let lagMs = 0;
@@ -39,7 +39,7 @@ test.for([false, true])('web-5: a record without versions that was published bef
   expect(await displayFor(2000, () => polledTime + 1)).toBe(polledTime + 1);
 });
 
-test.for([false, true])('pages-2: a record with an earlier asOf than the polled value never shows (hasReorgs: %s)', async (hasReorgs) => {
+test.for([false, true])('a record with an earlier asOf than the polled value never shows (hasReorgs: %s)', async (hasReorgs) => {
   server.remoteConfig = { mode: 'direct' };
   const mesh = openMesh({ remoteConfigUrl: '/mesh.json', remoteConfigIntervalMs: 500 });
   let lagMs = 0;
@@ -55,7 +55,7 @@ test.for([false, true])('pages-2: a record with an earlier asOf than the polled 
   expect(mesh.getState(feed).data).toBeGreaterThan(polledTime);
 });
 
-test('tabs-3: a record with an earlier asOf shows once the mesh has confirmed it beyond the polled value', async () => {
+test('a record with an earlier asOf shows once the mesh has confirmed it beyond the polled value', async () => {
   const feed = declareClock(() => 0, { response: { content: 'time', asOf: 'time' } });
   const first = await watchValues(feed, 'direct');
   first.close();
@@ -72,7 +72,7 @@ test('tabs-3: a record with an earlier asOf shows once the mesh has confirmed it
   expect(mesh.getState(feed)).toMatchObject({ status: 'live', data: 1 });
 });
 
-test("web-5: polling waits for an advancing replica to pass a peer's value without versions", async () => {
+test("polling waits for an advancing replica to pass a peer's value without versions", async () => {
   const feed = declareClock(() => 40_000, { response: { content: 'time', publishedAt: 'time' } });
   const first = await watchValues(feed, 'mesh');
   const sharedTime = Date.now();
@@ -88,7 +88,7 @@ test.for([
   ['direct', { hasReorgs: true, response: { content: 'time', asOf: 'time', version: 'version' } }],
   ['direct', { scope: 'private', trust: undefined }],
   ['mesh', {}],
-] as const)('web-6: after a value of %s mode and a reload, polling shows nothing with an earlier asOf (%j)', async ([mode, options]) => {
+] as const)('after a value of %s mode and a reload, polling shows nothing with an earlier asOf (%j)', async ([mode, options]) => {
   let lagMs = 0;
   const feed = declareClock(() => lagMs, { response: { content: 'time', asOf: 'time' }, ...options });
   const first = await watchValues(feed, mode);

@@ -40,7 +40,7 @@ test('after a reload, a replica that was seen to lag is not live when it reaches
   expect(states.filter((state) => state.startsWith('live '))).toEqual([]);
 });
 
-test.for([true, false])('lag-4: a replica that was seen to lag is not live at the known version or the next, until it is current (reloaded: %s)', async (isReloaded) => {
+test.for([true, false])('a replica that was seen to lag is not live at the known version or the next, until it is current (reloaded: %s)', async (isReloaded) => {
   let lagMs = 0;
   const feed = declareReplica(10_000, () => Date.now() - lagMs, true);
   const mesh = openMesh({ mode: 'direct' });

@@ -14,7 +14,7 @@ function countRetainedValues(root: object): number {
   return count;
 }
 
-test.for(['direct', 'mesh'] as const)('K29: a page in %s mode keeps nothing of the updates and the feeds that are long past', { timeout: 60_000 }, async (mode) => {
+test.for(['direct', 'mesh'] as const)('a page in %s mode keeps nothing of the updates and the feeds that are long past', { timeout: 60_000 }, async (mode) => {
   const mesh = openMesh({ mode });
   const source = declarePrices({ url: '/prices/{id}', pollIntervalMs: 10_000 });
   mesh.subscribe(source.withParameters({ id: 'lasting' }), () => undefined);

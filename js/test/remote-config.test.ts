@@ -14,7 +14,7 @@ test("a later release's field keeps no previous value", () => {
   expect(parseRemoteConfig('{"mode":"mesh","trackers":[]}', 5, SIGNERS)).toMatchObject({ config: { maxRequestsPerMinute: Infinity, signers: undefined }, problems: [] });
 });
 
-test.for(['_', '// ', '#'])('hooks-7: a field that the prefix "%s" disables keeps no previous value', (prefix) => {
+test.for(['_', '// ', '#'])('a field that the prefix "%s" disables keeps no previous value', (prefix) => {
   const text = JSON.stringify({ mode: 'mesh', [`${prefix}maxRequestsPerMinute`]: 600, [`${prefix}signers`]: SIGNERS });
   expect(parseRemoteConfig(text, Infinity, SIGNERS)).toMatchObject({ config: { maxRequestsPerMinute: Infinity, signers: undefined }, problems: [] });
 });

@@ -27,7 +27,7 @@ test.for(['freeze', 'new subscription', 'other feed of the source'])('polling ke
   expect(states.at(-1)).toBe('live v1 100');
 });
 
-test('earlier-2: polling resumes within one interval of the end of a long Retry-After', async () => {
+test('polling resumes within one interval of the end of a long Retry-After', async () => {
   vi.spyOn(Math, 'random').mockReturnValue(0.99);
   Object.assign(server, { status: 418, headers: { 'Retry-After': '30' } });
   const states = await watchFeed(openMesh({ mode: 'direct' }), prices);
@@ -101,7 +101,7 @@ test('a redirect to another path is followed each time, counted and capped', asy
   expect(await countRedirectedRequests('/versions/1', 10)).toEqual([10, 10]);
 });
 
-test('field-11: a redirect to another path costs at most 1.5 requests per sample', async () => {
+test('a redirect to another path costs at most 1.5 requests per sample', async () => {
   expect((await countRedirectedRequests('/v2/prices'))[0]).toBeLessThanOrEqual(45);
 });
 

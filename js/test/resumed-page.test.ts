@@ -7,7 +7,7 @@ test.for([
   ['direct', 'public'],
   ['direct', 'private'],
   ['mesh', 'public'],
-] as const)('pages-4: a page that resumes in %s mode shows no version of a %s feed below one that another page has shown', async ([mode, scope]) => {
+] as const)('a page that resumes in %s mode shows no version of a %s feed below one that another page has shown', async ([mode, scope]) => {
   const feed = declarePrices({ pollIntervalMs: 1000, ...(scope === 'private' && { scope, trust: undefined }) });
   const publish = async (version: number): Promise<void> => {
     [server.version, server.price] = [version, version];
@@ -35,7 +35,7 @@ test.for([
   expect(mesh.getState(feed)).toMatchObject({ epoch: 0, version: 1045n });
 });
 
-test("tabs-7: a frozen page keeps its private value although another tab has stored another account's higher version", async () => {
+test("a frozen page keeps its private value although another tab has stored another account's higher version", async () => {
   const declareAccount = (user: string, version: number): Feed<number> =>
     declarePrices({ scope: 'private', trust: undefined, pollIntervalMs: 1000, headers: { Authorization: user }, fetch: () => Promise.resolve(Response.json({ version, price: version })) });
   const [mesh, feed] = [openMesh({ mode: 'direct' }), declareAccount('alice', 5)];

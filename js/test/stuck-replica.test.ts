@@ -13,7 +13,7 @@ test.for([
   ['public', 'reload'],
   ['private', 'remount'],
   ['private', 'reload'],
-] as const)('pages-8: an overdue version of a %s feed is not live after a %s', async ([scope, action]) => {
+] as const)('an overdue version of a %s feed is not live after a %s', async ([scope, action]) => {
   const feed = declarePrices({ scope, timing: { mode: 'declared', periodMs: 4000, jitterMs: 200 } });
   let mesh = openMesh({ mode: 'direct' });
   const unsubscribe = mesh.subscribe(feed, () => undefined);
@@ -34,7 +34,7 @@ test.for([
 test.for([
   [2000, 'live v1 100'],
   [15_000, 'stale expired v1 100'],
-] as const)('tabs-10: the mesh confirms a version that was first polled %d ms ago', async ([ageMs, expectedState]) => {
+] as const)('the mesh confirms a version that was first polled %d ms ago', async ([ageMs, expectedState]) => {
   const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ timing: { mode: 'declared', periodMs: 4000, jitterMs: 200 } })];
   await watchFeed(mesh, feed);
   await advance(ageMs);
@@ -47,7 +47,7 @@ test.for([
   expect(states.at(-1)).toBe('live v2 100');
 });
 
-test('tabs-10: a version that the Worker stores again after a reload keeps the date of its first receipt', async () => {
+test('a version that the Worker stores again after a reload keeps the date of its first receipt', async () => {
   const [content, firstStoredAt] = [new Uint8Array([1]), Date.now()];
   for (let loadCount = 0; loadCount < 2; loadCount++) {
     const outbox = new Outbox(() => undefined);
@@ -66,7 +66,7 @@ test('a stored version that is not overdue is live after a reload', async () => 
   expect((await watchFeed(openMesh({ mode: 'direct' }), feed)).at(-1)).toBe('live v1 100');
 });
 
-test('pages-11: a private feed whose asOf stood still before the stored one is not shown', async () => {
+test('a private feed whose asOf stood still before the stored one is not shown', async () => {
   let getTime = (): number => Date.now();
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ price: Math.floor(getTime() / 1000), time: getTime() }));
   const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ scope: 'private', fetch, pollIntervalMs: 2000, response: { content: 'price', asOf: 'time' } })];
@@ -108,7 +108,7 @@ async function storeItems(scope?: 'private'): Promise<{ versions: number[]; feed
   return { versions, feeds };
 }
 
-test.for([0, 1000])('pages-9: stored versions that are read within %i ms refute a batch, until they return', async (readDelayMs) => {
+test.for([0, 1000])('stored versions that are read within %i ms refute a batch, until they return', async (readDelayMs) => {
   const { versions, feeds } = await storeItems();
   versions.fill(100);
   const { read } = ValueStore.prototype;
@@ -146,7 +146,7 @@ test("another user's stored versions do not refute a private batch", async () =>
   expect(states.at(-1)).toBe('live v100 100');
 });
 
-test('pages-9: versions that the mesh has delivered refute a batch after a rollback', async () => {
+test('versions that the mesh has delivered refute a batch after a rollback', async () => {
   server.remoteConfig = { mode: 'mesh', rollbackWindowMs: 0 };
   const [mesh, feeds] = [openMesh({ remoteConfigUrl: '/mesh.json', remoteConfigIntervalMs: 1000 }), declareItems(Array<number>(8).fill(100))];
   await advance(100);
@@ -176,7 +176,7 @@ test.for([1, 2])('%i polled versions that are ahead of the mesh refute its batch
   expect(states.at(-1)).toBe('live v101 101');
 });
 
-test('retest-3: a batch of the mesh stays refuted when its older items are unsubscribed', async () => {
+test('a batch of the mesh stays refuted when its older items are unsubscribed', async () => {
   const { feeds } = await storeItems();
   await advance(1000);
   const mesh = openMesh({ mode: 'mesh' });
@@ -193,7 +193,7 @@ test('retest-3: a batch of the mesh stays refuted when its older items are unsub
   expect(listLive(states)).toEqual([]);
 });
 
-test('pages-9: stored versions still refute a batch after its lagging replica has advanced', async () => {
+test('stored versions still refute a batch after its lagging replica has advanced', async () => {
   const { versions, feeds } = await storeItems();
   versions.fill(100);
   const states = await watchFirst(openMesh({ mode: 'direct' }), feeds);
@@ -214,7 +214,7 @@ test.for([
   ['versions', 'reload'],
   ['publish times', 'reload'],
   ['neither versions nor times', 'remount'],
-] as const)('pages-8: overdue content of a private feed with %s is not live after any %s, until it changes', async ([fields, action]) => {
+] as const)('overdue content of a private feed with %s is not live after any %s, until it changes', async ([fields, action]) => {
   let body = { price: 100, version: 1, time: Date.now() };
   const feed = declarePrices({ scope: 'private', fetch: () => Promise.resolve(Response.json(body)), response: RESPONSES[fields], timing: OVERDUE_TIMING });
   let mesh = openMesh({ mode: 'direct' });
@@ -237,7 +237,7 @@ test.for([
   }
 });
 
-test('tabs-10: overdue polled content without versions is not live in any later page of the mesh, until it changes', async () => {
+test('overdue polled content without versions is not live in any later page of the mesh, until it changes', async () => {
   const feed = declarePrices({ response: { content: 'price' }, timing: OVERDUE_TIMING });
   let mesh = openMesh({ mode: 'direct' });
   await watchFeed(mesh, feed);
@@ -260,7 +260,7 @@ test('tabs-10: overdue polled content without versions is not live in any later 
 test.for([
   [2000, ['live v1 100']],
   [15_000, []],
-] as const)('tabs-10: the mesh confirms a version with a hint that was first polled %d ms ago', async ([ageMs, expectedStates]) => {
+] as const)('the mesh confirms a version with a hint that was first polled %d ms ago', async ([ageMs, expectedStates]) => {
   const publishedAt = Date.now();
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ price: 100, version: 1, time: publishedAt, next: publishedAt + 4000 }));
   const feed = declarePrices({ fetch, response: { content: 'price', version: 'version', publishedAt: 'time', nextAt: 'next' }, timing: { mode: 'hint' } });
@@ -275,7 +275,7 @@ test.for([
   expect(states.at(-1)).toBe('live v2 100');
 });
 
-test('tabs-10: the Worker gives a later version with the same content a new date', async () => {
+test('the Worker gives a later version with the same content a new date', async () => {
   const content = new Uint8Array([1]);
   const outbox = new Outbox(() => undefined);
   await new ValueStore(() => undefined).write('feed', { epoch: 0, version: 1n, revision: 0n, content, record: content, publishedAt: undefined });
@@ -311,7 +311,7 @@ test('unsubscribed older items refute a batch of the mesh until another item pas
   expect(states.at(-1)).toMatch(/^live /);
 });
 
-test('tabs-5: older items are polled with their batch after they were unsubscribed, until the provider has caught up', async () => {
+test('older items are polled with their batch after they were unsubscribed, until the provider has caught up', async () => {
   const { versions, feeds } = await storeItems();
   versions.fill(100);
   const mesh = openMesh({ mode: 'direct' });
@@ -329,7 +329,7 @@ test('tabs-5: older items are polled with their batch after they were unsubscrib
   expect(feeds.slice(6).map((feed) => mesh.getState(feed).status)).toEqual(['loading', 'loading']);
 });
 
-test('tabs-5: older items are not polled once their batch has no listener', async () => {
+test('older items are not polled once their batch has no listener', async () => {
   const { versions, feeds } = await storeItems();
   versions.fill(100);
   const mesh = openMesh({ mode: 'direct' });
@@ -380,7 +380,7 @@ test('a private batch stays refuted for over 2 minutes after its older items wer
   expect(mesh.getState(feeds[0] as Feed<number>).status).toBe('stale');
 });
 
-test('tabs-10: overdue polled content with a publish time and no version is not live in the mesh', async () => {
+test('overdue polled content with a publish time and no version is not live in the mesh', async () => {
   const publishedAt = Date.now();
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ price: 100, time: publishedAt }));
   const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ fetch, response: RESPONSES['publish times'], timing: OVERDUE_TIMING })];
@@ -392,7 +392,7 @@ test('tabs-10: overdue polled content with a publish time and no version is not 
   expect(listLive(states)).toEqual([]);
 });
 
-test.for(['a record', 'a lease'])('tabs-10: a later publication of that content is live if the mesh delivers it as %s', async (form) => {
+test.for(['a record', 'a lease'])('a later publication of that content is live if the mesh delivers it as %s', async (form) => {
   const publishedAt = Date.now();
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ price: 100, time: publishedAt }));
   const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ fetch, response: RESPONSES['publish times'], timing: OVERDUE_TIMING })];

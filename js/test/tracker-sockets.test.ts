@@ -7,7 +7,7 @@ afterEach(() => {
   vi.unstubAllGlobals();
 });
 
-test('operator-1: a lost tracker is dialed again until the disconnection, and each failure is reported once', () => {
+test('a lost tracker is dialed again until the disconnection, and each failure is reported once', () => {
   vi.useFakeTimers();
   const sockets: FakeSocket[] = [];
   class FakeSocket {

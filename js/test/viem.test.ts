@@ -356,7 +356,7 @@ test('callContract has the types of the ABI, and shares one subscription with ot
   expect(() => callContract(chain, { ...token, functionName: 'totalSuply' })).toThrow('not found on ABI');
 });
 
-test.for([[[]], [null]])('connectors-1: `components` of %j on a plain parameter does not make the wallet public', async ([components]) => {
+test.for([[[]], [null]])('`components` of %j on a plain parameter does not make the wallet public', async ([components]) => {
   const { client } = openReads();
   const inputs = [{ name: 'owner', type: 'address', components }];
   const balanceOf = { address: TOKEN, functionName: 'balanceOf', abi: [{ type: 'function', name: 'balanceOf', stateMutability: 'view', inputs, outputs: [{ type: 'uint256' }] }] };
@@ -406,7 +406,7 @@ test.for<[string, (config: ReturnType<typeof createConfig>, reads: SharedReads) 
   ["wagmi's public client", (config) => (getPublicClient(config) as TestClient).sendRawTransactionSync({ serializedTransaction: '0x02' })],
   ['a request', (_, reads) => reads.extend(providerClient).request({ method: 'eth_getTransactionReceipt', params: [toWord(1)] })],
   ['an extended wallet client', (_, reads) => reads.extend(createWalletClient({ account: WALLET, chain: mainnet, transport: custom(new WalletProvider(1)) })).sendTransactionSync({ to: TOKEN })],
-])('connectors-2: a read after a receipt from %s does not come from before it', async ([, getReceipt]) => {
+])('a read after a receipt from %s does not come from before it', async ([, getReceipt]) => {
   const { reads } = openReads(EARLY_BLOCKS);
   const config = openWagmi(reads);
   await connectWallet(config, mainnet.id);
@@ -438,7 +438,7 @@ test("a receipt of the wallet's other chain does not stop the sharing", async ()
   expect(await settle(client.readContract(supply))).toBe(100n);
 });
 
-test('connectors-3: a multicall with a write goes to the provider whole', async () => {
+test('a multicall with a write goes to the provider whole', async () => {
   const results = await settle(openReads().client.multicall({ contracts: [{ ...token, functionName: 'harvest' as never }, supply], allowFailure: false }));
   expect([results, node.feedRequests]).toEqual([[PROVIDER_VALUE, PROVIDER_VALUE], []]);
 });
@@ -453,7 +453,7 @@ test('the shared items of a multicall come from one block', async () => {
   expect(await settle(read)).toEqual([9n, 9n]);
 });
 
-test('connectors-18: after reads that went to the provider, no shared read comes from an earlier block', async () => {
+test('after reads that went to the provider, no shared read comes from an earlier block', async () => {
   const { client } = openReads({ mesh: openMesh() });
   await settle(client.readContract(supply));
   await getWorker().display(99, encodeResults(99, 1));
@@ -545,7 +545,7 @@ test('a tab whose feed was not live takes the block floor that another page has 
   expect(await settle(client.readContract(supply))).toBe('pending');
 });
 
-test('browsers-3: a block watcher reports no lower number than getBlockNumber has returned after a receipt', async () => {
+test('a block watcher reports no lower number than getBlockNumber has returned after a receipt', async () => {
   const { client } = openReads(EARLY_BLOCKS);
   await settle(client.getBlockNumber());
   node.startTime -= BLOCK_TIME_MS;
@@ -570,7 +570,7 @@ test.for<[string, bigint, (client: TestClient) => Promise<unknown>]>([
   ['a request for the block number', 101n, (client) => client.request({ method: 'eth_blockNumber' })],
   ['a request for the pending block', 100n, (client) => getBlock(client, { blockTag: 'pending' })],
   ['a pending block', 100n, (client) => client.getBlock({ blockTag: 'pending' })],
-])('browsers-1: after %s, a shared read waits for block %d', async ([name, expected, observeChain]) => {
+])('after %s, a shared read waits for block %d', async ([name, expected, observeChain]) => {
   const { client } = openReads(EARLY_BLOCKS);
   await settle(client.readContract(supply));
   node.startTime -= BLOCK_TIME_MS;
@@ -647,7 +647,7 @@ test.fails('wake-4: a refetch on a log every second costs no more requests than 
   expect(node.feedRequests.length + node.providerMethods.filter((method) => method !== 'eth_getLogs').length).toBeLessThanOrEqual(21);
 });
 
-test('reads-4: reads do not wait for an observed block after the chain has gone back', async () => {
+test('reads do not wait for an observed block after the chain has gone back', async () => {
   const { client } = openReads({ mesh: openMesh() });
   await settle(client.readContract(supply));
   await getWorker().display(100, encodeResults(100, 1));
@@ -670,7 +670,7 @@ test('a new set of calls follows a chain that has a lower block with a later tim
   expect(await settle(read)).toBe(7n);
 });
 
-test.for(['reads', 'a block watcher'])('connectors-4: a call that fails its feed leaves the set, which is kept by %s', async (keeper) => {
+test.for(['reads', 'a block watcher'])('a call that fails its feed leaves the set, which is kept by %s', async (keeper) => {
   const oversizedData = encodeFunctionData(decimals).slice(2);
   const { client } = openReads({ fetch: (url, init) => ((init?.body as string).includes(oversizedData) ? Promise.resolve(new Response('', { status: 413 })) : answerFeed(url as string, init as RequestInit)) });
   if (keeper === 'a block watcher') client.watchBlockNumber({ onBlockNumber: () => undefined });
@@ -679,7 +679,7 @@ test.for(['reads', 'a block watcher'])('connectors-4: a call that fails its feed
   expect(await settle(client.readContract(supply))).toBe(getHead());
 });
 
-test.for([false, true])("connectors-14: an event watcher of wagmi's public client does not need the mesh, with isExtended %s", async (isExtended) => {
+test.for([false, true])("an event watcher of wagmi's public client does not need the mesh, with isExtended %s", async (isExtended) => {
   const { reads } = openReads({ mesh: openMesh({ mode: 'off' }) });
   const client = getPublicClient(openWagmi(reads)) as TestClient;
   const onLogs = vi.fn();
@@ -689,11 +689,11 @@ test.for([false, true])("connectors-14: an event watcher of wagmi's public clien
   expect(onLogs.mock.calls.length).toBeGreaterThanOrEqual(4);
 });
 
-test("clients-18: a receipt at the feed's own height may be of a reorg, so reads wait for the next block", async () => {
+test("a receipt at the feed's own height may be of a reorg, so reads wait for the next block", async () => {
   const { client } = openReads();
   await settle(client.readContract(supply));
   await settle(client.getTransactionReceipt({ hash: toWord(2) }));
-  expect(await settle(client.readContract(supply)), "page-10: a lookup of anybody's receipt").toBe(100n);
+  expect(await settle(client.readContract(supply)), "a lookup of anybody's receipt").toBe(100n);
   expect(await settle(client.waitForTransactionReceipt({ hash: toWord(1) }))).toMatchObject({ blockNumber: 100n });
   expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
   await advance(BLOCK_TIME_MS + 4000);
@@ -725,12 +725,12 @@ test.for<[string, number, (client: TestClient) => Promise<unknown>]>([
   expect(await settle(client.readContract(supply))).toBe(101n);
 });
 
-test('clients-13: confirmations do not need the mesh', async () => {
+test('confirmations do not need the mesh', async () => {
   const config = openWagmi(openReads({ mesh: openMesh({ mode: 'off' }) }).reads);
   expect(await settle(getTransactionConfirmations(config, { transactionReceipt: { blockNumber: 99n } as never }))).toBe(2n);
 });
 
-test('connectors-5: a shared call that fails with no data is repeated at the provider', async () => {
+test('a shared call that fails with no data is repeated at the provider', async () => {
   const { client } = openReads({ mesh: openMesh() });
   const read = client.readContract(supply);
   await advance(100);
@@ -738,7 +738,7 @@ test('connectors-5: a shared call that fails with no data is repeated at the pro
   expect(await settle(read)).toBe(PROVIDER_VALUE);
 });
 
-test('connectors-5: the results after a failure with no data may have lacked gas, and the failing call leaves the set', async () => {
+test('the results after a failure with no data may have lacked gas, and the failing call leaves the set', async () => {
   const { client } = openReads({ mesh: openMesh() });
   const reads = Promise.all([client.readContract(supply), client.readContract(decimals)]);
   await advance(100);
@@ -755,7 +755,7 @@ test.for([
   ['from the start', 0, { message: 'out of gas' }],
   ['later', 30_000, { message: 'out of gas' }],
   ['as a revert', 0, { code: 3, message: 'execution reverted' }],
-] as const)("connectors-5: a read that uses up the feed's gas %s does not fail the others, which are shared again", async ([, delayMs, error]) => {
+] as const)("a read that uses up the feed's gas %s does not fail the others, which are shared again", async ([, delayMs, error]) => {
   const isInvalid = (body: string): boolean => Date.now() >= node.startTime + delayMs && body.includes(encodeFunctionData(decimals).slice(2));
   const fetch = (url: string, init: RequestInit): Promise<Response> => (isInvalid(init.body as string) ? Promise.resolve(Response.json({ error })) : answerFeed(url, init));
   const request = (call: Parameters<typeof answerProvider>[0]): Promise<unknown> => (isInvalid(JSON.stringify(call)) ? Promise.reject(new Error('invalid opcode')) : answerProvider(call));
@@ -770,7 +770,7 @@ test.for([
   expect(await settle(client.readContract(decimals))).toMatchObject({ details: 'invalid opcode' });
 });
 
-test('connectors-5: reads that fit only by themselves go to the provider, and the block number stays shared', async () => {
+test('reads that fit only by themselves go to the provider, and the block number stays shared', async () => {
   const isOversized = (body: string): boolean => [supply, decimals].every((read) => body.includes(encodeFunctionData(read).slice(2)));
   const { client } = openReads({ fetch: (url, init) => (isOversized(init.body as string) ? Promise.resolve(new Response('', { status: 413 })) : answerFeed(url, init)) });
   for (let index = 0; index < 4; index++) expect(await settle(Promise.all([client.readContract(supply), client.readContract(decimals)]), 2000)).toEqual([PROVIDER_VALUE, PROVIDER_VALUE]);
@@ -788,7 +788,7 @@ test('the end of an outage sends no shared read to the provider, although the fe
   expect([await settle(client.readContract(supply)), node.providerMethods]).toEqual([expect.any(BigInt), []]);
 });
 
-test('hooks-1: outages that end before the feed without calls starts send no shared read to the provider', async () => {
+test('outages that end before the feed without calls starts send no shared read to the provider', async () => {
   const { client } = openReads({ mesh: openMesh() });
   client.watchBlockNumber({ onBlockNumber: () => undefined, onError: () => undefined });
   const values = [client.readContract(supply)];
@@ -811,7 +811,7 @@ test('hooks-1: outages that end before the feed without calls starts send no sha
   expect([await settle(Promise.all(values)), node.providerMethods]).toEqual([[8n, 11n, 21n], []]);
 });
 
-test('hooks-1: a call that was excluded twice while its new feed was in a backoff is shared again within 20 s', async () => {
+test('a call that was excluded twice while its new feed was in a backoff is shared again within 20 s', async () => {
   const isSetDown = (body: string): boolean => Date.now() < node.startTime + 8000 && body.includes('18160ddd');
   const { client } = openReads({ fetch: (url, init) => (isSetDown(init.body as string) ? Promise.resolve(new Response('', { status: 413 })) : answerFeed(url, init)) });
   const values: unknown[] = [];
@@ -819,7 +819,7 @@ test('hooks-1: a call that was excluded twice while its new feed was in a backof
   expect([values[0], values[1], values[9]]).toEqual([PROVIDER_VALUE, PROVIDER_VALUE, 101n]);
 });
 
-test("page-3: shared reads resume after a receipt although the application's transport fails", async () => {
+test("shared reads resume after a receipt although the application's transport fails", async () => {
   let isDown = false;
   const transport = custom({ request: (request: Parameters<typeof answerProvider>[0]) => (isDown ? Promise.reject(new Error('down')) : answerProvider(request)) }, { retryCount: 0 });
   const client = openReads().reads.extend(createPublicClient({ chain: mainnet, batch, transport }));

@@ -118,7 +118,7 @@ test('a second subscribe with the same handle replaces the headers of the next r
   expect(httpRequest.headers.flat()).toContain('bob');
 });
 
-test('wake-3: a second subscribe reports a request only while it is open', { timeout: 30_000 }, async () => {
+test('a second subscribe reports a request only while it is open', { timeout: 30_000 }, async () => {
   const handle = nextHandle++;
   const subscribeAs = async (user: string): Promise<boolean> => {
     const { document } = getDefinition(declareFeed({ key: 'replaced', scope: 'private', url: 'https://api.test/', headers: { Authorization: user }, timing: { mode: 'sampled', periodMs: 60_000 } }));

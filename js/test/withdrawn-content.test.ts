@@ -134,11 +134,11 @@ async function listStatesOfVisits(mode: 'direct' | 'mesh', visits: number[][], d
   return lastStates;
 }
 
-test.for(['direct', 'mesh'] as const)('tabs-1: a numbering that has restarted and advances only between visits is followed in %s mode', async (mode) => {
+test.for(['direct', 'mesh'] as const)('a numbering that has restarted and advances only between visits is followed in %s mode', async (mode) => {
   expect(await listStatesOfVisits(mode, [[1], [1], [2]])).toEqual(['loading cached v500 100', 'loading cached v500 100', 'live e1 v2 100']);
 });
 
-test('tabs-1: so is one whose first visit met a lagging replica of the old numbering', async () => {
+test('so is one whose first visit met a lagging replica of the old numbering', async () => {
   expect(await listStatesOfVisits('direct', [[499], [1], [2]])).toEqual(['loading cached v500 100', 'loading cached v500 100', 'live e1 v2 100']);
 });
 

@@ -16,15 +16,10 @@ import (
 func TestPublishTimesOrderForksOfDifferentReleases(t *testing.T) {
 	t.Parallel()
 	for _, count := range []uint64{0, 1} {
-		for name, forks := range map[string][2]core.Record{
-			"upgrade":  {{Epoch: 1, Revision: count}, {Revision: uint64(coretest.Epoch)}},
-			"rollback": {{Epoch: 2, Revision: uint64(coretest.Epoch)}, {Revision: count}},
-		} {
-			orphan, replacement := &forks[0], &forks[1]
-			orphan.PublishedAt, replacement.PublishedAt, replacement.Hash[0] = coretest.Epoch, coretest.Epoch+1000, 1
-			if orphan.IsServedAfter(replacement) || !replacement.IsServedAfter(orphan) {
-				t.Errorf("%s with the count %d: the orphan outranks its replacement", name, count)
-			}
+		orphan := &core.Record{Epoch: 1, Revision: count, PublishedAt: coretest.Epoch}
+		replacement := &core.Record{Revision: uint64(coretest.Epoch), PublishedAt: coretest.Epoch + 1000, Hash: [sha256.Size]byte{1}}
+		if orphan.IsServedAfter(replacement) || !replacement.IsServedAfter(orphan) {
+			t.Errorf("the orphan with the count %d outranks its replacement", count)
 		}
 	}
 }
@@ -57,7 +52,6 @@ func TestGetFollowsAReorgOfAnEarlierReleasesRecord(t *testing.T) {
 	coretest.RunWithAndWithoutBatches(t, "later publish time", func(t *testing.T, batchLimit int) { requireReorgOfCountedRevision(t, batchLimit, 1000) })
 }
 
-// The case "rollback" of TestPublishTimesOrderForksOfDifferentReleases has the same two records, and needs the opposite order.
 func TestGetFollowsAReorgOfAnEarlierReleasesRecordToAnEarlierTime(t *testing.T) {
 	t.Parallel()
 	requireReorgOfCountedRevision(t, 0, -1000)

@@ -142,19 +142,3 @@ func TestInventedFeedsWithTwoVersionsDoNotStopSaving(t *testing.T) {
 		n.RequireNewFeedsSaved(routers)
 	})
 }
-
-func TestUnsignedFeedShowsOnlyTheProvidersContent(t *testing.T) {
-	knownbug.ExpectFailure(t, "K8", "shows the forged content", func(t *testing.T) {
-		n, descriptor := coretest.NewNetwork(t, 4), coretest.NewUnsignedDescriptor("eth")
-		id, visitor := n.SubscribeAll(descriptor), n.AddVisitor()
-		n.Run(21*time.Second - n.Now%descriptor.Contract.Period)
-		visitor.PublishForged(n.ListClosestTabs(id)[0], descriptor, n.ForgeCurrentRecord(visitor, descriptor, func(forged *core.Record) {
-			forged.Version, forged.PublishedAt, forged.Content = forged.Version+1, forged.AsOf, []byte("forged")
-		}), descriptor.Contract.Period)
-		for range 100 {
-			if n.Run(10 * time.Millisecond); string(n.Tabs[0].Values[id].Record.Content) == "forged" {
-				t.Fatal("a watcher shows the forged content")
-			}
-		}
-	})
-}

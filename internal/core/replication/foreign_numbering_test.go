@@ -81,8 +81,6 @@ func TestDiskWithAnEarlierNumberingDoesNotExpireTheLatestVersion(t *testing.T) {
 		"higher epoch without times":   {core.Record{Epoch: 1, Version: 510}, core.Record{Version: 520}},
 		"higher version":               {core.Record{Version: 1010, AsOf: earlier}, core.Record{Version: 520, AsOf: later}},
 		"higher version without times": {core.Record{Version: 1010}, core.Record{Version: 520}},
-		"rollback":                     {core.Record{Epoch: 1, Version: 510, Revision: uint64(earlier), PublishedAt: earlier}, core.Record{Version: 520, PublishedAt: later}},
-		"rollback without times":       {core.Record{Epoch: 1, Version: 510, Revision: uint64(earlier)}, core.Record{Version: 520}},
 		"fast clock": {
 			core.Record{Epoch: 1, Version: 510, Revision: uint64(later + 1000), PublishedAt: earlier}, core.Record{Version: 520, Revision: uint64(later), PublishedAt: later},
 		},

@@ -1,4 +1,5 @@
-// Package knownbug marks tests of open bugs as expected to fail.
+// Package knownbug marks tests of open bugs as expected to fail. docs/known-issues.md describes
+// those bugs, and journal/fixes has the cause of each under its id.
 package knownbug
 
 import (
@@ -29,7 +30,7 @@ func ExpectFailure(t *testing.T, bugID, failurePattern string, test func(t *test
 	case err != nil:
 		t.Fatalf("running the test of %s: %v", bugID, err)
 	case !hasFailed:
-		t.Fatalf("the test of %s passes: remove its ExpectFailure and its entry in the README's known issues", bugID)
+		t.Fatalf("the test of %s passes: remove its ExpectFailure and its entry in docs/known-issues.md", bugID)
 	case !regexp.MustCompile(failurePattern).Match(output):
 		t.Fatalf("the test of %s fails without matching %q:\n%s", bugID, failurePattern, output)
 	}

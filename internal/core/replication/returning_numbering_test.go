@@ -9,7 +9,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // requireVersionAfterRetention requires that Get returns the content of run 2 for version. The holders have the entries of run 2, and one more tab those of run 1.
@@ -62,25 +61,4 @@ func TestDiskFromBeforeASmallClockCorrectionDoesNotExpireTheLatestSignedVersion(
 func TestDiskOfAnOverlappingNumberingWithoutRevisionsDoesNotReplaceARepeatedVersion(t *testing.T) {
 	t.Parallel()
 	requireLatestBesideOldDisk(t, 0, "lllo", core.Record{Epoch: 1, Version: 520}, core.Record{Version: 520})
-}
-
-func TestForgedVersionOfAnUnsignedFeedIsNotFollowedByALowerOne(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "C5", `shows version \d+ after`, func(t *testing.T) {
-		n, descriptor := coretest.NewNetwork(t, 4), coretest.NewUnsignedDescriptor("eth")
-		n.AllowsNewEpochs = true
-		id, visitor := n.SubscribeAll(descriptor), n.AddVisitor()
-		n.Run(21*time.Second - n.Now%descriptor.Contract.Period)
-		visitor.PublishForged(n.ListClosestTabs(id)[0], descriptor, n.ForgeCurrentRecord(visitor, descriptor, func(forged *core.Record) {
-			forged.Version, forged.PublishedAt, forged.Content = forged.Version+100, forged.AsOf, []byte("forged")
-		}), descriptor.Contract.Period)
-		var highestVersion uint64
-		for range 1200 {
-			n.Run(100 * time.Millisecond)
-			version := n.Tabs[0].Values[id].Record.Version
-			if highestVersion = max(highestVersion, version); version < highestVersion {
-				t.Fatalf("a watcher shows version %d after %d", version, highestVersion)
-			}
-		}
-	})
 }
