@@ -345,6 +345,15 @@ func TestFeedWithNoValueCountsAfterFiveSeconds(t *testing.T) {
 	}
 }
 
+func TestFeedWithOnlyACachedValueCountsUnderItsStaleReason(t *testing.T) {
+	setUnreachable := func(e *Event) { e.Status = driver.StatusTrackerUnreachable }
+	report, _ := runEvents(20, newEvent(2, KindUnsubscribe, 1, 0), newEvent(2, KindSubscribe, 1, 0), editEvent(newEvent(3, KindStatus, 1, 0), setUnreachable),
+		newEvent(2, KindOpen, 2, 0), newEvent(2, KindSubscribe, 2, 0), editEvent(newEvent(3, KindStatus, 2, 0), setUnreachable))
+	if byStatus := report.StaleTimeByStatus; byStatus["loading"] == 0 || byStatus["tracker_unreachable"] != byStatus["loading"] {
+		t.Errorf("stale_time_by_status is %v, expected one tab's time under each of tracker_unreachable and loading", byStatus)
+	}
+}
+
 func TestCostKeys(t *testing.T) {
 	var events []Event
 	// One request per update for 10 minutes, then two.

@@ -78,7 +78,7 @@ type Display struct {
 	WorstDecileLatencyP99Milliseconds float64 `json:"worst_decile_latency_p99_ms"`
 	SkippedFraction                   float64 `json:"skipped_fraction"`
 	StaleTimeFraction                 float64 `json:"stale_time_fraction"`
-	// StaleTimeByStatus splits StaleTimeFraction by core.Status, or "loading" for a feed with no value.
+	// StaleTimeByStatus splits StaleTimeFraction by core.Status, or "loading" for a feed with no value. One with a cached value counts under its stale reason.
 	StaleTimeByStatus map[string]float64 `json:"stale_time_by_status"`
 }
 

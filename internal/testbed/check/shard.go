@@ -50,8 +50,18 @@ type watch struct {
 	newerIndex int32
 	// status is statusLoading until the first display.
 	status driver.Status
+	// cachedStatus is the reason for which a feed with a cached value is loading, or statusLoading.
+	cachedStatus driver.Status
 
 	isSubscribed, isInitial, isAwaitingValue, isAwaitingLive, hasStaleViolation bool
+}
+
+// getReportedStatus returns the key of w's time in stale_time_by_status.
+func (w *watch) getReportedStatus() driver.Status {
+	if w.status == statusLoading {
+		return w.cachedStatus
+	}
+	return w.status
 }
 
 // Shard accumulates the observations of tabs. It is not safe for concurrent use.
@@ -100,6 +110,9 @@ func (s *Shard) Observe(tab *Tab, event *Event) {
 		if w := tab.getWatch(event.Feed); w.isSubscribed && w.status != statusLoading {
 			s.checkFreshness(tab, w, now, event.Feed, false)
 			s.setStatus(tab, w, now, event)
+		} else if w.isSubscribed && w.highestVersion != 0 && event.Status != driver.StatusLive {
+			s.addWatchedTime(tab, w, now, event.Feed)
+			w.cachedStatus = event.Status
 		}
 	}
 }
@@ -149,7 +162,7 @@ func (t *Tab) subscribe(now int64, feed int) *watch {
 		return w
 	}
 	*w = watch{
-		highestEpoch: w.highestEpoch, highestVersion: w.highestVersion, countFrom: now + freshnessBound, requestedAt: now, status: statusLoading,
+		highestEpoch: w.highestEpoch, highestVersion: w.highestVersion, countFrom: now + freshnessBound, requestedAt: now, status: statusLoading, cachedStatus: statusLoading,
 		isSubscribed: true, isInitial: !t.isConnected, isAwaitingValue: t.isCounted(), isAwaitingLive: t.isCounted(),
 	}
 	if now-t.openedAt <= initialSubscriptionDelay {
@@ -308,11 +321,11 @@ func (s *Shard) addWatchedTime(tab *Tab, w *watch, now int64, feed int) {
 	if from >= now || !tab.isCounted() {
 		return
 	}
-	getElement(&s.totals.groups, o.getFeed(feed).group).watchedTime[w.status] += now - from
-	getElement(&s.totals.classes, tab.class).watchedTime[w.status] += now - from
+	getElement(&s.totals.groups, o.getFeed(feed).group).watchedTime[w.getReportedStatus()] += now - from
+	getElement(&s.totals.classes, tab.class).watchedTime[w.getReportedStatus()] += now - from
 	for interval := (from - o.start) / timelineStep; from < now; interval++ {
 		until := min(now, o.start+(interval+1)*timelineStep)
-		getElement(&s.totals.timeline, int(interval)).watchedTime[w.status] += until - from
+		getElement(&s.totals.timeline, int(interval)).watchedTime[w.getReportedStatus()] += until - from
 		from = until
 	}
 }
