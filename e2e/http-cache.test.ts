@@ -11,7 +11,7 @@ import type { SourceDocument } from './page/types.ts';
 const REQUEST_COUNT = 12;
 /** The first request and each change of the bypass cost a preflight. */
 const PREFLIGHT_COUNTS = { post: 1, uncacheable: 2, cacheable: 2, restricted: Infinity, changing: 3, revalidated: 2 };
-/** Expected to fail: without the header, only a second paid request could show that a response is not from the cache. See journal/browser-5-repeated-request.md. */
+/** Expected to fail: without the header, only a second paid request could show that a response is not from the cache. See journal/fixes/browser-5-repeated-request.md. */
 const MISSED_TARGETS = ['uncacheable'];
 /** Firefox repeats this many by itself. */
 const FIREFOX_EXTRA_COUNT = 2;

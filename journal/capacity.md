@@ -18,7 +18,7 @@ Three limits that do not affect each other.
 Refusal alone would let one burst of feeds stop all saving for 11 minutes, and the storage tester's 1,000 order books did that in plain use. So the store has three levels.
 Histories over 6 MiB and copies of idle feeds stop at 84 MiB, first versions at 90 MiB or 11,264 feeds, and the rest is for feeds that have offered a second version.
 A restored feed's age is only a lower bound, and a directory of the previous release can be full, so restored feeds whose records are old by the wall clock give way too, down to 84 MiB and 8,192 feeds.
-At first every restored feed did, which lost saved versions ([replica-5](replica-5-restored-eviction.md)).
+At first every restored feed did, which lost saved versions ([replica-5](fixes/replica-5-restored-eviction.md)).
 
 Inventories and queries say whether their history is idle. An idle one displaces nothing, so two full holders do not copy in circles.
 

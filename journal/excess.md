@@ -49,4 +49,4 @@ A round grows by 3 bytes, and by about 6 more while it has an excess.
 
 ## Limits
 
-A feed that stops gets its 8 requests on top of its excess: see [K17](K17-quiet-feeds.md). [Batched feeds](history-8-ledger-15-slowdown.md) each have their own, with which the one whose times are always wrong meets its target again.
+A feed that stops gets its 8 requests on top of its excess: see [K17](fixes/K17-quiet-feeds.md). [Batched feeds](fixes/history-8-ledger-15-slowdown.md) each have their own, with which the one whose times are always wrong meets its target again.

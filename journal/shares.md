@@ -115,7 +115,7 @@ went from 71 and 77 requests for a version to 5 and 5. The two changes were meas
 - A share under a quarter allows one request per version, so such a side buys at most one new version of each feed in 10 minutes.
 - A claim leaves the losses of its last 16 s, and starts again if they are half of the component. Over about 3% of the routers a second, none completes.
 - A side spends its ledger's surplus, and the mesh inherits that debt. A feed in debt that stops changing is then asked only every 90 to 120 s.
-- [K16](K16-K26-shares-without-tracker.md) has the sides without a tracker, and the sum of the estimates.
+- [K16](fixes/K16-K26-shares-without-tracker.md) has the sides without a tracker, and the sum of the estimates.
 - If the ledger of one side reaches no holder when a split ends, a quiet version can be bought 9 times: 1 of 100 seeds in the test below.
 - [unseen-requests.md](unseen-requests.md) has quiet feeds in nested splits.
 - A side with a limit of 3 stops a feed until the split ends if that version had had its 3 requests when the split began.

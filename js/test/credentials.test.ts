@@ -302,7 +302,7 @@ test('a public feed whose header was refused polls at once with a new one', asyn
   expect(result.current.status).toBe('live');
 });
 
-// 0.2.0 loaded all but the last of these. journal/web-1-* has the reason for the regression.
+// 0.2.0 loaded all but the last of these. journal/fixes/web-1-* has the reason for the regression.
 test.fails.for([
   ['fetch function', true],
   ['request id', false],

@@ -124,7 +124,7 @@ func (m *model) countMaxRequests() (maxCount int) {
 	return maxCount
 }
 
-// The target needs five early polls, which leave no request for a short pause. See journal/K19-last-request-of-a-paused-batched-feed.md.
+// The target needs five early polls, which leave no request for a short pause. See journal/fixes/K19-last-request-of-a-paused-batched-feed.md.
 func TestBlindFeedsMeetTheirDelayTarget(t *testing.T) {
 	knownbug.ExpectFailure(t, "K19 (cost)", "expected at most 2.1s", func(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))

@@ -4,8 +4,8 @@
 
 **Cause.** In debt, one request was allowed a quarter period after the last version and another 1.5 periods later. The first missed, and the second found a version and renewed both.
 
-**Fix.** The [excess](excess.md) spaces requests until most of them find a version. Such a feed costs 1.34 per update in the model, and is stale while it waits.
+**Fix.** The [excess](../excess.md) spaces requests until most of them find a version. Such a feed costs 1.34 per update in the model, and is stale while it waits.
 
 **Tests.** `TestIrregularProvidersKeepTheAverageInEveryWindow/skipped_slots`, `TestFeedThatSlowsDownKeepsTheAverageInTheNextWindow`.
 
-**Cost and failed attempts** are in [excess.md](excess.md). One more: a feed with a version in every sixth slot then counted as stopped, and waited 87 s. That judgment now also uses the mean interval.
+**Cost and failed attempts** are in [excess.md](../excess.md). One more: a feed with a version in every sixth slot then counted as stopped, and waited 87 s. That judgment now also uses the mean interval.

@@ -6,7 +6,7 @@
 
 **Cause.** Each feed keeps its latest record outside the store, and only the number of feeds was bounded. The same held for a kept result, a group's table, and `fetcher.connections`, which had no bound at all.
 
-**Fix.** Each tick adds up the bytes that the peer keeps for other peers, and releases what exceeds 64 MiB. See [capacity](capacity.md). Providers that the peer has never used itself are forgotten from 256 on.
+**Fix.** Each tick adds up the bytes that the peer keeps for other peers, and releases what exceeds 64 MiB. See [capacity](../capacity.md). Providers that the peer has never used itself are forgotten from 256 on.
 
 **Test.** `TestRecordsOfInventedFeedsTakeBoundedMemory`.
 

@@ -4,7 +4,7 @@ Ids: ledger-3, field-7. Found by the ledger tester and the field tester (models)
 
 The bound on a provider's clock fell only by 100 parts per million, unless it was a minute ahead. That was deliberate: readings behind the bound are also what lagging replicas give.
 
-A run of such readings is now a `shortfall`, and the bound follows it only with a witness; docs/protocol.md lists them. Forgetting the bound after some time would bring back the frozen replica of `leases.md`.
+A run of such readings is now a `shortfall`, and the bound follows it only with a witness; docs/protocol.md lists them. Forgetting the bound after some time would bring back the frozen replica of `../leases.md`.
 The step also made one version look early, which shortened leases for an hour; that is cleared. The bounds on `Date` and on publish times follow steps too.
 
 Two things that we had wrong at first:

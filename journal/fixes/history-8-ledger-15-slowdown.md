@@ -4,7 +4,7 @@
 
 **Cause.** The surplus of the fast minutes had no bound, and was spent in the slow ones.
 
-**Fix.** The [excess](excess.md) ignores that surplus, and is repaid within the window. That file has the cost and the failed attempts.
+**Fix.** The [excess](../excess.md) ignores that surplus, and is repaid within the window. That file has the cost and the failed attempts.
 
 **Tests.** `TestIrregularProvidersKeepTheAverageInEveryWindow/slowdown`, `TestFeedThatSlowsDownKeepsTheAverageInTheNextWindow`.
 

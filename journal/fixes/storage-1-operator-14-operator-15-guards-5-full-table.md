@@ -6,7 +6,7 @@
 
 **Cause.** Watched, relayed and held feeds shared one limit, and a feed's latest version never expired.
 
-**Fix.** Each has its own limit, and a held feed without a version in the retention gives way. [Capacity](capacity.md) has the rules and the options.
+**Fix.** Each has its own limit, and a held feed without a version in the retention gives way. [Capacity](../capacity.md) has the rules and the options.
 
 **Tests.** `capacity_test.go` in `core` and in `core/store`. `TestFullStorageOpensWholeAndWorks`, `TestInventedFeedsNeitherBlockNorEvictRealOnes` and
 `TestInventedSubscriptionsGiveWayToOtherNeighbors` fail with the shared limit.

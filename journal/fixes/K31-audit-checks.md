@@ -1,6 +1,6 @@
 # K31: two checks of the audit were weaker than their promises (partly open)
 
-**From** the project's earlier records ([audit](audit.md)).
+**From** the project's earlier records ([audit](../audit.md)).
 
 **Cause.** `restored_stale` took a failed request for a confirmation, and accepted any stored value as live once its client had joined. `scope` sees only what peers report.
 

@@ -29,11 +29,11 @@ In the chain's late runs the early answers had lagged, so blocks seemed to appea
 Cost: a lone feed on a device that is 6 s fast needs 1.33 requests per block in its first 10 minutes in place of 1.29, and misses its test's targets of 1.3 and 85%. At 100 tabs, `mainnet` is 5.9% stale in place of 5.8%, and `plain-rpc` 2.1% in place of 1.9%.
 Tests: the row with half of the answers behind in `TestChainBehindLaggingReplicasIsNeverLiveWhenOutdated`, `TestHitInALaterSlotThanItsVersionGivesNoLeaseWhileLagIsKnown`, one shared case.
 
-A request at the earliest hit's phase, which `leases.md` proposed, could at best lift the limit of 3 s on that hit's correction. With the limit removed the same four seeds failed, by the same amounts.
+A request at the earliest hit's phase, which `../leases.md` proposed, could at best lift the limit of 3 s on that hit's correction. With the limit removed the same four seeds failed, by the same amounts.
 
 ## What remains
 
-All of it is pair 1 or 2 of `leases.md`, with no lag known yet, so stale would be the answer for every healthy provider too:
+All of it is pair 1 or 2 of `../leases.md`, with no lag known yet, so stale would be the answer for every healthy provider too:
 
 - The first two answers of a feed without times both lag. Its first version would never be live.
 - Two lagging misses fall within the window of a calendar that is 5 s slow. A healthy feed on a correct device gives the same.

@@ -10,6 +10,6 @@ Tests: `TestStateDatabaseDropsTheContentOfFeedsUnusedForAYear`, which now also c
 
 **A tab's memory** grew from 40 to 60 MB in 30 minutes. A reading of every collection in `js/src` found two that grew with each feed that a page had ever shown, as a viem page's feeds change with its reads:
 the last storage key of each feed, in the page and in the Worker, and the feeds that had met a lagging replica. Both now expire. `js/test/memory-growth.test.ts` counts what a page retains while feeds and versions come and go.
-The benchmark's feeds are fixed, so this does not explain its growth. That follows the link count and Chromium's cache for IndexedDB, except for 0.2 MB a minute outside the JavaScript heaps and the module ([browser-driver.md](browser-driver.md)). It was not measured again.
+The benchmark's feeds are fixed, so this does not explain its growth. That follows the link count and Chromium's cache for IndexedDB, except for 0.2 MB a minute outside the JavaScript heaps and the module ([browser-driver.md](../browser-driver.md)). It was not measured again.
 
 **K30** has no test either. Building the `Dockerfile` needs a Docker engine, and confirming the production Ed25519 key of Pyth Pro needs a payload that it signed. Neither was available.

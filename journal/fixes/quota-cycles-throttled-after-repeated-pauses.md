@@ -2,7 +2,7 @@
 
 **Found by** the quota tester (a model). After 10 minutes of alternating pauses, 15 of 24 irregular feeds with version numbers still had gaps of over 30 s 5 to 7 minutes after they became steady.
 
-**Cause.** Each pause costs up to 8 requests for one update, which raises the [excess](excess.md) and its measure of a version's lifetime. Requests are then 75 s apart.
+**Cause.** Each pause costs up to 8 requests for one update, which raises the [excess](../excess.md) and its measure of a version's lifetime. Requests are then 75 s apart.
 The versions between them repay nothing, because a gap in the numbers after an overdue answer is [not trusted](ledger-7-gaps-in-version-numbers.md). The excess therefore falls by 0.7 requests per 75 s at most.
 On the core's test network, a feed that has published for 13 s of every 183 s has such gaps for 5 to 11 more minutes, batched or not.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The largest history gave way, which was the watched feed's. A root asked for every listed version that it lacked, and evicted it again.
 
-**Fix.** No version gives way within its retention, part of the store is kept for feeds that change, and a peer asks for a copy only if it has room. See [capacity](capacity.md).
+**Fix.** No version gives way within its retention, part of the store is kept for feeds that change, and a peer asks for a copy only if it has room. See [capacity](../capacity.md).
 
 **Tests.** `TestFullHoldersAreSilentAndSaveWatchedFeeds`, and `TestNoVersionGivesWayToAnotherFeedWithinItsRetention` in `core/store`.
 The first had 20 KB versions at first. Four such feeds nearly fill the modelled uplink of three tabs, and with 80 kbit/s of unanswered inventories one was late, so it has 4 KB.

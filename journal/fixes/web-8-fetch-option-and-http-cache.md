@@ -20,4 +20,4 @@ A source with `fetch` always gets the mode `no-store`, because a function that s
 **tabs-8** (the tabs tester, a model). While a page loads after Back, Chromium reuses any stored response, also one with `no-cache`, so the next user's first poll showed the previous one's data. Such a response now fails during that time, and the next poll succeeds.
 The lasting refusal was a plain failure, which left the feed `loading`. In `direct` mode it is now an `error`. Test: `tabs-8` in `js/test/http-cache.test.ts`.
 
-**Replaced** by the nonce of [fresh-responses.md](fresh-responses.md), which closes what remained.
+**Replaced** by the nonce of [fresh-responses.md](../fresh-responses.md), which closes what remained.

@@ -4,7 +4,7 @@
 
 **Cause.** Without a longest interval, a feed in debt counted as stopped after an unchanged answer one mean interval after its last version. About half of all intervals are longer than that.
 
-**Fix.** It takes four mean intervals, as it takes four longest ones with a contract. The further requests are bounded by the [excess](excess.md).
+**Fix.** It takes four mean intervals, as it takes four longest ones with a contract. The further requests are bounded by the [excess](../excess.md).
 A sample of the mean interval is also limited to 8 times the mean: after a pause, a young feed had polled minutes apart.
 
 **Test.** `TestHealthyFeedWithoutAContractDoesNotStopInDebt`.

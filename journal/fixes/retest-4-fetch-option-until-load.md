@@ -14,4 +14,4 @@ Holding the first request until `load` was rejected: only a call shows whether a
 **What remains.** Such a function has no value before `load`. One that adds a unique parameter and one that adds a constant one both return a response with another URL, and only the second gets the previous user's.
 The page cannot see the URLs that earlier pages requested, so it must refuse both. `retest-4` in `js/test/http-cache.test.ts` is expected to fail. In `mesh` mode the core's retry, after 5 to 10 s, is unchanged.
 
-**Replaced** by the nonce of [fresh-responses.md](fresh-responses.md), which closes what remained.
+**Replaced** by the nonce of [fresh-responses.md](../fresh-responses.md), which closes what remained.

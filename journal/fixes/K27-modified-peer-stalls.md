@@ -6,7 +6,7 @@
 
 The records said "for 10 minutes". Two tests showed that it had no end: a reply's due time could be two years ahead, and a table item's a day. `Plan.LimitDueTime` now bounds both by the contract's longest interval
 or the provider's hint, plus the 10 minutes that a `Retry-After` can ask for. The tests are `TestForgedDueTimeStopsAFeedNoLongerThanARetryAfterCan` and `TestForgedTableStopsAFeedNoLongerThanARetryAfterCan`.
-A flood no longer takes unbounded memory or evicts saved versions; see [capacity](capacity.md).
+A flood no longer takes unbounded memory or evicts saved versions; see [capacity](../capacity.md).
 
 ## Why invented requests cannot be closed
 

@@ -1,0 +1,90 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, the choice, and what failed. An entry describes the code of its time; the [manual](../README.md#documentation) describes today's.
+Start with [five rules](five-rules.md), which replaced many of the entries on single bugs in [fixes](fixes). Those are named by the id that their tests use.
+
+## Who fetches, and the bill
+
+- [sortition](sortition.md): what other systems do, and why open sortition costs too much here.
+- [baseline](baseline.md): the required mechanism as stated, at 4.9 requests per update. **Replaced** by the shortlist and the standing pull.
+- [election](election.md): open sortition, a shortlist or claims. **Replaced** by the next.
+- [leader-free-election](leader-free-election.md): each member of the shortlist decides for itself.
+- [scheduling](scheduling.md): when to fetch, with and without a known period.
+- [ledger](ledger.md): one check of both cost limits before each request.
+- [excess](excess.md): a bound on what earlier updates pay for.
+- [shares](shares.md): one budget, however the mesh splits.
+- [unseen-requests](unseen-requests.md): requests that a member cannot have heard of.
+- [stalls](stalls.md): feeds that stop, and ninth requests.
+- [provider-recovery](provider-recovery.md): feeds resume together after an outage.
+- [resume](resume.md): what a peer may do after a pause.
+- [batches](batches.md): groups of feeds with one election and one ledger.
+
+## Freshness
+
+- [five-rules](five-rules.md): the rules against wrong answers, each known case with its test, and the attempt to break them.
+- [leases](leases.md): leases without synchronized clocks. **Replaced** by the next for sources with usable times.
+- [lease-from-contract-and-reference-clock](lease-from-contract-and-reference-clock.md): inference only shortens a lease.
+- [reference-clock-sampling](reference-clock-sampling.md): UTC from `Date` headers.
+- [publish-delay-and-feed-ids](publish-delay-and-feed-ids.md): two more facts in the contract, without new ids for existing feeds.
+- [polled-lease](polled-lease.md): the same rule in `direct` mode, compared on random sequences.
+- [fresh-responses](fresh-responses.md): service workers, the HTTP cache and CDNs.
+
+## Order and storage
+
+- [epochs](epochs.md): how a wrong or withdrawn version is abandoned. Its restored value is **replaced** by the floor.
+- [record-order](record-order.md): a response is only as new as its request. Its choice among stored contents is **replaced** by the next.
+- [contents-and-retention](contents-and-retention.md): holders keep every content, and `get` is exact by hash.
+- [durability](durability.md): retrieval from any surviving holder, and holders that write to storage. Its first half is **replaced** by its second.
+- [capacity](capacity.md): what gives way on a full peer.
+- [storage-is-a-floor-native](storage-is-a-floor-native.md): every start catches up, and no code detects a restore.
+- [storage-is-a-floor-in-the-page](storage-is-a-floor-in-the-page.md): the same in a page, with `cached` and `owner`.
+
+## Sources and trust
+
+- [sources](sources.md): a source is one JSON document.
+- [feed-identity](feed-identity.md): the endpoint is part of a feed's id.
+- [batch-sources](batch-sources.md): how a source declares batches.
+- [proofs](proofs.md): every peer verifies an oracle's own signatures.
+- [shared-proofs](shared-proofs.md): bounded requests, and a proof that crosses a link once.
+- [absent-confidence](absent-confidence.md): a missing confidence is not 0.
+- [statement-with-the-source-key](statement-with-the-source-key.md): a provider's signature names its source.
+- [signing-proxy](signing-proxy.md): a stateless signer for providers that sign nothing.
+- [chain-of-a-block](chain-of-a-block.md): which chain a block belongs to, and which unit a balance has.
+- [viem](viem.md): where to intercept a wagmi app's reads.
+- [shared-reads-equal-plain-viem](shared-reads-equal-plain-viem.md): a read that could differ is not shared.
+
+## Links and delivery
+
+- [rendezvous-hashing](rendezvous-hashing.md): finding a feed's holders with 60 links.
+- [joining](joining.md): growth from one tab to 150,000.
+- [size-estimation](size-estimation.md): the gossiped number of peers.
+- [routers](routers.md): few routers, chosen by load.
+- [failure-detection](failure-detection.md): links that survive slowness.
+- [congestion](congestion.md): a window for a 1 Mbps uplink.
+- [nat-traversal](nat-traversal.md): NATs, changes of network and slow STUN.
+- [delivery](delivery.md): the standing pull against announce, then pull.
+- [shortcuts](shortcuts.md): links past idle relays. **Replaced** by the next.
+- [trees](trees.md): a watcher takes the earliest free slot.
+- [large-content](large-content.md): fan-out in proportion to a measured uplink.
+
+## Drivers
+
+- [browser-driver](browser-driver.md): download size, CPU and memory of a tab.
+- [hidden-tab-timers](hidden-tab-timers.md): why the peer runs in a Worker.
+- [rollback](rollback.md): `direct` mode as the way out of the mesh, without WebAssembly.
+- [native-driver](native-driver.md): a status is read, not queued.
+- [pion-latency-tail](pion-latency-tail.md): delays on pion's unreliable channels.
+
+## Tests and measurements
+
+- [simulator](simulator.md): a windowed parallel event loop.
+- [swarm](swarm.md): modelled links in real time, on many hosts.
+- [cluster](cluster.md): scenarios on real sockets.
+- [checker](checker.md): what the checker may believe.
+- [audit](audit.md): a second checker that shares no code with it.
+- [acceptance-tests](acceptance-tests.md): small scenarios and random fault schedules.
+- [browser-tests](browser-tests.md): what only real browsers show.
+- [full-size](full-size.md): the trees at 150,000 tabs.
+- [speed-misses](speed-misses.md): the missed targets, and what was tried.
+- [gossipsub](gossipsub.md): the comparison, which gossipsub wins on latency.
+- [final-checks-of-0.3.0](final-checks-of-0.3.0.md): what was run before that release.
