@@ -55,6 +55,8 @@ The cost is that an origin that sends `max-age=60` with no cache in front counts
 `Expires` without `Age` gives no bound. `Expires` minus `Date` is the lifetime only if the cache keeps `Date`; with a replaced one, a copy of 60 s would be live in its last 5 s. So only an `Expires` that is certainly past counts as none.
 "Past" is by `Date` or by a year before 2025, and never by the device's clock.
 
+A targeted field (RFC 9213) applies in some caches only, and so does a semicolon between directives, so each can only lengthen the bound. Both were missed at first, as was a directive's name inside a quoted list.
+
 Heuristic freshness is not counted. A tenth of the time since `Last-Modified` is Apache's default, and no bound: CDNs apply a configured default lifetime to a response that states none. Counting it would make
 every untimed file on a plain static server stale after 50 s without a change, and would still miss those CDNs. Reasoned.
 

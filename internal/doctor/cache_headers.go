@@ -9,14 +9,15 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
-// readAge returns the Age of a response, and its age bound for a peer that cannot read that header.
-func readAge(header http.Header, isDateReadable bool) (age, boundWithoutAge time.Duration) {
-	age, _ = provider.ParseAge(strings.Join(header.Values("Age"), ","))
-	date := ""
-	if isDateReadable {
-		date = header.Get("Date")
+// getReuseTime returns the age bound of a response without Age, for a peer that reads the fields which canRead accepts.
+func getReuseTime(header http.Header, canRead func(name string) bool) time.Duration {
+	var headers []provider.Header
+	for name, values := range header {
+		if canRead(strings.ToLower(name)) {
+			headers = append(headers, provider.Header{Name: name, Value: strings.Join(values, ",")})
+		}
 	}
-	return age, provider.GetReuseTime(strings.Join(header.Values("Cache-Control"), ","), header.Get("Expires"), date)
+	return provider.GetReuseTime(headers)
 }
 
 // checkAgeBounds reports the responses whose age a peer must take from Cache-Control or Expires, because they have no Age or a tab cannot read it.
@@ -26,14 +27,17 @@ func (c *check) checkAgeBounds(feed *provider.Feed, headers []http.Header, sampl
 	isAgeHidden, isAlwaysOld := false, true
 	for _, header := range headers {
 		canRead := func(name string) bool {
-			return isSameOrigin(feed, origin) || isOriginAllowed(header, origin) && isExposed(header, name)
+			return name == "cache-control" || name == "expires" || isSameOrigin(feed, origin) || isOriginAllowed(header, origin) && isExposed(header, name)
 		}
-		age, bound := readAge(header, canRead("date"))
-		isReadable := canRead("age")
+		age, _ := provider.ParseAge(strings.Join(header.Values("Age"), ","))
+		bound, isReadable := getReuseTime(header, canRead), canRead("age")
 		if header.Get("Age") != "" && isReadable {
 			bound = 0
 		} else if age > bound {
 			c.add(LevelFail, "CORS hides the Age header, which exceeds what Cache-Control allows, so a tab would show a cached response as current: add age to Access-Control-Expose-Headers")
+			return
+		} else if getReuseTime(header, func(string) bool { return true }) > bound {
+			c.add(LevelFail, "CORS hides a header such as CDN-Cache-Control, which allows an older copy than Cache-Control does, so a tab would show a cached response as current: send Age and expose it")
 			return
 		}
 		longestBound, isAgeHidden = max(longestBound, bound), isAgeHidden || bound > 0 && !isReadable

@@ -10,14 +10,19 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
-func TestExpiresWithoutAReadableAgeIsReported(t *testing.T) {
-	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Access-Control-Allow-Origin", "*")
-		writer.Header().Set("Expires", "Fri, 01 Jan 2100 00:00:00 GMT")
-		fmt.Fprint(writer, "1")
-	}))
-	feed := newFeed(t, `"scope":"public","url":"`+url+`/"`)
-	expectFindings(t, Run(t.Context(), Options{Feeds: []*provider.Feed{feed}, Origin: "https://app.test"}), "fail: Expires or Cache-Control lets a shared cache answer with a copy of any age")
+func TestOtherLifetimesWithoutAReadableAgeAreReported(t *testing.T) {
+	for _, test := range []struct{ name, value, expected string }{
+		{"Expires", "Fri, 01 Jan 2100 00:00:00 GMT", "fail: Expires or Cache-Control lets a shared cache answer with a copy of any age"},
+		{"CDN-Cache-Control", "max-age=15", "fail: CORS hides a header such as CDN-Cache-Control"},
+	} {
+		url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Access-Control-Allow-Origin", "*")
+			writer.Header().Set(test.name, test.value)
+			fmt.Fprint(writer, "1")
+		}))
+		feed := newFeed(t, `"scope":"public","url":"`+url+`/"`)
+		expectFindings(t, Run(t.Context(), Options{Feeds: []*provider.Feed{feed}, Origin: "https://app.test"}), test.expected)
+	}
 }
 
 func TestCacheControlWithoutAReadableAgeIsReported(t *testing.T) {

@@ -55,27 +55,34 @@ func readCacheHeaders(result *driver.FetchResult, headers []Header) {
 	if date, ok := parseHTTPDate(findHeader(headers, "Date")); ok && date <= maxUnixMilliseconds {
 		result.Date = int64(date)
 	}
-	cacheControl := findHeader(headers, "Cache-Control")
-	result.MaxAge, _, _ = parseCacheControl(cacheControl)
+	result.MaxAge, _, _ = parseCacheControl(findHeader(headers, "Cache-Control"))
 	if result.HasAge {
 		result.AgeBound = result.Age + time.Second
 	} else {
 		// CORS hides Age by default, and some caches omit it, so its absence does not show that the origin has answered.
-		result.AgeBound = GetReuseTime(cacheControl, findHeader(headers, "Expires"), findHeader(headers, "Date"))
+		result.AgeBound = GetReuseTime(headers)
 	}
 }
 
 // UnknownReuseTime is the result of GetReuseTime if the headers give no bound.
 const UnknownReuseTime = maxDeltaSeconds * time.Second
 
-// GetReuseTime returns the longest time for which a response with these header values lets a shared cache serve it.
+// GetReuseTime returns the longest time for which headers let a shared cache serve their response.
 // Expires gives the end of that time but not its start, because some caches replace Date by the current time.
-func GetReuseTime(cacheControl, expires, date string) time.Duration {
-	lifetime, maxStale, hasLifetime := parseCacheControl(cacheControl)
-	if !hasLifetime && !hasExpired(expires, date) {
+func GetReuseTime(headers []Header) time.Duration {
+	lifetime, maxStale, hasLifetime := parseCacheControl(findHeader(headers, "Cache-Control"))
+	if !hasLifetime && !hasExpired(findHeader(headers, "Expires"), findHeader(headers, "Date")) {
 		return UnknownReuseTime
 	}
-	return lifetime + maxStale
+	reuseTime := lifetime + maxStale
+	for _, header := range headers {
+		// A field such as CDN-Cache-Control (RFC 9213) replaces Cache-Control in some caches, and others ignore it.
+		if name := strings.ToLower(header.Name); strings.HasSuffix(name, "-cache-control") || name == "surrogate-control" {
+			lifetime, maxStale, _ = parseCacheControl(header.Value)
+			reuseTime = max(reuseTime, lifetime+maxStale)
+		}
+	}
+	return reuseTime
 }
 
 // hasExpired reports whether expires is absent, no date (RFC 9111, section 5.3), or certainly not after date.
@@ -107,14 +114,17 @@ func ParseAge(values string) (maxAge time.Duration, hasAge bool) {
 func parseCacheControl(text string) (lifetime, maxStale time.Duration, hasLifetime bool) {
 	var maxAge, sharedMaxAge time.Duration
 	hasSharedMaxAge := false
-	for directive := range strings.SplitSeq(strings.ToLower(text), ",") {
+	text = removeQuotedSeparators(strings.ToLower(text))
+	for directive := range strings.SplitSeq(text, ",") {
+		if directive = strings.TrimSpace(directive); directive == "no-store" || directive == "no-cache" || directive == "private" {
+			return 0, 0, true
+		}
+	}
+	// Some caches take a semicolon for a comma. Others do not, so it only ever lengthens the result.
+	for directive := range strings.SplitSeq(strings.ReplaceAll(text, ";", ","), ",") {
 		name, value, hasValue := strings.Cut(strings.TrimSpace(directive), "=")
 		delta, isValid := parseDeltaSeconds(value)
 		switch name {
-		case "no-store", "no-cache", "private":
-			if !hasValue {
-				return 0, 0, true
-			}
 		case "max-age":
 			maxAge, hasLifetime = max(maxAge, delta), hasLifetime || isValid
 		case "s-maxage":
@@ -131,6 +141,15 @@ func parseCacheControl(text string) (lifetime, maxStale time.Duration, hasLifeti
 		return sharedMaxAge, maxStale, true
 	}
 	return maxAge, maxStale, hasLifetime
+}
+
+// removeQuotedSeparators removes the commas and semicolons between each pair of quotes.
+func removeQuotedSeparators(text string) string {
+	parts := strings.Split(text, `"`)
+	for index := 1; index < len(parts)-1; index += 2 {
+		parts[index] = strings.ReplaceAll(strings.ReplaceAll(parts[index], ",", ""), ";", "")
+	}
+	return strings.Join(parts, `"`)
 }
 
 func parseDeltaSeconds(text string) (time.Duration, bool) {

@@ -104,7 +104,11 @@ func (s *sampler) addSample(ctx context.Context) error {
 	isOld := isKnown && latest.Before(known.Earliest)
 	// Some caches send the Date of the stored copy, and others the current one. Some send no Age.
 	age, hasAge := provider.ParseAge(strings.Join(response.Header.Values("Age"), ","))
-	maxAge := provider.GetReuseTime(strings.Join(response.Header.Values("Cache-Control"), ","), response.Header.Get("Expires"), response.Header.Get("Date"))
+	var headers []provider.Header
+	for name, values := range response.Header {
+		headers = append(headers, provider.Header{Name: name, Value: strings.Join(values, ",")})
+	}
+	maxAge := provider.GetReuseTime(headers)
 	if hasAge {
 		maxAge = age + resolution
 	}

@@ -25,8 +25,11 @@ function parseDeltaMs(text: string): number[] {
 const findLargest = (values: number[]): number | undefined => (values.length > 0 ? Math.max(...values) : undefined);
 
 /** Returns the freshness lifetime in a shared cache, and the time after it for which that cache may serve the response stale (RFC 5861). Without a lifetime, Expires applies. */
-function parseCacheControl(directives: string[]): [lifetimeMs: number | undefined, maxStaleMs: number] {
-  if (directives.some((text) => ['no-store', 'no-cache', 'private'].includes(text))) return [0, 0];
+function parseCacheControl(header: string): [lifetimeMs: number | undefined, maxStaleMs: number] {
+  const unquoted = header.toLowerCase().replace(/"[^"]*"/g, (quoted) => quoted.replace(/[,;]/g, ''));
+  if (unquoted.split(',').some((text) => ['no-store', 'no-cache', 'private'].includes(text.trim()))) return [0, 0];
+  // Some caches take a semicolon for a comma. Others do not, so it only ever lengthens the result.
+  const directives = unquoted.split(/[,;]/).map((text) => text.trim());
   const listValues = (name: string): number[] => directives.flatMap((text) => (text.startsWith(`${name}=`) ? parseDeltaMs(text.slice(name.length + 1)) : []));
   // Next.js sends the directive without a value, for no limit.
   const staleValues = ['stale-while-revalidate', 'stale-if-error'].flatMap((name) => (directives.includes(name) ? MAX_DELTA_MS : listValues(name)));
@@ -44,18 +47,24 @@ function hasExpired(expires: string, date = -Infinity): boolean {
   return hasOldYear || !expires.includes(':') || (parseDate(expires) ?? Infinity) <= date;
 }
 
+/** Returns the longest time for which `headers` let a shared cache serve their response. */
+function getReuseMs(headers: Headers, date: number | undefined): number {
+  const [lifetimeMs, maxStaleMs] = parseCacheControl(headers.get('Cache-Control') ?? '');
+  // Expires gives the end of a lifetime but not its start, because some caches replace Date by the current time.
+  if (lifetimeMs === undefined && !hasExpired(headers.get('Expires') ?? '', date)) return MAX_DELTA_MS;
+  // A field such as CDN-Cache-Control (RFC 9213) replaces Cache-Control in some caches, and others ignore it.
+  const targeted = [...headers].filter(([name]) => /-cache-control$|^surrogate-control$/i.test(name)).map(([, value]) => parseCacheControl(value));
+  return Math.max((lifetimeMs ?? 0) + maxStaleMs, ...targeted.map(([targetedMs = 0, staleMs]) => targetedMs + staleMs));
+}
+
 /** It has the results of internal/provider/headers.go. */
 export function readCacheHeaders(headers: Headers): CacheHeaders {
-  const splitHeader = (name: string): string[] => (headers.get(name) ?? '').toLowerCase().split(',').map((text) => text.trim());
-  const ageMs = findLargest(splitHeader('Age').flatMap(parseDeltaMs));
-  const [lifetimeMs, maxStaleMs] = parseCacheControl(splitHeader('Cache-Control'));
+  const ageMs = findLargest((headers.get('Age') ?? '').split(',').flatMap(parseDeltaMs));
   const date = parseDate(headers.get('Date'));
-  // Expires gives the end of a lifetime but not its start, because some caches replace Date by the current time.
-  const reuseMs = lifetimeMs === undefined && !hasExpired(headers.get('Expires') ?? '', date) ? MAX_DELTA_MS : (lifetimeMs ?? 0) + maxStaleMs;
   return {
     ageMs,
     // CORS hides Age by default, and some caches omit it, so its absence does not show that the origin has answered.
-    ageBoundMs: (ageMs === undefined ? reuseMs : ageMs + 1000) || undefined,
+    ageBoundMs: (ageMs === undefined ? getReuseMs(headers, date) : ageMs + 1000) || undefined,
     date,
   };
 }
