@@ -18,22 +18,28 @@ type acquisition struct {
 	feed    wire.FeedID
 	version uint64
 	timeline
+	// isInherited marks the entry of a predecessor, whose content the tab may have in its storage.
+	isInherited bool
+	// isOutOfOrder means that an earlier entry has a later version.
+	isOutOfOrder bool
 }
 
-// findAcquisition returns the entry of version in log, or nil. isOutdated reports that log has only a later version of feed.
-func findAcquisition(log []acquisition, feed wire.FeedID, version uint64) (found *acquisition, isOutdated bool) {
+// findAcquisition returns the entry of version in log, or nil. hasLater reports that the search passed a later version of feed.
+func findAcquisition(log []acquisition, feed wire.FeedID, version uint64) (found *acquisition, hasLater bool) {
 	for index := len(log) - 1; index >= 0; index-- {
 		switch entry := &log[index]; {
 		case entry.feed != feed:
 		case entry.version == version:
-			return entry, false
+			return entry, hasLater
 		case entry.version < version:
-			return nil, isOutdated
+			if !entry.isOutOfOrder {
+				return nil, hasLater
+			}
 		default:
-			isOutdated = true
+			hasLater = true
 		}
 	}
-	return nil, isOutdated
+	return nil, hasLater
 }
 
 // contentRequest is a neighbor's subscription or pull.
@@ -126,11 +132,8 @@ func (p *Packet) tracePath(feed wire.FeedID, version uint64) (t timeline, isTrac
 		}
 		t = source.timeline
 	}
-	hop := phaseFurtherHops
-	if t.hopCount++; t.hopCount == 1 {
-		hop = phaseFirstHop
-	}
-	waitPhase := hopTimer
+	t.hopCount++
+	hop, waitPhase := t.getHopPhase(), hopTimer
 	if p.wasQueued {
 		waitPhase = hopSendWindow
 	}

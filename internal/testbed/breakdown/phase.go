@@ -136,3 +136,11 @@ func (t *timeline) extend(phase int, until time.Duration) {
 		t.end = until
 	}
 }
+
+// getHopPhase returns the first phase of the stage of t's last hop.
+func (t *timeline) getHopPhase() int {
+	if t.hopCount == 1 {
+		return phaseFirstHop
+	}
+	return phaseFurtherHops
+}

@@ -15,7 +15,7 @@ const (
 	logRetention = 12 * time.Second
 	// minLogRoom is the least number of free elements in a new array of a log.
 	minLogRoom = 8
-	// suffixBytes is how much of its end identifies a publication, whose record no router changes.
+	// suffixBytes is how much of its end identifies a routed message, whose record no router changes.
 	suffixBytes = 8
 )
 
@@ -26,9 +26,9 @@ type Tab struct {
 	requests     []contentRequest
 
 	attempts []firstAttempt
-	// publications has the received messages that the tab may pass on without verifying them.
-	publications []receivedMessage
-	fragments    []receivedMessage
+	// routed has the received messages that the tab may pass on without verifying them.
+	routed    []receivedMessage
+	fragments []receivedMessage
 	// received is the packet that the peer is handling, or nil.
 	received     *Packet
 	receivedLink uint32
@@ -77,6 +77,11 @@ func isTraced(info *transport.PacketInfo) bool {
 	return info.Type != wire.MsgAck && info.Type != wire.MsgPing
 }
 
+// isRoutedRecord reports whether routers pass on messages of kind, which may end with a record, without verifying them.
+func isRoutedRecord(kind wire.MessageType) bool {
+	return kind == wire.MsgPublish || kind == wire.MsgRound || kind == wire.MsgCopy
+}
+
 // getRequestedFeed returns the feed of a subscription or a pull, or zero.
 func getRequestedFeed(kind wire.MessageType, body []byte) wire.FeedID {
 	if kind != wire.MsgSubscribe && kind != wire.MsgPull {
@@ -110,11 +115,11 @@ func (t *Tab) Send(now time.Duration, link uint32, payload []byte) *Packet {
 		return p
 	}
 	info.ForEachMessage(func(kind wire.MessageType, body []byte) {
-		switch kind {
-		case wire.MsgSubscribe:
+		switch {
+		case kind == wire.MsgSubscribe:
 			t.join.reachForFeed(getRequestedFeed(kind, body), joinSubscription, now)
-		case wire.MsgPublish:
-			p.addUpstream(t.findPublication(getSuffix(body), now))
+		case isRoutedRecord(kind):
+			p.addUpstream(t.findRouted(getSuffix(body), now))
 		}
 	})
 	t.attempts = appendToLog(t.attempts, p.firstAttempt, func(index int) bool { return now-t.attempts[index].firstSentAt > logRetention })
@@ -127,8 +132,8 @@ func (p *Packet) addUpstream(upstream *Packet) {
 	}
 }
 
-func (t *Tab) findPublication(suffix [suffixBytes]byte, now time.Duration) *Packet {
-	for _, received := range slices.Backward(t.publications) {
+func (t *Tab) findRouted(suffix [suffixBytes]byte, now time.Duration) *Packet {
+	for _, received := range slices.Backward(t.routed) {
 		if received.suffix == suffix && now-received.packet.arrivesAt <= logRetention {
 			return received.packet
 		}
@@ -157,10 +162,10 @@ func (t *Tab) StartReceiving(now time.Duration, link uint32, payload []byte, p *
 			t.requests = appendToLog(t.requests, request, func(index int) bool { return now-t.requests[index].receivedAt > logRetention })
 		}
 		message := receivedMessage{getSuffix(body), link, p}
-		if kind == wire.MsgPublish {
-			first := t.findPublication(message.suffix, now)
+		if isRoutedRecord(kind) {
+			first := t.findRouted(message.suffix, now)
 			if isDuplicate := first != nil && first.link == p.link && first.sequence == p.sequence; !isDuplicate {
-				t.publications = appendMessage(t.publications, message)
+				t.routed = appendMessage(t.routed, message)
 			}
 		}
 		if t.isHandlingGet = kind == wire.MsgGot && info.Type != wire.MsgBundle; info.Type == wire.MsgFragment {
@@ -174,7 +179,11 @@ func (t *Tab) EndReceiving() { t.received, t.isHandlingAck, t.isHandlingGet = ni
 
 // AddRecord notes that the peer has verified a record. getPublishTime is called only if the record's path is unknown.
 func (t *Tab) AddRecord(now time.Duration, feed wire.FeedID, verified *record.Record, getPublishTime func() time.Duration) {
-	if t.received == nil || t.isHandlingGet {
+	if t.isHandlingGet {
+		return
+	}
+	if t.received == nil {
+		t.addDelayedRecord(now, feed, verified)
 		return
 	}
 	t.join.reachForFeed(feed, joinFirstUpdate, now)
@@ -186,7 +195,21 @@ func (t *Tab) AddRecord(now time.Duration, feed wire.FeedID, verified *record.Re
 		path = timeline{end: min(getPublishTime(), now), hopCount: 1}
 		path.extend(phaseUntraced, now)
 	}
-	t.addAcquisition(acquisition{feed, verified.Version, path})
+	t.addAcquisition(acquisition{feed: feed, version: verified.Version, timeline: path})
+}
+
+// addDelayedRecord handles a record that the peer verifies on a timer. A router does that when the next hop
+// of a message has failed, and the route now ends at itself. Any other such record is one that the tab has already.
+func (t *Tab) addDelayedRecord(now time.Duration, feed wire.FeedID, verified *record.Record) {
+	if !verified.HasContent || t.hasVersion(feed, verified.Version) {
+		return
+	}
+	if source := t.findRouted(getSuffix(verified.Encoded), now); source != nil {
+		if path, isTraced := source.tracePath(feed, verified.Version); isTraced {
+			path.extend(path.getHopPhase()+hopTimer, now)
+			t.addAcquisition(acquisition{feed: feed, version: verified.Version, timeline: path})
+		}
+	}
 }
 
 // traceReceived returns the timeline of a version that the current packet has completed. If that is a fragment, its
@@ -207,24 +230,38 @@ func (t *Tab) traceReceived(feed wire.FeedID, version uint64) (path timeline, is
 func (t *Tab) AddResponse(now time.Duration, response *Response) {
 	t.join.reachForFeed(response.Feed, joinFirstUpdate, now)
 	if !t.hasVersion(response.Feed, response.Version) {
-		t.addAcquisition(acquisition{response.Feed, response.Version, response.traceFetch(now)})
+		t.addAcquisition(acquisition{feed: response.Feed, version: response.Version, timeline: response.traceFetch(now)})
 	}
 }
 
-// hasVersion reports whether the tab has acquired version or a later one.
+// InheritStorage makes the versions of the tab before a reload the source of those that t sends from its storage.
+func (t *Tab) InheritStorage(previous *Tab) {
+	t.acquisitions = slices.Clone(previous.acquisitions)
+	for index := range t.acquisitions {
+		t.acquisitions[index].isInherited = true
+	}
+}
+
+// hasVersion reports whether the tab itself has acquired version.
 func (t *Tab) hasVersion(feed wire.FeedID, version uint64) bool {
-	found, isOutdated := findAcquisition(t.acquisitions, feed, version)
-	return found != nil || isOutdated
+	found, _ := findAcquisition(t.acquisitions, feed, version)
+	return found != nil && !found.isInherited
 }
 
 // addAcquisition keeps each feed's latest version, and the others for logRetention.
 func (t *Tab) addAcquisition(added acquisition) {
 	log := t.acquisitions
+	_, added.isOutOfOrder = findAcquisition(log, added.feed, added.version)
 	t.acquisitions = appendToLog(log, added, func(index int) bool {
 		if added.end-log[index].end <= logRetention {
 			return false
 		}
-		_, isOutdated := findAcquisition(log[index+1:], log[index].feed, log[index].version)
-		return isOutdated
+		// The search starts at the end, where a later version usually is.
+		for other := len(log) - 1; other >= 0; other-- {
+			if log[other].feed == log[index].feed && log[other].version > log[index].version {
+				return true
+			}
+		}
+		return false
 	})
 }

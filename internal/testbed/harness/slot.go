@@ -76,6 +76,9 @@ func (s *Slot) GetTabID() int { return s.harness.GetTabID(s.Index, s.Generation)
 // GetClass returns the class of the current tab.
 func (s *Slot) GetClass() *scenario.Class { return s.tab.Class }
 
+// IsReload reports whether the current tab has the storage of its predecessor.
+func (s *Slot) IsReload() bool { return s.tab.IsReload }
+
 // GetPeerTime returns Now on the tab's monotonic clock.
 func (s *Slot) GetPeerTime() core.Time { return s.Now + s.clockOffset }
 

@@ -38,6 +38,13 @@ func (s *simulation) startBreakdown() {
 	}
 }
 
+func (t *tab) startTracer() {
+	previous := t.tracer
+	if t.tracer = (&tracer{}); previous != nil && t.IsReload() {
+		t.tracer.InheritStorage(&previous.Tab)
+	}
+}
+
 // Send implements driver.Host.
 func (t *tab) Send(link driver.LinkID, packet []byte) {
 	if t.tracer == nil {

@@ -28,17 +28,12 @@ func listPhases(table *breakdown.Table) map[string]breakdown.Distribution {
 	return durations
 }
 
-func TestBreakdownWithAllEvents(t *testing.T) {
-	t.Parallel()
-	phases, report, trace := runBreakdown(t, allEvents, 1)
+// checkBreakdownWithAllEvents is a part of TestRunWithAllEvents, whose run without a breakdown gave report and trace.
+func checkBreakdownWithAllEvents(t *testing.T, report *check.Report, trace []byte) {
+	phases, tracedReport, tracedTrace := runBreakdown(t, allEvents, 4)
 	t.Run("does not change the run", func(t *testing.T) {
-		if plain, plainTrace := runScenario(t, allEvents, Options{}); !bytes.Equal(plainTrace, trace) || encodeJSON(t, plain) != encodeJSON(t, report) {
-			t.Errorf("the report is\n%s\nexpected the trace and report of a run without a breakdown:\n%s", report.FormatSummary(), plain.FormatSummary())
-		}
-	})
-	t.Run("same at any worker count", func(t *testing.T) {
-		if other, _, _ := runBreakdown(t, allEvents, 4); encodeJSON(t, other) != encodeJSON(t, phases) {
-			t.Errorf("4 workers give\n%s\nexpected the breakdown of 1 worker:\n%s", other.FormatMarkdown(), phases.FormatMarkdown())
+		if !bytes.Equal(tracedTrace, trace) || encodeJSON(t, tracedReport) != encodeJSON(t, report) {
+			t.Errorf("the report is\n%s\nexpected the trace and report of a run without a breakdown:\n%s", tracedReport.FormatSummary(), report.FormatSummary())
 		}
 	})
 	t.Run("phases sum to the latencies of the report", func(t *testing.T) {
@@ -76,6 +71,15 @@ func TestBreakdownWithAllEvents(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestBreakdownIsTheSameAtAnyWorkerCount(t *testing.T) {
+	t.Parallel()
+	const text = "{warmup: 20s, duration: 15s, tabs: {count: 130, session: {median: 30s, p99: 5m}}, feeds: {groups: [{count: 6}]}}"
+	expected, _, _ := runBreakdown(t, text, 1)
+	if actual, _, _ := runBreakdown(t, text, 4); encodeJSON(t, actual) != encodeJSON(t, expected) {
+		t.Errorf("4 workers give\n%s\nexpected the breakdown of 1 worker:\n%s", actual.FormatMarkdown(), expected.FormatMarkdown())
+	}
 }
 
 // breakdownConditions are the parameters of a mesh without churn.

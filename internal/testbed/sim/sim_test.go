@@ -99,6 +99,7 @@ func TestRunWithAllEvents(t *testing.T) {
 			}
 		}
 	})
+	t.Run("breakdown", func(t *testing.T) { checkBreakdownWithAllEvents(t, report, trace) })
 	t.Run("every event has an effect", func(t *testing.T) {
 		for _, event := range parseScenario(t, allEvents).Events {
 			if report.EventCounts[string(event.Type)] == 0 {

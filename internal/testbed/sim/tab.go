@@ -135,7 +135,7 @@ func (t *tab) StartTab() {
 	s := t.worker.simulation
 	t.address = address{uint32(t.Index), uint32(t.Generation)}
 	if s.options.OnBreakdown != nil {
-		t.tracer = &tracer{}
+		t.startTracer()
 	}
 	t.StartNetwork(&t.Slot, s.harness, s.network, t)
 	t.flushAt = t.Now + time.Second - ((t.Now-s.workload.MeasureStart)%time.Second+time.Second)%time.Second
