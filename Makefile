@@ -7,7 +7,7 @@ DEMO_PAGE := examples/dashboard/page
 ROOT_PACKAGES := node_modules/.package-lock.json
 E2E_PACKAGES := e2e/node_modules/.package-lock.json
 
-.PHONY: build build-cli build-package build-demo test test-go test-js test-e2e test-install lint lint-go lint-js demo clean
+.PHONY: build build-cli build-package build-demo test test-short test-go test-js test-e2e test-install lint lint-go lint-js demo clean
 # The browser tests run in real time, so they must not share the cores with another target.
 .NOTPARALLEL:
 
@@ -29,6 +29,12 @@ demo: build-demo
 	bin/dashboard $(DEMO_FLAGS)
 
 test: test-go test-js test-e2e test-install
+
+# For use between edits: two seeds of each fault test, and no scenario, cluster or browser.
+test-short: build-package
+	go list -deps -test ./... >/dev/null
+	e2e/isolate.sh go test -short $$(go list ./... | grep -Ev '/testbed/(acceptance|cluster|sim|swarm)$$')
+	npm test
 
 # The namespace has no route to a module proxy, so `go list` downloads the tests' dependencies first.
 test-go:

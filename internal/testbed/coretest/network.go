@@ -124,8 +124,11 @@ func NewNetwork(t testing.TB, tabCount int) *Network {
 	return NewSeededNetwork(t, 1, tabCount)
 }
 
-// NewSeededNetwork returns a settled mesh of tabCount tabs.
+// NewSeededNetwork returns a settled mesh of tabCount tabs. With -short it ends the test at a seed above 1.
 func NewSeededNetwork(t testing.TB, seed uint64, tabCount int) *Network {
+	if testing.Short() && seed > 1 {
+		t.Skipf("seed is %d, and -short runs only seeds 0 and 1", seed)
+	}
 	n := &Network{T: t, Random: rand.New(rand.NewPCG(seed, 2)), Config: driver.DefaultConfig(), Loss: 0.02, ContentBytes: 300}
 	n.Respond, n.effects = n.BuildResponse, startEffectDigest(t)
 	n.Grow(tabCount)

@@ -25,6 +25,9 @@ func ExpectFailure(t *testing.T, bugID, failurePattern string, test func(t *test
 		test(t)
 		return
 	}
+	if testing.Short() {
+		t.Skip("-short runs no expected failure")
+	}
 	output, hasFailed, err := runInChild(t)
 	switch {
 	case err != nil:
