@@ -53,6 +53,14 @@ An oracle with a declared delay of 1, 2 or 10 s is over 99% live on 8 tabs. 20,0
 - **Only leases used the reference.** The order of records still asked the wall clock whether a stored time was in the future, so a slow device dropped its floor.
 - **The lower bound of a `Date` that is ahead** gave marks up to 1.8 s late behind slow responses. Its upper bound is used.
 - **A prompt retry for every expired new version** changed sources without times too, and their restarts were then followed later (4 of 10 seed sets against 1). It applies to timed records only.
-- **The new timing moved tests with one seed into older faults,** none of them in the lease. Four were fixed: a batched request that a shutdown left uncounted, an overloaded watcher that waited for a due time from a split,
-  a root that ignored probes answered by an unlinked neighbor, and a dispute lost when a record was adopted. Two tests asked for the impossible, a count of a request whose only record was erased or cut off.
-  `TestFetchersThatCrashInARowBuyAStoppedVersionAtMostEightTimes` and `TestRotationThatEveryTabLacksCostsNoMoreThanAnOutage` failed for 4 and 6 of 10 other seeds before this change, and are not fixed.
+- **A reading that was an hour ahead kept timing requests** for 20 s after its correction, and the feed then backed off for 90 s. A reading that agrees with the reference now discards it.
+- **No wait after any `Age: 0`** cost 0.126 requests per update behind a real cache, in place of 0.11. The wait returns once an `Age` above zero has been seen.
+- **Every change of timing, even one more byte in a notice, moved tests with one seed into older faults,** none of them in the lease. Five were fixed: a batched request that a shutdown left uncounted, an overloaded watcher that waited for a due time from a split,
+  a root that ignored probes answered by an unlinked neighbor, a dispute lost when a record was adopted, and one that needed a third request although it had advanced for 10 s. Two tests asked for a count of a request whose only record was erased or cut off,
+  and one compared two single runs with random delays. These pass with their seeds, but failed with others, are not fixed:
+
+| test | other seeds that fail |
+| --- | --- |
+| `TestFetchersThatCrashInARowBuyAStoppedVersionAtMostEightTimes` | 4 of 10, before and after |
+| `TestFeedWithoutTimesStaysLiveAfterANewEpoch` | 1 of 10 before |
+| `TestFeedContinuesWhenItsWatchersRestartAfterAHang`, `TestRequestsAreFiveSecondsApartOnceAFailureIsTheFeeds`, `TestBatchedFeedsWithTheDefaultTimingHaveNoLongGap` | each once, with an intermediate version; not traced |

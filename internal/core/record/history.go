@@ -222,7 +222,7 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 		return h.holdBack(contract, isInFuture || h.isJump(contract, known, fetched, response), VerdictNew, fetched, response)
 	case fetched.IsPublishedAfter(known):
 		h.addDispute(contract, true, fetched, response)
-		if h.dispute.isLater = true; h.dispute.isConfirmed(response) {
+		if h.dispute.isLater = true; h.dispute.isConfirmed(response) || h.dispute.isSustained(response) {
 			return VerdictNewEpoch
 		}
 		return VerdictHeld
@@ -315,6 +315,11 @@ func (d *dispute) isConfirmed(response *Response) bool {
 		return d.hasLasted(response)
 	}
 	return d.count >= contradictionCount || (d.count > 1 && (response.Fetcher == 0 || response.Fetcher != d.fetcher))
+}
+
+// isSustained reports whether the disputed versions have advanced as one sequence for ContradictionTime, which no single wrong response explains.
+func (d *dispute) isSustained(response *Response) bool {
+	return d.isConsistent && d.hasAdvanced && response.ReceivedAt-d.startedAt >= ContradictionTime
 }
 
 // getRate returns the highest growth of the disputed versions per second that they allow. The next one may have been imminent.
