@@ -67,8 +67,9 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [trees](trees.md): a watcher takes the earliest free slot.
 - [large-content](large-content.md): fan-out in proportion to a measured uplink.
 
-## Drivers
+## Structure and drivers
 
+- [packages](packages.md): one package for each protocol of the core.
 - [browser-driver](browser-driver.md): download size, CPU and memory of a tab.
 - [hidden-tab-timers](hidden-tab-timers.md): why the peer runs in a Worker.
 - [rollback](rollback.md): `direct` mode as the way out of the mesh, without WebAssembly.
@@ -84,6 +85,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [audit](audit.md): a second checker that shares no code with it.
 - [acceptance-tests](acceptance-tests.md): small scenarios and random fault schedules.
 - [browser-tests](browser-tests.md): what only real browsers show.
+- [where-the-time-goes](where-the-time-goes.md): the phases of a delivery at full size, beside their limits.
 - [full-size](full-size.md): the trees at 150,000 tabs.
 - [speed-misses](speed-misses.md): the missed targets, and what was tried.
 - [gossipsub](gossipsub.md): the comparison, which gossipsub wins on latency.

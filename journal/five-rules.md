@@ -126,7 +126,7 @@ Two testers (models) that had written none of the code used real native peers, C
 | N10\* | Four seconds of future timestamps stopped a feed for 90 s. | fixed, 20e7060 |
 | N11 | A replica that is stuck in a withdrawn numbering made holders delete the latest version. | **open** |
 | N12\* | Ethereum checks cost 1.7 to 2 requests per update. | fixed, 110bb40 and de1b370 |
-| N13 | `CDN-Cache-Control` and two unusual forms of `Cache-Control` left a copy live. | **open** |
+| N13 | `CDN-Cache-Control` and two unusual forms of `Cache-Control` left a copy live. | fixed, f757dfd |
 | B1 | The next user got the previous one's private response through a service worker. | fixed, 9336a2f. A copy with a current `Date` is U8 |
 | B2 | One feed showed another's content, through `ignoreSearch`. | fixed, 9336a2f |
 | B3\* | The page deleted the application's entries in Cache Storage. | fixed, 9336a2f |
@@ -138,6 +138,8 @@ Two testers (models) that had written none of the code used real native peers, C
 | B10\* | A slow origin at the start cost 10 minutes of live time. | fixed, b7337c1 |
 | B11\* | A private version of an earlier release kept a second user `loading`, despite `owner`. | U9; the changelog was wrong, and is corrected |
 | B13 | A lone tab's seventh load of a resting feed stayed `loading`. | a known issue: the cost limit wins |
+
+The testers ran the scripts of N1 to N6, B4, B9, B12 and the fast chain of N12 again after their fixes. The author of this entry ran those of N8, N10, N13, the balances of N12 (1.02 requests per update), B1 to B8 and B10, and the reproductions of F1 to F5. All pass.
 
 Eleven of the 26 finds are regressions, above all in the reference clock and the handling of caches. Three loads of 9 to 13 minutes, with 20 to 24 native peers, old disks and splits, broke no promise.
 They did have 102 cases of slow progress after restarts and splits, of 30 s and more, which were not traced.
