@@ -1,7 +1,7 @@
 // @vitest-environment happy-dom
 import { beforeEach, expect, test, vi } from 'vitest';
 import { ethereum, httpSource, type HttpSourceOptions, type Mesh, type Source } from '../src/index.ts';
-import { advance, events, getWorker, openMesh } from './page.ts';
+import { advance, events, getWorker, openMesh, runTasks } from './page.ts';
 
 const PERIOD_MS = 2000;
 /** The list of each request. */
@@ -161,6 +161,8 @@ test.for([true, false])('an outage with HTTP 404 costs a few requests, and ends 
   respond = () => undefined;
   for (requests = []; requests.length === 0; ) await advance(250);
   await advance(1000);
+  // A probe in the last millisecond of a step leaves the 48 writes too few tasks, whatever the clock says.
+  for (let round = 0; round < 4; round++) await runTasks();
   expectLive(mesh, source, listIds(48));
   await advance(PERIOD_MS);
   expect(await countRequests(3)).toBe(3);
