@@ -41,7 +41,7 @@ type State[T any] struct {
 	// is zero. No promise covers it: it can be of any age and, after a restore of the state directory, below a version that was shown.
 	Cached *Value[T]
 	// StaleReason is set for StatusStale and StatusLoading: unconfirmed, expired,
-	// tracker_unreachable, isolated, provider_throttled or provider_failed.
+	// tracker_unreachable, isolated, provider_throttled, provider_failed or request_capped.
 	StaleReason string
 	// Err is set for StatusError, and with a provider's failure if this peer sent the request.
 	Err error

@@ -11,7 +11,7 @@ import (
 // recoveryMs is how far back from the end a feed must have been live. It exceeds the longest publish interval plus the longest poll gap.
 const recoveryMs = 25000
 
-var staleReasons = []string{"unconfirmed", "expired", "tracker_unreachable", "isolated", "provider_throttled", "provider_failed"}
+var staleReasons = []string{"unconfirmed", "expired", "tracker_unreachable", "isolated", "provider_throttled", "provider_failed", "request_capped"}
 
 // checkLiveTime requires that getLiveTime of each live state is at most freshnessMs after the next version's publication.
 // Its note counts the violations by source, so that a known failure of one does not hide another.

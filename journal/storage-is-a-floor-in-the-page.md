@@ -43,7 +43,9 @@ The second column matters more in a page than on a native peer, because the manu
 The row has a 16-bit fingerprint of the URL, headers and secrets. A whole hash would confirm a guessed password offline; a collision only makes two users share a floor.
 A key per fingerprint was rejected: tokens that last 15 minutes would push other feeds' floors out of the 2,000 rows.
 
-**Rows of earlier releases** name no owner. The triage proposed to delete them, which loses each floor once. They stay: the first owner without a row inherits the floor, and deletes it with its first write.
+**Rows of earlier releases** name no owner. The triage proposed to delete them, which loses each floor once. They stay, and each owner without a row inherits the floor.
+At first the owner that passed it deleted it. But a second user with a higher version passes it too, and the first user then saw 99 after 100. Keeping it in full force would hold back every later user with a lower version, although its own user has most likely returned.
+So a passed row holds for 20 s, as one of other credentials does. A row that nobody has passed holds without limit, because a second user and a stuck replica give the same responses. That wait was silent; it now has the reason `below_stored_version`, and a new `key` ends it.
 
 **Blocked site data.** Chromium denies IndexedDB with the `UnknownError` that a damaged database also gives, so feeds waited 30 s. Matching its message would depend on the wording.
 The page asks localStorage, which the same setting denies with a `SecurityError`. Firefox also throws in the constructor of `BroadcastChannel`; the Worker now runs without that channel, which only holders need.

@@ -411,6 +411,8 @@ export class FeedController<T> implements EngineSubscriber {
     if (!navigator.onLine) return 'offline';
     if (pollOutcome instanceof Error) return pollOutcome.kind === 'throttled' ? 'provider_throttled' : 'provider_failed';
     if (this.poller?.isCapped) return 'request_capped';
+    // A private floor may be another user's, which no later response need pass.
+    if (pollOutcome && this.feed.options.scope === 'private' && !this.display.value && this.display.isPollBelowFloor) return 'below_stored_version';
     if (this.poller) return pollOutcome ? 'expired' : 'unconfirmed';
     if (this.context.engine.isUnresponsive()) return 'worker_unresponsive';
     if (this.meshCandidate?.isInvalid) return 'invalid_content';

@@ -20,8 +20,8 @@ import type { Entry, StoredEntry } from './value-store.ts';
 
 /** The most by which the evidence of a record's first lease is taken to follow the record's arrival. */
 const FIRST_LEASE_TOLERANCE_MS = 1000;
-/** How long the floor of other credentials holds, which may be this user's previous token. It is core.catchUpTimeout. */
-const OTHER_CREDENTIALS_TIMEOUT_MS = 20_000;
+/** How long a floor holds that is probably another user's, but may be this one's. It is core.catchUpTimeout. */
+const FOREIGN_FLOOR_TIMEOUT_MS = 20_000;
 
 export type Transport = 'direct' | 'mesh';
 
@@ -68,9 +68,11 @@ export class FeedDisplay<T> {
   restored: Promise<void>;
   /** The last shown version that is from a poll, of this page or an earlier one. */
   lastPolled: PolledVersion | undefined;
+  /** Set if the last poll was refused while there was no `value`, so by the stored entry. */
+  isPollBelowFloor = false;
   /** The floor: the last entry that this page or an earlier one has shown. */
   private lastEntry: StoredEntry | undefined;
-  /** Set while `lastEntry` is from other credentials: the time after which it is taken for another user's. */
+  /** Set while `lastEntry` is probably another user's: the time after which it is taken for that. */
   private floorDeadline: Deadline | undefined;
   /** The Unix millisecond at which `lastEntry`, or an entry that it repeats, was first stored, if that is known. */
   storedAt: number | undefined;
@@ -196,7 +198,7 @@ export class FeedDisplay<T> {
     this.confirmations = {};
     this.isNewFromMesh = false;
     this.lastEntry = row;
-    this.floorDeadline = row && this.storage.hasOtherCredentials(row) ? Deadline.after(OTHER_CREDENTIALS_TIMEOUT_MS) : undefined;
+    this.floorDeadline = row && this.storage.isProbablyForeign(row) ? Deadline.after(FOREIGN_FLOOR_TIMEOUT_MS) : undefined;
     this.storedAt = row?.storedAt;
     if (row?.storedAt !== undefined && !row.record) this.lastPolled = { version: row.version, storedAt: row.storedAt };
     this.confirmedBy = Deadline.after(0);
@@ -232,6 +234,7 @@ export class FeedDisplay<T> {
   private orderPoll(candidate: Candidate<T>, polled: DirectResult<T>): Entry | undefined {
     const foreign = this.floorDeadline?.hasPassed() ? this.lastEntry : undefined;
     const judged = this.pollJudge.judge(foreign ? undefined : this.lastEntry, polled, this.deliveredAt, this.storedAt);
+    this.isPollBelowFloor = !judged && !this.value && this.lastEntry !== undefined;
     if (!judged) return undefined;
     const { epoch, version, revision } = judged.sample;
     candidate.lease = judged.lease;

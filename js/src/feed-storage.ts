@@ -1,5 +1,5 @@
 import { withTimeout } from './errors.ts';
-import { deleteFloor, getFloorKey, isBefore, isLocalStorageDenied, raiseFloor, readFloor } from './floor-store.ts';
+import { getFloorKey, isBefore, isLocalStorageDenied, raiseFloor, readFloor } from './floor-store.ts';
 import { RefusedVersions } from './refused-versions.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import { describeRequestSettings } from './sources/request-settings.ts';
@@ -43,6 +43,9 @@ function buildKeys({ storageId, format1Id, options }: FeedDefinition, namespace:
   return { rowKey, floorKey: getFloorKey(rowKey), readKeys };
 }
 
+/** Returns the key in localStorage of the last position under `keys` that an owner has reached or passed. */
+const getPassedKey = ({ floorKey }: EntryKeys): string => `${floorKey}/passed`;
+
 /** The last shown entry of one feed: whole in IndexedDB, and its position in localStorage too. */
 export class FeedStorage {
   readonly key: string;
@@ -50,8 +53,8 @@ export class FeedStorage {
   private readonly keys: EntryKeys;
   /** Set for a source with `owner`, whose floor is the entry without an owner until it has its own. */
   private readonly ownerlessKeys: EntryKeys | undefined;
-  /** Set until the first write if that entry is the floor. */
-  private inheritedKeys: EntryKeys | undefined;
+  /** That entry, until the first write. It may be any owner's, so none deletes it. */
+  private inherited: StoredEntry | undefined;
   /** Set for a private source without `owner`, whose users differ only in the credentials that it declares. */
   private readonly fingerprint: string | undefined;
   private readonly isPrivate: boolean;
@@ -73,13 +76,14 @@ export class FeedStorage {
   async restore(): Promise<StoredEntry | undefined> {
     const entry = await this.restoreEntry(this.keys);
     if (entry || !this.ownerlessKeys) return entry;
-    const inherited = await this.restoreEntry(this.ownerlessKeys);
-    this.inheritedKeys = inherited && this.ownerlessKeys;
-    return inherited;
+    return (this.inherited = await this.restoreEntry(this.ownerlessKeys));
   }
 
-  /** Reports whether `entry` and this feed both lack an owner, and were declared with different credentials. */
-  hasOtherCredentials({ fingerprint }: StoredEntry): boolean {
+  /** Reports whether the restored `entry` is probably another user's: it is inherited and another owner has passed it, or it was stored with other credentials. */
+  isProbablyForeign(entry: StoredEntry): boolean {
+    const passed = this.ownerlessKeys && entry === this.inherited ? readFloor(getPassedKey(this.ownerlessKeys)) : undefined;
+    if (passed) return !isBefore(passed, entry);
+    const { fingerprint } = entry;
     return fingerprint !== undefined && this.fingerprint !== undefined && fingerprint !== this.fingerprint;
   }
 
@@ -94,12 +98,8 @@ export class FeedStorage {
     const stored = this.isPrivate ? removePrivateData({ ...entry, fingerprint: this.fingerprint }) : entry;
     if (!isInDatabase || storedAt !== undefined) await this.store.write(this.key, stored, storedAt);
     raiseFloor(this.keys.floorKey, stored);
-    const { inheritedKeys } = this;
-    if (!inheritedKeys) return;
-    // The next owner must not inherit the same floor.
-    this.inheritedKeys = undefined;
-    deleteFloor(inheritedKeys.floorKey);
-    await this.store.deleteRows(inheritedKeys.rowKey);
+    if (this.ownerlessKeys && this.inherited) raiseFloor(getPassedKey(this.ownerlessKeys), this.inherited);
+    this.inherited = undefined;
   }
 
   /** Ends the retries of `restore`. */

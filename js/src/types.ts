@@ -91,6 +91,7 @@ export type StaleReason =
   | 'provider_failed'
   | 'invalid_content'
   | 'request_capped'
+  | 'below_stored_version'
   | 'off'
   | 'offline'
   | 'suspended'

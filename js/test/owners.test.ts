@@ -7,6 +7,7 @@ import { hashStorageKey, ValueStore } from '../src/value-store.ts';
 import { advance, declarePrices, openMesh, server, watchFeed } from './page.ts';
 
 const DAY_MS = 86_400_000;
+const BELOW_FLOOR = ['loading below_stored_version'];
 
 function declareAccount(options: Partial<HttpSourceOptions<number>> = {}): Feed<number> {
   return declarePrices({ scope: 'private', pollIntervalMs: 1000, ...options });
@@ -27,7 +28,7 @@ test('each owner has its own floor, which outlasts a stuck replica and a new tok
   const declareFor = (owner: string, token: string): Feed<number> => declareAccount({ owner, headers: { Authorization: token } });
   expect(await runPage(declareFor('alice', 'first'), 50)).toEqual(['live v50 50']);
   expect(await runPage(declareFor('bob', 'first'), 7)).toEqual(['live v7 7']);
-  expect(await runPage(declareFor('alice', 'second'), 49, 120_000)).toEqual([]);
+  expect(await runPage(declareFor('alice', 'second'), 49, 120_000)).toEqual(BELOW_FLOOR);
   expect(await runPage(declareFor('bob', 'second'), 8)).toEqual(['live v8 8']);
   expect(JSON.stringify(Object.entries(localStorage))).not.toMatch(/alice|bob/);
 });
@@ -51,9 +52,9 @@ test.for([{}, { version: 'version' }])('without an owner, a user with other head
 
 test('without an owner, a new token keeps the floor against a replica that lags by under 20 s, and the same one for good', async () => {
   await runPage(declareAccount({ headers: { Authorization: 'first' } }), 50);
-  expect(await runPage(declareAccount({ headers: { Authorization: 'second' } }), 49, 19_000)).toEqual([]);
+  expect(await runPage(declareAccount({ headers: { Authorization: 'second' } }), 49, 19_000)).toEqual(BELOW_FLOOR);
   expect(await runPage(declareAccount({ headers: { Authorization: 'second' } }), 50)).toEqual(['live v50 50']);
-  expect(await runPage(declareAccount({ headers: { authorization: 'second' } }), 49, 120_000)).toEqual([]);
+  expect(await runPage(declareAccount({ headers: { authorization: 'second' } }), 49, 120_000)).toEqual(BELOW_FLOOR);
 });
 
 const EARLIER_KEYS: Record<string, (feed: Feed<number>) => string> = {
@@ -70,11 +71,25 @@ function writeEarlierRow(release: string): Promise<void> {
 
 test.for(Object.keys(EARLIER_KEYS))('a private row of %s is the floor until an owner has passed it, and is never cached', async (release) => {
   await writeEarlierRow(release);
-  expect(await runPage(declareAccount({ headers: { Authorization: 'alice' } }), 49, 120_000)).toEqual([]);
-  expect(await runPage(declareAccount({ owner: 'alice' }), 49, 120_000)).toEqual([]);
+  expect(await runPage(declareAccount({ headers: { Authorization: 'alice' } }), 49, 120_000)).toEqual(BELOW_FLOOR);
+  expect(await runPage(declareAccount({ owner: 'alice' }), 49, 120_000)).toEqual(BELOW_FLOOR);
   expect(await runPage(declareAccount({ owner: 'alice' }), 50)).toEqual(['live v50 50']);
-  expect(await runPage(declareAccount({ owner: 'bob' }), 7)).toEqual(['live v7 7']);
-  expect(await runPage(declareAccount({ owner: 'alice' }), 49)).toEqual([]);
+  expect(await runPage(declareAccount({ owner: 'bob' }), 7, 21_000)).toEqual([...BELOW_FLOOR, 'live e1 v7 7']);
+  expect(await runPage(declareAccount({ owner: 'bob' }), 7)).toEqual(['live e1 v7 7']);
+  expect(await runPage(declareAccount({ owner: 'alice' }), 49, 120_000)).toEqual(BELOW_FLOOR);
+});
+
+test.for(Object.keys(EARLIER_KEYS))('a private row of %s that a higher owner has passed still holds for 20 s against a lagging replica', async (release) => {
+  await writeEarlierRow(release);
+  expect(await runPage(declareAccount({ owner: 'bob' }), 500)).toEqual(['live v500 500']);
+  expect(await runPage(declareAccount({ owner: 'alice' }), 49, 19_000)).toEqual(BELOW_FLOOR);
+  expect(await runPage(declareAccount({ owner: 'alice' }), 50)).toEqual(['live v50 50']);
+});
+
+test.for(Object.keys(EARLIER_KEYS))('an owner whom a private row of %s holds back has a reason, and loads under a new key', async (release) => {
+  await writeEarlierRow(release);
+  expect(await runPage(declareAccount({ owner: 'bob' }), 7, 120_000)).toEqual(BELOW_FLOOR);
+  expect(await runPage(declareAccount({ owner: 'bob', key: 'prices/v2' }), 7)).toEqual(['live v7 7']);
 });
 
 test.for(Object.keys(EARLIER_KEYS))('a private row of %s is not shown in a source that has become public', async (release) => {

@@ -77,7 +77,7 @@ test('a private feed whose asOf stood still before the stored one is not shown',
   getTime = () => stuckAt;
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
   await advance(40_000);
-  expect(states).toEqual(['loading']);
+  expect(states).toEqual(['loading', 'loading below_stored_version']);
   getTime = () => Date.now();
   await advance(6000);
   expect(states.at(-1)).toMatch(/^live /);

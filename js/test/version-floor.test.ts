@@ -137,7 +137,7 @@ test.for(['storageId', 'format1Id'] as const)('the parameters of a private feed 
   const states = await watchFeed(openMesh(), alice);
   server.version = 21;
   await advance(1000);
-  expect(states).toEqual(['loading', 'live v21 100']);
+  expect(states).toEqual(['loading', 'loading below_stored_version', 'live v21 100']);
   expect(await dumpStorage()).not.toMatch(/alice|bob/);
 });
 
@@ -146,7 +146,7 @@ test('a private row of release 0.1.0 is the floor of the first endpoint only', a
   const entry = { epoch: 0, version: 20n, revision: 0n, content: undefined, publishedAt: undefined, record: undefined };
   await new ValueStore(() => undefined).write(`"test"${getDefinition(declareAccount('/first')).format1Id}`, entry);
   server.version = 19;
-  for (const [url, expected] of [['/first', ['loading']], ['/second', ['loading', 'live v19 100']], ['/first', ['loading']]] as const) {
+  for (const [url, expected] of [['/first', ['loading', 'loading below_stored_version']], ['/second', ['loading', 'live v19 100']], ['/first', ['loading', 'loading below_stored_version']]] as const) {
     localStorage.clear();
     const mesh = openMesh();
     expect(await watchFeed(mesh, declareAccount(url))).toEqual(expected);

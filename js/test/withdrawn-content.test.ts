@@ -86,7 +86,7 @@ async function expectFloorAgainstStuckReplica(scope: 'public' | 'private', first
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
   for (; version < 145; version++) await advance(1000);
   await advance(180_000);
-  expect(states).toEqual(scope === 'public' ? ['loading', 'loading cached v158 158'] : ['loading']);
+  expect(states).toEqual(scope === 'public' ? ['loading', 'loading cached v158 158'] : ['loading', 'loading below_stored_version']);
 }
 
 test('after a reload, a replica that advances and then sticks does not lower the version', () => expectFloorAgainstStuckReplica('public'));

@@ -47,6 +47,9 @@ func (p *Protocol) StartDisplay(f *Feed, options *driver.SubscribeOptions) {
 	p.UpdateDisplay(f, driver.OriginPeer)
 }
 
+// IsCatchingUp reports whether the application has yet to get its first value.
+func (s *State) IsCatchingUp() bool { return s.catchUpUntil != 0 }
+
 // UpdateStatus evaluates f's lease again, and reports a change to the application.
 func (p *Protocol) UpdateStatus(f *Feed) { p.UpdateDisplay(f, driver.OriginPeer) }
 
@@ -77,6 +80,7 @@ func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 	}
 	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.Now >= f.catchUpUntil {
 		if isShown = p.advanceDisplay(f, isLive); isShown {
+			f.catchUpUntil = 0
 			p.handler.NotePublication(f)
 		}
 	}
@@ -99,7 +103,6 @@ func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 		}
 		return
 	}
-	f.catchUpUntil = 0
 	p.Stats.DisplayCount++
 	if origin == driver.OriginPeer {
 		p.Stats.SharedDisplayCount++

@@ -245,12 +245,14 @@ const (
 	StatusProviderFailed
 	// StatusProviderRejected: the last request was rejected. Shown as an error.
 	StatusProviderRejected
+	// StatusRequestCapped: the feed has no value, and its earlier requests leave the cost limit none for now.
+	StatusRequestCapped
 )
 
 // String returns the name of s in the public APIs.
 func (s Status) String() string {
 	return [...]string{
 		"live", "unconfirmed", "expired", "tracker_unreachable", "isolated",
-		"provider_throttled", "provider_failed", "provider_rejected",
+		"provider_throttled", "provider_failed", "provider_rejected", "request_capped",
 	}[s]
 }

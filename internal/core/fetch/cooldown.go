@@ -94,6 +94,16 @@ func (p *Protocol) GetOwnFailure(f *Feed) driver.Status {
 	case p.Now < p.caps.throttledUntil[getThrottleKey(f)] && p.Now >= f.Notice.DueAt:
 		// Another feed's Retry-After keeps this peer from making the request that is due.
 		return driver.StatusProviderThrottled
+	case p.isFirstValueCapped(f):
+		return driver.StatusRequestCapped
 	}
 	return driver.StatusLive
+}
+
+// isFirstValueCapped reports whether f has no value, and its ledgers allow no request within the freshness bound. On a small side the cause is the split.
+func (p *Protocol) isFirstValueCapped(f *Feed) bool {
+	if !f.IsCatchingUp() || f.Election == nil || f.Election.Group != nil || p.network.Share.IsSmallSide {
+		return false
+	}
+	return max(p.getAllowedTime(f), p.getRestoredAllowedTime(f)) > p.Now+driver.FreshnessBound
 }

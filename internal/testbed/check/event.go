@@ -164,7 +164,7 @@ const (
 // statusCount is the number of driver.Status values, plus statusUnknown and statusLoading.
 const (
 	// statusUnknown is stale with no reason given, as in a trace of another tool.
-	statusUnknown = driver.StatusProviderRejected + 1
+	statusUnknown = driver.StatusRequestCapped + 1
 	// statusLoading is any status of a feed that has no value yet.
 	statusLoading = statusUnknown + 1
 	statusCount   = int(statusLoading) + 1

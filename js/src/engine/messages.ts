@@ -27,7 +27,8 @@ export type CoreStatus =
   | 'isolated'
   | 'provider_throttled'
   | 'provider_failed'
-  | 'provider_rejected';
+  | 'provider_rejected'
+  | 'request_capped';
 
 /** The names of core.EventKind. */
 export type CoreEventKind = 'joined' | 'isolated' | 'fetched' | 'stored' | 'held' | 'saved' | 'rejected';
