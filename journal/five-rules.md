@@ -136,8 +136,8 @@ Two testers (models) that had written none of the code used real native peers, C
 | B8 | `off` did not arrive through a CDN or two kinds of service worker. | fixed, unless a CDN ignores the query: a known issue |
 | B9\* | App-shell service workers disabled the reference clock. | fixed, fbe3c04 |
 | B10\* | A slow origin at the start cost 10 minutes of live time. | fixed, b7337c1 |
-| B11\* | A private version of an earlier release kept a second user `loading`, despite `owner`. | U9; the changelog was wrong, and is corrected |
-| B13 | A lone tab's seventh load of a resting feed stayed `loading`. | a known issue: the cost limit wins |
+| B11\* | A private version of an earlier release kept a second user `loading`, despite `owner`. | U9. The wait now has a reason, and a page keeps the first user's floor for 20 s (79253cc) |
+| B13 | A lone tab's seventh load of a resting feed stayed `loading`. | a known issue, because the cost limit wins. The wait now has a reason (79253cc) |
 
 The testers ran the scripts of N1 to N6, B4, B9, B12 and the fast chain of N12 again after their fixes. The author of this entry ran those of N8, N10, N13, the balances of N12 (1.02 requests per update), B1 to B8 and B10, and the reproductions of F1 to F5. All pass.
 
