@@ -63,6 +63,13 @@ func requireLatestBesideOldDisk(t *testing.T, batchLimit int, layout string, old
 	s.Subscribe(n.Tabs[:1])
 	n.Run(time.Minute)
 	s.Publish(1101)
+	if latest.PublishedAt == 0 || old.PublishedAt > s.PublishedAt {
+		// No publish time shows that these versions are not from a lagging replica, so they must advance for the retention.
+		n.Run(n.Config.Retention + replication.RetentionSlack)
+		s.Publish(1102)
+		n.Run(30 * time.Second)
+		s.Publish(1103)
+	}
 	n.Run(30 * time.Second)
 	n.Tabs[0].Call(func(now core.Time) { n.Tabs[0].Peer.Unsubscribe(now, s.ID) })
 	n.Run(n.Config.Retention + 2*replication.RetentionSlack)

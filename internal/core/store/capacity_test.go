@@ -24,7 +24,7 @@ func offerVersion(h *History, template *record.Record, version uint64, storedAt,
 // fillWithFeeds adds feeds with one version until the store refuses one, or has taken maxCount.
 func fillWithFeeds(s *Store, template *record.Record, now wire.Time, maxCount int) (histories []*History) {
 	for len(histories) < maxCount {
-		h := s.Open(wire.FeedID(len(s.histories)), nil)
+		h := s.Open(wire.FeedID(len(s.histories)), &record.Descriptor{})
 		if !offerVersion(h, template, 1, now, now) {
 			break
 		}
@@ -43,7 +43,7 @@ func TestNoVersionGivesWayToAnotherFeedWithinItsRetention(t *testing.T) {
 		}
 		var taken []offer
 		for feed := range 5 << (3 * seed) {
-			s.Open(wire.FeedID(feed), nil)
+			s.Open(wire.FeedID(feed), &record.Descriptor{})
 		}
 		for version := range uint64(3000) {
 			now += 500 * time.Millisecond
@@ -70,7 +70,7 @@ func TestFeedsThatChangeHaveRoomBesideNewOnes(t *testing.T) {
 		if count := len(fillWithFeeds(s, template, now, 2*MaxFeedCount)); count > firstVersionFeedCount || s.size > firstVersionBytes {
 			t.Fatalf("the store took %d feeds with %d bytes, expected at most %d and %d", count, s.size, firstVersionFeedCount, firstVersionBytes)
 		}
-		h := s.Open(0, nil)
+		h := s.Open(0, &record.Descriptor{})
 		for index, version := range []uint64{1, 1, 2, 3, 1} {
 			if isTaken := offerVersion(h, template, version, now, now); isTaken != (index >= 2) {
 				t.Errorf("offer %d, of version %d, was taken: %t; expected that from the first other version on", index, version, isTaken)
@@ -85,7 +85,7 @@ func TestIdleFeedsGiveWayToNewVersionsButNotToEachOther(t *testing.T) {
 		idle := fillWithFeeds(s, template, now, MaxIdleFeedCount)
 		now += testRetention
 		idle[0].MarkUsed(now)
-		if s.MakeRoom(nil, true, now) || offerVersion(s.Open(0, nil), template, 1, now-testRetention, now) || s.feedCount != len(idle) {
+		if s.MakeRoom(nil, true, now) || offerVersion(s.Open(0, &record.Descriptor{}), template, 1, now-testRetention, now) || s.feedCount != len(idle) {
 			t.Error("a full store has room for an idle feed")
 		}
 		if count := len(fillWithFeeds(s, template, now, 100)); count != 100 || idle[0].GetLatest() == nil || idle[1].GetLatest() != nil || s.feedCount != len(idle) {
@@ -102,7 +102,7 @@ func TestFloodOfContentsOrVersionsEvictsNothing(t *testing.T) {
 		"contents": {func(index uint64) testID { return testID{Version: 1, Revision: index} }, MaxContentCount},
 		"epochs":   {func(index uint64) testID { return testID{Epoch: index, Version: 1} }, MaxVersionCount},
 	} {
-		h, now := New(Options{Retention: testRetention}).Open(1, nil), time.Hour
+		h, now := New(Options{Retention: testRetention}).Open(1, &record.Descriptor{}), time.Hour
 		times := Times{StoredAt: now, CurrentAt: now}
 		for index := range uint64(test.expectedCount + 10) {
 			h.Add(newRecord(test.getID(index), 0), times, now)
@@ -123,10 +123,10 @@ func TestFloodOfContentsOrVersionsEvictsNothing(t *testing.T) {
 
 func TestFullStoreRefusesAnotherContentAndKeepsTheSavedOne(t *testing.T) {
 	s, now := New(Options{Retention: testRetention}), time.Hour
-	h := s.Open(0, nil)
+	h := s.Open(0, &record.Descriptor{})
 	offerVersion(h, smallRecord, 2, now, now)
 	for s.size+len(largeRecord.Encoded) <= MaxBytes {
-		s.Open(1, nil).addCurrent(largeRecord, now)
+		s.Open(1, &record.Descriptor{}).addCurrent(largeRecord, now)
 	}
 	isTaken := offerVersion(h, largeRecord, 2, now, now)
 	if records, isComplete := h.ListRecords(2); isTaken || isComplete || len(records) != 1 || records[0].Hash != smallRecord.Hash {

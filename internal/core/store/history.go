@@ -33,6 +33,8 @@ type Version struct {
 	state   writeState
 	// isFork means that another content of its number may be the later one. forkExpiry is when the last of those expires.
 	isFork bool
+	// mayBeLatest means that the versions which supersede it may all be from a replica with an earlier state.
+	mayBeLatest bool
 	// hasRefusedFork means that the history had no room for another content of its number.
 	hasRefusedFork bool
 	// hasUnwrittenSupersession means that a later run could not derive SupersededAt from storage.

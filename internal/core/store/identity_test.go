@@ -114,8 +114,12 @@ func TestEntriesOfEarlierReleasesAreKeptUntilTheNextPublication(t *testing.T) {
 		p.restart(time.Hour)
 		requireContents(expected)
 		p.getHistory(1).addCurrent(newSignedRecord(2, 1_800_000_000_000, "new 2"), p.now)
-		p.getHistory(2).addCurrent(decodeWithContent(record.Record{Epoch: 1, Version: 1000, Signer: []byte{1}}, "next"), p.now)
-		requireContents("new 2 and next")
+		// Without publish times, the last entry expires once its successors have advanced for the retention.
+		for index, content := range []string{"first", "previous", "last"} {
+			p.getHistory(2).addCurrent(newUnsignedRecord(1, 1000+uint64(index), content), p.now)
+			p.now += testRetention
+		}
+		requireContents("new 2 and previous,last")
 	}
 }
 

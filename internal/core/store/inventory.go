@@ -34,7 +34,7 @@ func (h *History) BuildInventory(until wire.Time, sinceSequence uint64) (invento
 		number := v.ID.GetVersion()
 		inventory.MinVersion, inventory.MaxVersion = min(inventory.MinVersion, number), max(inventory.MaxVersion, number)
 		inventory.Last, inventory.NewestAt, hasVersion = v.ID, max(inventory.NewestAt, v.StoredAt), true
-		if v.SupersededAt == 0 {
+		if v.SupersededAt == 0 || v.mayBeLatest {
 			inventory.MinUnsupersededVersion = min(inventory.MinUnsupersededVersion, number)
 		}
 		if v.sequence > sinceSequence {

@@ -11,7 +11,7 @@ import (
 // Invariant: a version's retention starts only with a publication that is known to be later: one with a higher id, which the provider
 // served after that version had been stored. Ids alone do not show that, because disks can have the numberings of several meshes.
 // Nor do the times in records, because any wall clock can be wrong. The order is known only on the monotonic clocks of one
-// run, or of peers that have been linked since.
+// run, or of peers that have been linked since. Even such a record can be a replica's earlier state: see latest_candidates.go.
 
 // minHoldTime keeps a copy that has already expired until the next inventory of its sender is confirmed, which ends the requests for it.
 const minHoldTime = 10 * time.Second
@@ -124,7 +124,7 @@ func (h *History) alignForks() {
 	for index := range h.versions {
 		if v := &h.versions[index]; v.isFork {
 			expiry := h.getOwnExpiry(index)
-			if expiry == wire.Never && v.SupersededAt != 0 {
+			if expiry == wire.Never && v.SupersededAt != 0 && !h.retainsForks(v) {
 				// Its successor was refused, and the forks may be what has filled the history.
 				expiry = v.SupersededAt + h.store.retention
 			}
@@ -185,7 +185,7 @@ func (h *History) getOwnExpiry(index int) wire.Time {
 	for next < len(h.versions) && h.versions[next].ID.CompareVersion(v.ID) == 0 {
 		next++
 	}
-	if v.SupersededAt != 0 && next < len(h.versions) && v.ID != h.lastValid {
+	if v.SupersededAt != 0 && next < len(h.versions) && v.ID != h.lastValid && !v.mayBeLatest {
 		supersededAt = max(v.SupersededAt, h.versions[next].StoredAt)
 	} else if supersededAt == 0 {
 		return wire.Never
@@ -195,6 +195,7 @@ func (h *History) getOwnExpiry(index int) wire.Time {
 
 // DropExpired drops the versions whose retention has ended.
 func (h *History) DropExpired(now wire.Time) {
+	h.markLatestCandidates()
 	h.alignForks()
 	isDropped := false
 	for index := range h.versions {

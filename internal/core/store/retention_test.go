@@ -46,6 +46,13 @@ func (p *testPeer) requireContentsAfter(t *testing.T, delay time.Duration, expec
 	p.flush()
 }
 
+// requireExpiryAfterAdvance publishes version and the next one, without times, and fails unless only they remain after the retention.
+func (p *testPeer) requireExpiryAfterAdvance(t *testing.T, epoch, version uint64) {
+	t.Helper()
+	p.publish(newUnsignedRecord(epoch, version, "previous"), newUnsignedRecord(epoch, version+1, "last"))
+	p.requireContentsAfter(t, testRetention, "previous,last")
+}
+
 func TestCopyOfARestoredNumberingSupersedesNothingAfterAnyRestart(t *testing.T) {
 	returning, holder := newTestPeer(), newTestPeer()
 	returning.publish(newUnsignedRecord(0, 1009, "old 1009"), newUnsignedRecord(0, 1010, "old 1010"))
@@ -54,12 +61,12 @@ func TestCopyOfARestoredNumberingSupersedesNothingAfterAnyRestart(t *testing.T) 
 	holder.now += time.Minute
 	returning.copyTo(holder)
 	for range 2 {
-		holder.requireContentsAfter(t, 100*testRetention, "520,old 1010")
+		holder.requireContentsAfter(t, 100*testRetention, "520,old 1009,old 1010")
 		holder.restart(time.Hour)
 	}
 	holder.publish(newUnsignedRecord(1, 1011, "next"))
 	holder.requireContentsAfter(t, testRetention-time.Second, "520,old 1010,next")
-	holder.requireContentsAfter(t, time.Second, "next")
+	holder.requireExpiryAfterAdvance(t, 1, 1012)
 }
 
 func TestPublicationFromBeforeASleepSupersedesNothingThatWasStoredSince(t *testing.T) {
@@ -81,7 +88,8 @@ func TestLowerNumberOfAHigherEpochSupersedesOnlyBeyondTheLagOfAReplica(t *testin
 	p.publish(newUnsignedRecord(0, 101, "101"), newUnsignedRecord(1, 99, "lagging 99"))
 	p.requireContentsAfter(t, 100*testRetention, "101,lagging 99")
 	p.publish(newUnsignedRecord(1, 100, "100"))
-	p.requireContentsAfter(t, testRetention, "100")
+	p.requireContentsAfter(t, testRetention, "101,lagging 99,100")
+	p.requireExpiryAfterAdvance(t, 1, 101)
 }
 
 func TestOrphanDoesNotOutlastTheOtherContentOfItsNumber(t *testing.T) {
@@ -101,7 +109,8 @@ func TestOrphanDoesNotOutlastTheOtherContentOfItsNumber(t *testing.T) {
 			t.Fatalf("epoch %d: the history has %q, expected both contents of version 100", epoch, p.getHistory(1).listContents())
 		}
 		p.publish(newUnsignedRecord(1, 102, "102"))
-		p.requireContentsAfter(t, testRetention, "102")
+		p.now += testRetention
+		p.requireExpiryAfterAdvance(t, 1, 103)
 	}
 }
 
@@ -151,4 +160,22 @@ func TestLastVersionOfARunExpiresAcrossRunsThatAreShorterThanTheRetention(t *tes
 		p.restart(time.Hour)
 	}
 	p.requireContentsAfter(t, 0, "7,8,9,10,11")
+}
+
+func TestVersionBeforeAReplicasSequenceIsKeptAcrossRestartsAndCopies(t *testing.T) {
+	p, receiver := newTestPeer(), newTestPeer()
+	for _, version := range []uint64{440, 441, 442, 100411, 100412, 100413} {
+		p.publish(newUnsignedRecord(1, version, fmt.Sprint(version)))
+	}
+	for range 3 {
+		p.requireContentsAfter(t, 100*testRetention, "442,100412,100413")
+		// The replica's last response repeats, and reaches a new holder before the copies do.
+		receiver.now = p.now
+		receiver.publish(newUnsignedRecord(1, 100413, "100413"))
+		p.copyTo(receiver)
+		receiver.requireContentsAfter(t, 100*testRetention, "442,100412,100413")
+		p.restart(time.Hour)
+	}
+	p.now += testRetention
+	p.requireExpiryAfterAdvance(t, 1, 100414)
 }

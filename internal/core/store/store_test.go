@@ -41,6 +41,13 @@ func newRecord(id testID, contentBytes int) *record.Record {
 	return decoded
 }
 
+// newTimedRecord is newRecord with a publish time that is in the order of the ids.
+func newTimedRecord(id testID) *record.Record {
+	timed := *newRecord(id, 0)
+	timed.PublishedAt = int64(1 + id.Epoch<<24 + id.Version)
+	return decodeWithContent(timed, string(timed.Content))
+}
+
 // addCurrent adds a record that the provider served at now, whatever the limits.
 func (h *History) addCurrent(added *record.Record, now wire.Time) {
 	v := Version{ID: GetID(added), Record: added, Times: Times{StoredAt: now, CurrentAt: now}}
@@ -144,7 +151,7 @@ func TestDurableVersionsSurviveCrashesAndFailedWrites(t *testing.T) {
 					id = testID{id.Epoch, id.Version + 1 + random.Uint64N(2), 0}
 				}
 				latest[feed] = id
-				p.getHistory(feed).addCurrent(newRecord(id, 0), p.now)
+				p.getHistory(feed).addCurrent(newTimedRecord(id), p.now)
 			case draw < 60:
 				p.getHistory(feed).DropExpired(p.now)
 			case draw < 98 && batch != nil:
@@ -190,7 +197,7 @@ func TestDurableVersionsSurviveCrashesAndFailedWrites(t *testing.T) {
 		}
 		p.restart(time.Hour)
 		for feed, h := range p.histories {
-			h.addCurrent(newRecord(testID{Epoch: latest[feed].Epoch + 1, Version: 1 << 20}, 0), p.now)
+			h.addCurrent(newTimedRecord(testID{Epoch: latest[feed].Epoch + 1, Version: 1 << 20}), p.now)
 			h.DropExpired(p.now + testRetention)
 		}
 		p.flush()
@@ -222,9 +229,9 @@ func TestVersionIsDurableOnlyAfterItsWrite(t *testing.T) {
 func TestFullStorageGetsItsDeletesWithoutPuts(t *testing.T) {
 	p := newTestPeer()
 	h := p.getHistory(1)
-	h.addCurrent(newRecord(testID{Version: 1}, 0), p.now)
+	h.addCurrent(newTimedRecord(testID{Version: 1}), p.now)
 	p.flush()
-	h.addCurrent(newRecord(testID{Version: 2}, 0), p.now)
+	h.addCurrent(newTimedRecord(testID{Version: 2}), p.now)
 	p.StartWrite(p.now)
 	p.FinishWrite(p.now, false)
 	if p.StartWrite(p.now) != nil {
