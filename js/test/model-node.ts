@@ -4,7 +4,7 @@ import { mainnet } from 'viem/chains';
 import { getUtc } from './page.ts';
 
 const MULTICALL3 = mainnet.contracts.multicall3.address;
-export const [CONTRACT, OWNER] = [`0x${'aa'.repeat(20)}`, `0x${'bb'.repeat(20)}`] as const;
+export const [CONTRACT, OWNER, DECLARED_CONTRACT] = [`0x${'aa'.repeat(20)}`, `0x${'bb'.repeat(20)}`, `0x${'cc'.repeat(20)}`] as const;
 export const FIRST_BLOCK = 20_000_000;
 
 interface CallResult {
@@ -15,15 +15,13 @@ interface CallResult {
 const returnWord = (value: bigint | number): CallResult => ({ success: true, returnData: numberToHex(value, { size: 32 }) });
 const revert = (returnData: Hex): CallResult => ({ success: false, returnData });
 
-/**
- * The functions of CONTRACT, by the caller and the number of blocks since the first. The origin of an `eth_call` is the address zero.
- * None changes only for that address after a comparison, which no response of a feed would show (see docs/viem.md).
- */
+/** The functions of CONTRACT, by the caller and the number of blocks since the first. The origin of an `eth_call` is the address zero. */
 const FUNCTIONS: Record<string, (caller: string, index: number) => CallResult> = {
   getIndex: (_, index) => returnWord(index),
   getConstant: () => returnWord(18),
   getCaller: (caller, index) => returnWord(BigInt(caller) + BigInt(index)),
   getLateCallerBalance: (caller, index) => returnWord(caller === MULTICALL3 && index > 8 ? index : 0),
+  getLateOriginBalance: (caller, index) => returnWord(caller === zeroAddress && index > 8 ? index : 0),
   getOnlyFromOrigin: (caller, index) => (caller === zeroAddress ? returnWord(index) : revert('0x12345678')),
   getOnlyFromOriginLater: (caller, index) => (caller === zeroAddress || index < 8 ? returnWord(index) : revert('0x12345678')),
   getOnlyFromOriginWithoutData: (caller, index) => (caller === zeroAddress ? returnWord(index) : revert('0x')),
@@ -31,6 +29,8 @@ const FUNCTIONS: Record<string, (caller: string, index: number) => CallResult> =
   getInEvenBlocks: (_, index) => (index % 2 === 0 ? returnWord(index) : revert('0x87654321')),
 };
 export const FUNCTION_NAMES = Object.keys(FUNCTIONS);
+/** The functions that return no caller another value than a feed gets. */
+export const CALLER_INDEPENDENT_NAMES = ['getIndex', 'getConstant', 'getInEvenBlocks', 'getOnlyFromOrigin', 'getOnlyFromOriginLater', 'getOnlyFromOriginWithoutData'];
 export const abi = parseAbi(FUNCTION_NAMES.map((name) => `function ${name}() view returns (uint256)`));
 
 /** A node whose blocks are `blockTimeMs` apart. `balanceScale` is the ratio of `eth_getBalance` to the opcode. */

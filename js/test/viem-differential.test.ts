@@ -6,7 +6,7 @@ import { getLogs } from 'viem/actions';
 import { mainnet } from 'viem/chains';
 import { afterAll, expect, test } from 'vitest';
 import { createSharedReads, StaleReadError } from '../src/viem/index.ts';
-import { abi, CONTRACT, FIRST_BLOCK, FUNCTION_NAMES, ModelNode, OWNER } from './model-node.ts';
+import { abi, CALLER_INDEPENDENT_NAMES, CONTRACT, DECLARED_CONTRACT, FIRST_BLOCK, FUNCTION_NAMES, ModelNode, OWNER } from './model-node.ts';
 import { advance, openMesh } from './page.ts';
 
 const SEED_COUNT = Number(process.env.FETCHMESH_SEED_COUNT ?? 24);
@@ -40,11 +40,15 @@ test.for(Array.from({ length: SEED_COUNT }, (_, index) => index + 1))('every sha
   const createClient = (getHead: () => number): PublicClient =>
     createPublicClient({ chain: mainnet, batch, cacheTime: 0, transport: custom({ request: (call: { method: string }) => Promise.resolve(call).then(() => node.answer(call, getHead())) }, { retryCount: 0 }) });
   const fetch = (_: string, init: RequestInit): Promise<Response> => Promise.resolve(Response.json({ result: node.answer(JSON.parse(init.body as string) as { method: string }, node.getHead(feedLagMs)) }));
-  const reads = createSharedReads({ mesh: openMesh({ mode: 'direct' }), chain: mainnet, blockTimeMs, url: 'https://rpc.test', trust: 'trustPeers', contracts: [CONTRACT], addresses: [OWNER], fetch });
+  const lists = { contracts: [CONTRACT], callerIndependentContracts: [DECLARED_CONTRACT], addresses: [OWNER] };
+  const reads = createSharedReads({ mesh: openMesh({ mode: 'direct' }), chain: mainnet, blockTimeMs, url: 'https://rpc.test', trust: 'trustPeers', ...lists, fetch, onWarning: () => undefined });
   const shared = reads.extend(createClient(() => (providerCount++, node.getHead())));
 
   const names = ['getIndex', 'getConstant', draw(FUNCTION_NAMES), draw(FUNCTION_NAMES), draw(FUNCTION_NAMES)];
-  const drawCall = (): { address: Hex; abi: typeof abi; functionName: string } => ({ address: CONTRACT, abi, functionName: draw(names) });
+  const drawCall = (): { address: Hex; abi: typeof abi; functionName: string } => {
+    const functionName = draw(names);
+    return { address: CALLER_INDEPENDENT_NAMES.includes(functionName) ? DECLARED_CONTRACT : CONTRACT, abi, functionName };
+  };
   const observers: (() => Promise<bigint | null | undefined>)[] = [
     () => shared.getBlockNumber(),
     async () => (await shared.getBlock()).number,

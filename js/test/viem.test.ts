@@ -133,11 +133,11 @@ test.for<[string, boolean, (client: TestClient) => Promise<unknown>]>([
 test.for<[string, string[], object, (client: TestClient) => Promise<unknown>]>([
   ['a call through the same Multicall3', [], { batch }, (client) => client.readContract(supply)],
   ['a multicall of a client without batches', [], {}, async (client) => (await client.multicall({ contracts: [supply] }))[0].result],
-  ['a call without Multicall3', ['eth_call'], {}, (client) => client.readContract(supply)],
-  ['a multicall through another contract', ['eth_call'], {}, async (client) => (await client.multicall({ contracts: [supply], multicallAddress: TREASURY }))[0].result],
+  ['a caller-independent call without Multicall3', [], {}, (client) => client.readContract(supply)],
+  ['a caller-independent multicall through another contract', [], {}, async (client) => (await client.multicall({ contracts: [supply], multicallAddress: TREASURY }))[0].result],
   ['a balance', ['eth_getBalance'], {}, (client) => client.getBalance({ address: TREASURY })],
-])("%s is shared after the provider's answers to %j", async ([, expectedMethods, options, read]) => {
-  const client = openReads().reads.extend(createPublicClient({ chain: mainnet, transport: custom({ request: answerProvider }), ...options }));
+])("%s is shared after the provider's answers to %j", async ([name, expectedMethods, options, read]) => {
+  const client = openReads(name.includes('caller-independent') ? { contracts: [], callerIndependentContracts: [TOKEN] } : {}).reads.extend(createPublicClient({ chain: mainnet, transport: custom({ request: answerProvider }), ...options }));
   for (let index = 0n; index < 3n; index++) {
     expect(await settle(read(client))).toBe(100n + index);
     await advance(BLOCK_TIME_MS + 4000 * Number(index === 0n));
@@ -145,19 +145,26 @@ test.for<[string, string[], object, (client: TestClient) => Promise<unknown>]>([
   expect(node.providerMethods).toEqual(expectedMethods);
 });
 
-test('a client that has turned batching off shares no call', async () => {
-  const client = openReads().reads.extend(createPublicClient({ chain: mainnet, batch: { multicall: false }, transport: custom({ request: answerProvider }) }));
-  expect([await settle(client.readContract(supply)), node.feedRequests]).toEqual([PROVIDER_VALUE, []]);
+test.for<[string, object, (client: TestClient) => Promise<unknown>]>([
+  ['a default client', {}, (client) => client.readContract(supply)],
+  ['a client that has turned batching off', { batch: { multicall: false } }, (client) => client.readContract(supply)],
+  ['a chain without Multicall3', { batch, chain: { ...mainnet, contracts: {} } }, (client) => client.readContract(supply)],
+  ['a multicall through another contract', { batch }, async (client) => (await client.multicall({ contracts: [supply], multicallAddress: TREASURY }))[0].result],
+])('%s has another caller than a feed, so it shares no undeclared contract and gets one warning', async ([, options, read]) => {
+  const onWarning = vi.fn();
+  const client = openReads({ onWarning }).reads.extend(createPublicClient({ chain: mainnet, transport: custom({ request: answerProvider }), ...options }));
+  expect([await settle(read(client)), await settle(read(client)), node.feedRequests]).toEqual([PROVIDER_VALUE, PROVIDER_VALUE, []]);
+  expect(onWarning).toHaveBeenCalledExactlyOnceWith({ address: TOKEN, message: expect.stringContaining('callerIndependentContracts') });
 });
 
-test("a read whose comparison fails is the provider's, and is compared again after 30 s", async () => {
+test("a balance whose comparison fails is the provider's, and is compared again after 30 s", async () => {
   let lacksBlock = true;
   const request = (call: Parameters<typeof answerProvider>[0]): Promise<unknown> => (lacksBlock && call.params[1] !== 'latest' ? Promise.reject(new Error('header not found')) : answerProvider(call));
   const client = openReads().reads.extend(createPublicClient({ chain: mainnet, transport: custom({ request }, { retryCount: 0 }) }));
-  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
+  expect(await settle(client.getBalance({ address: TREASURY }))).toBe(PROVIDER_VALUE);
   lacksBlock = false;
-  expect(await settle(client.readContract(supply), 31_000)).toBe(PROVIDER_VALUE);
-  expect(await settle(client.readContract(supply))).toBe(102n);
+  expect(await settle(client.getBalance({ address: TREASURY }), 31_000)).toBe(PROVIDER_VALUE);
+  expect(await settle(client.getBalance({ address: TREASURY }))).toBe(102n);
 });
 
 test('a multicall keeps its order, and a revert fails only its own item', async () => {
@@ -725,6 +732,33 @@ test.for<[string, number, (client: TestClient) => Promise<unknown>]>([
   expect(await settle(client.readContract(supply))).toBe(101n);
 });
 
+test.for<[string, object, (client: TestClient) => Promise<unknown>]>([
+  ['a block with another hash', { hash: toWord(2) }, (client) => client.getBlock()],
+  ['a log with another hash', { blockHash: toWord(2) }, (client) => client.getLogs()],
+  ['a removed log', { removed: true }, (client) => client.getLogs()],
+  ['a transaction with another hash', { blockHash: toWord(2) }, (client) => client.getTransaction({ hash: toWord(1) })],
+  ['a receipt with another hash', { blockHash: toWord(2) }, (client) => client.getTransactionReceipt({ hash: toWord(1) })],
+])('after %s at a seen height and timestamp, reads go to the provider until the feed advances', async ([, change, observeChain]) => {
+  let fork = {};
+  const request = async (call: Parameters<typeof answerProvider>[0]): Promise<unknown> => {
+    const result = await answerProvider(call);
+    const fields = call.method === 'eth_getBlockByNumber' ? { hash: toWord(1), timestamp: '0x1' } : { hash: toWord(7), blockHash: toWord(1) };
+    const addFields = (item: unknown): unknown => (typeof item === 'object' ? { ...item, ...fields, ...fork } : item);
+    return Array.isArray(result) ? result.map(addFields) : addFields(result);
+  };
+  const client = openReads({ mesh: openMesh() }).reads.extend(createPublicClient({ chain: mainnet, batch, transport: custom({ request }) }));
+  await settle(client.readContract(supply));
+  await getWorker().display(100, encodeResults(100, 1));
+  await settle(client.getBlock());
+  await settle(observeChain(client));
+  expect(await settle(client.readContract(supply))).toBe(100n);
+  fork = change;
+  await settle(observeChain(client));
+  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
+  await getWorker().display(101, encodeResults(101, 1));
+  expect(await settle(client.readContract(supply))).toBe(101n);
+});
+
 test('confirmations do not need the mesh', async () => {
   const config = openWagmi(openReads({ mesh: openMesh({ mode: 'off' }) }).reads);
   expect(await settle(getTransactionConfirmations(config, { transactionReceipt: { blockNumber: 99n } as never }))).toBe(2n);
@@ -759,7 +793,7 @@ test.for([
   const isInvalid = (body: string): boolean => Date.now() >= node.startTime + delayMs && body.includes(encodeFunctionData(decimals).slice(2));
   const fetch = (url: string, init: RequestInit): Promise<Response> => (isInvalid(init.body as string) ? Promise.resolve(Response.json({ error })) : answerFeed(url, init));
   const request = (call: Parameters<typeof answerProvider>[0]): Promise<unknown> => (isInvalid(JSON.stringify(call)) ? Promise.reject(new Error('invalid opcode')) : answerProvider(call));
-  const client = openReads({ fetch }).reads.extend(createPublicClient({ chain: mainnet, transport: custom({ request }, { retryCount: 0 }) }));
+  const client = openReads({ fetch, callerIndependentContracts: [TOKEN] }).reads.extend(createPublicClient({ chain: mainnet, transport: custom({ request }, { retryCount: 0 }) }));
   const values: unknown[] = [];
   for (let index = 0; index < 8; index++) {
     void client.readContract(decimals).catch(() => undefined);

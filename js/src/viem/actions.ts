@@ -46,6 +46,8 @@ export interface ActionContext extends RouterContext {
   allowlist: Allowlist;
   /** The feeds' caller: the address of Multicall3, or `deployless`. */
   multicall: string;
+  /** Reports that a listed contract's read is not shared, because plain viem has another caller than a feed. */
+  reportOtherCaller(address: string): void;
 }
 
 /** Returns the actions that `client` has, or else viem's own for it. */
@@ -94,8 +96,8 @@ function createActions(client: Client, context: ActionContext): SharedActions {
     return address === context.multicall.toLowerCase() ? undefined : (address ?? (deployless ? 'deployless' : 'eth_call'));
   }
 
-  /** Returns undefined if the read is not public. */
-  function prepareItem({ address, abi, functionName, args }: ContractRead): SharedItem | undefined {
+  /** Returns undefined if the read is not public, or if a feed may get another result than plain viem's `route`. */
+  function prepareItem({ address, abi, functionName, args }: ContractRead, route: string | undefined): SharedItem | undefined {
     const read = { address: address as Address, abi: abi as Abi, functionName, args };
     let data: Hex;
     try {
@@ -104,6 +106,10 @@ function createActions(client: Client, context: ActionContext): SharedActions {
       return undefined; // The provider's action reports it in its own way.
     }
     if (client.account || !allowlist.hasCall(read, data)) return undefined;
+    if (route && !allowlist.isCallerIndependent(address)) {
+      context.reportOtherCaller(address);
+      return undefined;
+    }
     return {
       call: { to: address, data },
       decode({ isSuccess, data: output }) {
@@ -124,12 +130,12 @@ function createActions(client: Client, context: ActionContext): SharedActions {
     const contracts = parameters.contracts as readonly ContractRead[];
     // The other options choose only how viem sends its own request.
     const isPublic = isShareable({ ...options, contracts: undefined, batchSize: undefined, deployless: undefined, multicallAddress: undefined } as object);
-    const items = isPublic ? contracts.flatMap((contract) => prepareItem(contract) ?? []) : [];
     const route = getMulticallRoute(parameters);
+    const items = isPublic ? contracts.flatMap((contract) => prepareItem(contract, route) ?? []) : [];
     // Without Multicall3 plain viem throws, and wagmi then calls `readContract` for each item.
     if (items.length === 0 || items.length < contracts.length || route === 'eth_call') return provider.multicall(parameters);
-    async function readFromProvider(blockNumber?: bigint): Promise<Outcome[]> {
-      const results = await provider.multicall({ ...parameters, ...selectBlock(blockNumber), allowFailure: true });
+    async function readFromProvider(): Promise<Outcome[]> {
+      const results = await provider.multicall({ ...parameters, allowFailure: true });
       return results.map(({ status, result, error }) => (status === 'success' ? { status: 'fulfilled', value: result } : { status: 'rejected', reason: error }));
     }
     const outcomes = await router.read({ items, route, readFromProvider });
@@ -142,10 +148,10 @@ function createActions(client: Client, context: ActionContext): SharedActions {
     ...observed,
     readContract: ((parameters: ReadContractParameters) => {
       const { address, abi, functionName, args, ...options } = parameters;
-      // An application turns batching off because its calls differ inside Multicall3.
-      const item = address && batch !== false && isShareable(options) && prepareItem({ address, abi, functionName, args });
+      const route = batch ? getMulticallRoute({}) : 'eth_call';
+      const item = address && isShareable(options) && prepareItem({ address, abi, functionName, args }, route);
       if (!item) return provider.readContract(parameters);
-      return readItem(item, batch ? getMulticallRoute({}) : 'eth_call', (block) => provider.readContract({ ...parameters, ...block }));
+      return readItem(item, route, () => provider.readContract(parameters));
     }) as SharedActions['readContract'],
     multicall: readContracts as SharedActions['multicall'],
     getBalance(parameters) {

@@ -5,6 +5,8 @@ import { MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
 export interface AllowlistOptions {
   /** The contracts whose `view` and `pure` functions are shared. */
   contracts?: readonly string[];
+  /** Further such contracts, whose results do not depend on `msg.sender`. They are shared also where plain viem has another caller than a feed. */
+  callerIndependentContracts?: readonly string[];
   /** Further addresses whose balances are shared, and which may be arguments of a shared call. */
   addresses?: readonly string[];
   /** The functions whose arguments of other types than `address` are public, and the same for many users. */
@@ -39,17 +41,23 @@ function findReadOnlyFunction({ abi, functionName, args = [] }: ContractRead): A
 /** Decides which reads are public. A read with an address that the application has not listed never is. */
 export class Allowlist {
   private readonly contracts: Set<string>;
+  private readonly callerIndependentContracts: Set<string>;
   private readonly addresses: Set<string>;
   private readonly functionsWithPublicArguments: Set<string>;
 
-  constructor({ contracts = [], addresses = [], functionsWithPublicArguments = [] }: AllowlistOptions) {
-    this.contracts = new Set(normalizeAddresses('contracts', contracts));
+  constructor({ contracts = [], callerIndependentContracts = [], addresses = [], functionsWithPublicArguments = [] }: AllowlistOptions) {
+    this.callerIndependentContracts = new Set(normalizeAddresses('callerIndependentContracts', callerIndependentContracts));
+    this.contracts = new Set([...normalizeAddresses('contracts', contracts), ...this.callerIndependentContracts]);
     this.addresses = new Set([...this.contracts, ...normalizeAddresses('addresses', addresses)]);
     this.functionsWithPublicArguments = new Set(functionsWithPublicArguments);
   }
 
   hasAddress(address: unknown): boolean {
     return this.addresses.has(String(address).toLowerCase());
+  }
+
+  isCallerIndependent(address: string): boolean {
+    return this.callerIndependentContracts.has(address.toLowerCase());
   }
 
   /** `data` is the encoding of the call. A function that may write is not shared, because later calls of a feed would see its effects. */

@@ -2,6 +2,8 @@
 const BARRIER_TIMEOUT_MS = 60_000;
 /** A receipt this close to the feed's block may be in a block that has replaced the feed's. */
 const MAX_REORG_DEPTH = 2;
+/** The hashes of this many seen heights are kept. */
+const MAX_HASH_COUNT = 256;
 
 /** Block numbers or timestamps that each count for `BARRIER_TIMEOUT_MS`. */
 class RecentBlocks {
@@ -37,6 +39,8 @@ export class BlockBarrier {
   private readonly minBlocks = new RecentBlocks();
   /** An answer with a lower timestamp than these is of a fork that a seen block has replaced. */
   private readonly seenTimestamps = new RecentBlocks();
+  /** The hash that the application last saw at each height. */
+  private readonly seenHashes = new Map<number, string>();
   /** A seen block without a timestamp, at a height that the feed already had. */
   private undatedBlockNumber: number | undefined;
   private timestampRequest: Promise<void> | undefined;
@@ -72,6 +76,18 @@ export class BlockBarrier {
     const minBlockNumber = this.getMinBlock();
     if (blockNumber > minBlockNumber && (this.getLiveBlockNumber() ?? Infinity) < minBlockNumber) this.bypassBlocks.add(blockNumber);
     this.addMinBlock(blockNumber);
+  }
+
+  /** Takes in the hash of a seen block. Another one at the same height shows a reorg, whatever the timestamps are. */
+  addBlockHash(blockNumber: number, hash: string): void {
+    if ((this.seenHashes.get(blockNumber) ?? hash) !== hash) this.addReplacedBlock(blockNumber);
+    this.seenHashes.set(blockNumber, hash);
+    if (this.seenHashes.size > MAX_HASH_COUNT) this.seenHashes.delete(Math.min(...this.seenHashes.keys()));
+  }
+
+  /** A feed has no block hash, so it may be on either fork until it has advanced past `blockNumber` and its own block. */
+  addReplacedBlock(blockNumber: number): void {
+    this.bypassBlocks.add(Math.max(blockNumber, this.getLiveBlockNumber() ?? -1) + 1);
   }
 
   /** Makes shared reads wait for a block number from the provider. If that sent reads there, it would never end on a fast chain. */

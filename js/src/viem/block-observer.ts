@@ -26,6 +26,17 @@ function findBlock(result: unknown): SeenBlock {
   return Number.isSafeInteger(found.blockNumber) && found.blockNumber >= 0 && !removed ? found : NO_BLOCK;
 }
 
+/** Gives `barrier` the block hashes and the removed logs in a block, a transaction, a log, a receipt or a call status, or in a list of them. */
+export function observeForks(barrier: BlockBarrier, result: unknown): void {
+  if (typeof result !== 'object' || result === null) return;
+  const { number, hash, blockNumber = number, blockHash = number === undefined ? undefined : hash, removed, receipt, receipts } = result as Record<string, unknown>;
+  for (const item of Array.isArray(result) ? (result as unknown[]) : [receipt, receipts]) observeForks(barrier, item);
+  const height = Number(blockNumber ?? NaN);
+  if (!Number.isSafeInteger(height)) return;
+  if (removed) barrier.addReplacedBlock(height);
+  else if (typeof blockHash === 'string') barrier.addBlockHash(height, blockHash.toLowerCase());
+}
+
 /** `parameters` are those of an action, or one element of those of a JSON-RPC request. */
 function isPending(parameters: unknown): boolean {
   const { blockTag, toBlock } = (parameters ?? {}) as Record<string, unknown>;
@@ -33,8 +44,10 @@ function isPending(parameters: unknown): boolean {
 }
 
 function observeResult<Result>(barrier: BlockBarrier, result: Result, parameters: unknown): Result {
-  const { blockNumber, timestamp } = isPending(parameters) ? NO_BLOCK : findBlock(result);
+  if (isPending(parameters)) return result;
+  const { blockNumber, timestamp } = findBlock(result);
   barrier.addObservedBlock(blockNumber, timestamp);
+  observeForks(barrier, result);
   return result;
 }
 

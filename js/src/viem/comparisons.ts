@@ -3,7 +3,7 @@ const RETRY_DELAY_MS = 30_000;
 const MAX_ENTRY_COUNT = 4096;
 
 interface Entry {
-  /** Set once a result has been equal. `hasEqualValue` needs one other than zero, which is the same in any unit and for most callers. */
+  /** Set once a result has been equal. `hasEqualValue` needs one other than zero, which is the same in any unit. */
   hasEqualZero: boolean;
   hasEqualValue: boolean;
   /** The `performance.now()` until which the provider answers the read. */
@@ -11,8 +11,8 @@ interface Entry {
 }
 
 /**
- * The comparisons of shared results with plain viem's for the same block, by the key of the read. They are needed where
- * the feed does not send what plain viem sends: it has another caller, or the opcode BALANCE in place of `eth_getBalance`.
+ * The comparisons of shared balances with plain viem's for the same block, by the key of the read.
+ * A feed uses the opcode BALANCE, which on some chains has another unit than `eth_getBalance`.
  */
 export class Comparisons {
   private readonly entries = new Map<string, Entry>();

@@ -1,4 +1,3 @@
-import { stringify } from 'viem/utils';
 import type { EthereumCall } from '../sources/ethereum.ts';
 import type { BlockBarrier } from './block-barrier.ts';
 import { getCallKey, type CallAnswer, type CallSet } from './call-set.ts';
@@ -26,7 +25,7 @@ export interface SharedRead {
   items: SharedItem[];
   /** Names how plain viem sends the calls. It is undefined if the feed sends the same, so that its results and reverts are plain viem's. */
   route: string | undefined;
-  /** Runs plain viem's action, by default for the latest block, and returns an outcome for each item. */
+  /** Runs plain viem's action, and returns an outcome for each item. Only a balance is read at a `blockNumber`. */
   readFromProvider(blockNumber?: bigint): Promise<Outcome[]>;
 }
 
@@ -62,6 +61,8 @@ export class ReadRouter {
     const { calls, barrier, comparisons } = this.context;
     const { items, route } = read;
     const keys = items.map(({ call }) => `${route} ${getCallKey(call)}`);
+    // A balance is the only item of its read.
+    const isBalance = items.some(({ call }) => 'balanceOf' in call);
     const readUnshared = async (): Promise<Outcome[]> => {
       const outcomes = await read.readFromProvider();
       barrier.addUnsharedCalls(keys);
@@ -80,13 +81,10 @@ export class ReadRouter {
       // A call that is new to the tab is answered later than the others.
       const blocks = new Set(answers.flatMap((answer) => (answer ? `${answer.blockNumber} ${answer.timestamp}` : [])));
       if (blocks.size > 1 || barrier.resumeSharedCalls(keys)) continue;
-      const compared = answers.flatMap((answer, index) => {
-        const [key = '', data = ''] = [keys[index], answer?.result?.data];
-        return answer && route && !comparisons.covers(key, data) ? { index, key, data, blockNumber: answer.blockNumber } : [];
-      });
-      if (!compared[0]) return outcomes.map((outcome, index) => (outcome.status === 'rejected' ? { ...outcome, reason: items[index]?.wrapError(outcome.reason) } : outcome));
-      const plainOutcomes = await read.readFromProvider(BigInt(compared[0].blockNumber));
-      for (const { index, key, data } of compared) comparisons.add(key, data, compareOutcomes(outcomes[index], plainOutcomes[index]));
+      const [answer, key = '', data = ''] = [answers[0], keys[0], answers[0]?.result?.data];
+      if (!answer || !isBalance || comparisons.covers(key, data)) return outcomes.map((outcome, index) => (outcome.status === 'rejected' ? { ...outcome, reason: items[index]?.wrapError(outcome.reason) } : outcome));
+      const plainOutcomes = await read.readFromProvider(BigInt(answer.blockNumber));
+      comparisons.add(key, data, compareOutcomes(outcomes[0], plainOutcomes[0]));
       return plainOutcomes.every(({ status }) => status === 'fulfilled') ? plainOutcomes : readUnshared();
     }
     return barrier.trackBypassedRead(read.readFromProvider());
@@ -108,7 +106,7 @@ function decodeResult(item: SharedItem, result: CallResult | undefined, route: s
   }
 }
 
-/** Returns undefined unless both have a value. */
+/** Returns undefined unless both have a balance. */
 function compareOutcomes(shared: Outcome | undefined, plain: Outcome | undefined): boolean | undefined {
-  return shared?.status === 'fulfilled' && plain?.status === 'fulfilled' ? stringify(shared.value) === stringify(plain.value) : undefined;
+  return shared?.status === 'fulfilled' && plain?.status === 'fulfilled' ? shared.value === plain.value : undefined;
 }

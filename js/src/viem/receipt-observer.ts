@@ -1,5 +1,6 @@
 import type { Client } from 'viem';
 import type { BlockBarrier } from './block-barrier.ts';
+import { observeForks } from './block-observer.ts';
 
 /** Matches the JSON-RPC methods and the viem actions that return receipts. */
 const RECEIPT_SOURCE_PATTERN = /(Receipts?|Sync|CallsStatus)$/;
@@ -109,7 +110,9 @@ export class ReceiptObserver {
     const blockNumber = findReceiptBlock(result);
     if (blockNumber < 0) return result;
     const chainIds = [(result as ReceiptResult).chainId, await getChainId()].map(Number).filter(Boolean);
-    if (chainIds.length === 0 || chainIds.includes(this.chainId)) this.barrier.addReceiptBlock(blockNumber, isWallet || !LOOKUP_PATTERN.test(name));
+    if (chainIds.length > 0 && !chainIds.includes(this.chainId)) return result;
+    this.barrier.addReceiptBlock(blockNumber, isWallet || !LOOKUP_PATTERN.test(name));
+    observeForks(this.barrier, result);
     return result;
   }
 }

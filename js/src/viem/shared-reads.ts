@@ -1,5 +1,5 @@
 import type { Chain, Client } from 'viem';
-import { checkKeys, checkRange } from '../errors.ts';
+import { callListener, checkKeys, checkRange } from '../errors.ts';
 import { ethereum } from '../index.ts';
 import type { Proxied } from '../sources/common-options.ts';
 import type { EthereumMembers } from '../sources/ethereum.ts';
@@ -16,7 +16,7 @@ import { ReceiptObserver, type WagmiConnector } from './receipt-observer.ts';
 const REQUEST_TIMEOUT_MS = 10_000;
 
 const OPTION_KEYS =
-  'mesh chain url trust proxy contracts addresses functionsWithPublicArguments timeoutMs ' +
+  'mesh chain url trust proxy contracts callerIndependentContracts addresses functionsWithPublicArguments timeoutMs onWarning ' +
   'key provider endpointGroup headers secrets fetch timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond blockTimeMs multicall';
 
 /** The options that are not listed here are those of `ethereum`. */
@@ -28,6 +28,14 @@ export interface SharedReadsOptions extends AllowlistOptions, Omit<EthereumMembe
   trust: 'trustPeers';
   /** How long a read waits for a live value. Default: the block time plus 10,000. */
   timeoutMs?: number;
+  /** Called once for each listed contract with a read that is not shared because of its caller. Default: `console.warn` of the message. */
+  onWarning?: (warning: SharedReadWarning) => void;
+}
+
+export interface SharedReadWarning {
+  /** The contract, in lower case. */
+  address: string;
+  message: string;
 }
 
 type Connections = ReadonlyMap<string, { connector: WagmiConnector }>;
@@ -46,10 +54,27 @@ export interface SharedReads extends ReadStatusStore {
   attach(config: WagmiConfig): void;
 }
 
+function logWarning({ message }: SharedReadWarning): void {
+  console.warn(`fetchmesh: ${message}`);
+}
+
+/** Returns a function that calls `onWarning` once for each contract. */
+function createCallerReporter(onWarning: (warning: SharedReadWarning) => void): (contract: string) => void {
+  if (typeof onWarning !== 'function') throw new TypeError(`onWarning has the type ${typeof onWarning}, expected a function`);
+  const reportedAddresses = new Set<string>();
+  return (contract) => {
+    const address = contract.toLowerCase();
+    if (reportedAddresses.has(address)) return;
+    reportedAddresses.add(address);
+    const remedy = 'Set batch.multicall on a chain with Multicall3, or list the contract in callerIndependentContracts';
+    callListener(onWarning, { address, message: `a read of ${address} is not shared, because the client calls it with another msg.sender than a feed. ${remedy}` });
+  };
+}
+
 /** Shares the listed reads of one chain. It requests nothing until the application reads. */
 export function createSharedReads(options: SharedReadsOptions | Proxied<SharedReadsOptions>): SharedReads {
   checkKeys('the argument of createSharedReads', options, OPTION_KEYS.split(' '));
-  const { mesh, chain, contracts, addresses, functionsWithPublicArguments, timeoutMs: declaredTimeoutMs, ...sourceOptions } = options;
+  const { mesh, chain, contracts, callerIndependentContracts, addresses, functionsWithPublicArguments, onWarning = logWarning, timeoutMs: declaredTimeoutMs, ...sourceOptions } = options;
   if (typeof mesh?.subscribe !== 'function') throw new TypeError('mesh is missing or invalid, expected a result of createMesh()');
   if (typeof chain?.id !== 'number') throw new TypeError('chain is missing or invalid, expected a viem chain such as mainnet');
   const blockTimeMs = sourceOptions.blockTimeMs ?? chain.blockTime;
@@ -64,8 +89,8 @@ export function createSharedReads(options: SharedReadsOptions | Proxied<SharedRe
   const timeoutMs = declaredTimeoutMs ?? REQUEST_TIMEOUT_MS + (blockTimeMs ?? 0);
   checkRange('timeoutMs', timeoutMs, 0, 86_400_000);
   const calls = new CallSet(mesh, source);
-  const allowlist = new Allowlist({ contracts, addresses, functionsWithPublicArguments });
-  const context = { calls, timeoutMs, allowlist, multicall, comparisons: new Comparisons(), barrier: new BlockBarrier(() => calls.getBlockNumber()) };
+  const allowlist = new Allowlist({ contracts, callerIndependentContracts, addresses, functionsWithPublicArguments });
+  const context = { calls, timeoutMs, allowlist, multicall, reportOtherCaller: createCallerReporter(onWarning), comparisons: new Comparisons(), barrier: new BlockBarrier(() => calls.getBlockNumber()) };
   calls.onWithdrawal = () => context.barrier.handleWithdrawal();
   const observer = new ReceiptObserver(context.barrier, chain.id);
   // wagmi compares clients by identity.
