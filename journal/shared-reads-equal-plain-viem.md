@@ -8,7 +8,7 @@ A feed does not send what plain viem sends. Three kinds of difference reached th
 - A balance is the opcode `BALANCE`, which on Hedera is 10^10 times smaller than `eth_getBalance`.
 - The feed can be behind a block that the application has seen.
 
-`js/test/viem-differential.test.ts` runs seeded programs against a model node, and requires each answer to be plain viem's for a block from the highest seen one on. On 0.3.0, 22 of 24 seeds fail. Now 400 of 400 pass, and 44% of their 36,076 reads need no request of the application.
+`js/test/viem-differential.test.ts` runs seeded programs against a model node, and requires each answer to be plain viem's for a block from the highest seen one on. On 0.3.0, 22 of 24 seeds fail. With the first design below, 400 of 400 passed, and 44% of their 36,076 reads needed no request of the application.
 
 ## The caller
 
@@ -16,17 +16,17 @@ A client with `batch.multicall`, which is wagmi's default, sends the same call t
 
 | option | why or why not |
 | --- | --- |
-| share nothing | Exact, but every program that follows the manual with a default viem client, and every chain without Multicall3, would silently pay per tab again. |
+| share nothing | Exact, but no chain without Multicall3 could share a call. |
 | send reverts to the provider | Needed, but it misses a function that returns another value. |
 | run each call from two contracts | Both are contracts, and neither is the origin. |
 | a state override that puts a forwarder at the address zero | The caller is then right, but that address has code for every call of the feed, which changes contracts that test an unset address. Not all nodes have overrides. |
-| **reverts to the provider, and one comparison of a value** (chosen) | The first read is also made by plain viem at the feed's block. It costs one request per read and page load. |
+| reverts to the provider, and one comparison of a value | Built first. A function that returns 0 to everyone, and from block 9 another value to the address zero alone, failed 4 of 24 seeds: the feed's responses are those of a function that ignores its caller. |
+| **share only what the application declares independent of the caller** (chosen) | Exact by default. The price is an upgrade step, so each contract that is no longer shared gets a warning. |
 
-Zero confirms only zero, because it is equal in every unit and for most callers. `batch: { multicall: false }` is taken as the application's statement that its calls differ, and shares none.
+We first called that function undecidable and took it out of the test. That was wrong: it is undecidable only once the read is shared. It is back as `getLateOriginBalance`, and the comparison fails 5 of 24 seeds of today's test.
+`callerIndependentContracts` names contracts and not functions, because a name such as `balanceOf` says nothing about another contract's code. Their reverts still go to the provider.
 
-**What remains.** The differential test first had a function that returns 0 to everyone, and from block 9 another value to the address zero alone. It failed in 4 of 24 seeds, and no comparison can close that:
-the feed's responses are those of a function that ignores its caller, so only a request for each read tells them apart. Never sharing a zero would close that one function, at the price of every `paused()`.
-The manual states it as an assumption, with the setting that removes it, and the test no longer has that function.
+The comparison remains for balances, whose unit is a constant of the chain. Zero confirms only zero, because it is equal in every unit.
 
 ## Blocks that the application has seen
 
@@ -37,7 +37,11 @@ Sending every read to the provider while the feed is behind would be simpler, bu
 The differential test and a reading of viem found three more holes: actions imported from `viem/actions`, raw requests, and a call that returned from the provider to a feed that was behind that answer.
 
 A test in Chromium then showed that heights are not enough: after a reorg, the application saw the replacement of the feed's block, and read the orphan's state. A feed has no block hash, but an answer must now have at least the highest seen timestamp.
-A log or a receipt at the feed's height has none on most nodes, so its block is requested once; sending the reads to the provider in its place would cost two requests. A replacement with the same timestamp is not noticed, and lasts until the feed's next request.
+A log or a receipt at the feed's height has none on most nodes, so its block is requested once; sending the reads to the provider in its place would cost two requests. 
+
+A replacement can have the same timestamp. If the application has seen two hashes at one height, or a removed log, reads now go to the provider until the feed has a later block, which costs nothing without a reorg.
+If it saw only the replacement, nothing differs from a chain without a reorg, because `BLOCKHASH` of the current block is zero. Failing closed means distrusting the feed at every seen height. We tried it on a page that refetches two calls from `watchBlocks`, for 10 simulated minutes:
+its own `eth_call`s rose from 0 to 50 with blocks of 12 s, and from 0 to 300 with blocks of 2 s. That is one per block, as in plain viem, so nothing was shared. That case is assumption U11.
 
 ## The receipt that was missed once in five runs
 
@@ -47,7 +51,7 @@ A receipt now counts unless both the status and the wallet name another chain. A
 
 ## Cost
 
-Requests of one tab in `direct` mode in 10 simulated minutes, with a model node. It refetches two calls and a balance on each block.
+Requests of one tab in `direct` mode in 10 simulated minutes, with a model node. It refetches two calls and a balance on each block. The default client's rows were measured with the comparison, two requests more than a declared contract needs; without the declaration it sends its calls as plain viem does.
 
 | blocks | refetch from | client | plain viem | 0.3.0 | now |
 | --- | --- | --- | --- | --- | --- |
