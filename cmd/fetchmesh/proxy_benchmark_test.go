@@ -4,10 +4,14 @@ package main
 
 import (
 	"bufio"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,12 +23,12 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/provider"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
 var (
 	benchmarkRate = flag.Int("proxy-rate", 5000, "requests a second of BenchmarkProxy")
 	benchmarkCPUs = flag.String("proxy-cpus", "", "CPU list for taskset, to which BenchmarkProxy pins the proxy")
+	benchmarkPath = flag.String("proxy-binary", "", "executable that BenchmarkProxy measures; default a build of this package")
 )
 
 // measureLatencies sends count requests at benchmarkRate, whatever the responses take, and returns their sorted latencies.
@@ -53,32 +57,57 @@ func measureLatencies(b *testing.B, count int, send func(index int) (*http.Respo
 }
 
 // BenchmarkProxy compares requests through a proxy process with GOMAXPROCS=2 with requests to its provider. No two name the same feed within a second, so none is merged.
+// Both connections of a request have the same protocol.
 func BenchmarkProxy(b *testing.B) {
+	binary := *benchmarkPath
+	if binary == "" {
+		binary = filepath.Join(b.TempDir(), "fetchmesh")
+		if output, err := exec.Command("go", "build", "-o", binary, ".").CombinedOutput(); err != nil {
+			b.Fatalf("%v: %s", err, output)
+		}
+	}
+	b.Run("HTTP1", func(b *testing.B) { measureProxy(b, binary, false) })
+	b.Run("HTTP2WithTLS", func(b *testing.B) { measureProxy(b, binary, true) })
+}
+
+// writeServerCertificate writes the certificate and the key of server into one PEM file.
+func writeServerCertificate(server *httptest.Server, path string) error {
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	text := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: key})...)
+	return errors.Join(err, os.WriteFile(path, text, 0o600))
+}
+
+func measureProxy(b *testing.B, binary string, usesHTTP2 bool) {
 	directory := b.TempDir()
-	binary, keyPath, configPath := filepath.Join(directory, "fetchmesh"), filepath.Join(directory, "key"), filepath.Join(directory, "proxy.json")
-	providerURL := meshtest.StartServer(b, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	keyPath, configPath, certificatePath := filepath.Join(directory, "key"), filepath.Join(directory, "proxy.json"), filepath.Join(directory, "tls.pem")
+	arguments := []string{binary, "proxy", configPath, "--signing-key", keyPath, "--listen", "127.0.0.1:0", "--max-connections-per-address", "0"}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		fmt.Fprintf(writer, `{"time":%d,"symbol":%q,"price":"97000.01","depth":"%0150d"}`, time.Now().UnixMilli(), request.URL.Path[1:], 0)
 	}))
+	defer server.Close()
 	publicKey, err := writeSigningKey(keyPath)
-	if err == nil {
-		err = os.WriteFile(configPath, fmt.Appendf(nil, `{"sources":[{"key":"prices","scope":"public","feed":"{id}","url":"%s/{id}","response":{"publishedAt":"time"},`+
-			`"maxRequestsPerMinute":1000000,"proxy":{"url":"http://proxy.test","publicKey":"%x","allowedParameters":{"id":"[0-9]{1,6}"}}}]}`, providerURL, publicKey), 0o600)
+	if server.EnableHTTP2 = usesHTTP2; usesHTTP2 {
+		server.StartTLS()
+		arguments, err = append(arguments, "--tls-cert", certificatePath, "--tls-key", certificatePath), errors.Join(err, writeServerCertificate(server, certificatePath))
+	} else {
+		server.Start()
 	}
-	if output, buildErr := exec.Command("go", "build", "-o", binary, ".").CombinedOutput(); err != nil || buildErr != nil {
-		b.Fatalf("%v, %v: %s", err, buildErr, output)
+	providerURL, client := server.URL, server.Client()
+	client.Transport.(*http.Transport).MaxIdleConnsPerHost = 1024
+	if err := errors.Join(err, os.WriteFile(configPath, fmt.Appendf(nil, `{"sources":[{"key":"prices","scope":"public","feed":"{id}","url":"%s/{id}","response":{"publishedAt":"time"},`+
+		`"maxRequestsPerMinute":1000000,"proxy":{"url":"http://proxy.test","publicKey":"%x","allowedParameters":{"id":"[0-9]{1,6}"}}}]}`, providerURL, publicKey), 0o600)); err != nil {
+		b.Fatal(err)
 	}
-	arguments := []string{binary, "proxy", configPath, "--signing-key", keyPath, "--listen", "127.0.0.1:0", "--max-connections-per-address", "0"}
 	if *benchmarkCPUs != "" {
 		arguments = append([]string{"taskset", "--cpu-list", *benchmarkCPUs}, arguments...)
 	}
 	process := exec.CommandContext(b.Context(), arguments[0], arguments[1:]...)
-	process.Env = append(os.Environ(), "GOMAXPROCS=2")
+	process.Env = append(os.Environ(), "GOMAXPROCS=2", "SSL_CERT_FILE="+certificatePath)
 	output, _ := process.StdoutPipe()
 	if err := process.Start(); err != nil {
 		b.Fatal(err)
 	}
 	proxyURL, _ := bufio.NewReader(output).ReadString('\n') // Without a URL every request fails.
-	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}
 	sendDirect := func(index int) (*http.Response, error) {
 		return client.Get(fmt.Sprint(providerURL, "/", index%*benchmarkRate))
 	}
@@ -94,6 +123,7 @@ func BenchmarkProxy(b *testing.B) {
 		direct = append(direct, measureLatencies(b, *benchmarkRate, sendDirect, `"price"`)...)
 		proxied = append(proxied, measureLatencies(b, *benchmarkRate, sendProxied, `"signature"`)...)
 	}
+	client.CloseIdleConnections()
 	_, _ = process.Process.Signal(syscall.SIGTERM), process.Wait()
 	slices.Sort(direct)
 	slices.Sort(proxied)
