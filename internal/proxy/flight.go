@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -21,6 +22,7 @@ const (
 
 // flight is one upstream request, whose result goes to every caller that asks for the same feeds.
 type flight struct {
+	key       string
 	startedAt time.Time
 	// done is closed once flightResult is set.
 	done chan struct{}
@@ -48,40 +50,57 @@ func (f *flight) getMergeTime() time.Duration {
 	return window - time.Since(f.startedAt)
 }
 
-// joinFlight returns the flight for feeds, which it reorders. Only a new one counts toward the cap.
-func (u *upstream) joinFlight(feeds []*provider.Feed, from caller) (*flight, *provider.ProxyError) {
+// awaitResult returns the result of a flight for feeds, which it reorders, or nil if ctx has ended.
+func (u *upstream) awaitResult(ctx context.Context, feeds []*provider.Feed, from caller) *flightResult {
 	slices.SortFunc(feeds, func(a, b *provider.Feed) int { return cmp.Compare(a.Descriptor.Name, b.Descriptor.Name) })
 	feeds = slices.CompactFunc(feeds, func(a, b *provider.Feed) bool { return a.Descriptor.Name == b.Descriptor.Name })
 	var names []byte
 	for _, feed := range feeds {
 		names = append(append(strconv.AppendInt(names, int64(len(feed.Descriptor.Name)), 10), ':'), feed.Descriptor.Name...)
 	}
-	key := string(names)
+	f, isNew, refusal := u.joinFlight(string(names), from)
+	if refusal != nil {
+		return &flightResult{failure: refusal}
+	} else if isNew {
+		u.runFlight(f, feeds, from)
+		return &f.flightResult
+	}
+	select {
+	case <-f.done:
+		return &f.flightResult
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// joinFlight returns the flight for key. Only a new one counts toward the cap, and the caller must run it.
+func (u *upstream) joinFlight(key string, from caller) (_ *flight, isNew bool, _ *provider.ProxyError) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if joined := u.flights[key]; joined != nil && joined.getMergeTime() > 0 {
 		u.metrics.mergedRequests.Inc()
-		return joined, nil
+		return joined, false, nil
 	}
 	if isAdmitted, retryAfter := u.cap.admitRequest(from); !isAdmitted {
-		return nil, u.buildCapError(retryAfter)
+		return nil, false, u.buildCapError(retryAfter)
 	}
-	started := &flight{startedAt: time.Now(), done: make(chan struct{})}
+	started := &flight{key: key, startedAt: time.Now(), done: make(chan struct{})}
 	u.flights[key] = started
-	// It outlives its first caller, whose leaving must not fail the others.
-	go func() {
-		defer func() {
-			// As in a handler of net/http, a defect fails one request and not the process.
-			if cause := recover(); cause != nil {
-				u.options.Logger.Error("request panicked", "source", u.Source.Key, "error", u.Source.Redact(fmt.Sprint(cause)), "stack", string(debug.Stack()))
-				started.failure = &provider.ProxyError{Outcome: driver.OutcomeFailed, Message: "internal error: see the proxy's log"}
-			}
-			close(started.done)
-			time.AfterFunc(started.getMergeTime(), func() { u.removeFlight(key, started) })
-		}()
-		started.flightResult = u.requestFeeds(feeds, from, started.startedAt)
+	return started, true, nil
+}
+
+// runFlight completes a new flight on its first caller's goroutine. That caller's leaving does not cancel it, because it would fail the others.
+func (u *upstream) runFlight(f *flight, feeds []*provider.Feed, from caller) {
+	defer func() {
+		// As in a handler of net/http, a defect fails one flight and not the process.
+		if cause := recover(); cause != nil {
+			u.options.Logger.Error("request panicked", "source", u.Source.Key, "error", u.Source.Redact(fmt.Sprint(cause)), "stack", string(debug.Stack()))
+			f.failure = &provider.ProxyError{Outcome: driver.OutcomeFailed, Message: "internal error: see the proxy's log"}
+		}
+		close(f.done)
+		time.AfterFunc(f.getMergeTime(), func() { u.removeFlight(f.key, f) })
 	}()
-	return started, nil
+	f.flightResult = u.requestFeeds(feeds, from, f.startedAt)
 }
 
 func (u *upstream) removeFlight(key string, ended *flight) {

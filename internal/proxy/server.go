@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -204,15 +205,12 @@ func (s *Server) serveParsedRequest(ctx context.Context, writer *responder, pars
 	}
 	result := &flightResult{}
 	if len(feeds) > 0 {
-		flight, refusal := u.joinFlight(feeds, from)
-		if refusal != nil {
-			writer.writeError(http.StatusTooManyRequests, refusal)
+		timer := time.AfterFunc(headerDelay, writer.sendEarlyHeaders)
+		result = u.awaitResult(ctx, feeds, from)
+		timer.Stop()
+		if writer.endWait(); result == nil {
 			return
 		}
-		if !writer.waitUntilDone(ctx, flight.done) {
-			return
-		}
-		result = &flight.flightResult
 	}
 	switch {
 	case result.failure != nil && result.failure.Outcome == driver.OutcomeThrottled:
@@ -238,24 +236,25 @@ func (s *Server) serveParsedRequest(ctx context.Context, writer *responder, pars
 // responder writes one response, whose headers may precede its result.
 type responder struct {
 	http.ResponseWriter
-	hasSentHeaders bool
+	// mutex orders sendEarlyHeaders, which a timer calls, and endWait. The handler does not use the ResponseWriter while it waits.
+	mutex                     sync.Mutex
+	hasSentHeaders, hasWaited bool
 }
 
-// waitUntilDone reports false if ctx has ended before done.
-func (r *responder) waitUntilDone(ctx context.Context, done <-chan struct{}) bool {
-	timer := time.NewTimer(headerDelay)
-	defer timer.Stop()
-	for {
-		select {
-		case <-done:
-			return true
-		case <-ctx.Done():
-			return false
-		case <-timer.C:
-			r.hasSentHeaders = true
-			_ = http.NewResponseController(r.ResponseWriter).Flush() // It fails only if the caller has left.
-		}
+// sendEarlyHeaders sends the status 200, unless endWait has been called.
+func (r *responder) sendEarlyHeaders() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.hasWaited {
+		r.hasSentHeaders = true
+		_ = http.NewResponseController(r.ResponseWriter).Flush() // It fails only if the caller has left.
 	}
+}
+
+func (r *responder) endWait() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasWaited = true
 }
 
 func (r *responder) writeError(status int, failure *provider.ProxyError) {
