@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
 const (
@@ -31,9 +32,22 @@ const (
 	errHeldBack      timingError = "provider's version does not fit the earlier ones, and is held back until another response agrees"
 )
 
+// listKnownPositions returns the latest block or version that this instance has seen of each of feeds, or the zero value.
+func (u *upstream) listKnownPositions(feeds []*provider.Feed) []versionPosition {
+	positions := make([]versionPosition, len(feeds))
+	for index, feed := range feeds {
+		if u.head != nil {
+			positions[index] = u.head.getPosition()
+		} else {
+			positions[index] = u.histories.getPosition(feed.Descriptor.Name)
+		}
+	}
+	return positions
+}
+
 // dateResult sets result's AsOf, and its version if the provider has none. AsOf is the start of the request, or an earlier
-// time if the response may be from a cache, or if a newer version is known or due. knownHead is that at startedAt.
-func (u *upstream) dateResult(name string, result *driver.FetchResult, hash [sha256.Size]byte, startedAt time.Time, knownHead blockPosition) error {
+// time if the response may be from a cache, or if a newer version is known or due. known is what listKnownPositions returned then.
+func (u *upstream) dateResult(name string, result *driver.FetchResult, hash [sha256.Size]byte, startedAt time.Time, known versionPosition) error {
 	contract := &u.Source.Contract
 	asOf := getGeneratedAfter(contract, result, startedAt)
 	if contract.IsUnversioned && !u.HasPublishTime() {
@@ -51,9 +65,10 @@ func (u *upstream) dateResult(name string, result *driver.FetchResult, hash [sha
 		return errInFuture
 	}
 	var verdict record.Verdict
-	if u.head == nil {
-		verdict = u.histories.judgeResult(name, *contract, result, hash, startedAt)
-	} else if position := (blockPosition{result.PublishedAt, result.Version}); position.compare(knownHead) < 0 {
+	position := versionPosition{result.PublishedAt, result.Version}
+	if isBehind := position.compare(known) < 0; u.head == nil {
+		verdict = u.histories.judgeResult(name, *contract, result, hash, startedAt, isBehind)
+	} else if isBehind {
 		verdict = record.VerdictLagging
 	} else {
 		u.head.raisePosition(position)
@@ -115,33 +130,29 @@ func getCurrentUntil(contract *record.Contract, result *driver.FetchResult, isCh
 	return result.PublishedAt + interval.Milliseconds()
 }
 
-// blockPosition orders blocks as peers order signed records: after a reorg a lower number can be the later block.
-type blockPosition struct {
+// versionPosition orders blocks and versions as peers order signed records: after a reorg a lower number can be the later block.
+type versionPosition struct {
 	publishedAt int64
 	number      uint64
 }
 
-func (p blockPosition) compare(other blockPosition) int {
+func (p versionPosition) compare(other versionPosition) int {
 	return cmp.Or(cmp.Compare(p.publishedAt, other.publishedAt), cmp.Compare(p.number, other.number))
 }
 
 // chainHead is the latest block that any response of one node has shown. It is safe for concurrent use.
 type chainHead struct {
 	mutex    sync.Mutex
-	position blockPosition
+	position versionPosition
 }
 
-// getPosition returns the zero value for a nil head.
-func (h *chainHead) getPosition() blockPosition {
-	if h == nil {
-		return blockPosition{}
-	}
+func (h *chainHead) getPosition() versionPosition {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.position
 }
 
-func (h *chainHead) raisePosition(position blockPosition) {
+func (h *chainHead) raisePosition(position versionPosition) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if position.compare(h.position) > 0 {
@@ -165,8 +176,18 @@ type feedHistory struct {
 	knownSince time.Time
 }
 
+func (h *feedHistories) getPosition(name string) versionPosition {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if history := cmp.Or(h.current[name], h.previous[name]); history != nil && history.known != nil {
+		return versionPosition{history.known.PublishedAt, history.known.Version}
+	}
+	return versionPosition{}
+}
+
 // judgeResult returns VerdictLagging only for a result that was already replaced when its request began at startedAt.
-func (h *feedHistories) judgeResult(name string, contract record.Contract, result *driver.FetchResult, hash [sha256.Size]byte, startedAt time.Time) record.Verdict {
+// isBehind means that result precedes the version that was known then.
+func (h *feedHistories) judgeResult(name string, contract record.Contract, result *driver.FetchResult, hash [sha256.Size]byte, startedAt time.Time, isBehind bool) record.Verdict {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	history := cmp.Or(h.current[name], h.previous[name])
@@ -185,7 +206,7 @@ func (h *feedHistories) judgeResult(name string, contract record.Contract, resul
 	})
 	if verdict.IsAccepted() && verdict != record.VerdictSame {
 		history.known, history.knownSince = fetched, now
-	} else if verdict == record.VerdictLagging && startedAt.Before(history.knownSince) {
+	} else if verdict == record.VerdictLagging && startedAt.Before(history.knownSince) && !isBehind {
 		return record.VerdictSame
 	}
 	return verdict

@@ -150,3 +150,28 @@ func TestOlderAndImplausibleVersionsAreNotSigned(t *testing.T) {
 		}
 	})
 }
+
+// A slow request overlaps one for another batch, which returns version 102. Version 101 was known before both.
+func TestSlowResponseIsSignedOnlyIfItWasCurrentAtItsStart(t *testing.T) {
+	for slowVersion, isSigned := range map[int]bool{100: false, 101: true} {
+		synctest.Test(t, func(t *testing.T) {
+			document := buildPricesSource(`"maxRequestsPerMinute":600,"response":{"version":"version","content":"{coin}"},"batch":{"parameter":"coin","limit":2,"allowedPattern":"[a-z]{3}"}`)
+			origin, eth := time.Now(), declarePrice(t, document, "eth")
+			p := startTestProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+				version := 101 + int(time.Since(origin).Seconds())/2
+				if request.URL.Query().Get("coin") != "eth" {
+					version = slowVersion
+					time.Sleep(2 * time.Second)
+				}
+				writeJSON(writer, map[string]int{"version": version, "eth": version, "btc": version})
+			}, document)
+			p.requireResult(eth)
+			time.Sleep(time.Second)
+			time.AfterFunc(time.Second, func() { p.post("192.0.2.2", buildPriceBody("eth")) })
+			result, err := p.requestBatch(eth, declarePrice(t, document, "btc"))
+			if err != nil || (result.ItemErrors[0] == nil) != isSigned {
+				t.Errorf("version %d has the errors %v and %v, expected a signature: %t", slowVersion, err, result.ItemErrors, isSigned)
+			}
+		})
+	}
+}

@@ -103,7 +103,7 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 	ctx, cancel := context.WithTimeout(context.Background(), upstreamTimeout)
 	defer cancel()
 	var e exchange
-	knownHead := u.head.getPosition()
+	knownPositions := u.listKnownPositions(feeds)
 	result, err := u.buildRequester(feeds[0], from, &e).RequestUnverified(ctx, feeds)
 	u.metrics.upstreamDuration.Observe(time.Since(startedAt).Seconds())
 	if err == nil && u.hasSecret(e.body.Bytes()) {
@@ -122,7 +122,7 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 	for index, feed := range feeds {
 		item, err := &result.Items[index], result.ItemErrors[index]
 		if err == nil {
-			err = u.signResult(feed, item, startedAt, knownHead)
+			err = u.signResult(feed, item, startedAt, knownPositions[index])
 		}
 		nextDueAt = min(nextDueAt, lease.GetContractBound(&u.Source.Contract, &record.Record{PublishedAt: item.PublishedAt, NextAt: item.NextAt}).Milliseconds())
 		switch name := feed.Descriptor.Name; {
@@ -139,7 +139,7 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 }
 
 // signResult sets the version, the times and the signature of a successful result, or makes it an invalid item.
-func (u *upstream) signResult(feed *provider.Feed, result *driver.FetchResult, startedAt time.Time, knownHead blockPosition) error {
+func (u *upstream) signResult(feed *provider.Feed, result *driver.FetchResult, startedAt time.Time, known versionPosition) error {
 	hash, err := sha256.Sum256(result.Content), error(nil)
 	switch {
 	case result.Outcome != driver.OutcomeContent:
@@ -147,7 +147,7 @@ func (u *upstream) signResult(feed *provider.Feed, result *driver.FetchResult, s
 	case u.hasSecret(result.Content):
 		err = errSecretInContent
 	default:
-		err = u.dateResult(feed.Descriptor.Name, result, hash, startedAt, knownHead)
+		err = u.dateResult(feed.Descriptor.Name, result, hash, startedAt, known)
 	}
 	if err != nil {
 		*result = provider.InvalidItem
