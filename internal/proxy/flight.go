@@ -37,6 +37,8 @@ type flightResult struct {
 	oracleBody []byte
 	// nextDueAt is the earliest time at which one of items can be replaced. It is long past if that is unknown.
 	nextDueAt time.Time
+	// isOverCap means that the cap has refused a redirect or a check to the flight's first caller. Other callers have shares of their own.
+	isOverCap bool
 }
 
 // getMergeTime returns for how much longer a request may join f.
@@ -44,6 +46,9 @@ func (f *flight) getMergeTime() time.Duration {
 	window := maxMergeWindow
 	select {
 	case <-f.done:
+		if f.isOverCap {
+			return 0
+		}
 		window = min(max(f.nextDueAt.Sub(f.startedAt), mergeWindow), maxMergeWindow)
 	default:
 	}
@@ -58,18 +63,22 @@ func (u *upstream) awaitResult(ctx context.Context, feeds []*provider.Feed, from
 	for _, feed := range feeds {
 		names = append(append(strconv.AppendInt(names, int64(len(feed.Descriptor.Name)), 10), ':'), feed.Descriptor.Name...)
 	}
-	f, isNew, refusal := u.joinFlight(string(names), from)
-	if refusal != nil {
-		return &flightResult{failure: refusal}
-	} else if isNew {
-		u.runFlight(f, feeds, from)
-		return &f.flightResult
-	}
-	select {
-	case <-f.done:
-		return &f.flightResult
-	case <-ctx.Done():
-		return nil
+	for {
+		f, isNew, refusal := u.joinFlight(string(names), from)
+		if refusal != nil {
+			return &flightResult{failure: refusal}
+		} else if isNew {
+			u.runFlight(f, feeds, from)
+			return &f.flightResult
+		}
+		select {
+		case <-f.done:
+			if !f.isOverCap {
+				return &f.flightResult
+			}
+		case <-ctx.Done():
+			return nil
+		}
 	}
 }
 

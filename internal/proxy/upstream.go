@@ -111,7 +111,7 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 	}
 	switch {
 	case e.capError != nil:
-		return flightResult{failure: e.capError}
+		return flightResult{failure: e.capError, isOverCap: true}
 	case err != nil:
 		u.metrics.upstreamFailures.Inc()
 		return flightResult{failure: u.describeFailure(&result.FetchResult, err, e.status)}
