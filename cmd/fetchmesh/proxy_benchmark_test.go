@@ -31,6 +31,9 @@ var (
 	benchmarkPath = flag.String("proxy-binary", "", "executable that BenchmarkProxy measures; default a build of this package")
 )
 
+// warmUpSeconds lets the proxy open its connections and touch each page of its heap once.
+const warmUpSeconds = 5
+
 // measureLatencies sends count requests at benchmarkRate, whatever the responses take, and returns their sorted latencies.
 func measureLatencies(b *testing.B, count int, send func(index int) (*http.Response, error), expected string) []time.Duration {
 	latencies, startedAt := make([]time.Duration, count), time.Now()
@@ -115,9 +118,9 @@ func measureProxy(b *testing.B, binary string, usesHTTP2 bool) {
 		body := fmt.Sprintf(`{"source":"prices","feeds":[{"name":"%d","parameters":{"id":"%[1]d"}}]}`, index%*benchmarkRate)
 		return client.Post(strings.TrimSpace(proxyURL)+provider.ProxyPath, "text/plain", strings.NewReader(body))
 	}
-	// Rounds of one second alternate, so that both kinds of request meet the same load of the machine. The first opens the connections.
+	// Rounds of one second alternate, so that both kinds of request meet the same load of the machine.
 	measureLatencies(b, *benchmarkRate, sendDirect, `"price"`)
-	measureLatencies(b, *benchmarkRate, sendProxied, `"signature"`)
+	measureLatencies(b, warmUpSeconds**benchmarkRate, sendProxied, `"signature"`)
 	var direct, proxied []time.Duration
 	for b.Loop() {
 		direct = append(direct, measureLatencies(b, *benchmarkRate, sendDirect, `"price"`)...)
@@ -133,5 +136,5 @@ func measureProxy(b *testing.B, binary string, usesHTTP2 bool) {
 		b.ReportMetric((proxied[index]-direct[index]).Seconds()*1000, fmt.Sprintf("added-p%d-ms", percentile))
 	}
 	cpuTime := process.ProcessState.UserTime() + process.ProcessState.SystemTime()
-	b.ReportMetric(float64(cpuTime.Microseconds())/float64(len(proxied)+*benchmarkRate), "cpu-µs/request")
+	b.ReportMetric(float64(cpuTime.Microseconds())/float64(len(proxied)+warmUpSeconds**benchmarkRate), "cpu-µs/request")
 }
