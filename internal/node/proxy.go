@@ -107,23 +107,24 @@ func (b cancelingBody) Close() error {
 }
 
 // RequestUnverified is the request of a signing proxy for feeds, which are of f's source: it sends one for all, and a provider.Check
-// if they need one. It verifies no signature.
-func (f Feed) RequestUnverified(ctx context.Context, feeds []*provider.Feed) (result provider.BatchResult, err error) {
+// if they need one. It verifies no signature. body is that of the first response, without its content encoding.
+func (f Feed) RequestUnverified(ctx context.Context, feeds []*provider.Feed) (result provider.BatchResult, body []byte, err error) {
 	result.FetchResult, err = f.sendRequest(ctx, provider.BuildBatchRequest(feeds, driver.FetchRequest{}), nil, func(response provider.Response) (driver.FetchResult, error) {
+		body = response.Body
 		result, err = provider.ParseBatchResponse(feeds, response)
 		return result.FetchResult, err
 	})
 	check := provider.BuildCheck(feeds, driver.FetchRequest{}, result.Items)
 	if check == nil {
-		return result, err
+		return result, body, err
 	} else if !f.AdmitExtraRequest(check.HasSkippedVersion) {
-		return provider.BatchResult{FetchResult: driver.FetchResult{Outcome: driver.OutcomeThrottled}}, ErrRateLimited
+		return provider.BatchResult{FetchResult: driver.FetchResult{Outcome: driver.OutcomeThrottled}}, nil, ErrRateLimited
 	}
 	if failure, err := f.sendRequest(ctx, check.Request, nil, check.ParseResponse); err != nil {
 		err = check.FailBatch(&result, failure, err)
-		return result, err
+		return result, body, err
 	}
-	return result, nil
+	return result, body, nil
 }
 
 // NewSingleAttemptTransport returns a transport that repeats no request which a provider may have billed.

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -265,6 +266,24 @@ func TestOracleGetsOnlyTheAPIKey(t *testing.T) {
 	}
 	_, err = p.requestFeed(declareID("3"))
 	requireErrorText(t, err, "does not allow")
+}
+
+func TestCompressedOracleResponseIsDecodedAndSearchedForSecrets(t *testing.T) {
+	routes, signers, extraMember := http.NewServeMux(), mockoracle.Generation(0).ListSigners()["pyth-pro-ed25519"], ""
+	new(mockoracle.Server).AddRoutes(routes)
+	document := `{"kind":"oracle","scheme":"pyth-pro-ed25519","scope":"public","proxy":{"url":"http://proxy.test"},"signers":{"threshold":1,"keys":["` + signers.Keys[0] + `"]},` +
+		`"url":"http://oracle.test","headers":{"Accept-Encoding":"gzip","Authorization":"Bearer ` + testSecret + `"},"maxRequestsPerMinute":60}`
+	p := startTestProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		recorder, compressor := httptest.NewRecorder(), gzip.NewWriter(writer)
+		defer compressor.Close()
+		routes.ServeHTTP(recorder, request)
+		writer.Header().Set("Content-Encoding", "gzip")
+		fmt.Fprint(compressor, "{", extraMember, recorder.Body.String()[1:])
+	}, document)
+	p.requireResult(declareFeed(t, document, map[string]string{"id": "1"}))
+	extraMember = `"key":"` + testSecret + `",`
+	_, err := p.requestFeed(declareFeed(t, document, map[string]string{"id": "2"}))
+	requireErrorText(t, err, "withheld")
 }
 
 func TestCORSHealthAndMetrics(t *testing.T) {

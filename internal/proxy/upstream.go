@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -57,9 +56,8 @@ func newUpstream(declared *provider.Upstream, options *Options, sourceCap *reque
 
 // exchange is what one flight has seen of its HTTP requests.
 type exchange struct {
-	// status and body are those of the last response. Only an oracle's body is kept.
+	// status is that of the last response.
 	status int
-	body   bytes.Buffer
 	// capError is set if the cap has refused a further request.
 	capError *provider.ProxyError
 }
@@ -88,12 +86,7 @@ func (u *upstream) buildRequester(feed *provider.Feed, from caller, e *exchange)
 		if err != nil {
 			return nil, err
 		}
-		if e.status = response.StatusCode; u.Policy == nil {
-			response.Body = struct {
-				io.Reader
-				io.Closer
-			}{io.TeeReader(response.Body, &e.body), response.Body}
-		}
+		e.status = response.StatusCode
 		return response, nil
 	}}
 }
@@ -104,9 +97,9 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 	defer cancel()
 	var e exchange
 	knownPositions := u.listKnownPositions(feeds)
-	result, err := u.buildRequester(feeds[0], from, &e).RequestUnverified(ctx, feeds)
+	result, body, err := u.buildRequester(feeds[0], from, &e).RequestUnverified(ctx, feeds)
 	u.metrics.upstreamDuration.Observe(time.Since(startedAt).Seconds())
-	if err == nil && u.hasSecret(e.body.Bytes()) {
+	if err == nil && u.Policy == nil && u.hasSecret(body) {
 		result.FetchResult, err = driver.FetchResult{Outcome: driver.OutcomeRejected}, errSecretInContent
 	}
 	switch {
@@ -116,7 +109,7 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 		u.metrics.upstreamFailures.Inc()
 		return flightResult{failure: u.describeFailure(&result.FetchResult, err, e.status)}
 	case u.Policy == nil:
-		return flightResult{oracleBody: e.body.Bytes()}
+		return flightResult{oracleBody: body}
 	}
 	items, nextDueAt := make(map[string][]byte, len(feeds)), int64(record.MaxUnixMilliseconds)
 	for index, feed := range feeds {
