@@ -69,6 +69,8 @@ func (f *proxyFlags) completeFlags(command *cobra.Command) error {
 		return fmt.Errorf("--max-connections is %d, expected at least 1", options.MaxConnectionCount)
 	case options.MaxConnectionsPerAddress < 0:
 		return fmt.Errorf("--max-connections-per-address is %d, expected at least 0", options.MaxConnectionsPerAddress)
+	case strings.ContainsAny(options.ClientAddressHeader, " :,"):
+		return fmt.Errorf("--client-address-header is %q, expected one header name, such as X-Forwarded-For", options.ClientAddressHeader)
 	case options.ClientAddressHeader != "" && !command.Flags().Changed("max-connections-per-address"):
 		options.MaxConnectionsPerAddress = 0
 	}

@@ -119,6 +119,7 @@ func TestProxyRefusesABadConfigurationAndNamesTheKey(t *testing.T) {
 		{valid, "--signing-key=" + newKeyPath, "expected its proxy.publicKey"},
 		{rotated, "--signing-key=" + keyPath, "expected its proxy.publicKey"},
 		{rotated, "--signing-key=" + newKeyPath, ""},
+		{valid, "--client-address-header=X-Forwarded-For:", "--client-address-header is"},
 		{valid, "--allow-origin=app.example", "--allow-origin is"},
 		{strings.Replace(valid, `"maxRequestsPerMinute":600,`, "", 1), "--signing-key=" + keyPath, `sources[0]: source "prices": maxRequestsPerMinute is missing`},
 		{`{"sources":[{"key":"k","scope":"private","url":"http://provider.test"}]}`, "--signing-key=" + keyPath, `no element of sources has the key "proxy"`},

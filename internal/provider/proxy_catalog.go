@@ -60,6 +60,9 @@ func (c *ProxyCatalog) Add(document []byte, listed []map[string]string) (bool, e
 		return false, err
 	}
 	object, _ := parseJSON(slices.Clone(document)) // ParseSource has accepted it.
+	if !object.find("owner").isAbsent() {
+		return false, describeSourceError(client.Key, errors.New("owner is set, but the proxy would give that user's data to any caller: remove proxy from the source, or owner if the data is public"))
+	}
 	// A caller can be anyone, so the allow lists of a public source apply.
 	object = client.proxy.removeFrom(object).replaceMembers("scope owner", "scope", "public")
 	source, err := parseSourceObject(object)

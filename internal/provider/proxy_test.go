@@ -93,6 +93,7 @@ func TestInvalidProxyDeclarationsNameTheirKey(t *testing.T) {
 		{[]string{strings.Replace(valid, `"maxRequestsPerMinute":60,`, "", 1)}, "maxRequestsPerMinute is missing"},
 		{[]string{`"key":"k","maxRequestsPerMinute":60,` + testProxy}, "url is missing"},
 		{[]string{strings.Replace(valid, "public\"", "private\"", 1) + `,"response":{"content":"{id}"},"batch":{"parameter":"id","limit":2}`}, "batch.allowedValues is missing"},
+		{[]string{strings.Replace(valid, `"public"`, `"private","owner":"alice"`, 1)}, "owner is set"},
 		{[]string{valid, strings.Replace(valid, "api.test", "other.test", 1)}, "key is also that of a source with another endpoint"},
 		{[]string{chain + testProxy + `,"batch":{}`, chain + testProxy + `,"batch":{},"multicall":"deployless"`}, "key is also that of a source with another endpoint"},
 		{[]string{chain + testProxy + `,"batch":{}`, strings.Replace(chain, `"chainId":1`, `"chainId":10,"blockTimeMs":2000`, 1) + testProxy + `,"batch":{}`}, ""},
