@@ -11,12 +11,13 @@ import type { RemoteConfig } from '../js/src/index.ts';
 import { ANVIL_CHAIN_ID, startAnvil } from './harness/anvil.ts';
 import { launchChromium } from './harness/browser.ts';
 import { assertMonotonicVersions, FRESHNESS_BOUND_MS, waitForAgreement, waitForLinks, waitForStatus } from './harness/checks.ts';
-import { CLI_PATH, REPOSITORY_ROOT, startTracker, type RunningCommand } from './harness/commands.ts';
+import { REPOSITORY_ROOT, startTracker } from './harness/commands.ts';
 import { Deployment } from './harness/deployment.ts';
 import { startHttpServer } from './harness/http.ts';
 import type { Peer, Tab } from './harness/peers.ts';
 import { startProcess } from './harness/process.ts';
 import { createTemporaryDirectory, type Scope } from './harness/scope.ts';
+import { makeSigningKey, startSigningProxy } from './harness/signing-proxy.ts';
 import { waitUntil } from './harness/wait.ts';
 import type { SourceDocument } from './page/types.ts';
 
@@ -108,11 +109,6 @@ function buildSources(proxy: { url: string[]; publicKey: string }): SourceDocume
   return KINDS.flatMap((kind) => BEHAVIORS.map((behavior) => ({ ...members[kind], key: `${kind}/${behavior}`, scope: 'public', proxy }) as unknown as SourceDocument));
 }
 
-async function makeKey(): Promise<{ path: string; publicKey: string }> {
-  const path = join(createTemporaryDirectory(), 'signing-key.pem');
-  return { path, publicKey: (await promisify(execFile)(CLI_PATH, ['proxy', 'keygen', path])).stdout.trim() };
-}
-
 /** Asserts that each value that a peer has shown is a state of the chain, and was live for at most 5 s after the slot that followed. */
 async function assertTrueValues(peer: Peer, { states: chainStates }: CountingChain): Promise<void> {
   const [now, states] = [Date.now(), await peer.listStates()];
@@ -131,7 +127,7 @@ async function assertTrueValues(peer: Peer, { states: chainStates }: CountingCha
 test('no forged or replayed value is live through a reorg, a key rotation and the loss of an instance', async (context) => {
   const modifiedPath = join(createTemporaryDirectory(), 'modified-peer');
   await promisify(execFile)('go', ['build', '-buildvcs=false', '-o', modifiedPath, './e2e/modified-peer'], { cwd: REPOSITORY_ROOT });
-  const [chain, tracker, firstKey, nextKey] = await Promise.all([startCountingChain(context), startTracker(context), makeKey(), makeKey()]);
+  const [chain, tracker, firstKey, nextKey] = await Promise.all([startCountingChain(context), startTracker(context), makeSigningKey(), makeSigningKey()]);
   const { publicKey } = firstKey;
   const buildSigners = (...keys: string[]): NonNullable<RemoteConfig['signers']> => ({ [publicKey]: [{ threshold: 1, keys }] });
   const signers = buildSigners(publicKey, nextKey.publicKey);
@@ -139,11 +135,7 @@ test('no forged or replayed value is live through a reorg, a key rotation and th
   const configPath = join(createTemporaryDirectory(), 'proxy.json');
   const endpoint = { url: `${chain.url}/{apiKey}`, secrets: { apiKey: API_KEY }, maxRequestsPerMinute: 600 };
   writeFileSync(configPath, JSON.stringify({ signers, sources: buildSources({ url: ['http://proxy.test'], publicKey }).map((source) => ({ ...source, ...endpoint })) }));
-  const startInstance = async (keyPath: string, address = '127.0.0.1:0'): Promise<RunningCommand> => {
-    const started = startProcess(context, CLI_PATH, ['proxy', configPath, '--signing-key', keyPath, '--listen', address]);
-    return { url: (await started.waitForOutput(/^http:\S+/))[0], process: started };
-  };
-  const instances = await Promise.all([startInstance(firstKey.path), startInstance(firstKey.path)]);
+  const instances = await Promise.all([startSigningProxy(context, configPath, firstKey.path), startSigningProxy(context, configPath, firstKey.path)]);
 
   const remoteConfig: RemoteConfig = { mode: 'mesh' };
   const remote = await startHttpServer(context, (_request, response) => void response.writeHead(200, { 'Access-Control-Allow-Origin': '*' }).end(JSON.stringify(remoteConfig)));
@@ -189,7 +181,7 @@ test('no forged or replayed value is live through a reorg, a key rotation and th
   for (const [index, { url, process }] of instances.entries()) {
     process.sendSignal('SIGTERM');
     await process.exited;
-    instances[index] = await startInstance(nextKey.path, new URL(url).host);
+    instances[index] = await startSigningProxy(context, configPath, nextKey.path, new URL(url).host);
     await waitForBlocks(2);
   }
   remoteConfig.signers = buildSigners(nextKey.publicKey);

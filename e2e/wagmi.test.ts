@@ -9,12 +9,13 @@ import { build, type Plugin } from 'esbuild';
 import type { Browser, Page } from 'puppeteer-core';
 import { encodeFunctionData } from 'viem';
 import { token, treasury } from '../examples/wagmi/src/contracts.ts';
-import { installMulticall3, startAnvil, type Anvil } from './harness/anvil.ts';
+import { ANVIL_CHAIN_ID, installMulticall3, startAnvil, type Anvil } from './harness/anvil.ts';
 import { assertBill } from './harness/bill.ts';
 import { createPage, launchChromium } from './harness/browser.ts';
 import { REPOSITORY_ROOT, startTracker } from './harness/commands.ts';
 import { serveDirectories, startHttpServer } from './harness/http.ts';
 import { createTemporaryDirectory, type Scope } from './harness/scope.ts';
+import { makeSigningKey, startSigningProxy } from './harness/signing-proxy.ts';
 import { waitUntil } from './harness/wait.ts';
 
 const BLOCK_TIME_MS = Number(process.env.FETCHMESH_E2E_WAGMI_BLOCK_SECONDS ?? 3) * 1000;
@@ -24,6 +25,7 @@ const TIMEOUT_MS = 60_000 + 5 * BLOCK_TIME_MS;
 const MAX_REQUESTS_PER_BLOCK = 1.3;
 const MARK_SAMPLE_INTERVAL_MS = 100;
 const EXAMPLE_DIRECTORY = join(REPOSITORY_ROOT, 'examples/wagmi');
+const TRUST_OPTIONS = "url, trust: 'trustPeers'";
 const WALLET = '0x70997970c51812dc3a010c7d01b50e0d17dc79c8';
 const WALLET_MINT_AMOUNT = 1000;
 
@@ -55,6 +57,11 @@ const addedLines = new Map(
   ]),
 );
 
+/** Every request of a feed has the selector of Multicall3's getChainId. */
+function isFeedCall({ text }: { text: string }): boolean {
+  return text.includes('3408e470');
+}
+
 function removeAddedLines(path: string, source: string): string {
   const added = addedLines.get(basename(path)) ?? [];
   const lines = source.split('\n');
@@ -62,8 +69,8 @@ function removeAddedLines(path: string, source: string): string {
   return lines.filter((line) => !added.includes(line)).join('\n');
 }
 
-/** Bundles the example, without the added lines if the site has no mode. Returns the site's URL. */
-async function serveSite(scope: Scope, name: SiteName, environment: Record<string, string>): Promise<string> {
+/** Bundles the example, without the added lines if the site has no mode. `trustOptions` replaces those of its `createSharedReads`. Returns the site's URL. */
+async function serveSite(scope: Scope, name: SiteName, environment: Record<string, string>, trustOptions = TRUST_OPTIONS): Promise<string> {
   const { mode } = SITES[name];
   const directory = createTemporaryDirectory();
   const editSources: Plugin = {
@@ -71,7 +78,7 @@ async function serveSite(scope: Scope, name: SiteName, environment: Record<strin
     setup: (plugin) =>
       plugin.onLoad({ filter: /examples\/wagmi\/src\// }, ({ path }) => {
         const source = readFileSync(path, 'utf8');
-        const edited = mode ? source.replace('leona-prod', name) : removeAddedLines(path, source);
+        const edited = mode ? source.replace('leona-prod', name).replace(TRUST_OPTIONS, trustOptions) : removeAddedLines(path, source);
         return { contents: edited.replace('import.meta', JSON.stringify({ env: environment })), loader: 'tsx' };
       }),
   };
@@ -231,8 +238,7 @@ test('a wagmi app moves its public reads to the mesh', { timeout: 600_000 + 2 * 
     assert.ok(Number(supplyAfterMint) > WALLET_MINT_AMOUNT, `the supply after the receipt is ${supplyAfterMint}`);
     await waitForWallet(WALLET_MINT_AMOUNT);
     await waitForAll([...tabs.plain, ...tabs.direct, ...tabs.mesh2], await getHead(), WALLET_MINT_AMOUNT);
-    // Every request of a feed has the selector of Multicall3's getChainId.
-    const feedCalls = proxy.calls.filter(({ text }) => text.includes('3408e470'));
+    const feedCalls = proxy.calls.filter(isFeedCall);
     assert.deepEqual(new Set(feedCalls.map(({ site }) => site)), new Set(['direct', 'mesh2', 'mesh8']));
     assert.deepEqual(feedCalls.filter(({ text }) => isWalletCall(text)), []);
   });
@@ -249,4 +255,34 @@ test('a wagmi app moves its public reads to the mesh', { timeout: 600_000 + 2 * 
     proxy.isRefused = () => false;
     await waitForAll(pages, await getHead(), WALLET_MINT_AMOUNT);
   });
+});
+
+test('a wagmi app reads through the signing proxy, and shows no value of another signer', { timeout: 300_000 }, async (context) => {
+  const anvil = await startAnvil(context, undefined, ['--timestamp', String(Math.floor(Date.now() / 1000) - 3600)]);
+  const [node, tracker, browser, key, otherKey] = await Promise.all([
+    startProxy(context, anvil), startTracker(context), launchChromium(context, { isNetworkInspected: false }), makeSigningKey(), makeSigningKey(),
+  ]);
+  await startMining(anvil);
+  const configPath = join(createTemporaryDirectory(), 'proxy.json');
+  const source = { kind: 'ethereum', query: 'block', chainId: ANVIL_CHAIN_ID, blockTimeMs: BLOCK_TIME_MS, scope: 'public', url: `${node.url}/signer`, maxRequestsPerMinute: 600 };
+  writeFileSync(configPath, JSON.stringify({ sources: [{ ...source, batch: { allowedContracts: [token.address] }, proxy: { url: 'http://proxy.test', publicKey: key.publicKey } }] }));
+  const signer = await startSigningProxy(context, configPath, key.path);
+  const openSite = async (name: SiteName, publicKey: string): Promise<Page[]> => {
+    const environment = { VITE_RPC_URL: `${node.url}/${name}`, VITE_TRACKER_URL: tracker.url, VITE_BLOCK_TIME_MS: String(BLOCK_TIME_MS) };
+    const url = await serveSite(context, name, environment, `proxy: ${JSON.stringify({ url: signer.url, publicKey })}`);
+    return Promise.all([openTab(browser, url), openTab(browser, url)]);
+  };
+  const [meshTabs, directTabs, distrustingTabs] = await Promise.all([openSite('mesh2', key.publicKey), openSite('direct', key.publicKey), openSite('mesh8', otherKey.publicKey)]);
+  const tabs = [...meshTabs, ...directTabs];
+
+  const minBlockNumber = Number(await anvil.call<string>('eth_blockNumber')) + 3;
+  for (const { price } of await Promise.all(tabs.map((page) => waitForBlock(page, minBlockNumber)))) assert.match(price ?? '', /reverted.*NoPrice/s);
+  assert.deepEqual(new Set(node.calls.filter(isFeedCall).map(({ site }) => site)), new Set(['signer']));
+  for (const page of distrustingTabs) {
+    const { block, supply, supplyStatus, treasuryWei } = await readDisplay(page);
+    assert.match(supplyStatus ?? '', /pending|error/);
+    assert.doesNotMatch(`${block} ${supply} ${treasuryWei}`, /\d/);
+  }
+  await signer.process.kill();
+  for (const page of tabs) await waitUntil(`${page.url()} shows the mark`, async () => (await readDisplay(page)).mark?.startsWith('stale'), TIMEOUT_MS);
 });
