@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strconv"
@@ -11,6 +12,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
+
+// maxProxyValueCount fits 1,000 feeds with 13 parameters. A parsed value takes over 100 bytes, so 1 MiB of them would take 100 MB.
+const maxProxyValueCount = 1 << 14
 
 // ProxyCatalog has what a signing proxy may request. It is safe for concurrent use after the last Add.
 //
@@ -189,6 +193,10 @@ func newRefusal(cause driver.ItemError, message string) *ProxyError {
 
 // ParseRequest returns the feeds that body names. Each allowed one may be in a request with all others.
 func (c *ProxyCatalog) ParseRequest(body []byte) (*ProxyRequest, *ProxyError) {
+	// Each value follows one of these bytes. A string may have more of them.
+	if bytes.Count(body, []byte(","))+bytes.Count(body, []byte("["))+bytes.Count(body, []byte("{")) > maxProxyValueCount {
+		return nil, newRefusal(driver.ItemErrorOversized, "body has more than 16384 values")
+	}
 	document, err := parseJSON(body)
 	if err != nil || document.kind != jsonparser.Object {
 		return nil, newRefusal(driver.ItemErrorNone, "body is not a JSON object")
@@ -263,7 +271,8 @@ func (u *Upstream) resolveFeed(element section) (*Feed, *ProxyError) {
 	name, members := element.getString("name", ""), element.getSection("parameters")
 	source, parameters := u.Source, map[string]string{}
 	if chain := source.getEthereumFormat(); chain == nil {
-		for _, key := range members.listKeys() {
+		members.checkKeys(strings.Join(source.ParameterNames, " "))
+		for _, key := range source.ParameterNames {
 			parameters[key] = members.getString(key, "")
 		}
 	} else if members.checkKeys([...]string{"", "to data", "addresses token", "calls"}[chain.query]); chain.query != queryBlock && err == nil {

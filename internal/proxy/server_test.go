@@ -65,7 +65,7 @@ func TestCallerCannotChooseTheRequest(t *testing.T) {
 		strings.Repeat(" ", maxRequestBytes+1): "more than 1048576 bytes",
 		strings.Replace(buildPriceBody("eth"), `"prices"`, `"other"`, 1):                                             "has no source",
 		strings.Replace(buildPriceBody("eth"), `"feeds"`, `"url":"x","feeds"`, 1):                                    "url is an unknown key",
-		strings.Replace(buildPriceBody("eth"), `{"coin"`, `{"apiKey":"x","coin"`, 1):                                 `apiKey\" is unknown`,
+		strings.Replace(buildPriceBody("eth"), `{"coin"`, `{"apiKey":"x","coin"`, 1):                                 `apiKey is an unknown key`,
 		strings.Replace(buildPriceBody("eth"), `price/eth`, `price/btc`, 1):                                          "declarations differ",
 		strings.Replace(call, `"to"`, `"blockTag":"pending","to"`, 1):                                                "blockTag is an unknown key",
 		strings.Replace(call, `"to"`, `"stateOverride":{},"to"`, 1):                                                  "stateOverride is an unknown key",
@@ -366,4 +366,22 @@ func TestConnectionsOfOneAddressAreLimited(t *testing.T) {
 	}
 	idle.Close()
 	meshtest.WaitUntil(t, "a connection is served", isServed)
+}
+
+func TestBodyWithTooManyValuesIsRefusedBeforeItIsParsed(t *testing.T) {
+	document := buildPricesSource(sampledMembers + `,"response":{"content":"{coin}"},"batch":{"parameter":"coin","limit":1000,"allowedPattern":"[0-9]{1,3}"}`)
+	p := startTestProxy(t, servePrice, document)
+	var feeds []*provider.Feed
+	for index := range 1000 {
+		feeds = append(feeds, declarePrice(t, document, fmt.Sprint(index)))
+	}
+	if _, err := p.requestBatch(feeds...); err != nil {
+		t.Errorf("the largest batch has the error %v", err)
+	}
+	for members, expected := range map[string]string{strings.Repeat(`"a":[0],`, 100_000): "more than 16384 values", strings.Repeat(`"a":"b",`, 10_000): `parameters.a is an unknown key`} {
+		body := strings.Replace(buildPriceBody("eth"), `"coin"`, members+`"coin"`, 1)
+		if response := p.post("192.0.2.1", body).Body.String(); !strings.Contains(response, expected) {
+			t.Errorf("response is %s, expected %q in it", response, expected)
+		}
+	}
 }
