@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
-	"runtime"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,9 +21,8 @@ func init() { commands = append(commands, newProxyCommand) }
 // defaultConnectionsPerAddress allows for the tabs behind one NAT.
 const defaultConnectionsPerAddress = 256
 
-// ballastBytes is the size of an allocation that is never touched, and so takes no memory. It counts as live heap, so the collector runs after that many
-// further bytes. The true live heap is a few MB, and each cycle delays requests; see journal/signing-proxy.md. Go has no setting for a minimum heap.
-const ballastBytes = 256 << 20
+// proxyGCPercent replaces the default of GOGC. The live heap is a few MB, so at 100 the collector runs many times a second; see journal/signing-proxy.md.
+const proxyGCPercent = 400
 
 type proxyFlags struct {
 	listenFlags
@@ -111,8 +110,8 @@ func (f *proxyFlags) runProxy(command *cobra.Command, arguments []string) error 
 		slog.Info(`source has no key "proxy", so it is not served`, "source", key)
 	}
 	slog.Info("proxy started", "address", listener.Addr().String(), "public_key", hex.EncodeToString(publicKey), "max_connections", options.MaxConnectionCount)
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		defer runtime.KeepAlive(make([]byte, ballastBytes))
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(proxyGCPercent)
 	}
 	err = server.Serve(command.Context(), listener)
 	slog.Info("proxy stopped")
