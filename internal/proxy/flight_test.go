@@ -40,9 +40,10 @@ func TestExpiredFlightsAreRemoved(t *testing.T) {
 			time.Sleep(mergeWindow / 4)
 			p.post("192.0.2.1", buildPriceBody(strconv.Itoa(index)))
 		}
+		synctest.Wait()
 		for _, u := range p.upstreams {
-			if len(u.flights) != 4 || len(u.flightQueue) != 4 {
-				t.Errorf("upstream has %d flights and %d in its queue, expected 4", len(u.flights), len(u.flightQueue))
+			if len(u.flights) != 4 {
+				t.Errorf("upstream has %d flights, expected 4", len(u.flights))
 			}
 		}
 	})

@@ -43,8 +43,6 @@ type upstream struct {
 
 	mutex   sync.Mutex
 	flights map[string]*flight
-	// flightQueue has the flights in the order of their starts.
-	flightQueue []*flight
 }
 
 func newUpstream(declared *provider.Upstream, options *Options, sourceCap *requestCap, head *chainHead, metrics *sourceMetrics) *upstream {
