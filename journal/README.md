@@ -34,6 +34,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [epochs](epochs.md): how a wrong or withdrawn version is abandoned. Its restored value is **replaced** by the floor.
 - [record-order](record-order.md): a response is only as new as its request. Its choice among stored contents is **replaced** by the next.
 - [contents-and-retention](contents-and-retention.md): holders keep every content, and `get` is exact by hash.
+- [replica-with-an-earlier-state](replica-with-an-earlier-state.md): a later request is not always a later publication.
 - [durability](durability.md): retrieval from any surviving holder, and holders that write to storage. Its first half is **replaced** by its second.
 - [capacity](capacity.md): what gives way on a full peer.
 - [storage-is-a-floor-native](storage-is-a-floor-native.md): every start catches up, and no code detects a restore.

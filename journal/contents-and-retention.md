@@ -4,7 +4,7 @@
 executions with the same inputs and opposite right answers, so every rule for that choice deleted a saved content in one of them. The retention had the same flaw: revisions and publish times are wall clocks,
 and a disk from a fast one made holders delete the latest version.
 
-This replaces the fixes in `history-3-K6-record-2-later-fork.md` (the root's part), `upgrade-10-latest-version-beside-an-old-numbering.md`, `overloaded-get-returns-earlier-content.md` and `saved-event-for-withdrawn-content.md`.
+This replaces the fixes in `fixes/history-3-K6-record-2-later-fork.md` (the root's part), `fixes/upgrade-10-latest-version-beside-an-old-numbering.md`, `fixes/overloaded-get-returns-earlier-content.md` and `fixes/saved-event-for-withdrawn-content.md`.
 
 ## Contents
 

@@ -15,7 +15,7 @@ Fixing them one by one had been tried for a whole release, and [fixes](fixes) ha
 | 4. Storage is a floor, never evidence. | [native](storage-is-a-floor-native.md), [page](storage-is-a-floor-in-the-page.md) |
 | 5. An answer names what it answers. | [viem](shared-reads-equal-plain-viem.md), [blocks](chain-of-a-block.md), [statements](statement-with-the-source-key.md), [confidence](absent-confidence.md), [proofs](shared-proofs.md) |
 
-A case that no rule can close is an [assumption](../docs/promises.md#assumptions), and only with its two executions. U1 to U6 were known beforehand, and the work found U7 to U12.
+A case that no rule can close is an [assumption](../docs/promises.md#assumptions), and only with its two executions. U1 to U6 were known beforehand, and the work found U7 to U13. A viem function that begins to depend on its caller was on that list at first, but [not sharing it](shared-reads-equal-plain-viem.md#the-caller) closes it.
 
 ## The 57 cases and F1 to F5
 
@@ -124,13 +124,13 @@ Two testers (models) that had written none of the code used real native peers, C
 | N8 | Without times, a lag of 450 to 550 s passed for a new numbering. | fixed, 20e7060. Beyond 10 minutes it is U2 |
 | N9 | `maxLagMs` does not cover skipped slots. | the manual was wrong, and is corrected |
 | N10\* | Four seconds of future timestamps stopped a feed for 90 s. | fixed, 20e7060 |
-| N11 | A replica that is stuck in a withdrawn numbering made holders delete the latest version. | **open** |
+| N11 | A replica that is stuck in a withdrawn numbering made holders delete the latest version. | fixed, 973b973. Replicas that continue the numbering are U13 |
 | N12\* | Ethereum checks cost 1.7 to 2 requests per update. | fixed, 110bb40 and de1b370 |
 | N13 | `CDN-Cache-Control` and two unusual forms of `Cache-Control` left a copy live. | fixed, f757dfd |
 | B1 | The next user got the previous one's private response through a service worker. | fixed, 9336a2f. A copy with a current `Date` is U8 |
 | B2 | One feed showed another's content, through `ignoreSearch`. | fixed, 9336a2f |
 | B3\* | The page deleted the application's entries in Cache Storage. | fixed, 9336a2f |
-| B4 | A shared read had an orphan's state after the app had seen its replacement. | fixed, aabe139, unless both blocks have one timestamp: a known issue |
+| B4 | A shared read had an orphan's state after the app had seen its replacement. | fixed, aabe139 and c853a9f. An unseen orphan with its replacement's timestamp is U11 |
 | B5 | A CDN's copy under `Expires` was live. | fixed, 3ad4fde |
 | B7 | `get` did not find a value without provider versions by its own version and hash. | fixed, 7d58f34 |
 | B8 | `off` did not arrive through a CDN or two kinds of service worker. | fixed, unless a CDN ignores the query: a known issue |
