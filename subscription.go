@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -45,8 +46,10 @@ type State[T any] struct {
 	StaleReason string
 	// Err is set for StatusError, and with a provider's failure if this peer sent the request.
 	Err error
-	// LiveUntil is set for StatusLive: the value is live at least until then.
+	// LiveUntil is set for StatusLive: the end of the value's lease. Later evidence can extend or shorten it.
 	LiveUntil time.Time
+	// hasTurnedStale may be nil.
+	hasTurnedStale *atomic.Bool
 }
 
 // IsLive reports whether a state that the caller has kept is still certain to
@@ -54,7 +57,8 @@ type State[T any] struct {
 func (s State[T]) IsLive() bool {
 	// The wall clock is checked too, because the monotonic one stops while the host sleeps.
 	now := time.Now()
-	return s.Status == StatusLive && now.Before(s.LiveUntil) && now.Round(0).Before(s.LiveUntil)
+	isRevoked := s.hasTurnedStale != nil && s.hasTurnedStale.Load()
+	return s.Status == StatusLive && !isRevoked && now.Before(s.LiveUntil) && now.Round(0).Before(s.LiveUntil)
 }
 
 // Subscription watches one feed. It has no queue: each method returns the state at the time of its
@@ -127,7 +131,7 @@ func (s *Subscription[T]) State() State[T] {
 	case s.decodeErr != nil || current.Err != nil && !current.IsProviderErr:
 		state.Status = StatusError
 	case current.Status == driver.StatusLive:
-		state.Status, state.LiveUntil = StatusLive, current.LiveUntil
+		state.Status, state.LiveUntil, state.hasTurnedStale = StatusLive, current.LiveUntil, current.HasTurnedStale
 	case state.HasValue:
 		state.Status, state.StaleReason = StatusStale, current.Status.String()
 	default:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -31,6 +32,8 @@ type State struct {
 	Status    driver.Status
 	// LiveUntil is when a live value turns stale if nothing more arrives.
 	LiveUntil time.Time
+	// HasTurnedStale is shared by consecutive live states, and is set when they end. Later evidence can end them before LiveUntil.
+	HasTurnedStale *atomic.Bool
 	// Err is ErrClosed, a failure to store a newer version or, if IsProviderErr,
 	// the cause of a provider status, which only the peer that sent the request knows in full.
 	Err           error
@@ -110,6 +113,13 @@ func (n *Node) refreshWatches() core.Time {
 			state.Status = w.state.Status
 		default:
 			state.Status = driver.StatusExpired
+		}
+		if previous := w.state.HasTurnedStale; state.Status == driver.StatusLive {
+			if state.HasTurnedStale = previous; previous == nil {
+				state.HasTurnedStale = new(atomic.Bool)
+			}
+		} else if previous != nil {
+			previous.Store(true)
 		}
 		if state.Record != w.state.Record || state.Status != w.state.Status || (state.Err == nil) != (w.state.Err == nil) || (state.Rejection == nil) != (w.state.Rejection == nil) {
 			state.sequence++

@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	// Latency is the one-way delay of a packet, and Epoch the Unix millisecond at which the virtual time starts.
+	// Latency is the one-way delay of a packet.
 	Latency = 80 * time.Millisecond
-	Epoch   = int64(1_800_000_000_000)
+	// Epoch is the Unix millisecond at which the virtual time starts.
+	Epoch = int64(1_800_000_000_000)
 	// testReferenceWidth is the distance between the bounds of a reference clock.
 	testReferenceWidth = 2*Latency + 125*time.Millisecond
 )
