@@ -71,18 +71,26 @@ const UnknownReuseTime = maxDeltaSeconds * time.Second
 // Expires gives the end of that time but not its start, because some caches replace Date by the current time.
 func GetReuseTime(headers []Header) time.Duration {
 	lifetime, maxStale, hasLifetime := parseCacheControl(findHeader(headers, "Cache-Control"))
-	if !hasLifetime && !hasExpired(findHeader(headers, "Expires"), findHeader(headers, "Date")) {
+	if !hasLifetime && (mentionsLifetime(findHeader(headers, "Cache-Control")) || !hasExpired(findHeader(headers, "Expires"), findHeader(headers, "Date"))) {
 		return UnknownReuseTime
 	}
 	reuseTime := lifetime + maxStale
 	for _, header := range headers {
 		// A field such as CDN-Cache-Control (RFC 9213) replaces Cache-Control in some caches, and others ignore it.
 		if name := strings.ToLower(header.Name); strings.HasSuffix(name, "-cache-control") || name == "surrogate-control" {
-			lifetime, maxStale, _ = parseCacheControl(header.Value)
+			if lifetime, maxStale, hasLifetime = parseCacheControl(header.Value); !hasLifetime && mentionsLifetime(header.Value) {
+				return UnknownReuseTime
+			}
 			reuseTime = max(reuseTime, lifetime+maxStale)
 		}
 	}
 	return reuseTime
+}
+
+// mentionsLifetime reports whether a cache that parses header leniently could find a positive lifetime in it.
+func mentionsLifetime(header string) bool {
+	header = strings.ToLower(header)
+	return (strings.Contains(header, "max-age") || strings.Contains(header, "s-maxage")) && !strings.Contains(header, "age=-")
 }
 
 // hasExpired reports whether expires is absent, no date (RFC 9111, section 5.3), or certainly not after date.

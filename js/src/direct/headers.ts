@@ -33,7 +33,9 @@ function parseCacheControl(header: string): [lifetimeMs: number | undefined, max
   const listValues = (name: string): number[] => directives.flatMap((text) => (text.startsWith(`${name}=`) ? parseDeltaMs(text.slice(name.length + 1)) : []));
   // Next.js sends the directive without a value, for no limit.
   const staleValues = ['stale-while-revalidate', 'stale-if-error'].flatMap((name) => (directives.includes(name) ? MAX_DELTA_MS : listValues(name)));
-  return [findLargest(listValues('s-maxage')) ?? findLargest(listValues('max-age')), findLargest(staleValues) ?? 0];
+  // A cache that parses leniently may find a lifetime where this does not.
+  const unparsedMs = /max-age|s-maxage/i.test(header) && !/age=-/i.test(header) ? MAX_DELTA_MS : undefined;
+  return [findLargest(listValues('s-maxage')) ?? findLargest(listValues('max-age')) ?? unparsedMs, findLargest(staleValues) ?? 0];
 }
 
 const parseDate = (text: string | null): number | undefined => (text && /^\w+, \d\d \w{3} \d{4} \d\d:\d\d:\d\d GMT$/.test(text) && Date.parse(text)) || undefined;
