@@ -113,11 +113,11 @@ func (p *Protocol) CancelGet(id driver.RequestID) {
 }
 
 // RetryGets completes what the peer can answer itself, and sends the due attempts, those of the calls with the fewest first.
-// A call that has failed often probably has no holder, and must not take the token of another's first retry.
+// A call that has failed often probably has no holder, and must not take the token of another's first retry. See getTokenRank for the exception.
 func (p *Protocol) RetryGets() {
 	p.GetAt = wire.Never
 	slices.SortStableFunc(p.Gets, func(a, b *pendingGet) int {
-		return cmp.Or(cmp.Compare(a.AttemptCount, b.AttemptCount), cmp.Compare(a.retryAt, b.retryAt))
+		return cmp.Or(cmp.Compare(p.getTokenRank(a), p.getTokenRank(b)), cmp.Compare(a.AttemptCount, b.AttemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
 	p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
 		if p.expectsLinks(get) {
@@ -147,6 +147,17 @@ func (p *Protocol) RetryGets() {
 			p.GetAt = min(p.GetAt, get.settleAt)
 		}
 	}
+}
+
+// getTokenRank is lowest for the oldest call that has a content, is about to end without a confirmation, and has waited
+// GetRetryInterval for a token. A steady rate of newer calls would take all of its tokens, and its error could then lack the
+// saved content. That applies in every second getPollInterval, which leaves half of the tokens to the other calls.
+func (p *Protocol) getTokenRank(get *pendingGet) wire.Time {
+	isStarved := get.AttemptCount > 0 && p.Now >= get.retryAt+GetRetryInterval
+	if isStarved && len(get.Contents) > 0 && p.Now >= get.settleAt-2*GetRetryInterval && p.Now/getPollInterval%2 == 0 {
+		return get.startedAt
+	}
+	return wire.Never
 }
 
 // isGetCutOff reports whether a Get waits while no link answers. The peer keeps those links, in case the

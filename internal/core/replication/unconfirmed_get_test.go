@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,7 +84,7 @@ func TestBusyCallerReturnsNoWithdrawnContentIfAllAnswersWithTheRootsContentAreLo
 	n.Run(replication.GetTimeout + time.Second)
 }
 
-func TestCallerWithAWithdrawnContentDoesNotReturnItBesideNewerCalls(t *testing.T) {
+func TestCallThatHasOnlyAWithdrawnContentGetsTokensBesideNewerCalls(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		n, holder, version := startOutdatedHolder(t, seed)
@@ -98,9 +99,14 @@ func TestCallerWithAWithdrawnContentDoesNotReturnItBesideNewerCalls(t *testing.T
 		}
 		n.Run(15 * time.Second)
 		n.dropAnswers(n.Tabs, replication.SettleTime)
-		n.checkGet(caller, version, replication.GetTimeout)
-		caller.Peer.Replication.Gets[len(caller.Peer.Replication.Gets)-2].AddRecord(withdrawn)
-		n.Run(replication.GetTimeout + time.Second)
+		otherGets := slices.Clone(caller.Peer.Replication.Gets)
+		n.checkGet(caller, version, replication.GetTimeLimit)
+		for _, get := range caller.Peer.Replication.Gets {
+			if !slices.Contains(otherGets, get) {
+				get.AddRecord(withdrawn)
+			}
+		}
+		n.Run(replication.GetTimeout)
 	}
 }
 
