@@ -28,7 +28,7 @@ func TestNoSeedOfLaggingReplicasMakesAMarkLate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(300) {
+			for seed := range uint64(1000) {
 				if excess := measureExcess(t, seed); excess > 0 {
 					t.Fatalf("seed %d: a mark was late by %v", seed, excess)
 				}

@@ -30,11 +30,13 @@ func crashAndRestart(n *coretest.Network, disks []*coretest.Disk, watcherCount i
 	}
 }
 
-// waitForOpenRequests runs until no tab waits for a response or for its delivery. If all peers crash before that, only the fetcher's disk has the request.
-func waitForOpenRequests(n *coretest.Network) {
-	isOpen := func(tab *coretest.Tab) bool { return len(tab.Peer.Fetch.Fetcher.Requests) > 0 }
-	for slices.ContainsFunc(n.ListRunning(), isOpen) || n.Now-n.RequestTimes[len(n.RequestTimes)-1] < 3*coretest.Latency {
-		n.Run(10 * time.Millisecond)
+// omitOpenRequests removes from the count of s a request whose response had not reached the other peers at crashedAt.
+// Only its fetcher's disk has that request, so the other disks are those of a run without it.
+func omitOpenRequests(s *coretest.StoppableSource, crashedAt core.Time) {
+	for version, times := range s.RequestTimes {
+		s.RequestTimes[version] = slices.DeleteFunc(times, func(at core.Time) bool {
+			return at > crashedAt-3*coretest.Latency && at <= crashedAt+coretest.Latency
+		})
 	}
 }
 
@@ -51,14 +53,15 @@ func checkCountAfterLostDisks(t *testing.T, seed uint64, lostCount int, newSourc
 	oldEntries := maps.Clone(disks[0].Entries)
 	n.Run(70 * time.Second)
 	for range 4 {
-		waitForOpenRequests(n)
 		for _, disk := range disks[:lostCount] {
 			disk.Entries = map[store.Key][]byte{}
 		}
 		if lostCount < len(disks) {
 			disks[0].Entries = maps.Clone(oldEntries)
 		}
+		crashedAt := n.Now
 		crashAndRestart(n, disks, watcherCount, s.Descriptor)
+		omitOpenRequests(s, crashedAt)
 		n.Run(time.Minute)
 	}
 	n.Run(4 * time.Minute)

@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -42,16 +43,19 @@ func TestBatchedFeedsAreLiveOnTheLargestSideOfASplit(t *testing.T) {
 	})
 }
 
-// A blind batched feed behind lagging replicas has had no request for over 4 minutes after a split, in these seeds.
+// A blind batched feed behind lagging replicas has had no request for over 4 minutes after a split.
 func TestBlindBatchedFeedsContinueAfterSplits(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{7, 16, 24} {
-		n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingNone, IsBatched: true, IsLagging: true})
-		n.RunFaults()
-		for index, f := range n.Feeds {
-			if f.MaxDelay > 4*time.Minute {
-				t.Errorf("seed %d: a watcher of feed %d lacked a version for %v, expected at most 4m", seed, index, f.MaxDelay)
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingNone, IsBatched: true, IsLagging: true})
+			n.RunFaults()
+			for index, f := range n.Feeds {
+				if f.MaxDelay > 4*time.Minute {
+					t.Errorf("a watcher of feed %d lacked a version for %v, expected at most 4m", index, f.MaxDelay)
+				}
 			}
-		}
+		})
 	}
 }

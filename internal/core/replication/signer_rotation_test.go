@@ -161,7 +161,7 @@ func TestRotationThatEveryTabLacksCostsNoMoreThanAnOutage(t *testing.T) {
 			}
 			// The retry delays are random, so only a mean can be compared. A further tab tries its signers at once, and the first retries come sooner.
 			const seedCount = 4
-			maxExcess, count, outageCount := 2*seedCount, 0, 0
+			maxExcess, count, outageCount := min(tabCount, 2)*seedCount, 0, 0
 			for seed := range uint64(seedCount) {
 				count, outageCount = count+countFailures(1+seed, true), outageCount+countFailures(1+seed, false)
 			}
