@@ -15,6 +15,9 @@ No passing test became an expected failure, and no scenario or target changed.
 | `TestNoSeedOfLaggingReplicasMakesAMarkLate` | 26eb485 | 300 of 1,000 seeds | 1,000 |
 | `TestBlindBatchedFeedsContinueAfterSplits` | 26eb485 | 3 of 100 seeds | 100 |
 
+A first `getTokenRank` also reordered calls that had tokens. Seed 8 of `TestRandomFaults` then had an on-time fraction of 0.9894 against 0.99.
+The rank now applies only to a call that has waited a second for a token.
+
 ## The old test was wrong
 
 Each passed at 6a2397b only by its seed.
@@ -34,7 +37,7 @@ Each passed at 6a2397b only by its seed.
 | A refuted batch no longer becomes live after 2 minutes. A resting signed feed needs a longest interval. | 86c0944, 21d5e32 | the same rule; both are stricter about late marks |
 | The HTTP cache test sends `private`. | 7ccf0c4 | "a CDN whose readable `Cache-Control` allows an old copy" |
 | A call by version may end in an error that has the saved content, in tests, the simulator and the audit. Each also calls by hash within the old limit. Tests of the choice of one content, and of receipts, are deleted. | c56c92f, 0273f44, 6366d8a, 86c0944 | "or else, within the same time limit, an error that carries the contents found" |
-| A quiet feed keeps a returning disk's versions. | c56c92f | "Retention starts only with a publication that is known to be later" |
+| A quiet feed keeps a returning disk's versions. Without publish times an expiry needs two more publications. | c56c92f, 973b973 | "Retention starts only with a publication that is known to be later" |
 | A stored value is `cached`, or only a floor. Tests of detectors and of guessed users are deleted. | 9b4ce81, 5975b9b, 24bbc88, 25afd61, d5e86b0 | "Until then the state is `loading`", "All detection of snapshots goes", "existing private rows stay as floors" |
 | **Four passing tests and three expected failures that a restored copy shows no version below the lost run's, behind a lagging replica or a slow `Date`.** That is now assumption U7, and the largest loss of this review. | 25afd61 | "Every start catches up, by the rule that an empty disk follows today" |
 | With a cap of 1 a block is stale. Checks add requests. | 663430d | "fails if its chain cannot be checked" |
@@ -48,6 +51,9 @@ Each passed at 6a2397b only by its seed.
 | `stale_time_by_status` of a feed with a cached value | 4e7a11f | The total is unchanged. `islands` omits the same time as when such a feed showed its stored value. |
 | Caches and service workers | 182ec8e, 9336a2f, 3ad4fde | |
 | Shared viem reads, chain checks, signed statements | 2cc709c, 663430d, 7f5e4b8, 6d7463b | |
+| A loading feed has a reason; a test of an outage runs pending tasks without advancing the clock | 79253cc, dc83d12 | |
+| The differential test of shared reads | c853a9f | It now has the function that changes only for plain viem's caller. |
+| `make test-short` | 3ff1221 | It skips seeds and expected failures, and `.ci/run` does not use it. |
 | Wider searches in expected failures | 86c0944, 968d3f1 | |
 | Tests that were new since 6a2397b | b17fa98, 9d027ce, d013095, 110bb40, de1b370, fbe3c04, a724c6c | They follow the rules that they test. b17fa98 keeps the promised 10 s. |
 
