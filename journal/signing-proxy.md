@@ -58,8 +58,42 @@ Measured on real sockets, with anvil, three Chromium tabs, three native peers an
 
 The excess came from fallback fetchers, which follow a forging winner or one that waits for a hung instance, by some hundred milliseconds. A whole period would merge more, but would hide a reorg or an early version for that long, and make `fetchDirect` fail on its own age.
 
+## Review
+
+A second reading against the requirements found these. The first four have a test that failed before its fix.
+
+| defect | fix |
+| --- | --- |
+| An HTTP response behind the known version was signed as current, if another batch had returned a newer one while it was open | compare with the version known at the request's start, as for blocks |
+| A caller that joined a flooding caller's request got its throttle, when the cap refused that one's redirect or check | such a result is not merged |
+| An oracle with a declared `Accept-Encoding` was passed on as gzip bytes, unsearched for secrets | pass on the decoded body |
+| A source with an `owner` was served to anyone | refuse it at the start |
+| A body with 60,000 parameters took 8.7 s of CPU, and one with 300,000 addresses 168 MB, outside the cap | count the values before parsing, and look up only the declared parameters: 1 ms |
+
 ## Load
 
-A request costs 0.21 to 0.30 ms of CPU, of which the signature is 13%, system calls 18% and allocation 15%; the rest is mostly `net/http`. No idle machine was available.
-At a load average of 30 on 32 cores, two runs at 5,000 requests a second added 0.37 and 0.35 ms at the median, and 3.6 and 8.4 ms at p99. At 60 to 100 the process did not get two cores, and added up to 860 ms.
-In seven alternating pairs there, `GOGC=800` used 235 µs per request against 265, so the command raises it, to 400 for the sake of memory. That value was not measured by itself.
+The target is 5,000 requests a second on two cores, adding under 2 ms at p99. **It is missed.** All figures are from real sockets on an idle virtual machine with 32 AMD EPYC cores, for HTTP/1.1 at that rate, in three alternating runs.
+
+**The floor.** A signature takes 21 µs, and the two reads and two writes about 40 µs. A relay of 50 lines that does only that, with no HTTP or JSON parser, still used 147 to 155 µs per request, and added 0.14 ms at the median and 0.5, 0.6 and 162 ms at p99.
+The difference is probably the cost of waking and parking threads in a virtual machine, since the proxy's own CPU time per request rises from 295 to 450 µs at half the rate. So the proxy is at twice the measured floor, not five times.
+
+| design | CPU per request, µs | added p99, ms | kept |
+| --- | --- | --- | --- |
+| a goroutine per flight, `GOGC=400` | 291, 298, 301 | 5.3, 9.0, 9.4 | |
+| the first caller runs the flight | 270, 275, 302 | 2.7, 3.0, 20 | yes: it is no more code, though the ranges overlap |
+| and a queue in place of a timer per flight (9d766b7) | 282, 290, 309 | 2.3, 5.4, 10 | no |
+| the same after a warm-up of 5 s, not 1 s, as in the following rows | 284, 295, 305 | 3.2, 6.4, 7.7 | |
+| and a minimum heap of 256 MB (78a3569) | 289, 290, 293 | 5.4, 8.1, 15 | no |
+| and `fasthttp` as the client | 270, 272, 279 | 2.2, 3.0, 6.1 | no |
+| and `fasthttp` as the server too | 244, 247, 249 | 1.7, 2.8, 3.2 | no |
+
+The two `fasthttp` rows are prototypes of 60 lines that were not committed. Even they miss the target, and that library has no HTTP/2, so the proxy would need both stacks.
+
+**What stands in the way** is the collector's cycle. A request allocates 15 KB, spread over more than 40 sites, about half of them in `net/http`. `GODEBUG=gctrace=1` shows a live heap of 27 to 41 MB with 3 MB of stacks, and cycles of 14 to 44 ms.
+Most of that heap is probably the connections that bursts have opened, each with its buffers and goroutines. The requests already take 1.5 of the two cores, so each cycle leaves a backlog, and more than 1% of the requests meet one even at a cycle every 4 s.
+
+Wrong guesses:
+
+- **A minimum heap would suffice.** It made cycles rarer, and no shorter. Without a collector the added p99 was 2.1 ms, so no setting reaches the target with a margin. One run each with `gcshrinkstackoff=1` and `gcstoptheworld=1` gave 8.7 ms.
+- **HTTP/2 would share system calls.** It cost 420 to 770 µs per request, and 1 ms at the median. In two of three runs of the final code requests failed, in one visibly because the provider ran out of file descriptors: `http.Transport` dials for each request that finds no free stream. A bound on concurrent dials is the next thing to try.
+- **Caching resolved feeds** was not built: parsing a request is 3 to 7% of the profile, and a cache would add to the live heap.
