@@ -70,6 +70,10 @@ A second reading against the requirements found these. The first four have a tes
 | A source with an `owner` was served to anyone | refuse it at the start |
 | A body with 60,000 parameters took 8.7 s of CPU, and one with 300,000 addresses 168 MB, outside the cap | count the values before parsing, and look up only the declared parameters: 1 ms |
 
+**Open: a forging fetcher and a missed slot.** In `e2e/proxy.test.ts` a reorg takes the place of a block. In about half of the runs of that phase, one or two of the 12 feeds then made no progress for 12 to 20 s, and in one whole run for over 60 s, which fails the test.
+The honest members' ledgers allowed a request, but their plans' due times were 13 and 25 s after the last answer: three unchanged answers and the modified peer's rejected requests had used most of the version's 8, and `Plan.backOff` spreads the rest over 10 minutes.
+Ignoring a member's announcements after its first invalid result did not help (3 of 5 runs stalled). `backOff` goes to the next slot only for long periods and with three requests left; changing that affects every feed, and was not tried.
+
 ## Load
 
 The target is 5,000 requests a second on two cores, adding under 2 ms at p99. **It is missed.** All figures are from real sockets on an idle virtual machine with 32 AMD EPYC cores, for HTTP/1.1 at that rate, in three alternating runs.
