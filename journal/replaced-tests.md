@@ -1,7 +1,7 @@
 # Review of replaced tests
 
 When a fault test fails, the system is fixed. A test is replaced only if it is wrong or asserts a rule that issue 31 replaces, and then by one as strict.
-This is the check of every change to a test, checker or reproduction script since 6a2397b. The reviewer is a model that wrote none of them.
+This is the check of every change to a test, checker or reproduction script from 6a2397b to 0d3e95b. The reviewer is a model that wrote none of them.
 
 **Method.** The diff of each commit's tests, checkers and fixtures was read; for the moves (75a2ca1 to 5ceb148, 9ed38b5) only the lists of test names were compared.
 Where seeds, timing or a limit had changed, the original was run on the new code, and with more seeds on 6a2397b. All runs are simulated.
