@@ -25,7 +25,7 @@ type FeedOptions[T any] struct {
 	// Parse decodes the content. The default copies it if T is []byte, and otherwise
 	// decodes JSON, with json.Number for numbers that have no Go type.
 	Parse func(content []byte) (T, error)
-	// Validate checks every value, whichever peer bought it. A response that fails
+	// Validate checks every value, whichever peer fetched it. A response that fails
 	// Parse or Validate is not shared; a value from a peer that fails is not shown.
 	// In a batch, only the feeds that this peer watches are checked before they are shared.
 	Validate func(data T) error

@@ -1,5 +1,5 @@
 // Package fetchmesh lets processes and browser tabs that watch the same feeds
-// share paid fetches: one peer buys each update and the others receive it over WebRTC.
+// share paid fetches: one peer fetches each update and the others receive it over WebRTC.
 //
 // Describe a provider with NewOracleSource, NewHTTPSource or NewEthereumSource, choose a feed
 // with NewFeed, start a peer with New, and read the feed through Subscribe.
@@ -110,7 +110,7 @@ type Stats struct {
 	// PaidRequestCount counts every request that this peer sent to a provider.
 	PaidRequestCount uint64 `json:"paidRequestCount"`
 	DisplayCount     uint64 `json:"displayCount"`
-	// SharedDisplayCount counts the versions in DisplayCount that another peer bought.
+	// SharedDisplayCount counts the versions in DisplayCount that another peer fetched.
 	SharedDisplayCount uint64 `json:"sharedDisplayCount"`
 	SentBytes          uint64 `json:"sentBytes"`
 	ReceivedBytes      uint64 `json:"receivedBytes"`

@@ -12,7 +12,7 @@ func checkDelivery(h *history, r *result, published entry, faulty int) (duration
 	watchers := slices.DeleteFunc(h.listClients(), func(c *clientHistory) bool {
 		return c.start.Client == faulty || !slices.Contains(c.start.Feeds, published.Feed) || !c.isRunning(published.Time-freshnessMs, deadline)
 	})
-	if !slices.ContainsFunc(watchers, func(c *clientHistory) bool { return c.isPayer(published.Feed) }) {
+	if !slices.ContainsFunc(watchers, func(c *clientHistory) bool { return c.isFetcher(published.Feed) }) {
 		return nil
 	}
 	for _, c := range watchers {

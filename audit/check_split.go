@@ -60,8 +60,8 @@ func checkMajoritySide(h *history, r *result) {
 	for _, cut := range listMinorityCuts(h) {
 		for _, c := range clients {
 			for _, feed := range listSplitFeeds(c, 0, cut) {
-				if !slices.ContainsFunc(clients, func(payer *clientHistory) bool {
-					return payer.start.Side == 0 && payer.isPayer(feed) && payer.isRunning(cut.from, cut.to)
+				if !slices.ContainsFunc(clients, func(fetchingTab *clientHistory) bool {
+					return fetchingTab.start.Side == 0 && fetchingTab.isFetcher(feed) && fetchingTab.isRunning(cut.from, cut.to)
 				}) {
 					continue
 				}

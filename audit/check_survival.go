@@ -36,15 +36,15 @@ func checkPublications(h *history, r *result, isSelected func(entry) bool) {
 			continue
 		}
 		watchers := slices.DeleteFunc(h.listClients(), func(c *clientHistory) bool { return !slices.Contains(c.start.Feeds, published.Feed) })
-		deadlines, payerDeadline := map[*clientHistory]float64{}, math.Inf(1)
+		deadlines, fetcherDeadline := map[*clientHistory]float64{}, math.Inf(1)
 		for _, c := range watchers {
 			deadlines[c] = getDeliveryDeadline(h, c, published.Time, failures[published.Feed])
-			if c.isPayer(published.Feed) && c.isRunning(published.Time, deadlines[c]) {
-				payerDeadline = min(payerDeadline, deadlines[c])
+			if c.isFetcher(published.Feed) && c.isRunning(published.Time, deadlines[c]) {
+				fetcherDeadline = min(fetcherDeadline, deadlines[c])
 			}
 		}
 		for _, c := range watchers {
-			if deadline := max(deadlines[c], payerDeadline); deadline <= h.endTime && c.isRunning(published.Time, deadline) {
+			if deadline := max(deadlines[c], fetcherDeadline); deadline <= h.endTime && c.isRunning(published.Time, deadline) {
 				first, exists := c.findState(published.Feed, published.Version)
 				r.checkCondition(exists && first.Time <= deadline, "client %d has until %.0f, and follows %v with %v", c.start.Client, deadline, published, first)
 				if exists {

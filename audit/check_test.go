@@ -22,7 +22,7 @@ const (
 	lastPublishTime = 40000
 )
 
-// buildValidRecord has version v at 2v seconds. Client 1 buys each one, 3 restarts as 4 after version 10, and 8 is receive-only.
+// buildValidRecord has version v at 2v seconds. Client 1 fetches each one, 3 restarts as 4 after version 10, and 8 is receive-only.
 func buildValidRecord() []entry {
 	entries := []entry{
 		{Time: 1, Event: "start", Client: 1, Directory: "a", Feeds: []string{publicFeed, privateFeed}},

@@ -176,8 +176,8 @@ func (c *clientHistory) isRunning(from, to float64) bool {
 		!slices.ContainsFunc(c.pauses, func(pause [2]float64) bool { return pause[0] < to && from < pause[1] })
 }
 
-// isPayer reports whether the client watches feed, and may pay for it without a cap.
-func (c *clientHistory) isPayer(feed string) bool {
+// isFetcher reports whether the client watches feed, and may pay for it without a cap.
+func (c *clientHistory) isFetcher(feed string) bool {
 	return slices.Contains(c.start.Feeds, feed) && !c.start.IsReceiveOnly && c.start.RequestCap == nil
 }
 

@@ -1,4 +1,4 @@
-// Five browsers with different watchlists buy their feeds in a few shared requests.
+// Five browsers with different watchlists fetch their feeds in a few shared requests.
 import assert from 'node:assert/strict';
 import { json } from 'node:stream/consumers';
 import { test, type TestContext } from 'node:test';

@@ -49,7 +49,7 @@ export async function waitForLinks(peers: Peer[]): Promise<void> {
   for (const peer of peers) await waitUntil(`${peer.name} has a link`, async () => (await peer.getStats()).linkCount > 0);
 }
 
-/** Waits until a peer shows, live, a version that another peer bought after this call. */
+/** Waits until a peer shows, live, a version that another peer fetched after this call. */
 export async function waitForSharedValue(peer: Peer, key: string): Promise<void> {
   const startTime = Date.now();
   await waitUntil(`${peer.name} shows a new version of ${key} that another peer bought`, async () => {

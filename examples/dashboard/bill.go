@@ -62,15 +62,15 @@ func (d *demo) findParticipant(name string) *participant {
 func (d *demo) countRequest(name string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	payer := d.findParticipant(name)
-	if payer == nil {
-		payer = d.findParticipant(otherName)
+	fetchingTab := d.findParticipant(name)
+	if fetchingTab == nil {
+		fetchingTab = d.findParticipant(otherName)
 	}
-	if payer == nil {
-		payer = &participant{Name: otherName}
-		d.state.Participants = append(d.state.Participants, payer)
+	if fetchingTab == nil {
+		fetchingTab = &participant{Name: otherName}
+		d.state.Participants = append(d.state.Participants, fetchingTab)
 	}
-	payer.PaidCount, payer.PaidAt = payer.PaidCount+1, time.Now().UnixMilli()
+	fetchingTab.PaidCount, fetchingTab.PaidAt = fetchingTab.PaidCount+1, time.Now().UnixMilli()
 }
 
 // observeRequest runs after the provider has billed a request and before it sends the response.

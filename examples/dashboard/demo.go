@@ -53,7 +53,7 @@ type demo struct {
 	state state
 	// peers has the native peers that watch the dashboard's feeds.
 	peers []*participant
-	// crashedAt has, by feed, when its winner was killed, until another peer has bought the feed.
+	// crashedAt has, by feed, when its winner was killed, until another peer has fetched the feed.
 	crashedAt map[int]time.Time
 	// crashes is not nil while the next native peer that fetches is to be killed.
 	crashes chan<- *participant

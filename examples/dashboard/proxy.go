@@ -32,10 +32,10 @@ func (d *demo) startProxy() error {
 	}
 	// The proxy does not use its own URL, whose port is not known yet.
 	d.proxy = object{"url": "http://127.0.0.1", "publicKey": strings.TrimSpace(string(publicKey))}
-	payer := d.addParticipant("proxy")
+	fetchingTab := d.addParticipant("proxy")
 	feed := d.dashboardFeeds[slices.IndexFunc(d.dashboardFeeds, d.isProxied)]
-	source := d.buildSource(feed, payer.Name)
-	source["url"], source["maxRequestsPerMinute"] = d.buildFeedURL(feed, payer.Name), proxyRequestsPerMinute
+	source := d.buildSource(feed, fetchingTab.Name)
+	source["url"], source["maxRequestsPerMinute"] = d.buildFeedURL(feed, fetchingTab.Name), proxyRequestsPerMinute
 	config, err := json.Marshal(object{"sources": []object{source}})
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func (d *demo) startProxy() error {
 	if err != nil {
 		return fmt.Errorf("proxy ended: %w\n%s", command.Wait(), &diagnostics)
 	}
-	d.proxy["url"], payer.process = strings.TrimSpace(url), command.Process
+	d.proxy["url"], fetchingTab.process = strings.TrimSpace(url), command.Process
 	d.tasks.Go(func() { _ = command.Wait() }) // Its feed shows stale if it ends early.
 	return nil
 }

@@ -159,7 +159,7 @@ func (i *inspector) readPage(id uint64) []byte {
 	if !i.readAtPage(page, id) {
 		return nil
 	}
-	// A damaged count would claim intact pages, which the salvage then skips. bbolt allocates at most one page more than it fills.
+	// A damaged count would claim intact pages, which the recover then skips. bbolt allocates at most one page more than it fills.
 	if usedCount := countUsedPages(page, i.pageBytes); usedCount < overflowCount {
 		i.reportDamage("page %d has %d overflow pages, expected at most %d", id, overflowCount, usedCount)
 		overflowCount = usedCount - 1

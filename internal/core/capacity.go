@@ -117,5 +117,5 @@ func (p *Peer) releaseRelayState(f *fetch.Feed, child *network.Link) {
 		}
 		p.fetch.ForgetTimes(f)
 	}
-	p.delivery.ReviewFeed(f.AsDelivery())
+	p.delivery.ReconcileFeed(f.AsDelivery())
 }

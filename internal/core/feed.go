@@ -26,10 +26,10 @@ func (p *Peer) runFeedTimers() {
 	}
 }
 
-func (p *Peer) reviewAllFeeds() {
+func (p *Peer) reconcileAllFeeds() {
 	// A review can add a group.
 	for index := 0; index < len(p.feeds.Entries); index++ {
-		p.delivery.ReviewFeed(delivery.FeedOf(p.feeds.Entries[index].Feed))
+		p.delivery.ReconcileFeed(delivery.FeedOf(p.feeds.Entries[index].Feed))
 	}
 }
 
@@ -71,7 +71,7 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options driver.Subscr
 	f.Watch(descriptor, options.MaxRequestsPerMinute)
 	f.SetRequestOptions(&options)
 	p.display.StartDisplay(f.AsDisplay(), &options)
-	p.delivery.ReviewFeed(f.AsDelivery())
+	p.delivery.ReconcileFeed(f.AsDelivery())
 	return id, nil
 }
 
@@ -82,12 +82,12 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 	}
 	if f := fetch.FeedOf(p.feeds.Get(id)); f != nil && f.IsWatched {
 		group := f.LocalGroup
-		p.display.NoteUnsubscribedItem(f.AsDisplay())
+		p.display.RecordUnsubscribedItem(f.AsDisplay())
 		p.fetch.Resign(f)
 		f.Unwatch()
 		f.Reset()
 		f.SetRequestOptions(nil)
-		p.delivery.ReviewFeed(f.AsDelivery())
+		p.delivery.ReconcileFeed(f.AsDelivery())
 		if p.fetch.LeaveGroups(); f.IsPrivate {
 			p.removePrivateFeed(f, group)
 		}

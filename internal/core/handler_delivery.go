@@ -24,8 +24,8 @@ func (h *deliveryHandler) GetRestoredCount(f *delivery.Feed) batch.RestoredCount
 	return h.fetch.GetRestoredCount(fetch.FeedOf(f.AsFeed()))
 }
 
-func (h *deliveryHandler) NoteRestoredCount(f *delivery.Feed, count batch.RestoredCount) {
-	h.fetch.NoteRestoredCount(fetch.FeedOf(f.AsFeed()), count)
+func (h *deliveryHandler) RecordRestoredCount(f *delivery.Feed, count batch.RestoredCount) {
+	h.fetch.RecordRestoredCount(fetch.FeedOf(f.AsFeed()), count)
 }
 
 func (h *deliveryHandler) Relay(m *network.Routed, to address, payload []byte) {
@@ -36,8 +36,8 @@ func (h *deliveryHandler) SpreadCall(f *delivery.Feed, level election.CallLevel,
 	h.fetch.SpreadCall(fetch.FeedOf(f.AsFeed()), level, failure)
 }
 
-func (h *deliveryHandler) NoteProviderStatus(f *delivery.Feed) {
-	h.fetch.NoteProviderStatus(fetch.FeedOf(f.AsFeed()))
+func (h *deliveryHandler) RecordProviderStatus(f *delivery.Feed) {
+	h.fetch.RecordProviderStatus(fetch.FeedOf(f.AsFeed()))
 }
 
 func (h *deliveryHandler) StoreRequestCount(f *delivery.Feed) {

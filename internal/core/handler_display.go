@@ -14,8 +14,8 @@ func (h *displayHandler) MergePause(c *display.ProviderClock, pause schedule.Pau
 	h.fetch.MergePause(c, pause)
 }
 
-func (h *displayHandler) NotePublication(f *display.Feed) {
-	h.fetch.NotePublication(fetch.FeedOf(f.AsFeed()))
+func (h *displayHandler) RecordPublication(f *display.Feed) {
+	h.fetch.RecordPublication(fetch.FeedOf(f.AsFeed()))
 }
 
 func (h *displayHandler) HasPrivateRegression(f *display.Feed) bool {

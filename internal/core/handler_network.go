@@ -29,11 +29,11 @@ func (h *networkHandler) IsHolderOrRoot() bool { return h.replication.IsHolderOr
 
 func (h *networkHandler) IsDataLink(l *network.Link) bool { return h.delivery.IsDataLink(l) }
 
-func (h *networkHandler) GreetNeighbor(l *network.Link) { h.delivery.GreetNeighbor(l) }
+func (h *networkHandler) HandleNewNeighbor(l *network.Link) { h.delivery.HandleNewNeighbor(l) }
 
 func (h *networkHandler) RemoveChild(l *network.Link) { h.delivery.RemoveChild(l) }
 
-func (h *networkHandler) ReviewChild(l *network.Link) { h.delivery.ReviewChild(l) }
+func (h *networkHandler) UpdateChild(l *network.Link) { h.delivery.UpdateChild(l) }
 
 func (h *networkHandler) CountRootedFeeds() (count int) { return h.delivery.CountRootedFeeds() }
 

@@ -11,8 +11,8 @@ import (
 // replicationHandler passes the calls of package replication to the protocols after it.
 type replicationHandler Peer
 
-func (h *replicationHandler) ReviewFeed(f *replication.Feed) {
-	h.delivery.ReviewFeed(delivery.FeedOf(f.AsFeed()))
+func (h *replicationHandler) ReconcileFeed(f *replication.Feed) {
+	h.delivery.ReconcileFeed(delivery.FeedOf(f.AsFeed()))
 }
 
 func (h *replicationHandler) DelaysSpares(f *replication.Feed) bool {
@@ -25,8 +25,8 @@ func (h *replicationHandler) HasChild(f *replication.Feed, l *network.Link) bool
 	return delivery.FeedOf(f.AsFeed()).HasChild(l)
 }
 
-func (h *replicationHandler) IsCopiedToReplicas(f *replication.Feed, size int, reachedTops []PeerID) bool {
-	return h.delivery.IsCopiedToReplicas(delivery.FeedOf(f.AsFeed()), size, reachedTops)
+func (h *replicationHandler) IsCopiedToReplicas(f *replication.Feed, size int, reachedFirstHopRelays []PeerID) bool {
+	return h.delivery.IsCopiedToReplicas(delivery.FeedOf(f.AsFeed()), size, reachedFirstHopRelays)
 }
 
 func (h *replicationHandler) IsFeedInUse(f *replication.Feed) bool {

@@ -9,7 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
-func TestEachUpdateIsBoughtOnce(t *testing.T) {
+func TestEachUpdateIsFetchedOnce(t *testing.T) {
 	for _, tabCount := range []int{1, 2, 3, 10, 200} {
 		t.Run(fmt.Sprint(tabCount), func(t *testing.T) {
 			n := coretest.NewNetwork(t, tabCount)

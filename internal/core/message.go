@@ -57,7 +57,7 @@ func (p *Peer) deliverRouted(m *network.Routed) {
 	case wire.MsgFind:
 		p.network.AnswerFind(m, true)
 	case wire.MsgFound:
-		p.network.NoteFoundRouter(m.Origin.Peer, m.Stamp)
+		p.network.RecordFoundRouter(m.Origin.Peer, m.Stamp)
 		p.network.HandleFound(m, r)
 	case wire.MsgOffer:
 		p.network.HandleOffer(m, r)

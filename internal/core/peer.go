@@ -86,7 +86,7 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 		p.fetch.ForgetTimes(fetch.FeedOf(entry.Feed))
 	}
 	p.network.Transport.ForgetClocks()
-	p.replication.Store.NoteSleep(p.env.Now)
+	p.replication.Store.RecordSleep(p.env.Now)
 	p.recoverFromPause(network.LongPause)
 	p.finishCall()
 }
@@ -160,7 +160,7 @@ func (p *Peer) beginCall(now Time) bool {
 	p.env.Now += max(gap, 0)
 	p.network.Transport.SetTime(p.env.Now)
 	if lateness := p.env.Now - p.deadline; !p.env.AreTimersThrottled || lateness > driver.TickInterval {
-		p.network.Transport.NoteLateTimer(min(lateness, pauseThreshold))
+		p.network.Transport.RecordLateTimer(min(lateness, pauseThreshold))
 	}
 	if gap > pauseThreshold {
 		p.recoverFromPause(gap)
@@ -198,7 +198,7 @@ func (p *Peer) finishCall() {
 	p.network.RunTimers()
 	for {
 		if p.network.TakeRouteChange() {
-			p.reviewAllFeeds()
+			p.reconcileAllFeeds()
 		}
 		if p.env.Now >= p.feeds.GetDeadline() {
 			p.runFeedTimers()
@@ -221,8 +221,8 @@ func (p *Peer) runTick() {
 	p.delivery.BypassStaleParents()
 	p.fetch.ExpireFetches()
 	p.fetch.HoldUnstoredItems()
-	p.fetch.ReviewSigners()
-	p.replication.NoteCutOff()
+	p.fetch.DropRevokedRecords()
+	p.replication.RecordCutOff()
 	p.removeIdleFeeds()
 	p.limitRelayState()
 }

@@ -35,7 +35,7 @@ func (p *Peer) ChargeRequest(now Time, source string, isTabWide bool) {
 func (p *Peer) CountExtraRequest(id driver.RequestID) { p.fetch.CountExtraRequest(id) }
 
 // AdmitExtraRequest is CountExtraRequest for a request that the driver has not sent yet. It reports whether the caps allow that, and charges them.
-// With hasSkippedVersion the request replaces that for a version which no peer has fetched. No ledger has that version's income, so none is charged.
+// With hasSkippedVersion the request replaces that for a version which no peer has fetched. No ledger has that version's credit, so none is charged.
 func (p *Peer) AdmitExtraRequest(now Time, id driver.RequestID, hasSkippedVersion bool) (isAllowed bool) {
 	if !p.beginCall(now) {
 		return false

@@ -22,7 +22,7 @@ func (p *Peer) HandleWriteResult(now Time, isSuccess bool) {
 func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
 	if p.beginCall(now) {
 		p.replication.RestoreHeld(entries)
-		p.reviewAllFeeds()
+		p.reconcileAllFeeds()
 		p.finishCall()
 	}
 }

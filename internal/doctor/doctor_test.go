@@ -152,7 +152,7 @@ func TestICECheckNeedsACandidateFromEachServer(t *testing.T) {
 	}
 }
 
-func TestBillHasOneBuyerForPublicSourcesAndPollingForPrivateOnes(t *testing.T) {
+func TestBillHasOneFetcherForPublicSourcesAndPollingForPrivateOnes(t *testing.T) {
 	options := &Options{TabCount: 100, PollInterval: 5 * time.Second, PricePerMillion: 2}
 	const declared = `,"timing":{"mode":"declared","periodMs":10000}`
 	for members, expectedCount := range map[string]float64{

@@ -161,9 +161,9 @@ func removeTemporaryFiles(directory string) error {
 	return err
 }
 
-// salvageHeldEntries passes the entries that can still be read to visit. The core checks each entry's checksum.
+// recoverHeldEntries passes the entries that can still be read to visit. The core checks each entry's checksum.
 // An entry whose bucket is unknown gets defaultBucket, where the core drops it if it is of another namespace.
-func salvageHeldEntries(directory string, defaultBucket []byte, visit boltfile.Visitor) error {
+func recoverHeldEntries(directory string, defaultBucket []byte, visit boltfile.Visitor) error {
 	err := inspectDatabase(filepath.Join(directory, heldDatabaseName), func(bucketName, key, value []byte) {
 		if bucketName == nil {
 			bucketName = defaultBucket
@@ -181,7 +181,7 @@ func salvageHeldEntries(directory string, defaultBucket []byte, visit boltfile.V
 // readDamagedEntries returns the entries on the pages that are readable and intact.
 func (s *heldStore) readDamagedEntries() (entries []held.Entry, err error) {
 	s.restoredKeys = map[held.Key]bool{}
-	err = salvageHeldEntries(s.directory, s.bucket, func(bucketName, key, value []byte) {
+	err = recoverHeldEntries(s.directory, s.bucket, func(bucketName, key, value []byte) {
 		if entry, isOwn := s.copyOwnEntry(bucketName, key, value); isOwn && !s.restoredKeys[entry.Key] {
 			entries, s.restoredKeys[entry.Key] = append(entries, entry), true
 		}
@@ -195,7 +195,7 @@ func (s *heldStore) readDamagedEntries() (entries []held.Entry, err error) {
 // rebuildHeldDatabase replaces the damaged file by one with the entries of its intact pages. It fails if a page is unreadable.
 func rebuildHeldDatabase(directory string, defaultBucket []byte) (*database, error) {
 	copyEntries := func(transaction *bbolt.Tx) (putErr error) {
-		err := salvageHeldEntries(directory, defaultBucket, func(bucketName, key, value []byte) {
+		err := recoverHeldEntries(directory, defaultBucket, func(bucketName, key, value []byte) {
 			if putErr != nil {
 				return
 			}

@@ -163,7 +163,7 @@ func (n *Node) writePendingValues() {
 					w.liveUntil = 0
 				}
 				if w.published = written; written.rejection == nil {
-					n.noteStoredValue(w)
+					n.recordStoredValue(w)
 				}
 				if w.pending == written.value {
 					w.pending = nil
@@ -202,8 +202,8 @@ func (n *Node) collectWrites() (map[*watch]checkedValue, storeWrite) {
 	return writes, transaction
 }
 
-// noteStoredValue follows the write of w.shown.
-func (n *Node) noteStoredValue(w *watch) {
+// recordStoredValue follows the write of w.shown.
+func (n *Node) recordStoredValue(w *watch) {
 	w.stored, w.cached, w.isFloorInherited = w.shown, nil, false
 	w.stored.Epoch += n.startEpoch
 	if source := w.feed.Source; source.IsPrivate && source.Owner == "" {

@@ -161,7 +161,7 @@ export class FeedController<T> implements EngineSubscriber {
 
   close(): void {
     this.listeners.clear();
-    this.context.refusedItems.noteUnsubscription(this);
+    this.context.refusedItems.recordUnsubscription(this);
     this.setMode(undefined, true);
     this.isClosed = true;
     clearTimeout(this.restartTimer);
@@ -209,7 +209,7 @@ export class FeedController<T> implements EngineSubscriber {
   }
 
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void {
-    if (this.meshCandidate && entry.version > this.meshCandidate.entry.version) this.context.refusedItems.noteAdvance(this, entry.version);
+    if (this.meshCandidate && entry.version > this.meshCandidate.entry.version) this.context.refusedItems.recordAdvance(this, entry.version);
     this.meshCandidate = { transport: 'mesh', entry, origin, isStored, receivedAt: Date.now(), lease: undefined };
     this.checkProviderTimes(entry);
     this.comparator?.addMeshEntry(entry);
@@ -360,7 +360,7 @@ export class FeedController<T> implements EngineSubscriber {
       this.context.refusedItems.remove(this);
     }
     const lastValue = this.display.value ?? this.display.cached;
-    if (this.poller && lastValue) this.pollJudge.noteShown(lastValue);
+    if (this.poller && lastValue) this.pollJudge.recordShown(lastValue);
     // The lease is read before the state, so that a state that is live always has a timer.
     const remainingMs = this.display.getRemainingLeaseMs();
     clearTimeout(this.expiryTimer);

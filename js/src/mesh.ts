@@ -24,7 +24,7 @@ import { ValueStore } from './value-store.ts';
 
 /** A public feed stays subscribed this long after its last listener, so that a remount costs no request. */
 const UNSUBSCRIBE_DELAY_MS = 1000;
-/** The longest time for which a page that wakes from sleep can still show a feed as live. */
+/** The longest time for which a page that resumes from sleep can still show a feed as live. */
 const CLOCK_CHECK_INTERVAL_MS = 250;
 
 const OPTION_KEYS =

@@ -50,12 +50,12 @@ export class RefusedItems {
   }
 
   /** Precedes the `remove` that ends the subscription of `item`. */
-  noteUnsubscription(item: BatchItem): void {
+  recordUnsubscription(item: BatchItem): void {
     if (this.refused.has(item)) this.unsubscribed.set(item.feed.id, { feed: item.feed, lastPolled: item.lastPolled });
   }
 
   /** Takes in that a record of `item` with `version` has replaced one with a lower version. */
-  noteAdvance(item: BatchItem, version: bigint): void {
+  recordAdvance(item: BatchItem, version: bigint): void {
     // A replica that lags advances too. It is behind no poll whose version of `item` it has passed.
     const passedAt = item.lastPolled && version > item.lastPolled.version ? item.lastPolled.storedAt + SAME_RESPONSE_TOLERANCE_MS : 0;
     const isRefuted = (other: ItemFeed): boolean => other.feed.id !== item.feed.id && areSiblings(other, item) && (other.lastPolled?.storedAt ?? 0) <= passedAt;

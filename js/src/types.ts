@@ -147,7 +147,7 @@ export interface MeshStats {
   paidRequestCount: number;
   /** New versions received through the mesh engine. */
   displayCount: number;
-  /** Those of `displayCount` that another peer bought. */
+  /** Those of `displayCount` that another peer fetched. */
   sharedDisplayCount: number;
   sentBytes: number;
   receivedBytes: number;

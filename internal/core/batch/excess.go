@@ -2,7 +2,7 @@ package batch
 
 import "github.com/fetchmesh/fetchmesh/internal/core/record"
 
-// SettleExcess follows NoteOutcome for all the feeds of a response. It spaces out the requests of those that have cost over their income.
+// SettleExcess follows RecordOutcome for all the feeds of a response. It spaces out the requests of those that have cost over their credit.
 func (t *Table) SettleExcess(a *Answer) {
 	var answered []*Item
 	updatedCount := 0
@@ -33,7 +33,7 @@ type outcome struct {
 	updateCount int
 }
 
-// NoteOutcome keeps the feed's part of a response for SettleExcess. updateCount is zero unless it has a new version.
-func (i *Item) NoteOutcome(verdict record.Verdict, updateCount int) {
+// RecordOutcome keeps the feed's part of a response for SettleExcess. updateCount is zero unless it has a new version.
+func (i *Item) RecordOutcome(verdict record.Verdict, updateCount int) {
 	i.outcome = &outcome{verdict, updateCount}
 }

@@ -44,7 +44,7 @@ func DescribeLocalGroup(feed *record.Descriptor, index int) *record.Descriptor {
 }
 
 // describe gives the group a contract that does not depend on the feed's unless that publishes more often than
-// maxUpdateSpacing. Its MinInterval limits the ledger's income, and its MaxInterval is how long a request without an answer counts.
+// maxUpdateSpacing. Its MinInterval limits the ledger's credit, and its MaxInterval is how long a request without an answer counts.
 func describe(feed *record.Descriptor, level uint8, index uint64) *record.Descriptor {
 	spacing := min(max(cmp.Or(feed.Contract.Period, feed.Contract.MinInterval, maxUpdateSpacing), minUpdateSpacing), maxUpdateSpacing)
 	return &record.Descriptor{
@@ -70,7 +70,7 @@ func IsMeshGroup(d *record.Descriptor) bool {
 }
 
 // encodeSharedContract returns the part of the contract in which the feeds of one group agree. Their intervals may
-// differ, except where each sample counts as an update, so that no peer can raise a group's income by declaring shorter ones.
+// differ, except where each sample counts as an update, so that no peer can raise a group's credit by declaring shorter ones.
 func encodeSharedContract(d *record.Descriptor) string {
 	if d.Batch.GroupLevel != 0 {
 		return d.Batch.Parameter

@@ -157,8 +157,8 @@ func (i *Item) RepeatIfMissed(displayed *record.Record, isSigned bool, now wire.
 	}
 }
 
-// NoteOwnResponse reports whether a response to this peer's own request has news by what this peer has received itself.
-func (i *Item) NoteOwnResponse(fetched *record.Record, now wire.Time) (isNew bool) {
+// RecordOwnResponse reports whether a response to this peer's own request has news by what this peer has received itself.
+func (i *Item) RecordOwnResponse(fetched *record.Record, now wire.Time) (isNew bool) {
 	hash := binary.BigEndian.Uint64(fetched.Hash[:]) + fetched.Version
 	if i.Contract.Timing == record.TimingSampled {
 		isNew = now-i.ownAt >= i.Contract.Period/2
@@ -186,7 +186,7 @@ type Answer struct {
 	MayHaveDuplicates bool
 }
 
-func (i *Item) noteAnswer(a *Answer) {
+func (i *Item) recordAnswer(a *Answer) {
 	i.requestID, i.answeredAt = a.RequestID, a.ServedAt
 	i.readyAt, i.dueAt = i.Plan.GetDueTime(), i.Plan.GetDueTime()
 }
@@ -234,9 +234,9 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 		}
 		i.reserveLastRequest(a)
 	}
-	i.noteAnswer(a)
+	i.recordAnswer(a)
 	i.Plan.IgnoreEarlyCheck(TimeTolerance)
-	i.noteSuccess(a.At)
+	i.recordSuccess(a.At)
 	i.answerCount, i.suspectLimit, i.hasFailed = min(i.answerCount+1, settledAnswerCount+1), 0, false
 	// The margin covers the error of the estimate of the provider's clock.
 	i.hasPaused = i.hasPaused || (verdict == record.VerdictSame && i.Plan.GetOverdueTime() <= a.At-a.Spacing)
@@ -276,7 +276,7 @@ func (i *Item) spreadPolls(a *Answer, remainingCount int, mayPollOften bool) {
 	mean, age := i.Ledger.GetMeanInterval(), a.At-i.Ledger.GetFoundTime()
 	if remainingCount == lateCount && age < 2*mean && a.Share >= 1 {
 		i.Plan.SetDueTime(min(i.dueAt, a.At+max(age*2/3, lease.FreshnessBound)))
-		i.noteAnswer(a)
+		i.recordAnswer(a)
 	}
 	if mayPollOften {
 		i.readyAt = max(i.readyAt, min(a.At+mean/2, i.dueAt))
@@ -287,7 +287,7 @@ func (i *Item) spreadPolls(a *Answer, remainingCount int, mayPollOften bool) {
 func (i *Item) Fail(a *Answer, isRejected bool, random float64) {
 	i.Ledger.Settle(a.RequestID, a.At, schedule.Answer{Kind: schedule.AnswerFailed})
 	i.Plan.ObserveFailure(&i.Ledger, schedule.Failure{At: a.At, IsRejected: isRejected, Random: random, Share: a.Share})
-	i.noteAnswer(a)
+	i.recordAnswer(a)
 	// It waits for a request that the other feeds need, so that it seldom causes one.
 	i.dueAt += cmp.Or(i.Contract.Period, i.Contract.MaxInterval, a.Spacing)
 	i.hasFailed = true
@@ -295,7 +295,7 @@ func (i *Item) Fail(a *Answer, isRejected bool, random float64) {
 
 // Bisect takes in that the provider refused a request for items because of an unidentified one.
 // It returns the feed at fault once that is certain, for which the caller calls Fail.
-func Bisect(items []*Item, a *Answer) (culprit *Item) {
+func Bisect(items []*Item, a *Answer) (invalidItem *Item) {
 	if len(items) == 1 {
 		items[0].suspectLimit = 1
 		return items[0]

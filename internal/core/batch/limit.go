@@ -63,9 +63,9 @@ func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) 
 	}
 }
 
-// NoteSplitSince follows Inherit if the mesh has been split since count.At. The table that would have counted the
+// RecordSplitSince follows Inherit if the mesh has been split since count.At. The table that would have counted the
 // other sides' requests may be lost, or may no longer list the feed. Repeating it changes nothing.
-func (i *Item) NoteSplitSince(count Count) {
+func (i *Item) RecordSplitSince(count Count) {
 	if i.inherited != count || i.unseenCount > 0 {
 		return
 	}
@@ -81,7 +81,7 @@ func (i *Item) isPausedAt(at wire.Time) bool {
 	return i.Plan.GetOverdueTime() <= at-min(i.getLongestInterval(), lease.FreshnessBound)
 }
 
-// isPausedByDate is isPausedAt by the provider's calendar, which a plan without a provider clock does not use.
+// isPausedByDate is isPausedAt by the provider's wall clock, which a plan without a provider clock does not use.
 func (i *Item) isPausedByDate(date int64) bool {
 	return i.known != nil && i.known.PublishedAt != 0 && i.getLongestInterval() != 0 && i.Contract.Timing != record.TimingSampled &&
 		date-i.known.PublishedAt > (i.getLongestInterval()+i.Contract.Jitter+lease.FreshnessBound).Milliseconds()

@@ -114,7 +114,7 @@ func TestCountFromBeforeASplitLeavesRoomForTheOtherSide(t *testing.T) {
 		count := Count{RequestCount: requestCount, At: m.now - 45*time.Second}
 		for range 2 {
 			item.Inherit(&record.Record{Version: observedVersion}, count, 0)
-			item.NoteSplitSince(count)
+			item.RecordSplitSince(count)
 		}
 		m.run(5*time.Minute, nil)
 		laterCount := m.countRequests(item, observedVersion) - ownCount

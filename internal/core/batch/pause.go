@@ -32,7 +32,7 @@ func (i *Item) isChargeable(at wire.Time) bool {
 // getPauseEnd returns the time from which a paused version may have another request, whatever has become of the earlier ones.
 // It includes the requests that CountUnseenRequests will add after the next answer, which would otherwise leave none for 10 minutes.
 func (i *Item) getPauseEnd() wire.Time {
-	if !i.isPaused() || i.Plan.WasWoken() {
+	if !i.isPaused() || i.Plan.WasResumed() {
 		return -wire.Never
 	}
 	ledger := *i.getLedger()
@@ -42,8 +42,8 @@ func (i *Item) getPauseEnd() wire.Time {
 	return max(ledger.GetLastRequestTime(&i.Contract), i.Ledger.GetStoppedRetryTime(&i.Contract))
 }
 
-// getWakeTime is schedule.Ledger.GetWakeTime with the inherited requests.
-func (i *Item) getWakeTime(other schedule.Pause, now wire.Time) wire.Time {
+// getResumeTime is schedule.Ledger.GetResumeTime with the inherited requests.
+func (i *Item) getResumeTime(other schedule.Pause, now wire.Time) wire.Time {
 	if i.Ledger.IsSamePause(&i.Contract, other) {
 		return now
 	}
@@ -53,8 +53,8 @@ func (i *Item) getWakeTime(other schedule.Pause, now wire.Time) wire.Time {
 // IsPublishing reports whether the feed is watched, and its last answer was neither an error nor a paused version.
 func (i *Item) IsPublishing() bool { return i.IsWatched() && !i.hasFailed && !i.isPaused() }
 
-// NoteShare precedes a request that would reach the provider at arrivesAt. It bounds the other sides' requests for the paused versions that are due.
-func (t *Table) NoteShare(arrivesAt wire.Time, share float64) {
+// RecordShare precedes a request that would reach the provider at arrivesAt. It bounds the other sides' requests for the paused versions that are due.
+func (t *Table) RecordShare(arrivesAt wire.Time, share float64) {
 	if share >= 1 {
 		return
 	}

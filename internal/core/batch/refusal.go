@@ -29,8 +29,8 @@ type division struct {
 	wasRejoined bool
 }
 
-// noteSuccess precedes the reset of suspectLimit.
-func (i *Item) noteSuccess(at wire.Time) {
+// recordSuccess precedes the reset of suspectLimit.
+func (i *Item) recordSuccess(at wire.Time) {
 	i.wasDivided, i.wasRejoined = i.suspectLimit > 0 || i.sizeLimit > 0, false
 	if at >= i.dividedUntil {
 		i.sizeLimit = 0
@@ -112,6 +112,6 @@ func (t *Table) EndOutage(o Outage, a *Answer) {
 		i.suspectLimit, i.hasFailed, i.wasRejoined = uint16(len(items)), false, true
 		i.Plan.SetDueTime(a.ServedAt)
 		// Other peers take a feed's state only with a later answer.
-		i.noteAnswer(a)
+		i.recordAnswer(a)
 	}
 }

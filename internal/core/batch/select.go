@@ -102,8 +102,8 @@ type Request struct {
 	UnseenCount int
 	// IsIrregular means that the member is not first, is late, or lacks the outcome of a request. Any other member may then be paying too.
 	IsIrregular bool
-	// IsInDebt means that only a feed's first request is allowed.
-	IsInDebt bool
+	// IsInDeficit means that only a feed's first request is allowed.
+	IsInDeficit bool
 }
 
 // mayName reports whether the feed is ready, and its version has a request to spare or is due to be replaced.
@@ -133,7 +133,7 @@ func (t *Table) Select(r *Request) []*Item {
 			first = i
 		}
 	}
-	if r.IsInDebt {
+	if r.IsInDeficit {
 		index := slices.IndexFunc(items, func(i *Item) bool { return i.IsFirstRequestDue(r.SentAt, r.Share) })
 		if index < 0 {
 			// The feed for which the ledger has yielded is refused, has a restored count, or has no request to spare.

@@ -178,12 +178,12 @@ func (t *Table) GetLastAnswerTime() (at wire.Time) {
 	return at
 }
 
-// Wake makes the overdue feeds due, because another feed has ended a pause. It reports whether there was one.
-func (t *Table) Wake(other schedule.Pause, now wire.Time) (hasWoken bool) {
+// ResumeAfterPause makes the overdue feeds due, because another feed has ended a pause. It reports whether there was one.
+func (t *Table) ResumeAfterPause(other schedule.Pause, now wire.Time) (hasResumed bool) {
 	for _, i := range t.items {
-		if wakeAt := i.getWakeTime(other, now); i.Plan.Wake(other, wakeAt) {
-			i.readyAt, i.dueAt, hasWoken = wakeAt, wakeAt, true
+		if nextTimerAt := i.getResumeTime(other, now); i.Plan.ResumeAfterPause(other, nextTimerAt) {
+			i.readyAt, i.dueAt, hasResumed = nextTimerAt, nextTimerAt, true
 		}
 	}
-	return hasWoken
+	return hasResumed
 }

@@ -8,7 +8,7 @@ import (
 
 // DropUnconfirmed precedes a response with version and publishedAt for a signed feed, whose order no response can dispute.
 // The known record travels without its signature and may be forged. So it is dropped if it outranks the response, none has been
-// accepted for limitWindow, and a lagging replica does not explain that. The calendar times are in Unix milliseconds.
+// accepted for limitWindow, and a lagging replica does not explain that. The wall clock times are in Unix milliseconds.
 func (i *Item) DropUnconfirmed(version uint64, publishedAt, wallClock int64, now wire.Time) {
 	known := i.known
 	if known == nil || now-i.Evidence.CheckedAt < limitWindow {

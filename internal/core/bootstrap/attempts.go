@@ -31,25 +31,25 @@ type Attempts struct {
 	receiveOnlyCount int
 }
 
-// NoteAttempt counts one announce with offerCount offers.
-func (a *Attempts) NoteAttempt(offerCount int) {
+// RecordAttempt counts one announce with offerCount offers.
+func (a *Attempts) RecordAttempt(offerCount int) {
 	a.count, a.sentOfferCount = a.count+1, a.sentOfferCount+offerCount
 }
 
-// NoteAnswer counts an answer with a description. isFromLoneRouter means that its sender is a component by itself.
-func (a *Attempts) NoteAnswer(isFromLoneRouter bool) {
+// RecordAnswer counts an answer with a description. isFromLoneRouter means that its sender is a component by itself.
+func (a *Attempts) RecordAnswer(isFromLoneRouter bool) {
 	if a.answerCount++; isFromLoneRouter {
 		a.loneAnswerCount++
 	}
 }
 
-// NoteCandidateOffer counts an offer from a tab that is not receive-only.
-func (a *Attempts) NoteCandidateOffer() { a.candidateOfferCount++ }
+// RecordCandidateOffer counts an offer from a tab that is not receive-only.
+func (a *Attempts) RecordCandidateOffer() { a.candidateOfferCount++ }
 
-// NoteReceiveOnly counts the refusal of a receive-only tab without a mesh, and reports whether every offer that had a recipient is refused.
+// RecordReceiveOnly counts the refusal of a receive-only tab without a mesh, and reports whether every offer that had a recipient is refused.
 // Such tabs stop refusing once they have a mesh, so only the tabs that start within about a second can all found one.
 // Only the offers of one announce go to different members.
-func (a *Attempts) NoteReceiveOnly(memberCount int) bool {
+func (a *Attempts) RecordReceiveOnly(memberCount int) bool {
 	if a.count != 1 {
 		return false
 	}

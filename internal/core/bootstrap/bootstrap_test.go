@@ -12,7 +12,7 @@ func newConnectedTracker(memberCount int) *Tracker {
 	t := &Tracker{}
 	t.StartConnecting(start)
 	t.Open(start)
-	t.NoteCount(start, memberCount)
+	t.RecordCount(start, memberCount)
 	return t
 }
 
@@ -20,11 +20,11 @@ func TestASlowTrackerGetsALongerTimeout(t *testing.T) {
 	tracker := newConnectedTracker(1)
 	now, expiryCount := start, 0
 	for range 20 {
-		tracker.NoteAnnounce(now)
+		tracker.RecordAnnounce(now)
 		if now += 7 * time.Second; tracker.ExpireReply(now) {
 			expiryCount++
 		}
-		tracker.NoteCount(now, 1)
+		tracker.RecordCount(now, 1)
 	}
 	if expiryCount != 2 {
 		t.Errorf("got %d timeouts for replies after 7s, expected those at 2s and 4s", expiryCount)
@@ -44,7 +44,7 @@ func TestEveryWaitForTheTrackerEnds(t *testing.T) {
 		}
 		now += connectTimeout
 		tracker.Close()
-		tracker.SetRetryTime(now + tracker.NoteFailure())
+		tracker.SetRetryTime(now + tracker.RecordFailure())
 		if tracker.MayConnect(now) || !tracker.IsUnreachable() {
 			t.Fatalf("attempt %d is not followed by a backoff and the unreachable status", attempt)
 		}
@@ -75,10 +75,10 @@ func TestAboutOneWaitingTabFoundsAMeshPerAttempt(t *testing.T) {
 		founderTotal, memberCount := 0, c.candidateCount+c.sleepingCount
 		var attempts Attempts
 		for range 4 {
-			attempts.NoteAttempt(RetryOfferCount)
+			attempts.RecordAttempt(RetryOfferCount)
 		}
 		for range 4 * RetryOfferCount * c.candidateCount / memberCount {
-			attempts.NoteCandidateOffer()
+			attempts.RecordCandidateOffer()
 		}
 		for range trialCount * c.candidateCount {
 			if attempts.DrawFounder(memberCount, random.Float64) {

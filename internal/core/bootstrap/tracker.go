@@ -71,8 +71,8 @@ func (t *Tracker) Close() { t.state, t.deadline = stateDisconnected, 0 }
 // SetRetryTime delays the next connection. It follows Close.
 func (t *Tracker) SetRetryTime(at wire.Time) { t.deadline = at }
 
-// NoteFailure counts a connection that failed or was lost, and returns the backoff.
-func (t *Tracker) NoteFailure() time.Duration {
+// RecordFailure counts a connection that failed or was lost, and returns the backoff.
+func (t *Tracker) RecordFailure() time.Duration {
 	t.failureCount++
 	return min(time.Second<<min(t.failureCount-1, 6), maxTrackerBackoff)
 }
@@ -88,15 +88,15 @@ func (t *Tracker) IsUnreachable() bool {
 // IsRecovering reports whether a mesh may exist whose routers have not yet returned after an outage.
 func (t *Tracker) IsRecovering(now wire.Time) bool { return now < t.recoveryEnd }
 
-// NoteAnnounce starts to wait for a count.
-func (t *Tracker) NoteAnnounce(now wire.Time) {
+// RecordAnnounce starts to wait for a count.
+func (t *Tracker) RecordAnnounce(now wire.Time) {
 	if t.reply.awaitedSince == 0 {
 		t.reply.awaitedSince = now
 	}
 }
 
-// NoteCount takes in the reply to an announce.
-func (t *Tracker) NoteCount(now wire.Time, memberCount int) {
+// RecordCount takes in the reply to an announce.
+func (t *Tracker) RecordCount(now wire.Time, memberCount int) {
 	t.reply.observe(now)
 	t.memberCount, t.countedAt = max(memberCount, 1), now
 }
@@ -113,5 +113,5 @@ func (t *Tracker) GetCountTime() wire.Time { return t.countedAt }
 // GetConnectTime returns the time since which the peer has watched the tracker without a gap.
 func (t *Tracker) GetConnectTime() wire.Time { return t.connectedAt }
 
-// NotePause notes that signals may have been missed until now.
-func (t *Tracker) NotePause(now wire.Time) { t.connectedAt = now }
+// RecordPause notes that signals may have been missed until now.
+func (t *Tracker) RecordPause(now wire.Time) { t.connectedAt = now }

@@ -17,7 +17,7 @@ func (p *Protocol) StreamUpdate(from *network.Link, a *transport.Assembly) {
 	}
 }
 
-// StreamPublication does that at a holder or a top, for what a fetcher sends.
+// StreamPublication does that at a holder or a first-hop relay, for what a fetcher sends.
 func (p *Protocol) StreamPublication(from *network.Link, a *transport.Assembly) {
 	m := p.network.DecodeRouted(wire.MsgPublish, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
 	if m == nil || p.IsLiteral() {
@@ -27,7 +27,7 @@ func (p *Protocol) StreamPublication(from *network.Link, a *transport.Assembly) 
 	n, f := p.GetPublishedNotice(m, r), FeedOf(p.feeds.GetPublic(m.Feed))
 	if !r.HasFailed && f != nil && p.network.IsDestination(m) {
 		if len(r.Bytes) > 0 && f.Root != nil {
-			f.Root.SetReachedTops(r.GetPeers(MaxListedTops))
+			f.Root.SetReachedFirstHopRelays(r.GetPeers(MaxListedFirstHopRelays))
 		}
 		f.Node.InitArrival()
 		p.startStream(f, from, a, m.Record, n, p.Now+p.network.Transport.EstimateSlowStart(a.GetSizeLimit())-f.Node.GetArrival())

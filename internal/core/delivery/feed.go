@@ -36,7 +36,7 @@ func (p *Protocol) InitFeed(f *Feed) { f.DeliveryDelay = p.GetBackupDelay() }
 func (p *Protocol) RunFeedTimers(f *Feed) {
 	if f.ReviewAt != 0 && p.Now >= f.ReviewAt {
 		f.ReviewAt = 0
-		p.ReviewFeed(f)
+		p.ReconcileFeed(f)
 	}
 	if f.ProbeAt != 0 && p.Now >= f.ProbeAt {
 		p.ProbeQuietParent(f)

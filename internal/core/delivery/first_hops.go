@@ -9,77 +9,77 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// The tops of a tree are the few watchers that fetchers send to directly, beside the holders. They
+// The first-hop relays of a tree are the few watchers that fetchers send to directly, beside the holders. They
 // save a hop, and keep the tree as it is when holders change. They are children of the root, which names them to the members.
 const (
-	maxTopCount = 8
-	// topBits is the number of bits in the watcher count from which a feed has a top. It gets one more for each further bit.
-	topBits = 4
+	maxFirstHopRelayCount = 8
+	// firstHopRelayBits is the number of bits in the watcher count from which a feed has a first-hop relay. It gets one more for each further bit.
+	firstHopRelayBits = 4
 )
 
 const (
-	// maxTopCopyTime bounds the time that a fetcher's uplink spends on the tops.
-	maxTopCopyTime = 150 * time.Millisecond
-	// minTopLimit copies fit into the slow start of large content, in which a fast uplink is mostly idle.
-	minTopLimit = 2
-	// minTopFreeLinks is the room for children that a top must have.
-	minTopFreeLinks = 24
-	// MaxListedTops bounds the tops in a message, former ones included.
-	MaxListedTops = 12
+	// maxFirstHopRelayCopyTime bounds the time that a fetcher's uplink spends on the first-hop relays.
+	maxFirstHopRelayCopyTime = 150 * time.Millisecond
+	// minFirstHopRelayLimit copies fit into the slow start of large content, in which a fast uplink is mostly idle.
+	minFirstHopRelayLimit = 2
+	// minFirstHopRelayFreeLinks is the room for children that a first-hop relay must have.
+	minFirstHopRelayFreeLinks = 24
+	// MaxListedFirstHopRelays bounds the first-hop relays in a message, former ones included.
+	MaxListedFirstHopRelays = 12
 )
 
-// computeTopCount returns the number of tops that the root wants.
-func (p *Protocol) computeTopCount(f *Feed) int {
-	count, copyTime := bits.Len32(p.handler.CountWatchers(f))-topBits, f.getCopyTime(transport.AssumedUplinkRate)
+// computeFirstHopRelayCount returns the number of first-hop relays that the root wants.
+func (p *Protocol) computeFirstHopRelayCount(f *Feed) int {
+	count, copyTime := bits.Len32(p.handler.CountWatchers(f))-firstHopRelayBits, f.getCopyTime(transport.AssumedUplinkRate)
 	if copyTime > minSlowCopyTime {
-		// The root may have a slow uplink, which a top has not.
+		// The root may have a slow uplink, which a first-hop relay has not.
 		count = max(count, bits.Len32(p.handler.CountWatchers(f))/3)
 	}
 	if count <= 0 || p.IsLiteral() {
 		return 0
 	}
-	return min(count, maxTopCount, max(int(maxTopCopyTime/copyTime), minTopLimit))
+	return min(count, maxFirstHopRelayCount, max(int(maxFirstHopRelayCopyTime/copyTime), minFirstHopRelayLimit))
 }
 
-// hasTopVacancy reports whether the root accepts another top. A former top is accepted even if the count is reached.
-func (p *Protocol) hasTopVacancy(f *Feed, wasTop bool) bool {
+// hasFirstHopRelayVacancy reports whether the root accepts another first-hop relay. A former first-hop relay is accepted even if the count is reached.
+func (p *Protocol) hasFirstHopRelayVacancy(f *Feed, wasFirstHopRelay bool) bool {
 	if f.Root == nil {
 		return false
 	}
-	count := p.computeTopCount(f)
+	count := p.computeFirstHopRelayCount(f)
 	switch {
-	case wasTop:
-		count = min(max(2*count, 2), maxTopCount)
+	case wasFirstHopRelay:
+		count = min(max(2*count, 2), maxFirstHopRelayCount)
 	case p.Now-f.Root.StartedAt < f.GetUpdateInterval()+searchTimeout && f.Node.HasChildOnRoute():
-		// The former tops learn of this root with the next update. New ones would push the whole tree down.
+		// The former first-hop relays learn of this root with the next update. New ones would push the whole tree down.
 		return false
 	}
-	return f.Node.CountTops(p.Now) < count
+	return f.Node.CountFirstHopRelays(p.Now) < count
 }
 
-// mayBeTop reports whether this peer has the links and the uplink to serve many children.
-func (p *Protocol) mayBeTop(f *Feed) bool {
-	return p.hasTreeLinks(f) && !p.isHolding(f) && p.MayServeChildren() && !p.IsSlowFor(f) && p.network.HasLinkCapacity(minTopFreeLinks-len(f.Node.ListChildren())) &&
+// mayBeFirstHopRelay reports whether this peer has the links and the uplink to serve many children.
+func (p *Protocol) mayBeFirstHopRelay(f *Feed) bool {
+	return p.hasTreeLinks(f) && !p.isHolding(f) && p.MayServeChildren() && !p.IsSlowFor(f) && p.network.HasLinkCapacity(minFirstHopRelayFreeLinks-len(f.Node.ListChildren())) &&
 		p.getUplinkLoad(f)+3*float64(p.getCopyTime(f))/float64(f.GetUpdateInterval()) < maxUplinkLoad
 }
 
-// mayFillTopVacancy reports whether this child of the root should ask to be a top. In a stable tree no other search may come.
-func (p *Protocol) mayFillTopVacancy(f *Feed) bool {
-	return f.hasTopVacancy && f.IsPlaced() && !f.IsTop && p.mayBeTop(f)
+// mayFillFirstHopRelayVacancy reports whether this child of the root should ask to be a first-hop relay. In a stable tree no other search may come.
+func (p *Protocol) mayFillFirstHopRelayVacancy(f *Feed) bool {
+	return f.hasFirstHopRelayVacancy && f.IsPlaced() && !f.IsFirstHopRelay && p.mayBeFirstHopRelay(f)
 }
 
-// ListTops returns the usable children that are tops.
-func (f *Feed) ListTops() (peers []wire.PeerID) {
+// ListFirstHopRelays returns the usable children that are first-hop relays.
+func (f *Feed) ListFirstHopRelays() (peers []wire.PeerID) {
 	for _, c := range f.Node.ListChildren() {
-		if c.IsTop && c.Link.IsUsable() && len(peers) < maxTopCount {
+		if c.IsFirstHopRelay && c.Link.IsUsable() && len(peers) < maxFirstHopRelayCount {
 			peers = append(peers, c.Peer)
 		}
 	}
 	return peers
 }
 
-// needsRoot reports whether this top's parent has stopped being the root.
-func (f *Feed) needsRoot() bool { return f.IsTop && (!f.IsPlaced() || !f.isParentRoot) }
+// needsRoot reports whether this first-hop relay's parent has stopped being the root.
+func (f *Feed) needsRoot() bool { return f.IsFirstHopRelay && (!f.IsPlaced() || !f.isParentRoot) }
 
-// getTopSlot returns the slot of a top, which is a little later than a holder.
-func getTopSlot(costs tree.Costs) time.Duration { return costs.CopyTime }
+// getFirstHopRelaySlot returns the slot of a first-hop relay, which is a little later than a holder.
+func getFirstHopRelaySlot(costs tree.Costs) time.Duration { return costs.CopyTime }

@@ -16,15 +16,15 @@ type Handler interface {
 	UpdateRoles(f *Feed, isClosest, isCarried bool)
 	// GetRestoredCount returns the latest count of an earlier run that this peer or its subtree has for f. An update replaces it.
 	GetRestoredCount(f *Feed) batch.RestoredCount
-	// NoteRestoredCount passes a child's count on toward f's group.
-	NoteRestoredCount(f *Feed, count batch.RestoredCount)
+	// RecordRestoredCount passes a child's count on toward f's group.
+	RecordRestoredCount(f *Feed, count batch.RestoredCount)
 	// Relay sends a copy of m with payload to another peer, and keeps its origin.
 	Relay(m *network.Routed, to wire.Address, payload []byte)
 	// SpreadCall sends a call for volunteers down the tree, separately from any update.
 	SpreadCall(f *Feed, level election.CallLevel, failure driver.Status)
-	// NoteProviderStatus follows an update of f. A provider's recovery makes its
+	// RecordProviderStatus follows an update of f. A provider's recovery makes its
 	// feeds that are backing off due, so they need no requests to detect it.
-	NoteProviderStatus(f *Feed)
+	RecordProviderStatus(f *Feed)
 	// StoreRequestCount follows an update. Any watcher may be the first to fetch after all peers have restarted.
 	StoreRequestCount(f *Feed)
 	// ConsiderVolunteering draws the watcher's ticket against the threshold that came with an update or a call.

@@ -34,8 +34,8 @@ const (
 	searchTimeout         = 3 * time.Second
 	maxSearchInterval     = 2 * time.Minute
 	// lateSubtreeDelay lets a late subtree move as one, before its watchers search by themselves.
-	lateSubtreeDelay  = 20 * time.Second
-	maxTopSearchCount = 3
+	lateSubtreeDelay            = 20 * time.Second
+	maxFirstHopRelaySearchCount = 3
 	// maxEntrySearchCount searches may start as soon as a neighbor is known as an entry.
 	maxEntrySearchCount = 8
 	maxQueriedFeeds     = 100
@@ -63,9 +63,9 @@ type placement struct {
 	hasQueried bool
 	// entry is a neighbor that answered with a slot that is too late. A search can enter the tree there.
 	entry *network.Link
-	// IsTop means that a root has accepted the peer as a top.
-	IsTop    bool
-	excluded []wire.PeerID
+	// IsFirstHopRelay means that a root has accepted the peer as a first-hop relay.
+	IsFirstHopRelay bool
+	excluded        []wire.PeerID
 }
 
 // IsPlaced reports whether f comes from the parent that the peer chose.
@@ -80,7 +80,7 @@ func addPercent(value time.Duration, percent int) time.Duration {
 
 // mayLeaveRoute reports whether f can have a placed parent. A holder's parent is the root.
 func (p *Protocol) mayLeaveRoute(f *Feed) bool {
-	return f.isHub() && !p.feeds.IsFetchedLocally(f.AsFeed()) && (p.network.Role == network.RoleLeaf || (!p.isHolding(f) && (!f.IsTop || p.hasTreeLinks(f))))
+	return f.isHub() && !p.feeds.IsFetchedLocally(f.AsFeed()) && (p.network.Role == network.RoleLeaf || (!p.isHolding(f) && (!f.IsFirstHopRelay || p.hasTreeLinks(f))))
 }
 
 // needsParent reports whether f should be taken off its route.
@@ -127,7 +127,7 @@ func (p *Protocol) RunPlacement() {
 			p.network.Transport.MeasureUplink()
 		}
 		needsParent := p.needsParent(f)
-		if !f.IsPlaced() || !f.isLate() || p.isDirect(f) || f.IsTop {
+		if !f.IsPlaced() || !f.isLate() || p.isDirect(f) || f.IsFirstHopRelay {
 			f.lateSince = 0
 		} else if f.lateSince == 0 {
 			f.lateSince = p.Now
@@ -147,7 +147,7 @@ func (p *Protocol) RunPlacement() {
 			}
 		case needsParent && f.entry != nil && f.searchCount < maxEntrySearchCount:
 			due = append(due, f)
-		case (needsParent || isLate || p.mayFillTopVacancy(f)) && p.Now >= f.searchAt && f.Announcement != nil:
+		case (needsParent || isLate || p.mayFillFirstHopRelayVacancy(f)) && p.Now >= f.searchAt && f.Announcement != nil:
 			due = append(due, f)
 		}
 	}
@@ -188,7 +188,7 @@ func (p *Protocol) isWorthQuery(f *Feed) bool {
 
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
 func (p *Protocol) dropPlacement(f *Feed, hasFailed bool) {
-	if f.IsTop = f.IsTop && p.hasTreeLinks(f) && f.isHub(); hasFailed {
+	if f.IsFirstHopRelay = f.IsFirstHopRelay && p.hasTreeLinks(f) && f.isHub(); hasFailed {
 		f.excluded = driver.AppendBounded(f.excluded, f.Placed.Peer, 3)
 	} else {
 		f.searchAt, f.searchCount = 0, 0
@@ -209,9 +209,9 @@ func (p *Protocol) searchParent(f *Feed) {
 		search.Weight = max(search.Weight, 2)
 	}
 	// A subtree's search starts at the root.
-	search.HasChildren, f.hasTopVacancy = search.HasChildren || p.mayFillTopVacancy(f), false
-	search.MayBeTop, search.WasTop = f.IsTop || p.mayBeTop(f), f.IsTop
-	if f.IsTop = f.IsTop && f.searchCount < maxTopSearchCount; report.Arrival < tree.NoSlot && !search.WasTop {
+	search.HasChildren, f.hasFirstHopRelayVacancy = search.HasChildren || p.mayFillFirstHopRelayVacancy(f), false
+	search.MayBeFirstHopRelay, search.WasFirstHopRelay = f.IsFirstHopRelay || p.mayBeFirstHopRelay(f), f.IsFirstHopRelay
+	if f.IsFirstHopRelay = f.IsFirstHopRelay && f.searchCount < maxFirstHopRelaySearchCount; report.Arrival < tree.NoSlot && !search.WasFirstHopRelay {
 		// The subtree takes as long to spread an update wherever it is.
 		search.Target = f.frontier - max(report.MeanArrival-report.Arrival, 0)
 		if f.Placed != nil {
@@ -242,7 +242,7 @@ func (p *Protocol) searchParent(f *Feed) {
 func (f *Feed) takeSearchEntry(search *tree.Search) *network.Link {
 	entry := f.entry
 	switch f.entry = nil; {
-	case search.WasTop:
+	case search.WasFirstHopRelay:
 	case f.IsPlaced() && f.Parent.IsUsable():
 		return f.Parent
 	case entry != nil && entry.IsUsable() && !search.HasChildren:
@@ -254,8 +254,8 @@ func (f *Feed) takeSearchEntry(search *tree.Search) *network.Link {
 // HandleSlot links to the peer that granted a slot.
 func (p *Protocol) HandleSlot(m *network.Routed, r *wire.Reader) {
 	slot, f := tree.GetTime(r), FeedOf(p.feeds.GetPublic(m.Feed))
-	var isTop bool
-	r.GetFlags(&isTop)
+	var isFirstHopRelay bool
+	r.GetFlags(&isFirstHopRelay)
 	depth := min(r.GetByte(), network.MaxHops)
 	if r.HasFailed || f == nil || p.Now >= f.searchingUntil || m.Origin.Peer == p.ID {
 		return
@@ -270,30 +270,30 @@ func (p *Protocol) HandleSlot(m *network.Routed, r *wire.Reader) {
 	case !p.network.HasLinkCapacity(network.ReserveEssential):
 		return
 	default:
-		l = p.network.Dial(m.Origin.Peer, p.network.NewReply(m, wire.MsgOffer, nil), network.OfferTerms{Reserve: reserveParent * driver.CompareBools(!isTop, false), Purpose: network.PurposeSlot})
+		l = p.network.Dial(m.Origin.Peer, p.network.NewReply(m, wire.MsgOffer, nil), network.OfferTerms{Reserve: reserveParent * driver.CompareBools(!isFirstHopRelay, false), Purpose: network.PurposeSlot})
 	}
-	p.place(f, l, slot, depth, isTop)
+	p.place(f, l, slot, depth, isFirstHopRelay)
 }
 
-func (p *Protocol) place(f *Feed, l *network.Link, slot time.Duration, parentDepth uint8, isTop bool) {
-	if f.IsTop, f.isParentRoot = isTop, isTop; isTop {
+func (p *Protocol) place(f *Feed, l *network.Link, slot time.Duration, parentDepth uint8, isFirstHopRelay bool) {
+	if f.IsFirstHopRelay, f.isParentRoot = isFirstHopRelay, isFirstHopRelay; isFirstHopRelay {
 		f.searchAt, f.searchCount = 0, 0
 	}
 	f.Placed, f.placedSlot, f.lateSince, f.searchingUntil = l, slot, 0, 0
-	f.placedDepth = (parentDepth + 1) * uint8(driver.CompareBools(!isTop, false))
-	l.NoteSubscription(p.Now)
+	f.placedDepth = (parentDepth + 1) * uint8(driver.CompareBools(!isFirstHopRelay, false))
+	l.RecordSubscription(p.Now)
 	if l == f.Parent {
 		p.SendSubscribe(f, l)
 	}
-	p.ReviewFeed(f)
+	p.ReconcileFeed(f)
 }
 
-// GreetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
-func (p *Protocol) GreetNeighbor(l *network.Link) {
+// HandleNewNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
+func (p *Protocol) HandleNewNeighbor(l *network.Link) {
 	var feeds []*Feed
 	for _, entry := range p.feeds.Entries {
 		if f := FeedOf(entry.Feed); f.Placed == l {
-			p.ReviewFeed(f)
+			p.ReconcileFeed(f)
 		} else if f.hasQueried && p.needsParent(f) {
 			feeds = append(feeds, f)
 		}
@@ -304,7 +304,7 @@ func (p *Protocol) GreetNeighbor(l *network.Link) {
 // hasExclusiveLink reports whether the link to f's placed parent would close without f.
 func (p *Protocol) hasExclusiveLink(f *Feed) bool {
 	l := f.Parent
-	return f.IsPlaced() && !f.IsTop && l.SubscriptionCount == 1 && p.Now >= l.PinnedUntil && !l.IsKeptForOverlay()
+	return f.IsPlaced() && !f.IsFirstHopRelay && l.SubscriptionCount == 1 && p.Now >= l.PinnedUntil && !l.IsKeptForOverlay()
 }
 
 // querySlots asks l for slots in the unplaced feeds and, at growing intervals, in those whose own link it could replace.
@@ -338,7 +338,7 @@ func (p *Protocol) querySlots(l *network.Link, unplaced []*Feed) {
 func (p *Protocol) HandleSlotOffer(l *network.Link, r *wire.Reader) {
 	for len(r.Bytes) > 0 {
 		f, slot, depth := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))), tree.GetTime(r), min(r.GetByte(), network.MaxHops)
-		if r.HasFailed || f == nil || f.Parent == nil || f.IsTop || f.Node.FindChild(l) != nil || slices.Contains(f.excluded, l.Peer) {
+		if r.HasFailed || f == nil || f.Parent == nil || f.IsFirstHopRelay || f.Node.FindChild(l) != nil || slices.Contains(f.excluded, l.Peer) {
 			continue
 		}
 		if slot >= tree.NoSlot {

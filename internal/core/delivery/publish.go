@@ -12,9 +12,9 @@ import (
 func (p *Protocol) IsLiteral() bool { return p.Options.Config.Delivery == driver.DeliveryAnnouncePull }
 
 // IsCopiedToReplicas reports whether a fetcher sends a record of size bytes to the replicas too.
-// Copies of large content would delay each other in the uplink, which only a large tree without tops makes up for.
-func (p *Protocol) IsCopiedToReplicas(f *Feed, size int, reachedTops []wire.PeerID) bool {
-	return (size <= network.MaxBodyBytes || (p.handler.CountWatchers(f) >= PopularWeight && len(reachedTops) == 0)) && !f.Descriptor.IsBatched()
+// Copies of large content would delay each other in the uplink, which only a large tree without first-hop relays makes up for.
+func (p *Protocol) IsCopiedToReplicas(f *Feed, size int, reachedFirstHopRelays []wire.PeerID) bool {
+	return (size <= network.MaxBodyBytes || (p.handler.CountWatchers(f) >= PopularWeight && len(reachedFirstHopRelays) == 0)) && !f.Descriptor.IsBatched()
 }
 
 // GetPublishedNotice converts a notice from the fetcher's clock, whose reading is also in m.stamp.
@@ -22,14 +22,14 @@ func (p *Protocol) GetPublishedNotice(m *network.Routed, r *wire.Reader) feed.No
 	return p.feeds.GetNotice(r, r.GetUint32()-driver.ToStamp(m.Stamp))
 }
 
-// AcceptAtTop forwards a version that a fetcher sent to this peer as a top.
-func (p *Protocol) AcceptAtTop(m *network.Routed, n feed.Notice) {
+// AcceptAtFirstHopRelay forwards a version that a fetcher sent to this peer as a first-hop relay.
+func (p *Protocol) AcceptAtFirstHopRelay(m *network.Routed, n feed.Notice) {
 	f := FeedOf(p.feeds.GetPublic(m.Feed))
 	if f == nil || !f.IsCarried() {
 		return
 	}
 	if received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); received != nil {
-		if f.IsTop {
+		if f.IsFirstHopRelay {
 			p.SampleFirstHop(f, m, received)
 			p.markDirect(f, n)
 		}

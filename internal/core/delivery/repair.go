@@ -132,14 +132,14 @@ func (p *Protocol) RepairFeed(f *Feed) {
 		// A backup would send the content a second time.
 		f.RepairAt = p.Now + p.GetBackupDelay()
 		return
-	case (p.network.IsCongested() && p.Now-max(f.AcceptedAt, f.starvedAt, f.parentSince) < congestedRepairInterval) || !p.network.TakeRepairToken():
+	case (p.network.IsCongested() && p.Now-max(f.AcceptedAt, f.parentStalledAt, f.parentSince) < congestedRepairInterval) || !p.network.TakeRepairToken():
 		f.RepairAt = p.Now + p.AddJitter(p.GetBackupDelay())
 		return
 	case f.Record == nil && f.repairCount < firstValueRepairCount && l.NeedsDeferral && !l.IsAvoided(p.Now):
 		// In a fast-growing mesh such a feed is probably waiting for its first fetcher, which more subscriptions would only delay.
 	default:
 		p.SendSubscribe(f, l)
-		f.starvedAt = p.Now
+		f.parentStalledAt = p.Now
 		if f.SumWeights() > 0 {
 			p.SetBackup(f, p.selectBackup(f), p.Now+MaxRepairInterval)
 		}
@@ -169,11 +169,11 @@ func (p *Protocol) selectBackup(f *Feed) *network.Link {
 	return candidates[int(f.repairCount)/4%len(candidates)].Link
 }
 
-// IsStarved reports whether f's parent has lately failed to deliver an update.
-func (f *Feed) IsStarved(now wire.Time) bool { return now-f.starvedAt < distrustInterval }
+// IsParentStalled reports whether f's parent has lately failed to deliver an update.
+func (f *Feed) IsParentStalled(now wire.Time) bool { return now-f.parentStalledAt < distrustInterval }
 
-// noteDelivery keeps a backup for as long as it delivers and the parent does not.
-func (p *Protocol) noteDelivery(f *Feed, l *network.Link, isFirst bool) {
+// recordDelivery keeps a backup for as long as it delivers and the parent does not.
+func (p *Protocol) recordDelivery(f *Feed, l *network.Link, isFirst bool) {
 	switch {
 	case f.Backup == nil:
 	case l == f.Parent:
@@ -190,7 +190,7 @@ func (p *Protocol) noteDelivery(f *Feed, l *network.Link, isFirst bool) {
 		}
 	case isFirst && (f.SumWeights() > 0 || uint64(l.Peer)^uint64(f.ID) < p.network.GetProgressLimit(uint64(f.ID))):
 		f.backupUntil, f.backupWinCount = p.Now+BackupInterval, f.backupWinCount+1
-		f.starvedAt = p.Now
+		f.parentStalledAt = p.Now
 	}
 }
 
@@ -201,7 +201,7 @@ func (p *Protocol) DistrustLink(f *Feed, l *network.Link) {
 	}
 	wasTrusted := p.Now >= l.DistrustedUntil
 	l.Distrust(p.Now, p.Now+distrustInterval, f.Descriptor.Proof == nil)
-	f.starvedAt = p.Now
+	f.parentStalledAt = p.Now
 	if wasTrusted {
 		p.network.RebuildRouters()
 	}

@@ -69,7 +69,7 @@ func (p *Protocol) isLastHop(f *Feed) bool {
 func (p *Protocol) AdmitSearch(f *Feed, m *network.Routed, search *tree.Search) bool {
 	gate := f.openSearchGate()
 	switch {
-	case search.WasTop || (search.Weight >= tree.HeavyWeight && gate.subtreeLimiter.Take(passInterval, p.Now)):
+	case search.WasFirstHopRelay || (search.Weight >= tree.HeavyWeight && gate.subtreeLimiter.Take(passInterval, p.Now)):
 		return true
 	case p.isLastHop(f) && !gate.entries.IsEmpty(p.Now) && !gate.lastHopLimiter.Take(lastHopInterval, p.Now):
 	case gate.searchLimiter.Take(passInterval, p.Now):
@@ -106,8 +106,8 @@ func (p *Protocol) searchSubtree(f *Feed, m *network.Routed, search *tree.Search
 		Self: p.ID, Origin: m.Origin.Peer, HasParent: f.Parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.DrawFraction(),
 		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.Now, Depth: f.Depth,
 	}
-	if search.MayBeTop && p.hasTopVacancy(f, search.WasTop) && (isLinked || p.network.MakeRoom(network.ReserveEssential)) && !slices.Contains(search.Excluded, p.ID) {
-		p.grantSlot(f, m, search.Weight, getTopSlot(at.Costs), true)
+	if search.MayBeFirstHopRelay && p.hasFirstHopRelayVacancy(f, search.WasFirstHopRelay) && (isLinked || p.network.MakeRoom(network.ReserveEssential)) && !slices.Contains(search.Excluded, p.ID) {
+		p.grantSlot(f, m, search.Weight, getFirstHopRelaySlot(at.Costs), true)
 		return
 	}
 	if search.Phase == tree.PhaseDescend {
@@ -133,11 +133,11 @@ func (p *Protocol) searchSubtree(f *Feed, m *network.Routed, search *tree.Search
 	}
 }
 
-func (p *Protocol) grantSlot(f *Feed, search *network.Routed, weight uint32, slot time.Duration, isTop bool) {
-	f.Node.Reserve(search.Origin.Peer, weight, isTop, p.Now+reservationTimeout, p.Now)
+func (p *Protocol) grantSlot(f *Feed, search *network.Routed, weight uint32, slot time.Duration, isFirstHopRelay bool) {
+	f.Node.Reserve(search.Origin.Peer, weight, isFirstHopRelay, p.Now+reservationTimeout, p.Now)
 	w := network.NewWriter()
 	tree.PutTime(&w, slot)
-	w.PutFlags(isTop)
+	w.PutFlags(isFirstHopRelay)
 	w.PutByte(f.Depth)
 	p.network.ForwardRouted(p.network.NewReply(search, wire.MsgSlot, w.Bytes))
 }

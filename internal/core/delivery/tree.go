@@ -42,18 +42,18 @@ type subscription struct {
 	// backupWinCount counts the consecutive updates that the backup delivered before the parent.
 	backupWinCount uint8
 	// reported and reportedFlags are what the parent knows of this subtree.
-	reported      tree.Report
-	reportedFlags childFlags
-	repairCount   uint8
-	RepairAt      wire.Time
-	ProbeAt       wire.Time // When the parent may be probed ahead of the next update, or zero.
-	starvedAt     wire.Time // When the parent last failed to deliver.
-	AcceptedAt    wire.Time // When the last update was new.
-	ReviewAt      wire.Time
+	reported        tree.Report
+	reportedFlags   childFlags
+	repairCount     uint8
+	RepairAt        wire.Time
+	ProbeAt         wire.Time // When the parent may be probed ahead of the next update, or zero.
+	parentStalledAt wire.Time // When the parent last failed to deliver.
+	AcceptedAt      wire.Time // When the last update was new.
+	ReviewAt        wire.Time
 	// directUntil is how long the peer expects its next update straight from a fetcher, and HoldingUntil how long as a holder.
 	directUntil, HoldingUntil wire.Time
-	// hasTopVacancy is what a parent that is the root last said.
-	hasTopVacancy, isParentRoot bool
+	// hasFirstHopRelayVacancy is what a parent that is the root last said.
+	hasFirstHopRelayVacancy, isParentRoot bool
 	// DeliveryDelay is the usual time from a request's due time to the arrival of its result.
 	DeliveryDelay time.Duration
 	// frontier is the slot that a new watcher gets, as the root last said, or zero.
@@ -66,7 +66,7 @@ type subscription struct {
 }
 
 // childFlags are the flags of a tree.Child.
-type childFlags struct{ isPlaced, isDirect, isTop, needsRoute bool }
+type childFlags struct{ isPlaced, isDirect, isFirstHopRelay, needsRoute bool }
 
 // HasChildren reports whether any neighbor has subscribed to f at this peer.
 func (f *Feed) HasChildren() bool { return len(f.Node.ListChildren()) > 0 }
@@ -85,15 +85,15 @@ func (f *Feed) SumWeights() uint32 {
 	return f.Node.SumWeights()
 }
 
-// ReviewFeed brings f's parent, root role and report in line with the links.
-func (p *Protocol) ReviewFeed(f *Feed) {
+// ReconcileFeed brings f's parent, root role and report in line with the links.
+func (p *Protocol) ReconcileFeed(f *Feed) {
 	defer p.feeds.Schedule(f.AsFeed())
 	var route *network.Link
 	if !p.feeds.IsFetchedLocally(f.AsFeed()) {
 		route = p.network.SelectNextHop(uint64(f.ID), 0)
 	}
 	isCarried := f.HasChildren() || (f.IsWatched && (!p.network.Join.IsDeferring || p.feeds.IsFetchedLocally(f.AsFeed())))
-	if p.Now < f.HoldingUntil && !isCarried && p.handler.CountWatchers(f) >= minReplicaWeight && p.computeTopCount(f) == 0 {
+	if p.Now < f.HoldingUntil && !isCarried && p.handler.CountWatchers(f) >= minReplicaWeight && p.computeFirstHopRelayCount(f) == 0 {
 		isCarried = true
 		p.scheduleReview(f, f.HoldingUntil)
 	}
@@ -102,7 +102,7 @@ func (p *Protocol) ReviewFeed(f *Feed) {
 	best := p.selectParent(f, route)
 	if !isCarried {
 		best, f.RepairAt, f.placement = nil, 0, placement{}
-		p.feeds.NoteIdle()
+		p.feeds.RecordIdle()
 		p.SetBackup(f, nil, 0)
 	}
 	if f.Backup != nil && (f.Backup.State == network.LinkClosed || p.Now >= f.backupUntil) {
@@ -131,7 +131,7 @@ func (p *Protocol) selectParent(f *Feed, route *network.Link) *network.Link {
 		p.dropPlacement(f, false)
 	case !l.IsUsable() && route != nil || l.State == network.LinkClosed || l.IsSlow() || p.Now < l.DistrustedUntil:
 		p.dropPlacement(f, l.State != network.LinkClosed || l != f.Parent)
-	case p.network.Role != network.RoleLeaf && f.Node.HasChildOnRoute() && !f.IsTop:
+	case p.network.Role != network.RoleLeaf && f.Node.HasChildOnRoute() && !f.IsFirstHopRelay:
 	case !l.IsAvoided(p.Now) || route == nil:
 		return l
 	}
@@ -178,7 +178,7 @@ func (p *Protocol) scheduleReview(f *Feed, at wire.Time) {
 func (p *Protocol) changeParent(f *Feed, parent *network.Link) {
 	former := f.Parent
 	f.Parent, f.parentSince, f.backupWinCount = parent, p.Now, 0
-	if f.isParentRoot = f.IsTop && f.IsPlaced(); f.IsPlaced() {
+	if f.isParentRoot = f.IsFirstHopRelay && f.IsPlaced(); f.IsPlaced() {
 		f.Depth = f.placedDepth
 		f.Node.SetArrival(f.placedSlot)
 	} else if parent == nil {
@@ -226,20 +226,20 @@ func (p *Protocol) EncodeChild(w *wire.Writer, f *Feed, l *network.Link) {
 		f.reported, f.reportedFlags = report, flags
 	}
 	w.PutUint64(uint64(f.ID))
-	w.PutFlags(flags.isPlaced, flags.isDirect, flags.isTop, flags.needsRoute)
+	w.PutFlags(flags.isPlaced, flags.isDirect, flags.isFirstHopRelay, flags.needsRoute)
 	report.Encode(w)
 }
 
 func (p *Protocol) getChildFlags(f *Feed, l *network.Link) childFlags {
 	return childFlags{
-		isPlaced: l == f.Placed, isDirect: p.isDirect(f), isTop: l == f.Placed && f.IsTop,
+		isPlaced: l == f.Placed, isDirect: p.isDirect(f), isFirstHopRelay: l == f.Placed && f.IsFirstHopRelay,
 		needsRoute: l != f.Placed && (f.Node.HasPlacedChild() || f.Node.HasChildOnRoute()),
 	}
 }
 
 func decodeChild(l *network.Link, r *wire.Reader) (wire.FeedID, tree.Child[*network.Link]) {
 	id, child := wire.FeedID(r.GetUint64()), tree.Child[*network.Link]{Link: l, Peer: l.Peer}
-	r.GetFlags(&child.IsPlaced, &child.IsDirect, &child.IsTop, &child.NeedsRoute)
+	r.GetFlags(&child.IsPlaced, &child.IsDirect, &child.IsFirstHopRelay, &child.NeedsRoute)
 	child.Report = tree.DecodeReport(r)
 	return id, child
 }
@@ -265,7 +265,7 @@ func (p *Protocol) HandleReport(l *network.Link, r *wire.Reader) {
 	id, child := decodeChild(l, r)
 	if f := FeedOf(p.feeds.GetPublic(id)); f != nil && !r.HasFailed && f.Node.FindChild(l) != nil {
 		f.Node.SetChild(child)
-		p.noteChildChange(f)
+		p.recordChildChange(f)
 	}
 }
 
@@ -352,13 +352,13 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 		}
 	}
 	if hasRecord && hasProof {
-		p.noteChildPosition(f, l.Peer, &known)
+		p.recordChildPosition(f, l.Peer, &known)
 	} else if !hasRecord {
-		p.noteChildPosition(f, l.Peer, nil)
+		p.recordChildPosition(f, l.Peer, nil)
 	}
 	f.bypassed = bypassed
-	p.handler.NoteRestoredCount(f, restored)
-	p.noteChildChange(f)
+	p.handler.RecordRestoredCount(f, restored)
+	p.recordChildChange(f)
 	if f.Parent != nil && f.Parent.Peer == bypassed && f.Backup == nil {
 		if next := p.network.SelectNextHop(uint64(id), bypassed); next != nil {
 			p.SetBackup(f, next, p.Now+BackupInterval)
@@ -367,8 +367,8 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 	}
 }
 
-// ReviewChild takes the subtrees behind l out of the reports while it is unresponsive.
-func (p *Protocol) ReviewChild(l *network.Link) {
+// UpdateChild takes the subtrees behind l out of the reports while it is unresponsive.
+func (p *Protocol) UpdateChild(l *network.Link) {
 	for _, entry := range p.feeds.Entries {
 		if f := FeedOf(entry.Feed); f.Node.SuspendChild(l, !l.IsUsable()) {
 			p.scheduleReview(f, p.Now+reportDelay)
@@ -382,12 +382,12 @@ func (p *Protocol) RemoveChild(l *network.Link) {
 	for _, entry := range p.feeds.Entries {
 		FeedOf(entry.Feed).Node.RemoveChild(l)
 	}
-	p.network.NoteRouteChange()
+	p.network.RecordRouteChange()
 }
 
-func (p *Protocol) noteChildChange(f *Feed) {
+func (p *Protocol) recordChildChange(f *Feed) {
 	if f.Parent == nil || f.reported.Weight == 0 || !f.IsCarried() || (!f.reportedFlags.needsRoute && f.Node.HasChildOnRoute()) {
-		p.ReviewFeed(f)
+		p.ReconcileFeed(f)
 	} else {
 		p.scheduleReview(f, p.Now+reportDelay)
 		p.feeds.Schedule(f.AsFeed())
@@ -404,7 +404,7 @@ func (p *Protocol) sendUnsubscribe(id wire.FeedID, l *network.Link) {
 func (p *Protocol) HandleUnsubscribe(l *network.Link, r *wire.Reader) {
 	if f := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))); f != nil {
 		f.Node.RemoveChild(l)
-		p.noteChildChange(f)
+		p.recordChildChange(f)
 	}
 }
 

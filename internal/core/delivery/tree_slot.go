@@ -16,7 +16,7 @@ const (
 	// A child that needs a new link must leave reserveChild links free for the peer's own parents. A subtree may use more.
 	reserveChild   = 14
 	reserveSubtree = 6
-	// maxRootChildCount bounds the links that a root gives to watchers, unless it has more tops.
+	// maxRootChildCount bounds the links that a root gives to watchers, unless it has more first-hop relays.
 	maxRootChildCount = 4
 	// holderPenalty and youthPenalty are in percent of a hop. A new tab is about three times as likely to leave as one of settledAge.
 	holderPenalty = 150
@@ -120,7 +120,7 @@ func (p *Protocol) getCosts(f *Feed) tree.Costs {
 	switch {
 	case !p.isHolding(f):
 		costs.Penalty = time.Duration(youth * float64(youthPenalty) / 100 * float64(hopTime))
-	case f.Node.CountTops(p.Now) > 1 || (f.Root == nil && p.computeTopCount(f) > 1):
+	case f.Node.CountFirstHopRelays(p.Now) > 1 || (f.Root == nil && p.computeFirstHopRelayCount(f) > 1):
 		// A holder's subtree loses a hop when a closer router joins.
 		costs.Penalty = hopTime * time.Duration(holderPenalty) / 100
 	}
@@ -133,10 +133,10 @@ func (p *Protocol) getCosts(f *Feed) tree.Costs {
 func (p *Protocol) computeSlot(f *Feed, weight uint32, isLinked bool) time.Duration {
 	reserve := reserveChild
 	switch {
-	case (!p.hasTreeLinks(f) || p.isHolding(f)) && !isLinked && (f.Root == nil || f.Node.CountPlaced(p.Now) >= max(maxRootChildCount, f.Node.CountTops(p.Now))):
+	case (!p.hasTreeLinks(f) || p.isHolding(f)) && !isLinked && (f.Root == nil || f.Node.CountPlaced(p.Now) >= max(maxRootChildCount, f.Node.CountFirstHopRelays(p.Now))):
 		// A router's links are for the overlay.
 		return tree.NoSlot
-	case f.IsTop:
+	case f.IsFirstHopRelay:
 	case weight > 1 || f.Root != nil:
 		reserve = reserveSubtree + p.network.CountLinksKeptForLeaves()
 	}
@@ -214,11 +214,11 @@ func (p *Protocol) ReleaseIdleLinks() {
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)
 		if f.Placed != nil {
-			f.Placed.NoteSubscription(p.Now)
+			f.Placed.RecordSubscription(p.Now)
 		}
 		for _, c := range f.Node.ListChildren() {
 			if c.IsPlaced {
-				c.Link.NoteSubscription(p.Now)
+				c.Link.RecordSubscription(p.Now)
 			}
 		}
 	}

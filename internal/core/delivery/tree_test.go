@@ -74,16 +74,16 @@ func TestLeavesBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
 	}
 }
 
-func TestWatchersStayLiveWhenAllTopsCrash(t *testing.T) {
+func TestWatchersStayLiveWhenAllFirstHopRelaysCrash(t *testing.T) {
 	t.Parallel()
 	n, descriptor, watchers := newLeafNetwork(t, 100, 300)
 	id := descriptor.ComputeID("test")
 	n.Run(40 * time.Second)
-	tops := n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsTop })
-	if deep := n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsWatched && f.Depth > 2 }); len(tops) < 2 || len(deep) > 5 {
-		t.Fatalf("the tree has %d tops and %d watchers over 2 hops below them, expected at least 2 and at most 5", len(tops), len(deep))
+	firstHopRelays := n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsFirstHopRelay })
+	if deep := n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsWatched && f.Depth > 2 }); len(firstHopRelays) < 2 || len(deep) > 5 {
+		t.Fatalf("the tree has %d first-hop relays and %d watchers over 2 hops below them, expected at least 2 and at most 5", len(firstHopRelays), len(deep))
 	}
-	for _, tab := range tops {
+	for _, tab := range firstHopRelays {
 		tab.IsStopped = true
 	}
 	for range 30 {
@@ -95,8 +95,8 @@ func TestWatchersStayLiveWhenAllTopsCrash(t *testing.T) {
 		}
 	}
 	n.RequireLive(omitStopped(watchers), descriptor)
-	if count := len(n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsTop })); count == 0 {
-		t.Error("the tree has no top 30 s after the crash")
+	if count := len(n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsFirstHopRelay })); count == 0 {
+		t.Error("the tree has no first-hop relay 30 s after the crash")
 	}
 }
 
@@ -146,8 +146,8 @@ func TestReplicaGetsFragmentedContentOneHopAfterTheRoot(t *testing.T) {
 	n.Loss = 0
 	root := fetch.FeedOf(n.ListRoots(id)[0].Peer.Feeds.Get(id))
 	replicas := n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Root == nil && f.Holding != nil && f.HoldingUntil != 0 })
-	if len(root.Root.ReachedTops) == 0 || len(replicas) != replication.ReplicaCount {
-		t.Fatalf("the fetcher reached %d tops and %d tabs are replicas, expected at least 1 and %d", len(root.Root.ReachedTops), len(replicas), replication.ReplicaCount)
+	if len(root.Root.ReachedFirstHopRelays) == 0 || len(replicas) != replication.ReplicaCount {
+		t.Fatalf("the fetcher reached %d first-hop relays and %d tabs are replicas, expected at least 1 and %d", len(root.Root.ReachedFirstHopRelays), len(replicas), replication.ReplicaCount)
 	}
 	for range 5 {
 		for previous := root.Record; root.Record == previous; {
@@ -176,7 +176,7 @@ func TestSubtreesReplaceACrashedParentBeforeTheNextUpdate(t *testing.T) {
 	n.Run(3*period - n.Now%period + 2*time.Second)
 	n.Loss = 0
 	var orphans []*coretest.Tab
-	for _, parent := range n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsTop && f.Membership == nil }) {
+	for _, parent := range n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsFirstHopRelay && f.Membership == nil }) {
 		parent.IsStopped = true
 		orphans = append(orphans, n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsPlaced() && f.Parent.Peer == parent.Peer.Env.ID })...)
 	}
@@ -232,23 +232,23 @@ func TestFetcherSendsFragmentedContentBeforeItsResult(t *testing.T) {
 	}
 }
 
-func TestTopsReportTheDelayOfTheirFirstHop(t *testing.T) {
+func TestFirstHopRelaysReportTheDelayOfTheirFirstHop(t *testing.T) {
 	t.Parallel()
 	const extraDelay = 150 * time.Millisecond
 	n, descriptor, _ := newLeafNetwork(t, 100, 300)
 	id := descriptor.ComputeID("test")
 	n.Run(40 * time.Second)
-	tops := n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsTop && f.Membership == nil })
-	if len(tops) < 2 {
-		t.Fatalf("%d tops are not members, expected at least 2", len(tops))
+	firstHopRelays := n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsFirstHopRelay && f.Membership == nil })
+	if len(firstHopRelays) < 2 {
+		t.Fatalf("%d first-hop relays are not members, expected at least 2", len(firstHopRelays))
 	}
 	for _, tab := range n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Membership != nil }) {
 		tab.SendDelay = extraDelay
 	}
 	n.Run(8 * descriptor.Contract.Period)
-	for _, tab := range tops {
+	for _, tab := range firstHopRelays {
 		if arrival := fetch.FeedOf(tab.Peer.Feeds.Get(id)).Node.GetArrival(); arrival < extraDelay/3 {
-			t.Errorf("top %d reports an arrival of %v, expected at least %v", tab.Index, arrival, extraDelay/3)
+			t.Errorf("first-hop relay %d reports an arrival of %v, expected at least %v", tab.Index, arrival, extraDelay/3)
 		}
 	}
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // PassOnUnverified sends an oracle's publication that this peer cannot verify to its children, whose signer sets may be newer.
-// They get it as a top does: each verifies it, and blames no link. head is the part of m's payload that a top gets.
+// They get it as a first-hop relay does: each verifies it, and blames no link. head is the part of m's payload that a first-hop relay gets.
 // A peer that has verified an update lately passes on nothing, so a working tree still stops a forgery at its first hop.
 func (p *Protocol) PassOnUnverified(f *Feed, m *network.Routed, head []byte) {
 	if f.Descriptor.Proof == nil || len(m.Record) > maxUnverifiedBytes || p.Now < f.passedOnAt+unverifiedInterval ||
@@ -38,9 +38,9 @@ func (p *Protocol) PassOnUnverified(f *Feed, m *network.Routed, head []byte) {
 	}
 }
 
-// salvageCall takes the call for volunteers from l's update of a failing oracle feed, whose record this peer cannot verify. The members
+// recoverCall takes the call for volunteers from l's update of a failing oracle feed, whose record this peer cannot verify. The members
 // may lack the new signers, and then repeat a record of the retired ones. A call is unsigned, so l could also send it without a record.
-func (p *Protocol) salvageCall(f *Feed, l *network.Link, n *feed.Notice) {
+func (p *Protocol) recoverCall(f *Feed, l *network.Link, n *feed.Notice) {
 	if f.Descriptor.Proof == nil || n.Failure == driver.StatusLive || n.CallLevel == 0 || l != f.Parent {
 		return
 	}

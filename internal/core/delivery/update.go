@@ -28,8 +28,8 @@ type hop struct {
 	popularity uint8
 	// depth is the sender's number of hops from a holder.
 	depth uint8
-	// hasTopVacancy is set only if isFromRoot.
-	isFromRoot, hasTopVacancy bool
+	// hasFirstHopRelayVacancy is set only if isFromRoot.
+	isFromRoot, hasFirstHopRelayVacancy bool
 }
 
 // PutUpdateHead writes what precedes the record of an update.
@@ -41,13 +41,13 @@ func (p *Protocol) PutUpdateHead(w *wire.Writer, f *Feed, n *feed.Notice, origin
 	w.PutDuration(originAt - sent.CheckedAt)
 	tree.PutTime(w, f.frontier)
 	w.PutRaw([]byte{f.Popularity, f.Depth})
-	w.PutFlags(f.Root != nil, p.hasTopVacancy(f, false))
+	w.PutFlags(f.Root != nil, p.hasFirstHopRelayVacancy(f, false))
 }
 
 func (p *Protocol) getUpdateHead(l *network.Link, r *wire.Reader) (wire.FeedID, feed.Notice, hop) {
 	id, n := wire.FeedID(r.GetUint64()), p.feeds.GetNotice(r, l.GetClockOffset())
 	last := hop{originAt: n.CheckedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), network.MaxHops)}
-	r.GetFlags(&last.isFromRoot, &last.hasTopVacancy)
+	r.GetFlags(&last.isFromRoot, &last.hasFirstHopRelayVacancy)
 	return id, n, last
 }
 
@@ -76,7 +76,7 @@ func (p *Protocol) sendUpdate(f *Feed, l *network.Link, m network.Message) (sequ
 
 // hasOwnCopy reports whether the fetcher has sent the latest version to c too.
 func (f *Feed) hasOwnCopy(c *tree.Child[*network.Link]) bool {
-	return (c.IsDirect && !c.IsTop) || (c.IsTop && f.Root != nil && slices.Contains(f.Root.ReachedTops, c.Peer))
+	return (c.IsDirect && !c.IsFirstHopRelay) || (c.IsFirstHopRelay && f.Root != nil && slices.Contains(f.Root.ReachedFirstHopRelays, c.Peer))
 }
 
 // forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.
@@ -126,20 +126,20 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 	}
 	record := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.Peer)
 	if record == nil {
-		p.salvageCall(f, l, &n)
+		p.recoverCall(f, l, &n)
 		p.DistrustLink(f, l)
 		return
 	}
 	order := record.Compare(f.Record)
 	if l == f.Parent && order >= 0 {
-		p.noteHop(f, last, record.HasContent || !f.IsLarge())
+		p.recordHop(f, last, record.HasContent || !f.IsLarge())
 	}
 	if isFirst := order > 0 || (order == 0 && f.Announcement != nil && record.AsOf > f.Announcement.AsOf); !f.isParentUnderTest(l, record) &&
 		(isFirst || (order == 0 && p.Now-f.AcceptedAt < p.GetBackupDelay())) {
-		p.noteDelivery(f, l, isFirst)
+		p.recordDelivery(f, l, isFirst)
 	}
 	if order > 0 && !record.HasContent {
-		if !p.isDirect(f) || p.IsLiteral() || f.IsStarved(p.Now) {
+		if !p.isDirect(f) || p.IsLiteral() || f.IsParentStalled(p.Now) {
 			p.sendPull(f, l, record)
 		}
 		f.RepairAt = p.Now + 2*p.GetBackupDelay()
@@ -147,17 +147,17 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 		return
 	}
 	p.display.SampleUpdateClock(f.AsDisplay(), record, n)
-	if p.isDirect(f) || f.IsTop {
+	if p.isDirect(f) || f.IsFirstHopRelay {
 		// The direct copy is missing this time, which says nothing about the slots below.
 		last.originAt = p.Now
 	}
 	p.AcceptUpdate(f, record, n, l, driver.OriginPeer, last.originAt)
 }
 
-// noteHop takes in the parent's description of the tree. isSample is false for an announcement that is much faster than its content.
-func (p *Protocol) noteHop(f *Feed, last hop, isSample bool) {
-	f.hasTopVacancy = last.hasTopVacancy
-	if f.frontier, f.Popularity, f.isParentRoot = last.frontier, last.popularity, last.isFromRoot; p.isDirect(f) || f.IsTop {
+// recordHop takes in the parent's description of the tree. isSample is false for an announcement that is much faster than its content.
+func (p *Protocol) recordHop(f *Feed, last hop, isSample bool) {
+	f.hasFirstHopRelayVacancy = last.hasFirstHopRelayVacancy
+	if f.frontier, f.Popularity, f.isParentRoot = last.frontier, last.popularity, last.isFromRoot; p.isDirect(f) || f.IsFirstHopRelay {
 		return
 	}
 	if f.Depth = last.depth + 1; isSample && p.Now-last.originAt < tree.NoSlot {
@@ -216,7 +216,7 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 	}
 	f.AcceptedAt = p.Now
 	p.display.UpdateDisplay(f.AsDisplay(), origin)
-	p.handler.NoteProviderStatus(f)
+	p.handler.RecordProviderStatus(f)
 	p.handler.StoreRequestCount(f)
 	p.scheduleRepair(f, previousDueAt)
 	p.handler.ConsiderVolunteering(f, n.CallLevel)

@@ -29,8 +29,8 @@ func (f *Feed) needsChildPull() bool {
 	return pull.child != 0 && f.isBehind(pull.position) && (f.Record != nil || f.IsWatched || pull.waitingChild != 0)
 }
 
-// noteChildPosition takes in a child's subscription. position is nil if the child has no record.
-func (p *Protocol) noteChildPosition(f *Feed, child wire.PeerID, position *record.Position) {
+// recordChildPosition takes in a child's subscription. position is nil if the child has no record.
+func (p *Protocol) recordChildPosition(f *Feed, child wire.PeerID, position *record.Position) {
 	pull := &f.ChildPull
 	if position == nil {
 		pull.waitingChild = child

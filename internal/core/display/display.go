@@ -67,12 +67,12 @@ func (p *Protocol) UpdateDisplay(f *Feed, origin driver.Origin) {
 		return
 	}
 	p.showRecordOrStatus(f, origin)
-	p.reviewMissingVersions(f)
+	p.updateMissingVersions(f)
 }
 
 func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 	previousStatus := f.Status
-	f.noteHigherVersion()
+	f.recordHigherVersion()
 	status, changeAt := p.EvaluateLease(f)
 	isLive, isShown := status == driver.StatusLive, false
 	if f.catchUpUntil != 0 && p.mayMissResults(f) {
@@ -81,7 +81,7 @@ func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.Now >= f.catchUpUntil {
 		if isShown = p.advanceDisplay(f, isLive); isShown {
 			f.catchUpUntil = 0
-			p.handler.NotePublication(f)
+			p.handler.RecordPublication(f)
 		}
 	}
 	if isLive && previousStatus == driver.StatusLive && p.Now < f.StaleAt && f.hasOverlappingRecord() {
@@ -156,7 +156,7 @@ func (p *Protocol) advanceDisplay(f *Feed, isLive bool) bool {
 	case next.Version < previous.Version:
 		f.epoch++
 	}
-	f.noteReplacedFork(next)
+	f.recordReplacedFork(next)
 	f.Displayed, f.DisplayedAt, f.servedBefore, f.Floor = next, p.Now, f.Notice.CheckedAt+f.Notice.CheckSpan, nil
 	return true
 }

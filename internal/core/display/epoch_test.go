@@ -428,7 +428,7 @@ func TestHeldVersionIsRequestedAtMost8Times(t *testing.T) {
 	}
 }
 
-// Each split leaves the feed's ledger in debt, and its numbering restarts every 75 s.
+// Each split leaves the feed's ledger in deficit, and its numbering restarts every 75 s.
 func TestRestartsAreFollowedAfterSplits(t *testing.T) {
 	const period, sequenceLength, shareReturnTime = 3 * time.Second, 25, 30 * time.Second
 	for _, batchLimit := range []int{0, 6} {

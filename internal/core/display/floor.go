@@ -47,8 +47,8 @@ func (p *Protocol) restoreFloor(f *Feed, options *driver.SubscribeOptions) {
 	}
 }
 
-// noteHigherVersion keeps the lowest version above the floor that a request since the restore has returned.
-func (f *Feed) noteHigherVersion() {
+// recordHigherVersion keeps the lowest version above the floor that a request since the restore has returned.
+func (f *Feed) recordHigherVersion() {
 	s := f.Floor
 	if s == nil || f.Record == nil || f.Notice.CheckedAt <= s.RestoredAt {
 		return

@@ -36,8 +36,8 @@ func (t *forkTimer) measureDuration(fork *record.Record, checkedAt wire.Time) ti
 	return checkedAt - t.startedAt
 }
 
-// noteReplacedFork precedes the display of next.
-func (f *Feed) noteReplacedFork(next *record.Record) {
+// recordReplacedFork precedes the display of next.
+func (f *Feed) recordReplacedFork(next *record.Record) {
 	switch previous := f.Displayed; {
 	case previous == nil || previous.Version != next.Version || !f.Descriptor.Contract.HasReorgs:
 		f.forks = nil

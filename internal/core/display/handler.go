@@ -9,9 +9,9 @@ import (
 type Handler interface {
 	// MergePause takes in a pause that a neighbor has seen or heard of. Few members watch a second feed that has paused.
 	MergePause(c *ProviderClock, pause schedule.Pause)
-	// NotePublication follows the display of a new version of f. The end of a pause in f makes
+	// RecordPublication follows the display of a new version of f. The end of a pause in f makes
 	// the provider's other paused feeds due, because the cause is likely to be the same.
-	NotePublication(f *Feed)
+	RecordPublication(f *Feed)
 	// HasPrivateRegression reports whether f is a private item whose last response had an older version, which no sibling has refuted.
 	HasPrivateRegression(f *Feed) bool
 	// GetOwnFailure returns the failure that keeps this peer from fetching f, or StatusLive.

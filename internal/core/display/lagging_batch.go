@@ -10,8 +10,8 @@ func (f *Feed) isVersionedItem() bool {
 	return f.Descriptor.IsBatched() && !f.Descriptor.Contract.IsUnversioned
 }
 
-// reviewMissingVersions follows an update of the display of f, and updates the other items of its endpoint if that has begun or ceased to lag.
-func (p *Protocol) reviewMissingVersions(f *Feed) {
+// updateMissingVersions follows an update of the display of f, and updates the other items of its endpoint if that has begun or ceased to lag.
+func (p *Protocol) updateMissingVersions(f *Feed) {
 	if f.Floor == nil {
 		f.leaseWatch.ClearFloor()
 	}
@@ -30,8 +30,8 @@ func (p *Protocol) reviewMissingVersions(f *Feed) {
 	}
 }
 
-// NoteUnsubscribedItem precedes the end of the subscription of f. A public feed stays in its group, but a private one leaves at once.
-func (p *Protocol) NoteUnsubscribedItem(f *Feed) {
+// RecordUnsubscribedItem precedes the end of the subscription of f. A public feed stays in its group, but a private one leaves at once.
+func (p *Protocol) RecordUnsubscribedItem(f *Feed) {
 	if f.isVersionedItem() {
 		p.missingVersions.Unsubscribe(f.getBatchFeed(), &f.leaseWatch, p.handler.HasPrivateRegression(f), p.Now)
 	}

@@ -15,9 +15,9 @@ const (
 	EventJoined EventKind = iota
 	// EventIsolated: the peer lost its last link to the mesh.
 	EventIsolated
-	// EventFetched: this peer bought a new version. Feed, Version.
+	// EventFetched: this peer fetched a new version. Feed, Version.
 	EventFetched
-	// EventStored: the holders acknowledged a version that this peer bought. Feed, Version.
+	// EventStored: the holders acknowledged a version that this peer fetched. Feed, Version.
 	EventStored
 	// EventHeld: a version that this peer holds has reached its storage, or was restored from it. Feed, Version, Hash.
 	EventHeld
@@ -63,7 +63,7 @@ type Stats struct {
 	HeldVersionCount  int
 	PaidRequestCount  uint64
 	DisplayCount      uint64
-	// SharedDisplayCount counts displayed versions that another peer bought.
+	// SharedDisplayCount counts displayed versions that another peer fetched.
 	SharedDisplayCount uint64
 	SentBytes          uint64
 	ReceivedBytes      uint64

@@ -224,7 +224,7 @@ func (s *Shortlist) RankAll() {
 
 // Remove takes in a member's resignation, sent at sentAt.
 func (s *Shortlist) Remove(peer wire.PeerID, sentAt, now wire.Time) {
-	s.noteVacancy(peer, now)
+	s.recordVacancy(peer, now)
 	s.addRemoval(removal{peer: peer, at: now, resignedAt: sentAt})
 	s.members = slices.DeleteFunc(s.members, func(m Member) bool { return m.Peer == peer })
 }
@@ -232,15 +232,15 @@ func (s *Shortlist) Remove(peer wire.PeerID, sentAt, now wire.Time) {
 // Defer takes in a member's notice that others should pay until then. It ranks last in a round that is due earlier.
 func (s *Shortlist) Defer(peer wire.PeerID, until, now wire.Time) {
 	if index := s.find(peer); index >= 0 {
-		s.noteVacancy(peer, now)
+		s.recordVacancy(peer, now)
 		s.members[index].deferredUntil, s.members[index].state = until, attemptWaiting
 		s.sortMembers()
 	}
 }
 
-// noteVacancy restarts the steps of the members behind one that gives way, because they all move up.
+// recordVacancy restarts the steps of the members behind one that gives way, because they all move up.
 // Those ahead keep their times, or volunteers that join and resign would postpone them without limit.
-func (s *Shortlist) noteVacancy(peer wire.PeerID, now wire.Time) {
+func (s *Shortlist) recordVacancy(peer wire.PeerID, now wire.Time) {
 	if index := s.find(peer); index >= 0 && s.members[index].state != attemptMissed {
 		for behind := index + 1; behind < len(s.members); behind++ {
 			s.members[behind].movedAt = now

@@ -157,10 +157,10 @@ func (t *Table) IsFetchedLocally(f *Feed) bool {
 // SetFallback starts or ends the direct fallback.
 func (t *Table) SetFallback(isFallback bool) { t.isFallback = isFallback }
 
-// NoteIdle records that some feed may have lost its last reason to exist.
-func (t *Table) NoteIdle() { t.hasIdle = true }
+// RecordIdle records that some feed may have lost its last reason to exist.
+func (t *Table) RecordIdle() { t.hasIdle = true }
 
-// RemoveIdle deletes the feeds that satisfy isIdle, if NoteIdle or Add was called since its last call.
+// RemoveIdle deletes the feeds that satisfy isIdle, if RecordIdle or Add was called since its last call.
 func (t *Table) RemoveIdle(isIdle func(f *Feed) bool) {
 	if t.hasIdle {
 		t.hasIdle = false

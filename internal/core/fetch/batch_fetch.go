@@ -72,7 +72,7 @@ func (p *Protocol) selectBatch(group *Feed) *batchRequest {
 	selected := &batchRequest{source: source.ID, share: p.getElectionShare(group)}
 	selected.items = table.Select(&batch.Request{
 		SentAt: p.Now, ArrivesAt: p.Now + p.getLead(group), Share: selected.share, Limit: batch.GetRequestLimit(group.Descriptor),
-		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group), IsInDebt: p.isGroupInDebt(group),
+		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group), IsInDeficit: p.isGroupInDeficit(group),
 	})
 	for _, item := range selected.items {
 		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
@@ -101,7 +101,7 @@ func (p *Protocol) resolveItem(source *Feed, item *batch.Item) *record.Descripto
 // each silenceSteps that this one has waited, and all that a new version has to spare if no peer has been heard from since this one's last result.
 func (p *Protocol) countUnseenRequests(group *Feed) int {
 	e, own := group.Election, group.Membership
-	if !own.IsAlone && e.repliedAt < e.Group.resultAt && e.AnsweredAt <= e.Group.resultAt {
+	if !own.IsFetchingLocally && e.repliedAt < e.Group.resultAt && e.AnsweredAt <= e.Group.resultAt {
 		own.renewAt = min(own.renewAt, p.Now+driver.TickInterval)
 		return schedule.MaxRequestsPerVersion - 2
 	}
@@ -112,7 +112,7 @@ func (p *Protocol) countUnseenRequests(group *Feed) int {
 // isRoundIrregular is batch.Request.IsIrregular for this member's next request.
 func (p *Protocol) isRoundIrregular(group *Feed) bool {
 	e := group.Election
-	return !group.Membership.IsAlone && (!e.Shortlist.IsFirst(p.ID) || group.lacksTable() || e.isUnconfirmed() || p.Now > e.GetDueTime()+p.getStep())
+	return !group.Membership.IsFetchingLocally && (!e.Shortlist.IsFirst(p.ID) || group.lacksTable() || e.isUnconfirmed() || p.Now > e.GetDueTime()+p.getStep())
 }
 
 // listTags returns nil if b is.
@@ -174,15 +174,15 @@ func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
 	switch {
 	case result.Outcome == driver.OutcomeRejected && result.ItemError != driver.ItemErrorNone:
 		o.outcome = driver.OutcomeContent
-		if culprit := batch.Bisect(q.batch.items, answer); culprit != nil {
-			outcomes = append(outcomes, p.failItem(group, culprit, result, answer))
+		if invalidItem := batch.Bisect(q.batch.items, answer); invalidItem != nil {
+			outcomes = append(outcomes, p.failItem(group, invalidItem, result, answer))
 		}
 	case result.Outcome == driver.OutcomeContent && len(result.Items) == len(q.batch.items):
 		result.IsOutdated = e.Group.Table.ObserveVersions(q.batch.listReadings(result))
 		outage := e.Group.Table.FindOutage()
 		for index, item := range q.batch.items {
 			outcome := p.observeItem(q, index, result, &o, answer)
-			if outcome.view != nil && item.NoteOwnResponse(outcome.view.Election.Record, p.Now) {
+			if outcome.view != nil && item.RecordOwnResponse(outcome.view.Election.Record, p.Now) {
 				ownUpdateCount++
 			}
 			if outcome.itemError == driver.ItemErrorInvalid && item.Plan.GetFailureCount() <= election.ShortlistSize && !group.IsLocalGroup() {
@@ -282,11 +282,11 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 		// The earlier runs' searches for the phase are not paid yet.
 		item.Postpone(overdueAt)
 	}
-	if item.NoteOutcome(o.verdict, 0); item.Ledger.GetFoundTime() != foundAt && !isRestored {
-		item.NoteOutcome(o.verdict, max(updateCount, 1))
+	if item.RecordOutcome(o.verdict, 0); item.Ledger.GetFoundTime() != foundAt && !isRestored {
+		item.RecordOutcome(o.verdict, max(updateCount, 1))
 		whole.batch.updateCount = min(whole.batch.updateCount+max(updateCount, 1), batch.MaxItemCount)
 		if previous.Record != nil && schedule.IsPause(&item.Contract, p.Now-foundAt, 0) {
-			group.GetTable().Wake(schedule.Pause{StartedAt: foundAt, EndedAt: p.Now}, p.Now)
+			group.GetTable().ResumeAfterPause(schedule.Pause{StartedAt: foundAt, EndedAt: p.Now}, p.Now)
 		}
 	}
 	if current == previous.Record {
@@ -371,6 +371,6 @@ func (p *Protocol) moveSurplusItems(group *Feed, outcomes []itemOutcome) {
 func (p *Protocol) isOwnItem(id wire.FeedID) bool {
 	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
 		group := FeedOf(entry.Feed)
-		return group.Membership != nil && !group.Membership.IsAlone && group.GetTable() != nil && group.GetTable().Find(id) != nil
+		return group.Membership != nil && !group.Membership.IsFetchingLocally && group.GetTable() != nil && group.GetTable().Find(id) != nil
 	})
 }

@@ -25,7 +25,7 @@ func (p *Protocol) listRecipients(f *Feed) (replicas, members []wire.Address) {
 
 // broadcast sends a message to the three holders and the other members, each on its own route.
 func (p *Protocol) broadcast(f *Feed, kind wire.MessageType, body, announcement []byte) {
-	if f.Membership.IsAlone {
+	if f.Membership.IsFetchingLocally {
 		return
 	}
 	f.Membership.renewAt, f.Membership.gateway = p.Now+p.AddJitter(election.RenewalInterval*3/4), p.getMemberAddress(f).Gateway
@@ -59,7 +59,7 @@ func (p *Protocol) BuildEnvelope(f *Feed, header Envelope, body []byte) []byte {
 	if header.IsForHolder || header.IsRelayed {
 		view := *p.getHolderView(f)
 		if header.IsForHolder && !header.IsRelayed {
-			view.tops = nil
+			view.firstHopRelays = nil
 		}
 		view.Encode(&w)
 	}
@@ -87,7 +87,7 @@ func (p *Protocol) openEnvelope(m *network.Routed, r *wire.Reader) (*Feed, Envel
 	}
 	e := p.OpenElection(f)
 	if e.IsHolder = e.IsHolder || header.IsForHolder; header.IsForHolder && m.Mode == network.RouteToKey && f.Root == nil {
-		p.delivery.ReviewFeed(f.AsDelivery())
+		p.delivery.ReconcileFeed(f.AsDelivery())
 	}
 	if header.IsRelayed {
 		p.setHolderView(f, header.HolderView)
@@ -101,7 +101,7 @@ func (p *Protocol) openEnvelope(m *network.Routed, r *wire.Reader) (*Feed, Envel
 func (p *Protocol) getHolderView(f *Feed) *HolderView {
 	e := f.Election
 	if f.Root != nil {
-		p.setHolderView(f, HolderView{append([]wire.PeerID{p.ID}, p.listOtherHolders(f)...), f.SumWeights(), f.ListTops(), e.UnansweredCallCount})
+		p.setHolderView(f, HolderView{append([]wire.PeerID{p.ID}, p.listOtherHolders(f)...), f.SumWeights(), f.ListFirstHopRelays(), e.UnansweredCallCount})
 	}
 	return &e.HolderView
 }

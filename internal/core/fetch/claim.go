@@ -135,7 +135,7 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 	if f == nil || r.HasFailed {
 		return
 	}
-	defer p.ReviewElection(f)
+	defer p.ReconcileElection(f)
 	e, sender := f.Election, m.Origin.Peer
 	isFirstHolder := m.Mode == network.RouteToKey && f.Root != nil
 	if isFirstHolder && c.hasRound && (!e.HasRound() || (f.Announcement == nil && (!f.IsGroup() || f.lacksTable()))) && sender != p.ID {
@@ -181,12 +181,12 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 	case claimRequest:
 		if sender != p.ID {
 			p.hearMember(f, m)
-			p.noteRequest(f, sender, &c, m.Stamp)
+			p.recordClaimedRequest(f, sender, &c, m.Stamp)
 		}
 	case claimIntent:
 		if sender != p.ID {
 			p.hearMember(f, m)
-			p.noteIntent(f, sender)
+			p.recordIntent(f, sender)
 		}
 	case claimDefer:
 		e.Shortlist.Defer(sender, m.Stamp+min(c.duration, schedule.MaxRetryAfter), p.Now)
@@ -194,7 +194,7 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 		if sender != p.ID {
 			if c.requestID != 0 {
 				// The resignation can overtake the announcement of the request that it abandons.
-				p.noteRequest(f, sender, &c, m.Stamp)
+				p.recordClaimedRequest(f, sender, &c, m.Stamp)
 			}
 			e.Shortlist.Remove(sender, m.Stamp, p.Now)
 		}
@@ -261,8 +261,8 @@ func (p *Protocol) hearMember(f *Feed, m *network.Routed) bool {
 	return list.Hear(m.Origin, m.Stamp, p.Now)
 }
 
-// noteRequest enters an announced request in the ledger, and makes the other members wait for it.
-func (p *Protocol) noteRequest(f *Feed, fetcher wire.PeerID, c *claim, announcedAt wire.Time) {
+// recordClaimedRequest enters an announced request in the ledger, and makes the other members wait for it.
+func (p *Protocol) recordClaimedRequest(f *Feed, fetcher wire.PeerID, c *claim, announcedAt wire.Time) {
 	e := f.Election
 	if e.observationIDs.contains(c.requestID) {
 		// The result overtook the announcement.
@@ -284,7 +284,7 @@ func (p *Protocol) noteRequest(f *Feed, fetcher wire.PeerID, c *claim, announced
 		}
 	}
 	if f.Descriptor.Contract.Timing == record.TimingLongPoll {
-		e.Ledger.NoteOpenPoll(c.requestID, min(announcedAt, p.Now))
+		e.Ledger.RecordOpenPoll(c.requestID, min(announcedAt, p.Now))
 	} else if c.kind == claimRequest && c.elapsed > 0 {
 		if e.Ledger.MarkSlow(c.requestID); e.Group != nil {
 			e.Group.Table.MarkSlow(c.requestID)
@@ -292,8 +292,8 @@ func (p *Protocol) noteRequest(f *Feed, fetcher wire.PeerID, c *claim, announced
 	}
 }
 
-// noteIntent makes a member wait for another's request, unless it has declared its own with a lower ticket.
-func (p *Protocol) noteIntent(f *Feed, sender wire.PeerID) {
+// recordIntent makes a member wait for another's request, unless it has declared its own with a lower ticket.
+func (p *Protocol) recordIntent(f *Feed, sender wire.PeerID) {
 	own, seed := f.Membership, election.NewSeed(f.ID, f.Election.Record)
 	if own != nil && own.Request == nil && (own.intentAt == 0 || seed.DrawTicket(sender) < seed.DrawTicket(p.ID)) {
 		own.intentAt, f.Election.blockedUntil = 0, p.Now+2*intentSteps*p.getStep()
@@ -373,10 +373,10 @@ func (p *Protocol) HandleRound(m *network.Routed, r *wire.Reader) {
 	if reply.table != nil {
 		reply.table.AllowForTransit(p.Now - m.GetUnbiasedStamp())
 	}
-	defer p.ReviewElection(f)
+	defer p.ReconcileElection(f)
 	e, own := f.Election, f.Membership
 	e.repliedAt = p.Now
-	e.noteHolderReply(&reply, m.Stamp)
+	e.recordHolderReply(&reply, m.Stamp)
 	if len(reply.Holders) > 0 && reply.Holders[0] == m.Origin.Peer {
 		p.setHolderView(f, reply.HolderView)
 	}
@@ -385,7 +385,7 @@ func (p *Protocol) HandleRound(m *network.Routed, r *wire.Reader) {
 		p.mergeTable(f, reply.table)
 	}
 	switch {
-	case own == nil || own.IsAlone:
+	case own == nil || own.IsFetchingLocally:
 	case reply.isOverfull && p.isRefutedBy(f, m.Origin.Peer):
 		p.withdraw(f)
 	case reply.confirmedID == 0 && own.isConfirmed && own.Request == nil && !e.Shortlist.IsRanked(p.ID) &&
@@ -393,7 +393,7 @@ func (p *Protocol) HandleRound(m *network.Routed, r *wire.Reader) {
 		// No fetcher may know this member, and the first holder relays nothing to it.
 		p.SuspendMembership(f)
 	case reply.confirmedID == 0:
-		p.noteListing(f, m.Origin.Peer, isListed(reply.members, p.ID))
+		p.recordListing(f, m.Origin.Peer, isListed(reply.members, p.ID))
 	case own.Outbox != nil && own.Outbox.ID == reply.confirmedID:
 		if confirmed := own.Outbox.Round.Record; confirmed != nil {
 			p.confirmStoredContent(f.ID, confirmed.Version, store.GetDigest(confirmed.Hash))
@@ -434,14 +434,14 @@ func (p *Protocol) MergeReply(f *Feed, reply *RoundReply) {
 	if !reply.HasRound {
 		return
 	}
-	// Only the members know that another feed has woken this one.
-	isWoken := e.Plan.WasWoken() && reply.Round.AnsweredAt < e.AnsweredAt+p.getStep()
+	// Only the members know that another feed has resumed this one.
+	isResumed := e.Plan.WasResumed() && reply.Round.AnsweredAt < e.AnsweredAt+p.getStep()
 	// Only a later answer postpones a request that is due, or repeated replies would do so without limit.
 	isDue := p.Now >= e.GetDueTime() && reply.Round.AnsweredAt < e.AnsweredAt+p.getStep()/2
 	// A peer that has missed earlier failures takes the last one for its fetcher's own. The reply corrects that once.
 	hasMissedFailures := e.Failure == driver.StatusLive && e.Failures != (election.FailureLog{}) && reply.Round.Failure != driver.StatusLive &&
 		reply.Round.AnsweredAt > e.AnsweredAt-p.getStep()/2
-	if order > 0 || !e.HasRound() || (order == 0 && !isWoken && (!isDue || hasMissedFailures) && reply.Round.GetDueTime() > e.GetDueTime()+p.getStep()/2) {
+	if order > 0 || !e.HasRound() || (order == 0 && !isResumed && (!isDue || hasMissedFailures) && reply.Round.GetDueTime() > e.GetDueTime()+p.getStep()/2) {
 		p.StartRound(f, reply.Round)
 	}
 	if content := reply.Round.Record; order >= 0 && f.Root != nil {

@@ -123,7 +123,7 @@ func (p *Protocol) HandleEnroll(m *network.Routed, r *wire.Reader) {
 	if !isNews {
 		return
 	}
-	if p.ReviewGroup(group); isEnrollment && group.lacksTable() {
+	if p.ReconcileGroup(group); isEnrollment && group.lacksTable() {
 		// The members that have the table go first.
 		p.advanceDueTime(group, p.Now+batch.GetSpacing(group.Descriptor))
 	}
@@ -157,7 +157,7 @@ func (p *Protocol) enrollItem(m *network.Routed, id wire.FeedID, r *wire.Reader)
 	e := p.OpenElection(group)
 	if isFirstHolder {
 		e.IsHolder, capacity = true, batch.GetCapacity(group.Descriptor)
-		p.delivery.ReviewFeed(group.AsDelivery())
+		p.delivery.ReconcileFeed(group.AsDelivery())
 	}
 	item := e.Group.Table.Find(id)
 	isCountOnly := tree.Root == 0 && len(state.Bytes) > 0
@@ -186,7 +186,7 @@ func (p *Protocol) enrollItem(m *network.Routed, id wire.FeedID, r *wire.Reader)
 				hasChanged = true
 			}
 			if item.Inherit(displayed, count, lastLevel); count.At < p.network.Share.ReducedAt {
-				item.NoteSplitSince(count)
+				item.RecordSplitSince(count)
 			}
 			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.Now)
 		}
@@ -199,8 +199,8 @@ func (p *Protocol) enrollItem(m *network.Routed, id wire.FeedID, r *wire.Reader)
 	return group, hasChanged || (item != nil && e.Failure == driver.StatusLive && p.Now >= e.blockedUntil+driver.TickInterval)
 }
 
-// noteGroup takes in that the group at level lists f, and reports whether it should. Otherwise it withdraws f from that group.
-func (p *Protocol) noteGroup(f *Feed, level uint8) bool {
+// recordGroup takes in that the group at level lists f, and reports whether it should. Otherwise it withdraws f from that group.
+func (p *Protocol) recordGroup(f *Feed, level uint8) bool {
 	own := &f.Calls.enrollment
 	if f.SumWeights() > 0 {
 		own.unwatchedAt = 0
@@ -221,15 +221,15 @@ func (p *Protocol) noteGroup(f *Feed, level uint8) bool {
 	return true
 }
 
-// noteGroupAnswer postpones the next enrollment until the request that is due at dueAt is overdue.
-func (p *Protocol) noteGroupAnswer(f *Feed, dueAt wire.Time) {
+// recordGroupAnswer postpones the next enrollment until the request that is due at dueAt is overdue.
+func (p *Protocol) recordGroupAnswer(f *Feed, dueAt wire.Time) {
 	own := &f.Calls.enrollment
 	own.enrollAt, own.enrollCount = min(max(dueAt, p.Now), p.Now+delivery.MaxRepairInterval+f.Descriptor.Contract.Period)+3*p.delivery.GetBackupDelay(), 0
 	f.Calls.ActAt = min(f.Calls.ActAt, own.enrollAt)
 }
 
-// noteItemPublication follows a fetcher's publication of a batched feed.
-func (p *Protocol) noteItemPublication(f *Feed, published *record.Record, n feed.Notice) {
+// recordItemPublication follows a fetcher's publication of a batched feed.
+func (p *Protocol) recordItemPublication(f *Feed, published *record.Record, n feed.Notice) {
 	if f.Root == nil || n.Group.Level == 0 || !f.Descriptor.IsBatched() {
 		return
 	}
@@ -237,8 +237,8 @@ func (p *Protocol) noteItemPublication(f *Feed, published *record.Record, n feed
 		f.Calls.Stored, f.Calls.storedNotice = published, n
 	}
 	// The next enrollment asks for content that is missing, and tells the group of a later record.
-	if p.noteGroup(f, n.Group.Level) && f.FindContent(published) != nil && published.Compare(f.Record) >= 0 {
-		p.noteGroupAnswer(f, n.DueAt)
+	if p.recordGroup(f, n.Group.Level) && f.FindContent(published) != nil && published.Compare(f.Record) >= 0 {
+		p.recordGroupAnswer(f, n.DueAt)
 	}
 	// The request of a withdrawn group counts toward the version's limit in the other. A popularity may be off by one, so that it does not flap.
 	excess := bits.Len32(f.SumWeights()) - int(n.Group.Popularity)
@@ -300,7 +300,7 @@ func (p *Protocol) HandleItem(m *network.Routed, r *wire.Reader) {
 	case f == nil || f.Root == nil || !f.Descriptor.IsBatched():
 		p.SendWithdrawal(group, m.Feed)
 		return
-	case !p.noteGroup(f, received.Level):
+	case !p.recordGroup(f, received.Level):
 		return
 	}
 	f.SetGroupLevel(received.Level)
@@ -315,7 +315,7 @@ func (p *Protocol) HandleItem(m *network.Routed, r *wire.Reader) {
 		}
 		p.SpreadCall(f, election.ComputeCallLevel(watcherCount, received.memberCount, received.unansweredCallCount), f.Notice.Failure)
 	case received.failure != driver.StatusLive:
-		p.noteGroupAnswer(f, p.Now+received.retryDelay)
+		p.recordGroupAnswer(f, p.Now+received.retryDelay)
 		p.spreadItemFailure(f, &received)
 	}
 	p.feeds.Schedule(f.AsFeed())

@@ -22,7 +22,7 @@ type Feed struct {
 	cooldown     cooldown
 	updateCredit updateCredit
 	CapKey       string
-	// ResolveItem is set on a watched, batched feed, and LocalGroup while the peer buys that feed alone.
+	// ResolveItem is set on a watched, batched feed, and LocalGroup while the peer fetches that feed alone.
 	ResolveItem func(parameter string) *record.Descriptor
 	LocalGroup  *Feed
 	// wasRequested means that this peer has made a request for a group that listed the feed.
@@ -69,7 +69,7 @@ func (p *Protocol) ForgetTimes(f *Feed) {
 	f.ResetTimes()
 	f.EndRootRole()
 	f.Election, f.Membership, f.LocalGroup = nil, nil, nil
-	p.feeds.NoteIdle()
+	p.feeds.RecordIdle()
 	p.display.UpdateStatus(f.AsDisplay())
 	p.feeds.Schedule(f.AsFeed())
 }

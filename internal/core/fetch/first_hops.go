@@ -12,44 +12,44 @@ import (
 
 const (
 
-	// formerTopTimeout lets the tops move to a new root before the members forget them.
-	formerTopTimeout = 15 * time.Second
+	// formerFirstHopRelayTimeout lets the first-hop relays move to a new root before the members forget them.
+	formerFirstHopRelayTimeout = 15 * time.Second
 )
 
-// top is a member's knowledge of one top.
-type top struct {
+// firstHopRelay is a member's knowledge of one first-hop relay.
+type firstHopRelay struct {
 	wire.Address
 	listedAt wire.Time
 }
 
-// setHolderView takes in the root's view, and keeps the tops that it no longer lists for a while.
+// setHolderView takes in the root's view, and keeps the first-hop relays that it no longer lists for a while.
 func (p *Protocol) setHolderView(f *Feed, view HolderView) {
 	e := f.Election
 	e.HolderView = view
 	if f.Membership == nil || len(view.Holders) == 0 {
 		return
 	}
-	e.knownTops = slices.DeleteFunc(e.knownTops, func(t top) bool {
-		return slices.Contains(view.tops, t.Peer) || p.Now-t.listedAt > formerTopTimeout+f.GetUpdateInterval()
+	e.knownFirstHopRelays = slices.DeleteFunc(e.knownFirstHopRelays, func(t firstHopRelay) bool {
+		return slices.Contains(view.firstHopRelays, t.Peer) || p.Now-t.listedAt > formerFirstHopRelayTimeout+f.GetUpdateInterval()
 	})
-	for _, peer := range view.tops {
-		e.knownTops = driver.AppendBounded(e.knownTops, top{wire.Address{Peer: peer, Gateway: view.Holders[0]}, p.Now}, delivery.MaxListedTops)
+	for _, peer := range view.firstHopRelays {
+		e.knownFirstHopRelays = driver.AppendBounded(e.knownFirstHopRelays, firstHopRelay{wire.Address{Peer: peer, Gateway: view.Holders[0]}, p.Now}, delivery.MaxListedFirstHopRelays)
 	}
 }
 
-// linkToTops keeps a member's links to the tops.
-func (p *Protocol) linkToTops(f *Feed) {
+// linkToFirstHopRelays keeps a member's links to the first-hop relays.
+func (p *Protocol) linkToFirstHopRelays(f *Feed) {
 	e := f.Election
-	for _, t := range e.knownTops {
-		if slices.Contains(e.tops, t.Peer) {
+	for _, t := range e.knownFirstHopRelays {
+		if slices.Contains(e.firstHopRelays, t.Peer) {
 			p.pinLink(f, t.Address, true)
 		}
 	}
 }
 
-// sendToTops sends a publication to each top that this fetcher has a link to, and returns those.
-func (p *Protocol) sendToTops(f *Feed, m *network.Routed) (reached []wire.PeerID) {
-	for _, t := range f.Election.knownTops {
+// sendToFirstHopRelays sends a publication to each first-hop relay that this fetcher has a link to, and returns those.
+func (p *Protocol) sendToFirstHopRelays(f *Feed, m *network.Routed) (reached []wire.PeerID) {
+	for _, t := range f.Election.knownFirstHopRelays {
 		if l := p.network.Links.GetUsable(t.Peer); l != nil && l.Via == nil && !l.IsAvoided(p.Now) {
 			copied := *m
 			p.network.SendRoutedOver(l, copied.AddressTo(t.Address))

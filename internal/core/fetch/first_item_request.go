@@ -8,7 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 )
 
-// A new batched feed's first request comes from that feed's allowance, so the debt of the group's other feeds does not delay it.
+// A new batched feed's first request comes from that feed's allowance, so the deficit of the group's other feeds does not delay it.
 // A tab's own ledger yields once to each feed that the tab watches. Any peer can enroll feeds, so it yields to all others only at a bounded rate.
 
 // Up to MaxForeignRequestCount first requests for other tabs' feeds pass a tab's own ledger at once, and then one per ForeignRequestInterval.
@@ -49,8 +49,8 @@ func (b *batchRequest) hasFirstRequest() bool {
 	return b != nil && b.share >= batch.SplitShare && slices.ContainsFunc(b.items, (*batch.Item).HasNoRequest)
 }
 
-// isGroupInDebt reports whether the group's ledger or this tab's own refuses a request now.
-func (p *Protocol) isGroupInDebt(group *Feed) bool {
+// isGroupInDeficit reports whether the group's ledger or this tab's own refuses a request now.
+func (p *Protocol) isGroupInDeficit(group *Feed) bool {
 	e, contract := group.Election, &group.Descriptor.Contract
 	return max(e.Ledger.GetNextRequestTime(p.Now, contract, p.getElectionShare(group)), e.Group.OwnLedger.GetNextRequestTime(p.Now, contract, 1)) > p.Now
 }
@@ -64,10 +64,10 @@ func (p *Protocol) endFirstRequests(group *Feed) {
 	}
 }
 
-// buildEnrollmentReply calls for volunteers among a new feed's watchers if the group is in debt, as its members then may be too.
+// buildEnrollmentReply calls for volunteers among a new feed's watchers if the group is in deficit, as its members then may be too.
 func (p *Protocol) buildEnrollmentReply(group *Feed, item *batch.Item) itemMessage {
 	e, share := group.Election, p.getElectionShare(group)
-	if !item.IsFirstRequestDue(p.Now, share) || share < batch.SplitShare || !p.isGroupInDebt(group) {
+	if !item.IsFirstRequestDue(p.Now, share) || share < batch.SplitShare || !p.isGroupInDeficit(group) {
 		return itemMessage{}
 	}
 	memberCount := e.Shortlist.CountAvailable(p.Now)

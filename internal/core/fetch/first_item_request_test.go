@@ -12,9 +12,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
-// newIndebtedSource returns a source of feedCount feeds. The retries of the first 5, which the provider
-// does not know, have put the group of the only paying tab in debt. That tab's declaration allows the first allowedCount.
-func newIndebtedSource(t *testing.T, feedCount, allowedCount int) *batchedSource {
+// newSourceWithDeficit returns a source of feedCount feeds. The retries of the first 5, which the provider
+// does not know, have put the group of the only paying tab in deficit. That tab's declaration allows the first allowedCount.
+func newSourceWithDeficit(t *testing.T, feedCount, allowedCount int) *batchedSource {
 	n := coretest.NewNetwork(t, 1)
 	s := newBatchedSource(n, batchedContracts["declared"], feedCount)
 	s.isMissing = func(index int) bool { return index < 5 }
@@ -32,18 +32,18 @@ func newIndebtedSource(t *testing.T, feedCount, allowedCount int) *batchedSource
 	return s
 }
 
-// countRequestsInDebt runs for duration, and checks the first tab's invariants while each of its requests is open.
+// countRequestsInDeficit runs for duration, and checks the first tab's invariants while each of its requests is open.
 // It returns the number of requests that the group's ledger would have refused just before they were sent.
-func countRequestsInDebt(n *coretest.Network, duration time.Duration) (count int) {
+func countRequestsInDeficit(n *coretest.Network, duration time.Duration) (count int) {
 	n.T.Helper()
 	p := n.Tabs[0].Peer
 	for range duration / coretest.Latency {
 		requestCount := p.Env.Stats.PaidRequestCount
-		isInDebt := slices.ContainsFunc(p.Feeds.Entries, func(entry feed.Entry) bool {
+		isInDeficit := slices.ContainsFunc(p.Feeds.Entries, func(entry feed.Entry) bool {
 			f := fetch.FeedOf(entry.Feed)
 			return f.IsGroup() && f.Membership != nil && f.Election.Ledger.GetNextRequestTime(p.Env.Now, &f.Descriptor.Contract, 1) > p.Env.Now+2*driver.TickInterval
 		})
-		if n.Run(coretest.Latency); isInDebt && p.Env.Stats.PaidRequestCount > requestCount {
+		if n.Run(coretest.Latency); isInDeficit && p.Env.Stats.PaidRequestCount > requestCount {
 			count++
 		}
 		if err := p.CheckInvariants(); err != nil {
@@ -54,24 +54,24 @@ func countRequestsInDebt(n *coretest.Network, duration time.Duration) (count int
 	return count
 }
 
-func TestFirstRequestOfAFeedInAnIndebtedGroupKeepsTheInvariants(t *testing.T) {
+func TestFirstRequestOfAFeedInAGroupInDeficitKeepsTheInvariants(t *testing.T) {
 	t.Parallel()
-	s := newIndebtedSource(t, 6, 6)
+	s := newSourceWithDeficit(t, 6, 6)
 	n := s.network
 	s.subscribeFeeds(n.Tabs[0], s.feeds[5:])
-	if count := countRequestsInDebt(n, driver.FreshnessBound); count != 1 {
+	if count := countRequestsInDeficit(n, driver.FreshnessBound); count != 1 {
 		t.Errorf("%d requests passed the group's ledger, expected the new feed's first one", count)
 	}
 }
 
-func TestRefusedFeedsLetNoRequestPassTheLedgerOfAnIndebtedGroup(t *testing.T) {
+func TestRefusedFeedsLetNoRequestPassTheLedgerOfAGroupInDeficit(t *testing.T) {
 	t.Parallel()
-	s := newIndebtedSource(t, 25, 5)
+	s := newSourceWithDeficit(t, 25, 5)
 	n := s.network
 	watcher := n.AddTab(driver.Options{IsReceiveOnly: true})
 	for feeds := range slices.Chunk(s.feeds[5:], 1) {
 		s.subscribeFeeds(watcher, feeds)
-		if count := countRequestsInDebt(n, 15*time.Second); count != 0 {
+		if count := countRequestsInDeficit(n, 15*time.Second); count != 0 {
 			t.Fatalf("%d requests passed the group's ledger after the enrollment of refused feed %s, expected 0", count, feeds[0].Descriptor.Name)
 		}
 	}

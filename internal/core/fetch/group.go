@@ -110,8 +110,8 @@ func (p *Protocol) openElectionFeed(f *Feed) *Feed {
 	return group
 }
 
-// reviewLocalGroup keeps a batched feed in one of the tab's own groups exactly while the tab buys it alone.
-func (p *Protocol) reviewLocalGroup(f *Feed) {
+// reconcileLocalGroup keeps a batched feed in one of the tab's own groups exactly while the tab fetches it alone.
+func (p *Protocol) reconcileLocalGroup(f *Feed) {
 	group := f.LocalGroup
 	switch isAlone := f.IsWatched && p.feeds.IsFetchedLocally(f.AsFeed()); {
 	case isAlone && group == nil:
@@ -124,9 +124,9 @@ func (p *Protocol) reviewLocalGroup(f *Feed) {
 	default:
 		return
 	}
-	if p.reviewMembership(group); group.Membership != nil {
+	if p.reconcileMembership(group); group.Membership != nil {
 		group.Membership.notBefore = max(group.Membership.notBefore, p.Now+gatherDelay)
-		p.ReviewGroup(group)
+		p.ReconcileGroup(group)
 	}
 }
 
@@ -163,8 +163,8 @@ func (p *Protocol) isGroupIdle(f *Feed) bool {
 	return f.hasWatchedItems() && !f.lacksTable() && f.GetTable().Select(&request) == nil
 }
 
-// ReviewGroup moves the round's due time forward if the table calls for an earlier request.
-func (p *Protocol) ReviewGroup(group *Feed) {
+// ReconcileGroup moves the round's due time forward if the table calls for an earlier request.
+func (p *Protocol) ReconcileGroup(group *Feed) {
 	if !group.lacksTable() {
 		p.advanceDueTime(group, p.getTableDueTime(group, 1))
 	}
@@ -177,7 +177,7 @@ func (p *Protocol) advanceDueTime(group *Feed, dueAt wire.Time) {
 		e.blockedUntil = min(e.blockedUntil, p.Now)
 		p.StartRound(group, e.Round)
 	}
-	p.ReviewElection(group)
+	p.ReconcileElection(group)
 }
 
 // getAllowedTime returns when the ledger allows the next request. For a group, this peer's own table and its own ledger must allow it too.
@@ -191,7 +191,7 @@ func (p *Protocol) getAllowedTime(f *Feed) wire.Time {
 		}
 		return allowedAt
 	}
-	e.Group.Table.NoteShare(p.Now+p.getLead(f), share)
+	e.Group.Table.RecordShare(p.Now+p.getLead(f), share)
 	hasFirstRequest, hasOwnFirstRequest := p.findFirstRequests(f, share)
 	if hasFirstRequest {
 		allowedAt = p.Now
@@ -249,15 +249,15 @@ func (p *Protocol) mergeTable(group *Feed, received *batch.Table) {
 		own.notBefore = 0
 		p.StartRound(group, group.Election.Round)
 	}
-	p.ReviewGroup(group)
-	p.ReviewElection(group)
+	p.ReconcileGroup(group)
+	p.ReconcileElection(group)
 	p.linkToGroup(group)
 }
 
 // linkToGroup keeps a member's links to the other members, one of which needs the table before the next request, and to the roots
 // of the group's feeds, the most popular first. Those save a route through the overlay, and spread the records over many congestion windows.
 func (p *Protocol) linkToGroup(group *Feed) {
-	if !group.IsGroup() || !group.IsConfirmedMember() || group.Membership.IsAlone {
+	if !group.IsGroup() || !group.IsConfirmedMember() || group.Membership.IsFetchingLocally {
 		return
 	}
 	for _, m := range group.Election.Shortlist.ListMembers() {
@@ -279,7 +279,7 @@ func (p *Protocol) linkToGroup(group *Feed) {
 // computeGroupLoad returns the number of groups of the mesh that this peer is a member of. A congested tab counts more.
 func (p *Protocol) computeGroupLoad() (load int) {
 	for _, entry := range p.feeds.Entries {
-		if f := FeedOf(entry.Feed); f.IsGroup() && f.Membership != nil && !f.Membership.IsAlone {
+		if f := FeedOf(entry.Feed); f.IsGroup() && f.Membership != nil && !f.Membership.IsFetchingLocally {
 			load++
 		}
 	}

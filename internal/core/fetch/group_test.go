@@ -250,7 +250,7 @@ func TestForgedTablesCannotRaiseATabsBill(t *testing.T) {
 				item.State = batch.State{}
 				e.Ledger.SettleBatch(uint32(step), victim.Peer.Env.Now, 100, time.Millisecond)
 				e.AnsweredAt = 1
-				victim.Peer.Fetch.ReviewGroup(group)
+				victim.Peer.Fetch.ReconcileGroup(group)
 			}
 		})
 		sender.Call(func(now core.Time) {

@@ -13,7 +13,7 @@ func (p *Protocol) CheckInvariants() error {
 			return fmt.Errorf("feed %x has only one of a root's two states, expected both or neither", f.ID)
 		}
 		e := f.Election
-		if f.IsPrivate && (f.Root != nil || f.Holding != nil || (f.Membership != nil && !f.Membership.IsAlone) ||
+		if f.IsPrivate && (f.Root != nil || f.Holding != nil || (f.Membership != nil && !f.Membership.IsFetchingLocally) ||
 			(e != nil && (e.IsHolder || len(e.Holders) > 0 || len(e.Shortlist.ListMembers()) > 1))) {
 			return fmt.Errorf("private feed %x has a holder or another member, expected none", f.ID)
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // The longer delay makes the root take the links of live winners for failed.
-func TestWinnersThatAreDroppedAsUnresponsiveBuyAVersionAtMostEightTimes(t *testing.T) {
+func TestWinnersThatAreDroppedAsUnresponsiveFetchAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
 	checkCostOfUnresponsiveWinners(t, fetch.ElectionLifetime)
 }
@@ -88,7 +88,7 @@ func TestWinnersThatCrashBeforeTheDueTimeDoNotDelayTheNextVersion(t *testing.T) 
 	}
 }
 
-func TestWinnersThatCrashInARowBuyAVersionAtMostEightTimes(t *testing.T) {
+func TestWinnersThatCrashInARowFetchAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
 	checkCostOfLostWinners(t, 12*time.Minute, crashTab)
 }
@@ -100,7 +100,7 @@ func TestFeedIsLiveTwoMinutesAfterTwelveWinnersCrashInARow(t *testing.T) {
 
 func crashTab(tab *coretest.Tab) { tab.IsStopped = true }
 
-func TestWinnersThatCloseInARowBuyAVersionAtMostEightTimes(t *testing.T) {
+func TestWinnersThatCloseInARowFetchAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
 	checkCostOfLostWinners(t, 12*time.Minute, closeTab)
 }
@@ -147,7 +147,7 @@ func checkCostOfLostWinners(t *testing.T, duration time.Duration, stopTab func(*
 	n.RequireLive(slices.DeleteFunc(n.ListRunning(), func(tab *coretest.Tab) bool { return tab == root }), descriptor)
 }
 
-func TestFetchersThatCrashInARowBuyAStoppedVersionAtMostEightTimes(t *testing.T) {
+func TestFetchersThatCrashInARowFetchAStoppedVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		n := coretest.NewSeededNetwork(t, seed, 40)

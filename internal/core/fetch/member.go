@@ -20,7 +20,7 @@ import (
 
 const (
 	memberTerm = 4 * time.Minute
-	// minMemberTerm is that of a poor fetcher.
+	// minMemberTerm is that of a slow fetcher.
 	minMemberTerm = 10 * time.Second
 	// firstResponseTime is assumed for a feed that has had no response.
 	firstResponseTime = time.Second
@@ -38,10 +38,10 @@ const (
 // membership is a watcher's state while it may have to fetch.
 type membership struct {
 	registration
-	// IsAlone marks the membership of a feed that the peer buys for itself.
-	IsAlone bool
-	ActAt   wire.Time
-	termEnd wire.Time
+	// IsFetchingLocally marks the membership of a feed that the peer fetches for itself.
+	IsFetchingLocally bool
+	ActAt             wire.Time
+	termEnd           wire.Time
 	// renewAt is when the others must hear from this member again.
 	renewAt wire.Time
 	// gateway is that of the address in this member's last message.
@@ -76,14 +76,14 @@ func (p *Protocol) getMemberAddress(f *Feed) wire.Address {
 	return p.network.GetAddress(^uint64(f.ID))
 }
 
-// reviewMembership starts or ends the membership of a feed that the peer buys alone.
-func (p *Protocol) reviewMembership(f *Feed) {
+// reconcileMembership starts or ends the membership of a feed that the peer fetches alone.
+func (p *Protocol) reconcileMembership(f *Feed) {
 	if f.Descriptor.IsBatched() {
-		p.reviewLocalGroup(f)
+		p.reconcileLocalGroup(f)
 		return
 	}
 	isAlone := (f.IsWatched || f.hasWatchedItems()) && p.feeds.IsFetchedLocally(f.AsFeed())
-	if f.Membership != nil && f.Membership.IsAlone != isAlone {
+	if f.Membership != nil && f.Membership.IsFetchingLocally != isAlone {
 		p.endMembership(f)
 	}
 	if own := f.Membership; own != nil && own.gateway != 0 && p.network.IsAddressOutdated(own.gateway) {
@@ -94,7 +94,7 @@ func (p *Protocol) reviewMembership(f *Feed) {
 		e.Shortlist = election.Shortlist{}
 		p.StartRound(f, e.Round)
 		e.Shortlist.Hear(wire.Address{Peer: p.ID, Gateway: p.ID}, p.Now, p.Now)
-		f.Membership = &membership{IsAlone: true, registration: registration{isConfirmed: true}, ActAt: p.Now, termEnd: wire.Never, renewAt: wire.Never}
+		f.Membership = &membership{IsFetchingLocally: true, registration: registration{isConfirmed: true}, ActAt: p.Now, termEnd: wire.Never, renewAt: wire.Never}
 	}
 }
 
@@ -103,7 +103,7 @@ func (p *Protocol) Resign(f *Feed) {
 	if f.Membership == nil {
 		return
 	}
-	if !f.Membership.IsAlone && f.Election.askedAt != 0 {
+	if !f.Membership.IsFetchingLocally && f.Election.askedAt != 0 {
 		c := claim{kind: claimResign}
 		if q := f.Membership.Request; q != nil {
 			c.requestID, c.elapsed, c.tags = q.ledgerID, p.Now-q.SentAt, q.batch.listTags()
@@ -128,7 +128,7 @@ func (p *Protocol) endMembership(f *Feed) {
 
 // SuspendMembership makes a member that may have missed rounds catch up with the holders before it pays.
 func (p *Protocol) SuspendMembership(f *Feed) {
-	if own := f.Membership; own != nil && !own.IsAlone {
+	if own := f.Membership; own != nil && !own.IsFetchingLocally {
 		own.registration, own.Outbox, own.ActAt = registration{askAt: p.Now}, nil, p.Now
 	}
 }
@@ -164,12 +164,12 @@ func (p *Protocol) RunMember(f *Feed) {
 			p.broadcastClaim(f, claim{kind: claimJoin, hasRound: f.Election.HasRound(), needsReply: true})
 		}
 		own.ActAt = min(own.ActAt, own.renewAt, p.runAttempt(f))
-		p.noteMissingShare(f)
+		p.recordMissingShare(f)
 	}
 }
 
-// noteMissingShare makes a member whose version is overdue during a split watch for the return of its share.
-func (p *Protocol) noteMissingShare(f *Feed) {
+// recordMissingShare makes a member whose version is overdue during a split watch for the return of its share.
+func (p *Protocol) recordMissingShare(f *Feed) {
 	own, e := f.Membership, f.Election
 	if p.Now < e.blockedUntil || e.Ledger.HasRepeatedRequest() {
 		own.missingShare = max(own.missingShare, 1-p.getElectionShare(f))
@@ -184,7 +184,7 @@ func (p *Protocol) shouldResign(f *Feed) bool {
 	own, list := f.Membership, &f.Election.Shortlist
 	members := list.ListMembers()
 	switch {
-	case own.IsAlone || len(members) == 0:
+	case own.IsFetchingLocally || len(members) == 0:
 		return false
 	case list.IsSurplus(p.ID):
 		return true
@@ -197,7 +197,7 @@ func (p *Protocol) shouldResign(f *Feed) bool {
 		return false
 	case p.Now < f.VolunteerAt:
 		return len(members) > 1
-	case f.CountWatchers() >= delivery.PopularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.ID) && p.isPoorFetcher(f):
+	case f.CountWatchers() >= delivery.PopularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.ID) && p.isSlowFetcher(f):
 		return p.Now-own.confirmedAt > minMemberTerm
 	}
 	return p.Now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.ID
@@ -210,7 +210,7 @@ func (p *Protocol) isOverloaded() bool {
 	}
 	count := 0
 	for _, entry := range p.feeds.Entries {
-		if own := FeedOf(entry.Feed).Membership; own != nil && !own.IsAlone {
+		if own := FeedOf(entry.Feed).Membership; own != nil && !own.IsFetchingLocally {
 			count++
 		}
 	}
@@ -225,13 +225,13 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	}
 	if f.IsGroup() {
 		p.adoptGroupLedger(f)
-		p.deferWhileInDebt(f)
+		p.deferWhileInDeficit(f)
 	}
 	p.addRestoredAnswers(f, p.findRestoredLedger(f.ID))
 	timing := p.getTiming(f)
 	rankedAttemptAt := e.Shortlist.GetAttemptTime(p.ID, timing)
 	attemptAt := max(rankedAttemptAt, own.notBefore)
-	if !own.IsAlone && !e.Shortlist.IsRanked(p.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
+	if !own.IsFetchingLocally && !e.Shortlist.IsRanked(p.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))
 	}
@@ -266,7 +266,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	case f.Descriptor.Contract.Timing == record.TimingLongPoll && f.Record.Compare(e.Record) < 0 && p.Now < attemptAt+timing.Step/2:
 		// The round's version is still on its way down the tree. A poll that does not name it would return it again.
 		return p.Now + gatherDelay
-	case isLate && !own.wasLate && !own.IsAlone:
+	case isLate && !own.wasLate && !own.IsFetchingLocally:
 		// The next member's announcement may be waiting behind this timer.
 		own.wasLate, own.notBefore = true, p.Now+timing.Step
 		return own.notBefore
@@ -275,7 +275,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 		own.hasRead, own.notBefore = true, p.Now+3*timing.Step
 		p.askHolders(f, claimRead, gateway.Peer)
 		return own.notBefore
-	case p.isBehind(f) && !own.hasRead && !own.IsAlone:
+	case p.isBehind(f) && !own.hasRead && !own.IsFetchingLocally:
 		own.hasRead, own.notBefore = true, p.Now+2*timing.Step
 		p.askHolders(f, claimRead, 0)
 		return own.notBefore
@@ -291,7 +291,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), true
 			return p.Now + max(timing.Step/2, gatherDelay)
 		}
-		if own.isIdle && !own.IsAlone && !e.Shortlist.IsFirst(p.ID) {
+		if own.isIdle && !own.IsFetchingLocally && !e.Shortlist.IsFirst(p.ID) {
 			// The attempts of several members may have passed, and they must still be a step apart.
 			own.isIdle, e.blockedUntil = false, p.Now
 			return p.Now + time.Millisecond
@@ -301,7 +301,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	// A split's side has a lower limit. A version's second request is exempt, because it is expected to find the next one.
 	isNearLimit = isNearLimit || (selected == nil && e.Ledger.CountAnswers(p.Now) >= max(p.getVersionLimit(f)-1, 2))
 	isNearLimit = isNearLimit || p.isNearRestoredLimit(f, selected) || (selected == nil && e.Ledger.IsNearLostRequestLimit(p.Now, &f.Descriptor.Contract))
-	if !own.IsAlone && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
+	if !own.IsFetchingLocally && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
 		// Members with different lists, as after a split, can each rank first.
 		own.intentAt, own.notBefore = p.Now, p.Now+intentSteps*timing.Step
 		p.broadcastClaim(f, claim{kind: claimIntent})
@@ -357,16 +357,16 @@ func (p *Protocol) restartFromTree(f *Feed) {
 	}
 	p.StartRound(f, rebuilt)
 	// Somebody has paid for that version.
-	id := f.computeStandInID(f.Record)
+	id := f.computePlaceholderID(f.Record)
 	p.settleRequest(f, &previous, f.Record, &Observation{RequestID: id, SentAt: f.Election.AnsweredAt, ServedAt: f.Election.AnsweredAt, ReadAt: f.Election.AnsweredAt})
-	f.Election.Ledger.AddStandIns(id, int(f.Notice.RequestCount)-p.countRequests(f))
-	if !f.Membership.IsAlone {
+	f.Election.Ledger.AddPlaceholders(id, int(f.Notice.RequestCount)-p.countRequests(f))
+	if !f.Membership.IsFetchingLocally {
 		p.sendVersion(f, f.Notice, true, true)
 	}
 }
 
-// computeStandInID returns the id under which all peers count an unknown request that found version.
-func (f *Feed) computeStandInID(version *record.Record) uint32 {
+// computePlaceholderID returns the id under which all peers count an unknown request that found version.
+func (f *Feed) computePlaceholderID(version *record.Record) uint32 {
 	return uint32(version.Version) ^ uint32(f.ID)
 }
 
@@ -392,7 +392,7 @@ func (p *Protocol) announceRequest(f *Feed) {
 		wait, own.progressAt = max(limit-elapsed, 0), wire.Never
 	}
 	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, share: p.getElectionShare(f), tags: q.batch.listTags()}
-	p.noteRequest(f, p.ID, &c, p.Now)
+	p.recordClaimedRequest(f, p.ID, &c, p.Now)
 	p.broadcastClaim(f, c)
 }
 
@@ -401,13 +401,13 @@ func (p *Protocol) prepareToFetch(f *Feed) {
 	e := f.Election
 	p.preconnect(f)
 	holders := e.Holders
-	if (f.CountWatchers() < delivery.PopularWeight || len(e.tops) > 0) && !f.IsStarved(p.Now) {
+	if (f.CountWatchers() < delivery.PopularWeight || len(e.firstHopRelays) > 0) && !f.IsParentStalled(p.Now) {
 		holders = holders[:min(1, len(holders))]
 	}
 	for _, holder := range holders {
 		p.pinLink(f, wire.Address{Peer: holder, Gateway: holder}, false)
 	}
-	p.linkToTops(f)
+	p.linkToFirstHopRelays(f)
 	p.linkToGroup(f)
 }
 

@@ -68,7 +68,7 @@ func TestEndOfAnotherPauseLeavesTheReservedRequest(t *testing.T) {
 	}
 }
 
-// Until the request is made, this has the same inputs as a pause of the whole provider, whose end must wake the feed.
+// Until the request is made, this has the same inputs as a pause of the whole provider, whose end must resume the feed.
 func TestFeedThatOutlastsACommonPauseIsRequestedEveryFiveMinutes(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "quota-2", "no request was made for", func(t *testing.T) {

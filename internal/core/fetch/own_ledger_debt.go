@@ -5,11 +5,11 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
-// deferWhileInDebt tells the others if only this member's own ledger keeps group from a request that is due.
+// deferWhileInDeficit tells the others if only this member's own ledger keeps group from a request that is due.
 // They would otherwise count it as available, and call for no volunteer.
-func (p *Protocol) deferWhileInDebt(group *Feed) {
+func (p *Protocol) deferWhileInDeficit(group *Feed) {
 	own, e, contract := group.Membership, group.Election, &group.Descriptor.Contract
-	if own.IsAlone || own.deferredUntil > p.Now || p.Now < e.GetDueTime() || group.lacksTable() {
+	if own.IsFetchingLocally || own.deferredUntil > p.Now || p.Now < e.GetDueTime() || group.lacksTable() {
 		return
 	}
 	allowedAt := e.Group.OwnLedger.GetNextRequestTime(p.Now, contract, 1)

@@ -28,7 +28,7 @@ func TestMemberWhoseOwnLedgerRefusesLeavesItsGroupToOthers(t *testing.T) {
 				p, group := tab.Peer, fetch.FeedOf(tab.Peer.Feeds.GetPublic(groupID))
 				if tab.Index != index {
 					group.VolunteerAt, group.Election.UnansweredCallCount = p.Env.Now+fetch.ReregistrationDelay, 8
-					p.Fetch.ReviewElection(group)
+					p.Fetch.ReconcileElection(group)
 					continue
 				}
 				ledger := &group.Election.Group.OwnLedger

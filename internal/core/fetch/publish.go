@@ -33,7 +33,7 @@ func (p *Protocol) sendVersion(f *Feed, n feed.Notice, hasContent, isRetry bool)
 	m.Record, m.IsScattered = f.EncodeRecord(e.Record, hasContent), isRetry
 	var reached []wire.PeerID
 	if !isRetry {
-		reached = p.sendToTops(f, m)
+		reached = p.sendToFirstHopRelays(f, m)
 	}
 	w.Bytes = slices.Clip(w.Bytes)
 	w.PutPeers(reached)
@@ -57,11 +57,11 @@ func (p *Protocol) sendVersion(f *Feed, n feed.Notice, hasContent, isRetry bool)
 func (p *Protocol) HandlePublish(m *network.Routed, r *wire.Reader) {
 	n := p.delivery.GetPublishedNotice(m, r)
 	if !r.HasFailed && len(r.Bytes) == 0 {
-		p.delivery.AcceptAtTop(m, n)
+		p.delivery.AcceptAtFirstHopRelay(m, n)
 		return
 	}
 	head := m.Payload[:len(m.Payload)-len(r.Bytes)]
-	reached, descriptor := r.GetPeers(delivery.MaxListedTops), r.GetBytes()
+	reached, descriptor := r.GetPeers(delivery.MaxListedFirstHopRelays), r.GetBytes()
 	if r.HasFailed || p.network.Role != network.RoleRouter {
 		return
 	}
@@ -79,16 +79,16 @@ func (p *Protocol) HandlePublish(m *network.Routed, r *wire.Reader) {
 	p.OpenElection(f).IsHolder = true
 	if m.Mode == network.RouteToKey && f.Root == nil {
 		p.replication.OpenHolding(f.AsReplication())
-		p.delivery.ReviewFeed(f.AsDelivery())
+		p.delivery.ReconcileFeed(f.AsDelivery())
 	}
 	if f.Root != nil {
-		f.Root.SetReachedTops(reached)
+		f.Root.SetReachedFirstHopRelays(reached)
 	}
 	rebased := p.replication.RebaseOnStorage(f.AsReplication(), &f.Election.rebase, received, &n)
 	if rebased != nil {
-		// The tops have only the fetcher's copy.
+		// The first-hop relays have only the fetcher's copy.
 		received = rebased
-		f.Root.SetReachedTops(nil)
+		f.Root.SetReachedFirstHopRelays(nil)
 	}
 	if !p.delivery.IsLiteral() || rebased != nil || received.Compare(f.Record) <= 0 {
 		n.CallLevel = p.computeCallLevel(f)
@@ -98,7 +98,7 @@ func (p *Protocol) HandlePublish(m *network.Routed, r *wire.Reader) {
 	if received.HasContent {
 		p.replication.HoldRecord(f.AsReplication(), received, n.CheckedAt, m.Origin)
 	}
-	if p.noteItemPublication(f, received, n); rebased != nil && f.Descriptor.IsBatched() {
+	if p.recordItemPublication(f, received, n); rebased != nil && f.Descriptor.IsBatched() {
 		p.enroll(f, rebased, &n)
 	}
 	p.AdoptPendingResult(f)

@@ -13,7 +13,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
-func TestQuietVersionIsBoughtAtMostEightTimesAcrossAShortSplit(t *testing.T) {
+func TestQuietVersionIsFetchedAtMostEightTimesAcrossAShortSplit(t *testing.T) {
 	for seed := range uint64(12) {
 		n := coretest.NewSeededNetwork(t, seed, 30)
 		descriptor := coretest.NewDescriptor("eth")

@@ -33,8 +33,8 @@ func (p *Protocol) dropUnprovenItem(view *Feed, publishedAt int64) {
 	}
 }
 
-// ReviewSigners drops the revoked records once after each change of the signer sets.
-func (p *Protocol) ReviewSigners() {
+// DropRevokedRecords drops the revoked records once after each change of the signer sets.
+func (p *Protocol) DropRevokedRecords() {
 	if !p.replication.AdoptSigners() {
 		return
 	}

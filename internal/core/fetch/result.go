@@ -88,11 +88,11 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 	if isNew {
 		sent.contentBytes = len(current.Content)
 	}
-	isUnfit := (isOvertaken && o.responseTime > lease.GetStallTime(0)) || o.batch.hasRefusedItem
-	if isUnfit || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == driver.OutcomeRejected {
+	isIneligible := (isOvertaken && o.responseTime > lease.GetStallTime(0)) || o.batch.hasRefusedItem
+	if isIneligible || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == driver.OutcomeRejected {
 		// The member gives up its place or, if no watcher can take it, ranks last.
 		f.VolunteerAt = max(p.Now+ReregistrationDelay, f.cooldown.until, f.VolunteerAt)
-		if isUnfit {
+		if isIneligible {
 			sent.deferral = ReregistrationDelay
 		}
 	}
@@ -107,18 +107,18 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 		e.Shortlist.RankAll()
 	}
 	sent.Ledger = e.Ledger
-	p.noteObservation(f, o)
+	p.recordObservation(f, o)
 	if !o.isHeartbeat {
 		e.unconfirmed = ownRequest{o.RequestID, o.ID}
 	}
-	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.IsAlone && !sent.isOvertaken {
+	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.IsFetchingLocally && !sent.isOvertaken {
 		if p.sendVersion(f, n, isNew, false); isNew && current.HasContent && !f.IsGroup() {
 			p.awaitStoredItem(f, current, n.CheckedAt)
 		}
 		// All watchers wait for these copies, so they precede the result and the copies for this peer's own children.
 		p.network.Transport.Flush()
 	}
-	if !own.IsAlone {
+	if !own.IsFetchingLocally {
 		body, announcement := EncodeResult(&sent, &e.Shortlist, p.Now), f.EncodeRecord(e.Record, false)
 		p.broadcast(f, wire.MsgResult, body, announcement)
 		for _, m := range former {
@@ -130,7 +130,7 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 	if sent.isOvertaken {
 		return
 	}
-	if !own.IsAlone {
+	if !own.IsFetchingLocally {
 		e.askedAt, own.Outbox = p.Now, &outgoingResult{Result: sent, resendAt: p.Now + p.getDeliveryTimeout(sent.contentBytes)/2}
 		own.ActAt = p.Now
 	}
@@ -166,7 +166,7 @@ func (p *Protocol) resendResult(f *Feed) wire.Time {
 	return sent.resendAt
 }
 
-func (p *Protocol) noteObservation(f *Feed, o *Observation) {
+func (p *Protocol) recordObservation(f *Feed, o *Observation) {
 	e := f.Election
 	if e.observationIDs.add(o.ID); !o.isHeartbeat {
 		e.observationIDs.add(o.RequestID)
@@ -228,7 +228,7 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 		received.Round.evidence.AllowForTransit(received.Round.Record, p.Now-m.GetUnbiasedStamp())
 		received.evidence = received.Round.evidence
 	}
-	defer p.ReviewElection(f)
+	defer p.ReconcileElection(f)
 	e, current := f.Election, received.Round.Record
 	hasContent := current == nil || f.FindContent(current) != nil
 	isNew := current.Compare(e.Record) > 0
@@ -239,7 +239,7 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 	}
 	if isNew || (!e.observationIDs.contains(received.ID) && !e.observationIDs.contains(received.RequestID)) {
 		if p.applyResult(f, m, received); f.IsGroup() {
-			p.ReviewGroup(f)
+			p.ReconcileGroup(f)
 		}
 		p.storeHeldLedger(f)
 	}
@@ -304,7 +304,7 @@ func (p *Protocol) AdoptPendingResult(f *Feed) {
 func (p *Protocol) applyResult(f *Feed, m *network.Routed, received *Result) {
 	e, o, current, step := f.Election, &received.Observation, received.Round.Record, p.getStep()
 	defer p.limitReportedUpdate(f, e.takeSnapshot())
-	p.noteObservation(f, o)
+	p.recordObservation(f, o)
 	order := current.Compare(e.Record)
 	isAnnounced := e.isAnnouncedBy(m.Origin.Peer, o.RequestID)
 	isEntitled := isAnnounced || e.Shortlist.IsFirst(m.Origin.Peer)

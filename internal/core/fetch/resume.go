@@ -23,9 +23,9 @@ type publications struct {
 	sampleCount  uint8
 }
 
-// NotePublication follows the display of a new version of f. The end of a pause in f makes
+// RecordPublication follows the display of a new version of f. The end of a pause in f makes
 // the provider's other paused feeds due, because the cause is likely to be the same.
-func (p *Protocol) NotePublication(f *Feed) {
+func (p *Protocol) RecordPublication(f *Feed) {
 	const maxSampleCount = 16
 	seen, previousAt := &f.publications, f.publications.lastAt
 	if seen.lastAt = p.Now; previousAt == 0 {
@@ -37,7 +37,7 @@ func (p *Protocol) NotePublication(f *Feed) {
 		if schedule.HasStopped(&f.Descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
 			p.display.OpenClock(f.Clock).SetPause(pause)
 		}
-		p.wakeAfterPause(f.Provider, pause)
+		p.resumeAfterPause(f.Provider, pause)
 		return
 	}
 	seen.sampleCount = min(seen.sampleCount+1, maxSampleCount)
@@ -51,28 +51,28 @@ func (p *Protocol) MergePause(c *display.ProviderClock, pause schedule.Pause) {
 	}
 	c.SetPause(pause)
 	if index := slices.IndexFunc(p.feeds.Entries, func(entry feed.Entry) bool { return entry.Feed.Clock == c.Provider }); index >= 0 {
-		p.wakeAfterPause(p.feeds.Entries[index].Feed.Provider, pause)
+		p.resumeAfterPause(p.feeds.Entries[index].Feed.Provider, pause)
 	}
 }
 
-func (p *Protocol) wakeAfterPause(provider feed.ProviderKey, pause schedule.Pause) {
+func (p *Protocol) resumeAfterPause(provider feed.ProviderKey, pause schedule.Pause) {
 	for _, entry := range p.feeds.Entries {
 		// The members learn of the pause at different times, and only the first may use a request for it.
-		if f, e := FeedOf(entry.Feed), FeedOf(entry.Feed).Election; f.Provider == provider && f.Membership != nil && !e.Ledger.HasWokenRequest() &&
-			e.Plan.Wake(pause, e.Ledger.GetWakeTime(&f.Descriptor.Contract, pause, p.Now)) {
-			p.restartWokenRound(f)
+		if f, e := FeedOf(entry.Feed), FeedOf(entry.Feed).Election; f.Provider == provider && f.Membership != nil && !e.Ledger.HasResumedRequest() &&
+			e.Plan.ResumeAfterPause(pause, e.Ledger.GetResumeTime(&f.Descriptor.Contract, pause, p.Now)) {
+			p.restartResumedRound(f)
 		}
 	}
 	for _, entry := range p.feeds.Entries {
-		if group := FeedOf(entry.Feed); group.Provider == provider && group.Membership != nil && group.GetTable() != nil && group.GetTable().Wake(pause, p.Now) {
-			p.ReviewGroup(group)
+		if group := FeedOf(entry.Feed); group.Provider == provider && group.Membership != nil && group.GetTable() != nil && group.GetTable().ResumeAfterPause(pause, p.Now) {
+			p.ReconcileGroup(group)
 		}
 	}
 }
 
-// NoteProviderStatus follows an update of f. A provider's recovery makes its
+// RecordProviderStatus follows an update of f. A provider's recovery makes its
 // feeds that are backing off due, so they need no requests to detect it.
-func (p *Protocol) NoteProviderStatus(f *Feed) {
+func (p *Protocol) RecordProviderStatus(f *Feed) {
 	f.publications.checkedAt = f.Notice.CheckedAt
 	switch c := p.GetConnection(f); {
 	case f.Notice.Failure == driver.StatusProviderFailed:
@@ -81,7 +81,7 @@ func (p *Protocol) NoteProviderStatus(f *Feed) {
 		c.failedAt, c.missingSuccessCount = p.Now, successCountAfterThrottle
 	case f.Notice.Failure == driver.StatusLive && c.missingSuccessCount > 0 && f.Notice.CheckedAt > c.failedAt-p.getStep():
 		if c.missingSuccessCount--; c.missingSuccessCount == 0 {
-			p.WakeFeeds(f.Provider, func(e *ElectionState) bool { return e.Plan.WakeAfterFailure(p.Now) })
+			p.ResumeFeeds(f.Provider, func(e *ElectionState) bool { return e.Plan.ResumeAfterFailure(p.Now) })
 		}
 	}
 }
@@ -93,18 +93,18 @@ func (p *Protocol) isProviderFailing(f *Feed, status driver.Status) bool {
 	})
 }
 
-// WakeFeeds applies wake to the election of each feed of provider that this peer may have to fetch.
-func (p *Protocol) WakeFeeds(provider feed.ProviderKey, wake func(*ElectionState) bool) {
+// ResumeFeeds applies resume to the election of each feed of provider that this peer may have to fetch.
+func (p *Protocol) ResumeFeeds(provider feed.ProviderKey, resumption func(*ElectionState) bool) {
 	for _, entry := range p.feeds.Entries {
-		if f := FeedOf(entry.Feed); f.Provider == provider && f.Membership != nil && wake(f.Election) {
-			p.restartWokenRound(f)
+		if f := FeedOf(entry.Feed); f.Provider == provider && f.Membership != nil && resumption(f.Election) {
+			p.restartResumedRound(f)
 		}
 	}
 }
 
-// restartWokenRound follows a wake of f's plan.
-func (p *Protocol) restartWokenRound(f *Feed) {
-	f.Election.Ledger.Wake()
+// restartResumedRound follows a resume of f's plan.
+func (p *Protocol) restartResumedRound(f *Feed) {
+	f.Election.Ledger.ResumeAfterPause()
 	p.StartRound(f, f.Election.Round)
-	p.ReviewElection(f)
+	p.ReconcileElection(f)
 }

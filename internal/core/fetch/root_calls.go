@@ -36,7 +36,7 @@ type rootCalls struct {
 
 // UpdateRoles starts or ends the peer's membership and root role for f. isClosest means that no neighbor is closer to f.
 func (p *Protocol) UpdateRoles(f *Feed, isClosest, isCarried bool) {
-	p.reviewMembership(f)
+	p.reconcileMembership(f)
 	p.updateRootRole(f, isClosest && (isCarried || f.Holding != nil || f.Root != nil || (f.GetTable() != nil && f.Election.IsHolder)))
 }
 
@@ -46,7 +46,7 @@ func (p *Protocol) updateRootRole(f *Feed, isRoot bool) {
 	case !isRoot && f.Root != nil:
 		f.Holding.RequestInventory(p.Now)
 		f.EndRootRole()
-		if p.feeds.NoteIdle(); f.Election.HasRound() && !p.feeds.IsFetchedLocally(f.AsFeed()) {
+		if p.feeds.RecordIdle(); f.Election.HasRound() && !p.feeds.IsFetchedLocally(f.AsFeed()) {
 			// The new root reads the round from a peer that shows that it has one.
 			p.askHolders(f, claimRead, 0)
 		}

@@ -22,7 +22,7 @@ const ElectionLifetime = 11 * time.Minute
 type HolderView struct {
 	Holders             []wire.PeerID // The closest first.
 	watcherCount        uint32
-	tops                []wire.PeerID
+	firstHopRelays      []wire.PeerID
 	UnansweredCallCount int
 }
 
@@ -30,12 +30,12 @@ type HolderView struct {
 func (v *HolderView) Encode(w *wire.Writer) {
 	w.PutPeers(v.Holders)
 	w.PutUvarint(uint64(v.watcherCount))
-	w.PutPeers(v.tops)
+	w.PutPeers(v.firstHopRelays)
 	w.PutByte(byte(min(v.UnansweredCallCount, 100)))
 }
 
 func decodeHolderView(r *wire.Reader) HolderView {
-	return HolderView{r.GetPeers(driver.HolderCount), uint32(r.GetCount(tree.MaxWeight)), r.GetPeers(delivery.MaxListedTops), int(r.GetByte())}
+	return HolderView{r.GetPeers(driver.HolderCount), uint32(r.GetCount(tree.MaxWeight)), r.GetPeers(delivery.MaxListedFirstHopRelays), int(r.GetByte())}
 }
 
 // ElectionState is what a member or a holder knows of a feed's election. All of them keep the same state, by the same rules.
@@ -57,8 +57,8 @@ type ElectionState struct {
 	// lastPoll is the last long poll that was announced.
 	lastPoll announcedPoll
 	// blockedUntil is the last time at which the ledger or the share was seen to allow no request.
-	blockedUntil wire.Time
-	knownTops    []top
+	blockedUntil        wire.Time
+	knownFirstHopRelays []firstHopRelay
 	// askedAt is when this peer last sent something that holders reply to, and repliedAt when one did.
 	askedAt, repliedAt wire.Time
 	ActiveAt, ActAt    wire.Time
@@ -124,8 +124,8 @@ func (p *Protocol) StartRound(f *Feed, next Round) {
 	}
 }
 
-// ReviewElection makes the peer act on a change of f's state before the current call ends.
-func (p *Protocol) ReviewElection(f *Feed) {
+// ReconcileElection makes the peer act on a change of f's state before the current call ends.
+func (p *Protocol) ReconcileElection(f *Feed) {
 	if f.Membership != nil {
 		f.Membership.ActAt = p.Now
 	}
@@ -145,7 +145,7 @@ func (p *Protocol) RunElectionTimer(f *Feed) {
 	p.AdoptPendingResult(f)
 	if e.ActAt = p.Now + ElectionLifetime/4; p.Now-e.ActiveAt >= ElectionLifetime && f.Membership == nil {
 		f.Election = nil
-		p.feeds.NoteIdle()
+		p.feeds.RecordIdle()
 	}
 }
 

@@ -196,7 +196,7 @@ func TestClosedMarketCostsAtMostEightRequestsInTenMinutes(t *testing.T) {
 	}
 }
 
-func TestFeedThatResumesWakesTheOthersOfItsProvider(t *testing.T) {
+func TestFeedThatResumesResumesTheOthersOfItsProvider(t *testing.T) {
 	const reopenedAt = 5 * time.Minute
 	n := coretest.NewNetwork(t, 6)
 	s, ids := coretest.NewScriptedProvider(n), map[string]core.FeedID{}
@@ -233,12 +233,12 @@ func addPausingFeed(s *coretest.ScriptedProvider, name string, watchers []*coret
 	})
 }
 
-func TestEndOfAPauseWakesFeedsWithOtherWatchers(t *testing.T) {
+func TestEndOfAPauseResumesFeedsWithOtherWatchers(t *testing.T) {
 	const closedAt, reopenedAt = 2 * time.Minute, 5*time.Minute + 10*time.Second
 	for name, test := range map[string]struct {
 		// The other feed's pause is found to have ended within 10 s.
 		otherClosedAt, otherReopenedAt core.Time
-		isWoken                        bool
+		isResumed                      bool
 	}{
 		"the same pause":     {closedAt + 20*time.Second, reopenedAt, true},
 		"an unrelated pause": {closedAt + time.Minute, reopenedAt, false},
@@ -254,7 +254,7 @@ func TestEndOfAPauseWakesFeedsWithOtherWatchers(t *testing.T) {
 				// The other feed's next request happens to come now.
 				tab.Call(func(now core.Time) {
 					tab.Peer.BeginCall(now)
-					tab.Peer.Fetch.WakeFeeds(tab.Peer.Feeds.Get(coretest.NewDescriptor("other").ComputeID("test")).Provider, func(e *fetch.ElectionState) bool {
+					tab.Peer.Fetch.ResumeFeeds(tab.Peer.Feeds.Get(coretest.NewDescriptor("other").ComputeID("test")).Provider, func(e *fetch.ElectionState) bool {
 						e.Plan.SetDueTime(tab.Peer.Env.Now)
 						return true
 					})
@@ -262,8 +262,8 @@ func TestEndOfAPauseWakesFeedsWithOtherWatchers(t *testing.T) {
 				})
 			}
 			n.Run(20 * time.Second)
-			if isWoken := n.Tabs[0].Values[id].Status == driver.StatusLive; isWoken != test.isWoken {
-				t.Errorf("the feed is live: %v, expected %v", isWoken, test.isWoken)
+			if isResumed := n.Tabs[0].Values[id].Status == driver.StatusLive; isResumed != test.isResumed {
+				t.Errorf("the feed is live: %v, expected %v", isResumed, test.isResumed)
 			}
 		})
 	}

@@ -41,8 +41,8 @@ func (s *storedLedger) buildCount(now wire.Time, contract *record.Contract) batc
 	return batch.RestoredCount{Count: count, VersionKey: s.versionKey, AllowedAt: s.getAllowedTime(now, contract, 1)}
 }
 
-// NoteRestoredCount passes a child's count on toward f's group.
-func (p *Protocol) NoteRestoredCount(f *Feed, count batch.RestoredCount) {
+// RecordRestoredCount passes a child's count on toward f's group.
+func (p *Protocol) RecordRestoredCount(f *Feed, count batch.RestoredCount) {
 	if f.Announcement != nil || !f.Descriptor.IsBatched() || !count.Supersedes(p.GetRestoredCount(f)) {
 		return
 	}

@@ -45,7 +45,7 @@ func (p *Protocol) judgeResult(q *request, result *driver.FetchResult, o *Observ
 		// Without heartbeats, a provider that has restarted its numbering holds the request until one side gives up.
 		isSilent := q.heartbeatAt == 0 && p.Now-q.SentAt > 2*schedule.HeartbeatInterval
 		if q.isLongPoll && (result.Outcome == driver.OutcomeUnchanged || isSilent) {
-			o.evidence.History.NoteDoubt()
+			o.evidence.History.RecordDoubt()
 		}
 		return e.Record, false
 	}

@@ -18,8 +18,8 @@ func (e *ElectionState) isUnconfirmed() bool {
 	return e.unconfirmed.requestID != 0 && e.Ledger.HasRequest(e.unconfirmed.requestID)
 }
 
-// noteHolderReply takes in what reply, sent at stamp, shows of the holder's ledger.
-func (e *ElectionState) noteHolderReply(reply *RoundReply, stamp wire.Time) {
+// recordHolderReply takes in what reply, sent at stamp, shows of the holder's ledger.
+func (e *ElectionState) recordHolderReply(reply *RoundReply, stamp wire.Time) {
 	if own := e.unconfirmed; (reply.confirmedID != 0 && reply.confirmedID == own.observationID) || reply.ledger.HasRequest(own.requestID) {
 		e.unconfirmed = ownRequest{}
 	}
@@ -41,7 +41,7 @@ func (p *Protocol) countRequests(f *Feed) int {
 // needsConfirmation reports whether this member has used its part of the version's limit while it may be cut off.
 // Each of the other members may then be doing the same.
 func (p *Protocol) needsConfirmation(f *Feed) bool {
-	if !f.Election.isUnconfirmed() || f.Membership.IsAlone || f.IsGroup() {
+	if !f.Election.isUnconfirmed() || f.Membership.IsFetchingLocally || f.IsGroup() {
 		return false
 	}
 	memberCount := min(max(int(f.CountWatchers()), len(f.Election.Shortlist.ListMembers())), election.ShortlistSize)
@@ -75,7 +75,7 @@ func (p *Protocol) mergeLedger(f *Feed, other *schedule.Ledger) {
 	// The ledger of a group or of a sampled feed may be about an earlier answer.
 	if ledger.Merge(other, p.Now); !f.IsGroup() && f.Descriptor.Contract.Timing != record.TimingSampled {
 		if ledger.AddAnswers(other, p.Now); f.Election.Record != nil {
-			ledger.RemoveStandIns(f.computeStandInID(f.Election.Record))
+			ledger.RemovePlaceholders(f.computePlaceholderID(f.Election.Record))
 		}
 	} else {
 		ledger.RemoveEarlierHang()

@@ -32,7 +32,7 @@ type unstoredItem struct {
 	isUnverified bool
 }
 
-// unstoredItems has the versions that this peer has bought, and of which no root has confirmed the storage.
+// unstoredItems has the versions that this peer has fetched, and of which no root has confirmed the storage.
 type unstoredItems struct {
 	items []unstoredItem
 	size  int

@@ -17,11 +17,11 @@ func TestBatchedVersionIsSavedAlthoughItsRootCrashesDuringTheRequest(t *testing.
 	n.ContentBytes = 2000
 	descriptor := coretest.NewBatchedDescriptor("coin")
 	closest := n.ListClosestTabs(descriptor.ComputeID("test"))
-	buyer := closest[len(closest)-1]
-	id := buyer.SubscribeItem(descriptor.Name, false)
+	fetchingPeer := closest[len(closest)-1]
+	id := fetchingPeer.SubscribeItem(descriptor.Name, false)
 	n.Run(30 * time.Second)
-	if fetch.FeedOf(buyer.Peer.Feeds.Get(id)).Holding != nil {
-		t.Fatal("the buyer is a holder although every version was confirmed")
+	if fetch.FeedOf(fetchingPeer.Peer.Feeds.Get(id)).Holding != nil {
+		t.Fatal("the fetcher is a holder although every version was confirmed")
 	}
 	// The provider serves one more version, and then only later ones.
 	var version uint64
@@ -36,6 +36,6 @@ func TestBatchedVersionIsSavedAlthoughItsRootCrashesDuringTheRequest(t *testing.
 	if !slices.ContainsFunc(n.ListSaved(), func(event driver.Event) bool { return event.Version == version }) {
 		t.Errorf("version %d is not saved", version)
 	}
-	buyer.IsStopped = true
+	fetchingPeer.IsStopped = true
 	n.RequireGet(closest[4], descriptor, version, replication.GetTimeLimit)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// A later record from another peer ends a round, earns income and starts the next version's limit. Without a provider's signature
+// A later record from another peer ends a round, earns credit and starts the next version's limit. Without a provider's signature
 // any peer can invent one, and no signature covers a ledger. So reports count as updates only at the rate that the contract allows.
 const (
 	// maxUpdateCredit is the number of updates that reports can be ahead of that rate, as when a late one precedes a punctual one.
@@ -36,7 +36,7 @@ func (e *ElectionState) takeSnapshot() *roundSnapshot {
 	return &roundSnapshot{e.Record, e.GetDueTime(), e.Ledger}
 }
 
-// getUpdateSpacing returns the least time in which honest reports earn the income of one update.
+// getUpdateSpacing returns the least time in which honest reports earn the credit of one update.
 func getUpdateSpacing(contract *record.Contract) time.Duration {
 	if contract.Timing == record.TimingNone || contract.Jitter > minFreshGap {
 		// The provider's other feeds may pay for polls between its versions.
@@ -54,7 +54,7 @@ func (p *Protocol) limitReportedUpdate(f *Feed, before *roundSnapshot) {
 		return
 	}
 	spacing := getUpdateSpacing(&f.Descriptor.Contract)
-	// The updates that this peer has found itself have had their income.
+	// The updates that this peer has found itself have had their credit.
 	count := maxUpdateCredit - credit.usedCount + float64(max(p.Now-max(credit.at, before.ledger.GetFoundTime()-spacing), 0))/float64(spacing)
 	if count >= 1 || (f.Descriptor.IsSigned() && e.Record.Version != before.record.Version) {
 		count -= max(e.Ledger.LimitGain(&before.ledger, p.Now, max(count, 1), spacing), 1)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab, and of a poor fetcher.
+	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab, and of a slow fetcher.
 	ticketPenalty = 4
 	// callInterval is the time after which an unanswered call widens its threshold.
 	callInterval         = 900 * time.Millisecond
@@ -54,7 +54,7 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 		return
 	}
 	ticket, threshold := election.NewSeed(watched.ID, watched.Record).DrawTicket(p.ID), level.GetThreshold()
-	if p.AreTimersThrottled || p.Options.IsMobile || p.isPoorFetcher(f) {
+	if p.AreTimersThrottled || p.Options.IsMobile || p.isSlowFetcher(f) {
 		ticket *= ticketPenalty
 	}
 	if p.delivery.IsSlowFor(f.AsDelivery()) {
@@ -88,8 +88,8 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 	}
 }
 
-// isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
-func (p *Protocol) isPoorFetcher(f *Feed) bool {
+// isSlowFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
+func (p *Protocol) isSlowFetcher(f *Feed) bool {
 	return p.delivery.IsSlowFor(f.AsDelivery()) || (p.network.Role == network.RoleRouter && p.network.Roles.TabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks ||
 		(p.network.Role == network.RoleLeaf && !p.network.HasLinkCapacity(network.ReservePinned))
 }
@@ -125,8 +125,8 @@ func (p *Protocol) runRegistration(f *Feed) {
 	own.ActAt = min(own.ActAt, own.askAt)
 }
 
-// noteListing takes in whether a holder's reply lists this peer.
-func (p *Protocol) noteListing(f *Feed, holder wire.PeerID, isListed bool) {
+// recordListing takes in whether a holder's reply lists this peer.
+func (p *Protocol) recordListing(f *Feed, holder wire.PeerID, isListed bool) {
 	own := f.Membership
 	if own.isConfirmed || own.askCount == 0 || slices.Contains(own.listedBy, holder) || slices.Contains(own.unlistedBy, holder) {
 		return

@@ -101,8 +101,8 @@ func (e *Evidence) GetCredibleRecord(contract *record.Contract, known *record.Re
 	return known
 }
 
-// reviewTimes moves e on from known to fetched, and returns both with the times that leases may rest on. It precedes carryBounds.
-func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record.Record, o *Observation) (credibleKnown, credibleFetched *record.Record) {
+// reconcileTimes moves e on from known to fetched, and returns both with the times that leases may rest on. It precedes carryBounds.
+func (e *Evidence) reconcileTimes(contract *record.Contract, known, fetched *record.Record, o *Observation) (credibleKnown, credibleFetched *record.Record) {
 	isSame := known != nil && known.Version == fetched.Version
 	if known != nil && !isSame && e.isHintUnproven && e.confirmedAt != 0 {
 		e.learnKeptHint(known, fetched, o)
@@ -128,7 +128,7 @@ func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record
 		} else if isSame && e.confirmedAt != 0 {
 			age = o.ReceivedAt - e.publishedBefore
 		}
-		e.reviewHint(contract, fetched, age, !isSame, o)
+		e.validateHint(contract, fetched, age, !isSame, o)
 	}
 	if fetched = e.GetCredibleRecord(contract, fetched); e.isHintUnproven {
 		fetched = replaceTimes(fetched, fetched.PublishedAt, 0)
@@ -142,8 +142,8 @@ func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record
 	return known, fetched
 }
 
-// noteHeldTimes keeps the publish time of a response that was not accepted from counting once it has passed, if its own AsOf refutes it.
-func (e *Evidence) noteHeldTimes(fetched *record.Record, verdict record.Verdict) {
+// recordHeldTimes keeps the publish time of a response that was not accepted from counting once it has passed, if its own AsOf refutes it.
+func (e *Evidence) recordHeldTimes(fetched *record.Record, verdict record.Verdict) {
 	if verdict == record.VerdictHeld && isPublishTimeRefuted(fetched) {
 		e.refutedPublishedAt, e.isRefutationInherited = cmp.Or(e.refutedPublishedAt, fetched.PublishedAt), false
 	}
@@ -165,8 +165,8 @@ func (e *Evidence) learnKeptHint(known, fetched *record.Record, o *Observation) 
 	e.longestHint = max(e.longestHint, min(interval, record.MaxContractDuration))
 }
 
-// reviewHint limits the hint of fetched, a version that has lasted for age.
-func (e *Evidence) reviewHint(contract *record.Contract, fetched *record.Record, age time.Duration, isNew bool, o *Observation) {
+// validateHint limits the hint of fetched, a version that has lasted for age.
+func (e *Evidence) validateHint(contract *record.Contract, fetched *record.Record, age time.Duration, isNew bool, o *Observation) {
 	start := cmp.Or(fetched.PublishedAt, fetched.AsOf, o.Date, o.getUTC())
 	interval, usual := toDuration(fetched.NextAt-start), cmp.Or(e.longestHint, max(initialHintInterval, contract.MinInterval))
 	isEstablished, maxInterval := e.hintCount == establishingHintCount, hintJumpFactor*max(usual, age)

@@ -130,7 +130,7 @@ func (e *Evidence) Observe(contract *record.Contract, known, fetched *record.Rec
 		e.roundTrip = o.ReceivedAt - o.SentAt
 	}
 	if !verdict.IsAccepted() {
-		e.noteHeldTimes(fetched, verdict)
+		e.recordHeldTimes(fetched, verdict)
 		return verdict
 	}
 	missedAt := e.CheckedAt
@@ -149,7 +149,7 @@ func (e *Evidence) Observe(contract *record.Contract, known, fetched *record.Rec
 	if verdict == record.VerdictSame && known.AsOf > fetched.AsOf {
 		latest = known
 	}
-	known, fetched = e.reviewTimes(contract, known, fetched, o)
+	known, fetched = e.reconcileTimes(contract, known, fetched, o)
 	e.carryBounds(contract, known, fetched, verdict, &hit)
 	if hasUsableTimes(contract, fetched, o.BlockTime != 0) {
 		e.extendByTimes(contract, fetched, latest, o)
@@ -178,7 +178,7 @@ func (e *Evidence) Adopt(contract *record.Contract, known, adopted *record.Recor
 		verdict = record.VerdictSame
 	}
 	o := &Observation{ReceivedAt: now}
-	credibleKnown, credibleAdopted := e.reviewTimes(contract, known, adopted, o)
+	credibleKnown, credibleAdopted := e.reconcileTimes(contract, known, adopted, o)
 	e.carryBounds(contract, credibleKnown, credibleAdopted, verdict, o)
 	e.History.Adopt(contract, adopted, claim.CheckedAt, now)
 	if e.CheckedAt = claim.CheckedAt; claim.LeaseAt != 0 {
@@ -252,7 +252,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 		before = min(before, carried)
 		e.observeHit(interval, o)
 		if publishedAt := toDuration(fetched.PublishedAt) + e.lateness; publishedAt < getEarliestNext(contract, known, e.maxDelay) {
-			e.noteEarliness(getEarliestNext(contract, known, e.minDelay)-publishedAt, o)
+			e.recordEarliness(getEarliestNext(contract, known, e.minDelay)-publishedAt, o)
 		}
 		e.observeLateness(contract, interval)
 		if e.advanceSlot(contract, interval, toDuration(fetched.PublishedAt-known.AsOf)); e.earliness != 0 {
@@ -260,12 +260,12 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 			e.slotDelays = slotDelays{0, contract.Jitter}
 		}
 	} else if contract.Timing != record.TimingSampled && fetched.AsOf == 0 {
-		e.noteEarliness(e.publishedAfter[0]+getMinInterval(contract, e.maxDelay)-o.ReceivedAt, o)
+		e.recordEarliness(e.publishedAfter[0]+getMinInterval(contract, e.maxDelay)-o.ReceivedAt, o)
 		slotCount = e.observeUntimedHit(contract, fetched.Version-known.Version, o)
 	}
 	if hasUsableTimes(contract, fetched, o.BlockTime != 0) {
 		e.LeaseAt, e.publishedBefore, e.publishedAfter = unknown, before, [2]wire.Time{unknown, unknown}
-		e.noteMissAfterPublication(fetched, min(before, cmp.Or(o.ExistedAt, before)), o)
+		e.recordMissAfterPublication(fetched, min(before, cmp.Or(o.ExistedAt, before)), o)
 		return
 	}
 	limit := min(before, cmp.Or(o.ExistedAt, before)) + e.maxDelay - e.minDelay
@@ -288,7 +288,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 	}
 }
 
-func (e *Evidence) noteEarliness(earliness time.Duration, o *Observation) {
+func (e *Evidence) recordEarliness(earliness time.Duration, o *Observation) {
 	if earliness > 0 && 2*earliness >= e.earliness {
 		e.earliness, e.earlySeenAt = max(e.earliness, earliness), o.ReceivedAt
 	}

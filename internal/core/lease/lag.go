@@ -46,8 +46,8 @@ func (e *Evidence) isMissRefutedByDate(fetched *record.Record, o *Observation) b
 		e.confirmedAt > o.ReceivedAt-toDuration(o.Date-fetched.PublishedAt)+e.getWindow()
 }
 
-// noteMissAfterPublication notes lag if a response lacked fetched, which has usable times, after existedAt. That shortens the leases of the endpoint's other feeds.
-func (e *Evidence) noteMissAfterPublication(fetched *record.Record, existedAt wire.Time, o *Observation) {
+// recordMissAfterPublication notes lag if a response lacked fetched, which has usable times, after existedAt. That shortens the leases of the endpoint's other feeds.
+func (e *Evidence) recordMissAfterPublication(fetched *record.Record, existedAt wire.Time, o *Observation) {
 	if fetched.AsOf == 0 && fetched.PublishedAt != 0 && o.BlockTime == 0 && e.confirmedAt > existedAt+e.getWindow()+resolution {
 		e.LagSeenAt = o.ReceivedAt
 	}

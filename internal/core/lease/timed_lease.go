@@ -13,7 +13,7 @@ const maxReadingAge = 200 * time.Millisecond
 // extendByTimes sets the lease from the provider times of fetched, which has only its credible ones.
 // latest is the response with the highest AsOf of that version, as the watchers get it.
 func (e *Evidence) extendByTimes(contract *record.Contract, fetched, latest *record.Record, o *Observation) {
-	e.noteEarliness(getPublishLead(fetched), o)
+	e.recordEarliness(getPublishLead(fetched), o)
 	bound := max(computeTimeBound(contract, fetched, e.maxDelay, e.getAdvance()), toDuration(latest.AsOf)+contract.PublishDelay)
 	providerOffset := e.getProviderOffset(contract, max(getClockReading(fetched), toDuration(latest.AsOf)), fetched.AsOf, o)
 	offset := max(o.ReferenceOffset, providerOffset)

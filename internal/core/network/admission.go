@@ -20,15 +20,15 @@ const (
 	admissionBurst    = 6
 	// Each hop of a walk takes the neighbor with the most room among walkChoiceCount.
 	walkChoiceCount = 4
-	// A walk ends at any router with room after choosyHopCount hops, and fails after maxWalkHopCount.
-	choosyHopCount  = 3
-	maxWalkHopCount = 5
+	// A walk ends at any router with room after selectiveHopCount hops, and fails after maxWalkHopCount.
+	selectiveHopCount = 3
+	maxWalkHopCount   = 5
 )
 
 // acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
 func (p *Protocol) acceptsLeaf(isUrgent bool) bool {
 	return p.Role == RoleRouter && !p.IsCongested() && !p.Transport.IsSlow() &&
-		p.Roles.AdmissionDebtUntil-p.Now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.IsMeshGrowing())
+		p.Roles.AdmissionDeficitUntil-p.Now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.IsMeshGrowing())
 }
 
 // countWaitingTabs returns the tracker's count, if that is recent and far above the routers that stay there.
@@ -60,9 +60,9 @@ func (p *Protocol) doRoutersNeedDeferral() bool {
 	return 2*deferringCount >= len(routers)
 }
 
-// reviewDeferral holds back a newcomer's subscriptions while its routers let many others build tables. Congested
+// updateDeferral holds back a newcomer's subscriptions while its routers let many others build tables. Congested
 // routers build slowly and leave gaps, in which a feed gets several shortlists and is paid for several times.
-func (p *Protocol) reviewDeferral() {
+func (p *Protocol) updateDeferral() {
 	if p.Role == RoleRouter && p.Roles.neededDeferral != p.needsDeferral() {
 		p.Roles.neededDeferral = !p.Roles.neededDeferral
 		for _, l := range p.Links.All {
@@ -76,7 +76,7 @@ func (p *Protocol) reviewDeferral() {
 	}
 }
 
-func (p *Protocol) noteWaitingTabs(count int) {
+func (p *Protocol) recordWaitingTabs(count int) {
 	if count == 0 {
 		return
 	}
@@ -87,12 +87,12 @@ func (p *Protocol) noteWaitingTabs(count int) {
 	p.Roles.backlogUntil = p.Now + 2*p.getFindTimeout()
 }
 
-func (p *Protocol) noteAdmission() {
+func (p *Protocol) recordAdmission() {
 	cost := admissionInterval
 	if p.needsDeferral() {
 		cost /= 2
 	}
-	p.Roles.AdmissionDebtUntil = max(p.Roles.AdmissionDebtUntil, p.Now) + cost
+	p.Roles.AdmissionDeficitUntil = max(p.Roles.AdmissionDeficitUntil, p.Now) + cost
 }
 
 // CountLinksKeptForLeaves returns the links that a router's trees must leave free for its part of the leaves.
@@ -103,8 +103,8 @@ func (p *Protocol) CountLinksKeptForLeaves() int {
 	return p.Roles.missingLeafCount
 }
 
-// selectRoomyRouter returns the neighbor with the most room among a few random ones that are not in path, or nil.
-func (p *Protocol) selectRoomyRouter(path []wire.PeerID) (best *Link) {
+// selectLeastLoadedRouter returns the neighbor with the most room among a few random ones that are not in path, or nil.
+func (p *Protocol) selectLeastLoadedRouter(path []wire.PeerID) (best *Link) {
 	routers, count := p.Table.ListRouters(), 0
 	if len(routers) == 0 {
 		return nil
@@ -121,14 +121,14 @@ func (p *Protocol) selectRoomyRouter(path []wire.PeerID) (best *Link) {
 
 // routeAttachment answers a leaf's offer or passes it on.
 func (p *Protocol) routeAttachment(m *Routed, terms OfferTerms) {
-	p.noteWaitingTabs(terms.waitingCount)
-	next := p.selectRoomyRouter(m.Path)
+	p.recordWaitingTabs(terms.waitingCount)
+	next := p.selectLeastLoadedRouter(m.Path)
 	isLast := next == nil || m.HopCount >= maxWalkHopCount
 	existing := p.Links.GetByPeer(terms.getOfferer(m))
-	hasBetter := !isLast && m.HopCount < choosyHopCount && !terms.isUrgent && next.load.HasMoreRoomThan(p.getLoad())
+	hasBetter := !isLast && m.HopCount < selectiveHopCount && !terms.isUrgent && next.load.HasMoreRoomThan(p.getLoad())
 	switch {
-	case !hasBetter && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.State == LinkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.HopCount >= choosyHopCount)):
-		p.noteAdmission()
+	case !hasBetter && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.State == LinkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.HopCount >= selectiveHopCount)):
+		p.recordAdmission()
 		p.HandleOffer(m, &wire.Reader{Bytes: m.Payload})
 	case terms.newcomer != 0 && (isLast || (p.needsDeferral() && !next.load.AcceptsLeaf(false))):
 		// The newcomer makes other offers. In a crowd, longer walks and refusals would fill the uplinks that new routers need.
@@ -153,7 +153,7 @@ func (p *Protocol) shedLeaves(load overlay.Load) {
 		}
 	}
 	for _, l := range candidates[:min(max(excessCount, 0), len(candidates))] {
-		if other := p.selectRoomyRouter(nil); other != nil && other.load.HasMoreRoomThan(load) && other.load.AcceptsLeaf(false) {
+		if other := p.selectLeastLoadedRouter(nil); other != nil && other.load.HasMoreRoomThan(load) && other.load.AcceptsLeaf(false) {
 			l.IsEvicting = true
 			p.SendHello(l)
 		}

@@ -149,7 +149,7 @@ func (p *Protocol) HandleFound(m *Routed, r *wire.Reader) {
 	}
 	if prefixBits <= PrefixExact && len(peers) > 0 {
 		closest := slices.MinFunc(peers, func(a, b wire.PeerID) int { return cmp.Compare(uint64(a)^key, uint64(b)^key) })
-		p.Table.emptyBuckets.NoteLookup(uint64(p.ID)^key, p.distanceTo(closest))
+		p.Table.emptyBuckets.RecordLookup(uint64(p.ID)^key, p.distanceTo(closest))
 	}
 	hasMatch, isSettled := false, true
 	for _, peer := range peers {
@@ -181,7 +181,7 @@ func (p *Protocol) HandleFound(m *Routed, r *wire.Reader) {
 			break
 		}
 		if len(peers) >= overlay.NearCount {
-			p.noteGrowth(float64(p.distanceTo(peers[overlay.NearCount-1])) / overlay.MaxDistance / nearSpacingCount)
+			p.recordGrowth(float64(p.distanceTo(peers[overlay.NearCount-1])) / overlay.MaxDistance / nearSpacingCount)
 		}
 		// Only a much better answer moves the goal, or a growing mesh would outrun its newcomers.
 		if !p.Table.HasFoundSelf || (len(peers) >= driver.HolderCount && p.distanceTo(peers[driver.HolderCount-1]) < p.Table.foundDistance/8) {
@@ -217,7 +217,7 @@ func (p *Protocol) seekLinks() (isComplete bool) {
 	var isFilled, isReady [overlay.SlotCount]bool
 	distances := make([]uint64, 0, 80)
 	for _, l := range p.Links.All {
-		if l.FillsSlot() && !p.isUnwanted(l) && (l.State < LinkReady || l.Role == RoleRouter) {
+		if l.FillsSlot() && !p.isUnneeded(l) && (l.State < LinkReady || l.Role == RoleRouter) {
 			slot := p.getSlot(l.Peer)
 			isFilled[slot] = true
 			isReady[slot] = isReady[slot] || l.State == LinkReady
@@ -326,8 +326,8 @@ func (p *Protocol) askNearRouters() {
 	p.InvalidateTable()
 }
 
-// noteLostRouter starts the repair of the nearest links. It runs before l leaves the table.
-func (p *Protocol) noteLostRouter(l *Link) {
+// recordLostRouter starts the repair of the nearest links. It runs before l leaves the table.
+func (p *Protocol) recordLostRouter(l *Link) {
 	if l.GetHealth() == transport.HealthUnresponsive && l.State == LinkReady {
 		copy(p.Table.LostAt[1:], p.Table.LostAt[:])
 		p.Table.LostAt[0] = p.Now

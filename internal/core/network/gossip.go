@@ -95,13 +95,13 @@ func (p *Protocol) blendLocalEstimate() {
 		g.spacing = local
 	default:
 		g.spacing = blendGeometrically(g.spacing, local, localEstimateWeight)
-		p.noteGrowth(local)
+		p.recordGrowth(local)
 	}
 }
 
-// noteGrowth raises the estimate at once if a sample of the spacing is too small to be noise.
+// recordGrowth raises the estimate at once if a sample of the spacing is too small to be noise.
 // A mesh can double faster than averaging follows.
-func (p *Protocol) noteGrowth(sample float64) {
+func (p *Protocol) recordGrowth(sample float64) {
 	if sample*4 < p.gossip.spacing || (sample < p.gossip.spacing && p.IsMeshGrowing()) {
 		p.gossip.spacing = blendGeometrically(p.gossip.spacing, sample, 0.5)
 	}

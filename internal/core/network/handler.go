@@ -29,12 +29,12 @@ type Handler interface {
 	// IsDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
 	// The side that dialed a link for a tree decides when to close it, unless the overlay can use it.
 	IsDataLink(l *Link) bool
-	// GreetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
-	GreetNeighbor(l *Link)
+	// HandleNewNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
+	HandleNewNeighbor(l *Link)
 	// RemoveChild ends all subscriptions of a closed link.
 	RemoveChild(l *Link)
-	// ReviewChild takes the subtrees behind l out of the reports while it is unresponsive.
-	ReviewChild(l *Link)
+	// UpdateChild takes the subtrees behind l out of the reports while it is unresponsive.
+	UpdateChild(l *Link)
 	// CountRootedFeeds returns the number of trees whose root this peer is.
 	CountRootedFeeds() (count int)
 	// MayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.

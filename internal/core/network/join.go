@@ -48,11 +48,11 @@ type joinState struct {
 	heldOffers       []trackerOffer
 	// forwardedOffers wait for the answer of a router.
 	forwardedOffers []trackerOffer
-	// IsDeferring holds back a newcomer's own subscriptions; see reviewDeferral.
+	// IsDeferring holds back a newcomer's own subscriptions; see updateDeferral.
 	IsDeferring bool
 	// newcomerOfferAt holds the times of the last two offers from tabs that are no routers, latest first.
 	newcomerOfferAt [2]wire.Time
-	// RouterSeenAt is when a router whose component can buy and save versions last sent a signal through the tracker.
+	// RouterSeenAt is when a router whose component can fetch and save versions last sent a signal through the tracker.
 	RouterSeenAt wire.Time
 	isCutOff     bool
 	isFallback   bool
@@ -70,7 +70,7 @@ func (p *Protocol) RunJoin() {
 		j.isFallback, p.Table.HasChanged = isFallback, true
 		p.feeds.SetFallback(isFallback)
 	}
-	p.reviewBootstrapRole()
+	p.updateBootstrapRole()
 	p.expireForwardedOffers()
 	isCrowded := bootstrap.IsCrowded(j.Tracker.GetMemberCount(), p.EstimateTabCount())
 	isLingering := len(j.forwardedOffers) > 0 || (p.Now-j.JoinedAt < lingerInterval && (isCrowded || p.Role != RoleLeaf))
@@ -91,7 +91,7 @@ func (p *Protocol) RunJoin() {
 		j.announceAt = min(j.announceAt, p.Now+joinInterval)
 	}
 	if j.Tracker.ExpireReply(p.Now) {
-		p.Share.outage.NoteFailure(p.Now)
+		p.Share.outage.RecordFailure(p.Now)
 		p.DisconnectTracker()
 	}
 	switch {
@@ -105,15 +105,15 @@ func (p *Protocol) RunJoin() {
 			p.createTrackerOffers(bootstrap.FirstOfferCount)
 		}
 	case j.Tracker.HasTimedOut(p.Now):
-		p.noteTrackerFailure()
+		p.recordTrackerFailure()
 	case j.Tracker.IsConnected() && p.Now >= j.announceAt:
 		p.announce()
 	}
 	p.flushOffers(true)
 }
 
-// reviewBootstrapRole decides whether this router stays on the tracker.
-func (p *Protocol) reviewBootstrapRole() {
+// updateBootstrapRole decides whether this router stays on the tracker.
+func (p *Protocol) updateBootstrapRole() {
 	j := &p.Join
 	if p.Role != RoleRouter {
 		return
@@ -205,7 +205,7 @@ func (p *Protocol) markJoined() {
 	// The other offers of the attempt may still give a link.
 	p.Table.attachAt = p.Now + p.getFindTimeout()/2
 	j.IsDeferring = j.Tracker.GetMemberCount() > minBacklogCount && bootstrap.IsCrowded(j.Tracker.GetMemberCount(), p.EstimateTabCount())
-	p.reviewDeferral()
+	p.updateDeferral()
 	p.answerHeldOffers()
 	if len(p.Table.ListRouters()) > 0 {
 		j.JoinFailureCount = 0
@@ -226,7 +226,7 @@ func (p *Protocol) foundMesh() {
 	p.Join.term.RequestDraw()
 	p.Join.announceAt = p.Now + share.RecountDelay
 	p.setRole(RoleRouter)
-	p.reviewClaim()
+	p.reconcileClaim()
 }
 
 // DisconnectTracker closes the connection to the trackers, if there is one.
@@ -257,10 +257,10 @@ func (p *Protocol) backOffTracker(delay time.Duration) {
 	p.handler.UpdateAllStatuses()
 }
 
-func (p *Protocol) noteTrackerFailure() {
-	p.Share.outage.NoteFailure(p.Now)
-	p.reviewOutage()
-	p.backOffTracker(p.Join.Tracker.NoteFailure())
+func (p *Protocol) recordTrackerFailure() {
+	p.Share.outage.RecordFailure(p.Now)
+	p.updateOutage()
+	p.backOffTracker(p.Join.Tracker.RecordFailure())
 }
 
 // announce sends the offers that merge components, or makes the next attempt to join.
@@ -323,9 +323,9 @@ func (p *Protocol) createTrackerOffers(count int) (createdCount int) {
 		l.IsOfferer, l.isFromTracker, l.Setup.offerID = true, true, uint64(l.ID)
 		p.Host.CreateOffer(l.ID)
 	}
-	p.Join.attempts.NoteAttempt(createdCount)
+	p.Join.attempts.RecordAttempt(createdCount)
 	if memberCount := p.Join.Tracker.GetMemberCount(); memberCount > 1 {
-		p.Share.Account.NoteOffers(createdCount, memberCount)
+		p.Share.Account.RecordOffers(createdCount, memberCount)
 	}
 	return createdCount
 }
@@ -334,7 +334,7 @@ func (p *Protocol) createTrackerOffers(count int) (createdCount int) {
 func (p *Protocol) HandleTrackerOpen() {
 	if j := &p.Join; j.Tracker.IsConnecting() {
 		if wasDown := j.Tracker.Open(p.Now); wasDown {
-			p.Share.Account.NoteDisruption(p.Now)
+			p.Share.Account.RecordDisruption(p.Now)
 		}
 		p.handler.UpdateAllStatuses()
 		if !j.attempts.HasOffered() {
@@ -350,15 +350,15 @@ func (p *Protocol) HandleTrackerOpen() {
 func (p *Protocol) HandleTrackerClosed() {
 	if j := &p.Join; !j.Tracker.IsDisconnected() {
 		p.forgetTrackerConnection()
-		p.noteTrackerFailure()
+		p.recordTrackerFailure()
 	}
 }
 
 // HandleTrackerCount records the swarm size, and founds a mesh if the peer is alone.
 func (p *Protocol) HandleTrackerCount(peerCount int) {
-	p.Join.Tracker.NoteCount(p.Now, peerCount)
+	p.Join.Tracker.RecordCount(p.Now, peerCount)
 	if peerCount <= 1 && p.Join.JoinedAt == 0 && p.mayFoundMesh() {
 		p.foundMesh()
 	}
-	p.reviewClaim()
+	p.reconcileClaim()
 }

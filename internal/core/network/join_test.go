@@ -36,7 +36,7 @@ func TestOneTabFoundsTheMeshAmongWaitingReceiveOnlyTabs(t *testing.T) {
 	}
 }
 
-func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testing.T) {
+func TestTabsThatWaitedForTheTrackerDoNotFetchVersionsAgainWhileTheyMerge(t *testing.T) {
 	const feedCount, waitingCount = 40, 400
 	n := coretest.NewNetwork(t, 200)
 	var descriptors []*core.Descriptor

@@ -62,7 +62,7 @@ func TestMembersOfTheTrackerWithoutRoomPassOffersOn(t *testing.T) {
 	var members []core.PeerID
 	for _, tab := range n.Tabs {
 		if tab.IsOnTracker {
-			tab.Peer.Network.Roles.AdmissionDebtUntil, members = tab.Peer.Env.Now+time.Hour, append(members, tab.Peer.Env.ID)
+			tab.Peer.Network.Roles.AdmissionDeficitUntil, members = tab.Peer.Env.Now+time.Hour, append(members, tab.Peer.Env.ID)
 		}
 	}
 	n.Loss = 0

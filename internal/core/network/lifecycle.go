@@ -75,8 +75,8 @@ func (p *Protocol) AddNetworkStats(stats *driver.Stats) {
 	}
 }
 
-// NoteRouteChange makes the next TakeRouteChange return true.
-func (p *Protocol) NoteRouteChange() { p.Table.HasChanged = true }
+// RecordRouteChange makes the next TakeRouteChange return true.
+func (p *Protocol) RecordRouteChange() { p.Table.HasChanged = true }
 
 // TakeRouteChange reports whether the route to any feed may have changed since its last call.
 func (p *Protocol) TakeRouteChange() bool {

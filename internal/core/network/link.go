@@ -53,7 +53,7 @@ type Link struct {
 	transport.Link
 	linkShare
 	helloCount, remoteHelloCount uint32
-	greeting                     []byte // The estimates in the hello, until the clock offset is known.
+	helloEstimates               []byte // The estimates in the hello, until the clock offset is known.
 
 	Device        uint32
 	isEstablished bool
@@ -238,9 +238,9 @@ func (p *Protocol) HandleLinkOpen(id driver.LinkID) {
 // HandleLinkClosed removes a link whose connection has ended.
 func (p *Protocol) HandleLinkClosed(id driver.LinkID) {
 	if l := p.Links.GetByID(id); l != nil {
-		p.noteFailedDial(l)
+		p.recordFailedDial(l)
 		l.hasFailed = true
-		p.noteSilentLink(l)
+		p.recordSilentLink(l)
 		p.RemoveLink(l)
 		p.relayFailedDial(l)
 	}
@@ -319,7 +319,7 @@ func (p *Protocol) HandleHello(l *Link, r *wire.Reader) {
 		}
 	}
 	if len(r.Bytes) > 0 {
-		l.greeting = slices.Clone(r.Bytes[:min(len(r.Bytes), driver.MaxPacketBytes)])
+		l.helloEstimates = slices.Clone(r.Bytes[:min(len(r.Bytes), driver.MaxPacketBytes)])
 	}
 	p.completeLink(l)
 	p.acceptInvitation(l)
@@ -335,8 +335,8 @@ func (p *Protocol) completeLink(l *Link) {
 	p.Roles.setupCount++
 	l.MarkReady()
 	p.Links.setupCount--
-	p.mergeEstimates(l, &wire.Reader{Bytes: l.greeting}, false)
-	l.greeting = nil
+	p.mergeEstimates(l, &wire.Reader{Bytes: l.helloEstimates}, false)
+	l.helloEstimates = nil
 	p.InvalidateTable()
 	if l.Role == RoleRouter {
 		p.RebuildRouters()
@@ -347,7 +347,7 @@ func (p *Protocol) completeLink(l *Link) {
 		}
 		p.acceptInvitation(l)
 	}
-	p.handler.GreetNeighbor(l)
+	p.handler.HandleNewNeighbor(l)
 }
 
 // CloseLink ends l from this side.
@@ -373,7 +373,7 @@ func (p *Protocol) CloseAllLinks() {
 
 // RemoveLink forgets l and the links that it relays, without telling the neighbor.
 func (p *Protocol) RemoveLink(l *Link) {
-	p.noteClosingLink(l)
+	p.recordClosingLink(l)
 	s := &p.Links
 	index := slices.Index(s.All, l)
 	s.IDs, s.Peers, s.All = slices.Delete(s.IDs, index, index+1), slices.Delete(s.Peers, index, index+1), slices.Delete(s.All, index, index+1)
@@ -397,7 +397,7 @@ func (p *Protocol) RemoveLink(l *Link) {
 	}
 	if wasReady {
 		p.handler.RemoveChild(l)
-		p.noteLostRouter(l)
+		p.recordLostRouter(l)
 		p.RebuildRouters()
 		p.rerouteUnacknowledged(l)
 	}
@@ -410,7 +410,7 @@ func (p *Protocol) handleHealthChange(l *Link, isWorse bool) {
 		return
 	}
 	if l.GetHealth() == transport.HealthUnresponsive {
-		p.noteLostRouter(l)
+		p.recordLostRouter(l)
 	}
 	if l.Role == RoleRouter || len(p.Table.ListRouters()) == 0 {
 		p.RebuildRouters()
@@ -429,7 +429,7 @@ func (l *Link) updateRole() {
 
 func (p *Protocol) handleSpeedChange(l *Link) {
 	if l.IsSlow() && l.State == LinkReady && l.GetHealth() == transport.HealthGood {
-		p.noteLostRouter(l)
+		p.recordLostRouter(l)
 	}
 	if l.updateRole(); l.State == LinkReady {
 		p.RebuildRouters()
@@ -443,7 +443,7 @@ func (p *Protocol) expireLinks() {
 	}
 	for _, l := range slices.Clone(p.Links.All) {
 		if l.State != LinkClosed && l.Setup != nil && p.Now >= l.Setup.expiresAt {
-			p.noteFailedDial(l)
+			p.recordFailedDial(l)
 			p.CloseLink(l)
 			p.relayFailedDial(l)
 		}
@@ -458,8 +458,8 @@ func (l *Link) IsParentLink() bool {
 // IsKeptForOverlay reports whether l is an attachment or in the routing table.
 func (l *Link) IsKeptForOverlay() bool { return l.DeclaredRole != RoleLeaf && !l.IsSpare }
 
-// NoteSubscription counts one placed subscription on l, which keeps it open.
-func (l *Link) NoteSubscription(now wire.Time) {
+// RecordSubscription counts one placed subscription on l, which keeps it open.
+func (l *Link) RecordSubscription(now wire.Time) {
 	l.UsedUntil, l.SubscriptionCount = now+idleLinkTimeout, l.SubscriptionCount+1
 }
 
@@ -472,7 +472,7 @@ func (l *Link) Distrust(now, until wire.Time, isForgery bool) {
 	l.HasForged, l.DistrustedUntil = isForgery || (l.HasForged && now < l.DistrustedUntil), until
 }
 
-// ClearSubscriptions starts a new count of NoteSubscription.
+// ClearSubscriptions starts a new count of RecordSubscription.
 func (l *Link) ClearSubscriptions() { l.SubscriptionCount = 0 }
 
 // PostponeQuery sets the time at which the neighbor is next asked for slots.

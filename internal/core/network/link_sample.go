@@ -66,15 +66,15 @@ func (s *linkSample) getSurvivingFraction(now wire.Time) float64 {
 	return loss.GetSurvivingFraction()
 }
 
-// noteSilentLink is called when l falls silent or fails.
-func (p *Protocol) noteSilentLink(l *Link) {
+// recordSilentLink is called when l falls silent or fails.
+func (p *Protocol) recordSilentLink(l *Link) {
 	if isSampled(l) {
 		p.OpenSample()
 	}
 }
 
-// noteClosingLink counts an orderly close as a loss if l may be a small group's last link to a larger mesh.
-func (p *Protocol) noteClosingLink(l *Link) {
+// recordClosingLink counts an orderly close as a loss if l may be a small group's last link to a larger mesh.
+func (p *Protocol) recordClosingLink(l *Link) {
 	count := 0
 	for _, r := range p.Table.ListRouters() {
 		if r.Link.Via == nil {
@@ -83,7 +83,7 @@ func (p *Protocol) noteClosingLink(l *Link) {
 	}
 	if count <= overlay.NearCount && l.RouterCount > 2*float64(count+1) && !p.IsClosed {
 		l.hasFailed = true
-		p.noteSilentLink(l)
+		p.recordSilentLink(l)
 	}
 }
 
@@ -118,8 +118,8 @@ func (p *Protocol) getSampleTimeout() time.Duration {
 	return sampleTimeoutCount * max(p.Transport.GetTypicalRoundTrip()*4/3, 2*sampleReviewDelay)
 }
 
-// reviewSample sends the sample's probes, and records its loss once they have timed out.
-func (p *Protocol) reviewSample() {
+// updateSample sends the sample's probes, and records its loss once they have timed out.
+func (p *Protocol) updateSample() {
 	s := &p.Share.sample
 	s.reviewAt = p.Now + sampleReviewDelay
 	if timeout := p.getSampleTimeout(); s.endAt > p.Now+2*timeout {
@@ -137,7 +137,7 @@ func (p *Protocol) reviewSample() {
 		s.isComplete, s.endAt = true, p.Now+p.getSampleTimeout()
 	}
 	if !s.hasLostMost && 2*silent.LostCount > len(s.links) {
-		// The few links that remain are a poor estimate, which can be averaged only once those neighbors have their own.
+		// The few links that remain are a slow estimate, which can be averaged only once those neighbors have their own.
 		s.hasLostMost = true
 		for _, l := range s.links {
 			if l.State == LinkReady && !l.IsSilent() {

@@ -104,7 +104,7 @@ func TestSilentLinksGiveWayAtTheLinkLimit(t *testing.T) {
 	}
 }
 
-func TestMeshFormsAndBuysEachUpdateOnceAtAnyLatency(t *testing.T) {
+func TestMeshFormsAndFetchesEachUpdateOnceAtAnyLatency(t *testing.T) {
 	for _, latency := range []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, time.Second} {
 		n := coretest.NewNetwork(t, 0)
 		n.ExtraDelay = latency - coretest.Latency

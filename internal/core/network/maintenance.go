@@ -26,7 +26,7 @@ func (p *Protocol) MaintainTable() {
 	case RoleJoining:
 		p.completePromotion(p.seekLinks())
 	case RoleRouter:
-		p.noteJoiningNeighbors()
+		p.recordJoiningNeighbors()
 		p.releaseSpareLinks()
 		p.advertiseLoad()
 		p.seekLinks()
@@ -35,7 +35,7 @@ func (p *Protocol) MaintainTable() {
 	}
 }
 
-func (p *Protocol) noteJoiningNeighbors() {
+func (p *Protocol) recordJoiningNeighbors() {
 	count := 0
 	for _, l := range p.Links.All {
 		if l.State == LinkReady && l.Role == RoleJoining {
@@ -64,8 +64,8 @@ func (p *Protocol) advertiseLoad() {
 	}
 }
 
-// isUnwanted reports whether l leads to a full router that another could replace.
-func (p *Protocol) isUnwanted(l *Link) bool {
+// isUnneeded reports whether l leads to a full router that another could replace.
+func (p *Protocol) isUnneeded(l *Link) bool {
 	return l.isFull && l.isRemoteSpare && p.Role == RoleRouter && p.isInLargeBucket(l.Peer)
 }
 
@@ -95,7 +95,7 @@ func (p *Protocol) releaseSpareLinks() {
 	var keepers [overlay.SlotCount]*Link
 	getRank := func(l *Link) int {
 		rank := 0
-		if l.Via == nil && !p.isUnwanted(l) {
+		if l.Via == nil && !p.isUnneeded(l) {
 			rank += 2
 		}
 		if !l.isRemoteSpare || p.handler.IsDataLink(l) {
@@ -118,7 +118,7 @@ func (p *Protocol) releaseSpareLinks() {
 		isRelay := len(p.Links.All) > p.Links.DirectCount && slices.ContainsFunc(p.Links.All, func(other *Link) bool { return other.Via == l })
 		slot := p.getSlot(l.Peer)
 		isKeeper := keepers[slot] == l
-		if other := keepers[slot^1]; isKeeper && other != nil && (p.Table.isFull || p.isUnwanted(l) || p.isUnwanted(other)) {
+		if other := keepers[slot^1]; isKeeper && other != nil && (p.Table.isFull || p.isUnneeded(l) || p.isUnneeded(other)) {
 			isKeeper = getRank(l) > getRank(other) || (getRank(l) == getRank(other) && l.ID < other.ID)
 		}
 		isSpare := !isKeeper && !isNear && !isRelay && p.Now >= l.PinnedUntil && !p.handler.IsDataLink(l) && !p.handler.IsReplicaLink(l)

@@ -73,7 +73,7 @@ func (p *Protocol) TakeDialTokens(urgency transport.Urgency) bool {
 func (p *Protocol) HandlePacket(id driver.LinkID, packet []byte) {
 	if l := p.Links.GetByID(id); l != nil && len(packet) <= driver.MaxPacketBytes {
 		p.Stats.ReceivedBytes += uint64(len(packet))
-		p.Transport.NoteArrival()
+		p.Transport.RecordArrival()
 		if l.State == LinkConnecting {
 			p.openLink(l)
 			// A relayed link may have taken over the connection.
@@ -135,10 +135,10 @@ func (h *transportHandler) HandleLinkEvent(changed *transport.Link, event transp
 	case transport.EventVerified:
 		p.RebuildRouters()
 	case transport.EventSilent:
-		p.noteSilentLink(l)
+		p.recordSilentLink(l)
 	case transport.EventDegraded, transport.EventRecovered:
 		p.handleHealthChange(l, event == transport.EventDegraded)
-		p.handler.ReviewChild(l)
+		p.handler.UpdateChild(l)
 	case transport.EventSpeedChanged:
 		p.handleSpeedChange(l)
 	case transport.EventTimedOut:

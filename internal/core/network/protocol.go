@@ -22,7 +22,7 @@ type Protocol struct {
 	Join            joinState
 	gossip          gossipState
 	Share           shareState
-	GetStalledUntil wire.Time // See noteRetry.
+	GetStalledUntil wire.Time // See recordRetry.
 	relayBuffer     []byte
 }
 

@@ -55,7 +55,7 @@ type roleState struct {
 	waitingCount                 int
 	backlog                      overlay.Backlog
 	waitingCountAt, backlogUntil wire.Time
-	AdmissionDebtUntil           wire.Time
+	AdmissionDeficitUntil        wire.Time
 	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
 	missingLeafCount             int
 	setupCount, failedSetupCount int
@@ -148,7 +148,7 @@ func (p *Protocol) mergeLoad(l *Link, report loadReport) {
 // tickRole runs once per tick.
 func (p *Protocol) tickRole() {
 	p.advertiseRouter()
-	p.reviewDeferral()
+	p.updateDeferral()
 	if p.Role != RoleRouter {
 		return
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// minBuyingShare is the share under which a component buys no new version.
-const minBuyingShare = 0.25
+// minFetchingShare is the share under which a component fetches no new version.
+const minFetchingShare = 0.25
 
 const (
 	// A router whose share or label has changed exchanges it with shareExchangeCount random routers, one at a time.
@@ -139,7 +139,7 @@ func (p *Protocol) forgetShare() {
 // recoverShareFromPause tests all links after a short pause, in which the mesh may have split.
 func (p *Protocol) recoverShareFromPause(gap time.Duration) {
 	p.Join.announceAt = p.Now
-	p.Join.Tracker.NotePause(p.Now)
+	p.Join.Tracker.RecordPause(p.Now)
 	if gap >= LongPause {
 		p.Join.resumedAt = p.Now
 		p.startCorrection()
@@ -155,7 +155,7 @@ func (p *Protocol) recoverShareFromPause(gap time.Duration) {
 func (p *Protocol) RunShare() {
 	s := &p.Share
 	if s.sample.isOpen() && p.Now >= s.sample.reviewAt {
-		p.reviewSample()
+		p.updateSample()
 	}
 	if s.exchangeCount > 0 && p.Now >= s.exchangeAt {
 		p.exchangeShare()
@@ -349,12 +349,12 @@ func (p *Protocol) mergeShare(l *Link, report shareReport) {
 	} else if account.Merge(p.Now, other, p.GetComponentSize()) {
 		p.Share.exchangeCount = shareExchangeCount
 	}
-	p.reviewOutage()
+	p.updateOutage()
 	p.AnnounceShare()
 }
 
-// reviewOutage reports or refutes a failure of the tracker.
-func (p *Protocol) reviewOutage() {
+// updateOutage reports or refutes a failure of the tracker.
+func (p *Protocol) updateOutage() {
 	if p.Role != RoleRouter {
 		return
 	}
@@ -416,13 +416,13 @@ func (p *Protocol) tickShare() {
 	} else if p.Now-s.unreducedAt > driver.FreshnessBound {
 		s.ReducedAt = p.Now
 	}
-	p.reviewOutage()
-	if p.Role == RoleRouter && s.Account.ReviewTotal(p.Now) {
+	p.updateOutage()
+	if p.Role == RoleRouter && s.Account.ReconcileTotal(p.Now) {
 		p.spreadShare()
 	}
 	s.Splits.update(p.Now, p.GetRecordedShare())
-	p.reviewAwaitedRouters()
-	p.reviewClaim()
+	p.updateAwaitedRouters()
+	p.reconcileClaim()
 	p.AnnounceShare()
 }
 
@@ -433,7 +433,7 @@ func (p *Protocol) mustKeepNegativeDeficit() bool {
 		(s.exchangeCount > 0 || slices.ContainsFunc(p.Table.ListRouters(), func(r Router) bool { return r.Link.hasShare && r.Link.recordedShare < 1 }))
 }
 
-func (p *Protocol) reviewClaim() {
+func (p *Protocol) reconcileClaim() {
 	j := &p.Join
 	if p.Role != RoleRouter || !j.Tracker.IsConnected() || j.Tracker.GetCountTime() < max(j.Tracker.GetConnectTime(), p.Now-2*joinInterval) || p.Share.sample.isComplete {
 		return
@@ -443,7 +443,7 @@ func (p *Protocol) reviewClaim() {
 		// The waiting tabs send offers to every member, so a component that they can reach has grown as this one has.
 		census.MinContenderCount = bootstrap.PeerCount
 	}
-	if p.Share.Account.ReviewClaim(p.Now, census, uint32(p.Random.Uint64())) {
+	if p.Share.Account.ReconcileClaim(p.Now, census, uint32(p.Random.Uint64())) {
 		p.spreadShare()
 	}
 }

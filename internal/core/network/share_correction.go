@@ -51,8 +51,8 @@ func (p *Protocol) startCorrection() {
 	}
 }
 
-// reviewAwaitedRouters runs on each tick. It applies the account's correction once the peer is a router again, and all that it waits for have answered.
-func (p *Protocol) reviewAwaitedRouters() {
+// updateAwaitedRouters runs on each tick. It applies the account's correction once the peer is a router again, and all that it waits for have answered.
+func (p *Protocol) updateAwaitedRouters() {
 	s := &p.Share
 	s.awaited = slices.DeleteFunc(s.awaited, func(a awaitedRouter) bool {
 		if l := p.Links.GetByPeer(a.link.Peer); a.isFound || (l != nil && l.State == LinkReady && l.GetAckTime() > a.since) {
@@ -84,8 +84,8 @@ func (p *Protocol) reviewAwaitedRouters() {
 	}
 }
 
-// NoteFoundRouter takes in that a router has answered a lookup at sentAt.
-func (p *Protocol) NoteFoundRouter(peer wire.PeerID, sentAt wire.Time) {
+// RecordFoundRouter takes in that a router has answered a lookup at sentAt.
+func (p *Protocol) RecordFoundRouter(peer wire.PeerID, sentAt wire.Time) {
 	for index := range p.Share.awaited {
 		if a := &p.Share.awaited[index]; a.link.Peer == peer && sentAt > a.since {
 			a.isFound = true

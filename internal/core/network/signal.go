@@ -72,9 +72,9 @@ func (p *Protocol) MakeRoom(reserve int) bool {
 	return p.HasLinkCapacity(reserve)
 }
 
-// noteFailedDial remembers a peer that could not be linked to. If it is
+// recordFailedDial remembers a peer that could not be linked to. If it is
 // essential, its neighbors are asked again, so that one of them relays.
-func (p *Protocol) noteFailedDial(l *Link) {
+func (p *Protocol) recordFailedDial(l *Link) {
 	if l.State == LinkConnecting && !l.isFromTracker && l.Setup.relayedLink == nil {
 		p.Roles.setupCount++
 		p.Roles.failedSetupCount++

@@ -26,7 +26,7 @@ func sumShares(n *coretest.Network, getSide func(*coretest.Tab) int) (sum float6
 	return sum
 }
 
-func countPayers(tabs []*coretest.Tab) int {
+func countFetchers(tabs []*coretest.Tab) int {
 	return len(slices.DeleteFunc(slices.Clone(tabs), func(tab *coretest.Tab) bool { return tab.Peer.GetStats().PaidRequestCount == 0 }))
 }
 
@@ -200,7 +200,7 @@ func TestAtMostOneOfTheTabsThatCannotLinkPays(t *testing.T) {
 				}
 			}
 		}
-		if count := countPayers(n.Tabs); count > 1 {
+		if count := countFetchers(n.Tabs); count > 1 {
 			t.Errorf("seed %d: %d tabs paid, expected at most 1", seed, count)
 		}
 	}
@@ -219,9 +219,9 @@ func TestFirstTabYieldsItsShareIfNobodyCanLinkToIt(t *testing.T) {
 	}
 }
 
-// newSleepingNetwork returns a mesh whose tabs, except the first awakeCount, sleep with their tracker sockets open.
-func newSleepingNetwork(t *testing.T, seed uint64, awakeCount, sleeperCount int) *coretest.Network {
-	n := coretest.NewSeededNetwork(t, seed, awakeCount)
+// newSleepingNetwork returns a mesh whose tabs, except the first runningCount, sleep with their tracker sockets open.
+func newSleepingNetwork(t *testing.T, seed uint64, runningCount, sleeperCount int) *coretest.Network {
+	n := coretest.NewSeededNetwork(t, seed, runningCount)
 	n.KeepsStoppedTabs = true
 	for range sleeperCount {
 		sleeper := n.AddTab(driver.Options{})
@@ -242,7 +242,7 @@ func TestNewcomerGoesLiveAmongSleepingTabs(t *testing.T) {
 	}
 }
 
-func TestNewcomerFindsTheOneAwakeTabAmongSleepingOnes(t *testing.T) {
+func TestNewcomerFindsTheOneRunningTabAmongSleepingOnes(t *testing.T) {
 	for seed := range uint64(40) {
 		n := newSleepingNetwork(t, seed, 1, 40)
 		if seed%2 == 0 {

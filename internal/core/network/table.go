@@ -153,7 +153,7 @@ func (p *Protocol) rateNeed(peer wire.PeerID) (value need, slotLinkCount int) {
 		if other == peer || (otherSlot/overlay.SlotsPerBucket != slot/overlay.SlotsPerBucket && (!isNearer || nearerCount >= overlay.NearCount)) {
 			continue
 		}
-		if l := p.Links.All[index]; !l.FillsSlot() || p.isUnwanted(l) {
+		if l := p.Links.All[index]; !l.FillsSlot() || p.isUnneeded(l) {
 			continue
 		}
 		if otherSlot == slot {

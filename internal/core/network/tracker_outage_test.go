@@ -78,8 +78,8 @@ func TestMajorityWithoutTheTrackerAndMinorityWithItShareOneBudget(t *testing.T) 
 	}
 }
 
-// requirePaying runs for duration, in which every running tab must be live and have a share.
-func requirePaying(n *coretest.Network, descriptor *core.Descriptor, duration time.Duration) {
+// requireFetching runs for duration, in which every running tab must be live and have a share.
+func requireFetching(n *coretest.Network, descriptor *core.Descriptor, duration time.Duration) {
 	n.T.Helper()
 	for end := n.Now + duration; n.Now < end; n.Run(time.Second) {
 		n.RequireShare(n.ListRunning(), 0.25, 1)
@@ -99,7 +99,7 @@ func TestOneCrashAtAnyTimeOfATrackerOutageLeavesFeedsLive(t *testing.T) {
 					n.After(20*time.Second, func() { coretest.CutFromTracker(n.Tabs, isSilent) })
 					n.After(20*time.Second+crashDelay, func() { n.Tabs[0].IsStopped = true })
 					n.Run(50 * time.Second)
-					requirePaying(n, descriptor, 40*time.Second)
+					requireFetching(n, descriptor, 40*time.Second)
 				})
 			}
 		}
@@ -117,17 +117,17 @@ func TestSuccessiveCrashesLeaveFeedsLiveWhileTheTrackerIsSilentOrReturnsBriefly(
 			for _, tab := range n.Tabs[:crashCount] {
 				tab.IsStopped = true
 				n.Run(10 * time.Second)
-				requirePaying(n, descriptor, 20*time.Second)
+				requireFetching(n, descriptor, 20*time.Second)
 			}
 			for _, tab := range n.Tabs {
 				tab.IsCutFromTracker, tab.HasDeadTrackerSocket = false, false
 			}
 			for !slices.ContainsFunc(n.ListRunning(), func(tab *coretest.Tab) bool { return tab.IsOnTracker }) {
-				requirePaying(n, descriptor, time.Second)
+				requireFetching(n, descriptor, time.Second)
 			}
-			requirePaying(n, descriptor, 5*time.Second)
+			requireFetching(n, descriptor, 5*time.Second)
 			n.StopTracker()
-			requirePaying(n, descriptor, 30*time.Second)
+			requireFetching(n, descriptor, 30*time.Second)
 		})
 	}
 }

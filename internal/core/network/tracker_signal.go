@@ -54,12 +54,12 @@ func (p *Protocol) decodeSignal(signal driver.Signal) (header signalHeader, desc
 }
 
 func (p *Protocol) observeComponent(header signalHeader) {
-	if header.isFromRouter && header.component.Share >= minBuyingShare && header.component.Size > driver.HolderCount-1 {
+	if header.isFromRouter && header.component.Share >= minFetchingShare && header.component.Size > driver.HolderCount-1 {
 		p.Join.RouterSeenAt = p.Now
 	}
 	if header.hasSeenOutage {
 		// A founder that opened after the outage cannot know by itself that an older mesh may return.
-		p.Share.Account.NoteDisruption(p.Now)
+		p.Share.Account.RecordDisruption(p.Now)
 	}
 	previous := p.Share.Account.GetState()
 	if p.Share.Account.Observe(p.Now, header.component, p.GetComponentSize()); p.Share.Account.GetState() != previous {
@@ -94,7 +94,7 @@ func (p *Protocol) flushOffers(isOverdue bool) {
 }
 
 func (p *Protocol) sendAnnounce(offers []driver.Signal) {
-	p.Join.Tracker.NoteAnnounce(p.Now)
+	p.Join.Tracker.RecordAnnounce(p.Now)
 	p.Host.AnnounceToTracker(offers)
 }
 
@@ -112,7 +112,7 @@ func (p *Protocol) acceptTrackerOffer(offer trackerOffer) {
 		j.newcomerOfferAt = [2]wire.Time{p.Now, j.newcomerOfferAt[0]}
 	}
 	if !offer.isFromReceiveOnly {
-		p.Join.attempts.NoteCandidateOffer()
+		p.Join.attempts.RecordCandidateOffer()
 	}
 	if p.Role == RoleRouter || len(p.Table.ListRouters()) > 0 || offer.isFromRouter {
 		p.answerTrackerOffer(offer)
@@ -127,14 +127,14 @@ func (p *Protocol) acceptTrackerOffer(offer trackerOffer) {
 }
 
 func (p *Protocol) answerTrackerOffer(offer trackerOffer) {
-	p.noteWaitingTabs(p.countWaitingTabs())
+	p.recordWaitingTabs(p.countWaitingTabs())
 	existing := p.Links.GetByPeer(offer.peer)
 	isLinked := existing != nil && (existing.State < LinkReady || (offer.isFromRouter && !existing.IsSilent()))
-	next := p.selectRoomyRouter([]wire.PeerID{offer.peer})
+	next := p.selectLeastLoadedRouter([]wire.PeerID{offer.peer})
 	isAccepted := p.acceptsLeaf(next == nil || offer.isFromRouter) || (offer.isFromRouter && len(p.Table.ListRouters()) == 0 && p.HasLinkCapacity(reserveTracker))
 	switch {
 	case !isLinked && isAccepted && p.resolveGlare(offer.peer):
-		p.noteAdmission()
+		p.recordAdmission()
 		l := p.AddLink(offer.peer, nil)
 		l.isFromTracker, l.Setup.offerID, l.Setup.isAttachment = true, offer.id, !offer.isFromRouter
 		p.Host.AcceptOffer(l.ID, offer.description)
@@ -196,14 +196,14 @@ func (p *Protocol) HandleTrackerAnswer(answer driver.Signal) {
 	switch {
 	case l == nil || !l.isFromTracker || l.Peer != 0 || l.State != LinkAwaitingAnswer:
 	case len(description) > 0:
-		if p.Join.attempts.NoteAnswer(header.isFromRouter && header.component.Size == 1); p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
+		if p.Join.attempts.RecordAnswer(header.isFromRouter && header.component.Size == 1); p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
 			p.acceptAnswer(l, description)
 		}
 	case header.isFromRouter:
 		p.CloseLink(l)
 	case header.isFromReceiveOnly && p.Join.JoinedAt == 0:
 		// The offer stays open, because that tab answers it once it has a mesh.
-		if p.Join.attempts.NoteReceiveOnly(p.Join.Tracker.GetMemberCount()) && p.mayFoundMesh() {
+		if p.Join.attempts.RecordReceiveOnly(p.Join.Tracker.GetMemberCount()) && p.mayFoundMesh() {
 			p.foundMesh()
 		}
 	}

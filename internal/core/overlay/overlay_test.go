@@ -153,7 +153,7 @@ func TestABucketIsEmptyAfterTwoLookupsThatEndInTheNeighborhood(t *testing.T) {
 	} {
 		var buckets EmptyBuckets
 		for _, distance := range test.routerDistances {
-			buckets.NoteLookup(key, distance)
+			buckets.RecordLookup(key, distance)
 		}
 		if buckets.Contains(key) != test.isEmpty || buckets.Contains(far) {
 			t.Errorf("answers at distances %x gave %+v, expected isEmpty %t for only the key's bucket", test.routerDistances, buckets, test.isEmpty)

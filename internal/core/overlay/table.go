@@ -119,9 +119,9 @@ func (t *Table[L]) ExpectsRouterNear(key uint64) bool {
 // EmptyBuckets is the set of buckets in which two consecutive lookups found no router. One lookup may have ended at a gap.
 type EmptyBuckets struct{ once, twice uint64 }
 
-// NoteLookup takes in the distances of a lookup's key and of the closest router in its answer.
+// RecordLookup takes in the distances of a lookup's key and of the closest router in its answer.
 // An answer from a farther bucket has not reached the neighborhood, and changes nothing.
-func (e *EmptyBuckets) NoteLookup(keyDistance, routerDistance uint64) {
+func (e *EmptyBuckets) RecordLookup(keyDistance, routerDistance uint64) {
 	e.Remove(routerDistance)
 	if bucket := GetBucket(keyDistance); GetBucket(routerDistance) > bucket {
 		e.twice |= e.once & (1 << bucket)

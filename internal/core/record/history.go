@@ -112,8 +112,8 @@ func (h *History) IsFirstAmendment() bool { return h.amendmentCount == 1 }
 // GetHeldVersion returns the version of the last response, if its verdict was VerdictHeld.
 func (h *History) GetHeldVersion() uint64 { return h.dispute.lastVersion }
 
-// NoteDoubt takes in a long poll that did not confirm the known version and returned no other content.
-func (h *History) NoteDoubt() { h.isInDoubt = true }
+// RecordDoubt takes in a long poll that did not confirm the known version and returned no other content.
+func (h *History) RecordDoubt() { h.isInDoubt = true }
 
 // IsKnownInDoubt reports whether the provider may have left the known version for a lower one. A long poll would then never be answered.
 func (h *History) IsKnownInDoubt() bool { return h.isInDoubt || h.dispute.count > 0 }

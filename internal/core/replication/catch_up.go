@@ -41,7 +41,7 @@ type catchUpState struct {
 	// unsettledAt is the last time at which the holding was opened, or the root may have been cut off.
 	unsettledAt wire.Time
 	awaited     []awaitedRange
-	// WitnessUntil is the time until which the peer is a witness, unless reviewWitness ends that.
+	// WitnessUntil is the time until which the peer is a witness, unless updateWitness ends that.
 	WitnessUntil wire.Time
 }
 
@@ -49,15 +49,15 @@ func (p *Protocol) mayBeOnSmallSide() bool {
 	return p.network.GetRecordedShare() < batch.SplitShare || p.network.HasManySilentLinks()
 }
 
-// mayBeCutOff reports whether another router may be the root of f now. A side with under a quarter of the share buys nothing.
+// mayBeCutOff reports whether another router may be the root of f now. A side with under a quarter of the share fetches nothing.
 func (p *Protocol) mayBeCutOff(f *Feed) bool {
 	return p.mayBeOnSmallSide() || slices.ContainsFunc(f.Root.Replicas[:], func(r Replica) bool {
 		return r.Link != nil && (r.Link.IsSilent() || p.Now-r.Link.GetHeardTime() > maxReplicaSilence)
 	})
 }
 
-// reviewSettlement runs on a root with a holding.
-func (p *Protocol) reviewSettlement(f *Feed) {
+// updateSettlement runs on a root with a holding.
+func (p *Protocol) updateSettlement(f *Feed) {
 	if p.mayBeCutOff(f) {
 		f.Holding.unsettledAt = p.Now
 	}
@@ -69,7 +69,7 @@ func (p *Protocol) isCaughtUp(f *Feed, first, last uint64) bool {
 	if f.Root == nil || h == nil || p.network.SelectNextHop(uint64(f.ID), 0) != nil {
 		return false
 	}
-	p.reviewSettlement(f)
+	p.updateSettlement(f)
 	// A replica reports only to the router that it takes for the root.
 	return p.Now-max(h.unsettledAt, f.Root.StartedAt) >= SettleTime &&
 		!slices.ContainsFunc(f.Root.Replicas[:], func(r Replica) bool { return r.Link != nil && !r.hasReported }) &&
@@ -110,8 +110,8 @@ func (p *Protocol) isReplicaCaughtUp(f *Feed, holder wire.PeerID) bool {
 		len(p.listOverdue(f.Holding, func(v *store.Version) bool { return !r.hasAcknowledged(v) })) == 0
 }
 
-// reviewWitness reports whether the peer is a witness of f, which may be nil. It must run at least once per holderWatchInterval.
-func (p *Protocol) reviewWitness(f *Feed) bool {
+// updateWitness reports whether the peer is a witness of f, which may be nil. It must run at least once per holderWatchInterval.
+func (p *Protocol) updateWitness(f *Feed) bool {
 	if f == nil || f.Holding == nil || p.Now >= f.Holding.WitnessUntil {
 		return false
 	}
@@ -123,9 +123,9 @@ func (p *Protocol) reviewWitness(f *Feed) bool {
 	return f.Holding.WitnessUntil != 0
 }
 
-// noteInventory records which versions the root awaits from holder: the requested ones, or any if the inventory is
+// recordInventory records which versions the root awaits from holder: the requested ones, or any if the inventory is
 // of no use to it. It reports whether holder is a replica.
-func (p *Protocol) noteInventory(f *Feed, holder wire.PeerID, received *inventory, requested []store.ID, isUsable bool) (isReplica bool) {
+func (p *Protocol) recordInventory(f *Feed, holder wire.PeerID, received *inventory, requested []store.ID, isUsable bool) (isReplica bool) {
 	h := f.Holding
 	h.awaited = slices.DeleteFunc(h.awaited, func(a awaitedRange) bool { return a.holder == holder || p.Now >= a.expiresAt })
 	awaited := awaitedRange{holder, received.MinVersion, received.MaxVersion, p.Now + awaitedLifetime}

@@ -46,7 +46,7 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 	}
 	c := &confirmation{closest: []wire.PeerID{p.ID}}
 	if len(own) > 0 {
-		c.digests, c.isWitnessed = mergeDigests(nil, own), isCaughtUp || p.reviewWitness(f)
+		c.digests, c.isWitnessed = mergeDigests(nil, own), isCaughtUp || p.updateWitness(f)
 	}
 	var maxDistance uint64
 	for _, r := range f.Root.Replicas {
@@ -64,9 +64,9 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 	return isCaughtUp
 }
 
-// reviewConfirmation passes a confirmation on, unless this replica has refused a content, or knows a closer router that the root does not.
+// updateConfirmation passes a confirmation on, unless this replica has refused a content, or knows a closer router that the root does not.
 // That router may be a second root, or a holder that reports to one.
-func (p *Protocol) reviewConfirmation(m *network.Routed, q GetQuery) {
+func (p *Protocol) updateConfirmation(m *network.Routed, q GetQuery) {
 	c := q.confirmation
 	if len(c.replicas) == 0 || c.replicas[0] != p.ID {
 		return
@@ -81,7 +81,7 @@ func (p *Protocol) reviewConfirmation(m *network.Routed, q GetQuery) {
 	if !isComplete {
 		return
 	}
-	c.digests, c.isWitnessed = mergeDigests(c.digests, own), c.isWitnessed || (len(own) > 0 && p.reviewWitness(f))
+	c.digests, c.isWitnessed = mergeDigests(c.digests, own), c.isWitnessed || (len(own) > 0 && p.updateWitness(f))
 	for _, r := range p.network.Table.ListClosest(uint64(m.Feed), maxReplicaCandidates) {
 		if uint64(r.Peer)^uint64(m.Feed) < uint64(p.ID)^uint64(m.Feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
 			q.confirmation, q.knownDigests = nil, c.digests

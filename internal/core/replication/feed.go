@@ -32,8 +32,10 @@ func (p *Protocol) StartRoot(f *Feed) {
 // EndRoot ends StartRoot.
 func (f *Feed) EndRoot() { f.Root = nil }
 
-// SetReachedTops records the tops to which the last fetcher has sent its version.
-func (r *RootState) SetReachedTops(tops []wire.PeerID) { r.ReachedTops = tops }
+// SetReachedFirstHopRelays records the first-hop relays to which the last fetcher has sent its version.
+func (r *RootState) SetReachedFirstHopRelays(firstHopRelays []wire.PeerID) {
+	r.ReachedFirstHopRelays = firstHopRelays
+}
 
 // EndWitness makes a holder catch up again before it confirms a content, because it may have missed messages.
 func (f *Feed) EndWitness() {

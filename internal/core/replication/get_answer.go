@@ -62,7 +62,7 @@ func (p *Protocol) answerGet(m *network.Routed, q GetQuery) bool {
 	if len(contents) == 0 || q.Requester == p.ID {
 		return len(contents) > 0 // RetryGets takes the peer's own records.
 	}
-	p.noteRetry(q)
+	p.recordRetry(q)
 	for _, found := range contents {
 		if !slices.Contains(q.knownDigests, store.GetDigest(found.Hash)) && p.admitAnswer(q, found) {
 			p.sendAnswer(m, q, found.Encoded, EstimateTransferTime(found) < GetRetryInterval/2)
@@ -145,7 +145,7 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 		return
 	}
 	if q.confirmation != nil {
-		p.reviewConfirmation(m, q)
+		p.updateConfirmation(m, q)
 		return
 	}
 	isFound := p.answerGet(m, q)

@@ -68,8 +68,8 @@ func (p *Protocol) hasWorkingLink() bool {
 	return slices.ContainsFunc(p.network.Links.All, func(l *network.Link) bool { return l.IsUsable() && !l.IsSilent() })
 }
 
-// NoteCutOff records that the peer has lately had a link, and none answers now.
-func (p *Protocol) NoteCutOff() {
+// RecordCutOff records that the peer has lately had a link, and none answers now.
+func (p *Protocol) RecordCutOff() {
 	if p.hasWorkingLink() {
 		p.linkedAt = p.Now
 	} else if p.Now-p.linkedAt < tableRepairTime {

@@ -21,8 +21,8 @@ type RootState struct {
 	// WasHolder means that the peer was one of the feed's holders when it became the root.
 	WasHolder bool
 	Replicas  [ReplicaCount]Replica
-	// ReachedTops are the tops that the last fetcher sent to.
-	ReachedTops []wire.PeerID
+	// ReachedFirstHopRelays are the first-hop relays that the last fetcher sent to.
+	ReachedFirstHopRelays []wire.PeerID
 }
 
 const (
@@ -75,7 +75,7 @@ func (p *Protocol) DropHolding(f *Feed) {
 	if f.Holding != nil {
 		f.Holding.History.Close()
 		f.Holding = nil
-		p.feeds.NoteIdle()
+		p.feeds.RecordIdle()
 	}
 }
 
@@ -118,13 +118,13 @@ func (p *Protocol) StoreRecord(f *Feed, held *record.Record, times store.Times) 
 		h.newest = store.GetID(held)
 	}
 	if p.Options.Storage == nil {
-		p.noteDurable(f, held)
+		p.recordDurable(f, held)
 	}
 	return true
 }
 
-// noteDurable counts this peer as a holder of the versions in records.
-func (p *Protocol) noteDurable(f *Feed, records ...*record.Record) {
+// recordDurable counts this peer as a holder of the versions in records.
+func (p *Protocol) recordDurable(f *Feed, records ...*record.Record) {
 	for _, held := range records {
 		p.Host.ReportEvent(driver.Event{Kind: driver.EventHeld, Feed: f.ID, Version: held.Version, Hash: held.Hash})
 	}
@@ -132,7 +132,7 @@ func (p *Protocol) noteDurable(f *Feed, records ...*record.Record) {
 		p.reportSaved(f)
 	} else {
 		p.AcknowledgeStored(f, records...)
-		p.reviewOwnSaves(f)
+		p.updateOwnSaves(f)
 	}
 }
 
@@ -143,7 +143,7 @@ func (p *Protocol) MaintainHolding(f *Feed) {
 		// No other root can tell this one that the later version is lost.
 		h.History.ClearSuperseded()
 	}
-	if p.reviewLastVerified(f) {
+	if p.findLastVerified(f) {
 		h.History.DropExpired(p.Now)
 	}
 	if p.handler.IsFeedInUse(f) {
@@ -151,7 +151,7 @@ func (p *Protocol) MaintainHolding(f *Feed) {
 	}
 	if h.GetLatest() == nil && p.Now-max(h.activeAt, h.openedAt) > CurrentHolderInterval {
 		p.DropHolding(f)
-		p.handler.ReviewFeed(f)
+		p.handler.ReconcileFeed(f)
 		return
 	}
 	watchInterval := holderWatchInterval
@@ -162,7 +162,7 @@ func (p *Protocol) MaintainHolding(f *Feed) {
 	if p.isCaughtUp(f, 0, math.MaxUint64) {
 		h.WitnessUntil = p.Now + witnessLifetime
 	}
-	p.reviewWitness(f)
+	p.updateWitness(f)
 	if p.feeds.IsFetchedLocally(f.AsFeed()) || h.GetLatest() == nil || p.network.Join.JoinedAt == 0 {
 		return
 	}
@@ -171,12 +171,12 @@ func (p *Protocol) MaintainHolding(f *Feed) {
 		for _, r := range f.Root.Replicas {
 			p.watchLink(r.Link, watchInterval)
 		}
-		p.reviewSettlement(f)
+		p.updateSettlement(f)
 		p.Replicate(f)
 	} else if l := h.inventoryLink; l != nil && l.Peer == h.ConfirmedRoot {
 		p.watchLink(l, watchInterval)
 	}
-	p.reviewOwnSaves(f)
+	p.updateOwnSaves(f)
 	p.sendDueInventory(f)
 }
 

@@ -81,7 +81,7 @@ func (p *Protocol) ResendInventories() {
 func (p *Protocol) sendDueInventory(f *Feed) {
 	h, next := f.Holding, p.network.SelectNextHop(uint64(f.ID), 0)
 	if next == nil && f.Root == nil {
-		p.handler.ReviewFeed(f)
+		p.handler.ReconcileFeed(f)
 	}
 	if next == nil && h.reportedAt != 0 && p.Now-h.reportedAt <= knownHolderLifetime {
 		return
@@ -167,7 +167,7 @@ func (p *Protocol) HandleInventory(m *network.Routed) {
 	}
 	h := p.OpenHolding(f)
 	if f.Root == nil {
-		p.handler.ReviewFeed(f)
+		p.handler.ReconcileFeed(f)
 	}
 	if f.Root == nil {
 		return
@@ -175,7 +175,7 @@ func (p *Protocol) HandleInventory(m *network.Routed) {
 	h.reportedAt = p.Now
 	isUsable := received.isFull || received.rootToken == h.token
 	requested := p.listMissing(f, received)
-	isReplica := p.noteInventory(f, m.Origin.Peer, received, requested, isUsable)
+	isReplica := p.recordInventory(f, m.Origin.Peer, received, requested, isUsable)
 	if len(requested) > 0 && !p.mayRequestCopies(f, received.isIdle) {
 		// An answer without a request would confirm that this root has every version.
 		return
@@ -212,7 +212,7 @@ func (p *Protocol) listMissing(f *Feed, received *inventory) (missing []store.ID
 
 // isHolderBehind reports whether the sender of received may let all its versions expire.
 func (p *Protocol) isHolderBehind(f *Feed, received *inventory) bool {
-	if !p.reviewLastVerified(f) || !f.Holding.History.Supersedes(&received.Inventory) {
+	if !p.findLastVerified(f) || !f.Holding.History.Supersedes(&received.Inventory) {
 		// A new root may not have the later version yet.
 		return received.isSuperseded && p.Now-f.Root.StartedAt < knownHolderLifetime
 	}

@@ -38,7 +38,7 @@ func TestReplicaThatWatchesALargeFeedGetsOneCopy(t *testing.T) {
 	}
 }
 
-func TestLargestContentIsSavedAndBoughtOnceOnSlowUplinks(t *testing.T) {
+func TestLargestContentIsSavedAndFetchedOnceOnSlowUplinks(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		n := coretest.NewSeededNetwork(t, seed, 8)

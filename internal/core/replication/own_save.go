@@ -60,7 +60,7 @@ func (p *Protocol) limitCopies(h *Holding, root wire.PeerID, requested []store.I
 // StartOwnSave makes this peer find holders for a version that it has fetched.
 func (p *Protocol) StartOwnSave(f *Feed, fetched *record.Record) {
 	f.Holding.ownSaves = driver.AppendBounded(f.Holding.ownSaves, ownSave{id: store.GetID(fetched)}, maxOwnSaveCount)
-	p.reviewOwnSaves(f)
+	p.updateOwnSaves(f)
 }
 
 func (p *Protocol) countOwnSaveAcks(f *Feed, from *network.Link, stored []store.ID) {
@@ -72,11 +72,11 @@ func (p *Protocol) countOwnSaveAcks(f *Feed, from *network.Link, stored []store.
 			v.Holders = driver.AppendBounded(v.Holders, from.Peer, ReplicaCount+maxSpareCount)
 		}
 	}
-	p.reviewOwnSaves(f)
+	p.updateOwnSaves(f)
 }
 
-// reviewOwnSaves reports the versions that have become saved, and sends the due copies of the others.
-func (p *Protocol) reviewOwnSaves(f *Feed) {
+// updateOwnSaves reports the versions that have become saved, and sends the due copies of the others.
+func (p *Protocol) updateOwnSaves(f *Feed) {
 	h := f.Holding
 	if len(h.ownSaves) == 0 {
 		return

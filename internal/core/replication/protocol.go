@@ -19,9 +19,9 @@ type Protocol struct {
 	GetAt              wire.Time     // When RetryGets is due.
 	KnownHolders       []KnownHolder // The most recently heard last.
 	getOverdraftAt     wire.Time     // See takeGetToken.
-	linkedAt, cutOffAt wire.Time     // See NoteCutOff.
+	linkedAt, cutOffAt wire.Time     // See RecordCutOff.
 	Store              *store.Store
-	// SignersRevision is the last proof.Verifier.GetRevision for which ReviewSigners has run.
+	// SignersRevision is the last proof.Verifier.GetRevision for which DropRevokedRecords has run.
 	SignersRevision uint32
 	recentAnswers   []recentAnswer
 }

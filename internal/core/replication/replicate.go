@@ -183,7 +183,7 @@ func (p *Protocol) Replicate(f *Feed) {
 		return
 	}
 	p.reportSaved(f)
-	p.reviewSpares(f)
+	p.reconcileSpares(f)
 	replicas := f.listReplicas()
 	for index, r := range replicas {
 		isSpare := index >= len(replicas)-len(h.spares)
@@ -215,7 +215,7 @@ func (p *Protocol) sendNewest(f *Feed, r *Replica) {
 		return
 	}
 	// In the literal order every watcher waits for the save, which is worth a second copy.
-	isCopied := len(h.spares) == 0 && !p.handler.IsLiteral() && p.handler.IsCopiedToReplicas(f, len(v.Record.Encoded), f.Root.ReachedTops)
+	isCopied := len(h.spares) == 0 && !p.handler.IsLiteral() && p.handler.IsCopiedToReplicas(f, len(v.Record.Encoded), f.Root.ReachedFirstHopRelays)
 	// The fetcher has probably sent its own copy to a replica that has acknowledged an earlier version.
 	if sendAt := v.StoredAt + r.Link.GetRetryTimeout() + EstimateTransferTime(v.Record); isCopied && r.hasAnswered && p.Now < sendAt {
 		h.MaintainAt = min(h.MaintainAt, sendAt)
@@ -242,9 +242,9 @@ func (p *Protocol) sendStore(f *Feed, r *Replica, v *store.Version, class transp
 	}
 }
 
-// reviewSpares takes one more spare while an overdue version lacks a holder, and releases the spares once the replicas keep up.
+// reconcileSpares takes one more spare while an overdue version lacks a holder, and releases the spares once the replicas keep up.
 // An older version counts only if storage fails or is missing, or a replica makes no progress, because a new replica takes time to fill.
-func (p *Protocol) reviewSpares(f *Feed) {
+func (p *Protocol) reconcileSpares(f *Feed) {
 	h := f.Holding
 	if p.Now < h.spareAt {
 		return

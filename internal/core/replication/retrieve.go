@@ -216,7 +216,7 @@ func (p *Protocol) sendGet(get *pendingGet) {
 		p.network.ForwardRouted(m)
 	}
 	p.sweepNeighbors(m, q)
-	p.noteRetry(q)
+	p.recordRetry(q)
 }
 
 // askRemainingNeighbors passes an early attempt to every neighbor of a peer that has lost all but a few. Its routes
@@ -256,8 +256,8 @@ func (p *Protocol) selectProxy(get *pendingGet) *network.Link {
 	return proxy
 }
 
-// noteRetry makes a leaf look for more neighbors if the attempts before q have failed, because all of its own may withhold records.
-func (p *Protocol) noteRetry(q GetQuery) {
+// recordRetry makes a leaf look for more neighbors if the attempts before q have failed, because all of its own may withhold records.
+func (p *Protocol) recordRetry(q GetQuery) {
 	if len(q.knownDigests) == 0 && q.AttemptCount >= stalledAttempt && q.AttemptCount < int(GetTimeLimit/GetRetryInterval) && p.network.Role == network.RoleLeaf {
 		p.network.RequireProxies(p.Now + slowGetRetryInterval)
 		p.network.InvalidateTable()

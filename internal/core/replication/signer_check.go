@@ -6,7 +6,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
-// maxSignerCheckCount bounds the proofs that one call of reviewLastVerified verifies.
+// maxSignerCheckCount bounds the proofs that one call of findLastVerified verifies.
 const maxSignerCheckCount = 4
 
 // signerCheck caches which of a holder's last versions verify with the signer sets of checkedRevision.
@@ -16,9 +16,9 @@ type signerCheck struct {
 	refused         []store.ID
 }
 
-// reviewLastVerified makes a holder keep the last version that verifies as f's latest, and reports whether the search is complete.
+// findLastVerified makes a holder keep the last version that verifies as f's latest, and reports whether the search is complete.
 // It deletes none of the later ones, because their signers may be accepted again.
-func (p *Protocol) reviewLastVerified(f *Feed) bool {
+func (p *Protocol) findLastVerified(f *Feed) bool {
 	if f.Descriptor.Proof == nil {
 		return true
 	}

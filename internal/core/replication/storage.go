@@ -11,7 +11,7 @@ import (
 // HandleWriteResult acknowledges the versions of the write that has ended, if it has succeeded.
 func (p *Protocol) HandleWriteResult(isSuccess bool) {
 	for _, written := range p.Store.FinishWrite(p.Now, isSuccess) {
-		p.noteDurable(FeedOf(p.feeds.GetPublic(written.History.Feed())), written.Records...)
+		p.recordDurable(FeedOf(p.feeds.GetPublic(written.History.Feed())), written.Records...)
 	}
 }
 

@@ -156,7 +156,7 @@ func restartRound(s *coretest.OrderedSource, fetchers []*coretest.Tab) {
 		tab.RunAction(func(p *core.Internals) {
 			for _, entry := range slices.Clone(p.Feeds.Entries) {
 				p.Fetch.ForgetTimes(fetch.FeedOf(entry.Feed))
-				p.Delivery.ReviewFeed(delivery.FeedOf(entry.Feed))
+				p.Delivery.ReconcileFeed(delivery.FeedOf(entry.Feed))
 			}
 		})
 	}

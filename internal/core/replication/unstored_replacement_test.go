@@ -10,7 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 )
 
-// The holders confirm the withdrawn content only after the fetcher has bought its replacement, whose publication is lost.
+// The holders confirm the withdrawn content only after the fetcher has fetched its replacement, whose publication is lost.
 func TestLateConfirmationOfWithdrawnContentDoesNotLoseItsReplacement(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -42,7 +42,7 @@ func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, sh
 }
 
 // getCoveredTime returns when a request is allowed at any balance, because the update that it is expected to find pays
-// for it: when the current version is due to be replaced, and then at doubling intervals. A feed in debt earns nothing otherwise.
+// for it: when the current version is due to be replaced, and then at doubling intervals. A feed in deficit earns nothing otherwise.
 func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.Time {
 	interval, longest := l.getReplacementTime(contract), getLongestInterval(contract)
 	if longest == 0 {
@@ -69,7 +69,7 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 		}
 	}
 	updateCount := time.Duration(1)
-	if computeCost(share) > updateIncome {
+	if computeCost(share) > creditPerUpdate {
 		// The sides of a split together make one such request per update.
 		updateCount = time.Duration((computeCost(share) + requestCost - 1) / requestCost)
 		interval = min(max(interval, updateCount*l.getMeanInterval()), costWindow)
@@ -83,13 +83,13 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 	case hasStopped && longest == 0:
 		coveredAt = lastAt + max(interval*3/2, maxCoveredDelay)
 	case hasStopped:
-		// Its surplus leaves the window while it is quiet, so it may never be out of debt.
+		// Its surplus leaves the window while it is quiet, so it may never be out of deficit.
 		coveredAt = max(lastAt+interval*3/2, min(lastAt+maxCoveredDelay, lateAt+time.Duration(lateCount)*stoppedDelay))
 	case lastAt < max(firstAt-timeTolerance, l.foundAt+1):
 		return firstAt
 	}
-	if l.isWoken || l.needsConfirmation() {
-		// One request per update repays a debt as fast as a surplus can leave the window.
+	if l.isResumed || l.needsConfirmation() {
+		// One request per update repays a deficit as fast as a surplus can leave the window.
 		return min(coveredAt, l.foundAt+time.Duration(l.recentCount+1)*min(interval, updateCount*l.getMeanInterval()))
 	}
 	return coveredAt
@@ -116,7 +116,7 @@ type quota struct {
 	renewedAt             wire.Time
 	// surplus is the number of requests that the balance pays for.
 	surplus float64
-	// excess is the number of requests that recent versions have cost beyond their income.
+	// excess is the number of requests that recent versions have cost beyond their credit.
 	excess float64
 	// hasRetry means that a request which comes too early can be repeated at once.
 	hasRetry bool
@@ -140,8 +140,8 @@ func (l *Ledger) getQuota(now wire.Time, contract *record.Contract, share float6
 	return q
 }
 
-// getAllowance returns how far a request may overdraw the balance: by the income of
-// the updates that it is expected to find. A quiet feed keeps that debt, up to the limit.
+// getAllowance returns how far a request may overdraw the balance: by the credit of
+// the updates that it is expected to find. A quiet feed keeps that deficit, up to the limit.
 func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share float64) cost {
 	const limit = MaxRequestsPerVersion * requestCost
 	if l.sampleCount == 0 || at-l.foundAt >= costWindow {
@@ -149,16 +149,16 @@ func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share flo
 	}
 	reserve := requestCost + l.getReserve()
 	if l.window.hasStart(at) {
-		// The other half is left for the requests that earn an income.
+		// The other half is left for the requests that earn an credit.
 		reserve = max(reserve, limit/2)
 	}
 	overdueCount := min(max(at-l.foundAt, 0)/l.getReplacementTime(contract), MaxRequestsPerVersion)
-	if at-l.foundAt < maxCoveredDelay && !l.isWoken {
+	if at-l.foundAt < maxCoveredDelay && !l.isResumed {
 		// The feed is not quiet yet.
 		overdueCount = min(overdueCount, 2)
 	}
-	allowance := min(cost(float64(reserve)*min(share, 1))+cost(overdueCount)*updateIncome, limit)
-	if overdueCount > 0 && !l.isWoken && slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool { return e.kind == AnswerFailed }) {
+	allowance := min(cost(float64(reserve)*min(share, 1))+cost(overdueCount)*creditPerUpdate, limit)
+	if overdueCount > 0 && !l.isResumed && slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool { return e.kind == AnswerFailed }) {
 		// The last request is kept for the provider's recovery.
 		return allowance - requestCost
 	}

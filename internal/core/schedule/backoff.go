@@ -71,7 +71,7 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 		startAt = p.phase.expectedAt
 	}
 	elapsed, requestCount := max(o.ServedAt-startAt, 0), q.remainingCount
-	if isTimed && o.Share >= 1 && p.keepsRequestForWake(contract, elapsed, requestCount) {
+	if isTimed && o.Share >= 1 && p.keepsRequestForResume(contract, elapsed, requestCount) {
 		requestCount--
 	}
 	dueAt := o.ServedAt + max(spreadRequests(elapsed, q.renewedAt-startAt, requestCount), minRetryDelay)
@@ -107,7 +107,7 @@ type Failure struct {
 	RetryAfter time.Duration
 	// IsRejected means that the provider refuses the request itself, so a quick repeat would fail too.
 	IsRejected bool
-	// IsProviderWide means that other feeds of the provider fail too, so WakeAfterFailure can end the wait.
+	// IsProviderWide means that other feeds of the provider fail too, so ResumeAfterFailure can end the wait.
 	IsProviderWide bool
 	// Random is a fraction in [0, 1), which keeps the provider's feeds from retrying together.
 	Random float64
@@ -128,11 +128,11 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 		delay *= 3
 	}
 	elapsed := max(failure.At-p.failedAt, 0)
-	if failure.IsProviderWide && !p.wasWoken {
+	if failure.IsProviderWide && !p.wasResumed {
 		// The other feeds' requests will show the recovery too.
 		delay, limit = max(elapsed, steadyFailureDelay), 2*steadyFailureDelay
 	}
-	// A feed in debt is left to the ledger, which allows it requests at doubling intervals.
+	// A feed in deficit is left to the ledger, which allows it requests at doubling intervals.
 	affordableCount := int((ledger.getBalance(failure.At) + MaxRequestsPerVersion*requestCost) / computeCost(failure.Share))
 	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, costWindow, max(affordableCount, 2*MaxRequestsPerVersion)))
 	delay = time.Duration(float64(delay) * (0.7 + 0.6*failure.Random))
@@ -146,7 +146,7 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 }
 
 // DelayRetryOfOutage follows ObserveFailure for a request that has failed as a whole. Two devices have then had
-// the failure, or another feed has, so it is no single lost request. WakeAfterFailure can still end the wait.
+// the failure, or another feed has, so it is no single lost request. ResumeAfterFailure can still end the wait.
 func (p *Plan) DelayRetryOfOutage(failedAt wire.Time) {
 	p.dueAt = max(p.dueAt, failedAt+steadyFailureDelay+clockMargin)
 }

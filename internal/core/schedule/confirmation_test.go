@@ -64,8 +64,8 @@ func TestRequestCountsTowardTheVersionThatItReturned(t *testing.T) {
 	}
 }
 
-// newIndebtedLedger returns a ledger that has just found a version at foundAt, and has spent its surplus in a split.
-func newIndebtedLedger(foundAt wire.Time) *Ledger {
+// newLedgerWithDeficit returns a ledger that has just found a version at foundAt, and has spent its surplus in a split.
+func newLedgerWithDeficit(foundAt wire.Time) *Ledger {
 	var ledger Ledger
 	for index := range 40 {
 		id, at := uint32(100+index), foundAt-time.Duration(39-index)*3*time.Second
@@ -75,7 +75,7 @@ func newIndebtedLedger(foundAt wire.Time) *Ledger {
 	return &ledger
 }
 
-func TestFeedInDebtRepeatsARequestAfterASplitPromptly(t *testing.T) {
+func TestFeedInDeficitRepeatsARequestAfterASplitPromptly(t *testing.T) {
 	const foundAt = time.Hour
 	contract := &record.Contract{Timing: record.TimingDeclared, Period: 3 * time.Second}
 	for name, test := range map[string]struct {
@@ -89,7 +89,7 @@ func TestFeedInDebtRepeatsARequestAfterASplitPromptly(t *testing.T) {
 		"the known version":      {[]Answer{{Kind: AnswerSame}}, 32 * time.Second},
 	} {
 		// The split allows no request for 70 s.
-		ledger, now := newIndebtedLedger(foundAt), foundAt+70*time.Second
+		ledger, now := newLedgerWithDeficit(foundAt), foundAt+70*time.Second
 		for index, answer := range test.answers {
 			ledger.Settle(uint32(index+1), now, answer)
 		}

@@ -18,9 +18,9 @@ const (
 	toleratedSearchExcess = MaxRequestsPerVersion * requestCost
 	// excessPerLifetime is the further excess that makes requests one lifetime apart.
 	excessPerLifetime = 2 * requestCost
-	// excessRepayment is withheld from each version beyond toleratedExcess, and twice beyond a further excessPerLifetime.
+	// excessReduction is withheld from each version beyond toleratedExcess, and twice beyond a further excessPerLifetime.
 	// That repays the excess within 10 minutes at one update per 12 s.
-	excessRepayment cost = 12
+	excessReduction cost = 12
 	maxExcess            = 12 * requestCost
 	// maxExcessGap keeps a feed within the allowance of a quiet one, whatever its updates.
 	maxExcessGap = costWindow / MaxRequestsPerVersion
@@ -28,10 +28,10 @@ const (
 	minHitCount = 5
 )
 
-// excess bounds what answers without news can spend of earlier updates' income. A later window
+// excess bounds what answers without news can spend of earlier updates' credit. A later window
 // lacks those updates, so the balance of the last 10 minutes cannot decide that.
 type excess struct {
-	// amount is the most by which requests that did not fail have exceeded their income, from any time until the current version was found.
+	// amount is the most by which requests that did not fail have exceeded their credit, from any time until the current version was found.
 	amount cost
 	// longestLifetime is the greatest age at which a recent version was seen unchanged, and lifetime follows the second greatest,
 	// which one pause does not raise. Neither includes the wait for the request that found the next version.
@@ -40,10 +40,10 @@ type excess struct {
 	hitCount uint8
 }
 
-// addVersion takes in a version whose income minus its requests is balance, and whose predecessor was last seen unchanged at unchangedAge.
+// addVersion takes in a version whose credit minus its requests is balance, and whose predecessor was last seen unchanged at unchangedAge.
 func (e *excess) addVersion(balance cost, unchangedAge time.Duration) {
 	if e.amount > toleratedExcess {
-		balance -= excessRepayment
+		balance -= excessReduction
 	}
 	e.amount = min(max(e.amount-balance, 0), maxExcess)
 	e.lifetime = max(e.lifetime*15/16, (e.lifetime+min(unchangedAge, e.longestLifetime))/2)
@@ -93,9 +93,9 @@ func (e *excess) decode(r *wire.Reader) {
 }
 
 // addVersionToExcess precedes the removal of the entries of the version that is replaced at at.
-// answer has found its successor, and earned income.
-func (l *Ledger) addVersionToExcess(at wire.Time, answer *Answer, income cost) {
-	balance, unchangedAge := income-requestCost, time.Duration(0)
+// answer has found its successor, and earned credit.
+func (l *Ledger) addVersionToExcess(at wire.Time, answer *Answer, earnedCredit cost) {
+	balance, unchangedAge := earnedCredit-requestCost, time.Duration(0)
 	for _, e := range l.entries[:l.entryCount] {
 		switch {
 		case at-e.at >= entryLifetime:
@@ -114,7 +114,7 @@ func (l *Ledger) addVersionToExcess(at wire.Time, answer *Answer, income cost) {
 	}
 	if answer.Spacing != 0 && l.window.excess.amount > toleratedExcess+excessPerLifetime {
 		// A feed without a contract reaches this much while its plan learns the intervals.
-		balance -= excessRepayment
+		balance -= excessReduction
 	}
 	// The allowance of a new feed pays for the first search for its phase.
 	if l.sampleCount > newFeedVersionCount || unchangedAge > answer.Spacing {
@@ -125,7 +125,7 @@ func (l *Ledger) addVersionToExcess(at wire.Time, answer *Answer, income cost) {
 // getExcessEnd returns the time from which the excess allows a request.
 func (l *Ledger) getExcessEnd(contract *record.Contract) wire.Time {
 	gap := l.window.excess.getRequestGap(contract, l.HasRepeatedRequest())
-	if gap == 0 || l.isWoken || l.needsConfirmation() {
+	if gap == 0 || l.isResumed || l.needsConfirmation() {
 		return -wire.Never
 	}
 	return l.GetLastAnswerTime() + gap

@@ -31,7 +31,7 @@ func (l *Ledger) AddExtraRequests(id uint32, count int) bool {
 }
 
 // PaceExtraRequests is AddExtraRequests for a request with an answer. The balance alone would not slow it, because
-// a ledger in debt still allows one request per update. So a leaky bucket keeps the extra requests to extraRequestRate.
+// a ledger in deficit still allows one request per update. So a leaky bucket keeps the extra requests to extraRequestRate.
 func (l *Ledger) PaceExtraRequests(contract *record.Contract, id uint32, count int) {
 	if count > 0 && l.AddExtraRequests(id, count) {
 		e := l.findEntry(id)
@@ -45,12 +45,12 @@ func (l *Ledger) PaceExtraRequests(contract *record.Contract, id uint32, count i
 // getExtraRequestEnd returns the time from which the extra requests allow another request.
 func (l *Ledger) getExtraRequestEnd() wire.Time { return cmp.Or(l.extraRequestsPaidAt, -wire.Never) }
 
-// AddGroupExtraRequests is PaceExtraRequests for a group whose watched feeds have contracts. A group in debt makes
+// AddGroupExtraRequests is PaceExtraRequests for a group whose watched feeds have contracts. A group in deficit makes
 // about 0.7 requests per update, so the balance alone pays for one extra request each, and slows the feeds less.
-// A request whose updateCount pays for it and its extra requests needs no more than that balance, and a group without debt is not paced.
+// A request whose updateCount pays for it and its extra requests needs no more than that balance, and a group without deficit is not paced.
 func (l *Ledger) AddGroupExtraRequests(contracts []*record.Contract, id uint32, count, updateCount int) {
 	isPaidBy := func(updateCount int) bool {
-		return cost(min(updateCount, maxUpdateCount))*updateIncome >= cost(1+count)*requestCost
+		return cost(min(updateCount, maxUpdateCount))*creditPerUpdate >= cost(1+count)*requestCost
 	}
 	// In a group of few feeds, a request finds that many updates only after a delay, and the next one would come at once and find fewer.
 	// Without a longest interval, pacing it would lengthen the mean interval further.

@@ -7,7 +7,7 @@ import (
 )
 
 // LimitGain follows a change that made l from before, by another peer's report of at most updateCount updates that are at least
-// spacing apart. It removes any further income, and returns the number of updates whose income it has left.
+// spacing apart. It removes any further credit, and returns the number of updates whose credit it has left.
 func (l *Ledger) LimitGain(before *Ledger, now wire.Time, updateCount float64, spacing time.Duration) float64 {
 	if before.window.usedCount == 0 {
 		return 0
@@ -19,10 +19,10 @@ func (l *Ledger) LimitGain(before *Ledger, now wire.Time, updateCount float64, s
 	// The mean interval sets the reserve and the balance before the feed's start.
 	l.foundAt, l.meanInterval = max(l.foundAt, before.foundAt), max(l.meanInterval, min(before.meanInterval, spacing))
 	initial := before.getInitialBucket()
-	gain, limit := l.window.getBalance(now, initial)-before.window.getBalance(now, initial), cost(min(updateCount, maxUpdateCount)*float64(updateIncome))
+	gain, limit := l.window.getBalance(now, initial)-before.window.getBalance(now, initial), cost(min(updateCount, maxUpdateCount)*float64(creditPerUpdate))
 	if gain > limit {
-		// Other ledgers take over spending, but not income.
-		l.window.add(now, bucket{income: limit - gain})
+		// Other ledgers take over spending, but not credit.
+		l.window.add(now, bucket{earnedCredit: limit - gain})
 	}
-	return float64(min(gain, limit)) / float64(updateIncome)
+	return float64(min(gain, limit)) / float64(creditPerUpdate)
 }

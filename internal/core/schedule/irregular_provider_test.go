@@ -108,10 +108,10 @@ func TestIrregularProvidersKeepTheAverageInEveryWindow(t *testing.T) {
 	}
 }
 
-func TestHealthyFeedWithoutAContractDoesNotStopInDebt(t *testing.T) {
+func TestHealthyFeedWithoutAContractDoesNotStopInDeficit(t *testing.T) {
 	w := newIrregularWorld(record.TimingNone, 2*second, 12*second)
 	w.contract = record.Contract{IsUnversioned: true}
-	// The split leaves a debt.
+	// The split leaves a deficit.
 	w.split, w.shares = span{5 * minute, 7 * minute}, []float64{0.7, 0.3}
 	w.crashFraction = 0.05
 	for seed := range uint64(100) {

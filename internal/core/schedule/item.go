@@ -29,8 +29,8 @@ func (l *Ledger) SettleBatch(id uint32, at wire.Time, updateCount int, minSpacin
 	l.Settle(id, at, answer)
 }
 
-// ExpectConfirmation follows SettleBatch if the answer had a version that is held back. A group lists no versions, so it is woken instead.
-func (l *Ledger) ExpectConfirmation() { l.isWoken = l.recentCount <= maxConfirmationCount }
+// ExpectConfirmation follows SettleBatch if the answer had a version that is held back. A group lists no versions, so it is resumed instead.
+func (l *Ledger) ExpectConfirmation() { l.isResumed = l.recentCount <= maxConfirmationCount }
 
 // CopyBalance gives the ledger of a batched feed the balance of its group. Both must have counted a request.
 func (l *Ledger) CopyBalance(group *Ledger) { l.window = group.window }

@@ -17,24 +17,24 @@ type ItemExcess struct {
 	unchangedAge time.Duration
 }
 
-func computePartCost(payerCount int) cost {
-	return cost(math.Ceil(float64(requestCost) / float64(payerCount)))
+func computePartCost(fetchingCount int) cost {
+	return cost(math.Ceil(float64(requestCost) / float64(fetchingCount)))
 }
 
-// AddMiss takes in a request without any update, whose cost payerCount feeds share. age is that of the feed's version.
-func (e *ItemExcess) AddMiss(contract *record.Contract, verdict record.Verdict, payerCount int, age time.Duration) {
+// AddMiss takes in a request without any update, whose cost fetcherCount feeds share. age is that of the feed's version.
+func (e *ItemExcess) AddMiss(contract *record.Contract, verdict record.Verdict, fetchingCount int, age time.Duration) {
 	if !verdict.IsAccepted() {
 		// A lagging replica answers at any age, so a longer gap would only raise its own measure.
 		age = min(age, max(contract.Period, contract.MinInterval))
 	}
-	e.spending, e.unchangedAge = min(e.spending+computePartCost(payerCount), maxExcess), min(max(age, e.unchangedAge), maxExcessGap)
+	e.spending, e.unchangedAge = min(e.spending+computePartCost(fetchingCount), maxExcess), min(max(age, e.unchangedAge), maxExcessGap)
 }
 
-// AddVersion takes in a request that has found updates of payerCount feeds, including updateCount of this one.
-func (e *ItemExcess) AddVersion(contract *record.Contract, updateCount, payerCount int) {
-	balance := cost(min(updateCount, maxUpdateCount))*updateIncome - computePartCost(payerCount) - e.spending
+// AddVersion takes in a request that has found updates of fetcherCount feeds, including updateCount of this one.
+func (e *ItemExcess) AddVersion(contract *record.Contract, updateCount, fetchingCount int) {
+	balance := cost(min(updateCount, maxUpdateCount))*creditPerUpdate - computePartCost(fetchingCount) - e.spending
 	if max(contract.Period, contract.MinInterval) != 0 && e.excess.amount > toleratedExcess+excessPerLifetime {
-		balance -= excessRepayment
+		balance -= excessReduction
 	}
 	e.excess.addVersion(balance, e.unchangedAge)
 	e.spending, e.unchangedAge = 0, 0

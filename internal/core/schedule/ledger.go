@@ -15,9 +15,9 @@ const (
 	MaxRequestsPerVersion = 8
 	// MaxBudget is the most requests per update that a plan can aim at and seldom be refused.
 	MaxBudget = 1.45
-	// updateIncome is what an update adds to the balance.
-	updateIncome cost = 146
-	// updateReserve is the further income per update that is usable in proportion
+	// creditPerUpdate is what an update adds to the balance.
+	creditPerUpdate cost = 146
+	// updateReserve is the further credit per update that is usable in proportion
 	// to the share, so that a feed has some left when its share returns to 1.
 	updateReserve cost = 2
 	maxEntryCount      = 2 * MaxRequestsPerVersion
@@ -32,8 +32,8 @@ const (
 	maxIntervalFactor = 8
 	maxRecentCount    = 100
 	maxUpdateCount    = 1 << 12
-	// standInStep separates the ids of the entries that stand for one version's unknown requests.
-	standInStep = 1 << 28
+	// placeholderStep separates the ids of the entries that stand for one version's unknown requests.
+	placeholderStep = 1 << 28
 )
 
 // AnswerKind is what a request returned.
@@ -109,8 +109,8 @@ type Ledger struct {
 	meanInterval  time.Duration
 	// sampleCount is the number of samples in meanInterval: zero until a version is found.
 	sampleCount int
-	// isWoken means that Wake applies to the next request, and hasWokenRequest that it has to one of the current version.
-	isWoken, hasWokenRequest bool
+	// isResumed means that ResumeAfterPause applies to the next request, and hasResumedRequest that it has to one of the current version.
+	isResumed, hasResumedRequest bool
 }
 
 // computeCost returns the cost of a request. A peer whose share allows none can only hear of another peer's, whose ledger has the cost.
@@ -139,7 +139,7 @@ func (l *Ledger) AddRequest(id uint32, at wire.Time, share float64) {
 		l.window.add(at, bucket{spending: computeCost(share)})
 		l.recentCount = min(l.recentCount+1, maxRecentCount)
 		l.addEntry(entry{at: at, id: id, cost: computeCost(share)})
-		l.isWoken, l.hasWokenRequest = false, l.hasWokenRequest || l.isWoken
+		l.isResumed, l.hasResumedRequest = false, l.hasResumedRequest || l.isResumed
 	}
 }
 
@@ -153,12 +153,12 @@ func (l *Ledger) MarkSlow(id uint32) {
 // addHeartbeat takes in that the current version still existed at at, so that unanswered requests may have returned it.
 func (l *Ledger) addHeartbeat(at wire.Time) { l.heartbeatAt = max(l.heartbeatAt, at) }
 
-// Wake lets all the updates that are overdue pay for the next request, once for each version. It is
+// ResumeAfterPause lets all the updates that are overdue pay for the next request, once for each version. It is
 // for a peer that has seen other feeds of the provider resume, so that the request is expected to find them.
-func (l *Ledger) Wake() { l.isWoken = !l.hasWokenRequest }
+func (l *Ledger) ResumeAfterPause() { l.isResumed = !l.hasResumedRequest }
 
-// HasWokenRequest reports whether some member has made a request of the current version after Wake.
-func (l *Ledger) HasWokenRequest() bool { return l.hasWokenRequest }
+// HasResumedRequest reports whether some member has made a request of the current version after ResumeAfterPause.
+func (l *Ledger) HasResumedRequest() bool { return l.hasResumedRequest }
 
 func (l *Ledger) start(at wire.Time) {
 	if l.window.usedCount == 0 {
@@ -221,8 +221,8 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	}
 	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
 	transfer := cost(math.Round(min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount) * float64(requestCost)))
-	l.addVersionToExcess(at, &answer, cost(updateCount)*updateIncome+transfer)
-	l.previousCount, l.recentCount, l.heartbeatAt, l.isWoken, l.hasWokenRequest = 0, 0, 0, false, false
+	l.addVersionToExcess(at, &answer, cost(updateCount)*creditPerUpdate+transfer)
+	l.previousCount, l.recentCount, l.heartbeatAt, l.isResumed, l.hasResumedRequest = 0, 0, 0, false, false
 	earliestAt := l.getEarliestCountedTime(at, &answer)
 	for index, other := range l.entries[:l.entryCount] {
 		if other.isSlow {
@@ -240,14 +240,14 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 		return other.id != id && (other.kind != unsettled || other.at < earliestAt)
 	})
 	l.recentCount = l.clearHeldTags() + l.listSlowRequests().count
-	l.window.add(at, bucket{income: transfer})
+	l.window.add(at, bucket{earnedCredit: transfer})
 	for index := range updateCount {
 		// An overtaken version leaves the window 10 minutes after it was published, not after it was counted.
 		publishedAt := l.foundAt + min((at-l.foundAt)/time.Duration(updateCount), answer.Spacing)*time.Duration(index)
 		if index == 0 && (l.sampleCount == 0 || at-answer.PublishedAfter <= costWindow) {
 			publishedAt = at
 		}
-		l.window.add(publishedAt, bucket{income: updateIncome})
+		l.window.add(publishedAt, bucket{earnedCredit: creditPerUpdate})
 	}
 	if l.sampleCount > 0 && updateCount > 0 {
 		l.sampleCount = min(l.sampleCount+updateCount, max(maxIntervalSamples, updateCount))
@@ -298,7 +298,7 @@ func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 		l.extraRequestsPaidAt = other.extraRequestsPaidAt
 	}
 	l.previousCount, l.heartbeatAt = max(l.previousCount, other.previousCount), max(l.heartbeatAt, min(other.heartbeatAt, now))
-	l.isWoken, l.hasWokenRequest = l.isWoken && !other.hasWokenRequest, l.hasWokenRequest || other.hasWokenRequest
+	l.isResumed, l.hasResumedRequest = l.isResumed && !other.hasResumedRequest, l.hasResumedRequest || other.hasResumedRequest
 }
 
 // AddAnswers follows Merge. It lists the requests that returned the current version to other before l found it, as on the other side of a split.
@@ -311,25 +311,25 @@ func (l *Ledger) AddAnswers(other *Ledger, now wire.Time) {
 	}
 }
 
-// AddStandIns adds count requests that returned the current version before the one with id, which stands for an unknown request.
-func (l *Ledger) AddStandIns(id uint32, count int) {
+// AddPlaceholders adds count requests that returned the current version before the one with id, which stands for an unknown request.
+func (l *Ledger) AddPlaceholders(id uint32, count int) {
 	if last := l.findEntry(id); last != nil {
 		added := entry{at: last.at, id: id, cost: requestCost, kind: AnswerSame}
 		for range min(count, MaxRequestsPerVersion-1) {
-			if added.id += standInStep; !l.HasRequest(added.id) {
+			if added.id += placeholderStep; !l.HasRequest(added.id) {
 				l.addEntry(added)
 			}
 		}
 	}
 }
 
-// RemoveStandIns removes the entry with id and those of AddStandIns, once another ledger has supplied the request at their time.
-func (l *Ledger) RemoveStandIns(id uint32) {
-	last, isStandIn := l.findEntry(id), func(e entry) bool { return (e.id-id)%standInStep == 0 }
+// RemovePlaceholders removes the entry with id and those of AddPlaceholders, once another ledger has supplied the request at their time.
+func (l *Ledger) RemovePlaceholders(id uint32) {
+	last, isPlaceholder := l.findEntry(id), func(e entry) bool { return (e.id-id)%placeholderStep == 0 }
 	if last != nil && slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool {
-		return !isStandIn(e) && (e.kind == AnswerNew || e.kind == AnswerSame) && (e.at-last.at).Abs() <= 3*timeTolerance
+		return !isPlaceholder(e) && (e.kind == AnswerNew || e.kind == AnswerSame) && (e.at-last.at).Abs() <= 3*timeTolerance
 	}) {
-		l.removeEntries(isStandIn)
+		l.removeEntries(isPlaceholder)
 	}
 }
 
@@ -393,7 +393,7 @@ func (l *Ledger) getMeanInterval() time.Duration { return max(l.meanInterval, 50
 
 // getInitialBucket returns the balance of a bucket with one request per update.
 func (l *Ledger) getInitialBucket() cost {
-	return cost(int64(updateIncome-requestCost) * int64(bucketLength) / int64(l.getMeanInterval()))
+	return cost(int64(creditPerUpdate-requestCost) * int64(bucketLength) / int64(l.getMeanInterval()))
 }
 
 func (l *Ledger) getBalance(at wire.Time) cost { return l.window.getBalance(at, l.getInitialBucket()) }

@@ -20,7 +20,7 @@ const (
 func (l *Ledger) Encode(w *wire.Writer, stamp wire.Time) {
 	if l.window.encode(w, stamp); l.window.usedCount > 0 {
 		l.encodeEntries(w, stamp)
-		if w.PutFlags(l.hasWokenRequest, l.heartbeatAt != 0, l.extraRequestsPaidAt != 0); l.heartbeatAt != 0 {
+		if w.PutFlags(l.hasResumedRequest, l.heartbeatAt != 0, l.extraRequestsPaidAt != 0); l.heartbeatAt != 0 {
 			w.PutDuration(stamp - l.heartbeatAt)
 		}
 		if l.extraRequestsPaidAt != 0 {
@@ -56,7 +56,7 @@ func (l *Ledger) Decode(r *wire.Reader, stamp wire.Time) {
 	if l.window.decode(r, stamp); l.window.usedCount > 0 {
 		l.decodeEntries(r, stamp)
 		var hasHeartbeat, hasExtraRequests bool
-		if r.GetFlags(&l.hasWokenRequest, &hasHeartbeat, &hasExtraRequests); hasHeartbeat {
+		if r.GetFlags(&l.hasResumedRequest, &hasHeartbeat, &hasExtraRequests); hasHeartbeat {
 			l.heartbeatAt = getPastTime(r, stamp)
 		}
 		if hasExtraRequests {

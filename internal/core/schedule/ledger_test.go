@@ -121,16 +121,16 @@ func TestMergeCountsEachRequestOnce(t *testing.T) {
 }
 
 func TestObserverWithoutAShareDoesNotInflateAnotherPeersRequests(t *testing.T) {
-	var observer, payer Ledger
+	var observer, fetchingTab Ledger
 	for id := range uint32(4) {
 		at := time.Hour + wire.Time(id)*testPeriod
 		observer.AddRequest(id, at, 0)
-		payer.AddRequest(id, at, 1)
+		fetchingTab.AddRequest(id, at, 1)
 	}
 	now := time.Hour + 4*testPeriod
-	expected := payer.getBalance(now)
-	if payer.Merge(&observer, now); payer.getBalance(now) != expected {
-		t.Errorf("the balance is %d after the merge, expected %d", payer.getBalance(now), expected)
+	expected := fetchingTab.getBalance(now)
+	if fetchingTab.Merge(&observer, now); fetchingTab.getBalance(now) != expected {
+		t.Errorf("the balance is %d after the merge, expected %d", fetchingTab.getBalance(now), expected)
 	}
 }
 
@@ -210,14 +210,14 @@ func TestMergedDuplicateIsForgivenOnlyAtALimitOfTwo(t *testing.T) {
 }
 
 // A member of a group returns after 8 minutes, in which it has heard of no request or update.
-func TestMergeTakesTheIncomeThatPaidForMissedRequests(t *testing.T) {
+func TestMergeTakesTheCreditThatPaidForMissedRequests(t *testing.T) {
 	var f punctualFeed
 	f.run(time.Hour, 1)
 	returning := f.ledger
 	f.run(8*time.Minute, 1)
 	ownBalance := returning.getBalance(f.now)
 	returning.Merge(copyThroughWire(t, &f.ledger, f.now, 0), f.now)
-	// The bucket in which it left has only part of the income.
+	// The bucket in which it left has only part of the credit.
 	minBalance := ownBalance - cost(bucketLength/testPeriod)*requestCost
 	if balance := returning.getBalance(f.now); balance > ownBalance || balance < minBalance {
 		t.Errorf("the balance is %d, expected %d to %d", balance, minBalance, ownBalance)

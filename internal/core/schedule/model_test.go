@@ -46,9 +46,9 @@ type world struct {
 	split                    span
 	shares                   []float64
 	terms                    Terms
-	// isAlwaysWoken makes other feeds seem to recover after every request. failedFraction of the requests fail outside the outage.
-	isAlwaysWoken  bool
-	failedFraction float64
+	// isAlwaysResumed makes other feeds seem to recover after every request. failedFraction of the requests fail outside the outage.
+	isAlwaysResumed bool
+	failedFraction  float64
 	// drawInterval replaces interval if it is set. elapsed counts from testStart.
 	drawInterval func(random *rand.Rand, elapsed time.Duration) time.Duration
 	// getVersionNumber replaces consecutive version numbers if it is set.
@@ -116,8 +116,8 @@ func (w *world) run(seed uint64) *trace {
 
 func (w *world) runComponent(c *component, t *trace, random *rand.Rand, until time.Duration, share float64) {
 	for {
-		if w.isAlwaysWoken && c.plan.WakeAfterFailure(c.now) {
-			c.ledger.Wake()
+		if w.isAlwaysResumed && c.plan.ResumeAfterFailure(c.now) {
+			c.ledger.ResumeAfterPause()
 		}
 		sentAt := c.ledger.GetNextRequestTime(max(c.now, c.plan.GetDueTime()), &w.contract, share)
 		if sentAt >= testStart+until {

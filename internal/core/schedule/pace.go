@@ -41,10 +41,10 @@ func (p *pace) getBaseGap(contract *record.Contract, o *Observation) time.Durati
 func (p *pace) getGap(contract *record.Contract, o *Observation, surplus float64) time.Duration {
 	gap, factor := p.getBaseGap(contract, o), getDeficitFactor(surplus)
 	// Slow peers can pass for a small split, in which a surplus lasts for minutes.
-	if surplus < MaxRequestsPerVersion || computeCost(o.Share) > updateIncome {
+	if surplus < MaxRequestsPerVersion || computeCost(o.Share) > creditPerUpdate {
 		factor *= float64(computeCost(o.Share)) / float64(requestCost)
 	}
-	if computeCost(o.Share) > updateIncome {
+	if computeCost(o.Share) > creditPerUpdate {
 		// The learned gap may rely on the savings of other feeds, which do not move during a split.
 		gap = max(gap, (&pace{}).getBaseGap(contract, o))
 	}

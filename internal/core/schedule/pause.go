@@ -54,31 +54,31 @@ func (l *Ledger) IsSamePause(contract *record.Contract, other Pause) bool {
 	return (other.StartedAt - l.foundAt).Abs() <= cmp.Or(getLongestInterval(contract), 2*l.getMeanInterval())+pauseStartTolerance
 }
 
-// GetWakeTime returns the time from now on at which the end of other may prompt a request.
+// GetResumeTime returns the time from now on at which the end of other may prompt a request.
 // Only the end of the same pause may use the reserved one, after which the feed has none for over maxPauseGap.
-func (l *Ledger) GetWakeTime(contract *record.Contract, other Pause, now wire.Time) wire.Time {
+func (l *Ledger) GetResumeTime(contract *record.Contract, other Pause, now wire.Time) wire.Time {
 	if l.IsSamePause(contract, other) {
 		return now
 	}
 	return max(now, l.getReservedRequestTime(contract))
 }
 
-// keepsRequestForWake reports whether a timed version that is overdue by elapsed spreads its remainingCount requests as if it had one fewer.
-// Its seventh then comes after about 3.5 minutes in place of 2.5, and is available to Wake until then.
+// keepsRequestForResume reports whether a timed version that is overdue by elapsed spreads its remainingCount requests as if it had one fewer.
+// Its seventh then comes after about 3.5 minutes in place of 2.5, and is available to ResumeAfterPause until then.
 // Without version numbers, the versions that this skips would not repay the requests.
-func (p *Plan) keepsRequestForWake(contract *record.Contract, elapsed time.Duration, remainingCount int) bool {
-	return !p.wasWoken && !contract.IsUnversioned && remainingCount == 2 && elapsed >= minPause*3/4 && elapsed < maxPauseGap/2
+func (p *Plan) keepsRequestForResume(contract *record.Contract, elapsed time.Duration, remainingCount int) bool {
+	return !p.wasResumed && !contract.IsUnversioned && remainingCount == 2 && elapsed >= minPause*3/4 && elapsed < maxPauseGap/2
 }
 
-// Wake makes an overdue request due at wakeAt, because another feed of the provider has ended a pause that included this
+// ResumeAfterPause makes an overdue request due at nextTimerAt, because another feed of the provider has ended a pause that included this
 // feed's last response and most of its own pause. A reported one must also have started at about the same time.
 // It uses at most one request of each version, and reports whether it did.
-func (p *Plan) Wake(other Pause, wakeAt wire.Time) bool {
+func (p *Plan) ResumeAfterPause(other Pause, nextTimerAt wire.Time) bool {
 	isIncluded := other.StartedAt <= p.checkedAt && p.checkedAt <= other.EndedAt && 2*(other.EndedAt-other.StartedAt) >= other.EndedAt-p.overdueAt
 	isRelated := isIncluded && (!other.isReported || (p.overdueAt-other.StartedAt).Abs() < minPause/2)
-	if p.wasWoken || p.lateCount == 0 || p.failureCount > 0 || !isRelated || p.dueAt <= wakeAt {
+	if p.wasResumed || p.lateCount == 0 || p.failureCount > 0 || !isRelated || p.dueAt <= nextTimerAt {
 		return false
 	}
-	p.dueAt, p.wasWoken = wakeAt, true
+	p.dueAt, p.wasResumed = nextTimerAt, true
 	return true
 }

@@ -72,7 +72,7 @@ func (l *Ledger) GetStoppedRetryTime(contract *record.Contract) wire.Time {
 
 // getPauseEnd returns the time from which a paused version may have another request.
 func (l *Ledger) getPauseEnd(contract *record.Contract) wire.Time {
-	if l.isWoken {
+	if l.isResumed {
 		return -wire.Never
 	}
 	return max(l.getReservedRequestTime(contract), l.GetStoppedRetryTime(contract))

@@ -89,8 +89,8 @@ type Plan struct {
 	cacheDelay time.Duration
 	// lateCount is the number of responses since overdueAt.
 	lateCount uint8
-	// hasVersion is false before the first accepted response. wasWoken allows one Wake per version.
-	hasVersion, wasWoken bool
+	// hasVersion is false before the first accepted response. wasResumed allows one ResumeAfterPause per version.
+	hasVersion, wasResumed bool
 	// hasCache means that a response has had an Age above zero.
 	hasCache bool
 
@@ -109,8 +109,8 @@ func (p *Plan) SetDueTime(at wire.Time) { p.dueAt = at }
 // Observe settles request id in ledger, and plans the next one. It returns what the feed adds to its provider's Pool.
 func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *Observation) (pooled Pool) {
 	failureCount := int(p.failureCount)
-	// A wake that ended a failure leaves the one for the end of a pause.
-	p.failureCount, p.retryAt, p.wasWoken = 0, 0, p.wasWoken && p.failureCount == 0
+	// A resume that ended a failure leaves the one for the end of a pause.
+	p.failureCount, p.retryAt, p.wasResumed = 0, 0, p.wasResumed && p.failureCount == 0
 	if o.IsHeartbeat && o.Verdict == record.VerdictSame {
 		p.checkedAt, p.dueAt = o.ServedAt, o.ServedAt+HeartbeatInterval
 		ledger.addHeartbeat(o.ServedAt)
@@ -132,7 +132,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, ledger, o, answer.UpdateCount, o.ServedAt-p.dueAt)
 		answer.PreviousLifetime = p.getPreviousLifetime(contract, o)
 		p.observeVersionStep(contract, o, answer.UpdateCount)
-		p.confirmationCount, p.lateCount, p.wasWoken = 0, 0, false
+		p.confirmationCount, p.lateCount, p.wasResumed = 0, 0, false
 		if o.Verdict == record.VerdictAmended && p.phase.isKnown && o.Current.PublishedAt != 0 && o.Current.PublishedAt == o.Previous.PublishedAt {
 			// Other content for the same slot says nothing about when the next version is due.
 			break
@@ -173,7 +173,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		}
 		p.dueAt = computeRecoveryDueTime(contract, o, q, p.dueAt)
 	}
-	// The ledger would refuse an earlier request, and only a plan that is not due yet can be woken.
+	// The ledger would refuse an earlier request, and only a plan that is not due yet can be resumed.
 	p.dueAt = max(p.dueAt, ledger.getReservedRequestTime(contract))
 	// A timed feed's probes and confirmations are unchanged without any cache.
 	isTimed := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint
@@ -346,18 +346,18 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 	return end
 }
 
-// WakeAfterFailure makes a feed that is backing off from failures due at recoveredAt, when its provider
+// ResumeAfterFailure makes a feed that is backing off from failures due at recoveredAt, when its provider
 // has served other feeds again. It uses at most one request of each version, and reports whether it did.
-func (p *Plan) WakeAfterFailure(recoveredAt wire.Time) bool {
-	if p.wasWoken || p.failureCount == 0 {
+func (p *Plan) ResumeAfterFailure(recoveredAt wire.Time) bool {
+	if p.wasResumed || p.failureCount == 0 {
 		return false
 	}
-	p.dueAt, p.wasWoken = min(p.dueAt, max(recoveredAt, p.retryAt)), true
+	p.dueAt, p.wasResumed = min(p.dueAt, max(recoveredAt, p.retryAt)), true
 	return true
 }
 
-// WasWoken reports whether Wake or WakeAfterFailure has made a request of the current version due.
-func (p *Plan) WasWoken() bool { return p.wasWoken }
+// WasResumed reports whether ResumeAfterPause or ResumeAfterFailure has made a request of the current version due.
+func (p *Plan) WasResumed() bool { return p.wasResumed }
 
 // Encode writes p with its times relative to stamp.
 func (p *Plan) Encode(w *wire.Writer, stamp wire.Time) {
@@ -367,7 +367,7 @@ func (p *Plan) Encode(w *wire.Writer, stamp wire.Time) {
 		presence[index] = *t != 0 && *t != wire.Never
 	}
 	w.PutFlags(presence[:]...)
-	w.PutFlags(p.hasVersion, p.wasWoken, p.phase.isKnown, p.phase.isConfirmed, p.phase.isSearching, p.numbering.wasOverdue, p.hasCache)
+	w.PutFlags(p.hasVersion, p.wasResumed, p.phase.isKnown, p.phase.isConfirmed, p.phase.isSearching, p.numbering.wasOverdue, p.hasCache)
 	for index, t := range times {
 		if presence[index] {
 			w.PutDuration(*t - stamp)
@@ -387,7 +387,7 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	times, durations, counts := p.listFields()
 	var presence [len(times)]bool
 	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4], &presence[5])
-	r.GetFlags(&p.hasVersion, &p.wasWoken, &p.phase.isKnown, &p.phase.isConfirmed, &p.phase.isSearching, &p.numbering.wasOverdue, &p.hasCache)
+	r.GetFlags(&p.hasVersion, &p.wasResumed, &p.phase.isKnown, &p.phase.isConfirmed, &p.phase.isSearching, &p.numbering.wasOverdue, &p.hasCache)
 	for index, t := range times {
 		if presence[index] {
 			*t = cmp.Or(stamp+r.GetDuration(), 1)

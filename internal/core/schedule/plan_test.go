@@ -217,7 +217,7 @@ func TestMovingHintsDoNotUseUpAVersionsRequests(t *testing.T) {
 	}
 }
 
-func TestFeedInDebtFromASplitSurvivesAnOutage(t *testing.T) {
+func TestFeedInDeficitFromASplitSurvivesAnOutage(t *testing.T) {
 	w := newDeclaredWorld(5*second, 0).withClock()
 	w.split, w.shares, w.outage = span{minute, 4 * minute}, []float64{0.4, 0.3, 0.3}, span{6 * minute, 6*minute + 20*second}
 	for seed := range uint64(20) {
@@ -227,7 +227,7 @@ func TestFeedInDebtFromASplitSurvivesAnOutage(t *testing.T) {
 	}
 }
 
-func TestFeedInDebtFromASplitResumesAfterAPause(t *testing.T) {
+func TestFeedInDeficitFromASplitResumesAfterAPause(t *testing.T) {
 	w := newDeclaredWorld(2*second, 0).withClock()
 	w.split, w.shares, w.quiet = span{minute, 4 * minute}, []float64{0.4, 0.3, 0.3}, span{5 * minute, 8 * minute}
 	for seed := range uint64(20) {
@@ -244,7 +244,7 @@ func TestOneLateMissMovesAPunctualPhaseByAboutASecond(t *testing.T) {
 	}
 }
 
-func TestWakeAfterFailureObeysTheProviderAndAppliesOnce(t *testing.T) {
+func TestResumeAfterFailureObeysTheProviderAndAppliesOnce(t *testing.T) {
 	for name, test := range map[string]struct {
 		failure  Failure
 		expected time.Duration
@@ -259,11 +259,11 @@ func TestWakeAfterFailureObeysTheProviderAndAppliesOnce(t *testing.T) {
 		for range 4 {
 			plan.ObserveFailure(&ledger, test.failure)
 		}
-		if plan.WakeAfterFailure(testStart + second); (plan.GetDueTime() - testStart - test.expected).Abs() > millisecond {
+		if plan.ResumeAfterFailure(testStart + second); (plan.GetDueTime() - testStart - test.expected).Abs() > millisecond {
 			t.Errorf("after %s the request is due after %v, expected %v", name, plan.GetDueTime()-testStart, test.expected)
 		}
-		if plan.ObserveFailure(&ledger, test.failure); plan.WakeAfterFailure(testStart + second) {
-			t.Errorf("after %s the feed was woken twice for one version", name)
+		if plan.ObserveFailure(&ledger, test.failure); plan.ResumeAfterFailure(testStart + second) {
+			t.Errorf("after %s the feed was resumed twice for one version", name)
 		}
 	}
 }
@@ -286,9 +286,9 @@ func TestOverlappingFailuresObeyTheLongestRetryAfter(t *testing.T) {
 		plan.ObserveFailure(&Ledger{}, Failure{At: testStart, RetryAfter: 30 * second, Share: 1})
 		plan.ObserveRetryAfter(testStart, retryAfter)
 		delay := plan.GetDueTime() - testStart
-		plan.WakeAfterFailure(testStart)
-		if wokenDelay := plan.GetDueTime() - testStart; delay != expected+clockMargin || wokenDelay != delay {
-			t.Errorf("retryAfter %v: the delay is %v, and %v after a wake, expected %v", retryAfter, delay, wokenDelay, expected+clockMargin)
+		plan.ResumeAfterFailure(testStart)
+		if resumedDelay := plan.GetDueTime() - testStart; delay != expected+clockMargin || resumedDelay != delay {
+			t.Errorf("retryAfter %v: the delay is %v, and %v after a resume, expected %v", retryAfter, delay, resumedDelay, expected+clockMargin)
 		}
 	}
 }

@@ -71,13 +71,13 @@ func runFaultyWorlds(isSelected func(w *world) bool, check func(seed uint64, w *
 		w := drawWorld(random)
 		addFaults(&w, random)
 		if seed >= 1500 {
-			w.isAlwaysWoken, w.failedFraction = true, 0.6*random.Float64()
+			w.isAlwaysResumed, w.failedFraction = true, 0.6*random.Float64()
 		}
 		if isSelected(&w) {
 			check(seed, &w, w.run(seed))
 		}
 		// Several checks leave out failures during a pause, so these worlds also run without it.
-		if unpaused := w.with(func(w *world) { w.quiet = span{} }); w.isAlwaysWoken && w.hasPause() && isSelected(&unpaused) {
+		if unpaused := w.with(func(w *world) { w.quiet = span{} }); w.isAlwaysResumed && w.hasPause() && isSelected(&unpaused) {
 			check(seed, &unpaused, unpaused.run(seed))
 		}
 	}

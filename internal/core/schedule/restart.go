@@ -110,7 +110,7 @@ func (l *Ledger) AddRestoredAnswers(other *Ledger, now wire.Time) (isAdded bool)
 	return isAdded
 }
 
-// HasExcess reports whether recent versions have cost over their income by more than chance explains.
+// HasExcess reports whether recent versions have cost over their credit by more than chance explains.
 func (l *Ledger) HasExcess() bool {
 	// The excess leaves out the first versions of a new feed.
 	return l.window.excess.countRequests() > pacedExcess || l.window.getBalance(l.foundAt, 0) < -pacedExcess*requestCost

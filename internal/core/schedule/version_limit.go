@@ -166,8 +166,8 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 	return end
 }
 
-// NoteOpenPoll takes in that the long poll with id was still open at at. The provider would have answered it with a new version, so that counts as a heartbeat.
-func (l *Ledger) NoteOpenPoll(id uint32, at wire.Time) {
+// RecordOpenPoll takes in that the long poll with id was still open at at. The provider would have answered it with a new version, so that counts as a heartbeat.
+func (l *Ledger) RecordOpenPoll(id uint32, at wire.Time) {
 	if e := l.findEntry(id); e != nil && e.kind == unsettled && e.at >= l.foundAt-timeTolerance && at-e.at >= time.Second {
 		l.addHeartbeat(at)
 	}
@@ -188,7 +188,7 @@ func (l *Ledger) listSlowRequests() (slow expiries) {
 func (l *Ledger) getStallEnd(limit int) wire.Time {
 	slow := l.listSlowRequests()
 	excess := slow.count*MaxRequestsPerVersion/limit - hedgedCount
-	if excess < 0 || l.isWoken {
+	if excess < 0 || l.isResumed {
 		return -wire.Never
 	}
 	return slow.times[slow.count-1] + min(firstStallDelay<<min(excess, maxDoublingCount), maxStallDelay)
@@ -198,7 +198,7 @@ func (l *Ledger) getStallEnd(limit int) wire.Time {
 // for 10 minutes, so the rest of limit must last until the first of current expires.
 func (l *Ledger) getSpreadStallEnd(current *expiries, limit int) wire.Time {
 	slow := l.listSlowRequests()
-	if slow.count < 2 || l.isWoken {
+	if slow.count < 2 || l.isResumed {
 		return -wire.Never
 	}
 	firstAt, lastAt := slow.times[0], slow.times[slow.count-1]

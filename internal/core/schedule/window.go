@@ -24,11 +24,11 @@ func limitCost[T cost | int64](amount T) cost {
 	return cost(min(max(amount, -maxBucketCost), maxBucketCost))
 }
 
-type bucket struct{ income, spending cost }
+type bucket struct{ earnedCredit, spending cost }
 
-func (b bucket) getBalance() cost { return b.income - b.spending }
+func (b bucket) getBalance() cost { return b.earnedCredit - b.spending }
 
-// window holds the income and spending of the last costWindow. Only the start
+// window holds the credit and spending of the last costWindow. Only the start
 // of its newest bucket is a time, so clock conversions never change an amount.
 type window struct {
 	newestAt wire.Time
@@ -58,7 +58,7 @@ func (w *window) add(at wire.Time, added bucket) {
 	w.advance(at)
 	if age := (w.newestAt - at + bucketLength - 1) / bucketLength; age < wire.Time(bucketCount) {
 		b := &w.buckets[min(int(age), w.usedCount-1)]
-		b.income, b.spending = limitCost(b.income+added.income), limitCost(b.spending+added.spending)
+		b.earnedCredit, b.spending = limitCost(b.earnedCredit+added.earnedCredit), limitCost(b.spending+added.spending)
 	}
 }
 
@@ -90,7 +90,7 @@ func (w *window) getBucketBalance(index int, initial cost) cost {
 }
 
 // merge raises the spending of the newest n buckets to that of other, for each n, so a request that the
-// two have in different buckets counts once. w keeps its own income, because the least of all peers' incomes would
+// two have in different buckets counts once. w keeps its own credit, because the least of all peers' credits would
 // lack every update that one of them has missed. For a bucket in which it has counted nothing it takes that of other, up to its own balance.
 func (w *window) merge(other window, now wire.Time, initial cost) {
 	w.advance(now)
@@ -110,7 +110,7 @@ func (w *window) merge(other window, now wire.Time, initial cost) {
 		b.spending = limitCost(max(ownSum, otherSum) - mergedSum)
 		mergedSum += b.spending
 		if isMissed || (index == w.usedCount-1 && other.usedCount > w.usedCount) {
-			b.income = limitCost(min(b.spending+ownBalance, max(b.income, other.buckets[index].income)))
+			b.earnedCredit = limitCost(min(b.spending+ownBalance, max(b.earnedCredit, other.buckets[index].earnedCredit)))
 		}
 	}
 	w.usedCount, w.isStartRemoved = max(w.usedCount, other.usedCount), w.isStartRemoved || other.isStartRemoved
@@ -124,7 +124,7 @@ func (w *window) encode(writer *wire.Writer, stamp wire.Time) {
 		w.excess.encode(writer)
 	}
 	for _, b := range w.buckets[:w.usedCount] {
-		writer.PutVarint(int64(b.income))
+		writer.PutVarint(int64(b.earnedCredit))
 		writer.PutUvarint(uint64(b.spending))
 	}
 }
@@ -136,7 +136,7 @@ func (w *window) decode(r *wire.Reader, stamp wire.Time) {
 		w.excess.decode(r)
 	}
 	for index := range w.usedCount {
-		w.buckets[index] = bucket{income: limitCost(r.GetVarint()), spending: cost(r.GetCount(maxBucketCost))}
+		w.buckets[index] = bucket{earnedCredit: limitCost(r.GetVarint()), spending: cost(r.GetCount(maxBucketCost))}
 	}
 }
 

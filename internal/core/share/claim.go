@@ -111,12 +111,12 @@ func (a *Account) Advertise(size float64) Advertisement {
 	return Advertisement{a.state.Component, a.state.GetShare(), size}
 }
 
-// NoteDisruption records that other components may exist without being on the tracker yet.
-func (a *Account) NoteDisruption(now wire.Time) { a.claim.disruptedAt = now }
+// RecordDisruption records that other components may exist without being on the tracker yet.
+func (a *Account) RecordDisruption(now wire.Time) { a.claim.disruptedAt = now }
 
-// NoteOffers counts the offers of one announce. The tracker gives them to different ones of its members.
+// RecordOffers counts the offers of one announce. The tracker gives them to different ones of its members.
 // memberCount is from its reply to the previous announce, so it includes the members that arrived just before that one.
-func (a *Account) NoteOffers(offerCount, memberCount int) {
+func (a *Account) RecordOffers(offerCount, memberCount int) {
 	c := &a.claim
 	missed := 1 - float64(c.lastOfferCount)/float64(max(max(memberCount, c.lastMemberCount)-1, 1))
 	c.evidence += min(-math.Log(max(missed, 0)), minEvidence)
@@ -147,7 +147,7 @@ func (a *Account) Observe(now wire.Time, other Advertisement, size float64) {
 		c.isContested = c.isContested || a.state.IsNewMesh || now-c.labelAt >= spreadTime
 	}
 	isDisproportionate := other.isMuchLargerThan(own) && own.Share > rankFactor*(own.Size-1)/(own.Size+other.Size-2)
-	// ReviewTotal corrects two partial shares, and keeps their ratio.
+	// ReconcileTotal corrects two partial shares, and keeps their ratio.
 	isDoubleClaim := max(own.Share, other.Share) == 1 && own.Share+other.Share > maxShareSum
 	if own.Share > 0 && other.outranks(own) && (isDisproportionate || isDoubleClaim) {
 		a.considerYielding(now, other.Component)
@@ -180,9 +180,9 @@ type Census struct {
 	MinContenderCount int
 }
 
-// ReviewClaim starts, aborts or completes an attempt, and reports whether the
+// ReconcileClaim starts, aborts or completes an attempt, and reports whether the
 // state changed. It is called by routers on the tracker. entropy is a random number.
-func (a *Account) ReviewClaim(now wire.Time, census Census, entropy uint32) (hasChanged bool) {
+func (a *Account) ReconcileClaim(now wire.Time, census Census, entropy uint32) (hasChanged bool) {
 	c, s := &a.claim, a.state
 	if s.GetShare() == 1 || a.hasLossAfter(now-averagingTime) {
 		return false

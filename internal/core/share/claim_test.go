@@ -36,13 +36,13 @@ func runTracker(seed uint64, duration time.Duration, sleeperCount int, component
 			countedAt = now
 		}
 		for index, c := range components {
-			if c.ReviewClaim(now, Census{testStart, memberCount, countedAt, c.size, 1}, random.Uint32()) && c.GetState().GetShare() == 1 && claimedAfter == 0 {
+			if c.ReconcileClaim(now, Census{testStart, memberCount, countedAt, c.size, 1}, random.Uint32()) && c.GetState().GetShare() == 1 && claimedAfter == 0 {
 				claimedAfter = elapsed
 			}
 			if !isAnnouncing {
 				continue
 			}
-			c.NoteOffers(4, memberCount)
+			c.RecordOffers(4, memberCount)
 			for _, position := range random.Perm(memberCount - 1)[:min(4, memberCount-1)] {
 				if position = (index + 1 + position) % memberCount; position < len(components) {
 					other := components[position]
@@ -57,7 +57,7 @@ func runTracker(seed uint64, duration time.Duration, sleeperCount int, component
 
 func TestTimeToClaimFollowsTheEvidence(t *testing.T) {
 	afterOutage := newComponent(0, 1)
-	afterOutage.NoteDisruption(testStart)
+	afterOutage.RecordDisruption(testStart)
 	for _, test := range []struct {
 		name             string
 		component        testComponent
@@ -83,8 +83,8 @@ func TestComponentsThatCannotLinkSettleOnSharesOfAtMostOne(t *testing.T) {
 		"sides of a partition keep theirs":      {{0.7, 700, 0.7}, {0.3, 300, 0.3}},
 		"a side without a share does not claim": {{0.5, 50, 0.5}, {0.2, 20, 0.2}, {0.1, 10, 0}, {0, 1, 0}},
 		"lone tabs do not block a claim":        {{0.5, 50, 1}, {0, 1, 0}, {0, 1, 0}},
-		"a lone payer yields to a mesh":         {{1, 1, 0}, {0, 3, 1}},
-		"the smaller of two payers yields":      {{1, 10, 0}, {1, 100, 1}},
+		"a lone fetcher yields to a mesh":       {{1, 1, 0}, {0, 3, 1}},
+		"the smaller of two fetchers yields":    {{1, 10, 0}, {1, 100, 1}},
 	} {
 		for seed := range uint64(20) {
 			var components []testComponent
@@ -130,7 +130,7 @@ func TestLossAbortsAnAttemptAndRenamesTheComponent(t *testing.T) {
 	previous, now := c.GetState().Label, testStart+claimTime+time.Second
 	c.RecordLoss(now, &Loss{LinkCount: 9, LostCount: 5})
 	for _, at := range []wire.Time{now, now + averagingTime} {
-		c.ReviewClaim(at, Census{testStart, 1, at, c.size, 1}, 77)
+		c.ReconcileClaim(at, Census{testStart, 1, at, c.size, 1}, 77)
 	}
 	if state := c.GetState(); state.GetShare() > 0.26 || state.Component == previous.Component || !state.isAfter(previous) {
 		t.Errorf("got %+v after %+v, expected a share of 0.25 and a later label with another component", state, previous)
@@ -143,7 +143,7 @@ func TestLossThatIsRestoredDoesNotAbortAnAttempt(t *testing.T) {
 	now, loss := testStart+claimTime, &Loss{LinkCount: 9, LostCount: 1}
 	c.RecordLoss(now, loss)
 	c.RestoreLink(loss)
-	if c.ReviewClaim(now+averagingTime, Census{testStart, 1, now, c.size, 1}, 77); c.GetState().GetShare() != 1 {
+	if c.ReconcileClaim(now+averagingTime, Census{testStart, 1, now, c.size, 1}, 77); c.GetState().GetShare() != 1 {
 		t.Errorf("got %+v, expected a share of 1", c.GetState())
 	}
 }
@@ -156,14 +156,14 @@ func TestClaimCancelsOnlyTheLossesThatAreOlderThanTheID(t *testing.T) {
 	}{"older": {-time.Second, 1}, "later": {time.Second, 0.7}} {
 		// The claimant is on the tracker. The neighbor hears of the id only after it has recorded its own part of the loss.
 		claimant, neighbor, drawnAt := newComponent(0.5, 10), newComponent(0.5, 10), testStart+averagingTime
-		claimant.ReviewClaim(drawnAt, Census{testStart, 1, drawnAt, 10, 1}, 77)
+		claimant.ReconcileClaim(drawnAt, Census{testStart, 1, drawnAt, 10, 1}, 77)
 		now := drawnAt + 2*time.Second
 		for _, c := range []testComponent{claimant, neighbor} {
 			c.RecordLoss(now, &Loss{LinkCount: 10, LostCount: 3, RouterCount: math.Inf(1), SampleTime: now - drawnAt - test.startTime})
 		}
 		neighbor.Merge(now, claimant.GetState(), 10)
 		now = drawnAt + claimTime
-		claimant.ReviewClaim(now, Census{testStart, 1, now, 10, 1}, 78)
+		claimant.ReconcileClaim(now, Census{testStart, 1, now, 10, 1}, 78)
 		neighbor.Merge(now, claimant.GetState(), 10)
 		for _, c := range []testComponent{claimant, neighbor} {
 			if level := c.GetLevel(now); math.Abs(level-test.expected) > 1e-9 {
@@ -182,9 +182,9 @@ func TestSidesThatSplitDuringAnAttemptKeepSharesOfAtMostOne(t *testing.T) {
 				if elapsed == splitTime {
 					c.RecordLoss(now, &Loss{LinkCount: 10, LostCount: 3 + 4*index, RouterCount: math.Inf(1)})
 				}
-				c.NoteOffers(1, 2)
+				c.RecordOffers(1, 2)
 				c.Observe(now, sides[1-index].Advertise(c.size), c.size)
-				if c.ReviewClaim(now, Census{testStart, 2, now, c.size, 1}, uint32(elapsed/time.Second)*2+uint32(index)+10); elapsed < splitTime {
+				if c.ReconcileClaim(now, Census{testStart, 2, now, c.size, 1}, uint32(elapsed/time.Second)*2+uint32(index)+10); elapsed < splitTime {
 					sides[1-index].Merge(now, c.GetState(), c.size)
 				}
 			}
@@ -203,7 +203,7 @@ func TestSteadyLossDoesNotKeepTheShareFromReturning(t *testing.T) {
 		if elapsed%(5*time.Second) == 0 {
 			c.RecordLoss(now, &Loss{LinkCount: 10, LostCount: 1, RouterCount: math.Inf(1), SampleTime: time.Second})
 		}
-		if c.ReviewClaim(now, Census{testStart, 1, now, c.size, 1}, uint32(elapsed/time.Second)+10); c.GetLevel(now) < 0.4 {
+		if c.ReconcileClaim(now, Census{testStart, 1, now, c.size, 1}, uint32(elapsed/time.Second)+10); c.GetLevel(now) < 0.4 {
 			t.Fatalf("the level is %v after %v of losing 2%% a second, expected at least 0.4", c.GetLevel(now), elapsed)
 		}
 	}
@@ -214,8 +214,8 @@ func TestClaimAmongWaitingTabsNeedsOffersOnlyForTheSmallestContender(t *testing.
 	for minContenderCount, isExpected := range map[int]bool{1: false, 24: true} {
 		c := newComponent(0, size)
 		for now := testStart; now < testStart+10*time.Second; now += 5 * time.Second / 2 {
-			c.ReviewClaim(now, Census{testStart, memberCount, now, size, minContenderCount}, 77)
-			c.NoteOffers(10, memberCount)
+			c.ReconcileClaim(now, Census{testStart, memberCount, now, size, minContenderCount}, 77)
+			c.RecordOffers(10, memberCount)
 		}
 		if hasClaimed := c.GetState().GetShare() == 1; hasClaimed != isExpected {
 			t.Errorf("MinContenderCount %d: hasClaimed is %v after 10 s, expected %v", minContenderCount, hasClaimed, isExpected)

@@ -20,8 +20,8 @@ func (a *Account) StartCorrection() {
 	}
 }
 
-// noteInherit precedes the replacement of the state by other.
-func (a *Account) noteInherit(other State) {
+// recordInherit precedes the replacement of the state by other.
+func (a *Account) recordInherit(other State) {
 	switch c := &a.correction; {
 	case c.grant == 0:
 	case (other.Grant != 0 && other.Grant != c.grant) || (a.state.Grant != 0 && a.state.Grant != c.grant):

@@ -60,8 +60,8 @@ type Outage struct {
 // GetReport returns the report to gossip.
 func (o *Outage) GetReport() OutageReport { return o.report }
 
-// NoteFailure records that this peer's connection to the tracker failed or timed out.
-func (o *Outage) NoteFailure(now wire.Time) { o.failedAt = now }
+// RecordFailure records that this peer's connection to the tracker failed or timed out.
+func (o *Outage) RecordFailure(now wire.Time) { o.failedAt = now }
 
 // HasRecentFailure reports whether this peer has failed to reach the tracker so recently that it may still be retrying.
 func (o *Outage) HasRecentFailure(now wire.Time) bool {

@@ -169,7 +169,7 @@ func (a *Account) GetState() State { return a.state }
 
 // Inherit replaces the state. It is for a peer that is no router, or a router without other neighbors.
 func (a *Account) Inherit(now wire.Time, other State, limit Limit) {
-	a.noteInherit(other)
+	a.recordInherit(other)
 	a.setLabel(now, other.Label, other.DrawnAt)
 	a.state, a.limit, a.losses = other, limit, nil
 }
@@ -321,7 +321,7 @@ func (a *Account) RecordLoss(now wire.Time, loss *Loss) {
 	a.removeLossesBefore(now - lossLifetime)
 	loss.recordedAt, a.losses = now, append(a.losses, loss)
 	a.addLossDeficit(loss, loss.getDeficit())
-	a.NoteDisruption(now)
+	a.RecordDisruption(now)
 }
 
 // RestoreLink undoes the loss of one link of a recorded loss, because it has answered.

@@ -34,8 +34,8 @@ func (t *total) add(other Advertisement) {
 	}
 }
 
-// ReviewTotal is called once a second. It divides the share by the sum of all shares if that stays over 1, and reports whether it did.
-func (a *Account) ReviewTotal(now wire.Time) (hasChanged bool) {
+// ReconcileTotal is called once a second. It divides the share by the sum of all shares if that stays over 1, and reports whether it did.
+func (a *Account) ReconcileTotal(now wire.Time) (hasChanged bool) {
 	t, sum := &a.total, a.state.GetShare()
 	if now-t.startedAt < totalInterval {
 		return false

@@ -36,7 +36,7 @@ type usage struct {
 	refused ID
 }
 
-func (u *usage) noteVersion(v *Version) {
+func (u *usage) recordVersion(v *Version) {
 	u.newestAt, u.usedAt = max(u.newestAt, v.StoredAt), max(u.usedAt, v.StoredAt)
 }
 

@@ -204,7 +204,7 @@ func (h *History) insert(v Version) bool {
 	v.sequence, h.maxNumber = s.sequence, max(h.maxNumber, v.ID.GetVersion())
 	h.versions = slices.Insert(h.versions, index, v)
 	h.addSize(len(v.Record.Encoded))
-	if h.noteVersion(&v); v.state == statePending {
+	if h.recordVersion(&v); v.state == statePending {
 		h.markDirty()
 	}
 	if v.SupersededAt == 0 {
@@ -261,7 +261,7 @@ type Store struct {
 	size      int
 	// feedCount is the number of histories that are not empty.
 	feedCount int
-	// resumedAt is the time of the last NoteSleep, or zero.
+	// resumedAt is the time of the last RecordSleep, or zero.
 	resumedAt wire.Time
 	runAges
 	// sequence counts the records that have been added.

@@ -138,9 +138,9 @@ func (h *History) alignForks() {
 	}
 }
 
-// NoteSleep follows a time for which the monotonic clock has stood still. A version that was current
+// RecordSleep follows a time for which the monotonic clock has stood still. A version that was current
 // before it would seem later than one that another holder has stored since.
-func (s *Store) NoteSleep(now wire.Time) {
+func (s *Store) RecordSleep(now wire.Time) {
 	s.resumedAt = now
 	for _, h := range s.histories {
 		for index := range h.versions {

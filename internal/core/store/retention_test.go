@@ -75,7 +75,7 @@ func TestPublicationFromBeforeASleepSupersedesNothingThatWasStoredSince(t *testi
 		sleeper.publish(newUnsignedRecord(0, 1010, "old 1010"))
 		holder.publish(newUnsignedRecord(0, 520, "520"))
 		holder.now, sleeper.now = holder.now+time.Minute, sleeper.now+time.Second
-		sleeper.NoteSleep(sleeper.now)
+		sleeper.RecordSleep(sleeper.now)
 		if holder.copyTo(sleeper); isRestarted {
 			sleeper.restart(time.Hour)
 		}

@@ -35,7 +35,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 		// A probe from before a pause does not verify the link.
 		if sentAt := t.now - time.Duration(uint16(wire.ToStamp(t.now))-sequence)*time.Millisecond; l.probedAt != 0 && !l.isUnverified {
 			t.sampleRoundTrip(l, &unacknowledged{}, sentAt, ack)
-			t.noteAcknowledged(l)
+			t.recordAcknowledged(l)
 		}
 		return
 	}
@@ -61,7 +61,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 	}
 	baseRoundTrip := l.clock.getBaseRoundTrip()
 	l.queueDelay = t.now - sentAt - packet.uplinkDelay - l.remoteDelay - baseRoundTrip
-	l.noteDelivery(packet.attempt - min(attempt, packet.attempt))
+	l.recordDelivery(packet.attempt - min(attempt, packet.attempt))
 	if attempt == 0 {
 		t.sampleBurst(l, sequence, binary.BigEndian.Uint32(ack[headerBytes:]))
 	}
@@ -76,7 +76,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 		// The time since the first attempt is too long, but it gives valid bounds, and the link can open.
 		t.sampleRoundTrip(l, &packet, sentAt, ack)
 	}
-	t.noteAcknowledged(l)
+	t.recordAcknowledged(l)
 }
 
 // sampleRoundTrip updates the clock offset, the retransmission timeout and the link's grade.
@@ -98,7 +98,7 @@ func (t *Transport) sampleRoundTrip(l *Link, packet *unacknowledged, sentAt wire
 	sample := max(t.now-sentAt-packet.uplinkDelay, l.clock.getBaseRoundTrip())
 	t.gradeRoundTrip(l, sample)
 	if !l.hasClock && !l.isSlow {
-		t.noteFirstSample()
+		t.recordFirstSample()
 	}
 	switch {
 	case !l.hasClock || sample < l.roundTrip/3 || (l.isSilent && sample > 3*l.roundTrip):
@@ -149,7 +149,7 @@ func (t *Transport) retransmitDue() {
 			packet.retryAt = max(l.checkAt, t.now+time.Millisecond)
 		default:
 			packet.attempt = min(packet.attempt+1, maxAttempt)
-			l.noteTimeout()
+			l.recordTimeout()
 			t.transmitAttempt(packet)
 		}
 		if l.state == stateReady && l.checkAt == 0 && l.waitingSince != 0 {

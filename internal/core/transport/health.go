@@ -82,8 +82,8 @@ func (t *Transport) IsSlow() bool { return t.isSlow }
 // GetTypicalRoundTrip returns the median over the links, or zero while none has been measured.
 func (t *Transport) GetTypicalRoundTrip() time.Duration { return t.typicalRoundTrip }
 
-// NoteLateTimer makes the peer suspect itself if one of its timers ran late by more than a neighbor would wait.
-func (t *Transport) NoteLateTimer(lateness time.Duration) {
+// RecordLateTimer makes the peer suspect itself if one of its timers ran late by more than a neighbor would wait.
+func (t *Transport) RecordLateTimer(lateness time.Duration) {
 	if lateness > schedulingAllowance/2 {
 		t.suspectSelf(lateness)
 	}
@@ -96,8 +96,8 @@ func (t *Transport) suspectSelf(delay time.Duration) {
 	}
 }
 
-// noteFirstSample ends the self-suspicion if a new link works while all older ones are silent, as after a change of address.
-func (t *Transport) noteFirstSample() {
+// recordFirstSample ends the self-suspicion if a new link works while all older ones are silent, as after a change of address.
+func (t *Transport) recordFirstSample() {
 	if t.getSelfSuspicion() == 0 || slices.ContainsFunc(t.links, func(other *Link) bool { return other.hasClock && !other.isSilent }) {
 		return
 	}
@@ -251,16 +251,16 @@ func (t *Transport) probeQuietLinks(count int, since wire.Time) {
 	}
 }
 
-// noteHeard takes in the arrival of a packet. A silent link that is heard again is probed at once.
-func (t *Transport) noteHeard(l *Link, kind wire.MessageType) {
+// recordHeard takes in the arrival of a packet. A silent link that is heard again is probed at once.
+func (t *Transport) recordHeard(l *Link, kind wire.MessageType) {
 	l.heardAt = t.now
 	if l.isSilent && kind != wire.MsgAck && t.now-l.probedAt > 2*l.GetRetryTimeout() {
 		t.sendProbe(l, UrgencyHigh)
 	}
 }
 
-// noteAcknowledged restores l, which has just acknowledged a packet.
-func (t *Transport) noteAcknowledged(l *Link) {
+// recordAcknowledged restores l, which has just acknowledged a packet.
+func (t *Transport) recordAcknowledged(l *Link) {
 	l.ackedAt, l.waitingSince, l.timeoutCount = t.now, 0, 0
 	if l.inFlightBytes > 0 {
 		l.waitingSince = t.now
@@ -314,8 +314,8 @@ func (t *Transport) gradeRoundTrip(l *Link, sample time.Duration) {
 	}
 }
 
-// reviewLinks updates the medians, and probes the links whose last round trip was late. It runs once per tick.
-func (t *Transport) reviewLinks() {
+// checkLinks updates the medians, and probes the links whose last round trip was late. It runs once per tick.
+func (t *Transport) checkLinks() {
 	var roundTripBuffer, baseBuffer [80]time.Duration
 	roundTrips, baseRoundTrips, reportCount := roundTripBuffer[:0], baseBuffer[:0], 0
 	// A silent link keeps its last round trip. On the small side of a split those would be the median, and under load make all working links slow.

@@ -85,7 +85,7 @@ func TestNewLinkThatWorksEndsTheSelfSuspicion(t *testing.T) {
 
 func TestLateTimersLengthenTimeoutsForAWhile(t *testing.T) {
 	n, hub := newStar(10, testLatency)
-	hub.NoteLateTimer(2 * time.Second)
+	hub.RecordLateTimer(2 * time.Second)
 	if delay := n.measureUnresponsiveDelay(hub.ends[0]); delay < 4*time.Second {
 		t.Errorf("unresponsive after %v, expected at least 4s", delay)
 	}

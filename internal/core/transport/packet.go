@@ -163,8 +163,8 @@ func (t *Transport) chargeUplink(packetBytes int) {
 	t.uplinkFreeAt = min(max(t.uplinkFreeAt, t.now)+time.Duration(cost), t.now+maxUplinkDelay)
 }
 
-// NoteArrival is called for each packet from the driver, whose own protocol acknowledges it over the uplink.
-func (t *Transport) NoteArrival() { t.chargeUplink(0) }
+// RecordArrival is called for each packet from the driver, whose own protocol acknowledges it over the uplink.
+func (t *Transport) RecordArrival() { t.chargeUplink(0) }
 
 // Receive processes a packet, which is valid only during the call.
 func (t *Transport) Receive(l *Link, packet []byte) {
@@ -172,7 +172,7 @@ func (t *Transport) Receive(l *Link, packet []byte) {
 		return
 	}
 	kind := wire.MessageType(packet[0])
-	t.noteHeard(l, kind)
+	t.recordHeard(l, kind)
 	switch {
 	case kind == wire.MsgBye || kind == wire.MsgRelay || kind == wire.MsgRelayed:
 		t.handler.HandleRawPacket(l, packet)

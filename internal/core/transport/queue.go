@@ -73,11 +73,11 @@ func (l *Link) isBacklogged() bool {
 		(l.inFlightBytes > lossyLinkWindow && l.lossRate > congestedLossRate)
 }
 
-// noteTimeout counts an attempt as lost. Waiting for the packet's acknowledgement would hide the packets that are lost most often.
-func (l *Link) noteTimeout() { l.lossRate += (1 - l.lossRate) * lossRateGain }
+// recordTimeout counts an attempt as lost. Waiting for the packet's acknowledgement would hide the packets that are lost most often.
+func (l *Link) recordTimeout() { l.lossRate += (1 - l.lossRate) * lossRateGain }
 
-// noteDelivery counts an acknowledged attempt, and takes back the spuriousCount timeouts that followed it.
-func (l *Link) noteDelivery(spuriousCount uint8) {
+// recordDelivery counts an acknowledged attempt, and takes back the spuriousCount timeouts that followed it.
+func (l *Link) recordDelivery(spuriousCount uint8) {
 	l.lossRate = max(0, l.lossRate-(l.lossRate+float32(spuriousCount)*(1-l.lossRate))*lossRateGain)
 }
 

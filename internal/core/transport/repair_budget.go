@@ -28,10 +28,10 @@ const (
 
 // TakeRepairTokens takes count tokens or none, and reports which. A token pays for about one packet and its answer.
 func (t *Transport) TakeRepairTokens(count int, urgency Urgency) bool {
-	debtUntil := max(t.repairDebtUntil, t.now) + time.Duration(count)*RepairTokenInterval
-	if debtUntil-t.now > time.Duration(MaxRepairTokens-urgency)*RepairTokenInterval {
+	deficitUntil := max(t.repairDeficitUntil, t.now) + time.Duration(count)*RepairTokenInterval
+	if deficitUntil-t.now > time.Duration(MaxRepairTokens-urgency)*RepairTokenInterval {
 		return false
 	}
-	t.repairDebtUntil = debtUntil
+	t.repairDeficitUntil = deficitUntil
 	return true
 }

@@ -83,7 +83,7 @@ type Transport struct {
 	congestedAt               wire.Time
 	completed                 *Assembly // The message being handled, if it came in fragments.
 	assemblyBytes             int
-	repairDebtUntil           wire.Time
+	repairDeficitUntil        wire.Time
 }
 
 // Init prepares t. All times passed to it are later than a minute, so that zero means "unset".
@@ -109,7 +109,7 @@ func (t *Transport) RunTimers() {
 
 // Tick is called about once a second.
 func (t *Transport) Tick() {
-	t.reviewLinks()
+	t.checkLinks()
 	t.expireAllAssemblies(maxAssembliesPerLink)
 	for _, l := range t.links {
 		if l.proofs != nil && !l.proofs.expire(t.now) {

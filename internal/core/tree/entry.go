@@ -18,14 +18,14 @@ const (
 
 // Limiter bounds the rate at which a peer passes messages toward a feed's root, so that the load on
 // any peer follows its number of neighbors and not the number of watchers. The zero value is idle.
-type Limiter struct{ debtUntil wire.Time }
+type Limiter struct{ deficitUntil wire.Time }
 
 // Take reports whether a message may pass now, at a mean spacing of interval.
 func (l *Limiter) Take(interval time.Duration, now wire.Time) bool {
-	if l.debtUntil-now > (limiterBurst-1)*interval {
+	if l.deficitUntil-now > (limiterBurst-1)*interval {
 		return false
 	}
-	l.debtUntil = max(l.debtUntil, now) + interval
+	l.deficitUntil = max(l.deficitUntil, now) + interval
 	return true
 }
 

@@ -69,8 +69,8 @@ type Child[L comparable] struct {
 	Report
 	// IsPlaced means that the child chose this peer by its slot, and not as the next hop toward the feed's id.
 	IsPlaced bool
-	// IsDirect means that the fetchers send to the child too, and IsTop that they do so although it is not a holder.
-	IsDirect, IsTop bool
+	// IsDirect means that the fetchers send to the child too, and IsFirstHopRelay that they do so although it is not a holder.
+	IsDirect, IsFirstHopRelay bool
 	// NeedsRoute means that the child is on its route and has placed watchers below it. A parent
 	// that took a placed parent itself could get its updates from one of those.
 	NeedsRoute bool
@@ -87,10 +87,10 @@ type Costs struct {
 }
 
 type reservation struct {
-	peer   wire.PeerID
-	weight uint32
-	isTop  bool
-	until  wire.Time
+	peer            wire.PeerID
+	weight          uint32
+	isFirstHopRelay bool
+	until           wire.Time
 }
 
 // Node is one peer's position in one feed's tree. The zero value has no children and no arrival time.
@@ -183,9 +183,9 @@ func (n *Node[L]) HasChildOnRoute() bool {
 }
 
 // Reserve counts peer as a child until it subscribes, or until the given time.
-func (n *Node[L]) Reserve(peer wire.PeerID, weight uint32, isTop bool, until, now wire.Time) {
+func (n *Node[L]) Reserve(peer wire.PeerID, weight uint32, isFirstHopRelay bool, until, now wire.Time) {
 	n.reservations = slices.DeleteFunc(n.reservations, func(r reservation) bool { return r.peer == peer || now >= r.until })
-	n.reservations = append(n.reservations, reservation{peer, weight, isTop, until})
+	n.reservations = append(n.reservations, reservation{peer, weight, isFirstHopRelay, until})
 }
 
 // CountReservations returns the number of peers of at least weight that have a slot and have not subscribed.
@@ -209,15 +209,15 @@ func (n *Node[L]) CountPlaced(now wire.Time) int {
 	return count
 }
 
-// CountTops returns the number of tops among the children and the reservations.
-func (n *Node[L]) CountTops(now wire.Time) (count int) {
+// CountFirstHopRelays returns the number of first-hop relays among the children and the reservations.
+func (n *Node[L]) CountFirstHopRelays(now wire.Time) (count int) {
 	for _, r := range n.reservations {
-		if now < r.until && r.isTop {
+		if now < r.until && r.isFirstHopRelay {
 			count++
 		}
 	}
 	for c := range n.iterateActive() {
-		if c.IsTop {
+		if c.IsFirstHopRelay {
 			count++
 		}
 	}

@@ -221,7 +221,7 @@ func TestArrivalIgnoresOneLateUpdateAndFollowsAChange(t *testing.T) {
 func TestReportAndSearchSurviveEncoding(t *testing.T) {
 	report := Report{Weight: 70_000, Arrival: 8 * time.Millisecond, MeanArrival: 400 * time.Millisecond, BestSlot: NoSlot}
 	search := Search{
-		Phase: PhaseDescend, Weight: 3, HasChildren: true, WasTop: true, Target: 200 * time.Millisecond, Limit: NoSlot,
+		Phase: PhaseDescend, Weight: 3, HasChildren: true, WasFirstHopRelay: true, Target: 200 * time.Millisecond, Limit: NoSlot,
 		Sender: 5, SenderSlot: 320 * time.Millisecond, ReturnCount: 2, Excluded: []wire.PeerID{8, 9},
 	}
 	var w wire.Writer

@@ -105,7 +105,7 @@ func computeSide(source *workload.Workload, slot int, now time.Duration) (side i
 }
 
 // takeCrashTokens reports whether count tabs may crash now. The bucket may go
-// into debt, because a small population earns less than one token per second.
+// into deficit, because a small population earns less than one token per second.
 func (s *supervisor) takeCrashTokens(count int) bool {
 	now, rate := s.clock.getTime(), workload.MaxCrashFractionPerSecond*float64(len(s.tabs))
 	bucket := &s.crashes

@@ -6,8 +6,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
-// noteFloor makes Display compare the feed's next value with the restored one in options.
-func (tab *Tab) noteFloor(id core.FeedID, options *driver.SubscribeOptions) {
+// recordFloor makes Display compare the feed's next value with the restored one in options.
+func (tab *Tab) recordFloor(id core.FeedID, options *driver.SubscribeOptions) {
 	if restored, err := record.Decode(options.Restored); err == nil {
 		if tab.Floors == nil {
 			tab.Floors = map[core.FeedID]driver.Value{}

@@ -93,13 +93,13 @@ type End struct {
 
 // Tab is a peer and its driver.
 type Tab struct {
-	Network   *Network
-	Index     int
-	Peer      *core.Internals
-	Origin    core.Time // The network's time when this tab's clock read zero.
-	wakeAt    core.Time
-	SendDelay time.Duration // Added to the latency of this tab's packets.
-	PathDelay time.Duration // Added to the latency of the packets to and from this tab.
+	Network     *Network
+	Index       int
+	Peer        *core.Internals
+	Origin      core.Time // The network's time when this tab's clock read zero.
+	nextTimerAt core.Time
+	SendDelay   time.Duration // Added to the latency of this tab's packets.
+	PathDelay   time.Duration // Added to the latency of the packets to and from this tab.
 	// ReferenceError is how far the upper bound of the reference clock is ahead of UTC.
 	ReferenceError time.Duration
 	IsStopped      bool
@@ -229,10 +229,10 @@ func (tab *Tab) Call(handle func(now core.Time)) {
 		return
 	}
 	handle(n.Now - tab.Origin)
-	if wakeAt := tab.Peer.NextDeadline() + tab.Origin; !tab.Peer.Env.IsClosed && (tab.wakeAt <= n.Now || wakeAt < tab.wakeAt) {
-		tab.wakeAt = wakeAt
-		n.After(wakeAt-n.Now, func() {
-			if tab.wakeAt == wakeAt {
+	if nextTimerAt := tab.Peer.NextDeadline() + tab.Origin; !tab.Peer.Env.IsClosed && (tab.nextTimerAt <= n.Now || nextTimerAt < tab.nextTimerAt) {
+		tab.nextTimerAt = nextTimerAt
+		n.After(nextTimerAt-n.Now, func() {
+			if tab.nextTimerAt == nextTimerAt {
 				tab.Call(tab.Peer.HandleTimer)
 			}
 		})
@@ -277,7 +277,7 @@ func (n *Network) SignResponse(descriptor *core.Descriptor, version uint64, publ
 func (tab *Tab) Subscribe(descriptor *core.Descriptor, options driver.SubscribeOptions) core.FeedID {
 	id := descriptor.ComputeID("test")
 	tab.Descriptors[id] = descriptor
-	tab.noteFloor(id, &options)
+	tab.recordFloor(id, &options)
 	tab.Call(func(now core.Time) {
 		if _, err := tab.Peer.Subscribe(now, descriptor, options); err != nil {
 			tab.Network.T.Fatal(err)

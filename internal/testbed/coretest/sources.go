@@ -294,7 +294,7 @@ func (s *OrderedSource) StoreOnAllTabs(stored core.Record) *core.Record {
 			p.Feeds.SignRecord(f.AsFeed(), &stored)
 			p.Replication.OpenHolding(f.AsReplication())
 			p.Replication.StoreRecord(f.AsReplication(), p.Feeds.VerifyRecord(f.AsFeed(), stored.Encode(), p.Env.ID), store.Times{StoredAt: p.Env.Now})
-			p.Delivery.ReviewFeed(f.AsDelivery())
+			p.Delivery.ReconcileFeed(f.AsDelivery())
 		})
 	}
 	return &stored

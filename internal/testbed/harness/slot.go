@@ -29,7 +29,7 @@ type Driver interface {
 // Slot runs the successive tabs of one workload.Slot. It is not safe for concurrent use.
 //
 // The driver sets Recorder and Now before it uses the Slot. It calls Run at
-// GetWakeTime, and FinishCall after each of its own calls into Peer.
+// GetResumeTime, and FinishCall after each of its own calls into Peer.
 type Slot struct {
 	Now      time.Duration
 	Recorder *Recorder
@@ -100,8 +100,8 @@ func (s *Slot) IsCounted() bool {
 	return s.IsAlive() && !s.IsPaused() && !s.isMisbehaving && s.tab.Class.NAT != scenario.NATBlocked
 }
 
-// GetWakeTime returns when the driver must call Run.
-func (s *Slot) GetWakeTime() time.Duration { return min(s.timerAt, s.actionAt) }
+// GetResumeTime returns when the driver must call Run.
+func (s *Slot) GetResumeTime() time.Duration { return min(s.timerAt, s.actionAt) }
 
 // Run performs one timer or change of the tab that is due at Now.
 func (s *Slot) Run() {

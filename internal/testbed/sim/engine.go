@@ -81,8 +81,8 @@ type queue struct {
 type partition struct {
 	queue
 	tabs []tab
-	// wakeTimes has the time of each tab's next timer, action or local event.
-	wakeTimes       []time.Duration
+	// resumeTimes has the time of each tab's next timer, action or local event.
+	resumeTimes     []time.Duration
 	crashTokenCount int
 }
 
@@ -187,8 +187,8 @@ func (w *worker) runPartition(p *partition) {
 	}
 
 	active, start := w.active[:0], int32(0)
-	for index, wakeTime := range p.wakeTimes {
-		if offsets[index] > start || wakeTime < s.windowEnd {
+	for index, resumeTime := range p.resumeTimes {
+		if offsets[index] > start || resumeTime < s.windowEnd {
 			active = append(active, activeTab{index, sorted[start:offsets[index]]})
 		}
 		start = offsets[index]
@@ -203,7 +203,7 @@ func (w *worker) runPartition(p *partition) {
 			slices.SortFunc(current.inbox, compareEvents)
 		}
 		w.current = &p.tabs[current.index]
-		p.wakeTimes[current.index] = w.current.runWindow(w, current.inbox)
+		p.resumeTimes[current.index] = w.current.runWindow(w, current.inbox)
 	}
 	p.crashTokenCount, w.current = w.recorder.CrashTokenCount, nil
 }

@@ -165,7 +165,7 @@ func (s *simulation) createPartitions() {
 			t := &p.tabs[offset]
 			t.flushAt = workload.Never
 			s.harness.InitSlot(&t.Slot, offset*count+index, t)
-			p.wakeTimes = append(p.wakeTimes, t.GetWakeTime())
+			p.resumeTimes = append(p.resumeTimes, t.GetResumeTime())
 		}
 		s.partitions = append(s.partitions, p)
 	}

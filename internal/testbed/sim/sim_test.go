@@ -205,7 +205,7 @@ func TestViolatedInvariantEndsTheRun(t *testing.T) {
 	}
 }
 
-// singleTab buys every version of one punctual feed itself, so its latency is that of its own requests.
+// singleTab fetches every version of one punctual feed itself, so its latency is that of its own requests.
 const singleTab = `{warmup: 30s, duration: 2m, network: {loss: 0}, feeds: {groups: [{count: 1, interval: {min: 10s, max: 10s}}]},
  tabs: {count: 1, session: {median: 1000h, p99: 1000h}, classes: [{%s}]}, events: [%s]}`
 

@@ -37,8 +37,8 @@ type tab struct {
 func (t *tab) runWindow(w *worker, inbox []*event) time.Duration {
 	t.worker, t.Recorder = w, w.recorder
 	for end := w.simulation.windowEnd; ; {
-		wakeTime := t.GetWakeTime()
-		next := t.local.getNextTime(wakeTime)
+		resumeTime := t.GetResumeTime()
+		next := t.local.getNextTime(resumeTime)
 		switch {
 		case len(inbox) > 0 && inbox[0].time < next:
 			t.advanceClock(inbox[0].time)
@@ -49,7 +49,7 @@ func (t *tab) runWindow(w *worker, inbox []*event) time.Duration {
 				t.local = nil
 			}
 			return next
-		case next == wakeTime:
+		case next == resumeTime:
 			t.advanceClock(next)
 			t.Run()
 			w.eventCount++

@@ -52,9 +52,9 @@ func (t *tab) post(at time.Duration, id int, mode eventMode, action func()) {
 
 // scheduleTimer keeps an earlier timer event, which finds nothing due and schedules the next.
 func (t *tab) scheduleTimer() {
-	if wakeTime := t.GetWakeTime(); wakeTime < t.timerAt {
-		t.timerAt = wakeTime
-		t.worker.timers.push(event{message: message{time: wakeTime}, tabIndex: t.tabIndex, mode: modeTimer})
+	if resumeTime := t.GetResumeTime(); resumeTime < t.timerAt {
+		t.timerAt = resumeTime
+		t.worker.timers.push(event{message: message{time: resumeTime}, tabIndex: t.tabIndex, mode: modeTimer})
 	}
 }
 

@@ -177,7 +177,7 @@ func (w *worker) runEvent(e *event) {
 	t.advanceClock(w.now)
 	if e.mode != modeTimer {
 		t.handleEvent(e)
-	} else if t.timerAt = workload.Never; t.GetWakeTime() <= w.now {
+	} else if t.timerAt = workload.Never; t.GetResumeTime() <= w.now {
 		t.Run()
 	}
 	t.scheduleTimer()

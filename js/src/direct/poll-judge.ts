@@ -126,7 +126,7 @@ export class PollJudge {
   }
 
   /** Lets a batch's responses be compared with `value`, which may be from storage or from the mesh. */
-  noteShown(value: FeedValue<unknown>): void {
+  recordShown(value: FeedValue<unknown>): void {
     const { feed } = this;
     const provider = this.providers.get(feed);
     if (this.noted?.value === value && this.noted.provider === provider) return;
@@ -201,7 +201,7 @@ export class PollJudge {
     if (verdict !== 'same') this.refusals = undefined;
     // The evidence lacks the refused responses. A replica that has only just reached the shown version is still as far behind.
     const lagMs = this.refusals && receivedAt - this.refusals.lastAt < LAG_DOUBT_MS ? this.refusals.lastAt - this.refusals.firstAt : 0;
-    if (this.refusals && lagMs >= FRESHNESS_BOUND_MS) evidence.noteLastingLag(lagMs, this.refusals.lastAt);
+    if (this.refusals && lagMs >= FRESHNESS_BOUND_MS) evidence.recordLastingLag(lagMs, this.refusals.lastAt);
     let { leaseAt } = evidence;
     if (evidence.timeBound === undefined) {
       if (lagMs >= FRESHNESS_BOUND_MS) leaseAt = Math.min(leaseAt, observation.sentAt - lagMs);

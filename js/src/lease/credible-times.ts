@@ -101,7 +101,7 @@ export class Credibility {
   }
 
   /** Keeps the publish time of a response that was held back from counting once it has passed, if its own `asOf` refutes it. */
-  noteHeldTimes(fetched: Sample): void {
+  recordHeldTimes(fetched: Sample): void {
     if (isPublishTimeRefuted(fetched)) [this.refutedPublishedAt, this.isRefutationInherited] = [this.refutedPublishedAt || fetched.publishedAt, false];
   }
 

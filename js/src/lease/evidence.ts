@@ -89,7 +89,7 @@ export class Evidence {
     // The version of a stalled response may have been published long after `sentAt`.
     const hasStalled = this.roundTrip !== 0 && receivedAt - sentAt > Math.max(MIN_STALL_TIME, STALL_FACTOR * this.roundTrip);
     this.roundTrip = receivedAt - sentAt;
-    if (verdict === 'held') this.credibility.noteHeldTimes(fetched);
+    if (verdict === 'held') this.credibility.recordHeldTimes(fetched);
     if (!isAccepted(verdict)) return verdict;
     const missedAt = this.checkedAt;
     const isOutdated = observation.isOutdated && !fetched.asOf && age === undefined;
@@ -111,7 +111,7 @@ export class Evidence {
   }
 
   /** Takes in that the responses up to `receivedAt` were at least `lag` behind. */
-  noteLastingLag(lag: number, receivedAt: number): void {
+  recordLastingLag(lag: number, receivedAt: number): void {
     this.lag = { min: Math.max(this.lag.min, lag), max: Math.max(this.lag.max, lag), until: Math.max(this.lag.until, receivedAt + LASTING_LAG_MEMORY) };
   }
 
@@ -119,7 +119,7 @@ export class Evidence {
   private observeOlderResponse(known: Sample, { sentAt, receivedAt }: Observation): void {
     const isUnscheduled = known.publishedAt !== 0 && !getMaxInterval(this.contract, known)[1] && this.contract.blockTime === 0;
     const isLasting = this.confirmedAt !== 0 && this.lagSeenAt > this.checkedAt + 2 * this.roundTrip && sentAt - this.checkedAt >= FRESHNESS_BOUND_MS;
-    if (isUnscheduled && isLasting) this.noteLastingLag(sentAt - this.publishedBefore, receivedAt);
+    if (isUnscheduled && isLasting) this.recordLastingLag(sentAt - this.publishedBefore, receivedAt);
     this.lagSeenAt = receivedAt;
   }
 
@@ -137,7 +137,7 @@ export class Evidence {
     return this.lagSeenAt !== 0 && now - this.lagSeenAt < LAG_MEMORY;
   }
 
-  private noteEarliness(earliness: number, receivedAt: number): void {
+  private recordEarliness(earliness: number, receivedAt: number): void {
     if (earliness > 0 && 2 * earliness >= this.earliness) [this.earliness, this.earlySeenAt] = [Math.max(this.earliness, earliness), receivedAt];
   }
 
@@ -203,7 +203,7 @@ export class Evidence {
       this.observeHit(interval, sentAt);
       this.observePublishTime(known, fetched, receivedAt);
     } else if (contract.timing !== 'sampled' && !fetched.asOf) {
-      this.noteEarliness(this.publishedAfter[0] + getMinInterval(contract, this.slotDelays.max) - receivedAt, receivedAt);
+      this.recordEarliness(this.publishedAfter[0] + getMinInterval(contract, this.slotDelays.max) - receivedAt, receivedAt);
       // Retries make a hit much later than the earliest one, and probes only a little earlier.
       if (contract.timing === 'declared') this.observeHit(Math.max(Math.floor((sentAt - this.hitSentAt) / contract.period + 1 / 8), 1) * contract.period, sentAt);
     }
@@ -227,7 +227,7 @@ export class Evidence {
     const { contract, slotDelays } = this;
     const interval = fetched.publishedAt - known.publishedAt;
     const publishedAt = fetched.publishedAt + this.lateness.duration;
-    if (publishedAt < getEarliestNext(contract, known, slotDelays.max)) this.noteEarliness(getEarliestNext(contract, known, slotDelays.min) - publishedAt, receivedAt);
+    if (publishedAt < getEarliestNext(contract, known, slotDelays.max)) this.recordEarliness(getEarliestNext(contract, known, slotDelays.min) - publishedAt, receivedAt);
     this.lateness.observe(contract, interval, slotDelays.min, slotDelays.max);
     // The intervals around an early version say nothing about the slots.
     this.slotDelays = this.earliness === 0 ? advanceSlot(contract, slotDelays, interval, fetched.publishedAt - known.asOf) : { min: 0, max: contract.jitter };
@@ -243,7 +243,7 @@ export class Evidence {
     const { contract } = this;
     const { receivedAt, referenceOffset } = observation;
     const reading = getClockReading(fetched);
-    this.noteEarliness(getPublishLead(fetched), receivedAt);
+    this.recordEarliness(getPublishLead(fetched), receivedAt);
     const blockTime = fetched.asOf ? 0 : contract.blockTime;
     const timeBound = Math.max(computeTimeBound(contract, fetched, this.slotDelays.max, this.getAdvance()), latestAsOf + contract.publishDelay) + blockTime;
     const offset = Math.max(referenceOffset ?? (reading ? -Infinity : getUtcOffset(observation)), this.getProviderOffset(Math.max(reading, latestAsOf), fetched.asOf, observation));
