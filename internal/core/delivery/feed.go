@@ -30,7 +30,7 @@ func FeedOf(f *feed.Feed) *Feed {
 func (f *Feed) AsDelivery() *Feed { return f }
 
 // InitFeed sets the initial state of a new feed.
-func (p *Protocol) InitFeed(f *Feed) { f.DeliveryDelay = p.GetBackupDelay() }
+func (p *Protocol) InitFeed(f *Feed) { f.deliveryDelay = p.GetBackupDelay() }
 
 // RunFeedTimers runs the due timers of f's tree.
 func (p *Protocol) RunFeedTimers(f *Feed) {
@@ -38,20 +38,20 @@ func (p *Protocol) RunFeedTimers(f *Feed) {
 		f.ReviewAt = 0
 		p.ReconcileFeed(f)
 	}
-	if f.ProbeAt != 0 && p.Now >= f.ProbeAt {
-		p.ProbeQuietParent(f)
+	if f.probeAt != 0 && p.Now >= f.probeAt {
+		p.probeQuietParent(f)
 	}
 	if f.RepairAt != 0 && p.Now >= f.RepairAt {
-		p.RepairFeed(f)
+		p.repairFeed(f)
 	}
-	if f.ChildPull.At != 0 && p.Now >= f.ChildPull.At {
-		p.PullFromChild(f)
+	if f.ChildPull.at != 0 && p.Now >= f.ChildPull.at {
+		p.pullFromChild(f)
 	}
 }
 
 // GetTreeDeadline returns the time at which RunFeedTimers is due.
 func (f *Feed) GetTreeDeadline() wire.Time {
-	return min(cmp.Or(f.ProbeAt, wire.Never), cmp.Or(f.RepairAt, wire.Never), cmp.Or(f.ReviewAt, wire.Never), cmp.Or(f.ChildPull.At, wire.Never))
+	return min(cmp.Or(f.probeAt, wire.Never), cmp.Or(f.RepairAt, wire.Never), cmp.Or(f.ReviewAt, wire.Never), cmp.Or(f.ChildPull.at, wire.Never))
 }
 
 // CopyAcceptTime gives a temporary feed the time of own's last update.

@@ -68,13 +68,13 @@ func (p *Protocol) getTransferTime(f *Feed) time.Duration {
 // scheduleRepair learns from the arrival of an update and sets the time at which the next is overdue.
 func (p *Protocol) scheduleRepair(f *Feed, previousDueAt wire.Time) {
 	if delay := p.Now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < max(minOutlierDelay, 2*p.GetBackupDelay())+2*p.getTransferTime(f) {
-		if delay < f.DeliveryDelay {
-			f.DeliveryDelay += (delay - f.DeliveryDelay) / 2
+		if delay < f.deliveryDelay {
+			f.deliveryDelay += (delay - f.deliveryDelay) / 2
 		} else {
-			f.DeliveryDelay += (delay - f.DeliveryDelay) / 8
+			f.deliveryDelay += (delay - f.deliveryDelay) / 8
 		}
 	}
-	f.repairCount, f.RepairAt, f.ProbeAt = 0, 0, 0
+	f.repairCount, f.RepairAt, f.probeAt = 0, 0, 0
 	if f.Parent == nil {
 		return
 	}
@@ -83,15 +83,15 @@ func (p *Protocol) scheduleRepair(f *Feed, previousDueAt wire.Time) {
 		dueAt = p.Now
 	}
 	dueAt = min(dueAt, min(max(f.Notice.LeaseAt, p.Now), p.getMaxLeaseTime(f))+2*MaxRepairInterval)
-	f.RepairAt = max(dueAt+f.DeliveryDelay, p.Now) + p.getOverdueMargin()
-	if probeAt := dueAt + f.DeliveryDelay - p.GetBackupDelay(); probeAt > p.Now {
-		f.ProbeAt = probeAt
+	f.RepairAt = max(dueAt+f.deliveryDelay, p.Now) + p.getOverdueMargin()
+	if probeAt := dueAt + f.deliveryDelay - p.GetBackupDelay(); probeAt > p.Now {
+		f.probeAt = probeAt
 	}
 }
 
-// ProbeQuietParent pings f's parent if a crash since its last packet would delay enough watchers.
-func (p *Protocol) ProbeQuietParent(f *Feed) {
-	if f.ProbeAt = 0; f.Parent == nil || p.isDirect(f) {
+// probeQuietParent pings f's parent if a crash since its last packet would delay enough watchers.
+func (p *Protocol) probeQuietParent(f *Feed) {
+	if f.probeAt = 0; f.Parent == nil || p.isDirect(f) {
 		return
 	}
 	silence, silentCount := p.Now-f.Parent.GetHeardTime(), 0
@@ -115,8 +115,8 @@ func (f *Feed) getRepairStagger() time.Duration {
 	return min(stagger, maxStagger)
 }
 
-// RepairFeed runs when an update of f is overdue, and tries the parent and then another neighbor.
-func (p *Protocol) RepairFeed(f *Feed) {
+// repairFeed runs when an update of f is overdue, and tries the parent and then another neighbor.
+func (p *Protocol) repairFeed(f *Feed) {
 	f.RepairAt = 0
 	if f.Parent == nil {
 		return

@@ -46,7 +46,7 @@ type subscription struct {
 	reportedFlags   childFlags
 	repairCount     uint8
 	RepairAt        wire.Time
-	ProbeAt         wire.Time // When the parent may be probed ahead of the next update, or zero.
+	probeAt         wire.Time // When the parent may be probed ahead of the next update, or zero.
 	parentStalledAt wire.Time // When the parent last failed to deliver.
 	AcceptedAt      wire.Time // When the last update was new.
 	ReviewAt        wire.Time
@@ -54,8 +54,8 @@ type subscription struct {
 	directUntil, HoldingUntil wire.Time
 	// hasFirstHopRelayVacancy is what a parent that is the root last said.
 	hasFirstHopRelayVacancy, isParentRoot bool
-	// DeliveryDelay is the usual time from a request's due time to the arrival of its result.
-	DeliveryDelay time.Duration
+	// deliveryDelay is the usual time from a request's due time to the arrival of its result.
+	deliveryDelay time.Duration
 	// frontier is the slot that a new watcher gets, as the root last said, or zero.
 	frontier   time.Duration
 	Popularity uint8 // As in hop.

@@ -15,8 +15,8 @@ type childPull struct {
 	// child has the record at position, or is zero. waitingChild is the last child that had no record, or zero.
 	child, waitingChild wire.PeerID
 	position            record.Position
-	// At is when to send the request, or zero.
-	At wire.Time
+	// at is when to send the request, or zero.
+	at wire.Time
 }
 
 func (f *Feed) isBehind(position record.Position) bool {
@@ -37,19 +37,19 @@ func (p *Protocol) recordChildPosition(f *Feed, child wire.PeerID, position *rec
 	} else if pull.waitingChild == child {
 		pull.waitingChild = 0
 	}
-	if position != nil && pull.At == 0 && f.isBehind(*position) {
+	if position != nil && pull.at == 0 && f.isBehind(*position) {
 		pull.child, pull.position = child, *position
 	}
-	if pull.At == 0 && f.needsChildPull() {
+	if pull.at == 0 && f.needsChildPull() {
 		// The record may be on its way from the parent or the holders.
-		pull.At = p.Now + p.GetBackupDelay() + p.getTransferTime(f)
+		pull.at = p.Now + p.GetBackupDelay() + p.getTransferTime(f)
 		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
-// PullFromChild requests the record of a child that is ahead of this peer.
-func (p *Protocol) PullFromChild(f *Feed) {
-	if f.ChildPull.At = 0; !f.needsChildPull() {
+// pullFromChild requests the record of a child that is ahead of this peer.
+func (p *Protocol) pullFromChild(f *Feed) {
+	if f.ChildPull.at = 0; !f.needsChildPull() {
 		return
 	}
 	if l := p.network.Links.GetUsable(f.ChildPull.child); l != nil && !p.network.IsCongested() && p.network.TakeRepairToken() {

@@ -56,7 +56,7 @@ func (p *Protocol) UpdateStatus(f *Feed) { p.UpdateDisplay(f, driver.OriginPeer)
 // UpdateAllStatuses evaluates the lease of every watched feed again.
 func (p *Protocol) UpdateAllStatuses() {
 	for _, entry := range p.feeds.Entries {
-		p.UpdateStatus(FeedOf(entry.Feed))
+		p.UpdateStatus(feedOf(entry.Feed))
 		p.feeds.Schedule(entry.Feed)
 	}
 }
@@ -139,7 +139,7 @@ func (p *Protocol) advanceDisplay(f *Feed, isLive bool) bool {
 		if f.catchUpUntil == 0 {
 			return false
 		}
-	case order < 0 && f.Floor != nil && f.Floor.IsSigned && !p.isDisplayedInFuture(f):
+	case order < 0 && f.Floor != nil && f.Floor.isSigned && !p.isDisplayedInFuture(f):
 		// Any relay can replay the provider's earlier records.
 		return false
 	case previous != nil && (p.isWithdrawnFork(f) || f.deferReturningFork()):

@@ -14,8 +14,8 @@ type Feed struct {
 	State
 }
 
-// FeedOf returns the Feed that embeds f, or nil if f is nil.
-func FeedOf(f *feed.Feed) *Feed {
+// feedOf returns the Feed that embeds f, or nil if f is nil.
+func feedOf(f *feed.Feed) *Feed {
 	if f == nil {
 		return nil
 	}
@@ -34,7 +34,7 @@ func (f *Feed) CopyDisplayed(own *Feed) { f.Displayed, f.DisplayedAt = own.Displ
 // DemoteDisplayed makes a displayed record whose signers were removed an unsigned floor, which a current record can overrule.
 func (p *Protocol) DemoteDisplayed(f *Feed) {
 	f.Floor = cmp.Or(f.Floor, &Floor{RestoredAt: p.Now})
-	f.Floor.IsSigned = false
+	f.Floor.isSigned = false
 }
 
 // RunFeedTimer evaluates f's status if that is due.

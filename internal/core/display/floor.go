@@ -17,8 +17,8 @@ const maxRateFactor = 2
 // Floor exists while State.Displayed is the restored record, or one whose signers were revoked. It vetoes older records until the mesh overrules it.
 type Floor struct {
 	RestoredAt, reviewedAt wire.Time
-	// IsSigned means that the record has a valid signature of the provider, so that its position is certain.
-	IsSigned bool
+	// isSigned means that the record has a valid signature of the provider, so that its position is certain.
+	isSigned bool
 	history  record.History
 	// firstHigher is the first response since the restore with a higher version.
 	firstHigher versionSample
@@ -43,7 +43,7 @@ func (p *Protocol) restoreFloor(f *Feed, options *driver.SubscribeOptions) {
 	f.leaseWatch.Restore(restored, f.servedBefore, p.Now)
 	if f.Descriptor.IsSigned() {
 		_, err := p.Options.VerifyStoredRecord(f.ID, f.Descriptor, options.Restored)
-		f.Floor.IsSigned = err == nil
+		f.Floor.isSigned = err == nil
 	}
 }
 
@@ -93,7 +93,7 @@ func (p *Protocol) overrulesFloor(f *Feed) bool {
 // must then be wrong. As in record.History, an earlier epoch rules that out: a replica may still have its numbering.
 func (p *Protocol) continuesRestoredNumbering(f *Feed) bool {
 	first := f.Floor.firstHigher
-	if f.epoch != 0 || f.Displayed.Epoch != 0 || f.Floor.IsSigned || first.checkedAt == 0 || f.Record.Version <= first.version || f.Notice.CheckedAt <= first.checkedAt {
+	if f.epoch != 0 || f.Displayed.Epoch != 0 || f.Floor.isSigned || first.checkedAt == 0 || f.Record.Version <= first.version || f.Notice.CheckedAt <= first.checkedAt {
 		return false
 	}
 	rate := float64(f.Record.Version-first.version) / (f.Notice.CheckedAt - first.checkedAt).Seconds()

@@ -11,7 +11,7 @@ import (
 // CheckInvariants returns an error if a watched feed has a value without content, or is live without a lease.
 func (p *Protocol) CheckInvariants() error {
 	for _, entry := range p.feeds.Entries {
-		switch f := FeedOf(entry.Feed); {
+		switch f := feedOf(entry.Feed); {
 		case !f.IsWatched:
 		case f.Floor != nil && f.Displayed == nil:
 			return fmt.Errorf("feed %x has a floor without a record", f.ID)

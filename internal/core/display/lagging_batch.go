@@ -24,7 +24,7 @@ func (p *Protocol) updateMissingVersions(f *Feed) {
 	}
 	for _, entry := range p.feeds.Entries {
 		if entry.Feed.Clock == f.Clock {
-			p.UpdateStatus(FeedOf(entry.Feed))
+			p.UpdateStatus(feedOf(entry.Feed))
 			p.feeds.Schedule(entry.Feed)
 		}
 	}

@@ -51,7 +51,7 @@ func (f *Feed) SetRecord(verified *record.Record, n Notice) {
 
 // Confirm takes in a later announcement of f's record. The lease does not get shorter.
 func (f *Feed) Confirm(verified *record.Record, n Notice) {
-	n.ExtendLease(&f.Notice)
+	n.extendLease(&f.Notice)
 	if f.Announcement, f.Notice = verified, n; verified.HasContent && verified.Revision > f.Record.Revision {
 		// Another content may have been served between the two.
 		f.Record = verified
@@ -61,7 +61,7 @@ func (f *Feed) Confirm(verified *record.Record, n Notice) {
 // Reschedule takes in news of the next request, which has come without a later announcement.
 func (f *Feed) Reschedule(n *Notice) {
 	own := &f.Notice
-	own.ExtendLease(n)
+	own.extendLease(n)
 	own.RequestCount, own.DueAt, own.Failure, own.CallLevel, own.Group = n.RequestCount, n.DueAt, n.Failure, n.CallLevel, n.Group
 }
 

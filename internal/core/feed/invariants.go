@@ -11,7 +11,7 @@ import (
 func (t *Table) CheckInvariants() error {
 	for index, entry := range t.Entries {
 		switch f := entry.Feed; {
-		case entry.ID != f.ID || t.Find(f.ID, f.IsPrivate) != f || (index > 0 && t.Entries[index-1].ID > entry.ID):
+		case entry.id != f.ID || t.Find(f.ID, f.IsPrivate) != f || (index > 0 && t.Entries[index-1].id > entry.id):
 			return fmt.Errorf("feed %x is at index %d of the table, where a search by its id does not find it", f.ID, index)
 		case entry.Deadline < t.Deadline:
 			return fmt.Errorf("feed %x has a timer at %v, expected none before the table's deadline %v", f.ID, entry.Deadline, t.Deadline)

@@ -79,8 +79,8 @@ func (n *Notice) GetClaim() lease.Claim {
 	return lease.Claim{LeaseAt: n.LeaseAt, Basis: n.Basis, CheckedAt: n.CheckedAt}
 }
 
-// ExtendLease takes the lease of other, a notice of the same version, if that starts later and has the same kind of basis.
-func (n *Notice) ExtendLease(other *Notice) {
+// extendLease takes the lease of other, a notice of the same version, if that starts later and has the same kind of basis.
+func (n *Notice) extendLease(other *Notice) {
 	if gain := other.LeaseAt - n.LeaseAt; gain > 0 && n.Basis.IsTimed == other.Basis.IsTimed {
 		n.LeaseAt, n.Basis.Slack = other.LeaseAt, max(n.Basis.Slack-gain, 0)
 	}

@@ -22,7 +22,7 @@ const (
 
 // Entry is one feed with the earliest of its timers.
 type Entry struct {
-	ID       wire.FeedID
+	id       wire.FeedID
 	Deadline wire.Time
 	Feed     *Feed
 }
@@ -31,7 +31,7 @@ type Entry struct {
 type Table struct {
 	*driver.Env
 	handler    Handler
-	SigningKey ed25519.PrivateKey // Derived on first use.
+	signingKey ed25519.PrivateKey // Derived on first use.
 
 	Entries  []Entry
 	Deadline wire.Time // Zero when it must be recomputed.
@@ -66,13 +66,13 @@ func (t *Table) MayOpenFeed() bool { return t.openedCount < maxOpenedPerTick }
 func (t *Table) search(id wire.FeedID, isPrivate bool) (int, bool) {
 	low, high := 0, len(t.Entries)
 	for low < high {
-		if middle := (low + high) / 2; t.Entries[middle].ID < id {
+		if middle := (low + high) / 2; t.Entries[middle].id < id {
 			low = middle + 1
 		} else {
 			high = middle
 		}
 	}
-	for ; low < len(t.Entries) && t.Entries[low].ID == id; low++ {
+	for ; low < len(t.Entries) && t.Entries[low].id == id; low++ {
 		if t.Entries[low].Feed.IsPrivate == isPrivate {
 			return low, true
 		}

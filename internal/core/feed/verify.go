@@ -44,12 +44,12 @@ func (t *Table) verifyOrReport(f *Feed, encoded []byte, sender wire.PeerID, veri
 
 // SignRecord signs unsigned as the fetcher, for a source that trusts peers.
 func (t *Table) SignRecord(f *Feed, unsigned *record.Record) {
-	if t.SigningKey == nil {
+	if t.signingKey == nil {
 		seed := sha256.Sum256(append([]byte("fetchmesh signer"), t.Options.Seed[:]...))
-		t.SigningKey = ed25519.NewKeyFromSeed(seed[:])
+		t.signingKey = ed25519.NewKeyFromSeed(seed[:])
 	}
-	unsigned.Signer = t.SigningKey[ed25519.SeedSize:]
-	unsigned.Signature = ed25519.Sign(t.SigningKey, unsigned.BuildPeerStatement(f.ID))
+	unsigned.Signer = t.signingKey[ed25519.SeedSize:]
+	unsigned.Signature = ed25519.Sign(t.signingKey, unsigned.BuildPeerStatement(f.ID))
 }
 
 // EncodeWithContent returns proof's announcement followed by record's content.

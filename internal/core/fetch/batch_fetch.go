@@ -50,7 +50,7 @@ type batchObservation struct {
 
 // selectBatch returns what this member would request for group now, or nil if nothing.
 func (p *Protocol) selectBatch(group *Feed) *batchRequest {
-	e, source := group.Election, p.FindSourceFeed(group)
+	e, source := group.Election, p.findSourceFeed(group)
 	if source == nil {
 		return nil
 	}
@@ -101,7 +101,7 @@ func (p *Protocol) resolveItem(source *Feed, item *batch.Item) *record.Descripto
 // each silenceSteps that this one has waited, and all that a new version has to spare if no peer has been heard from since this one's last result.
 func (p *Protocol) countUnseenRequests(group *Feed) int {
 	e, own := group.Election, group.Membership
-	if !own.IsFetchingLocally && e.repliedAt < e.Group.resultAt && e.AnsweredAt <= e.Group.resultAt {
+	if !own.isFetchingLocally && e.repliedAt < e.Group.resultAt && e.AnsweredAt <= e.Group.resultAt {
 		own.renewAt = min(own.renewAt, p.Now+driver.TickInterval)
 		return schedule.MaxRequestsPerVersion - 2
 	}
@@ -112,7 +112,7 @@ func (p *Protocol) countUnseenRequests(group *Feed) int {
 // isRoundIrregular is batch.Request.IsIrregular for this member's next request.
 func (p *Protocol) isRoundIrregular(group *Feed) bool {
 	e := group.Election
-	return !group.Membership.IsFetchingLocally && (!e.Shortlist.IsFirst(p.ID) || group.lacksTable() || e.isUnconfirmed() || p.Now > e.GetDueTime()+p.getStep())
+	return !group.Membership.isFetchingLocally && (!e.Shortlist.IsFirst(p.ID) || group.lacksTable() || e.isUnconfirmed() || p.Now > e.GetDueTime()+p.getStep())
 }
 
 // listTags returns nil if b is.
@@ -371,6 +371,6 @@ func (p *Protocol) moveSurplusItems(group *Feed, outcomes []itemOutcome) {
 func (p *Protocol) isOwnItem(id wire.FeedID) bool {
 	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
 		group := FeedOf(entry.Feed)
-		return group.Membership != nil && !group.Membership.IsFetchingLocally && group.GetTable() != nil && group.GetTable().Find(id) != nil
+		return group.Membership != nil && !group.Membership.isFetchingLocally && group.GetTable() != nil && group.GetTable().Find(id) != nil
 	})
 }

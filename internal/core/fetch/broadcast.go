@@ -12,11 +12,11 @@ import (
 // listRecipients returns the peers that get a member's messages besides the router closest to the feed.
 func (p *Protocol) listRecipients(f *Feed) (replicas, members []wire.Address) {
 	e := f.Election
-	for _, holder := range e.Holders[min(1, len(e.Holders)):] {
+	for _, holder := range e.holders[min(1, len(e.holders)):] {
 		replicas = append(replicas, wire.Address{Peer: holder, Gateway: holder})
 	}
 	for _, m := range e.Shortlist.ListMembers() {
-		if m.Peer != p.ID && !slices.Contains(e.Holders[min(1, len(e.Holders)):], m.Peer) {
+		if m.Peer != p.ID && !slices.Contains(e.holders[min(1, len(e.holders)):], m.Peer) {
 			members = append(members, m.Address)
 		}
 	}
@@ -25,7 +25,7 @@ func (p *Protocol) listRecipients(f *Feed) (replicas, members []wire.Address) {
 
 // broadcast sends a message to the three holders and the other members, each on its own route.
 func (p *Protocol) broadcast(f *Feed, kind wire.MessageType, body, announcement []byte) {
-	if f.Membership.IsFetchingLocally {
+	if f.Membership.isFetchingLocally {
 		return
 	}
 	f.Membership.renewAt, f.Membership.gateway = p.Now+p.AddJitter(election.RenewalInterval*3/4), p.getMemberAddress(f).Gateway

@@ -211,7 +211,7 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 		p.relayToMembers(f, m, body, func(peer wire.PeerID) bool {
 			return isListDifferent || hasMoved || !e.Shortlist.IsRanked(peer) || (isUrgent && p.network.Links.GetUsable(peer) != nil)
 		})
-		p.relayToHolders(f, m, body, header.Holders[min(1, len(header.Holders)):])
+		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
 	}
 }
 
@@ -377,7 +377,7 @@ func (p *Protocol) HandleRound(m *network.Routed, r *wire.Reader) {
 	e, own := f.Election, f.Membership
 	e.repliedAt = p.Now
 	e.recordHolderReply(&reply, m.Stamp)
-	if len(reply.Holders) > 0 && reply.Holders[0] == m.Origin.Peer {
+	if len(reply.holders) > 0 && reply.holders[0] == m.Origin.Peer {
 		p.setHolderView(f, reply.HolderView)
 	}
 	if !m.IsLocal && (own != nil || e.IsHolder) {
@@ -385,11 +385,11 @@ func (p *Protocol) HandleRound(m *network.Routed, r *wire.Reader) {
 		p.mergeTable(f, reply.table)
 	}
 	switch {
-	case own == nil || own.IsFetchingLocally:
+	case own == nil || own.isFetchingLocally:
 	case reply.isOverfull && p.isRefutedBy(f, m.Origin.Peer):
 		p.withdraw(f)
 	case reply.confirmedID == 0 && own.isConfirmed && own.Request == nil && !e.Shortlist.IsRanked(p.ID) &&
-		len(reply.Holders) > 0 && reply.Holders[0] == m.Origin.Peer && !isListed(reply.members, p.ID):
+		len(reply.holders) > 0 && reply.holders[0] == m.Origin.Peer && !isListed(reply.members, p.ID):
 		// No fetcher may know this member, and the first holder relays nothing to it.
 		p.SuspendMembership(f)
 	case reply.confirmedID == 0:

@@ -225,7 +225,7 @@ func (p *Protocol) recordGroup(f *Feed, level uint8) bool {
 func (p *Protocol) recordGroupAnswer(f *Feed, dueAt wire.Time) {
 	own := &f.Calls.enrollment
 	own.enrollAt, own.enrollCount = min(max(dueAt, p.Now), p.Now+delivery.MaxRepairInterval+f.Descriptor.Contract.Period)+3*p.delivery.GetBackupDelay(), 0
-	f.Calls.ActAt = min(f.Calls.ActAt, own.enrollAt)
+	f.Calls.actAt = min(f.Calls.actAt, own.enrollAt)
 }
 
 // recordItemPublication follows a fetcher's publication of a batched feed.
@@ -306,7 +306,7 @@ func (p *Protocol) HandleItem(m *network.Routed, r *wire.Reader) {
 	f.SetGroupLevel(received.Level)
 	switch {
 	case received.isMoved:
-		f.Calls.level, f.Calls.enrollAt, f.Calls.ActAt = min(received.Level+1, batch.MaxLevel), p.Now, p.Now
+		f.Calls.level, f.Calls.enrollAt, f.Calls.actAt = min(received.Level+1, batch.MaxLevel), p.Now, p.Now
 	case received.isCall:
 		// Only a shortlist that is nearly empty takes any watcher of a small tree.
 		watcherCount := p.network.DistortEstimate(float64(f.SumWeights()))

@@ -21,14 +21,14 @@ type Feed struct {
 	spareUntil   wire.Time
 	cooldown     cooldown
 	updateCredit updateCredit
-	CapKey       string
+	capKey       string
 	// ResolveItem is set on a watched, batched feed, and LocalGroup while the peer fetches that feed alone.
 	ResolveItem func(parameter string) *record.Descriptor
 	LocalGroup  *Feed
 	// wasRequested means that this peer has made a request for a group that listed the feed.
 	wasRequested bool
-	// CredentialsID is SubscribeOptions.CredentialsID, of a private feed and of its group.
-	CredentialsID uint32
+	// credentialsID is SubscribeOptions.credentialsID, of a private feed and of its group.
+	credentialsID uint32
 }
 
 // FeedOf returns the Feed that embeds f, or nil if f is nil.
@@ -59,8 +59,8 @@ func (f *Feed) SetRequestOptions(options *driver.SubscribeOptions) {
 		f.ResolveItem = nil
 		return
 	}
-	if f.ResolveItem, f.CapKey = options.ResolveItem, options.CapKey; f.IsPrivate {
-		f.CredentialsID = options.CredentialsID
+	if f.ResolveItem, f.capKey = options.ResolveItem, options.CapKey; f.IsPrivate {
+		f.credentialsID = options.CredentialsID
 	}
 }
 
@@ -76,18 +76,18 @@ func (p *Protocol) ForgetTimes(f *Feed) {
 
 // RunMemberTimers runs the due timers of f's election and of this peer's membership in it.
 func (p *Protocol) RunMemberTimers(f *Feed) {
-	if f.Election != nil && p.Now >= f.Election.ActAt {
-		p.RunElectionTimer(f)
+	if f.Election != nil && p.Now >= f.Election.actAt {
+		p.runElectionTimer(f)
 	}
-	if f.Membership != nil && p.Now >= f.Membership.ActAt {
-		p.RunMember(f)
+	if f.Membership != nil && p.Now >= f.Membership.actAt {
+		p.runMember(f)
 	}
 }
 
 // RunCallTimer runs the timer of f's root if that is due.
 func (p *Protocol) RunCallTimer(f *Feed) {
-	if f.Calls != nil && p.Now >= f.Calls.ActAt {
-		p.RunRootTimer(f)
+	if f.Calls != nil && p.Now >= f.Calls.actAt {
+		p.runRootTimer(f)
 	}
 }
 
@@ -95,13 +95,13 @@ func (p *Protocol) RunCallTimer(f *Feed) {
 func (f *Feed) GetElectionDeadline() wire.Time {
 	deadline := wire.Never
 	if f.Membership != nil {
-		deadline = f.Membership.ActAt
+		deadline = f.Membership.actAt
 	}
 	if f.Election != nil {
-		deadline = min(deadline, f.Election.ActAt)
+		deadline = min(deadline, f.Election.actAt)
 	}
 	if f.Calls != nil {
-		deadline = min(deadline, f.Calls.ActAt)
+		deadline = min(deadline, f.Calls.actAt)
 	}
 	return deadline
 }

@@ -40,8 +40,8 @@ type request struct {
 	hasTimedOut bool
 	// extraCount is the number of calls of CountExtraRequest.
 	extraCount int
-	// PermittedAt is the earliest time for the request by the ranking and, unless it is a batched feed's first, the ledger. CheckInvariants reads it.
-	PermittedAt wire.Time
+	// permittedAt is the earliest time for the request by the ranking and, unless it is a batched feed's first, the ledger. CheckInvariants reads it.
+	permittedAt wire.Time
 	batch       *batchRequest // Nil unless feed is a group.
 }
 
@@ -110,7 +110,7 @@ func (p *Protocol) preconnect(f *Feed) {
 	if c := p.GetConnection(f); p.Now-c.usedAt > connectionLifetime/2 {
 		p.useConnection(c)
 		if f.IsGroup() {
-			f = p.FindSourceFeed(f)
+			f = p.findSourceFeed(f)
 		}
 		p.Host.Preconnect(f.ID)
 	}
@@ -127,8 +127,8 @@ func (p *Protocol) startFetch(f *Feed, rankedAt wire.Time, selected *batchReques
 		ID: p.LastRequestID, ledgerID: uint32(p.Random.Uint64()), Feed: f, SentAt: p.Now, isWarm: p.Now-c.openedAt >= connectionSetupTime,
 		isLongPoll: hasKnownVersion && f.Descriptor.Contract.Timing == record.TimingLongPoll, batch: selected,
 	}
-	if q.PermittedAt = rankedAt - p.getLead(f); !selected.hasFirstRequest() {
-		q.PermittedAt = max(q.PermittedAt, e.Ledger.GetNextRequestTime(p.Now, &f.Descriptor.Contract, p.getElectionShare(f)))
+	if q.permittedAt = rankedAt - p.getLead(f); !selected.hasFirstRequest() {
+		q.permittedAt = max(q.permittedAt, e.Ledger.GetNextRequestTime(p.Now, &f.Descriptor.Contract, p.getElectionShare(f)))
 	}
 	f.Membership.Request = q
 	p.Fetcher.Requests = append(p.Fetcher.Requests, q)
@@ -155,7 +155,7 @@ func (p *Protocol) startFetch(f *Feed, rankedAt wire.Time, selected *batchReques
 func (p *Protocol) endRequest(q *request) {
 	p.Fetcher.Requests = slices.DeleteFunc(p.Fetcher.Requests, func(other *request) bool { return other == q })
 	own := q.Feed.Membership
-	own.Request, own.ActAt = nil, p.Now
+	own.Request, own.actAt = nil, p.Now
 }
 
 func (p *Protocol) cancelFetch(f *Feed) {

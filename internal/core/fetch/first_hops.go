@@ -26,14 +26,14 @@ type firstHopRelay struct {
 func (p *Protocol) setHolderView(f *Feed, view HolderView) {
 	e := f.Election
 	e.HolderView = view
-	if f.Membership == nil || len(view.Holders) == 0 {
+	if f.Membership == nil || len(view.holders) == 0 {
 		return
 	}
 	e.knownFirstHopRelays = slices.DeleteFunc(e.knownFirstHopRelays, func(t firstHopRelay) bool {
 		return slices.Contains(view.firstHopRelays, t.Peer) || p.Now-t.listedAt > formerFirstHopRelayTimeout+f.GetUpdateInterval()
 	})
 	for _, peer := range view.firstHopRelays {
-		e.knownFirstHopRelays = driver.AppendBounded(e.knownFirstHopRelays, firstHopRelay{wire.Address{Peer: peer, Gateway: view.Holders[0]}, p.Now}, delivery.MaxListedFirstHopRelays)
+		e.knownFirstHopRelays = driver.AppendBounded(e.knownFirstHopRelays, firstHopRelay{wire.Address{Peer: peer, Gateway: view.holders[0]}, p.Now}, delivery.MaxListedFirstHopRelays)
 	}
 }
 

@@ -68,10 +68,10 @@ func (p *Protocol) ValidateBatch(descriptor *record.Descriptor, options *driver.
 	return nil
 }
 
-// FindSourceFeed returns a watched feed whose declaration lets this peer request the feeds of group, or nil.
-func (p *Protocol) FindSourceFeed(group *Feed) *Feed {
+// findSourceFeed returns a watched feed whose declaration lets this peer request the feeds of group, or nil.
+func (p *Protocol) findSourceFeed(group *Feed) *Feed {
 	for _, entry := range p.feeds.Entries {
-		if f := FeedOf(entry.Feed); f.IsWatched && f.IsPrivate == group.IsPrivate && f.CredentialsID == group.CredentialsID && batch.IsSameSource(f.Descriptor, group.Descriptor) {
+		if f := FeedOf(entry.Feed); f.IsWatched && f.IsPrivate == group.IsPrivate && f.credentialsID == group.credentialsID && batch.IsSameSource(f.Descriptor, group.Descriptor) {
 			return f
 		}
 	}
@@ -81,7 +81,7 @@ func (p *Protocol) FindSourceFeed(group *Feed) *Feed {
 // LeaveGroups resigns from the groups of every source that the application no longer watches.
 func (p *Protocol) LeaveGroups() {
 	for _, entry := range p.feeds.Entries {
-		if group := FeedOf(entry.Feed); group.IsGroup() && group.Membership != nil && p.FindSourceFeed(group) == nil {
+		if group := FeedOf(entry.Feed); group.IsGroup() && group.Membership != nil && p.findSourceFeed(group) == nil {
 			p.Resign(group)
 			p.feeds.Schedule(group.AsFeed())
 		}
@@ -132,10 +132,10 @@ func (p *Protocol) reconcileLocalGroup(f *Feed) {
 
 // enrollLocally returns the first of the tab's own groups that lists f or has a vacancy.
 func (p *Protocol) enrollLocally(f *Feed) *Feed {
-	for index := int(f.CredentialsID) * feed.MaxFeedCount; ; index++ {
+	for index := int(f.credentialsID) * feed.MaxFeedCount; ; index++ {
 		group := p.openGroup(batch.DescribeLocalGroup(f.Descriptor, index), f.IsPrivate)
 		group.InheritCap(f.AsFeed())
-		group.CredentialsID = f.CredentialsID
+		group.credentialsID = f.credentialsID
 		if item, _ := p.OpenElection(group).Group.Table.Enroll(f.ID, f.Descriptor, batch.Tree{}, batch.GetCapacity(group.Descriptor), p.Now); item != nil {
 			item.Adopt(f.Record, f.Descriptor.IsSigned(), f.Notice.CheckedAt, p.Now)
 			return group
@@ -257,7 +257,7 @@ func (p *Protocol) mergeTable(group *Feed, received *batch.Table) {
 // linkToGroup keeps a member's links to the other members, one of which needs the table before the next request, and to the roots
 // of the group's feeds, the most popular first. Those save a route through the overlay, and spread the records over many congestion windows.
 func (p *Protocol) linkToGroup(group *Feed) {
-	if !group.IsGroup() || !group.IsConfirmedMember() || group.Membership.IsFetchingLocally {
+	if !group.IsGroup() || !group.IsConfirmedMember() || group.Membership.isFetchingLocally {
 		return
 	}
 	for _, m := range group.Election.Shortlist.ListMembers() {
@@ -279,7 +279,7 @@ func (p *Protocol) linkToGroup(group *Feed) {
 // computeGroupLoad returns the number of groups of the mesh that this peer is a member of. A congested tab counts more.
 func (p *Protocol) computeGroupLoad() (load int) {
 	for _, entry := range p.feeds.Entries {
-		if f := FeedOf(entry.Feed); f.IsGroup() && f.Membership != nil && !f.Membership.IsFetchingLocally {
+		if f := FeedOf(entry.Feed); f.IsGroup() && f.Membership != nil && !f.Membership.isFetchingLocally {
 			load++
 		}
 	}

@@ -13,20 +13,20 @@ func (p *Protocol) CheckInvariants() error {
 			return fmt.Errorf("feed %x has only one of a root's two states, expected both or neither", f.ID)
 		}
 		e := f.Election
-		if f.IsPrivate && (f.Root != nil || f.Holding != nil || (f.Membership != nil && !f.Membership.IsFetchingLocally) ||
-			(e != nil && (e.IsHolder || len(e.Holders) > 0 || len(e.Shortlist.ListMembers()) > 1))) {
+		if f.IsPrivate && (f.Root != nil || f.Holding != nil || (f.Membership != nil && !f.Membership.isFetchingLocally) ||
+			(e != nil && (e.IsHolder || len(e.holders) > 0 || len(e.Shortlist.ListMembers()) > 1))) {
 			return fmt.Errorf("private feed %x has a holder or another member, expected none", f.ID)
 		}
 		if e == nil {
 			continue
 		}
-		if err := e.Shortlist.CheckInvariants(e.GetSeed(f.ID)); err != nil {
+		if err := e.Shortlist.CheckInvariants(e.getSeed(f.ID)); err != nil {
 			return fmt.Errorf("feed %x: %w", f.ID, err)
 		}
 	}
 	for _, q := range p.Fetcher.Requests {
-		if f := q.Feed; (!f.IsWatched && (!f.IsGroup() || p.FindSourceFeed(f) == nil)) || f.Membership == nil || f.Membership.Request != q || q.SentAt < q.PermittedAt {
-			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.ID, q.SentAt, q.PermittedAt)
+		if f := q.Feed; (!f.IsWatched && (!f.IsGroup() || p.findSourceFeed(f) == nil)) || f.Membership == nil || f.Membership.Request != q || q.SentAt < q.permittedAt {
+			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.ID, q.SentAt, q.permittedAt)
 		}
 	}
 	return nil

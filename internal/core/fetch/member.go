@@ -38,9 +38,9 @@ const (
 // membership is a watcher's state while it may have to fetch.
 type membership struct {
 	registration
-	// IsFetchingLocally marks the membership of a feed that the peer fetches for itself.
-	IsFetchingLocally bool
-	ActAt             wire.Time
+	// isFetchingLocally marks the membership of a feed that the peer fetches for itself.
+	isFetchingLocally bool
+	actAt             wire.Time
 	termEnd           wire.Time
 	// renewAt is when the others must hear from this member again.
 	renewAt wire.Time
@@ -83,18 +83,18 @@ func (p *Protocol) reconcileMembership(f *Feed) {
 		return
 	}
 	isAlone := (f.IsWatched || f.hasWatchedItems()) && p.feeds.IsFetchedLocally(f.AsFeed())
-	if f.Membership != nil && f.Membership.IsFetchingLocally != isAlone {
+	if f.Membership != nil && f.Membership.isFetchingLocally != isAlone {
 		p.endMembership(f)
 	}
 	if own := f.Membership; own != nil && own.gateway != 0 && p.network.IsAddressOutdated(own.gateway) {
-		own.gateway, own.renewAt, own.ActAt = 0, p.Now, p.Now
+		own.gateway, own.renewAt, own.actAt = 0, p.Now, p.Now
 	}
 	if isAlone && f.Membership == nil {
 		e := p.OpenElection(f)
 		e.Shortlist = election.Shortlist{}
 		p.StartRound(f, e.Round)
 		e.Shortlist.Hear(wire.Address{Peer: p.ID, Gateway: p.ID}, p.Now, p.Now)
-		f.Membership = &membership{IsFetchingLocally: true, registration: registration{isConfirmed: true}, ActAt: p.Now, termEnd: wire.Never, renewAt: wire.Never}
+		f.Membership = &membership{isFetchingLocally: true, registration: registration{isConfirmed: true}, actAt: p.Now, termEnd: wire.Never, renewAt: wire.Never}
 	}
 }
 
@@ -103,7 +103,7 @@ func (p *Protocol) Resign(f *Feed) {
 	if f.Membership == nil {
 		return
 	}
-	if !f.Membership.IsFetchingLocally && f.Election.askedAt != 0 {
+	if !f.Membership.isFetchingLocally && f.Election.askedAt != 0 {
 		c := claim{kind: claimResign}
 		if q := f.Membership.Request; q != nil {
 			c.requestID, c.elapsed, c.tags = q.ledgerID, p.Now-q.SentAt, q.batch.listTags()
@@ -128,27 +128,27 @@ func (p *Protocol) endMembership(f *Feed) {
 
 // SuspendMembership makes a member that may have missed rounds catch up with the holders before it pays.
 func (p *Protocol) SuspendMembership(f *Feed) {
-	if own := f.Membership; own != nil && !own.IsFetchingLocally {
-		own.registration, own.Outbox, own.ActAt = registration{askAt: p.Now}, nil, p.Now
+	if own := f.Membership; own != nil && !own.isFetchingLocally {
+		own.registration, own.Outbox, own.actAt = registration{askAt: p.Now}, nil, p.Now
 	}
 }
 
-// RunMember does what is due, and sets the time at which that can next change.
-func (p *Protocol) RunMember(f *Feed) {
+// runMember does what is due, and sets the time at which that can next change.
+func (p *Protocol) runMember(f *Feed) {
 	own := f.Membership
-	own.ActAt = p.resendResult(f)
+	own.actAt = p.resendResult(f)
 	// A wait that was counted in steps ends early if the step has shrunk since, as after a time of high latency.
 	step := p.getStep()
 	own.askAt, own.notBefore = min(own.askAt, p.Now+registrationSteps*step), min(own.notBefore, p.Now+max(registrationSteps*step, gatherDelay))
 	if step > driver.TickInterval {
-		own.ActAt = min(own.ActAt, p.Now+driver.TickInterval)
+		own.actAt = min(own.actAt, p.Now+driver.TickInterval)
 	}
 	switch {
 	case own.Request != nil:
 		if p.Now >= own.progressAt {
 			p.announceRequest(f)
 		}
-		own.ActAt = min(own.ActAt, own.progressAt)
+		own.actAt = min(own.actAt, own.progressAt)
 	case !own.isConfirmed:
 		p.runRegistration(f)
 	case own.missingShare > 1-p.getElectionShare(f)+share.Min:
@@ -163,7 +163,7 @@ func (p *Protocol) RunMember(f *Feed) {
 			f.Election.askedAt = p.Now
 			p.broadcastClaim(f, claim{kind: claimJoin, hasRound: f.Election.HasRound(), needsReply: true})
 		}
-		own.ActAt = min(own.ActAt, own.renewAt, p.runAttempt(f))
+		own.actAt = min(own.actAt, own.renewAt, p.runAttempt(f))
 		p.recordMissingShare(f)
 	}
 }
@@ -175,7 +175,7 @@ func (p *Protocol) recordMissingShare(f *Feed) {
 		own.missingShare = max(own.missingShare, 1-p.getElectionShare(f))
 	}
 	if own.missingShare > share.Min {
-		own.ActAt = min(own.ActAt, p.Now+driver.TickInterval)
+		own.actAt = min(own.actAt, p.Now+driver.TickInterval)
 	}
 }
 
@@ -184,7 +184,7 @@ func (p *Protocol) shouldResign(f *Feed) bool {
 	own, list := f.Membership, &f.Election.Shortlist
 	members := list.ListMembers()
 	switch {
-	case own.IsFetchingLocally || len(members) == 0:
+	case own.isFetchingLocally || len(members) == 0:
 		return false
 	case list.IsSurplus(p.ID):
 		return true
@@ -210,7 +210,7 @@ func (p *Protocol) isOverloaded() bool {
 	}
 	count := 0
 	for _, entry := range p.feeds.Entries {
-		if own := FeedOf(entry.Feed).Membership; own != nil && !own.IsFetchingLocally {
+		if own := FeedOf(entry.Feed).Membership; own != nil && !own.isFetchingLocally {
 			count++
 		}
 	}
@@ -231,7 +231,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	timing := p.getTiming(f)
 	rankedAttemptAt := e.Shortlist.GetAttemptTime(p.ID, timing)
 	attemptAt := max(rankedAttemptAt, own.notBefore)
-	if !own.IsFetchingLocally && !e.Shortlist.IsRanked(p.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
+	if !own.isFetchingLocally && !e.Shortlist.IsRanked(p.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))
 	}
@@ -266,7 +266,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	case f.Descriptor.Contract.Timing == record.TimingLongPoll && f.Record.Compare(e.Record) < 0 && p.Now < attemptAt+timing.Step/2:
 		// The round's version is still on its way down the tree. A poll that does not name it would return it again.
 		return p.Now + gatherDelay
-	case isLate && !own.wasLate && !own.IsFetchingLocally:
+	case isLate && !own.wasLate && !own.isFetchingLocally:
 		// The next member's announcement may be waiting behind this timer.
 		own.wasLate, own.notBefore = true, p.Now+timing.Step
 		return own.notBefore
@@ -275,7 +275,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 		own.hasRead, own.notBefore = true, p.Now+3*timing.Step
 		p.askHolders(f, claimRead, gateway.Peer)
 		return own.notBefore
-	case p.isBehind(f) && !own.hasRead && !own.IsFetchingLocally:
+	case p.isBehind(f) && !own.hasRead && !own.isFetchingLocally:
 		own.hasRead, own.notBefore = true, p.Now+2*timing.Step
 		p.askHolders(f, claimRead, 0)
 		return own.notBefore
@@ -291,7 +291,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), true
 			return p.Now + max(timing.Step/2, gatherDelay)
 		}
-		if own.isIdle && !own.IsFetchingLocally && !e.Shortlist.IsFirst(p.ID) {
+		if own.isIdle && !own.isFetchingLocally && !e.Shortlist.IsFirst(p.ID) {
 			// The attempts of several members may have passed, and they must still be a step apart.
 			own.isIdle, e.blockedUntil = false, p.Now
 			return p.Now + time.Millisecond
@@ -301,7 +301,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	// A split's side has a lower limit. A version's second request is exempt, because it is expected to find the next one.
 	isNearLimit = isNearLimit || (selected == nil && e.Ledger.CountAnswers(p.Now) >= max(p.getVersionLimit(f)-1, 2))
 	isNearLimit = isNearLimit || p.isNearRestoredLimit(f, selected) || (selected == nil && e.Ledger.IsNearLostRequestLimit(p.Now, &f.Descriptor.Contract))
-	if !own.IsFetchingLocally && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
+	if !own.isFetchingLocally && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
 		// Members with different lists, as after a split, can each rank first.
 		own.intentAt, own.notBefore = p.Now, p.Now+intentSteps*timing.Step
 		p.broadcastClaim(f, claim{kind: claimIntent})
@@ -360,7 +360,7 @@ func (p *Protocol) restartFromTree(f *Feed) {
 	id := f.computePlaceholderID(f.Record)
 	p.settleRequest(f, &previous, f.Record, &Observation{RequestID: id, SentAt: f.Election.AnsweredAt, ServedAt: f.Election.AnsweredAt, ReadAt: f.Election.AnsweredAt})
 	f.Election.Ledger.AddPlaceholders(id, int(f.Notice.RequestCount)-p.countRequests(f))
-	if !f.Membership.IsFetchingLocally {
+	if !f.Membership.isFetchingLocally {
 		p.sendVersion(f, f.Notice, true, true)
 	}
 }
@@ -400,7 +400,7 @@ func (p *Protocol) announceRequest(f *Feed) {
 func (p *Protocol) prepareToFetch(f *Feed) {
 	e := f.Election
 	p.preconnect(f)
-	holders := e.Holders
+	holders := e.holders
 	if (f.CountWatchers() < delivery.PopularWeight || len(e.firstHopRelays) > 0) && !f.IsParentStalled(p.Now) {
 		holders = holders[:min(1, len(holders))]
 	}

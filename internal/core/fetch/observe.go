@@ -118,8 +118,8 @@ type Round struct {
 	digest uint64
 }
 
-// GetSeed returns what the members of the feed with id hash for their tickets.
-func (r *Round) GetSeed(id wire.FeedID) election.Seed {
+// getSeed returns what the members of the feed with id hash for their tickets.
+func (r *Round) getSeed(id wire.FeedID) election.Seed {
 	if r.digest != 0 {
 		return election.Seed{Feed: id, Version: r.digest}
 	}

@@ -9,7 +9,7 @@ import (
 // They would otherwise count it as available, and call for no volunteer.
 func (p *Protocol) deferWhileInDeficit(group *Feed) {
 	own, e, contract := group.Membership, group.Election, &group.Descriptor.Contract
-	if own.IsFetchingLocally || own.deferredUntil > p.Now || p.Now < e.GetDueTime() || group.lacksTable() {
+	if own.isFetchingLocally || own.deferredUntil > p.Now || p.Now < e.GetDueTime() || group.lacksTable() {
 		return
 	}
 	allowedAt := e.Group.OwnLedger.GetNextRequestTime(p.Now, contract, 1)

@@ -47,7 +47,7 @@ func (p *Protocol) sendVersion(f *Feed, n feed.Notice, hasContent, isRetry bool)
 	p.network.ForwardRouted(&first)
 	for _, replica := range replicas {
 		if copied := *m; isCopied {
-			copied.Excluded = e.Holders[0]
+			copied.Excluded = e.holders[0]
 			p.network.ForwardRouted(copied.AddressTo(replica))
 		}
 	}

@@ -97,9 +97,9 @@ func (p *Protocol) getRequestCaps(f *Feed) (source, tabWide *RequestCap) {
 	if f.MaxRequestsPerMinute > 0 {
 		watched := f
 		if f.IsGroup() {
-			watched = cmp.Or(p.FindSourceFeed(f), f)
+			watched = cmp.Or(p.findSourceFeed(f), f)
 		}
-		key := cmp.Or(watched.CapKey, f.Descriptor.Source)
+		key := cmp.Or(watched.capKey, f.Descriptor.Source)
 		if source = p.caps.findSource(key); source == nil {
 			added := &sourceCap{source: key}
 			added.SetLimit(p.Now, f.MaxRequestsPerMinute, p.DrawFraction())

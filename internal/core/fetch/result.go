@@ -111,14 +111,14 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 	if !o.isHeartbeat {
 		e.unconfirmed = ownRequest{o.RequestID, o.ID}
 	}
-	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.IsFetchingLocally && !sent.isOvertaken {
+	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.isFetchingLocally && !sent.isOvertaken {
 		if p.sendVersion(f, n, isNew, false); isNew && current.HasContent && !f.IsGroup() {
 			p.awaitStoredItem(f, current, n.CheckedAt)
 		}
 		// All watchers wait for these copies, so they precede the result and the copies for this peer's own children.
 		p.network.Transport.Flush()
 	}
-	if !own.IsFetchingLocally {
+	if !own.isFetchingLocally {
 		body, announcement := EncodeResult(&sent, &e.Shortlist, p.Now), f.EncodeRecord(e.Record, false)
 		p.broadcast(f, wire.MsgResult, body, announcement)
 		for _, m := range former {
@@ -130,9 +130,9 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 	if sent.isOvertaken {
 		return
 	}
-	if !own.IsFetchingLocally {
+	if !own.isFetchingLocally {
 		e.askedAt, own.Outbox = p.Now, &outgoingResult{Result: sent, resendAt: p.Now + p.getDeliveryTimeout(sent.contentBytes)/2}
-		own.ActAt = p.Now
+		own.actAt = p.Now
 	}
 	p.announceRound(f, driver.OriginProvider)
 	p.prepareToFetch(f)
@@ -261,7 +261,7 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 		p.sendRound(f, m.Origin, RoundReply{confirmedID: received.ID}, false)
 	}
 	if f.Root != nil && !p.Faults.IsOverspending {
-		p.relayToHolders(f, m, body, header.Holders[min(1, len(header.Holders)):])
+		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
 		p.relayToMembers(f, m, body, func(peer wire.PeerID) bool {
 			return p.network.Links.GetUsable(peer) != nil || !isListed(received.members, peer)
 		})
@@ -285,7 +285,7 @@ func (p *Protocol) awaitContent(f *Feed, m *network.Routed, received *Result) {
 	e.isPendingLarge = received.contentBytes > promptFragmentCount*network.MaxBodyBytes
 	e.Ledger.RemoveReplacedRequests(&received.Ledger, func(id uint32) bool { return e.isAnnouncedBy(m.Origin.Peer, id) })
 	deadline := received.ServedAt + p.getDeliveryTimeout(received.contentBytes)
-	e.pendingUntil, e.ActAt = deadline+driver.FreshnessBound, p.Now+p.getStep()/2
+	e.pendingUntil, e.actAt = deadline+driver.FreshnessBound, p.Now+p.getStep()/2
 	if p.hearFetcher(f, m, received) {
 		e.Shortlist.Announce(m.Origin.Peer, p.ID, deadline, p.Now, p.getTiming(f))
 	}

@@ -22,7 +22,7 @@ const (
 
 // rootCalls is the state of a root's probes and its calls for volunteers. It exists exactly while the RootState does.
 type rootCalls struct {
-	ActAt wire.Time
+	actAt wire.Time
 	// confirmationCount counts the consecutive probes that found no closer router.
 	confirmationCount int
 	probeAt, probedAt wire.Time
@@ -59,7 +59,7 @@ func (p *Protocol) updateRootRole(f *Feed, isRoot bool) {
 			p.replication.Replicate(f.AsReplication())
 			f.Holding.RequestInventory(p.Now)
 		}
-		f.Calls.ActAt = p.Now
+		f.Calls.actAt = p.Now
 	}
 }
 
@@ -126,7 +126,7 @@ func (p *Protocol) HandleRootProbe(id wire.FeedID, isClosest, isFromNeighbor boo
 	} else if calls.confirmationCount++; calls.confirmationCount == rootProbeCount {
 		calls.probeAt, calls.probeCount = p.Now+p.AddJitter(p.getRootProbeInterval()), 0
 	}
-	calls.ActAt = p.Now
+	calls.actAt = p.Now
 	p.feeds.Schedule(f.AsFeed())
 }
 
@@ -138,10 +138,10 @@ func (p *Protocol) getRootProbeInterval() time.Duration {
 	return rootProbeInterval
 }
 
-// RunRootTimer sends a root's due probes and calls for volunteers.
-func (p *Protocol) RunRootTimer(f *Feed) {
+// runRootTimer sends a root's due probes and calls for volunteers.
+func (p *Protocol) runRootTimer(f *Feed) {
 	calls := f.Calls
-	calls.ActAt = wire.Never
+	calls.actAt = wire.Never
 	if f.SumWeights() == 0 && !f.hasWatchedItems() {
 		return
 	}
@@ -165,7 +165,7 @@ func (p *Protocol) RunRootTimer(f *Feed) {
 	default:
 		callAt = p.runCalls(f)
 	}
-	calls.ActAt = min(calls.probeAt, callAt)
+	calls.actAt = min(calls.probeAt, callAt)
 }
 
 // EndRootRole discards the state that the peer has as f's root.

@@ -20,7 +20,7 @@ const ElectionLifetime = 11 * time.Minute
 
 // HolderView is what the holders know better than the members.
 type HolderView struct {
-	Holders             []wire.PeerID // The closest first.
+	holders             []wire.PeerID // The closest first.
 	watcherCount        uint32
 	firstHopRelays      []wire.PeerID
 	UnansweredCallCount int
@@ -28,7 +28,7 @@ type HolderView struct {
 
 // Encode appends the view to w.
 func (v *HolderView) Encode(w *wire.Writer) {
-	w.PutPeers(v.Holders)
+	w.PutPeers(v.holders)
 	w.PutUvarint(uint64(v.watcherCount))
 	w.PutPeers(v.firstHopRelays)
 	w.PutByte(byte(min(v.UnansweredCallCount, 100)))
@@ -61,7 +61,7 @@ type ElectionState struct {
 	knownFirstHopRelays []firstHopRelay
 	// askedAt is when this peer last sent something that holders reply to, and repliedAt when one did.
 	askedAt, repliedAt wire.Time
-	ActiveAt, ActAt    wire.Time
+	ActiveAt, actAt    wire.Time
 	// holderStateAt is when a holder last sent its ledger.
 	holderStateAt wire.Time
 	unconfirmed   ownRequest
@@ -95,7 +95,7 @@ func (e *ElectionState) HasRound() bool { return e != nil && e.AnsweredAt != 0 }
 // OpenElection returns f's state, which it creates if needed, and keeps it alive.
 func (p *Protocol) OpenElection(f *Feed) *ElectionState {
 	if f.Election == nil {
-		f.Election = &ElectionState{ActAt: p.Now + ElectionLifetime}
+		f.Election = &ElectionState{actAt: p.Now + ElectionLifetime}
 		f.Election.Shortlist.StartRound(election.NewSeed(f.ID, nil), 0, p.Now)
 		if f.IsGroup() {
 			f.Election.Group = &groupState{}
@@ -117,7 +117,7 @@ func (p *Protocol) StartRound(f *Feed, next Round) {
 	}
 	e.Round, e.Pending = next, nil
 	e.Plan.LimitDueTime(&f.Descriptor.Contract, e.Record.GetHintDelay(cmp.Or(p.GetUTC(), p.GetWallClock())), p.Now)
-	e.Shortlist.StartRound(e.GetSeed(f.ID), e.GetDueTime(), p.Now)
+	e.Shortlist.StartRound(e.getSeed(f.ID), e.GetDueTime(), p.Now)
 	e.Shortlist.RemoveSilent(p.ID, p.Now)
 	if own := f.Membership; own != nil {
 		own.hasRead, own.wasLate, own.isIdle, own.intentAt = false, false, false, 0
@@ -127,23 +127,23 @@ func (p *Protocol) StartRound(f *Feed, next Round) {
 // ReconcileElection makes the peer act on a change of f's state before the current call ends.
 func (p *Protocol) ReconcileElection(f *Feed) {
 	if f.Membership != nil {
-		f.Membership.ActAt = p.Now
+		f.Membership.actAt = p.Now
 	}
 	if f.Root != nil {
-		f.Calls.ActAt = p.Now
+		f.Calls.actAt = p.Now
 	}
 	p.feeds.Schedule(f.AsFeed())
 }
 
-// RunElectionTimer runs the due timers of f's election.
-func (p *Protocol) RunElectionTimer(f *Feed) {
+// runElectionTimer runs the due timers of f's election.
+func (p *Protocol) runElectionTimer(f *Feed) {
 	e := f.Election
 	if p.Now >= e.pendingUntil {
 		e.Pending = nil
 	}
 	// The content can also reach a holder's store, by replication.
 	p.AdoptPendingResult(f)
-	if e.ActAt = p.Now + ElectionLifetime/4; p.Now-e.ActiveAt >= ElectionLifetime && f.Membership == nil {
+	if e.actAt = p.Now + ElectionLifetime/4; p.Now-e.ActiveAt >= ElectionLifetime && f.Membership == nil {
 		f.Election = nil
 		p.feeds.RecordIdle()
 	}

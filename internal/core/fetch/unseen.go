@@ -41,7 +41,7 @@ func (p *Protocol) countRequests(f *Feed) int {
 // needsConfirmation reports whether this member has used its part of the version's limit while it may be cut off.
 // Each of the other members may then be doing the same.
 func (p *Protocol) needsConfirmation(f *Feed) bool {
-	if !f.Election.isUnconfirmed() || f.Membership.IsFetchingLocally || f.IsGroup() {
+	if !f.Election.isUnconfirmed() || f.Membership.isFetchingLocally || f.IsGroup() {
 		return false
 	}
 	memberCount := min(max(int(f.CountWatchers()), len(f.Election.Shortlist.ListMembers())), election.ShortlistSize)
@@ -54,8 +54,8 @@ func (p *Protocol) awaitConfirmation(f *Feed) wire.Time {
 	if p.Now >= e.askedAt+step {
 		var excluded wire.PeerID
 		// Every second read avoids the root, which may be the peer that does not answer.
-		if f.Membership.hasRead = !f.Membership.hasRead; !f.Membership.hasRead && len(e.Holders) > 1 {
-			excluded = e.Holders[0]
+		if f.Membership.hasRead = !f.Membership.hasRead; !f.Membership.hasRead && len(e.holders) > 1 {
+			excluded = e.holders[0]
 		}
 		p.askHolders(f, claimRead, excluded)
 	}

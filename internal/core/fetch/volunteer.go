@@ -82,7 +82,7 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 	}
 	// The lowest tickets register first, and so get the places.
 	askAt := p.Now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
-	f.Membership = &membership{registration: registration{askAt: askAt}, ActAt: askAt, termEnd: p.Now + p.AddJitter(memberTerm)}
+	f.Membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.Now + p.AddJitter(memberTerm)}
 	if p.preconnect(f); f != watched {
 		p.feeds.Schedule(f.AsFeed())
 	}
@@ -122,7 +122,7 @@ func (p *Protocol) runRegistration(f *Feed) {
 		own.askCount++
 		own.askAt = p.Now + registrationSteps*p.getStep()
 	}
-	own.ActAt = min(own.ActAt, own.askAt)
+	own.actAt = min(own.actAt, own.askAt)
 }
 
 // recordListing takes in whether a holder's reply lists this peer.
@@ -140,7 +140,7 @@ func (p *Protocol) recordListing(f *Feed, holder wire.PeerID, isListed bool) {
 	switch {
 	case len(own.listedBy) >= min(confirmingHolderCount, max(routerCount, 1)):
 		p.confirmRegistration(f)
-	case len(own.unlistedBy) > len(own.listedBy) && (len(own.unlistedBy) > 1 || len(f.Election.Holders) == 0 || holder == f.Election.Holders[0]):
+	case len(own.unlistedBy) > len(own.listedBy) && (len(own.unlistedBy) > 1 || len(f.Election.holders) == 0 || holder == f.Election.holders[0]):
 		p.withdraw(f)
 	}
 }
@@ -150,12 +150,12 @@ func (p *Protocol) recordListing(f *Feed, holder wire.PeerID, isListed bool) {
 func (p *Protocol) isRefutedBy(f *Feed, holder wire.PeerID) bool {
 	own := f.Membership
 	isNew := !own.isConfirmed || (own.Request == nil && p.Now-own.confirmedAt < maxTransitSteps*p.getStep())
-	return isNew && f.isBeingFetched(p.Now) && slices.Contains(f.Election.Holders, holder)
+	return isNew && f.isBeingFetched(p.Now) && slices.Contains(f.Election.holders, holder)
 }
 
 func (p *Protocol) confirmRegistration(f *Feed) {
 	own := f.Membership
-	own.isConfirmed, own.confirmedAt, own.ActAt = true, p.Now, p.Now
+	own.isConfirmed, own.confirmedAt, own.actAt = true, p.Now, p.Now
 	// The holders' replies may be several steps old, and the members ahead may have been confirmed only now.
 	f.Election.Shortlist.RestartSteps(p.ID, p.Now)
 	p.broadcastClaim(f, claim{kind: claimJoin})
@@ -282,7 +282,7 @@ func (p *Protocol) SpreadCall(f *Feed, level election.CallLevel, failure driver.
 // renewMembership answers a call, whose sender may not know of this member. f may be nil.
 func (p *Protocol) renewMembership(f *Feed) {
 	if f != nil && f.IsConfirmedMember() && p.Now-f.Election.askedAt > 3*p.getStep() && p.getCooldownEnd(f) <= p.Now {
-		f.Membership.renewAt, f.Membership.ActAt = p.Now, p.Now
+		f.Membership.renewAt, f.Membership.actAt = p.Now, p.Now
 		p.feeds.Schedule(f.AsFeed())
 	}
 }

@@ -72,7 +72,7 @@ func (p *Protocol) updateDeferral() {
 		}
 	}
 	if p.Join.IsDeferring && (!p.doRoutersNeedDeferral() || p.Now-p.Join.JoinedAt > maxDeferral) {
-		p.Join.IsDeferring, p.Table.HasChanged = false, true
+		p.Join.IsDeferring, p.Table.hasChanged = false, true
 	}
 }
 

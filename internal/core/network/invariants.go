@@ -26,8 +26,8 @@ func (p *Protocol) CheckInvariants() error {
 		return fmt.Errorf("%d links are direct and %d are in setup, but the counters say %d and %d", directCount, setupCount, s.DirectCount, s.setupCount)
 	case directCount > limit:
 		return fmt.Errorf("%d links are direct, expected at most MaxLinkCount, %d", directCount, limit)
-	case len(p.Loopback) > 0:
-		return fmt.Errorf("%d messages to the peer itself are undelivered, expected 0 between calls", len(p.Loopback))
+	case len(p.loopback) > 0:
+		return fmt.Errorf("%d messages to the peer itself are undelivered, expected 0 between calls", len(p.loopback))
 	}
 	return nil
 }

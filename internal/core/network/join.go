@@ -67,7 +67,7 @@ func (p *Protocol) RunJoin() {
 		p.restartJoin()
 	}
 	if isFallback := p.Options.HasDirectFallback && j.JoinedAt == 0 && p.Now-max(j.IsolatedAt, p.StartedAt) > fallbackDelay; isFallback != j.isFallback {
-		j.isFallback, p.Table.HasChanged = isFallback, true
+		j.isFallback, p.Table.hasChanged = isFallback, true
 		p.feeds.SetFallback(isFallback)
 	}
 	p.updateBootstrapRole()

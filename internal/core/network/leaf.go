@@ -112,7 +112,7 @@ func (p *Protocol) maintainAttachments() {
 	}
 	slices.SortStableFunc(links, func(a, b *Link) int { return cmp.Compare(p.rankAttachment(b), p.rankAttachment(a)) })
 	attachedCount, targetCount := 0, overlay.AttachmentCount
-	if p.Now < p.GetStalledUntil {
+	if p.Now < p.getStalledUntil {
 		// A stalled Get needs minProxyCount neighbors of any role.
 		otherCount := 0
 		for _, l := range p.Links.All {
@@ -121,7 +121,7 @@ func (p *Protocol) maintainAttachments() {
 			}
 		}
 		targetCount = max(targetCount, minProxyCount-otherCount)
-		t.MaintainAt = min(t.MaintainAt, p.GetStalledUntil)
+		t.MaintainAt = min(t.MaintainAt, p.getStalledUntil)
 	}
 	for index, l := range links {
 		isSpare := index >= targetCount
@@ -160,4 +160,4 @@ func (p *Protocol) dialAttachment() {
 }
 
 // RequireProxies makes a leaf keep MinProxyCount neighbors until the time until, for a Get that has stalled.
-func (p *Protocol) RequireProxies(until wire.Time) { p.GetStalledUntil = until }
+func (p *Protocol) RequireProxies(until wire.Time) { p.getStalledUntil = until }

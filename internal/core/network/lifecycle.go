@@ -32,7 +32,7 @@ func (p *Protocol) DiscardLinksAfterPause(gap time.Duration) {
 		// Routers with so few links would confirm each other as the roots of most feeds.
 		p.setRole(RoleJoining)
 	}
-	p.Table.HasChanged, p.Table.NearLostAt = true, p.Now
+	p.Table.hasChanged, p.Table.NearLostAt = true, p.Now
 }
 
 // VerifyLinksAfterPause sends a hello on each link. After a long pause a link is used only once it has acknowledged a new packet.
@@ -53,7 +53,7 @@ func (p *Protocol) TickNetwork() {
 	p.expireLinks()
 	wasSlow := p.Transport.IsSlow()
 	if p.Transport.Tick(); wasSlow != p.Transport.IsSlow() {
-		p.Table.HasChanged = true
+		p.Table.hasChanged = true
 	}
 	p.RunJoin()
 	p.tickRole()
@@ -76,24 +76,24 @@ func (p *Protocol) AddNetworkStats(stats *driver.Stats) {
 }
 
 // RecordRouteChange makes the next TakeRouteChange return true.
-func (p *Protocol) RecordRouteChange() { p.Table.HasChanged = true }
+func (p *Protocol) RecordRouteChange() { p.Table.hasChanged = true }
 
 // TakeRouteChange reports whether the route to any feed may have changed since its last call.
 func (p *Protocol) TakeRouteChange() bool {
-	hasChanged := p.Table.HasChanged
-	p.Table.HasChanged = false
+	hasChanged := p.Table.hasChanged
+	p.Table.hasChanged = false
 	return hasChanged
 }
 
 // RunTimers runs the due work on the share and the routing table.
 func (p *Protocol) RunTimers() {
-	p.RunShare()
+	p.runShare()
 	if p.Now >= p.Table.MaintainAt {
-		p.MaintainTable()
+		p.maintainTable()
 	}
 }
 
 // GetDeadline returns the earliest timer of the transport, the share and the routing table.
 func (p *Protocol) GetDeadline() wire.Time {
-	return min(p.Transport.GetDeadline(), p.Share.GetDeadline(), p.Table.MaintainAt)
+	return min(p.Transport.GetDeadline(), p.Share.getDeadline(), p.Table.MaintainAt)
 }

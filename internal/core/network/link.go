@@ -415,7 +415,7 @@ func (p *Protocol) handleHealthChange(l *Link, isWorse bool) {
 	if l.Role == RoleRouter || len(p.Table.ListRouters()) == 0 {
 		p.RebuildRouters()
 	}
-	p.Table.HasChanged = true
+	p.Table.hasChanged = true
 	if isWorse {
 		p.rerouteUnacknowledged(l)
 	}

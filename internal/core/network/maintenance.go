@@ -7,8 +7,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 )
 
-// MaintainTable releases spare links, seeks missing ones and updates the role.
-func (p *Protocol) MaintainTable() {
+// maintainTable releases spare links, seeks missing ones and updates the role.
+func (p *Protocol) maintainTable() {
 	p.Table.MaintainAt = p.Now + p.AddJitter(10*time.Second)
 	if p.Join.JoinedAt == 0 {
 		return

@@ -16,13 +16,13 @@ type Protocol struct {
 	Role            role
 	Transport       transport.Transport
 	Links           linkSet
-	Loopback        []*Routed // Messages to this peer, delivered at the end of the call.
+	loopback        []*Routed // Messages to this peer, delivered at the end of the call.
 	Table           table
 	Roles           roleState
 	Join            joinState
 	gossip          gossipState
 	Share           shareState
-	GetStalledUntil wire.Time // See recordRetry.
+	getStalledUntil wire.Time // See recordRetry.
 	relayBuffer     []byte
 }
 

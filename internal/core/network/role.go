@@ -289,7 +289,7 @@ func (p *Protocol) setRole(value role) {
 		p.forgetShare()
 	}
 	t := &p.Table
-	p.Role, p.Roles.ChangedAt, t.HasChanged, t.isFull = value, p.Now, true, false
+	p.Role, p.Roles.ChangedAt, t.hasChanged, t.isFull = value, p.Now, true, false
 	if value == RoleRouter {
 		t.findSelfAt, t.NearChangedAt, t.searches = p.Now+transport.InitialRoundTrip, p.Now, nil
 		p.Roles.reportedLoad = p.getLoad()

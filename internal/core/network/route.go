@@ -217,7 +217,7 @@ func (p *Protocol) ForwardRouted(m *Routed) {
 		next, isDestination = p.SelectRoute(m)
 	}
 	if isDestination {
-		p.Loopback = append(p.Loopback, m)
+		p.loopback = append(p.loopback, m)
 	} else if next != nil {
 		p.SendRoutedOver(next, m)
 	}
@@ -343,8 +343,8 @@ func (p *Protocol) RewriteRecord(feed wire.FeedID, encoded []byte) []byte {
 
 // DeliverLoopback delivers the messages that the peer has sent to itself, and reports whether there were any.
 func (p *Protocol) DeliverLoopback() bool {
-	pending := p.Loopback
-	p.Loopback = nil
+	pending := p.loopback
+	p.loopback = nil
 	for _, m := range pending {
 		p.handler.DeliverRouted(m)
 	}
@@ -352,4 +352,4 @@ func (p *Protocol) DeliverLoopback() bool {
 }
 
 // SendToSelf has m delivered to this peer at the end of the current call.
-func (p *Protocol) SendToSelf(m *Routed) { p.Loopback = append(p.Loopback, m) }
+func (p *Protocol) SendToSelf(m *Routed) { p.loopback = append(p.loopback, m) }

@@ -151,8 +151,8 @@ func (p *Protocol) recoverShareFromPause(gap time.Duration) {
 	p.Share.sample.isComplete = p.Share.sample.isOpen()
 }
 
-// RunShare samples links and exchanges the share when either is due.
-func (p *Protocol) RunShare() {
+// runShare samples links and exchanges the share when either is due.
+func (p *Protocol) runShare() {
 	s := &p.Share
 	if s.sample.isOpen() && p.Now >= s.sample.reviewAt {
 		p.updateSample()
@@ -162,8 +162,8 @@ func (p *Protocol) RunShare() {
 	}
 }
 
-// GetDeadline returns the time at which RunShare is due.
-func (s *shareState) GetDeadline() wire.Time {
+// getDeadline returns the time at which runShare is due.
+func (s *shareState) getDeadline() wire.Time {
 	deadline := wire.Never
 	if s.sample.isOpen() {
 		deadline = s.sample.reviewAt
@@ -187,7 +187,7 @@ func (p *Protocol) AnnounceShare() {
 	isJoined, isSmallSide := recorded > 0, recorded < batch.SplitShare
 	hasStatusChanged := isJoined != s.IsJoined || isSmallSide != s.IsSmallSide
 	if hasStatusChanged {
-		p.Table.HasChanged = p.Table.HasChanged || isJoined != s.IsJoined
+		p.Table.hasChanged = p.Table.hasChanged || isJoined != s.IsJoined
 		s.IsJoined, s.WasJoined, s.IsSmallSide = isJoined, s.WasJoined || isJoined, isSmallSide
 	}
 	// A tracker outage begins and ends without any change of the share.

@@ -23,8 +23,8 @@ type Router = overlay.Router[*Link]
 
 type table struct {
 	overlay.Table[*Link]
-	// HasChanged asks for the parent of every feed to be reviewed.
-	HasChanged bool
+	// hasChanged asks for the parent of every feed to be reviewed.
+	hasChanged bool
 	MaintainAt wire.Time
 	// growingUntil follows the last time at which the mesh grew fast.
 	growingUntil wire.Time
@@ -52,7 +52,7 @@ func (p *Protocol) RebuildRouters() {
 	if p.Role != RoleRouter {
 		p.AnnounceShare()
 	}
-	t.HasChanged = true
+	t.hasChanged = true
 	p.InvalidateTable()
 }
 

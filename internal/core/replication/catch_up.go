@@ -41,8 +41,8 @@ type catchUpState struct {
 	// unsettledAt is the last time at which the holding was opened, or the root may have been cut off.
 	unsettledAt wire.Time
 	awaited     []awaitedRange
-	// WitnessUntil is the time until which the peer is a witness, unless updateWitness ends that.
-	WitnessUntil wire.Time
+	// witnessUntil is the time until which the peer is a witness, unless updateWitness ends that.
+	witnessUntil wire.Time
 }
 
 func (p *Protocol) mayBeOnSmallSide() bool {
@@ -112,15 +112,15 @@ func (p *Protocol) isReplicaCaughtUp(f *Feed, holder wire.PeerID) bool {
 
 // updateWitness reports whether the peer is a witness of f, which may be nil. It must run at least once per holderWatchInterval.
 func (p *Protocol) updateWitness(f *Feed) bool {
-	if f == nil || f.Holding == nil || p.Now >= f.Holding.WitnessUntil {
+	if f == nil || f.Holding == nil || p.Now >= f.Holding.witnessUntil {
 		return false
 	}
 	closest, key := p.network.Table.ListClosest(uint64(f.ID), driver.HolderCount), uint64(f.ID)
 	if p.network.Role != network.RoleRouter || p.mayBeOnSmallSide() || len(closest) < ReplicaCount ||
 		(len(closest) == driver.HolderCount && uint64(closest[driver.HolderCount-1].Peer)^key < uint64(p.ID)^key) {
-		f.Holding.WitnessUntil = 0
+		f.Holding.witnessUntil = 0
 	}
-	return f.Holding.WitnessUntil != 0
+	return f.Holding.witnessUntil != 0
 }
 
 // recordInventory records which versions the root awaits from holder: the requested ones, or any if the inventory is

@@ -26,7 +26,7 @@ func (f *Feed) AsReplication() *Feed { return f }
 
 // StartRoot makes the peer f's root.
 func (p *Protocol) StartRoot(f *Feed) {
-	f.Root = &RootState{StartedAt: p.Now, WasHolder: f.Holding != nil && p.IsCurrentHolder(f.Holding)}
+	f.Root = &RootState{StartedAt: p.Now, WasHolder: f.Holding != nil && p.isCurrentHolder(f.Holding)}
 }
 
 // EndRoot ends StartRoot.
@@ -40,14 +40,14 @@ func (r *RootState) SetReachedFirstHopRelays(firstHopRelays []wire.PeerID) {
 // EndWitness makes a holder catch up again before it confirms a content, because it may have missed messages.
 func (f *Feed) EndWitness() {
 	if f.Holding != nil {
-		f.Holding.WitnessUntil = 0
+		f.Holding.witnessUntil = 0
 	}
 }
 
 // RunFeedTimer maintains f's holding if that is due.
 func (p *Protocol) RunFeedTimer(f *Feed) {
 	if p.Now >= f.GetHoldingDeadline() {
-		p.MaintainHolding(f)
+		p.maintainHolding(f)
 	}
 }
 

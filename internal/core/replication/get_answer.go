@@ -60,7 +60,7 @@ func (p *Protocol) listRequested(m *network.Routed, q GetQuery) []*record.Record
 func (p *Protocol) answerGet(m *network.Routed, q GetQuery) bool {
 	contents := p.listRequested(m, q)
 	if len(contents) == 0 || q.Requester == p.ID {
-		return len(contents) > 0 // RetryGets takes the peer's own records.
+		return len(contents) > 0 // retryGets takes the peer's own records.
 	}
 	p.recordRetry(q)
 	for _, found := range contents {

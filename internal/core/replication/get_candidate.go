@@ -163,7 +163,7 @@ func (p *Protocol) HandleGot(m *network.Routed) {
 				// The call is late in any case, and the next attempt may be confirmed.
 				get.settleAt = min(p.Now+slowGetRetryInterval+GetRetryInterval, get.startedAt+GetTimeout-GetRetryInterval/2)
 			}
-			p.GetAt = min(p.GetAt, max(get.settleAt, p.Now))
+			p.getAt = min(p.getAt, max(get.settleAt, p.Now))
 		}
 		get.AddRecord(answer)
 		p.addOwnCandidate(get)

@@ -58,8 +58,8 @@ func (h *Holding) GetLatest() *record.Record {
 	return h.History.GetLatest()
 }
 
-// IsCurrentHolder reports whether the peer has lately been sent a record as one of the feed's holders.
-func (p *Protocol) IsCurrentHolder(h *Holding) bool { return p.Now-h.activeAt < CurrentHolderInterval }
+// isCurrentHolder reports whether the peer has lately been sent a record as one of the feed's holders.
+func (p *Protocol) isCurrentHolder(h *Holding) bool { return p.Now-h.activeAt < CurrentHolderInterval }
 
 // OpenHolding returns f's holding, and creates it if necessary.
 func (p *Protocol) OpenHolding(f *Feed) *Holding {
@@ -99,7 +99,7 @@ func (p *Protocol) HoldRecord(f *Feed, held *record.Record, checkedAt wire.Time,
 // activateHolding notes that the peer is one of f's three holders.
 func (p *Protocol) activateHolding(f *Feed) *Holding {
 	h := p.OpenHolding(f)
-	if !p.IsCurrentHolder(h) {
+	if !p.isCurrentHolder(h) {
 		// The root is not caught up before it has a new replica's inventory.
 		h.RequestInventory(p.Now)
 	}
@@ -136,8 +136,8 @@ func (p *Protocol) recordDurable(f *Feed, records ...*record.Record) {
 	}
 }
 
-// MaintainHolding expires old versions, watches the other holders and reports to the root.
-func (p *Protocol) MaintainHolding(f *Feed) {
+// maintainHolding expires old versions, watches the other holders and reports to the root.
+func (p *Protocol) maintainHolding(f *Feed) {
 	h := f.Holding
 	if f.Root != nil {
 		// No other root can tell this one that the later version is lost.
@@ -155,12 +155,12 @@ func (p *Protocol) MaintainHolding(f *Feed) {
 		return
 	}
 	watchInterval := holderWatchInterval
-	if !p.IsCurrentHolder(h) {
+	if !p.isCurrentHolder(h) {
 		watchInterval *= 2
 	}
 	h.MaintainAt = p.Now + p.AddJitter(holderWatchInterval)
 	if p.isCaughtUp(f, 0, math.MaxUint64) {
-		h.WitnessUntil = p.Now + witnessLifetime
+		h.witnessUntil = p.Now + witnessLifetime
 	}
 	p.updateWitness(f)
 	if p.feeds.IsFetchedLocally(f.AsFeed()) || h.GetLatest() == nil || p.network.Join.JoinedAt == 0 {
@@ -213,7 +213,7 @@ func (p *Protocol) HasHeldVersions() bool { return !p.Store.IsEmpty() }
 // IsHolderOrRoot reports whether the peer is a current holder or the root of any feed.
 func (p *Protocol) IsHolderOrRoot() bool {
 	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
-		return FeedOf(entry.Feed).Holding != nil && p.IsCurrentHolder(FeedOf(entry.Feed).Holding) || FeedOf(entry.Feed).Root != nil
+		return FeedOf(entry.Feed).Holding != nil && p.isCurrentHolder(FeedOf(entry.Feed).Holding) || FeedOf(entry.Feed).Root != nil
 	})
 }
 

@@ -200,7 +200,7 @@ func (p *Protocol) HandleInventory(m *network.Routed) {
 // the latest of a feed that nobody fetches: every holder that returns from a long stop lists some. That holder still serves them.
 func (p *Protocol) listMissing(f *Feed, received *inventory) (missing []store.ID) {
 	h := f.Holding
-	needsLatest := !received.isSuperseded && !p.IsCurrentHolder(h)
+	needsLatest := !received.isSuperseded && !p.isCurrentHolder(h)
 	for _, id := range received.Added {
 		isOutdated := h.History.HasExpired(id) && id.Compare(h.newest) < 0 && (!needsLatest || id.GetVersion() < received.MinUnsupersededVersion)
 		if !isOutdated && h.History.Get(id) == nil && !h.History.IsVersionFull(id) {
@@ -238,7 +238,7 @@ func (p *Protocol) HandleWant(m *network.Routed, r *wire.Reader) {
 	}
 	// An answer that has waited through a pause or a cut says nothing about that time.
 	if isCaughtUp && p.Now-m.Stamp < holderWatchInterval {
-		h.WitnessUntil = m.Stamp + witnessLifetime
+		h.witnessUntil = m.Stamp + witnessLifetime
 	}
 	if h.lastRoot != m.Origin.Peer {
 		h.lastRoot, h.inventoryDelay = m.Origin.Peer, holderWatchInterval

@@ -16,13 +16,13 @@ type Protocol struct {
 	network *network.Protocol
 
 	Gets               []*pendingGet
-	GetAt              wire.Time     // When RetryGets is due.
+	getAt              wire.Time     // When retryGets is due.
 	KnownHolders       []KnownHolder // The most recently heard last.
 	getOverdraftAt     wire.Time     // See takeGetToken.
 	linkedAt, cutOffAt wire.Time     // See RecordCutOff.
 	Store              *store.Store
-	// SignersRevision is the last proof.Verifier.GetRevision for which DropRevokedRecords has run.
-	SignersRevision uint32
+	// signersRevision is the last proof.Verifier.GetRevision for which DropRevokedRecords has run.
+	signersRevision uint32
 	recentAnswers   []recentAnswer
 }
 
@@ -34,15 +34,15 @@ func (p *Protocol) Init(env *driver.Env, feeds *feed.Table, network *network.Pro
 // Start opens the store. It follows Init, once the peer has its id.
 func (p *Protocol) Start() {
 	p.Store = store.New(store.Options{Retention: p.Options.Config.Retention + RetentionSlack, HasStorage: p.Options.Storage != nil, Run: uint64(p.ID)})
-	p.GetAt = wire.Never
+	p.getAt = wire.Never
 }
 
 // RunTimers repeats the pending Gets if that is due.
 func (p *Protocol) RunTimers() {
-	if p.Now >= p.GetAt {
-		p.RetryGets()
+	if p.Now >= p.getAt {
+		p.retryGets()
 	}
 }
 
 // GetDeadline returns the time at which RunTimers or StartDueWrite is due.
-func (p *Protocol) GetDeadline() wire.Time { return min(p.GetAt, p.Store.GetWriteTime()) }
+func (p *Protocol) GetDeadline() wire.Time { return min(p.getAt, p.Store.GetWriteTime()) }

@@ -103,7 +103,7 @@ func (p *Protocol) StartGet(descriptor *record.Descriptor, version uint64, hash 
 		version: version, hash: hash, startedAt: p.Now, getCandidate: getCandidate{settleAt: p.Now + confirmationTimeout},
 	}
 	p.Gets = append(p.Gets, get)
-	p.GetAt = p.Now
+	p.getAt = p.Now
 	return get.id
 }
 
@@ -112,10 +112,10 @@ func (p *Protocol) CancelGet(id driver.RequestID) {
 	p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool { return get.id == id })
 }
 
-// RetryGets completes what the peer can answer itself, and sends the due attempts, those of the calls with the fewest first.
+// retryGets completes what the peer can answer itself, and sends the due attempts, those of the calls with the fewest first.
 // A call that has failed often probably has no holder, and must not take the token of another's first retry. See getTokenRank for the exception.
-func (p *Protocol) RetryGets() {
-	p.GetAt = wire.Never
+func (p *Protocol) retryGets() {
+	p.getAt = wire.Never
 	slices.SortStableFunc(p.Gets, func(a, b *pendingGet) int {
 		return cmp.Or(cmp.Compare(p.getTokenRank(a), p.getTokenRank(b)), cmp.Compare(a.AttemptCount, b.AttemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
@@ -142,9 +142,9 @@ func (p *Protocol) RetryGets() {
 			p.sendGet(get)
 			p.scheduleRetry(get)
 		}
-		p.GetAt = min(p.GetAt, max(get.retryAt, p.Now+getPollInterval), get.startedAt+GetTimeout)
+		p.getAt = min(p.getAt, max(get.retryAt, p.Now+getPollInterval), get.startedAt+GetTimeout)
 		if get.settleAt > p.Now {
-			p.GetAt = min(p.GetAt, get.settleAt)
+			p.getAt = min(p.getAt, get.settleAt)
 		}
 	}
 }

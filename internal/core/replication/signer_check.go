@@ -23,8 +23,8 @@ func (p *Protocol) findLastVerified(f *Feed) bool {
 		return true
 	}
 	h := f.Holding
-	if h.checkedRevision != p.SignersRevision {
-		h.signerCheck = signerCheck{checkedRevision: p.SignersRevision}
+	if h.checkedRevision != p.signersRevision {
+		h.signerCheck = signerCheck{checkedRevision: p.signersRevision}
 	}
 	h.refused = slices.DeleteFunc(h.refused, func(id store.ID) bool { return h.History.Get(id) == nil })
 	checkCount := 0
@@ -51,7 +51,7 @@ func (p *Protocol) findLastVerified(f *Feed) bool {
 
 // AdoptSigners reports whether the signer sets have changed since its last call. Holders then verify their last versions again.
 func (p *Protocol) AdoptSigners() bool {
-	previous := p.SignersRevision
-	p.SignersRevision = p.Options.Proofs.GetRevision()
-	return p.SignersRevision != previous
+	previous := p.signersRevision
+	p.signersRevision = p.Options.Proofs.GetRevision()
+	return p.signersRevision != previous
 }
