@@ -98,7 +98,7 @@ export class PollJudge {
   private mayBeStuck = false;
   /** Whether the last response's batch was from a lagging replica. */
   private isBatchOutdated = false;
-  /** The last arguments of `noteShown`. */
+  /** The last arguments of `recordShown`. */
   private noted: { value: FeedValue<unknown>; provider: ProviderState } | undefined;
   private readonly feed: FeedDefinition;
   private readonly providers: ProviderStates;
