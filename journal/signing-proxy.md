@@ -70,9 +70,11 @@ A second reading against the requirements found these. The first four have a tes
 | A source with an `owner` was served to anyone | refuse it at the start |
 | A body with 60,000 parameters took 8.7 s of CPU, and one with 300,000 addresses 168 MB, outside the cap | count the values before parsing, and look up only the declared parameters: 1 ms |
 
-**Open: a forging fetcher and a missed slot.** In `e2e/proxy.test.ts` a reorg takes the place of a block. In about half of the runs of that phase, one or two of the 12 feeds then made no progress for 12 to 20 s, and in one whole run for over 60 s, which fails the test.
+**A forging fetcher and a missed slot.** In `e2e/proxy.test.ts` a reorg takes the place of a block. In about half of the runs of that phase, one or two of the 12 feeds then made no progress for 12 to 20 s, and in one whole run for over 60 s, which fails the test.
 The honest members' ledgers allowed a request, but their plans' due times were 13 and 25 s after the last answer: three unchanged answers and the modified peer's rejected requests had used most of the version's 8, and `Plan.backOff` spreads the rest over 10 minutes.
 Ignoring a member's announcements after its first invalid result did not help (3 of 5 runs stalled). `backOff` goes to the next slot only for long periods and with three requests left; changing that affects every feed, and was not tried.
+The cause was that a rejected result left its request open, so that it counted as a lost one. **An invalid result now settles its request as failed.** On the core's test network, with 7 tabs and 300 seeds,
+the feed was stale for over 6 s in 36 runs before, at worst for the whole 65 s observed, and in 3 after, at worst for 12 s. A fetcher that withholds its results still uses up the count.
 
 ## Load
 

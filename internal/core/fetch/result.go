@@ -223,6 +223,10 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 	}
 	if len(m.Record) > 0 {
 		if received.Round.Record = p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); received.Round.Record == nil {
+			if e := f.Election; e.isAnnouncedBy(m.Origin.Peer, received.RequestID) {
+				// Left open, the request would count as a lost one toward the version that its fetcher has probably passed.
+				e.Ledger.Settle(received.RequestID, p.Now, schedule.Answer{Kind: schedule.AnswerFailed})
+			}
 			return
 		}
 		received.Round.evidence.AllowForTransit(received.Round.Record, p.Now-m.GetUnbiasedStamp())
