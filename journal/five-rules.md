@@ -105,8 +105,12 @@ The scripts that reproduced the cases on real peers are outside the repository. 
 | browser-11 | the error must list one content, `get` with its hash must return it, and the data is now compared | rule 3: no confirmation 5 s after the only holder's reload |
 | field-2, field-4, F12, browser-4, K2 | the mock nodes answer the `eth_call` at a block's hash, and K2's blocks have real parent hashes. Checks count in the cost | rule 5: those mocks answered every method with a block |
 | the mock peer of the guards cases | is ported to the core's packages and messages, and its gossip has no clock reading. Scenarios and verdicts are the same | the package split; rules 1 and 3 |
+| connectors-18 | declares its contract in `callerIndependentContracts`; otherwise its read is not shared, and the case tests nothing | rule 5 |
+| operator-2, operator-5 | a lower version counts in any epoch, which is stricter. Since every start has an epoch, they could no longer fail | rule 4 |
+| healthy-chain, missed-slot, stuck-node | the mock node answers the `eth_call` at a block's hash, and has real parent hashes | rule 5 |
+| browser-cache | the provider exposes `Age: 0`, which is the changelog's upgrade step | rule 2 |
 
-operator-2 rolls back to 0.1.0. It was not adapted, and its control now fails, because it waits for a stored value.
+At 0d3e95b, 82 of the 83 cases on values, data and security pass. operator-2 fails after it has rolled back to 0.1.0, which is not promised.
 
 ## The attempt to break the rules
 
@@ -143,3 +147,16 @@ The testers ran the scripts of N1 to N6, B4, B9, B12 and the fast chain of N12 a
 
 Eleven of the 26 finds are regressions, above all in the reference clock and the handling of caches. Three loads of 9 to 13 minutes, with 20 to 24 native peers, old disks and splits, broke no promise.
 They did have 102 cases of slow progress after restarts and splits, of 30 s and more, which were not traced.
+
+## The recheck
+
+A third model reran all 26 scripts after the fixes, with variants of each wrong value, leak and loss. 22 pass. N7, N9, B13 and the lower user of B11 still fail, as their rows say.
+
+| variant that failed | fate |
+| --- | --- |
+| A cache lifetime that does not parse counted as zero. | fixed, 75e6e3c, and confirmed |
+| An irregular feed without times took a lag of 400 s for a new numbering. | U2, whose limit is corrected |
+| Without versions or times, two stuck replicas in turn made holders delete the latest content (2 of 28 feeds). | U13, which now says so. A provider that returns to those contents gives the same responses |
+| A service worker that forces the HTTP cache, for a provider that refuses the nonce, or that constructs a copy under 2.5 s old, showed one user's data to the next. | U8 |
+
+Its load at 0d3e95b (24 clients, 790 s, kills, pauses, cuts and restarts) broke no promise. 23 of 16,325 deliveries took up to 34 s, all just after every peer had restarted, and 17% of the calls by version were unconfirmed.
