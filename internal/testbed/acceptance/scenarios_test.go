@@ -22,7 +22,9 @@ var tabCountOverride = flag.Int("tabs", 0, "if set, the only size at which TestS
 
 // tabCountsByScenario lists the scenarios that do not run at 30 tabs only. Each run of 300 tabs takes up to a core-minute.
 var tabCountsByScenario = map[string][]int{
-	"cold-start":     {3}, // Its join event multiplies the count by 100.
+	"cold-start":     {3},  // Its join event multiplies the count by 100.
+	"million":        {10}, // A join event multiplies this count and the next by 10.
+	"spike":          {15},
 	"islands":        {30, 300},
 	"mass-departure": {30, 300},
 	"outage":         {30, 300},
