@@ -35,7 +35,9 @@ type Model struct {
 	workload  *workload.Workload
 	options   Options
 	timelines []*timeline
-	admission admission
+	// orderBooks has an element for each feed, which is nil unless its content is an order book.
+	orderBooks []*orderBook
+	admission  admission
 }
 
 // NewModel returns the provider of source.
@@ -43,6 +45,7 @@ func NewModel(source *workload.Workload, options Options) *Model {
 	m := &Model{workload: source, options: options}
 	for index := range source.Feeds {
 		m.timelines = append(m.timelines, newTimeline(source, &source.Feeds[index]))
+		m.orderBooks = append(m.orderBooks, newOrderBook(source, &source.Feeds[index]))
 	}
 	m.admission.tokenCount = source.Scenario.Provider.RateLimit
 	return m
@@ -67,6 +70,9 @@ func (m *Model) FindPublishTime(feed int, version uint64, until time.Duration) t
 
 // BuildContent returns the content of one version in a new slice.
 func (m *Model) BuildContent(feed int, version uint64) []byte {
+	if book := m.orderBooks[feed]; book != nil {
+		return book.buildContent(version)
+	}
 	if m.options.HasReadableContent {
 		return m.buildReadableContent(&m.workload.Feeds[feed], version)
 	}

@@ -12,10 +12,11 @@ import (
 type contentKind string
 
 const (
-	kindRandom  contentKind = "random"
-	kindPrice   contentKind = "price"
-	kindBalance contentKind = "balance"
-	kindBlock   contentKind = "block"
+	kindRandom    contentKind = "random"
+	kindOrderBook contentKind = "order_book"
+	kindPrice     contentKind = "price"
+	kindBalance   contentKind = "balance"
+	kindBlock     contentKind = "block"
 )
 
 var assets = []struct {
@@ -29,6 +30,8 @@ var assets = []struct {
 // getContentKind chooses the shape of readable content by the name of the feed's group.
 func (m *Model) getContentKind(feed *workload.Feed) contentKind {
 	switch name := strings.ToLower(feed.Group.Name); {
+	case m.orderBooks[feed.Index] != nil:
+		return kindOrderBook
 	case !m.options.HasReadableContent:
 		return kindRandom
 	case strings.Contains(name, "balance") || strings.Contains(name, "wallet"):

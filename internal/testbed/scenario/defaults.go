@@ -42,6 +42,9 @@ var defaultGroup = Group{
 	Jitter:       50 * time.Millisecond,
 	Timing:       TimingDeclared,
 	PayloadBytes: LogNormal[float64]{Median: 600, P99: 4000, Max: 65536},
+
+	Content:         ContentRandom,
+	ChangedFraction: 0.2,
 }
 
 var (

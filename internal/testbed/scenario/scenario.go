@@ -95,6 +95,15 @@ const (
 	TimingNone     Timing = "none"
 )
 
+// Content says what the bytes of a version are.
+type Content string
+
+// The kinds of content.
+const (
+	ContentRandom    Content = "random"
+	ContentOrderBook Content = "order_book"
+)
+
 // Group is a set of feeds that are drawn from the same distributions.
 type Group struct {
 	Name         string
@@ -105,6 +114,9 @@ type Group struct {
 	IsAligned    bool
 	Timing       Timing
 	PayloadBytes LogNormal[float64]
+	Content      Content
+	// ChangedFraction is the share of an order book's levels that each version changes.
+	ChangedFraction float64
 	// BatchLimit is the number of feeds that one request may name.
 	BatchLimit int
 	// MissedFraction is the share of the measured periods that have no version.

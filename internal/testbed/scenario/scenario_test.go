@@ -59,6 +59,7 @@ events:
 	assertEqual(t, parsed.Tabs.Classes, []Class{{Name: "default", Fraction: 1, UploadKbps: 1000, NAT: NATCone, IsMobile: true}})
 	assertEqual(t, parsed.Feeds.Groups, []Group{{
 		Name: "blocks", Count: 500, BatchLimit: 1, Cadence: CadencePeriodic, Timing: TimingDeclared, Jitter: 50 * time.Millisecond,
+		Content: ContentRandom, ChangedFraction: 0.2,
 		Interval:     Range[time.Duration]{Min: 2 * time.Second, Max: 12 * time.Second},
 		PayloadBytes: LogNormal[float64]{Median: 100, P99: 4000, Max: 65536},
 		Ranks:        &Range[int]{Min: 1, Max: 600},
@@ -131,6 +132,7 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		"feeds: {groups: [{publish_delay: {min: 10ms, max: 60ms}}]}": "line 1: feeds.groups[0].publish_delay.max: got 60ms, expected at most jitter 50ms",
 		"feeds: {groups: [{cadence: irregular, timing: none, publish_delay: {}}]}":    "publish_delay: requires cadence periodic",
 		"feeds: {groups: [{cadence: irregular, timing: none, missed_fraction: 0.1}]}": "missed_fraction: requires cadence periodic",
+		"feeds: {groups: [{changed_fraction: 0.1}]}":                                  "changed_fraction: requires content order_book",
 		"feeds: {groups: [{batch_limit: 100, timing: long_poll}]}":                    "line 1: feeds.groups[0].batch_limit: got 100, expected 1 with timing long_poll",
 		"tabs: {classes: [{provider_status: 200}]}":                                   "line 1: tabs.classes[0].provider_status:",
 		"events:\n- {at: 1s}":                                       "line 2: events[0].type: is missing",

@@ -100,6 +100,9 @@ func decodeGroup(v value) (Group, error) {
 		"payload_bytes":   bindLogNormal(&group.PayloadBytes, bindFloat, 1, record.MaxContentBytes),
 		"ranks":           bindOptionalRange(&group.Ranks, defaultRanks, bindInteger, 1, MaxFeedCount),
 		"watchers":        bindOptionalRange(&group.Watchers, defaultWatchers, bindInteger, 0, 1000),
+
+		"content":          bindEnum(&group.Content, ContentRandom, ContentOrderBook),
+		"changed_fraction": bindFraction(&group.ChangedFraction),
 	}.decode(v)
 	isPeriodic := group.Cadence == CadencePeriodic
 	switch {
@@ -118,6 +121,8 @@ func decodeGroup(v value) (Group, error) {
 		err = v.getChild("batch_limit").newError("got %d, expected 1 with timing long_poll", group.BatchLimit)
 	case isPeriodic && group.Jitter >= group.Interval.Min:
 		err = v.getChild("jitter").newError("got %v, expected less than interval.min %v", group.Jitter, group.Interval.Min)
+	case group.Content != ContentOrderBook && v.getChild("changed_fraction").node != nil:
+		err = v.getChild("changed_fraction").newError("requires content order_book")
 	case group.Ranks != nil && group.Watchers != nil:
 		err = v.getChild("ranks").newError("cannot be combined with watchers, whose feeds are outside the Zipf draw")
 	}
