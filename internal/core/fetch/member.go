@@ -1,20 +1,16 @@
 package fetch
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
-	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
-	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
-	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -28,11 +24,6 @@ const (
 	ReregistrationDelay = time.Minute
 	// MaxCongestedMembershipCount keeps the shortlists of large content filled, whose watchers can all be congested.
 	MaxCongestedMembershipCount = 8
-)
-
-const (
-	maxPinnedLinks = 24
-	pinInterval    = 30 * time.Second
 )
 
 // membership is a watcher's state while it may have to fetch.
@@ -62,75 +53,6 @@ type membership struct {
 	progressAt   wire.Time
 	// Outbox is its last result, until a holder has confirmed it.
 	Outbox *outgoingResult
-}
-
-// IsConfirmedMember reports whether a holder has listed this peer on f's shortlist.
-func (f *Feed) IsConfirmedMember() bool { return f.Membership != nil && f.Membership.isConfirmed }
-
-// getMemberAddress returns the address under which the other members reach this one. A leaf's gateway is its router
-// farthest from the feed: the closest would be the root for all members, and its failure would cut them off from each other.
-func (p *Protocol) getMemberAddress(f *Feed) wire.Address {
-	if own := f.Membership; own != nil && own.gateway != 0 && !p.network.IsAddressOutdated(own.gateway) {
-		return wire.Address{Peer: p.ID, Gateway: own.gateway}
-	}
-	return p.network.GetAddress(^uint64(f.ID))
-}
-
-// reconcileMembership starts or ends the membership of a feed that the peer fetches alone.
-func (p *Protocol) reconcileMembership(f *Feed) {
-	if f.Descriptor.IsBatched() {
-		p.reconcileLocalGroup(f)
-		return
-	}
-	isAlone := (f.IsWatched || f.hasWatchedItems()) && p.feeds.IsFetchedLocally(f.AsFeed())
-	if f.Membership != nil && f.Membership.isFetchingLocally != isAlone {
-		p.endMembership(f)
-	}
-	if own := f.Membership; own != nil && own.gateway != 0 && p.network.IsAddressOutdated(own.gateway) {
-		own.gateway, own.renewAt, own.actAt = 0, p.Now, p.Now
-	}
-	if isAlone && f.Membership == nil {
-		e := p.OpenElection(f)
-		e.Shortlist = election.Shortlist{}
-		p.StartRound(f, e.Round)
-		e.Shortlist.Hear(wire.Address{Peer: p.ID, Gateway: p.ID}, p.Now, p.Now)
-		f.Membership = &membership{isFetchingLocally: true, registration: registration{isConfirmed: true}, actAt: p.Now, termEnd: wire.Never, renewAt: wire.Never}
-	}
-}
-
-// Resign leaves the shortlist, and tells the members and the holders.
-func (p *Protocol) Resign(f *Feed) {
-	if f.Membership == nil {
-		return
-	}
-	if !f.Membership.isFetchingLocally && f.Election.askedAt != 0 {
-		c := claim{kind: claimResign}
-		if q := f.Membership.Request; q != nil {
-			c.requestID, c.elapsed, c.tags = q.ledgerID, p.Now-q.SentAt, q.batch.listTags()
-		}
-		p.broadcastClaim(f, c)
-	}
-	p.endMembership(f)
-}
-
-func (p *Protocol) endMembership(f *Feed) {
-	p.cancelFetch(f)
-	e := f.Election
-	f.Membership = nil
-	if e.IsHolder {
-		e.Shortlist.Remove(p.ID, p.Now, p.Now)
-		return
-	}
-	// The list would be out of date at the next registration. The ledger still holds.
-	e.Shortlist = election.Shortlist{}
-	p.StartRound(f, e.Round)
-}
-
-// SuspendMembership makes a member that may have missed rounds catch up with the holders before it pays.
-func (p *Protocol) SuspendMembership(f *Feed) {
-	if own := f.Membership; own != nil && !own.isFetchingLocally {
-		own.registration, own.Outbox, own.actAt = registration{askAt: p.Now}, nil, p.Now
-	}
 }
 
 // runMember does what is due, and sets the time at which that can next change.
@@ -177,44 +99,6 @@ func (p *Protocol) recordMissingShare(f *Feed) {
 	if own.missingShare > share.Min {
 		own.actAt = min(own.actAt, p.Now+driver.TickInterval)
 	}
-}
-
-// shouldResign reports whether the member should leave its place to another watcher.
-func (p *Protocol) shouldResign(f *Feed) bool {
-	own, list := f.Membership, &f.Election.Shortlist
-	members := list.ListMembers()
-	switch {
-	case own.isFetchingLocally || len(members) == 0:
-		return false
-	case list.IsSurplus(p.ID):
-		return true
-	case p.isOverloaded() && !list.IsFirst(p.ID) && list.CountAvailable(p.Now) > 1:
-		f.VolunteerAt = max(f.VolunteerAt, p.Now+ReregistrationDelay)
-		return true
-	case f.IsGroup() && p.shouldLeaveGroup(f):
-		return true
-	case int(f.CountWatchers()) <= len(members) && !f.IsGroup():
-		return false
-	case p.Now < f.VolunteerAt:
-		return len(members) > 1
-	case f.CountWatchers() >= delivery.PopularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.ID) && p.isSlowFetcher(f):
-		return p.Now-own.confirmedAt > minMemberTerm
-	}
-	return p.Now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.ID
-}
-
-// isOverloaded reports whether the peer's uplink is congested while it is on many shortlists.
-func (p *Protocol) isOverloaded() bool {
-	if !p.network.IsCongested() {
-		return false
-	}
-	count := 0
-	for _, entry := range p.feeds.Entries {
-		if own := FeedOf(entry.Feed).Membership; own != nil && !own.isFetchingLocally {
-			count++
-		}
-	}
-	return count > MaxCongestedMembershipCount
 }
 
 // runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
@@ -394,59 +278,4 @@ func (p *Protocol) announceRequest(f *Feed) {
 	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, share: p.getElectionShare(f), tags: q.batch.listTags()}
 	p.recordClaimedRequest(f, p.ID, &c, p.Now)
 	p.broadcastClaim(f, c)
-}
-
-// prepareToFetch opens the provider connection and, within the link budget, direct links to the holders.
-func (p *Protocol) prepareToFetch(f *Feed) {
-	e := f.Election
-	p.preconnect(f)
-	holders := e.holders
-	if (f.CountWatchers() < delivery.PopularWeight || len(e.firstHopRelays) > 0) && !f.IsParentStalled(p.Now) {
-		holders = holders[:min(1, len(holders))]
-	}
-	for _, holder := range holders {
-		p.pinLink(f, wire.Address{Peer: holder, Gateway: holder}, false)
-	}
-	p.linkToFirstHopRelays(f)
-	p.linkToGroup(f)
-}
-
-// pinLink opens or keeps a link until after f's next request.
-func (p *Protocol) pinLink(f *Feed, to wire.Address, mayBeLeaf bool) {
-	l, limit := p.network.Links.GetByPeer(to.Peer), maxPinnedLinks
-	if f.IsGroup() {
-		limit = batch.GroupSize
-	}
-	if l == nil && to.Peer != p.ID && p.network.Role != network.RoleJoining && p.network.HasLinkCapacity(network.ReservePinned) && p.network.FindUnreachable(to.Peer) == nil && p.countPinnedLinks() < limit &&
-		p.network.TakeDialTokens(transport.UrgencyIdle) {
-		l = p.network.Dial(to.Peer, p.network.NewRouted(wire.MsgOffer, 0, nil).AddressTo(to), network.OfferTerms{Reserve: 1, Purpose: network.PurposeSlot * network.Purpose(driver.CompareBools(mayBeLeaf, false))})
-	}
-	if l != nil && (l.PinnedUntil > p.Now || l.Setup != nil || p.countPinnedLinks() < limit) {
-		l.Pin(max(f.Election.GetDueTime(), p.Now) + pinInterval)
-	}
-}
-
-func (p *Protocol) countPinnedLinks() (count int) {
-	for _, l := range p.network.Links.All {
-		if l.PinnedUntil > p.Now {
-			count++
-		}
-	}
-	return count
-}
-
-// SetMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.
-func (p *Protocol) SetMemberOrigin(m *network.Routed) {
-	if f := FeedOf(p.feeds.GetPublic(m.Feed)); f != nil && f.IsConfirmedMember() {
-		m.Origin = p.getMemberAddress(f)
-	}
-}
-
-// IsRouteInUse reports whether other members may address this peer through l, or a subscription still has time to leave it.
-func (p *Protocol) IsRouteInUse(l *network.Link) bool {
-	return slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
-		f := FeedOf(entry.Feed)
-		return (f.Membership != nil && f.Membership.gateway == l.Peer) ||
-			((f.Parent == l || f.Backup == l) && (!l.IsSpare || p.Now-l.SpareSince < network.HandoverTimeout))
-	})
 }
