@@ -87,6 +87,7 @@ events:
   - {at: 5s, type: network, for: 3s}
   - {at: 6s, type: misbehave, fraction: 0.1, for: 5s}
   - {at: 8s, type: crash_winners, probability: 1, for: 27s}
+  - {at: 12s, type: reload, fraction: 0.3, over: 1s}
   - {at: 13s, type: partition, for: 3s}
   - {at: 17s, type: provider_outage, for: 8s}
   - {at: 26s, type: feed_quiet, feed_fraction: 0.2, for: 5s}

@@ -51,6 +51,9 @@ func (s *supervisor) applyEvent(index, slot int) {
 	switch event.Type {
 	case scenario.EventLeave:
 		s.closeTab(tab, s.Workload.Slots[slot].IsLeaveCrash)
+	case scenario.EventReload:
+		tab.isReloading = true
+		s.closeTab(tab, false)
 	case scenario.EventPause:
 		s.pauseTab(tab)
 		s.scheduleAt(event.End, func() { s.resumeTab(tab) })

@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // A tab process reads a gob stream from standard input, one tabConfig and then
@@ -18,7 +19,7 @@ import (
 type tabConfig struct {
 	Scenario                *scenario.Scenario
 	Config                  driver.Config
-	Slot, Generation        int
+	Tab                     workload.Tab
 	Feeds                   []int
 	EpochMilliseconds       int64
 	ProviderURL, TrackerURL string

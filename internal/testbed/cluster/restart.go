@@ -82,7 +82,7 @@ func (s *supervisor) recoverTabs(events []check.Event) map[int]*supervisedTab {
 		if event.Kind == check.KindOpen {
 			tab := &supervisedTab{Tab: s.Workload.DrawTab(slot, event.Tab/slotCount), id: event.Tab, isLostWithHost: true}
 			if previous := lastTabs[slot]; event.IsReload && previous != nil {
-				tab.feeds = previous.feeds
+				tab.Tab, tab.feeds = s.Workload.DrawNextTab(&previous.Tab, true), previous.feeds
 			} else {
 				tab.feeds = s.Workload.DrawTabFeeds(slot, tab.Generation)
 			}

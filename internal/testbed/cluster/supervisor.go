@@ -80,9 +80,9 @@ type supervisedTab struct {
 	isPaused, isMisbehaving, isClosed bool
 	// interruptedAt is the latest pause, misbehavior or close. It voids the probes that started earlier.
 	interruptedAt time.Duration
-	// isLostWithHost makes the next tab of the slot a reload.
-	isLostWithHost bool
-	lastSample     sample
+	// isLostWithHost and isReloading make the next tab of the slot a reload.
+	isLostWithHost, isReloading bool
+	lastSample                  sample
 }
 
 // updateFeeds applies event if it is a change of the tab's subscriptions.
@@ -185,29 +185,29 @@ func (s *supervisor) recordTabEvent(tab *supervisedTab, event check.Event) {
 
 // openTab starts the tab that follows previous, whose process has ended, or generation 0 if that is nil.
 func (s *supervisor) openTab(slot int, previous *supervisedTab) {
-	now, generation := s.clock.getTime(), 0
+	now := s.clock.getTime()
 	if now >= s.Workload.Slots[slot].LeaveAt {
 		return
 	}
+	tab := &supervisedTab{Tab: s.Workload.DrawTab(slot, 0)}
 	if previous != nil {
-		generation = previous.Generation + 1
+		tab.Tab = s.Workload.DrawNextTab(&previous.Tab, previous.isLostWithHost || previous.isReloading)
 	}
-	tab := &supervisedTab{Tab: s.Workload.DrawTab(slot, generation), id: computeTabID(s.Workload, slot, generation)}
-	tab.IsReload = tab.IsReload || (previous != nil && previous.isLostWithHost)
+	tab.id = computeTabID(s.Workload, slot, tab.Generation)
 	opening := check.Event{Kind: check.KindOpen, Class: tab.Class.Name, NAT: string(tab.Class.NAT), IsReload: tab.IsReload}
 	directory := filepath.Join(s.StateDirectory, strconv.Itoa(slot))
 	var err error
 	if tab.IsReload {
 		tab.feeds, opening.PreviousTab = previous.feeds, previous.id
 	} else {
-		tab.feeds, err = s.Workload.DrawTabFeeds(slot, generation), os.RemoveAll(directory)
+		tab.feeds, err = s.Workload.DrawTabFeeds(slot, tab.Generation), os.RemoveAll(directory)
 	}
 	if err == nil {
 		s.recordTabEvent(tab, opening)
 		s.recordMisbehavior(tab)
 		tab.process, err = startProcess(s.TabCommand, &tabConfig{
 			Scenario: s.Workload.Scenario, Config: s.Config, EpochMilliseconds: s.Start.UnixMilli(),
-			Slot: slot, Generation: generation, Feeds: tab.feeds,
+			Tab: tab.Tab, Feeds: tab.feeds,
 			ProviderURL: s.servers.providerURL, TrackerURL: s.servers.trackerURL, BindAddress: s.Hosts[s.HostIndex],
 			StateDirectory: directory, IsLogging: slog.Default().Enabled(context.Background(), slog.LevelDebug),
 		})

@@ -84,7 +84,7 @@ func RunTab(input io.Reader, output io.Writer) error {
 
 func (t *tab) start() error {
 	t.workload, t.clock = workload.New(t.config.Scenario), newClock(t.config.EpochMilliseconds)
-	t.Tab = t.workload.DrawTab(t.config.Slot, t.config.Generation)
+	t.Tab = t.config.Tab
 	t.id = computeTabID(t.workload, t.Slot, t.Generation)
 	t.conditioner = newConditioner(t.workload, t.clock, endpoint{t.Slot, t.Generation, t.ClassIndex})
 	t.clockOffset.Store(int64(t.ClockSkew))

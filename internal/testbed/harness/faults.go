@@ -21,6 +21,9 @@ func (s *Slot) applyAction(a action) {
 		s.updateFaults()
 	case scenario.EventPause:
 		s.applyPause(a.isEnd)
+	case scenario.EventReload:
+		s.isReloading = true
+		s.closeTab(s.IsPaused())
 	case scenario.EventFlashSubscribe:
 		feed := a.event.Feeds[0]
 		if s.IsPaused() || s.getSubscription(s.harness.Workload.Feeds[feed].ID).isWatched {

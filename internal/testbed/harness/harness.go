@@ -93,7 +93,7 @@ func (h *Harness) scheduleEvent(event *workload.Event) {
 		for slot := range h.actions {
 			schedule(slot, event.Start, true)
 		}
-	case scenario.EventPause, scenario.EventMisbehave, scenario.EventFlashSubscribe, scenario.EventClockJump:
+	case scenario.EventPause, scenario.EventMisbehave, scenario.EventFlashSubscribe, scenario.EventClockJump, scenario.EventReload:
 		for _, target := range event.Targets {
 			schedule(target.Slot, target.At, event.Type == scenario.EventPause || event.Type == scenario.EventMisbehave)
 		}

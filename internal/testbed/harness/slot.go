@@ -43,6 +43,8 @@ type Slot struct {
 	pauseCount                     int32
 
 	isCrashing, isMisbehaving bool
+	// isReloading makes the next tab a reload.
+	isReloading bool
 
 	Index, Generation int
 	// DisplayedBytes sums the contents handed to the application. The driver resets it.
@@ -182,8 +184,11 @@ func (s *Slot) Crash() {
 
 func (s *Slot) openTab() {
 	w := s.harness.Workload
-	s.Generation++
-	s.tab = w.DrawTab(s.Index, s.Generation)
+	if s.Generation++; s.Generation == 0 {
+		s.tab = w.DrawTab(s.Index, 0)
+	} else {
+		s.tab, s.isReloading = w.DrawNextTab(&s.tab, s.isReloading), false
+	}
 	s.clockOffset = time.Duration(w.DrawUniform("monotonic clock", uint64(s.Index), uint64(s.Generation))*float64(time.Hour)) - s.Now
 	s.endAt, s.swapAt = s.Now+max(s.tab.Session, time.Millisecond), s.Now+w.DrawSwapDelay(s.Index, s.Generation, 0)
 	s.lastTimerAt = s.Now - minTimerInterval

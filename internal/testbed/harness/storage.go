@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
 // A durable write takes between minWriteDelay and maxWriteDelay, plus its bytes at writeBytesPerSecond.
@@ -18,7 +19,7 @@ const (
 
 // heldStorage models the storage of one device's held versions.
 type heldStorage struct {
-	// entries is nil unless the next tab is a reload, because nothing else reads it.
+	// entries is nil unless the next tab may be a reload, because nothing else reads it.
 	entries map[store.Key][]byte
 	// batch is the write in progress, or nil. It completes at completeAt, and is lost if the tab ends first.
 	batch      *store.Batch
@@ -57,8 +58,11 @@ func (s *Slot) completeDueWrite() {
 // restoreStorage gives a new tab what its predecessor left, if it is a reload.
 func (s *Slot) restoreStorage() {
 	previous := s.storage.entries
-	s.storage = heldStorage{}
-	if s.harness.Workload.DrawTab(s.Index, s.Generation+1).IsReload {
+	if s.storage = (heldStorage{}); !s.tab.IsReload {
+		previous = nil
+	}
+	hasReloadEvent := slices.ContainsFunc(s.actions, func(a action) bool { return a.event.Type == scenario.EventReload })
+	if hasReloadEvent || s.harness.Workload.DrawTab(s.Index, s.Generation+1).IsReload {
 		if s.storage.entries = previous; previous == nil {
 			s.storage.entries = map[store.Key][]byte{}
 		}

@@ -77,6 +77,7 @@ func listDefaultGroups() []Group {
 var defaultEvents = map[EventType]Event{
 	EventLeave:            {Fraction: 0.3, Over: time.Minute, CrashFraction: 1},
 	EventJoin:             {Fraction: 0.5, Over: 30 * time.Second},
+	EventReload:           {Fraction: 1, Over: 30 * time.Second},
 	EventFlashSubscribe:   {FeedRank: 1900, Fraction: 0.4, Over: 10 * time.Second},
 	EventCrashWinners:     {Phase: PhaseAfterFetch, Probability: 0.2, For: 2 * time.Minute},
 	EventCrashHolders:     {FeedFraction: 0.1, Survivors: 1},

@@ -148,6 +148,7 @@ type EventType string
 const (
 	EventLeave            EventType = "leave"
 	EventJoin             EventType = "join"
+	EventReload           EventType = "reload"
 	EventFlashSubscribe   EventType = "flash_subscribe"
 	EventCrashWinners     EventType = "crash_winners"
 	EventCrashHolders     EventType = "crash_holders"

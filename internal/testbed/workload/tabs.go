@@ -85,6 +85,15 @@ func (w *Workload) DrawTab(slot, generation int) Tab {
 	return tab
 }
 
+// DrawNextTab returns the tab that replaces previous. isForcedReload makes it a reload whatever DrawTab has drawn.
+func (w *Workload) DrawNextTab(previous *Tab, isForcedReload bool) Tab {
+	tab := w.DrawTab(previous.Slot, previous.Generation+1)
+	if tab.IsReload = tab.IsReload || isForcedReload; tab.IsReload {
+		tab.ClassIndex, tab.Class, tab.ClockSkew = previous.ClassIndex, previous.Class, previous.ClockSkew
+	}
+	return tab
+}
+
 // DrawTabFeeds returns the sorted indexes of the feeds that a tab watches when it
 // opens. A tab with IsReload instead watches what its predecessor watched last.
 func (w *Workload) DrawTabFeeds(slot, generation int) []int {

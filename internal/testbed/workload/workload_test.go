@@ -162,6 +162,20 @@ func TestReloadKeepsTheDeviceButNotTheSeed(t *testing.T) {
 	assertNear(t, "fraction of class a", firstClassCount/tabCount, 0.25, 0.07)
 }
 
+func TestForcedReloadKeepsTheDeviceInLaterReloads(t *testing.T) {
+	w := buildWorkload(t, "tabs: {reload_fraction: 0.5, classes: [{name: a, fraction: 0.5}, {name: b, fraction: 0.5}]}")
+	for slot := range 100 {
+		first := w.DrawTab(slot, 0)
+		second := w.DrawNextTab(&first, true)
+		if !second.IsReload || second.Generation != 1 || second.Seed == first.Seed || second.Class != first.Class || second.ClockSkew != first.ClockSkew {
+			t.Fatalf("%+v follows %+v, expected a reload", second, first)
+		}
+		if third := w.DrawNextTab(&second, false); third.IsReload != (third.ClockSkew == first.ClockSkew) || (third.IsReload && third.Class != first.Class) {
+			t.Fatalf("%+v follows %+v, expected the same device exactly if IsReload", third, second)
+		}
+	}
+}
+
 // In steady state the departure rate is constant: the tab count over the mean session.
 func TestDepartureRateIsSteadyFromTheStart(t *testing.T) {
 	const tabCount, window = 100000, 2 * time.Minute
