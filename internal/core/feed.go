@@ -46,6 +46,9 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options driver.Subscr
 	if err := descriptor.Validate(); err != nil {
 		return 0, err
 	}
+	if descriptor.IsStreamed() && p.env.Options.Streams == nil {
+		return 0, errors.New("source " + strconv.Quote(descriptor.Source) + " is a stream, and this peer cannot open streams")
+	}
 	if err := p.fetch.ValidateBatch(descriptor, &options); err != nil {
 		return 0, err
 	}

@@ -93,6 +93,8 @@ type Options struct {
 	// Storage keeps held versions across restarts. Without it the peer holds them in
 	// memory and serves them, but does not count toward EventSaved.
 	Storage Storage
+	// Streams opens the connections of streamed sources. Without it, Subscribe refuses their feeds.
+	Streams StreamHost
 	// VerifyRecord replaces the function of that name, so that peers in one
 	// process can share the results of identical checks. It may be nil.
 	VerifyRecord func(feed wire.FeedID, descriptor *record.Descriptor, encoded []byte) (*record.Record, error)

@@ -15,6 +15,19 @@ const (
 	MaxParameterBytes = 512
 )
 
+// Stream says whether a source pushes its versions over a connection, and how that gains a feed.
+type Stream uint8
+
+// The kinds of stream.
+const (
+	// StreamNone is a source that answers requests.
+	StreamNone Stream = iota
+	// StreamFixed needs a new connection for another list of feeds.
+	StreamFixed
+	// StreamExtensible can subscribe an open connection to further feeds.
+	StreamExtensible
+)
+
 // Batch declares that one request can name several feeds. Feeds share requests if their
 // descriptors agree in Source, Provider, PublicKey, Proof, Endpoint, Batch.Limit and the kind of their timing.
 type Batch struct {
@@ -24,7 +37,12 @@ type Batch struct {
 	Parameter string
 	// GroupLevel is zero in a feed's descriptor. The core sets it in the descriptors that it derives for groups of feeds.
 	GroupLevel uint8
+	// Stream makes a request a connection that carries its feeds. Limit may then be 1.
+	Stream Stream
 }
+
+// IsStreamed reports whether d describes a feed, or a group of feeds, whose versions arrive over a connection.
+func (d *Descriptor) IsStreamed() bool { return d.Batch.Stream != StreamNone }
 
 // IsBatched reports whether d describes a feed that is requested in batches.
 func (d *Descriptor) IsBatched() bool { return d.Batch.Limit != 0 && d.Batch.GroupLevel == 0 }
@@ -48,7 +66,9 @@ func (d *Descriptor) GetParameter() string {
 func (b *Batch) validate(contract *Contract) error {
 	switch {
 	case *b == Batch{}:
-	case b.Limit < 2 || b.Limit > MaxBatchLimit:
+	case b.Stream > StreamExtensible:
+		return errors.New("unknown Batch.Stream " + strconv.Itoa(int(b.Stream)))
+	case b.Limit < 1 || (b.Limit < 2 && b.Stream == StreamNone) || b.Limit > MaxBatchLimit:
 		return errors.New("Batch.Limit is " + strconv.Itoa(b.Limit) + ", expected 2 to 1000")
 	case len(b.Parameter) > MaxParameterBytes:
 		return errors.New("Batch.Parameter has " + strconv.Itoa(len(b.Parameter)) + " bytes, expected at most 512")
@@ -65,10 +85,16 @@ func (b *Batch) encode(w *wire.Writer) {
 		w.PutString(b.Parameter)
 		w.PutByte(b.GroupLevel)
 	}
+	if b.Stream != StreamNone {
+		w.PutByte(byte(b.Stream))
+	}
 }
 
 func (b *Batch) decode(r *wire.Reader) {
 	if len(r.Bytes) > 0 {
 		*b = Batch{Limit: r.GetCount(MaxBatchLimit), Parameter: string(r.GetBytes()), GroupLevel: r.GetByte()}
+	}
+	if len(r.Bytes) > 0 {
+		b.Stream = Stream(r.GetByte())
 	}
 }

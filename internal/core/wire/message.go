@@ -59,6 +59,7 @@ const (
 	MsgSlot
 	MsgEntry
 	MsgUnverified
+	MsgHeartbeat
 	MessageTypeCount
 )
 
@@ -68,7 +69,7 @@ func ListMessageNames() []string {
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
 		"report", "slot_query", "slot_offer",
 		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified",
+		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "heartbeat",
 	}
 }
 
