@@ -30,6 +30,8 @@ const (
 	MsgReport
 	MsgSlotQuery
 	MsgSlotOffer
+	MsgFeedList
+	MsgStandby
 	MsgUpdate
 	MsgPull
 	MsgChildUpdate
@@ -67,7 +69,7 @@ const (
 func ListMessageNames() []string {
 	return []string{
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
-		"report", "slot_query", "slot_offer",
+		"report", "slot_query", "slot_offer", "feed_list", "standby",
 		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "find", "found", "offer", "answer", "claim",
 		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "heartbeat",
 	}
