@@ -13,7 +13,7 @@ import (
 // feed is an update with only that feed, so Pyth's contracts accept it too.
 func init() {
 	register(&Scheme{
-		Name: "pyth-hermes", Algorithm: Secp256k1, ResponseMember: "binary",
+		Name: "pyth-hermes", Algorithm: Secp256k1, ResponseMember: "binary", StreamPath: "/v2/updates/price/stream",
 		// Set 1.
 		ProductionSigners: buildSignerSet(3, "13edc776d3063549fdb0702af182edc905a539d4 3af088854bb768065f4929e5bbdfa4cbb04c9af9 "+
 			"41534bb176e461a3fb30479400f210549ecce638 44a3e8f6a382412cf6bb90a3f8106e68977476c9 6502987b62f21cab7eb5ccd8f0173084b60d5b41"),

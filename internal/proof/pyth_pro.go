@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -24,6 +25,7 @@ func registerPro(name string, algorithm Algorithm, productionKey string, f *proF
 	register(&Scheme{
 		Name: name, Algorithm: algorithm, ResponseMember: f.name, ProductionSigners: buildSignerSet(1, productionKey),
 		ParseID: parseProID, BuildRequest: f.buildRequest, Cut: f.cutUpdate, Parse: f.parseProof, GetSigned: f.getSigned,
+		StreamPath: "/v1/stream", BuildSubscription: f.buildSubscription,
 		BaseProofBytes: len(f.magic) + f.signatureBytes + 2 + proPayloadHeadBytes, ProofBytesPerFeed: proFeedBytes,
 	})
 }
@@ -62,13 +64,27 @@ func parseProID(id string) (string, error) {
 
 // buildRequest asks for the slowest channel, which every feed supports.
 func (f *proFormat) buildRequest(names []string) Request {
-	body := `{"priceFeedIds":[` + strings.Join(names, ",") + `],"formats":["` + f.name +
-		`"],"properties":["price","exponent","confidence","feedUpdateTimestamp"],"channel":"fixed_rate@1000ms","jsonBinaryEncoding":"base64","parsed":false`
-	if len(names) > 1 {
+	return Request{Path: "/v1/latest_price", Body: "{" + f.buildQuery(names, "fixed_rate@1000ms", len(names) > 1) + "}"}
+}
+
+// buildSubscription asks for the slowest channel that keeps period.
+func (f *proFormat) buildSubscription(subscriptionID int, names []string, period time.Duration) string {
+	channel := "fixed_rate@1000ms"
+	if period < time.Second {
+		channel = "fixed_rate@200ms"
+	}
+	return `{"type":"subscribe","subscriptionId":` + strconv.Itoa(subscriptionID) + `,"deliveryFormat":"json",` + f.buildQuery(names, channel, true) + "}"
+}
+
+// buildQuery returns the JSON members that a request and a subscription have in common.
+func (f *proFormat) buildQuery(names []string, channel string, ignoresInvalidFeeds bool) string {
+	body := `"priceFeedIds":[` + strings.Join(names, ",") + `],"formats":["` + f.name +
+		`"],"properties":["price","exponent","confidence","feedUpdateTimestamp"],"channel":"` + channel + `","jsonBinaryEncoding":"base64","parsed":false`
+	if ignoresInvalidFeeds {
 		// One unknown or unentitled feed would fail the request for all.
 		body += `,"ignoreInvalidFeeds":true`
 	}
-	return Request{Path: "/v1/latest_price", Body: body + "}"}
+	return body
 }
 
 func readLittleEndian(r *wire.Reader, size int) (value uint64) {

@@ -10,6 +10,7 @@ package proof
 import (
 	"errors"
 	"strconv"
+	"time"
 )
 
 // Errors of a Scheme and of Verifier.Verify.
@@ -35,6 +36,11 @@ type Scheme struct {
 	ParseID func(id string) (name string, err error)
 	// BuildRequest returns the request for the latest update of one or more feeds.
 	BuildRequest func(names []string) Request
+	// StreamPath replaces the Path of BuildRequest for a stream, whose messages have the form of a response.
+	StreamPath string
+	// BuildSubscription returns the message that adds feeds to a WebSocket, with an update at least every period.
+	// It is nil if the stream is one of server-sent events, whose feeds are in the Query.
+	BuildSubscription func(subscriptionID int, names []string, period time.Duration) string
 	// ResponseMember is the member of the response that is {"encoding": "hex" or "base64", "data": an update or an array of them}.
 	ResponseMember string
 	// Cut returns the smallest proof of each feed in update. It verifies nothing.

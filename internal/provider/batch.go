@@ -101,6 +101,12 @@ func BuildBatchRequest(feeds []*Feed, fetch driver.FetchRequest) Request {
 	}
 	request := Request{URL: source.url.expand(feeds[0].parameters, true), Headers: slices.Clone(source.headers)}
 	source.format.completeRequest(&request, feeds, fetch)
+	if t := source.stream; t != nil {
+		request.IsWebSocket, request.Protocols = t.isWebSocket, t.protocols
+		if !t.isWebSocket && findHeader(request.Headers, "Accept") == "" {
+			request.Headers = append(request.Headers, Header{Name: "Accept", Value: "text/event-stream"})
+		}
+	}
 	if request.Body != nil && findHeader(request.Headers, "Content-Type") == "" {
 		request.Headers = append(request.Headers, Header{Name: "Content-Type", Value: "application/json"})
 	}
@@ -133,20 +139,27 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 	}
 	readCacheHeaders(&result.FetchResult, response.Headers)
 	for index := range feeds {
-		item, err := readItem(index)
-		if err == nil && len(item.Content) > record.MaxContentBytes {
-			item.Outcome, err = driver.OutcomeRejected, itemError{errors.New("content has " + strconv.Itoa(len(item.Content)) + " bytes, expected at most 262144"), driver.ItemErrorOversized}
-		}
+		item, err := classifyItem(readItem(index))
 		if err == nil {
 			item.Age, item.HasAge, item.MaxAge, item.AgeBound, item.Date = result.Age, result.HasAge, result.MaxAge, result.AgeBound, result.Date
-		} else if item.Outcome == driver.OutcomeRejected {
-			item = driver.FetchResult{Outcome: driver.OutcomeRejected, ItemError: getItemError(err, driver.ItemErrorInvalid)}
-		} else {
-			item = driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: getItemError(err, driver.ItemErrorInvalid)}
 		}
 		result.Items, result.ItemErrors = append(result.Items, item), append(result.ItemErrors, err)
 	}
 	return result, nil
+}
+
+// classifyItem applies the size limit to what an itemReader has returned, and gives a failure its ItemError.
+func classifyItem(item driver.FetchResult, err error) (driver.FetchResult, error) {
+	if err == nil && len(item.Content) > record.MaxContentBytes {
+		item.Outcome, err = driver.OutcomeRejected, itemError{errors.New("content has " + strconv.Itoa(len(item.Content)) + " bytes, expected at most 262144"), driver.ItemErrorOversized}
+	}
+	if err == nil {
+		return item, nil
+	}
+	if item.Outcome != driver.OutcomeRejected {
+		item.Outcome = driver.OutcomeFailed
+	}
+	return driver.FetchResult{Outcome: item.Outcome, ItemError: getItemError(err, driver.ItemErrorInvalid)}, err
 }
 
 // containsAny reports whether text has one of the space-separated lower-case words, in any letter case.

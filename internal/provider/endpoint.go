@@ -28,11 +28,13 @@ func (s *Source) readEndpoint(root section) {
 	url, group := root.getString("url", ""), root.getString("endpointGroup", "")
 	s.url = s.addRequestTemplate(url)
 	_, remainder, _ := strings.Cut(s.url[0], "://")
-	isAbsolute := isAbsoluteURL(s.url[0])
+	isAbsolute := isAbsoluteURL(s.url[0]) || isWebSocketURL(s.url[0])
 	isRelative := len(url) > 1 && url[0] == '/' && !strings.ContainsAny(url[1:2], `/\{`)
 	switch {
 	case url == "":
 		root.fail("url", "is missing")
+	case isWebSocketURL(url) && s.stream == nil:
+		root.fail("url", "is a WebSocket, which needs the key stream")
 	case !isAbsolute && !isRelative:
 		root.fail("url", "must start with http://, https:// or, in a browser, /path")
 	case isRelative && group == "": // The browser's bindings pass the resolved URL as the group.
@@ -54,6 +56,9 @@ func (s *Source) readEndpoint(root section) {
 // hashEndpoint needs s.format and s.batch.
 func (s *Source) hashEndpoint(root section) [record.EndpointBytes]byte {
 	identity := appendQuoted([]byte("fetchmesh endpoint 1"), normalizeURL(cmp.Or(root.getString("endpointGroup", ""), root.getString("url", ""))))
+	if s.stream != nil {
+		identity = append(identity, s.stream.identity...)
+	}
 	sum := sha256.Sum256(append(s.format.appendIdentity(identity), s.batch.identity...))
 	return [record.EndpointBytes]byte(sum[:record.EndpointBytes])
 }
@@ -94,14 +99,14 @@ func isAbsoluteURL(text string) bool {
 // normalizeURL removes the user information, and the differences of spelling in the scheme, the
 // host and the port (RFC 3986, section 6.2.3). It returns any text but an absolute URL unchanged.
 func normalizeURL(text string) string {
-	if !isAbsoluteURL(text) {
+	if !isAbsoluteURL(text) && !isWebSocketURL(text) {
 		return text
 	}
 	scheme, remainder, _ := strings.Cut(text, "://")
 	end := strings.IndexAny(remainder+"/", "/?")
 	scheme, host := strings.ToLower(scheme), strings.ToLower(remainder[strings.LastIndexByte(remainder[:end], '@')+1:end])
 	defaultPort := ":80"
-	if scheme == "https" {
+	if scheme == "https" || scheme == "wss" {
 		defaultPort = ":443"
 	}
 	return scheme + "://" + strings.TrimSuffix(host, defaultPort) + "/" + strings.TrimPrefix(remainder[end:], "/")

@@ -44,6 +44,9 @@ type Request struct {
 	Body    []byte
 	// IsStream means that the body of a 200 response has one JSON document per line.
 	IsStream bool
+	// IsWebSocket means that the request is the handshake of a WebSocket with the subprotocols Protocols.
+	IsWebSocket bool
+	Protocols   []string
 }
 
 // Response is an HTTP response.

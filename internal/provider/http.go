@@ -53,7 +53,8 @@ type field struct {
 }
 
 func (s *Source) readHTTP(root section) *httpFormat {
-	root.checkKeys(commonKeys + "feed method body response hasReorgs")
+	root.checkKeys(commonKeys + "feed method body response hasReorgs stream")
+	s.readHTTPStream(root)
 	f := &httpFormat{method: "GET"}
 	if root.has("feed") {
 		f.name = s.addTemplate(root.getString("feed", ""))
@@ -70,7 +71,7 @@ func (s *Source) readHTTP(root section) *httpFormat {
 	}
 	if timing := s.readTiming(root); s.Contract.Timing == record.TimingLongPoll {
 		f.afterParameter = escapeComponent(cmp.Or(timing.getString("afterParameter", ""), "after"))
-	} else if timing.object == nil && s.PollInterval != 0 {
+	} else if timing.object == nil && s.PollInterval != 0 && s.stream == nil {
 		s.Contract.Timing, s.Contract.Period = record.TimingSampled, s.PollInterval
 	}
 

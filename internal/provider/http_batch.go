@@ -31,7 +31,8 @@ func (f *httpFormat) readBatch(root section, s *Source) {
 	batch, rules := root.getSection("batch"), &s.batch
 	batch.checkKeys("parameter limit separator items itemKey allowedValues allowedPattern")
 	rules.parameter = batch.getString("parameter", "")
-	isInRequest := slices.Contains(s.url.listNames(), rules.parameter) || f.body != nil && f.body.hasPlaceholder(rules.parameter, true)
+	isInRequest := slices.Contains(s.url.listNames(), rules.parameter) || f.body != nil && f.body.hasPlaceholder(rules.parameter, true) ||
+		s.stream != nil && s.stream.subscribe != nil && s.stream.subscribe.hasPlaceholder(rules.parameter, true)
 	if !isInRequest || s.secrets[rules.parameter] != "" {
 		batch.fail("parameter", "is "+quote(rules.parameter)+", expected the name of a parameter in url or body")
 	}
@@ -47,7 +48,7 @@ func (f *httpFormat) readBatch(root section, s *Source) {
 		batch.fail("items", "needs batch.itemKey")
 	case len(parseTemplate(items+"."+itemKey)) > 1:
 		batch.fail("items", "or batch.itemKey has a placeholder, expected a fixed path")
-	case !f.batch.hasItems && !f.content.hasPlaceholder(rules.parameter):
+	case !f.batch.hasItems && !f.content.hasPlaceholder(rules.parameter) && (s.stream == nil || !s.stream.match.hasPlaceholder(rules.parameter)):
 		batch.fail("itemKey", "is missing and response.content lacks {"+rules.parameter+"}, so every feed would get the same content")
 	}
 	rules.addIdentity(rules.parameter, separator, items, strconv.FormatBool(f.batch.hasItems)+itemKey, patternText)
@@ -76,17 +77,19 @@ func (n *node) hasPlaceholder(name string, includesArrays bool) bool {
 		slices.ContainsFunc(n.children, func(child *node) bool { return child.hasPlaceholder(name, includesArrays) })
 }
 
+// listBatchValues returns the values of the batched parameter. They are sorted for a stable URL, whose preflight a browser can cache.
+func listBatchValues(feeds []*Feed) (values []string) {
+	for _, feed := range feeds {
+		values = append(values, feed.parameters[feed.Source.batch.parameter])
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
+}
+
 // expandLists sets the URL and the body of a request for feeds.
 func (f *httpFormat) expandLists(request *Request, feeds []*Feed) {
 	source := feeds[0].Source
-	name := source.batch.parameter
-	var values []string
-	for _, feed := range feeds {
-		values = append(values, feed.parameters[name])
-	}
-	// Sorted values give a stable URL, whose preflight a browser can cache.
-	slices.Sort(values)
-	values = slices.Compact(values)
+	name, values := source.batch.parameter, listBatchValues(feeds)
 	escaped := make([]string, len(values))
 	for index, value := range values {
 		escaped[index] = escapeComponent(value)
@@ -129,11 +132,15 @@ func (f *httpFormat) hasErrorPerItem(parameter string) bool {
 }
 
 // selectItem returns a copy of n in which the array at path has only its first element for value, or nil without one.
+// An object at path is the only element, as in a stream's message.
 func (b *httpBatch) selectItem(n *node, path []string, value string) *node {
 	if n == nil {
 		return nil
 	}
 	result := *n
+	if len(path) == 0 && n.kind == jsonparser.Object && isSameItemKey(n.findText(b.itemKey...), value) {
+		return n
+	}
 	if len(path) == 0 {
 		index := slices.IndexFunc(n.children, func(item *node) bool { return isSameItemKey(item.findText(b.itemKey...), value) })
 		if n.kind != jsonparser.Array || index < 0 {

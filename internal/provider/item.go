@@ -23,16 +23,21 @@ type item struct {
 	shared []byte
 }
 
-// setBatch makes f a batched feed, if its source has batches and allows f in one.
+// setBatch makes f a batched feed, if its source has batches and allows f in one. Any other feed of a stream is a batch of its own.
 func (f *Feed) setBatch() {
-	if f.Source.batch.limit == 0 {
-		return
+	d, described := f.Descriptor, item{}
+	if f.Source.batch.limit != 0 {
+		described = f.Source.format.describeItem(f)
 	}
-	described := f.Source.format.describeItem(f)
+	if f.Source.stream != nil {
+		d.Batch.Stream = f.Source.stream.kind
+	}
 	if described.limit < 2 || len(described.parameter) > record.MaxParameterBytes {
-		return
+		if !d.IsStreamed() {
+			return
+		}
+		described = item{parameter: d.Name, limit: 1, shared: []byte(d.Name)}
 	}
-	d := f.Descriptor
 	if d.Batch.Limit = described.limit; described.parameter != d.Name {
 		d.Batch.Parameter = described.parameter
 	}
@@ -43,7 +48,10 @@ func (f *Feed) setBatch() {
 // ResolveItem returns the feed that differs from the batched feed f in its parameter, or nil
 // if the declaration does not allow that one in a request with f. parameter may be any bytes.
 func (f *Feed) ResolveItem(parameter string) *Feed {
-	resolved := f.Source.format.buildItem(f, parameter)
+	resolved := f
+	if f.Descriptor.Batch.Limit != 1 {
+		resolved = f.Source.format.buildItem(f, parameter)
+	}
 	if resolved == nil || resolved.Descriptor.Batch.Limit != f.Descriptor.Batch.Limit || resolved.Descriptor.GetParameter() != parameter {
 		return nil
 	}

@@ -28,7 +28,7 @@ const (
 type oracleFormat struct{ scheme *proof.Scheme }
 
 func (s *Source) readOracle(root section) *oracleFormat {
-	root.checkKeys(commonKeys + "scheme signers")
+	root.checkKeys(commonKeys + "scheme signers stream")
 	names := proof.ListSchemeNames()
 	if !root.has("scheme") {
 		root.fail("scheme", "is missing, expected one of: "+strings.Join(names, " "))
@@ -50,7 +50,9 @@ func (s *Source) readOracle(root section) *oracleFormat {
 	} else if s.Contract.Timing != record.TimingSampled {
 		timing.fail("mode", `must be "sampled": an oracle signs new prices continuously`)
 	}
-	return &oracleFormat{scheme}
+	format := &oracleFormat{scheme}
+	s.readOracleStream(root, format)
+	return format
 }
 
 // readSignerSet reads keys for algorithm or, if that is zero, for the one that the first key fits.
@@ -130,15 +132,24 @@ func (f *oracleFormat) readBatch(root section, s *Source) {
 	s.batch.setAllowedValues(names)
 }
 
-func (f *oracleFormat) completeRequest(request *Request, feeds []*Feed, _ driver.FetchRequest) {
-	var names []string
+// listNames returns the distinct names of feeds, sorted.
+func listNames(feeds []*Feed) (names []string) {
 	for _, feed := range feeds {
 		names = append(names, feed.Descriptor.Name)
 	}
 	slices.Sort(names)
-	names = slices.Compact(names)
-	built := f.scheme.BuildRequest(names)
+	return slices.Compact(names)
+}
+
+func (f *oracleFormat) completeRequest(request *Request, feeds []*Feed, _ driver.FetchRequest) {
+	built := f.scheme.BuildRequest(listNames(feeds))
 	base, query, _ := strings.Cut(request.URL, "?")
+	if feeds[0].Source.stream != nil {
+		if built.Path, built.Body = f.scheme.StreamPath, ""; strings.HasSuffix(base, "/stream") {
+			// Pyth Pro serves the same messages under more than one path.
+			built.Path = ""
+		}
+	}
 	request.Method, request.URL = "GET", strings.TrimSuffix(strings.TrimSuffix(base, "/"), built.Path)+built.Path
 	if query = strings.Trim(query+"&"+built.Query, "&"); query != "" {
 		request.URL += "?" + query
@@ -159,6 +170,11 @@ func (f *oracleFormat) cutResponse(body []byte) (items []proof.Item, outcome dri
 	if err != nil {
 		return nil, driver.OutcomeFailed, errors.New("response: " + err.Error())
 	}
+	return f.cutDocument(document)
+}
+
+// cutDocument is cutResponse for a parsed response or message.
+func (f *oracleFormat) cutDocument(document *node) (items []proof.Item, outcome driver.Outcome, err error) {
 	member := f.scheme.ResponseMember
 	data := document.find(member, "data")
 	if data.isAbsent() {

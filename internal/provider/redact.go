@@ -20,6 +20,9 @@ func (s *Source) listCredentials() (credentials []string) {
 		// A scheme such as "Bearer" comes before the credential.
 		credentials = append(credentials, header.Value[strings.LastIndexByte(header.Value, ' ')+1:])
 	}
+	if s.stream != nil {
+		credentials = append(credentials, s.stream.protocols...)
+	}
 	url := s.url.String()
 	if userInformation, _, hasUser := strings.Cut(getAuthority(url), "@"); hasUser {
 		credentials = append(credentials, strings.Split(userInformation, ":")...)

@@ -51,6 +51,8 @@ type Source struct {
 	batch     batchRules
 	// proxy is set if requests go to a signing proxy. url and headers are then unused.
 	proxy *proxySettings
+	// stream is set if the provider pushes its versions.
+	stream *streamSettings
 }
 
 // GetSchemeName returns the scheme of a source of the kind "oracle", and otherwise "".
@@ -90,7 +92,9 @@ func ParseSource(document []byte) (*Source, error) {
 	if object.kind != jsonparser.Object {
 		return nil, errors.New("source has type " + object.kind.String() + ", expected object")
 	}
-	if !object.find("proxy").isAbsent() {
+	if stream := object.find("stream"); !object.find("proxy").isAbsent() && !stream.isAbsent() && stream.text != "false" {
+		return nil, describeSourceError(object.findText("key"), errors.New("stream excludes proxy: the signing proxy only answers requests, so remove one of them"))
+	} else if !object.find("proxy").isAbsent() {
 		return parseProxyClient(object)
 	}
 	return parseSourceObject(object)
@@ -144,11 +148,15 @@ func parseSourceObject(object *node) (*Source, error) {
 		}
 	}
 	if http, ok := source.format.(*httpFormat); ok {
-		http.checkAgainstSource(root, source)
+		if http.checkAgainstSource(root, source); source.stream != nil {
+			http.checkHTTPStream(root, source)
+		}
 	} else if len(source.ParameterNames) > 0 {
 		root.fail("url", "has the placeholder {"+source.ParameterNames[0]+"}, expected its value in secrets")
 	} else if source.policy != nil {
-		source.ParameterNames = []string{oracleParameter}
+		if source.ParameterNames = []string{oracleParameter}; source.stream != nil && source.stream.isWebSocket {
+			source.moveTokenToProtocols(root)
+		}
 	}
 	if err == nil {
 		err = source.buildDescriptor("").Validate()
