@@ -40,15 +40,19 @@ type Config struct {
 	// up to which feeds with unknown publish times may poll. A higher value
 	// lowers their stale time. Values above schedule.MaxBudget have its effect.
 	RequestBudget float64
+	// OptionalRequestBudget is the mean of requests per update, over a provider's feeds, up to which
+	// the most watched feeds get a second simultaneous fetcher. That lowers their tail latency. 1 means none.
+	OptionalRequestBudget float64
 }
 
 // DefaultConfig returns the parameters with which the promises are tested.
 func DefaultConfig() Config {
 	return Config{
-		Delivery:      DeliveryStandingPull,
-		MaxLinkCount:  64,
-		Retention:     10 * time.Minute,
-		RequestBudget: 1.43,
+		Delivery:              DeliveryStandingPull,
+		MaxLinkCount:          64,
+		Retention:             10 * time.Minute,
+		RequestBudget:         1.43,
+		OptionalRequestBudget: 1.25,
 	}
 }
 
@@ -63,6 +67,8 @@ func (c Config) Validate() error {
 		return errors.New("invalid Retention " + c.Retention.String() + ", expected over 0s and at most 24h")
 	case !(c.RequestBudget >= 1 && c.RequestBudget <= 8):
 		return errors.New("RequestBudget is " + strconv.FormatFloat(c.RequestBudget, 'g', -1, 64) + ", expected 1 to 8")
+	case !(c.OptionalRequestBudget >= 1 && c.OptionalRequestBudget <= 1.5):
+		return errors.New("OptionalRequestBudget is " + strconv.FormatFloat(c.OptionalRequestBudget, 'g', -1, 64) + ", expected 1 to 1.5")
 	}
 	return nil
 }

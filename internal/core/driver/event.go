@@ -58,11 +58,13 @@ type Stats struct {
 	LinkCount int
 	// PeerCountEstimate is the gossiped estimate of the number of routers.
 	PeerCountEstimate float64
-	WatchedFeedCount  int
-	RelayedFeedCount  int
-	HeldVersionCount  int
-	PaidRequestCount  uint64
-	DisplayCount      uint64
+	// RequestsPerMinuteEstimate is the rate of paid requests for public feeds in the whole component, or zero while it is unknown.
+	RequestsPerMinuteEstimate float64
+	WatchedFeedCount          int
+	RelayedFeedCount          int
+	HeldVersionCount          int
+	PaidRequestCount          uint64
+	DisplayCount              uint64
 	// SharedDisplayCount counts displayed versions that another peer fetched.
 	SharedDisplayCount uint64
 	SentBytes          uint64

@@ -39,6 +39,8 @@ const (
 	MsgStore
 	MsgStoreAck
 	MsgStoreQuery
+	MsgUsage
+	MsgThreshold
 	MsgFind
 	MsgFound
 	MsgOffer
@@ -70,7 +72,7 @@ func ListMessageNames() []string {
 	return []string{
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
 		"report", "slot_query", "slot_offer", "feed_list", "standby",
-		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "find", "found", "offer", "answer", "claim",
+		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "usage", "threshold", "find", "found", "offer", "answer", "claim",
 		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "heartbeat",
 	}
 }

@@ -93,7 +93,7 @@ func (t *tab) start() error {
 		t.feedIndexes[feed.ID] = feed.Index
 	}
 	options := node.Options{
-		Peer:           buildPeerOptions(t.config.Config, t.Tab),
+		Peer:           buildPeerOptions(t.workload.Configure(t.config.Config), t.Tab),
 		Trackers:       []string{t.config.TrackerURL},
 		Network:        webrtc.Options{BindAddress: t.config.BindAddress, WrapSocket: t.conditioner.wrapSocket},
 		StateDirectory: t.config.StateDirectory,

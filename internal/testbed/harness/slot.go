@@ -208,7 +208,7 @@ func (s *Slot) openTab() {
 
 	s.driver.StartTab()
 	peer, err := core.NewPeer(s.GetPeerTime(), driver.Options{
-		Config: s.harness.options.Config, Namespace: workload.Namespace, Seed: s.tab.Seed,
+		Config: s.harness.Workload.Configure(s.harness.options.Config), Namespace: workload.Namespace, Seed: s.tab.Seed,
 		WallClock: s.readWallClock(),
 		IsMobile:  s.tab.Class.IsMobile, VerifyRecord: s.harness.getVerifier(s.driver), Storage: s,
 	}, s.driver)

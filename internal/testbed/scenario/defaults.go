@@ -27,6 +27,7 @@ func NewDefault() *Scenario {
 			ReportsTime:              true,
 			IsSigned:                 true,
 			ColdConnectionRoundTrips: 3,
+			OptionalRequestBudget:    1.25,
 		},
 	}
 }

@@ -139,6 +139,8 @@ type Provider struct {
 	ReportsTime              bool
 	IsSigned                 bool
 	ColdConnectionRoundTrips int
+	// OptionalRequestBudget is the application's declaration of driver.Config.OptionalRequestBudget.
+	OptionalRequestBudget float64
 }
 
 // EventType is the value of an event's type key.

@@ -64,6 +64,7 @@ func (s *Scenario) decode(v value) error {
 			"reports_time":                bindBool(&s.Provider.ReportsTime),
 			"signed":                      bindBool(&s.Provider.IsSigned),
 			"cold_connection_round_trips": bindInteger(&s.Provider.ColdConnectionRoundTrips, 0, 100),
+			"optional_request_budget":     bindFloat(&s.Provider.OptionalRequestBudget, 1, 1.5),
 		}.decode,
 		"events": bindList(&s.Events, 0, decodeEvent),
 	}.decode(v)
