@@ -126,12 +126,14 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 		// Pyth refuses a whole request with "403 Not entitled" for one feed outside the key's plan.
 		if slices.Contains(divisibleStatuses, status) || status == 403 && containsAny(string(response.Body), "entitle") {
 			result.ItemError = driver.ItemErrorUnknown
+		} else {
+			result.IsUnauthorized = IsUnauthorizedStatus(status)
 		}
 	case len(response.Body) > MaxResponseBytes:
 		result.Outcome, result.ItemError, err = driver.OutcomeFailed, driver.ItemErrorOversized, errors.New("response has more than 2097152 bytes")
 	default:
 		readItem, result.Outcome, err = feeds[0].Source.parseBody(response, feeds)
-		result.ItemError = getItemError(err, driver.ItemErrorNone)
+		result.ItemError, result.IsUnauthorized = getItemError(err, driver.ItemErrorNone), isUnauthorizedRPCError(err)
 	}
 	if err != nil {
 		result.RetryAfter = parseRetryAfter(response.Headers)

@@ -129,14 +129,15 @@ func (c *Check) ParseResponse(response Response) (driver.FetchResult, error) {
 		outcome, err = c.acceptResult(value)
 	}
 	if err != nil {
-		return driver.FetchResult{Outcome: outcome, RetryAfter: parseRetryAfter(response.Headers)}, errors.New("cannot confirm " + c.subject + ": " + err.Error())
+		isUnauthorized := IsUnauthorizedStatus(response.Status) || isUnauthorizedRPCError(err)
+		return driver.FetchResult{Outcome: outcome, IsUnauthorized: isUnauthorized, RetryAfter: parseRetryAfter(response.Headers)}, errors.New("cannot confirm " + c.subject + ": " + err.Error())
 	}
 	return driver.FetchResult{}, nil
 }
 
 // FailBatch takes in the failure of c for a batch, and returns the error of the whole request. A rejection fails only the feeds that depend on c.
 func (c *Check) FailBatch(batch *BatchResult, failure driver.FetchResult, err error) error {
-	if failure.Outcome != driver.OutcomeRejected {
+	if failure.Outcome != driver.OutcomeRejected || failure.IsUnauthorized {
 		*batch = BatchResult{FetchResult: failure}
 		return err
 	}

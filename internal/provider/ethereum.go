@@ -225,7 +225,13 @@ func (f *ethereumFormat) completeRequest(request *Request, feeds []*Feed, _ driv
 // rpcError is the error member of a JSON-RPC response.
 type rpcError struct {
 	error
-	text string
+	text, code string
+}
+
+// isUnauthorizedRPCError reports whether err is an rpcError whose code is the HTTP status for rejected credentials.
+func isUnauthorizedRPCError(err error) bool {
+	failure, _ := err.(rpcError) //nolint:errorlint // Nothing wraps it, and errors.As needs reflection.
+	return failure.code == "401" || failure.code == "403"
 }
 
 // parseRPCResponse returns the result in the body of a response from source.
@@ -236,7 +242,7 @@ func parseRPCResponse(body []byte, source *Source) (*node, driver.Outcome, error
 	}
 	if failure := document.find("error"); !failure.isAbsent() {
 		text := string(failure.appendJSON(nil, nil))
-		return nil, classifyRPCError(failure), rpcError{errors.New("node returned the error " + quote(source.Redact(text))), text}
+		return nil, classifyRPCError(failure), rpcError{errors.New("node returned the error " + quote(source.Redact(text))), text, failure.findText("code")}
 	}
 	value := document.find("result")
 	if value.isAbsent() {

@@ -153,7 +153,7 @@ const (
 	OutcomeThrottled
 	// OutcomeFailed is HTTP 5xx, a network or CORS error, or an invalid response.
 	OutcomeFailed
-	// OutcomeRejected is an error that a retry does not fix, such as HTTP 401.
+	// OutcomeRejected is an error that a retry does not fix, such as HTTP 404.
 	OutcomeRejected
 )
 
@@ -165,6 +165,8 @@ type FetchResult struct {
 	IsHeartbeat bool
 	// HasUnknownSigners marks an OutcomeFailed of a batch whose proofs are from no signer set that this peer accepts.
 	HasUnknownSigners bool
+	// IsUnauthorized marks an OutcomeRejected whose cause is the caller's credentials or location, so that another peer may be served.
+	IsUnauthorized bool
 	// Version is ignored when Contract.IsUnversioned.
 	Version     uint64
 	Content     []byte // The Peer copies it.

@@ -178,13 +178,13 @@ func TestFailureBelongsToItsFetcherUntilAnotherDeviceHasIt(t *testing.T) {
 		failures []Failure
 		expected bool
 	}{
-		"one device, twice":      {[]Failure{{1, 0, true, false, false}, {1, 0, true, false, false}}, false},
-		"another feed fails too": {[]Failure{{1, 0, false, true, false}}, true},
-		"two devices":            {[]Failure{{1, 0, true, false, false}, {2, 0, false, false, false}}, true},
-		"two causes":             {[]Failure{{1, 0, true, false, false}, {2, 1, true, false, false}}, false},
-		"two unproven devices":   {[]Failure{{1, 0, false, false, false}, {2, 0, false, false, false}}, false},
-		"three unproven devices": {[]Failure{{1, 0, false, false, false}, {2, 0, false, false, false}, {3, 0, false, false, false}}, true},
-		"four devices":           {[]Failure{{1, 0, false, false, false}, {2, 1, false, false, false}, {3, 2, false, false, false}, {4, 0, false, false, false}}, true},
+		"one device, twice":      {[]Failure{{1, 0, true, false, false, false}, {1, 0, true, false, false, false}}, false},
+		"another feed fails too": {[]Failure{{1, 0, false, true, false, false}}, true},
+		"two devices":            {[]Failure{{1, 0, true, false, false, false}, {2, 0, false, false, false, false}}, true},
+		"two causes":             {[]Failure{{1, 0, true, false, false, false}, {2, 1, true, false, false, false}}, false},
+		"two unproven devices":   {[]Failure{{1, 0, false, false, false, false}, {2, 0, false, false, false, false}}, false},
+		"three unproven devices": {[]Failure{{1, 0, false, false, false, false}, {2, 0, false, false, false, false}, {3, 0, false, false, false, false}}, true},
+		"four devices":           {[]Failure{{1, 0, false, false, false, false}, {2, 1, false, false, false, false}, {3, 2, false, false, false, false}, {4, 0, false, false, false, false}}, true},
 	} {
 		var log FailureLog
 		var isFeedFailure bool

@@ -31,6 +31,8 @@ type Failure struct {
 	IsProviderWide bool
 	// MayLackSigners means that the provider may have answered correctly, with signers that the device does not know.
 	MayLackSigners bool
+	// IsUnauthorized means that the provider has rejected the device's credentials. Any number of those says nothing about other devices.
+	IsUnauthorized bool
 }
 
 // FailureLog holds the last failure of each device since the feed's last successful request.
@@ -38,10 +40,15 @@ type Failure struct {
 type FailureLog struct {
 	failures [maxFailureCount]Failure
 	count    int
+	// isLastUnauthorized means that the last failure had IsUnauthorized. Those are not listed.
+	isLastUnauthorized bool
 }
 
 // Add records failure, and reports whether it is the feed's.
 func (l *FailureLog) Add(failure Failure) (isFeedFailure bool) {
+	if l.isLastUnauthorized = failure.IsUnauthorized; failure.IsUnauthorized {
+		return false
+	}
 	// Each tab knows only its own successes, so one tab's failure must not replace another's proof.
 	failure.IsProven = failure.IsProven || slices.ContainsFunc(l.failures[:l.count], func(other Failure) bool { return other.Device == failure.Device && other.IsProven })
 	kept := slices.DeleteFunc(l.failures[:l.count], func(other Failure) bool { return other.Device == failure.Device })
@@ -60,6 +67,9 @@ func (l *FailureLog) Add(failure Failure) (isFeedFailure bool) {
 	}
 	return failure.IsProviderWide || weight >= feedFailureWeight || l.count == maxFailureCount
 }
+
+// IsLastUnauthorized reports whether the provider rejected the credentials of the feed's last request.
+func (l *FailureLog) IsLastUnauthorized() bool { return l.isLastUnauthorized }
 
 // LimitRetryAfter returns how much of one device's Retry-After applies to all. A provider that limits each
 // address serves the other devices, so only maxFailureCount of them show that it limits the whole account.
@@ -84,19 +94,23 @@ func (l *FailureLog) LimitRetryAfter(retryAfter time.Duration) time.Duration {
 func (f Failure) Encode(w *wire.Writer) {
 	w.PutUint32(f.Device)
 	w.PutByte(f.Kind)
-	w.PutFlags(f.IsProven, f.IsProviderWide, f.MayLackSigners)
+	w.PutFlags(f.IsProven, f.IsProviderWide, f.MayLackSigners, f.IsUnauthorized)
 }
 
 // DecodeFailure reads what Failure.Encode wrote.
 func DecodeFailure(r *wire.Reader) Failure {
 	failure := Failure{Device: r.GetUint32(), Kind: r.GetByte()}
-	r.GetFlags(&failure.IsProven, &failure.IsProviderWide, &failure.MayLackSigners)
+	r.GetFlags(&failure.IsProven, &failure.IsProviderWide, &failure.MayLackSigners, &failure.IsUnauthorized)
 	return failure
 }
 
 // Encode writes l.
 func (l *FailureLog) Encode(w *wire.Writer) {
-	w.PutByte(byte(l.count))
+	header := byte(l.count) << 1
+	if l.isLastUnauthorized {
+		header++
+	}
+	w.PutByte(header)
 	for _, failure := range l.failures[:l.count] {
 		failure.Encode(w)
 	}
@@ -104,7 +118,8 @@ func (l *FailureLog) Encode(w *wire.Writer) {
 
 // Decode reads what Encode wrote.
 func (l *FailureLog) Decode(r *wire.Reader) {
-	*l = FailureLog{count: r.GetCount(maxFailureCount)}
+	header := r.GetCount(maxFailureCount<<1 + 1)
+	*l = FailureLog{count: header >> 1, isLastUnauthorized: header&1 != 0}
 	for index := range l.count {
 		l.failures[index] = DecodeFailure(r)
 	}

@@ -201,7 +201,7 @@ func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
 	e.Group.Table.CountUnseenRequests(answer)
 	e.Group.OwnLedger.SettleBatch(q.ledgerID, o.ServedAt, ownUpdateCount, group.Descriptor.Contract.MinInterval)
 	e.Group.resultAt, o.batch.digest = p.Now, e.Group.Table.ComputeDigest()|1
-	p.updateCooldown(q, &o)
+	p.updateCooldown(q, result, &o)
 	volunteerAt := group.VolunteerAt
 	// The result is one packet, which the other members wait for.
 	if p.publishResult(group, &o, nil, q.isOvertaken); o.batch.hasRefusedItem {

@@ -26,13 +26,18 @@ type cooldown struct {
 	failedAt     wire.Time
 	failureCount uint8
 	status       driver.Status
+	// unauthorizedAt is when the provider first rejected this peer's credentials for the feed, or zero.
+	unauthorizedAt wire.Time
+	// calledAt is the time of the first call for volunteers that the peer has left to others for that reason.
+	calledAt wire.Time
 }
 
 // updateCooldown takes in the outcome of this peer's own request, and describes a failure in o.
-func (p *Protocol) updateCooldown(q *request, o *Observation) {
+func (p *Protocol) updateCooldown(q *request, result *driver.FetchResult, o *Observation) {
 	c, own := p.GetConnection(q.Feed), &q.Feed.cooldown
 	if !o.hasFailed() {
 		c.HasSucceeded, *own = true, cooldown{}
+		p.recordAcceptedCredentials(q.Feed)
 		return
 	}
 	device := p.Options.Device
@@ -50,6 +55,10 @@ func (p *Protocol) updateCooldown(q *request, o *Observation) {
 	own.failedAt, own.failureCount = p.Now, min(own.failureCount+1, 100)
 	own.status = o.getFailureStatus()
 	o.failure.MayLackSigners = o.hasUnknownSigners
+	if result.IsUnauthorized && o.outcome == driver.OutcomeRejected && !p.feeds.IsFetchedLocally(q.Feed.AsFeed()) {
+		o.failure.IsUnauthorized = true
+		p.recordRejectedCredentials(q.Feed)
+	}
 	if p.delivery.MayHaveOutdatedSigners(q.Feed.AsDelivery()) {
 		o.failure.MayLackSigners = true
 		// The failure shows little about the provider, and the member resigns as after a second one.
@@ -78,7 +87,7 @@ func getThrottleKey(f *Feed) feed.ProviderKey {
 
 // getCooldownEnd returns the time before which this peer's own failures and caps allow no request for f.
 func (p *Protocol) getCooldownEnd(f *Feed) wire.Time {
-	end := max(f.cooldown.until, p.caps.throttledUntil[getThrottleKey(f)])
+	end := max(f.cooldown.until, p.caps.throttledUntil[getThrottleKey(f)], p.getCredentialsRetryTime(f))
 	if end <= p.Now && !p.HasRequestToken(f) {
 		return p.Now + capCooldown
 	}

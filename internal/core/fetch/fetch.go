@@ -231,7 +231,7 @@ func (p *Protocol) completeFetch(q *request, result *driver.FetchResult) {
 			p.Host.CancelFetch(q.ID)
 		}
 	}
-	p.updateCooldown(q, &o)
+	p.updateCooldown(q, result, &o)
 	if current.Compare(f.Record) > 0 && current.HasContent {
 		p.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: f.ID, Version: current.Version})
 	}

@@ -86,7 +86,7 @@ func (p *Protocol) shouldResign(f *Feed) bool {
 	switch {
 	case own.isFetchingLocally || len(members) == 0:
 		return false
-	case list.IsSurplus(p.ID):
+	case list.IsSurplus(p.ID) || p.shouldYieldToAuthorized(f):
 		return true
 	case p.isOverloaded() && !list.IsFirst(p.ID) && list.CountAvailable(p.Now) > 1:
 		f.VolunteerAt = max(f.VolunteerAt, p.Now+ReregistrationDelay)

@@ -27,6 +27,7 @@ type Protocol struct {
 	budgetIndex   int // The budget that was gossiped last.
 	steps         election.StepEstimator
 	caps          requestCaps
+	rejections    []credentialRejection
 	unstoredItems unstoredItems
 	// storedSplitEnd is the EndedAt of the split in storage.
 	storedSplitEnd wire.Time

@@ -50,7 +50,7 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 		return
 	}
 	f := p.openElectionFeed(watched)
-	if f == nil || f.Membership != nil {
+	if f == nil || f.Membership != nil || p.leavesCallToOthers(watched, f, level == election.CallEveryone && isUnserved) {
 		return
 	}
 	ticket, threshold := election.NewSeed(watched.ID, watched.Record).DrawTicket(p.ID), level.GetThreshold()

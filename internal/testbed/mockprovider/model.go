@@ -92,7 +92,7 @@ func (m *Model) ComputeHash(feed int, version uint64) [sha256.Size]byte {
 // content and signs, so it is the expensive step of a request.
 func (m *Model) BuildResult(reply Reply) driver.FetchResult {
 	if reply.Status != http.StatusOK && reply.Status != http.StatusNotModified {
-		return driver.FetchResult{Outcome: provider.ClassifyErrorStatus(reply.Status), RetryAfter: reply.RetryAfter}
+		return driver.FetchResult{Outcome: provider.ClassifyErrorStatus(reply.Status), IsUnauthorized: provider.IsUnauthorizedStatus(reply.Status), RetryAfter: reply.RetryAfter}
 	}
 	if reply.Items != nil {
 		result := driver.FetchResult{Outcome: driver.OutcomeContent}
