@@ -168,7 +168,7 @@ func (c *Connection) ParseRefusal(response Response) (driver.FetchResult, error)
 		return driver.FetchResult{Outcome: driver.OutcomeRejected}, errors.New("provider returned HTTP " + strconv.Itoa(response.Status) + " with Content-Type " +
 			quote(findHeader(response.Headers, "Content-Type")) + ", expected a WebSocket or text/event-stream")
 	}
-	return driver.FetchResult{Outcome: ClassifyErrorStatus(response.Status), RetryAfter: parseRetryAfter(response.Headers)},
+	return driver.FetchResult{Outcome: ClassifyErrorStatus(response.Status), RetryAfter: parseRetryAfter(response.Headers), IsUnauthorized: IsUnauthorizedStatus(response.Status)},
 		errors.New("provider returned HTTP " + strconv.Itoa(response.Status))
 }
 

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"math"
+	"net/http"
 	"slices"
 	"sort"
 )
@@ -18,13 +19,13 @@ func (f *feed) listRequests(span interval) []request {
 	return f.requests[findIndex(span.from):findIndex(span.until)]
 }
 
-// prepareRequests sorts the requests of f by time, and assigns each that was not answered with a
-// version to the version that was current when it arrived.
+// prepareRequests sorts the requests of f by time, and assigns each that was not answered with a version to the
+// version that was current when it arrived. One that has opened a stream has none: each version on it is a request of its own.
 func (f *feed) prepareRequests() {
 	slices.SortStableFunc(f.requests, func(a, b request) int { return cmp.Compare(a.TimeMicroseconds, b.TimeMicroseconds) })
 	for index := range f.requests {
 		r := &f.requests[index]
-		if publishedCount := f.countPublished(r.TimeMicroseconds); r.version == 0 && publishedCount > 0 {
+		if publishedCount := f.countPublished(r.TimeMicroseconds); r.version == 0 && publishedCount > 0 && r.Status != http.StatusSwitchingProtocols {
 			r.version = f.versions[publishedCount-1].number
 		}
 	}

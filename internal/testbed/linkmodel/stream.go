@@ -19,6 +19,8 @@ const (
 	BatchNameBytes = 8
 	// BatchItemBytes is the size of the fields around one content in the response to a batched request.
 	BatchItemBytes = 200
+	// StreamFrameBytes is the size of a stream's message without its items.
+	StreamFrameBytes = 40
 )
 
 // WebSocketRoundTripCount is the cost of a tracker connection: TCP, TLS and the upgrade.

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockstream"
 )
 
 const (
@@ -24,13 +26,20 @@ type object = map[string]any
 type Server struct {
 	// CountRequest is called with the status of each paid request. It may be nil.
 	CountRequest func(status int)
-	generation   atomic.Uint32
+	// Streams accepts the streams. AddRoutes creates it if it is nil.
+	Streams    *mockstream.Registry
+	generation atomic.Uint32
 }
 
 // AddRoutes adds the endpoints that docs/scenarios.md lists to routes.
 func (s *Server) AddRoutes(routes *http.ServeMux) {
 	routes.Handle("GET /v2/updates/price/latest", s.buildHandler(true, s.answerHermes))
 	routes.Handle("POST /v1/latest_price", s.buildHandler(true, s.answerPro))
+	if s.Streams == nil {
+		s.Streams = &mockstream.Registry{}
+	}
+	routes.HandleFunc("GET /v2/updates/price/stream", s.serveHermesStream)
+	routes.HandleFunc("GET /v1/stream", s.serveProStream)
 	routes.Handle("GET /signers", s.buildHandler(false, func(request *http.Request) (any, error) {
 		generation, err := s.parseGeneration(request)
 		return generation.ListSigners(), err
@@ -109,15 +118,22 @@ func (s *Server) answerHermes(request *http.Request) (any, error) {
 	return object{"binary": object{"encoding": encoding, "data": []string{text}}}, nil
 }
 
+// proQuery is what a request to Pyth Pro and a subscription have in common.
+type proQuery struct {
+	PriceFeedIDs                []uint32
+	Properties, Formats         []string
+	Channel, JSONBinaryEncoding string
+}
+
 func (s *Server) answerPro(request *http.Request) (any, error) {
-	var query struct {
-		PriceFeedIDs                []uint32
-		Properties, Formats         []string
-		Channel, JSONBinaryEncoding string
-	}
+	var query proQuery
 	if err := json.NewDecoder(request.Body).Decode(&query); err != nil {
 		return nil, err
 	}
+	return s.buildProBody(query, time.Now().Truncate(time.Second))
+}
+
+func (s *Server) buildProBody(query proQuery, at time.Time) (object, error) {
 	if query.Channel == "" || len(query.Properties) > len(proProperties) || len(query.Formats) > 2 {
 		return nil, errors.New("request is invalid, expected a channel, at most 4 properties and at most 2 formats")
 	}
@@ -126,7 +142,7 @@ func (s *Server) answerPro(request *http.Request) (any, error) {
 	}
 	body := object{}
 	for _, format := range query.Formats {
-		update, err := s.getGeneration().BuildProUpdate(format, query.PriceFeedIDs, query.Properties, time.Now().Truncate(time.Second))
+		update, err := s.getGeneration().BuildProUpdate(format, query.PriceFeedIDs, query.Properties, at)
 		if err != nil {
 			return nil, err
 		}

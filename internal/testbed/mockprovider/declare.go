@@ -2,17 +2,18 @@ package mockprovider
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"strings"
 
 	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // DeclareFeed declares feed in a source document, as an application would. It is
 // served at providerURL, and query is appended to the URL of each request.
 func DeclareFeed(feed *workload.Feed, providerURL, query string) (*provider.Feed, error) {
-	type object = map[string]any
 	descriptor, contract := feed.Descriptor, feed.Descriptor.Contract
 	trust := object{"trustPeers": true}
 	if descriptor.PublicKey != nil {
@@ -29,8 +30,11 @@ func DeclareFeed(feed *workload.Feed, providerURL, query string) (*provider.Feed
 		"maxVersionsPerSecond": contract.MaxVersionsPerSecond,
 	}
 	if descriptor.IsBatched() {
-		maps.Copy(keys, workload.DeclareBatch(feed.Group))
-		keys["url"] = providerURL + "/batch?ids={name}" + strings.Replace(query, "?", "&", 1)
+		maps.Copy(keys, workload.DeclareBatch(feed.Group, providerURL, descriptor.IsSigned()))
+		keys["url"] = fmt.Sprint(keys["url"]) + strings.Replace(query, "?", "&", 1)
+	}
+	if descriptor.IsStreamed() {
+		timing["mode"] = scenario.TimingNone
 	}
 	document, err := json.Marshal(keys)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockstream"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
@@ -65,6 +66,7 @@ type Server struct {
 	epoch    time.Time
 	counters *counters
 	controls *controls
+	streams  mockstream.Registry
 }
 
 // response is the wire form of a driver.FetchResult.
@@ -90,11 +92,15 @@ func NewServer(model *Model, options ServerOptions) *Server {
 	}
 	s.routes.HandleFunc("GET /feeds/{name}", s.serveFeed)
 	s.routes.HandleFunc("GET /batch", s.serveFeed)
+	s.routes.HandleFunc("GET /stream", s.buildStreamHandler(envelopeDialect{}))
+	s.routes.HandleFunc("GET /binance/stream", s.buildStreamHandler(binanceDialect{}))
+	s.routes.HandleFunc("GET /hyperliquid/ws", s.buildStreamHandler(hyperliquidDialect{}))
+	s.routes.HandleFunc("POST /control/stream", s.streams.ServeControl)
 	s.routes.HandleFunc("GET /catalog", s.serveCatalog)
 	s.routes.HandleFunc("GET /stats", s.serveStats)
 	s.routes.HandleFunc("POST /control/outage", s.serveOutage)
 	s.routes.HandleFunc("POST /control/throttle", s.serveThrottle)
-	oracle := &mockoracle.Server{CountRequest: func(status int) {
+	oracle := &mockoracle.Server{Streams: &s.streams, CountRequest: func(status int) {
 		s.counters.countArrival()
 		s.counters.countStatus(status)
 	}}
@@ -164,11 +170,7 @@ func (s *Server) serveFeed(writer http.ResponseWriter, httpRequest *http.Request
 		s.counters.countRequest(part.Feed, tab)
 	}
 
-	isInOutage, rateLimit, outageStarted := s.controls.getState(request.ArrivedAt)
-	admission := http.StatusServiceUnavailable
-	if !isInOutage && request.ClassStatus == 0 {
-		admission = s.model.admitAtRate(request.ArrivedAt, min(rateLimit, s.model.workload.Scenario.Provider.RateLimit))
-	}
+	admission, outageStarted := s.admitRequest(&request)
 	for index, reply := range s.model.Respond(request, admission) {
 		select {
 		case <-time.After(reply.SentAt - s.getTime()):
@@ -191,6 +193,15 @@ func (s *Server) serveFeed(writer http.ResponseWriter, httpRequest *http.Request
 			panic(http.ErrAbortHandler)
 		}
 	}
+}
+
+// admitRequest is Model.Admit with the faults of the control endpoints. outageStarted is closed by the next outage.
+func (s *Server) admitRequest(request *Request) (admission int, outageStarted <-chan struct{}) {
+	isInOutage, rateLimit, outageStarted := s.controls.getState(request.ArrivedAt)
+	if isInOutage || request.ClassStatus != 0 {
+		return http.StatusServiceUnavailable, outageStarted
+	}
+	return s.model.admitAtRate(request.ArrivedAt, min(rateLimit, s.model.workload.Scenario.Provider.RateLimit)), outageStarted
 }
 
 // parseRequest fills in request, or returns an error with its HTTP status.

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"net/http"
 	"sync"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockstream"
 )
 
 // retainedVersionCount is the number of recent versions per feed whose requests Stats lists.
@@ -17,6 +19,8 @@ type Stats struct {
 	Statuses map[int]uint64 `json:"statuses"`
 	// Feeds has the feeds that were requested, by name.
 	Feeds map[int]FeedStats `json:"feeds"`
+	// Streams describes the WebSockets and the event streams.
+	Streams mockstream.Stats `json:"streams"`
 }
 
 // FeedStats counts the requests for one feed.
@@ -88,6 +92,7 @@ func (s *Server) GetStats() Stats {
 	s.counters.mutex.Lock()
 	defer s.counters.mutex.Unlock()
 	stats := s.counters.stats
+	stats.Streams = s.streams.GetStats()
 	stats.Statuses, stats.Feeds = maps.Clone(stats.Statuses), maps.Clone(stats.Feeds)
 	for index, feed := range stats.Feeds {
 		feed.Version, feed.Versions = s.model.GetVersion(index, s.getTime()), maps.Clone(feed.Versions)

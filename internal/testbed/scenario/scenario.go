@@ -93,6 +93,7 @@ const (
 	TimingHint     Timing = "hint"
 	TimingLongPoll Timing = "long_poll"
 	TimingNone     Timing = "none"
+	TimingStream   Timing = "stream"
 )
 
 // Content says what the bytes of a version are.

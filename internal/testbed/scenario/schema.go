@@ -97,7 +97,7 @@ func decodeGroup(v value) (Group, error) {
 		"missed_fraction": bindFraction(&group.MissedFraction),
 		"batch_limit":     bindInteger(&group.BatchLimit, 1, MaxFeedCount),
 		"aligned":         bindBool(&group.IsAligned),
-		"timing":          bindEnum(&group.Timing, TimingDeclared, TimingHint, TimingLongPoll, TimingNone),
+		"timing":          bindEnum(&group.Timing, TimingDeclared, TimingHint, TimingLongPoll, TimingNone, TimingStream),
 		"payload_bytes":   bindLogNormal(&group.PayloadBytes, bindFloat, 1, record.MaxContentBytes),
 		"ranks":           bindOptionalRange(&group.Ranks, defaultRanks, bindInteger, 1, MaxFeedCount),
 		"watchers":        bindOptionalRange(&group.Watchers, defaultWatchers, bindInteger, 0, 1000),

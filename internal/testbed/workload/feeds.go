@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -89,31 +90,40 @@ var getEndpoint = sync.OnceValue(func() [record.EndpointBytes]byte {
 	return source.Endpoint
 })
 
-// DeclareBatch returns the keys with which a source document declares the batches of group.
-func DeclareBatch(group *scenario.Group) map[string]any {
-	return map[string]any{
-		"batch": map[string]any{"parameter": "name", "limit": min(group.BatchLimit, record.MaxBatchLimit), "allowedPattern": "[0-9]{1,9}"},
-		"response": map[string]string{
-			"version": "{name}.version", "content": "{name}.content", "encoding": "base64", "publishedAt": "{name}.published_at",
-			"asOf": "{name}.as_of", "nextAt": "{name}.next_at", "signature": "{name}.signature",
-		},
+// DeclareBatch returns the keys with which a source document declares the batches or the stream of group, served at providerURL.
+func DeclareBatch(group *scenario.Group, providerURL string, isSigned bool) map[string]any {
+	response := map[string]string{
+		"version": "{name}.version", "content": "{name}.content", "encoding": "base64", "publishedAt": "{name}.published_at",
+		"asOf": "{name}.as_of", "nextAt": "{name}.next_at", "signature": "{name}.signature",
 	}
+	keys := map[string]any{
+		"batch":    map[string]any{"parameter": "name", "limit": min(group.BatchLimit, record.MaxBatchLimit), "allowedPattern": "[0-9]{1,9}"},
+		"response": response, "url": providerURL + "/batch?ids={name}",
+	}
+	if group.Timing == scenario.TimingStream {
+		stream := map[string]any{"subscribe": map[string]any{"subscribe": []string{"{name}"}}}
+		if response["unchanged"] = "{name}.unchanged"; !isSigned {
+			stream["heartbeat"], stream["heartbeatTime"] = map[string]bool{"heartbeat": true}, "time"
+		}
+		keys["stream"], keys["url"] = stream, "ws"+strings.TrimPrefix(providerURL, "http")+"/stream?ids={name}"
+	}
+	return keys
 }
 
-// computeBatchEndpoint is getEndpoint for the feeds of a group with batches.
-func computeBatchEndpoint(group *scenario.Group) [record.EndpointBytes]byte {
-	keys := DeclareBatch(group)
-	maps.Copy(keys, map[string]any{"key": "k", "scope": "private", "feed": "{name}", "url": "/batch?ids={name}", "endpointGroup": ProviderName})
+// describeBatchedFeed returns a descriptor with the Batch and the Endpoint of the feed name of a group with batches or a stream.
+func (w *Workload) describeBatchedFeed(group *scenario.Group, name string) *core.Descriptor {
+	keys := DeclareBatch(group, "http://provider", w.ProviderKey != nil)
+	maps.Copy(keys, map[string]any{"key": "k", "scope": "private", "feed": "{name}", "endpointGroup": ProviderName})
 	document, _ := json.Marshal(keys) // It has only strings and numbers.
 	source, err := provider.ParseSource(document)
 	if err != nil {
 		panic(err)
 	}
-	feed, err := source.NewFeed(map[string]string{"name": "0"})
+	feed, err := source.NewFeed(map[string]string{"name": name})
 	if err != nil {
 		panic(err)
 	}
-	return feed.Descriptor.Endpoint
+	return feed.Descriptor
 }
 
 func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
@@ -129,12 +139,13 @@ func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
 		contract.Timing = record.TimingHint
 	case scenario.TimingLongPoll:
 		contract.Timing = record.TimingLongPoll
-	case scenario.TimingNone:
+	case scenario.TimingNone, scenario.TimingStream:
 		contract.Timing = record.TimingNone
 	}
 	descriptor := &core.Descriptor{Source: feed.Group.Name, Name: strconv.Itoa(feed.Index), Provider: ProviderName, Contract: contract, Endpoint: getEndpoint()}
-	if feed.Group.BatchLimit > 1 {
-		descriptor.Batch.Limit, descriptor.Endpoint = min(feed.Group.BatchLimit, record.MaxBatchLimit), computeBatchEndpoint(feed.Group)
+	if feed.Group.BatchLimit > 1 || feed.Group.Timing == scenario.TimingStream {
+		declared := w.describeBatchedFeed(feed.Group, descriptor.Name)
+		descriptor.Batch, descriptor.Endpoint = declared.Batch, declared.Endpoint
 	}
 	if w.ProviderKey != nil {
 		descriptor.PublicKey = w.ProviderKey.Public().(ed25519.PublicKey)
