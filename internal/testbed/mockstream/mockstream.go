@@ -30,7 +30,7 @@ const (
 type Stats struct {
 	OpenedCount int `json:"opened"`
 	// Open has the path and the query of each open connection, sorted.
-	Open []string `json:"open"`
+	Open []string `json:"open,omitempty"`
 }
 
 // Registry has the open connections. Its zero value is empty, and it is safe for concurrent use.
@@ -182,7 +182,7 @@ func (c *Connection) Close() {
 func (r *Registry) GetStats() Stats {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	stats := Stats{OpenedCount: r.openedCount, Open: []string{}}
+	stats := Stats{OpenedCount: r.openedCount}
 	for c := range maps.Keys(r.connections) {
 		stats.Open = append(stats.Open, c.address)
 	}
