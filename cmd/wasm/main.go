@@ -16,7 +16,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
 )
 
 // wasmDriver implements driver.Host with the Worker's imports.
@@ -31,7 +30,7 @@ type wasmDriver struct {
 	requests      map[driver.RequestID]*request
 	// gets maps a pending Get to the page's id for it.
 	gets     map[driver.RequestID]uint32
-	trackers trackerGroup
+	trackers trackerSockets
 }
 
 var (
@@ -67,6 +66,7 @@ func beginCall(nowMs float64) *wasmDriver {
 	if d.now >= d.peer.NextDeadline() {
 		d.peer.HandleTimer(d.now)
 	}
+	d.runTrackerTimer()
 	return d
 }
 
@@ -93,7 +93,7 @@ func Start(nowMs, wallMs float64, device, trackerCount uint32, isMobile, isRecei
 	if err != nil {
 		panic("cannot create the peer: " + err.Error())
 	}
-	d.trackers = trackerGroup{codec: wire.NewCodec(d.namespace, d.peer.ID()), sockets: make([]trackerSocket, trackerCount)}
+	d.trackers.count = int(trackerCount)
 }
 
 // FinishCall completes the previous call, and returns the time at which to call handleTimer.
@@ -111,7 +111,7 @@ func FinishCall() float64 {
 	}
 	d.deferred = nil
 	d.reportFreshness()
-	return toMilliseconds(d.peer.NextDeadline())
+	return toMilliseconds(min(d.peer.NextDeadline(), d.trackers.getDeadline()))
 }
 
 //go:wasmexport handleTimer

@@ -75,23 +75,24 @@ func exchangeSignals(ctx context.Context, address, origin string) error {
 		client := tracker.Connect(tracker.ClientOptions{
 			URLs: []string{address}, Codec: wire.NewCodec(namespace, peer), Logger: slog.Default(),
 			HTTPClient: &http.Client{Transport: originTransport(origin)},
-			HandleOpen: func() {},
 			HandleMessage: func(message wire.Message) {
+				if message.Kind == wire.KindClosed {
+					cancel(errors.New("connection failed or ended; the log has the cause"))
+				}
 				select {
 				case messages <- message:
 				case <-ctx.Done():
 				}
 			},
-			HandleClosed: func() { cancel(errors.New("connection failed or ended; the log has the cause")) },
 		})
 		context.AfterFunc(ctx, client.Close)
-		client.Announce(nil) // The client sends it when it has connected.
+		client.Announce(nil, false) // The client sends it when it has connected.
 		expectMessage(wire.KindCount)
 		return client
 	}
 	answering := connect(1)
 	if ctx.Err() == nil {
-		connect(2).Announce([]driver.Signal{{OfferID: 1, Payload: payload}})
+		connect(2).Announce([]driver.Signal{{OfferID: 1, Payload: payload}}, false)
 		expectMessage(wire.KindOffer)
 		answering.Answer(driver.Signal{Peer: 2, OfferID: 1, Payload: payload})
 		expectMessage(wire.KindAnswer)

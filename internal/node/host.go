@@ -64,24 +64,20 @@ func (h host) newLinkHandler(id driver.LinkID) webrtc.Handler {
 func (h host) ConnectTracker() {
 	h.DisconnectTracker()
 	var client *tracker.Client
-	callIfCurrent := func(action func(now core.Time)) {
-		h.call(func(now core.Time) {
-			if h.tracker == client {
-				action(now)
-			}
-		})
-	}
 	client = tracker.Connect(tracker.ClientOptions{
-		URLs:          h.options.Trackers,
-		Codec:         wire.NewCodec(h.options.Peer.Namespace, h.peer.ID()),
-		HTTPClient:    h.options.TrackerClient,
-		Logger:        h.options.Logger,
-		HandleOpen:    func() { callIfCurrent(h.peer.HandleTrackerOpen) },
-		HandleMessage: func(message wire.Message) { callIfCurrent(func(now core.Time) { message.Deliver(now, h.peer) }) },
-		HandleClosed: func() {
-			callIfCurrent(func(now core.Time) {
-				h.DisconnectTracker()
-				h.peer.HandleTrackerClosed(now)
+		URLs:       h.options.Trackers,
+		Codec:      wire.NewCodec(h.options.Peer.Namespace, h.peer.ID()),
+		HTTPClient: h.options.TrackerClient,
+		Logger:     h.options.Logger,
+		HandleMessage: func(message wire.Message) {
+			h.call(func(now core.Time) {
+				if h.tracker != client {
+					return
+				}
+				if message.Kind == wire.KindClosed {
+					h.DisconnectTracker()
+				}
+				message.Deliver(now, h.peer)
 			})
 		},
 	})
@@ -100,7 +96,7 @@ func (h host) AnnounceToTracker(offers []driver.Signal) {
 		h.observeSent(offer.Payload)
 	}
 	if h.tracker != nil {
-		h.tracker.Announce(offers)
+		h.tracker.Announce(offers, true)
 	}
 }
 

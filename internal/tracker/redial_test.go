@@ -65,6 +65,6 @@ func TestServerClosesAStalledRequestAndKeepsWebSockets(t *testing.T) {
 		}
 		connection.Close()
 	}
-	member.Announce(nil)
+	member.Announce(nil, true)
 	member.expectEvent(wire.Message{Kind: wire.KindCount, PeerCount: 1})
 }

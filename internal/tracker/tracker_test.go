@@ -38,7 +38,7 @@ func waitUntil(t testing.TB, what string, condition func() bool) {
 	}
 }
 
-// testClient queues a Client's events: "open", "closed" and each wire.Message.
+// testClient queues a Client's events.
 type testClient struct {
 	*Client
 	t      *testing.T
@@ -49,9 +49,7 @@ func connectClient(t *testing.T, namespace string, peer core.PeerID, urls ...str
 	c := testClient{t: t, events: make(chan any, 100)}
 	c.Client = Connect(ClientOptions{
 		URLs: urls, Codec: wire.NewCodec(namespace, peer), Logger: slog.New(slog.DiscardHandler),
-		HandleOpen:    func() { c.events <- "open" },
 		HandleMessage: func(message wire.Message) { c.events <- message },
-		HandleClosed:  func() { c.events <- "closed" },
 	})
 	t.Cleanup(c.Close)
 	return c
@@ -77,8 +75,8 @@ func (c testClient) expectEvent(expected any) {
 
 func (c testClient) join(expectedCount int, offers ...driver.Signal) testClient {
 	c.t.Helper()
-	c.expectEvent("open")
-	c.Announce(offers)
+	c.expectEvent(wire.Message{Kind: wire.KindOpen})
+	c.Announce(offers, true)
 	c.expectEvent(wire.Message{Kind: wire.KindCount, PeerCount: expectedCount})
 	return c
 }
@@ -104,7 +102,7 @@ func TestOffersReachDistinctPeersAndAnswersReturn(t *testing.T) {
 		t.Errorf("the sum of the delivered offer ids is %d, expected 10 + 11", offerIDSum)
 	}
 	waitUntil(t, "two connections are left", func() bool { return server.GetStats().ConnectionCount == 2 })
-	newcomer.Announce(nil)
+	newcomer.Announce(nil, true)
 	newcomer.expectEvent(wire.Message{Kind: wire.KindCount, PeerCount: 1})
 }
 
@@ -114,20 +112,20 @@ func TestClientReportsTheHighestCountAndClosesWithTheLastTracker(t *testing.T) {
 	refusing := httptest.NewServer(http.NotFoundHandler())
 	defer refusing.Close()
 	refusingURL := "ws" + strings.TrimPrefix(refusing.URL, "http")
-	connectClient(t, "a", 1, refusingURL).expectEvent("closed")
+	connectClient(t, "a", 1, refusingURL).expectEvent(wire.Message{Kind: wire.KindClosed})
 
 	connectClient(t, "a", 1, busyURL).join(1)
 	client := connectClient(t, "a", 2, refusingURL, emptyURL, busyURL).join(2)
 	busy.Close()
-	waitUntil(t, "one session is left", func() bool {
+	waitUntil(t, "one socket is left", func() bool {
 		client.mutex.Lock()
 		defer client.mutex.Unlock()
-		return len(client.sessions) == 1
+		return client.senders[1] != nil && client.senders[2] == nil
 	})
-	client.Announce(nil)
+	client.Announce(nil, true)
 	client.expectEvent(wire.Message{Kind: wire.KindCount, PeerCount: 1})
 	empty.Close()
-	client.expectEvent("closed")
+	client.expectEvent(wire.Message{Kind: wire.KindClosed})
 }
 
 func TestReconnectingPeerIsCountedOnce(t *testing.T) {

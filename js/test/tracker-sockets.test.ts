@@ -7,7 +7,7 @@ afterEach(() => {
   vi.unstubAllGlobals();
 });
 
-test('a lost tracker is dialed again until the disconnection, and each failure is reported once', () => {
+test('each failure of a socket is reported once, and nothing after the disconnection', () => {
   vi.useFakeTimers();
   const sockets: FakeSocket[] = [];
   class FakeSocket {
@@ -23,20 +23,18 @@ test('a lost tracker is dialed again until the disconnection, and each failure i
   vi.stubGlobal('WebSocket', FakeSocket);
   const call = vi.fn();
   const trackers = new TrackerSockets(['ws://a.test', 'ws://b.test'], { call } as unknown as WasmPeer);
-  trackers.connect();
+  trackers.dial(7, 0);
+  trackers.dial(7, 1);
   sockets[1]?.onopen?.();
   sockets[0]?.onerror?.();
-  trackers.redial(0, 1000);
+  trackers.dial(7, 0);
   sockets[0]?.onclose?.();
-  vi.advanceTimersByTime(1000);
   sockets[2]?.onopen?.();
   vi.advanceTimersByTime(60_000);
-  expect(call.mock.calls.map(([, numbers]) => numbers as unknown)).toEqual([[1, true], [0, false], [0, true]]);
+  expect(call.mock.calls.map(([, numbers]) => numbers as unknown)).toEqual([[7, 1, true], [7, 0, false], [7, 0, true]]);
   expect(sockets.map(({ close }) => close.mock.calls.length)).toEqual([0, 0, 0]);
 
-  sockets[2]?.onclose?.();
-  trackers.redial(0, 1000);
   trackers.disconnect();
-  vi.advanceTimersByTime(60_000);
-  expect(sockets).toHaveLength(3);
+  sockets[2]?.onclose?.();
+  expect([call.mock.calls.length, ...sockets.map(({ close }) => close.mock.calls.length)]).toEqual([3, 0, 1, 1]);
 });

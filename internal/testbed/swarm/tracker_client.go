@@ -47,26 +47,23 @@ func (t *tab) ConnectTracker() {
 	}
 	options := tracker.ClientOptions{
 		URLs: []string{"ws://" + h.serverAddress + trackerPath}, Codec: c.codec, HTTPClient: h.httpClient, Logger: discardLogger,
-		HandleOpen: func() {
-			receive(0, modeDeferred, func() {
-				c.isOpen = true
-				t.Peer.HandleTrackerOpen(t.GetPeerTime())
-			})
-		},
 		HandleMessage: func(m wire.Message) {
+			if m.Kind == wire.KindOpen || m.Kind == wire.KindClosed {
+				receive(0, modeDeferred, func() {
+					if c.isOpen = m.Kind == wire.KindOpen; !c.isOpen {
+						t.tracker = nil
+						c.close()
+					}
+					m.Deliver(t.GetPeerTime(), t.Peer)
+				})
+				return
+			}
 			// A forwarded offer has the fields of an answer, and a count those of one with no payload.
 			size := len(c.codec.EncodeAnswer(m.Signal))
 			receive(size, modeDropped, func() {
 				t.Traffic.SignalingCount++
 				t.Uplink.AcknowledgeSegments(t.Now, size)
 				m.Deliver(t.GetPeerTime(), t.Peer)
-			})
-		},
-		HandleClosed: func() {
-			receive(0, modeDeferred, func() {
-				t.tracker = nil
-				c.close()
-				t.Peer.HandleTrackerClosed(t.GetPeerTime())
 			})
 		},
 	}
@@ -104,7 +101,7 @@ func (t *tab) AnnounceToTracker(offers []driver.Signal) {
 		for index := range offers {
 			offers[index].Payload = bytes.Clone(offers[index].Payload)
 		}
-		t.sendToServer(&c.upstream, t.Now, len(c.codec.EncodeAnnounce(offers)), func() { c.client.Announce(offers) })
+		t.sendToServer(&c.upstream, t.Now, len(c.codec.EncodeAnnounce(offers)), func() { c.client.Announce(offers, true) })
 	}
 }
 

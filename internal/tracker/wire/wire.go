@@ -38,6 +38,9 @@ func NewCodec(namespace string, peer core.PeerID) Codec {
 	return Codec{infoHash: formatID(binary.BigEndian.Uint64(sum[:])), peer: peer}
 }
 
+// GetPeer returns the id of the peer whose messages c encodes.
+func (c Codec) GetPeer() core.PeerID { return c.peer }
+
 // EncodeAnnounce returns the text message for driver.Host.AnnounceToTracker.
 func (c Codec) EncodeAnnounce(offers []driver.Signal) []byte {
 	encoded := make([]string, len(offers))
@@ -78,6 +81,9 @@ const (
 	KindAnswer
 	// KindFailure is the tracker's refusal of a message. Reason.
 	KindFailure
+	// KindOpen and KindClosed are the start and the end of the connection. No tracker sends them.
+	KindOpen
+	KindClosed
 )
 
 // Message is a decoded message from a tracker. It shares no memory with the encoding.
@@ -131,9 +137,13 @@ func (c Codec) Decode(encoded []byte) Message {
 	return Message{Kind: kind, Signal: driver.Signal{Peer: core.PeerID(peer), OfferID: offerID, Payload: payload}}
 }
 
-// Deliver passes a count, an offer or an answer to peer, and ignores other kinds.
+// Deliver passes m to peer, unless it is KindIgnored or KindFailure.
 func (m Message) Deliver(now core.Time, peer *core.Peer) {
 	switch m.Kind {
+	case KindOpen:
+		peer.HandleTrackerOpen(now)
+	case KindClosed:
+		peer.HandleTrackerClosed(now)
 	case KindCount:
 		peer.HandleTrackerCount(now, m.PeerCount)
 	case KindOffer:

@@ -24,9 +24,8 @@ export interface WasmCalls {
   handleDescription: [link: number];
   handleLinkOpen: [link: number];
   handleLinkClosed: [link: number];
-  handleTrackerState: [index: number, isOpen: boolean];
-  handleTrackerMessage: [index: number];
-  handleTrackerTimeout: [];
+  handleTrackerState: [connection: number, index: number, isOpen: boolean];
+  handleTrackerMessage: [connection: number, index: number];
   handleWriteResult: [isSuccess: boolean];
   restoreHeld: [];
   subscribe: [handle: number, restoredEpoch: number, restoredAgeMs: number];
@@ -50,12 +49,9 @@ export interface WasmImports {
   openLink(link: number, ...offer: Slice): void;
   acceptAnswer(link: number, ...answer: Slice): void;
   closeLink(link: number): void;
-  connectTrackers(): void;
-  redialTracker(index: number, delayMs: number): void;
+  dialTracker(connection: number, index: number): void;
   disconnectTrackers(): void;
   sendToTracker(index: number, ...message: Slice): void;
-  startTrackerTimeout(): void;
-  cancelTrackerTimeout(): void;
   deliverRecord(handle: number, epoch: number, version: bigint, revision: bigint, publishedAt: number, asOf: number, origin: number, ...contentAndRecord: [...Slice, ...Slice]): void;
   reportFreshness(handle: number, ...statusItemErrorAndStaleTime: [...Slice, ...Slice, number]): void;
   failSubscription(handle: number, ...message: Slice): void;

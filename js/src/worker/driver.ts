@@ -162,12 +162,9 @@ export class Driver {
       acceptAnswer: (link, ...answer) => outbox.post({ type: 'accept_answer', link, answer: peer.readText(...answer) }),
       closeLink: (link) => links.close(link),
 
-      connectTrackers: () => trackers.connect(),
-      redialTracker: (index, delayMs) => trackers.redial(index, delayMs),
+      dialTracker: (connection, index) => trackers.dial(connection, index),
       disconnectTrackers: () => trackers.disconnect(),
       sendToTracker: (index, ...message) => trackers.send(index, peer.readText(...message)),
-      startTrackerTimeout: () => trackers.startTimeout(),
-      cancelTrackerTimeout: () => trackers.cancelTimeout(),
 
       deliverRecord: (handle, epoch, version, revision, publishedAt, asOf, origin, contentAddress, contentSize, ...record) => {
         const entry = {

@@ -1,15 +1,11 @@
 import type { WasmPeer } from './wasm-peer.ts';
 
 const DIAL_TIMEOUT_MS = 10_000;
-/** How long one tracker may delay the result of the others. */
-const SLOW_TRACKER_TIMEOUT_MS = 1000;
 
-/** One WebSocket per tracker. */
+/** At most one WebSocket per tracker. The module decides which to dial. */
 export class TrackerSockets {
   private sockets: WebSocket[] = [];
-  /** For each tracker, the timeout of its dial or the delay before it. */
   private readonly dialTimers: ReturnType<typeof setTimeout>[] = [];
-  private slowTrackerTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly urls: readonly string[];
   private readonly peer: WasmPeer;
 
@@ -18,23 +14,15 @@ export class TrackerSockets {
     this.peer = peer;
   }
 
-  connect(): void {
-    this.sockets = [];
-    this.urls.forEach((_, index) => this.dial(index));
-  }
-
-  redial(index: number, delayMs: number): void {
-    this.dialTimers[index] = setTimeout(() => this.dial(index), delayMs);
-  }
-
-  private dial(index: number): void {
+  /** `connection` is returned to the module with each event of the socket. */
+  dial(connection: number, index: number): void {
     const { sockets } = this;
     let hasEnded = false;
     const reportState = (isOpen: boolean): void => {
       if (this.sockets !== sockets || hasEnded) return;
       hasEnded = !isOpen;
       clearTimeout(this.dialTimers[index]);
-      this.peer.call('handleTrackerState', [index, isOpen]);
+      this.peer.call('handleTrackerState', [connection, index, isOpen]);
     };
     try {
       const socket = new WebSocket(this.urls[index] ?? '');
@@ -43,7 +31,7 @@ export class TrackerSockets {
       // A socket that the Content Security Policy blocks may fire only `error`.
       socket.onclose = socket.onerror = () => reportState(false);
       socket.onmessage = ({ data }: MessageEvent<unknown>) => {
-        if (this.sockets === sockets && typeof data === 'string') this.peer.call('handleTrackerMessage', [index], data);
+        if (this.sockets === sockets && !hasEnded && typeof data === 'string') this.peer.call('handleTrackerMessage', [connection, index], data);
       };
       this.dialTimers[index] = setTimeout(() => socket.close(), DIAL_TIMEOUT_MS);
     } catch {
@@ -54,24 +42,11 @@ export class TrackerSockets {
 
   disconnect(): void {
     this.dialTimers.forEach((timer) => clearTimeout(timer));
-    this.cancelTimeout();
     this.sockets.forEach((socket) => socket.close());
     this.sockets = [];
   }
 
   send(index: number, message: string): void {
     this.sockets[index]?.send(message);
-  }
-
-  startTimeout(): void {
-    this.slowTrackerTimer ??= setTimeout(() => {
-      this.slowTrackerTimer = undefined;
-      this.peer.call('handleTrackerTimeout', []);
-    }, SLOW_TRACKER_TIMEOUT_MS);
-  }
-
-  cancelTimeout(): void {
-    clearTimeout(this.slowTrackerTimer);
-    this.slowTrackerTimer = undefined;
   }
 }
