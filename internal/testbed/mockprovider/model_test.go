@@ -248,7 +248,7 @@ func TestClassStatusAnswersEveryRequest(t *testing.T) {
 	m := buildModel(t, testScenario, Options{})
 	for status, expected := range map[int]driver.FetchResult{
 		http.StatusTooManyRequests: {Outcome: driver.OutcomeThrottled, RetryAfter: time.Minute},
-		http.StatusUnauthorized:    {Outcome: driver.OutcomeRejected},
+		http.StatusUnauthorized:    {Outcome: driver.OutcomeRejected, IsUnauthorized: true},
 		http.StatusBadGateway:      {Outcome: driver.OutcomeFailed},
 	} {
 		reply := m.Respond(Request{ClassStatus: status}, http.StatusOK)[0]
