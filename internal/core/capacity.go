@@ -41,7 +41,7 @@ func computeRelayBytes(f *fetch.Feed) (size int) {
 	}
 	for index, kept := range records {
 		if kept != nil && len(kept.Encoded) > network.MaxBodyBytes && kept != f.Holding.GetLatest() && !slices.Contains(records[:index], kept) {
-			size += len(kept.Encoded)
+			size += kept.GetMemoryBytes()
 		}
 	}
 	return size
@@ -91,6 +91,7 @@ func (p *Peer) sumRelayBytes() (size int) {
 func (p *Peer) limitRelayState() {
 	p.replication.Store.WriteRunAges(p.env.Now)
 	p.fetch.LimitConnections()
+	p.delivery.ExpirePublications()
 	if p.feeds.Tick(); len(p.feeds.Entries) < minCheckedFeedCount {
 		return
 	}

@@ -14,3 +14,10 @@ func (*feedHandler) ComputeDeadline(scheduled *feed.Feed) Time {
 	f := fetch.FeedOf(scheduled)
 	return min(f.GetDisplayDeadline(), f.GetHoldingDeadline(), f.GetTreeDeadline(), f.GetElectionDeadline())
 }
+
+func (*feedHandler) FindHeldContent(f *feed.Feed, digest uint64) *Record {
+	if h := fetch.FeedOf(f).Holding; h != nil {
+		return h.History.FindContent(digest)
+	}
+	return nil
+}

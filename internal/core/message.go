@@ -74,6 +74,8 @@ func (p *Peer) deliverRouted(m *network.Routed) {
 	case wire.MsgUnverified:
 		p.replication.HandleUnverified(m)
 		p.fetch.MarkUnverifiedItems(m)
+	case wire.MsgMissingBase:
+		p.delivery.HandleMissingBase(m, r)
 	case wire.MsgAnnounce:
 		p.fetch.HandleAnnounce(m)
 	case wire.MsgResult:

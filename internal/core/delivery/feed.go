@@ -16,6 +16,8 @@ type Feed struct {
 	ChildPull childPull
 	// passedOnAt is the time of the last PassOnUnverified that sent anything.
 	passedOnAt wire.Time
+	// missingBase is nil unless a delta waits for its base.
+	missingBase *missingBase
 }
 
 // FeedOf returns the Feed that embeds f, or nil if f is nil.

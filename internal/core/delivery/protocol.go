@@ -20,6 +20,8 @@ type Protocol struct {
 
 	uplinkLoad   float64
 	uplinkLoadAt wire.Time
+
+	deltaPublications []*deltaPublication
 }
 
 // Init connects p to the other parts of its peer. It calls none of them.

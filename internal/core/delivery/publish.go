@@ -29,7 +29,7 @@ func (p *Protocol) AcceptAtFirstHopRelay(m *network.Routed, n feed.Notice) {
 		return
 	}
 	if received := p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); received != nil {
-		if f.IsFirstHopRelay {
+		if p.RequestMissingBase(f, m, received, n, false); f.IsFirstHopRelay {
 			p.SampleFirstHop(f, m, received)
 			p.markDirect(f, n)
 		}
@@ -43,7 +43,7 @@ func (p *Protocol) AcceptAtFirstHopRelay(m *network.Routed, n feed.Notice) {
 // SampleFirstHop takes in how much later than a fetcher's first copy of a new version this peer's has arrived.
 func (p *Protocol) SampleFirstHop(f *Feed, m *network.Routed, received *record.Record) {
 	if received.HasContent && received.Compare(f.Record) > 0 {
-		firstCopyTime := p.network.Transport.GetTypicalRoundTrip()/2 + p.network.Transport.EstimateSlowStart(len(received.Encoded)) + p.getCopyTime(f)
+		firstCopyTime := p.network.Transport.GetTypicalRoundTrip()/2 + p.network.Transport.EstimateSlowStart(len(m.Record)) + p.getCopyTime(f)
 		f.Node.AddArrivalSample(p.Now - m.GetUnbiasedStamp() - firstCopyTime)
 	}
 }
@@ -64,9 +64,7 @@ func (p *Protocol) AcceptAnnouncement(f *Feed, announced *record.Record, n feed.
 	// The content of its own request says nothing about whether other fetchers send it a copy.
 	isDirect := f.Root != nil || (announced.HasContent && announced != f.Record) || !f.IsLarge()
 	if content := f.FindContent(announced); !announced.HasContent && content.Compare(f.Record) > 0 {
-		if announced = p.feeds.VerifyRecord(f.AsFeed(), feed.EncodeWithContent(announced, content), p.ID); announced == nil {
-			return
-		}
+		announced = announced.WithContent(content)
 	}
 	if origin == driver.OriginPeer {
 		p.display.SampleUpdateClock(f.AsDisplay(), announced, n)

@@ -62,7 +62,7 @@ func (p *Protocol) getTransferTime(f *Feed) time.Duration {
 	if !f.IsLarge() {
 		return 0
 	}
-	return p.network.Transport.EstimateSlowStart(len(f.Record.Encoded)) + transferCopyCount*f.getCopyTime(transport.AssumedUplinkRate)
+	return p.network.Transport.EstimateSlowStart(f.Record.GetUpdateBytes()) + transferCopyCount*f.getCopyTime(transport.AssumedUplinkRate)
 }
 
 // scheduleRepair learns from the arrival of an update and sets the time at which the next is overdue.

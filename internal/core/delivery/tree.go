@@ -74,8 +74,10 @@ func (f *Feed) HasChildren() bool { return len(f.Node.ListChildren()) > 0 }
 // IsCarried reports whether this peer needs f's updates, for itself or a child.
 func (f *Feed) IsCarried() bool { return f.IsWatched || f.HasChildren() }
 
-// IsLarge reports whether f's content takes several packets.
-func (f *Feed) IsLarge() bool { return f.Record != nil && len(f.Record.Encoded) > network.MaxBodyBytes }
+// IsLarge reports whether f's update takes several packets.
+func (f *Feed) IsLarge() bool {
+	return f.Record != nil && f.Record.GetUpdateBytes() > network.MaxBodyBytes
+}
 
 // SumWeights returns the reported number of watchers in f's subtree.
 func (f *Feed) SumWeights() uint32 {

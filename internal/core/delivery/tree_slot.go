@@ -70,7 +70,7 @@ func (p *Protocol) isDirect(f *Feed) bool { return f.Root != nil || p.Now < f.di
 func (f *Feed) getCopyTime(bytesPerSecond float64) time.Duration {
 	size := updateOverheadBytes
 	if f.Record != nil {
-		size += len(f.Record.Encoded) * 108 / 100
+		size += f.Record.GetUpdateBytes() * 108 / 100
 	}
 	return time.Duration(float64(size) / bytesPerSecond * float64(time.Second))
 }

@@ -52,19 +52,27 @@ func (p *Protocol) getUpdateHead(l *network.Link, r *wire.Reader) (wire.FeedID, 
 }
 
 // buildCatchUp is buildUpdate for one child that asks for the latest version.
+// Its content needs no base.
 func (p *Protocol) buildCatchUp(f *Feed, hasContent bool) network.Message {
-	return p.buildUpdate(f, hasContent, p.Now-f.Node.GetArrival()-time.Duration(len(f.Node.ListChildren()))*p.getCopyTime(f))
+	originAt := p.Now - f.Node.GetArrival() - time.Duration(len(f.Node.ListChildren()))*p.getCopyTime(f)
+	if hasContent {
+		return p.buildUpdateMessage(f, f.PackWhole(f.Announcement, f.Record), originAt)
+	}
+	return p.buildUpdate(f, false, originAt)
 }
 
-// buildUpdate returns f's latest announcement. Its record is nil if a fault withholds it.
+// buildUpdate returns f's latest announcement, for children that have the previous version. Its record is nil if a fault withholds it.
 func (p *Protocol) buildUpdate(f *Feed, hasContent bool, originAt wire.Time) network.Message {
+	if hasContent {
+		return p.buildUpdateMessage(f, f.PackUpdate(f.Announcement, f.Record), originAt)
+	}
+	return p.buildUpdateMessage(f, f.Announcement.PackAnnouncement(), originAt)
+}
+
+func (p *Protocol) buildUpdateMessage(f *Feed, packed []byte, originAt wire.Time) network.Message {
 	w := wire.Writer{Bytes: make([]byte, 0, 32)}
 	p.PutUpdateHead(&w, f, &f.Notice, originAt)
-	encoded := f.Announcement.Announcement
-	if hasContent {
-		encoded = feed.EncodeWithContent(f.Announcement, f.Record)
-	}
-	return network.Message{Kind: wire.MsgUpdate, Head: w.Bytes, Record: p.network.RewriteRecord(f.ID, encoded)}
+	return network.Message{Kind: wire.MsgUpdate, Head: w.Bytes, Record: p.network.RewriteRecord(f.ID, packed)}
 }
 
 func (p *Protocol) sendUpdate(f *Feed, l *network.Link, m network.Message) (sequence uint16) {
@@ -139,7 +147,11 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 		p.recordDelivery(f, l, isFirst)
 	}
 	if order > 0 && !record.HasContent {
-		if !p.isDirect(f) || p.IsLiteral() || f.IsParentStalled(p.Now) {
+		needsPull := !p.isDirect(f) || p.IsLiteral() || f.IsParentStalled(p.Now)
+		if record.HasDelta() {
+			needsPull = p.keepEarlyDelta(f, earlyDelta{record, n, l})
+		}
+		if needsPull {
 			p.sendPull(f, l, record)
 		}
 		f.RepairAt = p.Now + 2*p.GetBackupDelay()
@@ -170,17 +182,21 @@ func (p *Protocol) sendPull(f *Feed, l *network.Link, announced *record.Record) 
 	w := wire.Writer{}
 	w.PutUint64(uint64(f.ID))
 	w.PutRaw(announced.Hash[:])
+	w.PutFlags(announced.HasDelta())
 	p.network.Send(l, network.Message{Kind: wire.MsgPull, Head: w.Bytes})
 }
 
 // HandlePull sends the content with the requested hash, or the newer one that replaced it.
 func (p *Protocol) HandlePull(l *network.Link, r *wire.Reader) {
 	f := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64())))
-	switch r.GetRaw(len(record.Record{}.Hash)); {
+	// If the base is missing, the update that is still unacknowledged is the delta.
+	var lacksBase bool
+	r.GetRaw(len(record.Record{}.Hash))
+	switch r.GetFlags(&lacksBase); {
 	case r.HasFailed || f == nil || f.Announcement == nil:
 	case (l == f.Parent || l == f.Backup) && f.Node.FindChild(l) == nil:
 		p.sendToParent(f, l)
-	case !p.network.Transport.IsUpdatePending(&l.Link, f.ID):
+	case (lacksBase && f.Record.HasDelta()) || !p.network.Transport.IsUpdatePending(&l.Link, f.ID):
 		p.sendUpdate(f, l, p.buildCatchUp(f, true))
 	}
 }
@@ -221,7 +237,9 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 	p.scheduleRepair(f, previousDueAt)
 	p.handler.ConsiderVolunteering(f, n.CallLevel)
 	p.handler.AdoptPendingResult(f)
-	p.feeds.Schedule(f.AsFeed())
+	if p.feeds.Schedule(f.AsFeed()); order > 0 {
+		p.applyEarlyDelta(f)
+	}
 }
 
 // rebaseOnRestored renumbers f.record above the restored value if it was current after the restore, and reports whether it did.

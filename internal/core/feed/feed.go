@@ -23,6 +23,8 @@ type Feed struct {
 	// RejectedAt is when another peer last sent an oracle's record that this one could not verify, or zero.
 	RejectedAt           wire.Time
 	MaxRequestsPerMinute float64
+	// compressed is the record that PackWhole has compressed last, or nil.
+	compressed *record.Record
 }
 
 // AsFeed returns f. Called on a later protocol's Feed, it returns the part that package feed takes.
@@ -84,7 +86,7 @@ func (f *Feed) SetItemError(reason driver.ItemError) { f.Notice.Group.ItemError 
 func (f *Feed) ForgetAnnouncement() { f.Announcement = nil }
 
 // DropRecord discards f's record. The caller then calls ResetTimes.
-func (f *Feed) DropRecord() { f.Record = nil }
+func (f *Feed) DropRecord() { f.Record, f.compressed = nil, nil }
 
 // Watch marks f as watched. descriptor replaces one from another peer or from storage, which can differ in the fields that the id does not cover.
 func (f *Feed) Watch(descriptor *record.Descriptor, maxRequestsPerMinute float64) {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -10,4 +11,6 @@ type Handler interface {
 	AllocateFeed() *Feed
 	// ComputeDeadline returns the earliest of f's timers.
 	ComputeDeadline(f *Feed) wire.Time
+	// FindHeldContent returns a version of f in the store whose hash has digest, or nil.
+	FindHeldContent(f *Feed, digest uint64) *record.Record
 }

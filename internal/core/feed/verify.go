@@ -3,7 +3,6 @@ package feed
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -17,6 +16,7 @@ func (t *Table) PrepareVerifier(f *Feed) bool {
 }
 
 // VerifyRecord returns the record in encoded, or reports it and returns nil if its hash or signature is wrong.
+// A delta whose base the peer lacks yields a record without content.
 func (t *Table) VerifyRecord(f *Feed, encoded []byte, sender wire.PeerID) *record.Record {
 	return t.verifyOrReport(f, encoded, sender, t.Options.VerifyRecord)
 }
@@ -33,6 +33,9 @@ func (t *Table) verifyOrReport(f *Feed, encoded []byte, sender wire.PeerID, veri
 		return nil
 	}
 	received, err := verify(f.ID, f.Descriptor, encoded)
+	if err == nil && received.HasDelta() {
+		received, err = t.resolveDelta(f, received)
+	}
 	if err != nil && t.PrepareVerifier(f) {
 		if f.Descriptor.Proof != nil && sender != t.ID {
 			f.RejectedAt = t.Now
@@ -50,12 +53,4 @@ func (t *Table) SignRecord(f *Feed, unsigned *record.Record) {
 	}
 	unsigned.Signer = t.signingKey[ed25519.SeedSize:]
 	unsigned.Signature = ed25519.Sign(t.signingKey, unsigned.BuildPeerStatement(f.ID))
-}
-
-// EncodeWithContent returns proof's announcement followed by record's content.
-func EncodeWithContent(proof, record *record.Record) []byte {
-	if proof.HasContent {
-		return proof.Encoded
-	}
-	return slices.Concat(proof.Announcement, record.Encoded[len(record.Announcement):])
 }

@@ -30,7 +30,17 @@ func (p *Protocol) sendVersion(f *Feed, n feed.Notice, hasContent, isRetry bool)
 	w.PutUint32(driver.ToStamp(p.Now))
 	feed.PutNotice(&w, &n)
 	m := p.network.NewFeedMessage(wire.MsgPublish, f.AsFeed(), w.Bytes)
-	m.Record, m.IsScattered = f.EncodeRecord(e.Record, hasContent), isRetry
+	content, headBytes := f.FindContent(e.Record), len(w.Bytes)
+	isDelta := hasContent && !isRetry && content != nil && content.HasDelta()
+	if m.IsScattered = isRetry; isDelta {
+		m.Record = e.Record.PackDelta(content)
+	} else {
+		m.Record = f.EncodeRecord(e.Record, hasContent)
+	}
+	size := len(m.Record)
+	if hasContent && content != nil {
+		size = content.GetUpdateBytes()
+	}
 	var reached []wire.PeerID
 	if !isRetry {
 		reached = p.sendToFirstHopRelays(f, m)
@@ -38,8 +48,10 @@ func (p *Protocol) sendVersion(f *Feed, n feed.Notice, hasContent, isRetry bool)
 	w.Bytes = slices.Clip(w.Bytes)
 	w.PutPeers(reached)
 	feed.PutDescriptor(&w, f.Descriptor)
-	m.Payload = w.Bytes
-	isCopied := isRetry || p.delivery.IsCopiedToReplicas(f.AsDelivery(), len(m.Record), reached)
+	if m.Payload = w.Bytes; isDelta {
+		p.delivery.KeepPublication(m, headBytes, e.Record, content)
+	}
+	isCopied := isRetry || p.delivery.IsCopiedToReplicas(f.AsDelivery(), size, reached)
 	replicas, _ := p.listRecipients(f)
 	first := *m
 	// A group has few hot feeds, whose new versions go twice and ahead of the queue.
@@ -77,6 +89,7 @@ func (p *Protocol) HandlePublish(m *network.Routed, r *wire.Reader) {
 	}
 	defer p.feeds.Schedule(f.AsFeed())
 	p.OpenElection(f).IsHolder = true
+	p.delivery.RequestMissingBase(f.AsDelivery(), m, received, n, true)
 	if m.Mode == network.RouteToKey && f.Root == nil {
 		p.replication.OpenHolding(f.AsReplication())
 		p.delivery.ReconcileFeed(f.AsDelivery())

@@ -73,6 +73,9 @@ func (p *Protocol) judgeResult(q *request, result *driver.FetchResult, o *Observ
 			p.feeds.SignRecord(f.AsFeed(), fetched)
 			current = p.feeds.VerifyRecord(f.AsFeed(), fetched.Encode(), p.ID)
 		}
+		if current != nil && !p.feeds.IsFetchedLocally(f.AsFeed()) {
+			current = f.CompressFetched(current, e.Record)
+		}
 	}
 	p.sampleObservation(f, current, o)
 	return current, true

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -55,11 +54,13 @@ type Record struct {
 	Signature  []byte
 	HasContent bool
 	Content    []byte
-	// Encoded is the wire and storage form. The other slices point into it.
+	// Encoded is the storage form. The other slices point into it.
 	Encoded []byte
 
 	// Announcement is the encoding without the content.
 	Announcement []byte
+	// packing is nil if nothing is known of the content's compressed forms.
+	packing *packing
 }
 
 // Encode returns the encoding of r's fields. It does not read r.Encoded.
@@ -85,9 +86,16 @@ func (r *Record) Encode() []byte {
 	return w.Bytes
 }
 
-// Decode parses a copy of encoded without checking its hash or signature.
+// Decode parses a copy of a stored or packed record without checking its hash or signature. A delta yields no content.
 func Decode(encoded []byte) (*Record, error) {
-	record := &Record{Encoded: bytes.Clone(encoded)}
+	if isPacked(encoded) {
+		return decodePacked(encoded)
+	}
+	return decodeStored(bytes.Clone(encoded))
+}
+
+func decodeStored(encoded []byte) (*Record, error) {
+	record := &Record{Encoded: encoded}
 	r := wire.Reader{Bytes: record.Encoded}
 	record.decodeAnnouncement(&r)
 	record.Announcement = record.Encoded[:len(encoded)-len(r.Bytes)]
@@ -102,9 +110,11 @@ func Decode(encoded []byte) (*Record, error) {
 
 // CutAnnouncement returns the announcement at the start of a partial encoding.
 func CutAnnouncement(partial []byte) []byte {
-	r := wire.Reader{Bytes: partial}
-	new(Record).decodeAnnouncement(&r)
-	return partial[:len(partial)-len(r.Bytes)]
+	r, decoded := wire.Reader{Bytes: partial}, Record{}
+	if decoded.decodeAnnouncement(&r); r.HasFailed {
+		return nil
+	}
+	return decoded.Encode()
 }
 
 // FindSignature returns the range of the signature in an encoded record. It is empty if encoded does not start with an announcement.
@@ -118,6 +128,10 @@ func FindSignature(encoded []byte) (start, end int) {
 }
 
 func (r *Record) decodeAnnouncement(source *wire.Reader) {
+	if isPacked(source.Bytes) {
+		r.decodePackedAnnouncement(source)
+		return
+	}
 	format := source.GetByte()
 	if format == formatLaterEpoch {
 		r.Epoch = source.GetUvarint()
@@ -216,7 +230,7 @@ func (r *Record) GetPosition() Position {
 	if len(r.Signer) == 0 && len(r.Signature) != 0 {
 		signedTime = r.PublishedAt
 	}
-	return Position{r.Epoch, uint64(signedTime), r.Version, r.Revision, binary.BigEndian.Uint64(r.Hash[:])}
+	return Position{r.Epoch, uint64(signedTime), r.Version, r.Revision, r.GetDigest()}
 }
 
 // Compare orders positions lexicographically, except that the revision orders only different contents:

@@ -65,7 +65,7 @@ func (p *Protocol) answerGet(m *network.Routed, q GetQuery) bool {
 	p.recordRetry(q)
 	for _, found := range contents {
 		if !slices.Contains(q.knownDigests, store.GetDigest(found.Hash)) && p.admitAnswer(q, found) {
-			p.sendAnswer(m, q, found.Encoded, EstimateTransferTime(found) < GetRetryInterval/2)
+			p.sendAnswer(m, q, p.feeds.GetPublic(m.Feed).PackWhole(found, found), EstimateTransferTime(found) < GetRetryInterval/2)
 		}
 	}
 	return true
@@ -73,7 +73,7 @@ func (p *Protocol) answerGet(m *network.Routed, q GetQuery) bool {
 
 // admitAnswer reports whether to send found, which is not the case while an earlier answer to the same call may be on its way.
 func (p *Protocol) admitAnswer(q GetQuery, found *record.Record) bool {
-	if len(found.Encoded) <= network.MaxBodyBytes && len(q.reached) == 0 {
+	if found.GetWholeBytes() <= network.MaxBodyBytes && len(q.reached) == 0 {
 		return true
 	}
 	if slices.ContainsFunc(p.recentAnswers, func(a recentAnswer) bool {
@@ -129,7 +129,7 @@ func (p *Protocol) InterceptGet(m *network.Routed) bool {
 		}
 	case !q.needsConfirmation:
 		return q.Requester != p.ID && p.answerGet(m, q)
-	case len(q.knownDigests) == 0 && len(contents) > 0 && len(contents[0].Encoded) > network.MaxBodyBytes:
+	case len(q.knownDigests) == 0 && len(contents) > 0 && contents[0].GetWholeBytes() > network.MaxBodyBytes:
 		// This peer sends the large content in place of the root, which then only confirms it.
 		p.answerGet(m, q)
 		q.knownDigests = mergeDigests(nil, contents)

@@ -202,9 +202,9 @@ func (f *Feed) EncodeRecord(announced *record.Record, hasContent bool) []byte {
 		return nil
 	}
 	if content := f.FindContent(announced); hasContent && content != nil {
-		return feed.EncodeWithContent(announced, content)
+		return f.PackWhole(announced, content)
 	}
-	return announced.Announcement
+	return announced.PackAnnouncement()
 }
 
 // HasHeldVersions reports whether the store has any version.

@@ -268,7 +268,7 @@ func (p *Protocol) sendCopies(f *Feed, to wire.Address, ids []store.ID) {
 		if v := f.Holding.History.Get(id); v != nil && size < maxCopyBytes {
 			w := wire.Writer{}
 			store.EncodeTimes(&w, v.Times, p.Now)
-			p.network.SendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, v.Record.Encoded)
+			p.network.SendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, f.PackWhole(v.Record, v.Record))
 			size += len(v.Record.Encoded)
 		}
 	}

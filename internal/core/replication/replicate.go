@@ -95,7 +95,7 @@ type replication struct {
 
 // EstimateTransferTime returns the time for one copy of held at minTransferRate.
 func EstimateTransferTime(held *record.Record) time.Duration {
-	return time.Duration(len(held.Encoded)) * time.Second / minTransferRate
+	return time.Duration(held.GetWholeBytes()) * time.Second / minTransferRate
 }
 
 // IsReplicaLink reports whether this peer, as a root, replicates a feed over l.
@@ -215,7 +215,7 @@ func (p *Protocol) sendNewest(f *Feed, r *Replica) {
 		return
 	}
 	// In the literal order every watcher waits for the save, which is worth a second copy.
-	isCopied := len(h.spares) == 0 && !p.handler.IsLiteral() && p.handler.IsCopiedToReplicas(f, len(v.Record.Encoded), f.Root.ReachedFirstHopRelays)
+	isCopied := len(h.spares) == 0 && !p.handler.IsLiteral() && p.handler.IsCopiedToReplicas(f, v.Record.GetUpdateBytes(), f.Root.ReachedFirstHopRelays)
 	// The fetcher has probably sent its own copy to a replica that has acknowledged an earlier version.
 	if sendAt := v.StoredAt + r.Link.GetRetryTimeout() + EstimateTransferTime(v.Record); isCopied && r.hasAnswered && p.Now < sendAt {
 		h.MaintainAt = min(h.MaintainAt, sendAt)
@@ -225,10 +225,20 @@ func (p *Protocol) sendNewest(f *Feed, r *Replica) {
 		h.MaintainAt = min(h.MaintainAt, p.Now+copyPollInterval)
 		return
 	}
-	if r.sent = v.Record; p.isOverdue(v) {
+	if p.isOverdue(v) {
 		r.queryAt = max(r.queryAt, p.Now+minQueryDelay)
 	}
 	p.sendStore(f, r, v, transport.ClassControl)
+	r.sent = v.Record
+}
+
+// hasBase reports whether r has acknowledged the base of v's delta, or was sent it last.
+func (r *Replica) hasBase(h *Holding, v *store.Version) bool {
+	if !v.Record.HasDelta() {
+		return false
+	}
+	base := h.History.FindContent(v.Record.GetBaseDigest())
+	return base != nil && (r.sent == base || r.hasAcknowledged(h.History.Get(store.GetID(base))))
 }
 
 func (p *Protocol) sendStore(f *Feed, r *Replica, v *store.Version, class transport.Class) {
@@ -237,7 +247,11 @@ func (p *Protocol) sendStore(f *Feed, r *Replica, v *store.Version, class transp
 	feed.PutDescriptor(&w, f.Descriptor)
 	w.PutUint32(driver.ToStamp(p.Now))
 	store.EncodeTimes(&w, v.Times, p.Now)
-	if encoded := p.network.RewriteRecord(f.ID, v.Record.Encoded); encoded != nil {
+	pack := f.PackWhole
+	if r.hasBase(f.Holding, v) {
+		pack = f.PackUpdate
+	}
+	if encoded := p.network.RewriteRecord(f.ID, pack(v.Record, v.Record)); encoded != nil {
 		p.network.Transport.Send(&r.Link.Link, network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}.ToTransport(), class)
 	}
 }

@@ -74,7 +74,7 @@ func (n *savedNetwork) publish() {
 		if n.nextVersion == 0 {
 			n.nextVersion = n.getLatestVersion() + 1
 		}
-		content := fmt.Appendf(nil, "publication %0*d", n.ContentBytes, len(n.publications))
+		content := n.BuildContent("publication", uint64(len(n.publications)))
 		n.publications = append(n.publications, driver.FetchResult{Version: n.nextVersion, Content: content, PublishedAt: coretest.Epoch + n.Now.Milliseconds()})
 		n.nextVersion = 0
 	}

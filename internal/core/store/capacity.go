@@ -56,7 +56,7 @@ func (h *History) IsVersionFull(id ID) bool {
 
 // admit makes room for v, which h lacks, and reports whether the store has enough. It removes nothing from h.
 func (h *History) admit(v *Version, now wire.Time) bool {
-	if !h.IsVersionFull(v.ID) && h.store.admitSize(h, len(v.Record.Encoded), now-v.StoredAt, h.refused != (ID{}) && h.refused != v.ID, now) {
+	if !h.IsVersionFull(v.ID) && h.store.admitSize(h, v.Record.GetMemoryBytes(), now-v.StoredAt, h.refused != (ID{}) && h.refused != v.ID, now) {
 		return true
 	}
 	h.refused = cmp.Or(h.refused, v.ID)

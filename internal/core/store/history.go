@@ -178,7 +178,7 @@ func (h *History) merge(index int, other *Version) {
 	if v.otherKeys = append(v.otherKeys, other.otherKeys...); v.Record.Hash != other.Record.Hash {
 		return
 	}
-	if growth := len(other.Record.Encoded) - len(v.Record.Encoded); other.Record.Revision > v.Record.Revision && h.store.size+growth <= MaxBytes {
+	if growth := other.Record.GetMemoryBytes() - v.Record.GetMemoryBytes(); other.Record.Revision > v.Record.Revision && h.store.size+growth <= MaxBytes {
 		v.Record = other.Record
 		h.addSize(growth)
 	}
@@ -203,7 +203,7 @@ func (h *History) insert(v Version) bool {
 	s.sequence++
 	v.sequence, h.maxNumber = s.sequence, max(h.maxNumber, v.ID.GetVersion())
 	h.versions = slices.Insert(h.versions, index, v)
-	h.addSize(len(v.Record.Encoded))
+	h.addSize(v.Record.GetMemoryBytes())
 	if h.recordVersion(&v); v.state == statePending {
 		h.markDirty()
 	}
@@ -231,7 +231,7 @@ func (h *History) releaseVersion(v *Version) {
 	if v.SupersededAt == 0 {
 		h.unsupersededCount--
 	}
-	h.addSize(-len(v.Record.Encoded))
+	h.addSize(-v.Record.GetMemoryBytes())
 	h.store.queueDeletes(v.otherKeys...)
 	h.store.queueDeletes(buildKey(h.feed, v.ID))
 }

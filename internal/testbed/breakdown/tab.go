@@ -187,7 +187,7 @@ func (t *Tab) AddRecord(now time.Duration, feed wire.FeedID, verified *record.Re
 		return
 	}
 	t.join.reachForFeed(feed, joinFirstUpdate, now)
-	if !verified.HasContent || t.hasVersion(feed, verified.Version) {
+	if (!verified.HasContent && !verified.HasDelta()) || t.hasVersion(feed, verified.Version) {
 		return
 	}
 	path, isTraced := t.traceReceived(feed, verified.Version)

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -73,6 +72,8 @@ type Network struct {
 	RespondToBatch func(items []driver.FetchItem) driver.FetchResult
 	RequestTimes   []core.Time
 	ContentBytes   int
+	// HasSimilarVersions makes the contents text, of which each version changes a little.
+	HasSimilarVersions bool
 	// SleptTime is how far UTC has advanced while the clocks of all tabs stood still.
 	SleptTime     time.Duration
 	IsTrackerDown bool
@@ -265,7 +266,7 @@ func (n *Network) BuildResponse(descriptor *core.Descriptor) driver.FetchResult 
 // SignResponse returns a signed response with version.
 func (n *Network) SignResponse(descriptor *core.Descriptor, version uint64, publishedAt core.Time) driver.FetchResult {
 	result := driver.FetchResult{
-		Version: version, Content: fmt.Appendf(nil, "%s %0*d", descriptor.Name, n.ContentBytes, version),
+		Version: version, Content: n.BuildContent(descriptor.Name, version),
 		PublishedAt: Epoch + publishedAt.Milliseconds(), AsOf: Epoch + n.Now.Milliseconds(),
 	}
 	statement := record.AppendStatement(nil, descriptor.Source, descriptor.Name, version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
