@@ -25,11 +25,23 @@ func (p *Protocol) listRecipients(f *Feed) (replicas, members []wire.Address) {
 
 // broadcast sends a message to the three holders and the other members, each on its own route.
 func (p *Protocol) broadcast(f *Feed, kind wire.MessageType, body, announcement []byte) {
+	p.sendOnOwnRoutes(f, kind, Envelope{}, body, announcement)
+}
+
+// recordBroadcast postpones the member's renewal, because all others are about to hear from it.
+func (p *Protocol) recordBroadcast(f *Feed) {
+	f.Membership.renewAt, f.Membership.gateway = p.Now+p.AddJitter(election.RenewalInterval*3/4), p.getMemberAddress(f).Gateway
+}
+
+func (p *Protocol) sendOnOwnRoutes(f *Feed, kind wire.MessageType, header Envelope, body, announcement []byte) {
 	if f.Membership.isFetchingLocally {
 		return
 	}
-	f.Membership.renewAt, f.Membership.gateway = p.Now+p.AddJitter(election.RenewalInterval*3/4), p.getMemberAddress(f).Gateway
-	forHolder, forMember := p.BuildEnvelope(f, Envelope{IsForHolder: true}, body), p.BuildEnvelope(f, Envelope{}, body)
+	p.recordBroadcast(f)
+	header.hasRelayFailed = p.Now < f.Election.relay.reportUntil
+	forMember := p.BuildEnvelope(f, header, body)
+	header.IsForHolder = true
+	forHolder := p.BuildEnvelope(f, header, body)
 	replicas, members := p.listRecipients(f)
 	p.network.SendToRoot(f.AsFeed(), kind, forHolder, announcement)
 	for _, replica := range replicas {
@@ -45,6 +57,10 @@ type Envelope struct {
 	IsForHolder bool
 	// IsRelayed marks the copy that a holder passed on, with its own HolderView.
 	IsRelayed bool
+	// needsCopies asks the root to pass the message on to all members and holders.
+	needsCopies bool
+	// isTakeover means that a member ahead of the sender has been silent, and hasRelayFailed that the root has not copied the sender's message.
+	isTakeover, hasRelayFailed bool
 	HolderView
 	descriptor []byte
 }
@@ -52,7 +68,7 @@ type Envelope struct {
 // BuildEnvelope returns the payload of an election message: header and what its recipient needs, followed by body.
 func (p *Protocol) BuildEnvelope(f *Feed, header Envelope, body []byte) []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, 160+len(body))}
-	w.PutFlags(header.IsForHolder, header.IsRelayed)
+	w.PutFlags(header.IsForHolder, header.IsRelayed, header.needsCopies, header.isTakeover, header.hasRelayFailed)
 	if header.IsForHolder {
 		feed.PutDescriptor(&w, f.Descriptor)
 	}
@@ -69,7 +85,7 @@ func (p *Protocol) BuildEnvelope(f *Feed, header Envelope, body []byte) []byte {
 // openEnvelope returns the feed of a claim or a result, or nil if this peer has no part in its election.
 func (p *Protocol) openEnvelope(m *network.Routed, r *wire.Reader) (*Feed, Envelope) {
 	var header Envelope
-	if r.GetFlags(&header.IsForHolder, &header.IsRelayed); header.IsForHolder {
+	if r.GetFlags(&header.IsForHolder, &header.IsRelayed, &header.needsCopies, &header.isTakeover, &header.hasRelayFailed); header.IsForHolder {
 		header.descriptor = r.GetBytes()
 	}
 	if header.IsForHolder || header.IsRelayed {
@@ -88,6 +104,9 @@ func (p *Protocol) openEnvelope(m *network.Routed, r *wire.Reader) (*Feed, Envel
 	e := p.OpenElection(f)
 	if e.IsHolder = e.IsHolder || header.IsForHolder; header.IsForHolder && m.Mode == network.RouteToKey && f.Root == nil {
 		p.delivery.ReconcileFeed(f.AsDelivery())
+	}
+	if m.Origin.Peer != p.ID {
+		p.recordRelayFailure(f, &header)
 	}
 	if header.IsRelayed {
 		p.setHolderView(f, header.HolderView)

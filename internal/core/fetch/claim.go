@@ -86,7 +86,11 @@ func decodeClaim(r *wire.Reader) claim {
 
 func (p *Protocol) broadcastClaim(f *Feed, c claim) {
 	c.share, c.listDigest = p.getElectionShare(f), f.Election.Shortlist.ComputeDigest()
-	p.broadcast(f, wire.MsgClaim, c.encode(), nil)
+	if c.kind == claimRequest {
+		p.broadcastTurn(f, c.encode(), !f.Election.Shortlist.IsFirst(p.ID))
+	} else {
+		p.broadcast(f, wire.MsgClaim, c.encode(), nil)
+	}
 }
 
 // askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.

@@ -4,7 +4,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
-	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Register adds a volunteer to the shortlist, and reports whether it is on it. A holder stores no more than a full list.
@@ -36,21 +35,4 @@ func (p *Protocol) hearMember(f *Feed, m *network.Routed) bool {
 		return false
 	}
 	return list.Hear(m.Origin, m.Stamp, p.Now)
-}
-
-// relayClaim passes a claim that has reached f's root on to the holders and members that may lack it. hasMoved means that its sender has a new address.
-func (p *Protocol) relayClaim(f *Feed, m *network.Routed, header *Envelope, c *claim, body []byte, hasMoved bool) {
-	if c.kind <= claimRead {
-		p.relayToHolders(f, m, body, nil)
-		return
-	}
-	e := f.Election
-	// The sender may not know the newest members, or their gateways if its own has failed.
-	isListDifferent := (c.kind == claimRequest || c.kind == claimIntent) && c.listDigest != e.Shortlist.ComputeDigest()
-	// A tab that closes sends its resignation only once, and a leaf's own route to another leaf is twice as long as this one.
-	isUrgent := c.kind >= claimDefer || (c.kind == claimRequest && m.Origin.Gateway != m.Origin.Peer)
-	p.relayToMembers(f, m, body, func(peer wire.PeerID) bool {
-		return isListDifferent || hasMoved || !e.Shortlist.IsRanked(peer) || (isUrgent && p.network.Links.GetUsable(peer) != nil)
-	})
-	p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
 }

@@ -120,7 +120,7 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 	}
 	if !own.isFetchingLocally {
 		body, announcement := EncodeResult(&sent, &e.Shortlist, p.Now), f.EncodeRecord(e.Record, false)
-		p.broadcast(f, wire.MsgResult, body, announcement)
+		p.broadcastResult(f, &sent, body, announcement)
 		for _, m := range former {
 			if !e.Shortlist.Contains(m.Peer) {
 				p.network.SendToPeer(m.Address, wire.MsgResult, f.ID, p.BuildEnvelope(f, Envelope{}, body), announcement)
@@ -265,10 +265,7 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 		p.sendRound(f, m.Origin, RoundReply{confirmedID: received.ID}, false)
 	}
 	if f.Root != nil && !p.Faults.IsOverspending {
-		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
-		p.relayToMembers(f, m, body, func(peer wire.PeerID) bool {
-			return p.network.Links.GetUsable(peer) != nil || !isListed(received.members, peer)
-		})
+		p.relayResult(f, m, &header, received.members, body)
 	}
 }
 

@@ -59,6 +59,7 @@ type ElectionState struct {
 	// blockedUntil is the last time at which the ledger or the share was seen to allow no request.
 	blockedUntil        wire.Time
 	knownFirstHopRelays []firstHopRelay
+	relay               relayState
 	// askedAt is when this peer last sent something that holders reply to, and repliedAt when one did.
 	askedAt, repliedAt wire.Time
 	ActiveAt, actAt    wire.Time

@@ -1,0 +1,119 @@
+package fetch
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// The root has a link to each member and each replica, and a route between two of those has about four hops. So the member
+// whose turn it is sends its messages to the root, which copies them to the others. One copy of each claim also takes its own
+// route to the next member, so that no single lost packet or peer hides a request.
+//
+// Invariant: a root that copies nothing costs one request per directRouteInterval. A member that takes over from a silent one
+// uses its own routes. If the silent one had sent its messages, it hears of that, and makes all members do the same.
+
+const (
+	directRouteInterval = 2 * time.Minute
+	// takeoverSteps is the time after a member's message within which the last of the others takes over if it is lost.
+	takeoverSteps = election.ShortlistSize + 2
+)
+
+// relayState is a member's choice between the root's copies and its own routes.
+type relayState struct {
+	// isTurnRelayed means that the member's last claim of a turn went through the root, at relayedAt.
+	isTurnRelayed bool
+	relayedAt     wire.Time
+	// directUntil ends the use of own routes. Until reportUntil, the member's messages ask the others to use theirs.
+	directUntil, reportUntil wire.Time
+}
+
+// mayRelyOnRoot reports whether the root is likely to get a message for f, and to copy it.
+func (p *Protocol) mayRelyOnRoot(f *Feed) bool {
+	e, next := f.Election, p.network.SelectNextHop(uint64(f.ID), 0)
+	// The members of a group have links to each other.
+	return !f.IsGroup() && !f.Membership.isFetchingLocally && p.Now >= e.relay.directUntil && len(e.holders) > 1 && (f.Root != nil || (next != nil && !next.IsAvoided(p.Now)))
+}
+
+// broadcastTurn sends a claim with which this member takes its turn. isTakeover means that a member ahead has been silent.
+func (p *Protocol) broadcastTurn(f *Feed, body []byte, isTakeover bool) {
+	e := f.Election
+	if e.relay.isTurnRelayed = !isTakeover && e.Shortlist.IsRanked(p.ID) && p.mayRelyOnRoot(f); !e.relay.isTurnRelayed {
+		p.sendOnOwnRoutes(f, wire.MsgClaim, Envelope{isTakeover: isTakeover}, body, nil)
+		return
+	}
+	p.sendThroughRoot(f, wire.MsgClaim, body, nil)
+	if _, members := p.listRecipients(f); len(members) > 0 {
+		p.network.SendToPeer(members[0], wire.MsgClaim, f.ID, p.BuildEnvelope(f, Envelope{}, body), nil)
+	}
+}
+
+// broadcastResult sends a result the way of its request's announcement. The root copies a result only once it has the content,
+// so the members would not wait for content of several packets.
+func (p *Protocol) broadcastResult(f *Feed, sent *Result, body, announcement []byte) {
+	if f.Election.relay.isTurnRelayed && sent.contentBytes <= network.MaxBodyBytes && !sent.isOvertaken && p.mayRelyOnRoot(f) {
+		p.sendThroughRoot(f, wire.MsgResult, body, announcement)
+	} else {
+		p.broadcast(f, wire.MsgResult, body, announcement)
+	}
+}
+
+func (p *Protocol) sendThroughRoot(f *Feed, kind wire.MessageType, body, announcement []byte) {
+	f.Election.relay.relayedAt = p.Now
+	p.recordBroadcast(f)
+	p.network.SendToRoot(f.AsFeed(), kind, p.BuildEnvelope(f, Envelope{IsForHolder: true, needsCopies: true}, body), announcement)
+}
+
+// recordRelayFailure takes in what another member's message shows of the root's copies.
+func (p *Protocol) recordRelayFailure(f *Feed, header *Envelope) {
+	relay := &f.Election.relay
+	if header.isTakeover && relay.relayedAt != 0 && p.Now-relay.relayedAt < takeoverSteps*p.getStep() {
+		relay.directUntil, relay.reportUntil = p.Now+directRouteInterval, p.Now+driver.FreshnessBound
+		if own := f.Membership; own != nil {
+			own.renewAt = p.Now
+		}
+	} else if header.hasRelayFailed {
+		relay.directUntil = p.Now + directRouteInterval
+	}
+}
+
+// listReachedReplicas returns the replicas to which the sender of header has sent copies itself.
+func (header *Envelope) listReachedReplicas() []wire.PeerID {
+	if header.needsCopies {
+		return nil
+	}
+	return header.holders[min(1, len(header.holders)):]
+}
+
+// relayClaim passes a claim that has reached f's root on to the holders and members that may lack it. hasMoved means that its sender has a new address.
+func (p *Protocol) relayClaim(f *Feed, m *network.Routed, header *Envelope, c *claim, body []byte, hasMoved bool) {
+	if c.kind <= claimRead {
+		p.relayToHolders(f, m, body, nil)
+		return
+	}
+	e := f.Election
+	// The sender may not know the newest members, or their gateways if its own has failed.
+	isListDifferent := (c.kind == claimRequest || c.kind == claimIntent) && c.listDigest != e.Shortlist.ComputeDigest()
+	// A tab that closes sends its resignation only once, and a leaf's own route to another leaf is twice as long as this one.
+	isUrgent := c.kind >= claimDefer || (c.kind == claimRequest && m.Origin.Gateway != m.Origin.Peer)
+	p.relayToMembers(f, m, body, func(peer wire.PeerID) bool {
+		return header.needsCopies || isListDifferent || hasMoved || !e.Shortlist.IsRanked(peer) || (isUrgent && p.network.Links.GetUsable(peer) != nil)
+	})
+	p.relayToHolders(f, m, body, header.listReachedReplicas())
+}
+
+// relayResult passes a result that has reached f's root on to the holders and members that may lack it. listed are its fetcher's members.
+func (p *Protocol) relayResult(f *Feed, m *network.Routed, header *Envelope, listed []election.Member, body []byte) {
+	p.relayToMembers(f, m, body, func(peer wire.PeerID) bool {
+		return header.needsCopies || p.network.Links.GetUsable(peer) != nil || !isListed(listed, peer)
+	})
+	for _, member := range listed {
+		if header.needsCopies && member.Peer != p.ID && member.Peer != m.Origin.Peer && !f.Election.Shortlist.Contains(member.Peer) {
+			p.Relay(m, member.Address, p.BuildEnvelope(f, Envelope{IsRelayed: true}, body))
+		}
+	}
+	p.relayToHolders(f, m, body, header.listReachedReplicas())
+}
