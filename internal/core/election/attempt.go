@@ -22,10 +22,12 @@ type Timing struct {
 }
 
 // sortMembers puts the ranked members first, by ticket. New ones follow in the order in which they
-// registered, so that none overtakes a request that may be under way, and last those that cannot pay when due.
+// registered, so that none overtakes a request that may be under way, then those that cannot pay when due, and last the absent ones.
 func (s *Shortlist) sortMembers() {
 	getGroup := func(m *Member) wire.Time {
 		switch {
+		case m.isAbsent:
+			return wire.Never
 		case m.deferredUntil > s.dueAt:
 			return max(m.deferredUntil, 2)
 		case m.IsRanked:
@@ -45,7 +47,7 @@ func (s *Shortlist) sortMembers() {
 func (s *Shortlist) StartRound(seed Seed, dueAt, now wire.Time) {
 	for index := range s.members {
 		m := &s.members[index]
-		if seed != s.seed {
+		if m.isAbsent = false; seed != s.seed {
 			m.ticket = seed.DrawTicket(m.Peer)
 		}
 		if seed != s.seed || m.requestDeadline <= now {
@@ -91,10 +93,11 @@ func (s *Shortlist) RestartSteps(peer wire.PeerID, now wire.Time) {
 	}
 }
 
-// CountSilentAhead returns the number of members before peer that have announced no request in this round.
+// CountSilentAhead returns the number of members that are absent or before peer, and have announced no request in this round.
 func (s *Shortlist) CountSilentAhead(peer wire.PeerID) (count int) {
-	for _, m := range s.members[:max(s.find(peer), 0)] {
-		if m.state != attemptAnnounced {
+	position := s.find(peer)
+	for index, m := range s.members {
+		if (index < position || m.isAbsent) && m.state != attemptAnnounced {
 			count++
 		}
 	}
@@ -119,10 +122,14 @@ func (s *Shortlist) Announce(peer, self wire.PeerID, deadline, now wire.Time, ti
 	}
 	m := &s.members[index]
 	m.state, m.requestDeadline = attemptAnnounced, max(m.requestDeadline, deadline)
+	if m.isAbsent {
+		m.isAbsent = false
+		s.sortMembers()
+	}
 }
 
 // Complete notes the result of fetcher's request, and removes the other members
-// that missed their attempt or let their own request time out.
+// that are absent, missed their attempt or let their own request time out.
 func (s *Shortlist) Complete(fetcher, self wire.PeerID, now wire.Time, timing Timing) {
 	s.Announce(fetcher, self, now, now, timing)
 	for index := range s.members {
@@ -131,7 +138,7 @@ func (s *Shortlist) Complete(fetcher, self wire.PeerID, now wire.Time, timing Ti
 		}
 	}
 	s.removeMembers(now, func(m Member) bool {
-		return m.Peer != self && (m.state == attemptMissed || (m.state == attemptAnnounced && now >= m.requestDeadline+timing.Step))
+		return m.Peer != self && (m.isAbsent || m.state == attemptMissed || (m.state == attemptAnnounced && now >= m.requestDeadline+timing.Step))
 	})
 }
 
@@ -160,7 +167,7 @@ func (s *Shortlist) CheckInvariants(seed Seed) error {
 			return errors.New("shortlist has a member twice")
 		case m.ticket != seed.DrawTicket(m.Peer):
 			return errors.New("a member's ticket is not that of the round's seed")
-		case index > 0 && m.IsRanked && m.deferredUntil <= s.dueAt && s.members[index-1].ticket > m.ticket:
+		case index > 0 && m.IsRanked && !m.isAbsent && m.deferredUntil <= s.dueAt && s.members[index-1].ticket > m.ticket:
 			return errors.New("a ranked member follows one with a higher ticket")
 		}
 	}

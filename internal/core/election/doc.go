@@ -5,6 +5,6 @@
 // every member ahead of it that has not announced a request.
 //
 // Invariant: a member's attempt starts no earlier than the due time plus one step
-// for each waiting member ahead of it. Only a member's own message or the passing
-// of its own time takes it out of the way, so no third peer can move another's attempt forward.
+// for each waiting member ahead of it. Only a member's own message, or its silence at the time of
+// its attempt or its readiness report, takes it out of the way. No third peer's message moves another's attempt forward.
 package election

@@ -52,6 +52,9 @@ type Member struct {
 	deferredUntil wire.Time
 	// movedAt is when a member ahead of this one last gave way.
 	movedAt wire.Time
+	// readyUntil is the due time for which the member last reported its readiness. isAbsent means that it has not in this round.
+	readyUntil wire.Time
+	isAbsent   bool
 }
 
 // isKnown reports whether this peer or a fetcher has heard from the member. Any other
@@ -110,7 +113,7 @@ func (s *Shortlist) IsFirst(peer wire.PeerID) bool { return s.find(peer) == 0 }
 // CountAvailable returns the number of members that can pay when the round is due.
 func (s *Shortlist) CountAvailable(now wire.Time) (count int) {
 	for index := range s.members {
-		if m := &s.members[index]; m.isKnown() && m.deferredUntil <= max(now, s.dueAt) {
+		if m := &s.members[index]; m.isKnown() && !m.isAbsent && m.deferredUntil <= max(now, s.dueAt) {
 			count++
 		}
 	}
@@ -158,7 +161,7 @@ func (s *Shortlist) Hear(address wire.Address, sentAt, now wire.Time) bool {
 		s.members = append(s.members, Member{ticket: s.seed.DrawTicket(address.Peer)})
 	}
 	m := &s.members[index]
-	m.Address, m.isHeard, m.isHearsay, m.heardAt = address, true, false, now
+	m.Address, m.isHeard, m.isHearsay, m.isAbsent, m.heardAt = address, true, false, false, now
 	s.sortMembers()
 	return true
 }

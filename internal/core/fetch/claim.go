@@ -40,6 +40,8 @@ const (
 	claimIntent
 	// claimRestored precedes the ledger of an earlier run.
 	claimRestored
+	// claimReady says that the member will request the next version, which is due after duration.
+	claimReady
 )
 
 type claim struct {
@@ -87,7 +89,7 @@ func decodeClaim(r *wire.Reader) claim {
 func (p *Protocol) broadcastClaim(f *Feed, c claim) {
 	c.share, c.listDigest = p.getElectionShare(f), f.Election.Shortlist.ComputeDigest()
 	if c.kind == claimRequest {
-		p.broadcastTurn(f, c.encode(), !f.Election.Shortlist.IsFirst(p.ID))
+		p.broadcastTurn(f, c.encode(), p.isTakeover(f))
 	} else {
 		p.broadcast(f, wire.MsgClaim, c.encode(), nil)
 	}
@@ -191,6 +193,10 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 		if sender != p.ID {
 			p.hearMember(f, m)
 			p.recordIntent(f, sender)
+		}
+	case claimReady:
+		if sender != p.ID {
+			p.recordReadiness(f, m, &header, &c)
 		}
 	case claimDefer:
 		e.Shortlist.Defer(sender, m.Stamp+min(c.duration, schedule.MaxRetryAfter), p.Now)

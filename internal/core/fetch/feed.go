@@ -79,6 +79,9 @@ func (p *Protocol) RunMemberTimers(f *Feed) {
 	if f.Election != nil && p.Now >= f.Election.actAt {
 		p.runElectionTimer(f)
 	}
+	if f.Election != nil && p.Now >= f.Election.readinessAt {
+		f.Election.readinessAt = p.runReadinessCheck(f)
+	}
 	if f.Membership != nil && p.Now >= f.Membership.actAt {
 		p.runMember(f)
 	}
@@ -98,7 +101,7 @@ func (f *Feed) GetElectionDeadline() wire.Time {
 		deadline = f.Membership.actAt
 	}
 	if f.Election != nil {
-		deadline = min(deadline, f.Election.actAt)
+		deadline = min(deadline, f.Election.actAt, f.Election.readinessAt)
 	}
 	if f.Calls != nil {
 		deadline = min(deadline, f.Calls.actAt)

@@ -38,6 +38,12 @@ func (p *Protocol) mayRelyOnRoot(f *Feed) bool {
 	return !f.IsGroup() && !f.Membership.isFetchingLocally && p.Now >= e.relay.directUntil && len(e.holders) > 1 && (f.Root != nil || (next != nil && !next.IsAvoided(p.Now)))
 }
 
+// isTakeover reports whether this member's turn follows another's silence.
+func (p *Protocol) isTakeover(f *Feed) bool {
+	list := &f.Election.Shortlist
+	return !list.IsAmongFirst(p.ID, f.countFetchers()) || list.HasAbsentMember()
+}
+
 // broadcastTurn sends a claim with which this member takes its turn. isTakeover means that a member ahead has been silent.
 func (p *Protocol) broadcastTurn(f *Feed, body []byte, isTakeover bool) {
 	e := f.Election

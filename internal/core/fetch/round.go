@@ -60,6 +60,8 @@ type ElectionState struct {
 	blockedUntil        wire.Time
 	knownFirstHopRelays []firstHopRelay
 	relay               relayState
+	// readinessAt is when runReadinessCheck is due, and readyUntil the due time for which this peer last reported its readiness.
+	readinessAt, readyUntil wire.Time
 	// askedAt is when this peer last sent something that holders reply to, and repliedAt when one did.
 	askedAt, repliedAt wire.Time
 	ActiveAt, actAt    wire.Time
@@ -96,7 +98,7 @@ func (e *ElectionState) HasRound() bool { return e != nil && e.AnsweredAt != 0 }
 // OpenElection returns f's state, which it creates if needed, and keeps it alive.
 func (p *Protocol) OpenElection(f *Feed) *ElectionState {
 	if f.Election == nil {
-		f.Election = &ElectionState{actAt: p.Now + ElectionLifetime}
+		f.Election = &ElectionState{actAt: p.Now + ElectionLifetime, readinessAt: wire.Never}
 		f.Election.Shortlist.StartRound(election.NewSeed(f.ID, nil), 0, p.Now)
 		if f.IsGroup() {
 			f.Election.Group = &groupState{}
@@ -116,7 +118,7 @@ func (p *Protocol) StartRound(f *Feed, next Round) {
 			f.Membership.missingShare = 0
 		}
 	}
-	e.Round, e.Pending = next, nil
+	e.Round, e.Pending, e.readinessAt = next, nil, p.Now
 	e.Plan.LimitDueTime(&f.Descriptor.Contract, e.Record.GetHintDelay(cmp.Or(p.GetUTC(), p.GetWallClock())), p.Now)
 	e.Shortlist.StartRound(e.getSeed(f.ID), e.GetDueTime(), p.Now)
 	e.Shortlist.RemoveSilent(p.ID, p.Now)
@@ -127,6 +129,9 @@ func (p *Protocol) StartRound(f *Feed, next Round) {
 
 // ReconcileElection makes the peer act on a change of f's state before the current call ends.
 func (p *Protocol) ReconcileElection(f *Feed) {
+	if f.Election != nil {
+		f.Election.readinessAt = p.Now
+	}
 	if f.Membership != nil {
 		f.Membership.actAt = p.Now
 	}
