@@ -83,6 +83,7 @@ func (p *Protocol) RunMemberTimers(f *Feed) {
 		f.Election.readinessAt = p.runReadinessCheck(f)
 	}
 	if f.Membership != nil && p.Now >= f.Membership.actAt {
+		p.checkRelayedResult(f)
 		p.runMember(f)
 	}
 }

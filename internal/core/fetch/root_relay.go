@@ -14,7 +14,8 @@ import (
 // route to the next member, so that no single lost packet or peer hides a request.
 //
 // Invariant: a root that copies nothing costs one request per directRouteInterval. A member that takes over from a silent one
-// uses its own routes. If the silent one had sent its messages, it hears of that, and makes all members do the same.
+// uses its own routes. If the silent one had sent its messages, it hears of that, and makes all members do the same. So does a
+// member that gets a version without its result.
 
 const (
 	directRouteInterval = 2 * time.Minute
@@ -34,8 +35,8 @@ type relayState struct {
 // mayRelyOnRoot reports whether the root is likely to get a message for f, and to copy it.
 func (p *Protocol) mayRelyOnRoot(f *Feed) bool {
 	e, next := f.Election, p.network.SelectNextHop(uint64(f.ID), 0)
-	// The members of a group have links to each other.
-	return !f.IsGroup() && !f.Membership.isFetchingLocally && p.Now >= e.relay.directUntil && len(e.holders) > 1 && (f.Root != nil || (next != nil && !next.IsAvoided(p.Now)))
+	// The members of a group have links to each other. A failure sends no version down the tree, which would show that its result was lost.
+	return !f.IsGroup() && e.Failure == driver.StatusLive && !f.Membership.isFetchingLocally && p.Now >= e.relay.directUntil && len(e.holders) > 1 && (f.Root != nil || (next != nil && !next.IsAvoided(p.Now)))
 }
 
 // isTakeover reports whether this member's turn follows another's silence.
@@ -60,7 +61,7 @@ func (p *Protocol) broadcastTurn(f *Feed, body []byte, isTakeover bool) {
 // broadcastResult sends a result the way of its request's announcement. The root copies a result only once it has the content,
 // so the members would not wait for content of several packets.
 func (p *Protocol) broadcastResult(f *Feed, sent *Result, body, announcement []byte) {
-	if f.Election.relay.isTurnRelayed && sent.contentBytes <= network.MaxBodyBytes && !sent.isOvertaken && p.mayRelyOnRoot(f) {
+	if f.Election.relay.isTurnRelayed && sent.contentBytes <= network.MaxBodyBytes && !sent.isOvertaken && !sent.hasFailed() && p.mayRelyOnRoot(f) {
 		p.sendThroughRoot(f, wire.MsgResult, body, announcement)
 	} else {
 		p.broadcast(f, wire.MsgResult, body, announcement)
@@ -77,12 +78,24 @@ func (p *Protocol) sendThroughRoot(f *Feed, kind wire.MessageType, body, announc
 func (p *Protocol) recordRelayFailure(f *Feed, header *Envelope) {
 	relay := &f.Election.relay
 	if header.isTakeover && relay.relayedAt != 0 && p.Now-relay.relayedAt < takeoverSteps*p.getStep() {
-		relay.directUntil, relay.reportUntil = p.Now+directRouteInterval, p.Now+driver.FreshnessBound
-		if own := f.Membership; own != nil {
-			own.renewAt = p.Now
-		}
+		p.reportRelayFailure(f)
 	} else if header.hasRelayFailed {
 		relay.directUntil = p.Now + directRouteInterval
+	}
+}
+
+// reportRelayFailure makes all members use their own routes.
+func (p *Protocol) reportRelayFailure(f *Feed) {
+	if relay := &f.Election.relay; f.IsConfirmedMember() && p.Now >= relay.directUntil {
+		relay.directUntil, relay.reportUntil = p.Now+directRouteInterval, p.Now+driver.FreshnessBound
+		f.Membership.renewAt, f.Membership.actAt = p.Now, p.Now
+	}
+}
+
+// checkRelayedResult reports a result that the root has not copied to this member, although the tree has delivered its version.
+func (p *Protocol) checkRelayedResult(f *Feed) {
+	if f.Record.Compare(f.Election.Record) > 0 && p.Now >= f.AcceptedAt+p.getStep()/2 && f.Election.Shortlist.IsRanked(p.ID) {
+		p.reportRelayFailure(f)
 	}
 }
 
