@@ -11,10 +11,12 @@ import (
 // room for two more steps at the usual latency, and fits into a period of 2 s. It is a constant because each member has its own step.
 const ReadinessLead = 900 * time.Millisecond
 
-// RecordReadiness takes in that peer is ready for a request that is due at dueAt or earlier.
+// RecordReadiness takes in that peer is ready for a request that is due at dueAt or earlier. That ranks it,
+// so that of two members with different lists, each of which ranks first in its own, the higher ticket waits.
 func (s *Shortlist) RecordReadiness(peer wire.PeerID, dueAt wire.Time) {
 	if index := s.find(peer); index >= 0 {
-		s.members[index].readyUntil = dueAt
+		s.members[index].readyUntil, s.members[index].IsRanked = dueAt, true
+		s.sortMembers()
 	}
 }
 
@@ -36,7 +38,7 @@ func (s *Shortlist) SkipUnready(self wire.PeerID, fetcherCount int, step time.Du
 	var unready []wire.PeerID
 	for _, m := range s.members[:min(fetcherCount, len(s.members))] {
 		switch deadline := max(s.dueAt-ReadinessLead, max(m.movedAt, s.changedAt)+step); {
-		case m.Peer == self || m.isAbsent || m.state != attemptWaiting || m.readyUntil+step >= s.dueAt || max(deadline, now) >= s.dueAt:
+		case m.Peer == self || !m.IsRanked || m.isAbsent || m.state != attemptWaiting || m.readyUntil+step >= s.dueAt || max(deadline, now) >= s.dueAt:
 		case now < deadline:
 			nextAt = min(nextAt, deadline)
 		default:

@@ -47,7 +47,8 @@ func (p *Protocol) runReadinessCheck(f *Feed) wire.Time {
 // isTurnAhead reports whether this peer will request f at the round's due time.
 func (p *Protocol) isTurnAhead(f *Feed) bool {
 	e := f.Election
-	return f.IsConfirmedMember() && p.Now < e.GetDueTime() && e.Shortlist.IsAmongFirst(p.ID, f.countFetchers()) && p.getCooldownEnd(f) <= e.GetDueTime()
+	return f.IsConfirmedMember() && p.Now < e.GetDueTime() && e.Shortlist.IsRanked(p.ID) && e.Shortlist.IsAmongFirst(p.ID, f.countFetchers()) &&
+		p.getCooldownEnd(f) <= e.GetDueTime()
 }
 
 func (p *Protocol) reportReadiness(f *Feed, isTakeover bool) {
