@@ -36,3 +36,10 @@ func (p *Protocol) hearMember(f *Feed, m *network.Routed) bool {
 	}
 	return list.Hear(m.Origin, m.Stamp, p.Now)
 }
+
+// countUnansweredCall follows a result that lists listedCount members. The last update has called for the missing ones.
+func (p *Protocol) countUnansweredCall(f *Feed, listedCount int) {
+	if e := f.Election; f.Root != nil && max(e.Shortlist.CountAvailable(p.Now), listedCount) < min(election.ShortlistSize, int(f.CountWatchers())) {
+		e.UnansweredCallCount++
+	}
+}

@@ -353,9 +353,7 @@ func (p *Protocol) applyResult(f *Feed, m *network.Routed, received *Result) {
 	if own == nil {
 		e.Shortlist.RemoveUnlisted(received.members, p.Now-2*maxTransitSteps*step, p.Now)
 	}
-	if f.Root != nil && max(e.Shortlist.CountAvailable(p.Now), len(received.members)) < min(election.ShortlistSize, int(f.CountWatchers())) {
-		e.UnansweredCallCount++
-	}
+	p.countUnansweredCall(f, len(received.members))
 	if f.IsConfirmedMember() {
 		p.prepareToFetch(f)
 		if !isListed(received.members, p.ID) && (e.Shortlist.IsRanked(p.ID) || m.Stamp-own.confirmedAt > maxTransitSteps*step) {
