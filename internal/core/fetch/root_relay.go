@@ -39,6 +39,16 @@ func (p *Protocol) mayRelyOnRoot(f *Feed) bool {
 	return !f.IsGroup() && e.Failure == driver.StatusLive && !f.Membership.isFetchingLocally && p.Now >= e.relay.directUntil && len(e.holders) > 1 && (f.Root != nil || (next != nil && !next.IsAvoided(p.Now)))
 }
 
+// GetAnnouncementLink returns the link over which this member expects the others' messages, or nil.
+func (p *Protocol) GetAnnouncementLink(f *Feed) *network.Link {
+	if e := f.Election; len(e.holders) > 0 && p.Now >= e.relay.directUntil && !f.IsGroup() {
+		if l := p.network.Links.GetByPeer(e.holders[0]); l != nil && l.State == network.LinkReady {
+			return l
+		}
+	}
+	return p.network.Links.GetByPeer(f.Membership.gateway)
+}
+
 // isTakeover reports whether this member's turn follows another's silence.
 func (p *Protocol) isTakeover(f *Feed) bool {
 	list := &f.Election.Shortlist
@@ -126,6 +136,7 @@ func (p *Protocol) relayClaim(f *Feed, m *network.Routed, header *Envelope, c *c
 
 // relayResult passes a result that has reached f's root on to the holders and members that may lack it. listed are its fetcher's members.
 func (p *Protocol) relayResult(f *Feed, m *network.Routed, header *Envelope, listed []election.Member, body []byte) {
+	p.relayToHolders(f, m, body, header.listReachedReplicas())
 	p.relayToMembers(f, m, body, func(peer wire.PeerID) bool {
 		return header.needsCopies || p.network.Links.GetUsable(peer) != nil || !isListed(listed, peer)
 	})
@@ -134,5 +145,4 @@ func (p *Protocol) relayResult(f *Feed, m *network.Routed, header *Envelope, lis
 			p.Relay(m, member.Address, p.BuildEnvelope(f, Envelope{IsRelayed: true}, body))
 		}
 	}
-	p.relayToHolders(f, m, body, header.listReachedReplicas())
 }
