@@ -12,11 +12,8 @@ import (
 )
 
 func (p *Peer) runFeedTimers() {
-	for _, entry := range p.feeds.Entries {
-		if p.env.Now < entry.Deadline {
-			continue
-		}
-		f := fetch.FeedOf(entry.Feed)
+	for due := range p.feeds.ListDue() {
+		f := fetch.FeedOf(due)
 		p.display.RunFeedTimer(f.AsDisplay())
 		p.delivery.RunFeedTimers(f.AsDelivery())
 		p.fetch.RunMemberTimers(f)

@@ -18,8 +18,8 @@ func (p *Peer) GetItemError(id FeedID) driver.ItemError {
 // arrives, or zero if it is not live. It lets a driver mark the feed stale even
 // if it cannot run the Peer in time.
 func (p *Peer) GetStaleTime(id FeedID) Time {
-	if f := fetch.FeedOf(p.feeds.Get(id)); f != nil && f.IsWatched && f.Status == driver.StatusLive {
-		return f.StaleAt - driver.ClockBase
+	if f := fetch.FeedOf(p.feeds.Get(id)); f != nil && f.IsWatched {
+		return f.GetStaleTime()
 	}
 	return 0
 }

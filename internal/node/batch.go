@@ -69,9 +69,9 @@ func (h host) fetchBatch(ctx context.Context, feed Feed, request driver.FetchReq
 			h.CancelFetch(request.ID)
 			for index, w := range watches {
 				if w != nil && err != nil {
-					w.fetchErr = err
+					h.setFetchError(w, err)
 				} else if w != nil {
-					w.fetchErr = result.ItemErrors[index]
+					h.setFetchError(w, result.ItemErrors[index])
 				}
 			}
 			h.peer.HandleFetchResult(now, request.ID, result.FetchResult)

@@ -42,7 +42,7 @@ func (s *Subscription) checkContent(content []byte) error {
 }
 
 // checkPending makes w.pending available to writePendingValues. A peer's value is checked first, one at a time for each feed.
-func (n *Node) checkPending(id core.FeedID, w *watch) {
+func (n *Node) checkPending(w *watch) {
 	if w.pending == nil && w.published.rejection != nil && !slices.Equal(w.published.subscriptions, w.subscriptions) {
 		// A new subscriber may accept the value.
 		w.pending = new(w.shown)
@@ -50,9 +50,10 @@ func (n *Node) checkPending(id core.FeedID, w *watch) {
 	if w.pending == nil || w.isChecking || w.pending == w.checked.value {
 		return
 	}
-	checked := checkedValue{value: w.pending, subscriptions: w.subscriptions, liveUntil: n.peer.GetStaleTime(id), sleepCount: n.sleepCount}
+	checked := checkedValue{value: w.pending, subscriptions: w.subscriptions, liveUntil: n.peer.GetStaleTime(w.id), sleepCount: n.sleepCount}
 	finish := func(core.Time) {
-		w.checked, w.isChecking = checked, false
+		w.checked, w.isChecking, n.checkedWatches[w] = checked, false, struct{}{}
+		n.markChanged(w)
 		select {
 		case n.hasPendingWrite <- struct{}{}:
 		default:

@@ -334,7 +334,7 @@ func (h host) Fetch(request driver.FetchRequest) {
 			if !result.IsHeartbeat {
 				h.CancelFetch(request.ID)
 			}
-			w.fetchErr = err
+			h.setFetchError(w, err)
 			h.peer.HandleFetchResult(now, request.ID, result)
 		})
 	}
@@ -369,7 +369,7 @@ func (h host) ExpireFetch(id driver.RequestID, err error) {
 	}
 	for _, item := range items {
 		if w := h.watches[item.Feed]; w != nil {
-			w.fetchErr = err
+			h.setFetchError(w, err)
 		}
 	}
 	if w := h.watches[open.request.Feed]; w != nil {

@@ -108,6 +108,9 @@ type Node struct {
 	requestTimes map[string][]core.Time
 	directCount  uint64
 	sleepCount   int
+	// changedWatches are refreshed at the end of the current call. checkedWatches have a checked value that is not stored yet.
+	changedWatches []*watch
+	checkedWatches map[*watch]struct{}
 	// cancelReferenceClock ends the sampling that restartReferenceClock has started.
 	cancelReferenceClock context.CancelFunc
 	// reference has the last bounds on UTC. hasReference is closed with the first, which may be from the system clock.
@@ -165,6 +168,7 @@ func New(options Options) (*Node, error) {
 		fetches:         map[driver.RequestID]openFetch{},
 		gets:            map[driver.RequestID]chan driver.GetResult{},
 		watches:         map[core.FeedID]*watch{},
+		checkedWatches:  map[*watch]struct{}{},
 		lastFetches:     map[core.FeedID]unsafe.Pointer{},
 		requestTimes:    map[string][]core.Time{},
 	}
@@ -213,17 +217,19 @@ func (n *Node) call(action func(now core.Time)) bool {
 	n.now, n.wallClock = now, wallClock
 	if hasSlept {
 		n.sleepCount++
+		n.peer.HandleSleep(now, wallClock)
 		for _, w := range n.watches {
 			w.liveUntil = 0
+			n.markChanged(w)
 		}
-		n.peer.HandleSleep(now, wallClock)
 		n.restartReferenceClock()
 	}
 	if now >= n.peer.NextDeadline() {
 		n.peer.HandleTimer(now)
 	}
 	action(now)
-	n.timer.Reset(min(n.peer.NextDeadline(), n.refreshWatches()) - now)
+	n.refreshChangedWatches()
+	n.timer.Reset(n.peer.NextDeadline() - now)
 	return true
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,6 +45,7 @@ type State struct {
 // stored. Meanwhile subscribers see the previous one, under that value's own
 // lease, so a slow disk makes a feed stale and never wrong.
 type watch struct {
+	id core.FeedID
 	// feed is derived from subscriptions, which is in order of age, and is replaced and never changed in place.
 	feed          Feed
 	subscriptions []*Subscription
@@ -66,6 +66,10 @@ type watch struct {
 	// liveUntil is the end of the lease of shown.
 	liveUntil          core.Time
 	fetchErr, storeErr error
+	// leaseTimer runs while a value is pending, because the core then no longer tracks the lease of shown.
+	leaseTimer *time.Timer
+	// isChanged means that the watch is in Node.changedWatches.
+	isChanged bool
 
 	state State
 	// hasChanged is closed and replaced when state changes.
@@ -74,61 +78,99 @@ type watch struct {
 
 func (h host) Display(value driver.Value) {
 	w := h.watches[value.Feed]
+	if w.pending == nil {
+		w.liveUntil = value.PreviousStaleAt
+	}
 	w.status, w.pending = value.Status, &value
+	h.markChanged(w)
 }
 
 func (h host) SetStatus(id core.FeedID, status driver.Status) {
 	if w := h.watches[id]; w != nil {
 		w.status = status
+		h.markChanged(w)
 	}
 }
 
-// refreshWatches updates the state of every feed, and returns the earliest end of a lease that the core does not track.
-func (n *Node) refreshWatches() core.Time {
-	deadline := core.Time(math.MaxInt64)
-	for id, w := range n.watches {
-		if n.checkPending(id, w); w.pending == nil {
-			w.liveUntil = n.peer.GetStaleTime(id)
-		} else if w.liveUntil > n.now {
-			deadline = min(deadline, w.liveUntil)
-		}
-		state := State{Record: w.shown.Record, Origin: w.shown.Origin, Stored: w.stored, Cached: w.cached, Rejection: w.published.rejection, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
-		if state.Record != nil {
-			state.Epoch = n.startEpoch + w.shown.Epoch
-		}
-		switch {
-		case w.status >= driver.StatusProviderThrottled && state.Err == nil:
-			if state.Err = provider.DescribeItemError(n.peer.GetItemError(id)); state.Err == nil {
-				state.Err = w.fetchErr
-			} else if w.fetchErr != nil {
-				state.Err = fmt.Errorf("%w; this peer's last request: %w", state.Err, w.fetchErr)
-			}
-			state.IsProviderErr = state.Err != nil
-		case w.status != driver.StatusLive:
-		case state.Record == nil:
-			state.Status = driver.StatusUnconfirmed
-		case w.liveUntil > n.now:
-			state.LiveUntil = n.readAt.Add(w.liveUntil - n.now)
-		case w.state.Status != driver.StatusLive:
-			state.Status = w.state.Status
-		default:
-			state.Status = driver.StatusExpired
-		}
-		if previous := w.state.HasTurnedStale; state.Status == driver.StatusLive {
-			if state.HasTurnedStale = previous; previous == nil {
-				state.HasTurnedStale = new(atomic.Bool)
-			}
-		} else if previous != nil {
-			previous.Store(true)
-		}
-		if state.Record != w.state.Record || state.Status != w.state.Status || (state.Err == nil) != (w.state.Err == nil) || (state.Rejection == nil) != (w.state.Rejection == nil) {
-			state.sequence++
-			close(w.hasChanged)
-			w.hasChanged = make(chan struct{})
-		}
-		w.state = state
+// setFetchError records the outcome of this peer's last request for w.
+func (n *Node) setFetchError(w *watch, err error) {
+	if w.fetchErr != nil || err != nil {
+		w.fetchErr = err
+		n.markChanged(w)
 	}
-	return deadline
+}
+
+// markChanged makes the current call refresh w.state. It must follow each change that a subscriber may wait for.
+func (n *Node) markChanged(w *watch) {
+	if !w.isChanged {
+		w.isChanged, n.changedWatches = true, append(n.changedWatches, w)
+	}
+}
+
+// refreshChangedWatches ends a call.
+func (n *Node) refreshChangedWatches() {
+	for _, w := range n.changedWatches {
+		n.refreshWatch(w)
+		w.isChanged = false
+	}
+	clear(n.changedWatches)
+	n.changedWatches = n.changedWatches[:0]
+}
+
+// refreshWatch updates w.state, and wakes its subscribers if that has changed.
+func (n *Node) refreshWatch(w *watch) {
+	if len(w.subscriptions) == 0 {
+		w.leaseTimer.Stop()
+		return
+	}
+	if w.pending == nil {
+		w.liveUntil = n.peer.GetStaleTime(w.id)
+	}
+	if n.checkPending(w); w.pending != nil && w.liveUntil > n.now {
+		w.leaseTimer.Reset(w.liveUntil - n.now)
+	} else {
+		w.leaseTimer.Stop()
+	}
+	state := n.buildState(w)
+	if previous := w.state.HasTurnedStale; state.Status == driver.StatusLive {
+		if state.HasTurnedStale = previous; previous == nil {
+			state.HasTurnedStale = new(atomic.Bool)
+		}
+	} else if previous != nil {
+		previous.Store(true)
+	}
+	if state.Record != w.state.Record || state.Status != w.state.Status || (state.Err == nil) != (w.state.Err == nil) || (state.Rejection == nil) != (w.state.Rejection == nil) {
+		state.sequence++
+		close(w.hasChanged)
+		w.hasChanged = make(chan struct{})
+	}
+	w.state = state
+}
+
+func (n *Node) buildState(w *watch) State {
+	state := State{Record: w.shown.Record, Origin: w.shown.Origin, Stored: w.stored, Cached: w.cached, Rejection: w.published.rejection, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
+	if state.Record != nil {
+		state.Epoch = n.startEpoch + w.shown.Epoch
+	}
+	switch {
+	case w.status >= driver.StatusProviderThrottled && state.Err == nil:
+		if state.Err = provider.DescribeItemError(n.peer.GetItemError(w.id)); state.Err == nil {
+			state.Err = w.fetchErr
+		} else if w.fetchErr != nil {
+			state.Err = fmt.Errorf("%w; this peer's last request: %w", state.Err, w.fetchErr)
+		}
+		state.IsProviderErr = state.Err != nil
+	case w.status != driver.StatusLive:
+	case state.Record == nil:
+		state.Status = driver.StatusUnconfirmed
+	case w.liveUntil > n.now:
+		state.LiveUntil = n.readAt.Add(w.liveUntil - n.now)
+	case w.state.Status != driver.StatusLive:
+		state.Status = w.state.Status
+	default:
+		state.Status = driver.StatusExpired
+	}
+	return state
 }
 
 // writePendingValues stores all pending values in one transaction, shows them, and repeats.
@@ -156,6 +198,7 @@ func (n *Node) writePendingValues() {
 		}
 		n.call(func(core.Time) {
 			for w, written := range writes {
+				n.markChanged(w)
 				if w.storeErr = err; err != nil {
 					continue
 				}
@@ -170,6 +213,7 @@ func (n *Node) writePendingValues() {
 				}
 				if w.checked.value == written.value {
 					w.checked = checkedValue{}
+					delete(n.checkedWatches, w)
 				}
 			}
 		})
@@ -182,12 +226,13 @@ func (n *Node) collectWrites() (map[*watch]checkedValue, storeWrite) {
 		n.startEpoch = selectStartEpoch(n.store.getStartEpoch(), n.estimateUTC())
 	}
 	writes, transaction := map[*watch]checkedValue{}, storeWrite{values: map[core.FeedID]storedValue{}, startEpoch: n.startEpoch}
-	for id, w := range n.watches {
+	for w := range n.checkedWatches {
 		write := w.checked
-		if write.value == nil {
+		if len(w.subscriptions) == 0 {
+			delete(n.checkedWatches, w)
 			continue
 		} else if write.value == w.pending {
-			write.liveUntil, write.sleepCount = n.peer.GetStaleTime(id), n.sleepCount
+			write.liveUntil, write.sleepCount = n.peer.GetStaleTime(w.id), n.sleepCount
 		}
 		if writes[w] = write; write.rejection != nil {
 			continue
@@ -196,7 +241,7 @@ func (n *Node) collectWrites() (map[*watch]checkedValue, storeWrite) {
 		transaction.values[w.storageKey] = storedValue{record: encoded, epoch: write.value.Epoch, ownerTag: computeOwnerTag(&w.feed, encoded)}
 		if w.isFloorInherited {
 			// The next owner must not inherit it too.
-			transaction.deletedKeys = append(transaction.deletedKeys, id)
+			transaction.deletedKeys = append(transaction.deletedKeys, w.id)
 		}
 	}
 	return writes, transaction
@@ -247,10 +292,12 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 				floor.role = roleOtherUser
 			}
 			w = &watch{
-				feed: feed, credentialsID: n.selectCredentialsID(&feed), storageKey: floor.key, isFloorInherited: floor.isInherited, cached: floor.decodeCachedRecord(),
+				id: id, feed: feed, credentialsID: n.selectCredentialsID(&feed), storageKey: floor.key, isFloorInherited: floor.isInherited, cached: floor.decodeCachedRecord(),
 				status: driver.StatusUnconfirmed, state: State{Status: driver.StatusUnconfirmed}, hasChanged: make(chan struct{}),
 			}
+			w.leaseTimer = time.AfterFunc(time.Hour, func() { n.call(func(core.Time) { n.markChanged(w) }) })
 			n.watches[id] = w
+			n.markChanged(w)
 			options := floor.buildSubscribeOptions(&feed)
 			options.CredentialsID = w.credentialsID
 			if _, err = n.peer.Subscribe(now, feed.Descriptor, options); err != nil {
@@ -266,6 +313,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 		}
 		w.setSubscriptions(append(slices.Clip(w.subscriptions), subscription))
 		subscription.watch, err = w, nil
+		n.markChanged(w)
 	})
 	if err != nil {
 		return nil, err
@@ -276,11 +324,14 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 
 // GetState returns the current state. After Close that is the last value, stale, with ErrClosed.
 func (s *Subscription) GetState() State {
-	s.node.call(func(core.Time) {})
+	s.refreshState()
 	s.node.mutex.Lock()
 	defer s.node.mutex.Unlock()
 	return s.getStateLocked()
 }
+
+// refreshState runs the due timers, and takes over the end of the lease, which the core changes without a call.
+func (s *Subscription) refreshState() { s.node.call(func(core.Time) { s.node.markChanged(s.watch) }) }
 
 func (s *Subscription) getStateLocked() State {
 	state := s.watch.state
@@ -298,7 +349,7 @@ func (s *Subscription) Next(ctx context.Context) (State, error) {
 		return s.GetState(), err
 	}
 	for {
-		s.node.call(func(core.Time) {})
+		s.refreshState()
 		s.node.mutex.Lock()
 		state, hasChanged := s.getStateLocked(), s.watch.hasChanged
 		isNew := state.sequence >= s.nextSequence
@@ -329,6 +380,7 @@ func (s *Subscription) Close() {
 	s.cancel()
 	n.call(func(now core.Time) {
 		remaining := slices.DeleteFunc(slices.Clone(s.watch.subscriptions), func(other *Subscription) bool { return other == s })
+		n.markChanged(s.watch)
 		if s.watch.setSubscriptions(remaining); len(remaining) == 0 {
 			n.peer.Unsubscribe(now, s.id)
 			delete(n.watches, s.id)

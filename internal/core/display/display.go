@@ -50,6 +50,14 @@ func (p *Protocol) StartDisplay(f *Feed, options *driver.SubscribeOptions) {
 // IsCatchingUp reports whether the application has yet to get its first value.
 func (s *State) IsCatchingUp() bool { return s.catchUpUntil != 0 }
 
+// GetStaleTime returns when the displayed value turns stale, on the driver's clock, or zero if it is not live.
+func (s *State) GetStaleTime() wire.Time {
+	if s.Status != driver.StatusLive {
+		return 0
+	}
+	return s.StaleAt - driver.ClockBase
+}
+
 // UpdateStatus evaluates f's lease again, and reports a change to the application.
 func (p *Protocol) UpdateStatus(f *Feed) { p.UpdateDisplay(f, driver.OriginPeer) }
 
@@ -71,7 +79,7 @@ func (p *Protocol) UpdateDisplay(f *Feed, origin driver.Origin) {
 }
 
 func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
-	previousStatus := f.Status
+	previousStatus, previousStaleAt := f.Status, f.GetStaleTime()
 	f.recordHigherVersion()
 	status, changeAt := p.EvaluateLease(f)
 	isLive, isShown := status == driver.StatusLive, false
@@ -107,7 +115,7 @@ func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 	if origin == driver.OriginPeer {
 		p.Stats.SharedDisplayCount++
 	}
-	p.Host.Display(driver.Value{Feed: f.ID, Record: f.Displayed, Epoch: f.epoch, Status: f.Status, Origin: origin})
+	p.Host.Display(driver.Value{Feed: f.ID, Record: f.Displayed, Epoch: f.epoch, Status: f.Status, Origin: origin, PreviousStaleAt: previousStaleAt})
 }
 
 // mayMissResults reports whether f can have fetchers that this peer does not hear from, because it has not joined or the mesh is split.

@@ -213,6 +213,8 @@ type Value struct {
 	Epoch  uint64
 	Status Status
 	Origin Origin
+	// PreviousStaleAt is what Peer.GetStaleTime last was for the value that this one replaces. A driver shows that one until it has stored this.
+	PreviousStaleAt wire.Time
 }
 
 // Origin says where a displayed value came from.

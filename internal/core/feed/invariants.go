@@ -15,6 +15,8 @@ func (t *Table) CheckInvariants() error {
 			return fmt.Errorf("feed %x is at index %d of the table, where a search by its id does not find it", f.ID, index)
 		case entry.Deadline < t.Deadline:
 			return fmt.Errorf("feed %x has a timer at %v, expected none before the table's deadline %v", f.ID, entry.Deadline, t.Deadline)
+		case index/blockEntryCount < len(t.blockDeadlines) && entry.Deadline < t.blockDeadlines[index/blockEntryCount]:
+			return fmt.Errorf("feed %x has a timer at %v, expected none before its block's deadline %v", f.ID, entry.Deadline, t.blockDeadlines[index/blockEntryCount])
 		case f.Record != nil && (!f.Record.HasContent || sha256.Sum256(f.Record.Content) != f.Record.Hash):
 			return fmt.Errorf("version %d of feed %x lacks the content that its hash names", f.Record.Version, f.ID)
 		case f.Announcement != nil && f.Announcement.Compare(f.Record) != 0:

@@ -35,6 +35,8 @@ type Table struct {
 
 	Entries  []Entry
 	Deadline wire.Time // Zero when it must be recomputed.
+	// blockDeadlines has the same for each full block of entries.
+	blockDeadlines []wire.Time
 	// hasIdle means that some feed may have lost its last reason to exist.
 	hasIdle bool
 	// openedCount is the number of feeds that were added since the last tick.
@@ -94,17 +96,6 @@ func (t *Table) Get(id wire.FeedID) *Feed { return cmp.Or(t.Find(id, true), t.Fi
 // GetPublic returns a feed that other peers may know about.
 func (t *Table) GetPublic(id wire.FeedID) *Feed { return t.Find(id, false) }
 
-// GetDeadline returns the earliest timer of all feeds.
-func (t *Table) GetDeadline() wire.Time {
-	if t.Deadline == 0 {
-		t.Deadline = wire.Never
-		for index := range t.Entries {
-			t.Deadline = min(t.Deadline, t.Entries[index].Deadline)
-		}
-	}
-	return t.Deadline
-}
-
 // Add creates a feed that is not in the table yet.
 func (t *Table) Add(id wire.FeedID, descriptor *record.Descriptor, isPrivate bool) *Feed {
 	index, _ := t.search(id, isPrivate)
@@ -112,6 +103,7 @@ func (t *Table) Add(id wire.FeedID, descriptor *record.Descriptor, isPrivate boo
 	f.ID, f.Descriptor, f.IsPrivate, f.OpenedAt = id, descriptor, isPrivate, t.Now
 	f.Provider, f.Clock = computeProviderKey(descriptor, isPrivate), ComputeClockKey(descriptor, isPrivate)
 	t.Entries = slices.Insert(t.Entries, index, Entry{id, wire.Never, f})
+	t.resetBlocks()
 	t.hasIdle, t.openedCount = true, t.openedCount+1
 	t.PrepareVerifier(f)
 	return f
@@ -131,19 +123,6 @@ func (t *Table) Open(id wire.FeedID, encodedDescriptor []byte, isLocal bool) *Fe
 		return nil
 	}
 	return t.Add(id, descriptor, false)
-}
-
-// Schedule recomputes the earliest of f's timers. It follows every change to one.
-func (t *Table) Schedule(f *Feed) {
-	deadline := t.handler.ComputeDeadline(f)
-	if index, isFound := t.search(f.ID, f.IsPrivate); isFound && t.Entries[index].Feed == f {
-		if entry := &t.Entries[index]; entry.Deadline != deadline {
-			if entry.Deadline == t.Deadline {
-				t.Deadline = 0
-			}
-			entry.Deadline, t.Deadline = deadline, min(t.Deadline, deadline)
-		}
-	}
 }
 
 // IsFetchedLocally reports whether the peer fetches f for itself, outside the election.
@@ -172,6 +151,7 @@ func (t *Table) RemoveIdle(isIdle func(f *Feed) bool) {
 func (t *Table) Remove(isMatch func(f *Feed) bool) {
 	t.Entries = slices.DeleteFunc(t.Entries, func(entry Entry) bool { return isMatch(entry.Feed) })
 	t.Deadline = 0
+	t.resetBlocks()
 }
 
 // Tick lets messages add another maxOpenedPerTick feeds.
