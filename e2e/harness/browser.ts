@@ -7,6 +7,9 @@ import puppeteer, { type Browser, type BrowserContext, type Page } from 'puppete
 import { findExecutable, signalProcessGroup } from './process.ts';
 import { createTemporaryDirectory, type Scope } from './scope.ts';
 
+// The benchmarks are outside the directory that has puppeteer-core.
+export type { Browser, Page };
+
 /** The downloads of install-chromium.sh. */
 const downloadedBrowsers = await getInstalledBrowsers({
   cacheDir: fileURLToPath(new URL('../node_modules/.browsers', import.meta.url)),

@@ -1,26 +1,25 @@
-// Measures what fetchmesh costs one Chromium tab while native peers leave and join. The tab watches 20 feeds, and is a leaf or, with
-// --router, a router with about 46 links. Linux only. Usage: npm run bench -- [--minutes 30] [--router] [--no-transfer] [--dist DIRECTORY]
-import { readdirSync, readFileSync, writeFileSync } from 'node:fs';
+// Measures what fetchmesh costs one Chromium tab that is a router with about 46 links and 20 feeds, while native peers leave and join.
+// Linux only. Usage: npm run bench:router -- [--minutes 30] [--no-transfer] [--dist DIRECTORY]
+import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { brotliCompressSync } from 'node:zlib';
 import { createPage, launchChromium } from '../../e2e/harness/browser.ts';
-import { CLI_PATH, REPOSITORY_ROOT, startTracker } from '../../e2e/harness/commands.ts';
+import { REPOSITORY_ROOT, startTracker } from '../../e2e/harness/commands.ts';
 import { serveDirectories } from '../../e2e/harness/http.ts';
-import { startProcess } from '../../e2e/harness/process.ts';
 import { createTemporaryDirectory } from '../../e2e/harness/scope.ts';
 import type { MeshStats } from '../src/index.ts';
-import { MeshForLeaf, MeshForRouter } from './native-mesh.ts';
+import { MeshForRouter, startPriceProvider } from './native-mesh.ts';
+import { addCpuTime, readProcessGroup, sumValues } from './process-cost.ts';
 
 const CHURN_INTERVAL_MS = 10_000;
 const WARMUP_MS = 60_000;
-const CLOCK_TICKS_PER_SECOND = 100;
+const FEED_COUNT = 20;
 
 const { values: flags } = parseArgs({
   options: {
     minutes: { type: 'string', default: '30' },
-    router: { type: 'boolean', default: false },
     'no-transfer': { type: 'boolean', default: false },
     dist: { type: 'string', default: join(REPOSITORY_ROOT, 'dist') },
   },
@@ -29,45 +28,9 @@ const releases: (() => unknown)[] = [];
 const scope = { after: (release: () => unknown) => releases.push(release) };
 const directory = createTemporaryDirectory();
 
-/** Returns the CPU time and the anonymous and shared memory of a process group, each page counted once. */
-function readProcessGroup(group: number): { cpuSeconds: number; megabytes: number } {
-  const total = { cpuSeconds: 0, megabytes: 0 };
-  for (const pid of readdirSync('/proc').filter((name) => /^\d+$/.test(name))) {
-    try {
-      const fields = readFileSync(`/proc/${pid}/stat`, 'utf8').replace(/^.*\) /s, '').split(' ').map(Number);
-      if (fields[2] !== group) continue;
-      // User and system time of the process, and of its children that have exited.
-      total.cpuSeconds += fields.slice(11, 15).reduce((sum, ticks) => sum + ticks) / CLOCK_TICKS_PER_SECOND;
-      const sizes = readFileSync(`/proc/${pid}/smaps_rollup`, 'utf8').matchAll(/^Pss_(?:Anon|Shmem): +(\d+)/gm);
-      for (const [, kibibytes] of sizes) total.megabytes += (Number(kibibytes) * 1024) / 1e6;
-    } catch {
-      // The process has exited.
-    }
-  }
-  return total;
-}
-
-async function startProvider(feedCount: number): Promise<object[]> {
-  const scenarioPath = join(directory, 'scenario.yaml');
-  writeFileSync(scenarioPath, JSON.stringify({ duration: '24h', feeds: { groups: [{ name: 'prices', count: feedCount }] } }));
-  const [url] = await startProcess(scope, CLI_PATH, ['provider', scenarioPath, '--listen', '127.0.0.1:0']).waitForOutput(/^http:\S+/);
-  const catalog = (await (await fetch(`${url}/catalog`)).json()) as { public_key: string; feeds: { name: string; period_ms: number; jitter_ms: number }[] };
-  return catalog.feeds.map(({ name, period_ms: periodMs, jitter_ms: jitterMs }) => ({
-    key: 'prices',
-    feed: name,
-    provider: 'mock',
-    scope: 'public',
-    trust: { publicKey: catalog.public_key },
-    url: `${url}/feeds/${name}`,
-    response: 'envelope',
-    timing: { mode: 'declared', periodMs, jitterMs },
-  }));
-}
-
-const Mesh = flags.router ? MeshForRouter : MeshForLeaf;
-const sources = await startProvider(Mesh.feedCount);
-const options = { namespace: 'browser-cost', trackers: [(await startTracker(scope)).url] };
-const nativeMesh = new Mesh(scope, options, sources);
+const { sources } = await startPriceProvider(scope, FEED_COUNT);
+const options = { namespace: 'router-cost', trackers: [(await startTracker(scope)).url] };
+const nativeMesh = new MeshForRouter(scope, options, sources);
 
 writeFileSync(join(directory, 'index.html'), '<!doctype html><link rel="icon" href="data:,">');
 const browser = await launchChromium(scope, { isNetworkInspected: false });
@@ -78,14 +41,20 @@ const session = await page.createCDPSession();
 // Thread time does not count the time for which other processes hold the cores.
 await session.send('Performance.enable', { timeDomain: 'threadTicks' });
 
+const cpuMs = new Map<string, number>();
+let lastCost = readProcessGroup(group);
+
 async function takeSample(): Promise<{ seconds: number; mainThreadSeconds: number; connectionCount: number; cpuSeconds: number; megabytes: number }> {
   const { metrics } = await session.send('Performance.getMetrics');
   const getMetric = (expected: string): number => metrics.find(({ name }) => name === expected)?.value ?? NaN;
+  const cost = readProcessGroup(group);
+  addCpuTime(cpuMs, lastCost, cost);
+  lastCost = cost;
   // The connections include closed ones that await garbage collection.
-  return { seconds: performance.now() / 1000, mainThreadSeconds: getMetric('TaskDuration'), connectionCount: getMetric('RTCPeerConnections'), ...readProcessGroup(group) };
+  return { seconds: performance.now() / 1000, mainThreadSeconds: getMetric('TaskDuration'), connectionCount: getMetric('RTCPeerConnections'), cpuSeconds: sumValues(cpuMs) / 1000, megabytes: sumValues(cost.megabytes) };
 }
 
-await nativeMesh.start();
+await nativeMesh.startRouters();
 const empty = await takeSample();
 // The content is random bytes, and the listener renders nothing, so that only the library is measured.
 const startup = await page.evaluate(`(async () => {
@@ -102,8 +71,8 @@ const startup = await page.evaluate(`(async () => {
   const recordFirst = (name) => (startup[name] ??= Math.round(performance.now() - startedAt));
   globalThis.mesh = createMesh({ ...${JSON.stringify(options)}, onEvent: ({ type }) => type === 'joined' && recordFirst('joinedMs') });
   await new Promise((resolve) => {
-    for (const source of ${JSON.stringify(nativeMesh.selectTabSources())}) {
-      mesh.subscribe(httpSource({ ...source, decode: (content) => content }), ({ status }) => status === 'live' && resolve(recordFirst('firstLiveMs')));
+    for (const { source, parameters } of ${JSON.stringify(sources)}) {
+      mesh.subscribe(httpSource({ ...source, decode: (content) => content }).withParameters(parameters), ({ status }) => status === 'live' && resolve(recordFirst('firstLiveMs')));
     }
   });
   return startup;
@@ -113,13 +82,13 @@ const getStats = (): Promise<MeshStats> => page.evaluate('mesh.getStats()') as P
 
 async function applyChurn(): Promise<void> {
   const { linkCount, isRouter } = await getStats();
-  if (isRouter !== flags.router) throw new Error(`the tab's isRouter is ${isRouter}, expected ${flags.router}`);
+  if (!isRouter) throw new Error("the tab's isRouter is false, expected true");
   linkCounts.push(linkCount);
-  if (nativeMesh instanceof MeshForRouter) nativeMesh.adjustLeafCount(linkCount);
+  nativeMesh.adjustLeafCount(linkCount);
   nativeMesh.replaceRandomPeer();
 }
 
-if (nativeMesh instanceof MeshForRouter) await nativeMesh.addLeaves(async () => (await getStats()).linkCount);
+await nativeMesh.addLeaves(async () => (await getStats()).linkCount);
 const linkCounts: number[] = [];
 const churnTimer = setInterval(() => void applyChurn(), CHURN_INTERVAL_MS);
 await sleep(WARMUP_MS);
