@@ -44,6 +44,7 @@ async function cycleConnections(connectionCount: number): Promise<void> {
     await new Promise<void>((resolve) => {
       const mesh = probe.createMesh({
         ...probe.config.options,
+        sharePeer: false,
         onEvent(event) {
           if (event.type !== 'joined') return;
           connectionLog.joinCount++;

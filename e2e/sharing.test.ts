@@ -14,12 +14,12 @@ import { waitUntil } from './harness/wait.ts';
 
 const KEY = 'mock/0';
 
-test('the tabs of one browser count as one holder', async (context) => {
+test('the peers of one browser count as one holder', async (context) => {
   const { deployment } = await startMockDeployment(context);
   const countEvents = async (type: string): Promise<number> =>
     (await Promise.all(deployment.listRunningPeers().map((peer) => peer.listEventsOfType(type)))).flat().length;
   const browser = await launchChromium(context);
-  for (let index = 0; index < 4; index++) await deployment.openTab(browser);
+  for (let index = 0; index < 4; index++) await deployment.openTab(browser, { options: { sharePeer: false } });
   deployment.startNativePeers(1);
   await waitForLinks(deployment.listRunningPeers());
   await waitForUpdates(deployment.listRunningPeers(), KEY, 4);

@@ -4,8 +4,6 @@ package main
 
 import (
 	"crypto/sha256"
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -16,17 +14,6 @@ import (
 // leaseTolerance is subtracted from a lease reported to the page, so that a
 // small correction of the clock estimate does not cost a message per feed.
 const leaseTolerance = 20 * time.Millisecond
-
-// subscription is one feed that the page watches, under the page's handle for it.
-type subscription struct {
-	handle uint32
-	id     core.FeedID
-	feed   *provider.Feed
-	status driver.Status
-	// isReported is false if the page does not know status, or has a new version with no lease.
-	isReported        bool
-	reportedStaleTime core.Time
-}
 
 // parseFeedArguments reads the arguments source document and parameters.
 func parseFeedArguments() (*provider.Feed, error) {
@@ -55,55 +42,6 @@ func parseFeeds(pairs [][]byte) ([]*provider.Feed, error) {
 		}
 	}
 	return feeds, err
-}
-
-func (d *wasmDriver) findSubscription(id core.FeedID) *subscription {
-	for _, s := range d.subscriptions {
-		if s.id == id {
-			return s
-		}
-	}
-	return nil
-}
-
-// Subscribe takes the arguments source document, parameters and restored record, which may be empty.
-// For a handle that has the same feed, it only replaces the headers and secrets of later requests.
-//
-//go:wasmexport subscribe
-func Subscribe(nowMs float64, handle uint32, restoredEpoch, restoredAgeMs float64) {
-	if err := beginCall(nowMs).addSubscription(handle, uint64(restoredEpoch), time.Duration(restoredAgeMs)*time.Millisecond); err != nil {
-		hostFailSubscription(handle, err.Error())
-	}
-}
-
-func (d *wasmDriver) addSubscription(handle uint32, restoredEpoch uint64, restoredAge time.Duration) error {
-	feed, err := parseFeedArguments()
-	if err != nil || deferUntilVerifiable(feed) {
-		return err
-	}
-	s := &subscription{handle: handle, id: feed.Descriptor.ComputeID(d.namespace), feed: feed, status: driver.StatusUnconfirmed}
-	if existing := d.findSubscription(s.id); existing != nil && existing.handle == handle {
-		existing.feed = feed
-		return nil
-	} else if existing != nil {
-		return errors.New(`two different sources have the key "` + feed.Source.Key + `"`)
-	}
-	options := feed.BuildSubscribeOptions(arguments[2])
-	options.RestoredEpoch, options.RestoredAge = restoredEpoch, restoredAge
-	d.subscriptions = append(d.subscriptions, s)
-	if _, err = d.peer.Subscribe(d.now, feed.Descriptor, options); err != nil {
-		d.subscriptions = d.subscriptions[:len(d.subscriptions)-1]
-	}
-	return err
-}
-
-//go:wasmexport unsubscribe
-func Unsubscribe(nowMs float64, handle uint32) {
-	d := beginCall(nowMs)
-	if index := slices.IndexFunc(d.subscriptions, func(s *subscription) bool { return s.handle == handle }); index >= 0 {
-		d.peer.Unsubscribe(d.now, d.subscriptions[index].id)
-		d.subscriptions = slices.Delete(d.subscriptions, index, index+1)
-	}
 }
 
 // Get takes the arguments source document, parameters and hash, which is empty in a call by version alone.
@@ -148,28 +86,13 @@ func (d *wasmDriver) CompleteGet(id driver.RequestID, result driver.GetResult) {
 	}
 }
 
-// Display implements driver.Host. The page stores the record before it shows it.
-func (d *wasmDriver) Display(value driver.Value) {
-	if s := d.findSubscription(value.Feed); s != nil {
-		s.status, s.isReported = value.Status, false
-		deliverRecord(s.handle, value.Epoch, value.Record, value.Origin)
-	}
-}
-
 func deliverRecord(handle uint32, epoch uint64, record *core.Record, origin driver.Origin) {
 	hostDeliverRecord(handle, float64(epoch), record.Version, record.Revision, float64(record.PublishedAt), float64(record.AsOf), uint32(origin),
 		viewBytes(record.Content), viewBytes(record.Encoded))
 }
 
-// SetStatus implements driver.Host.
-func (d *wasmDriver) SetStatus(feed core.FeedID, status driver.Status) {
-	if s := d.findSubscription(feed); s != nil {
-		s.status, s.isReported = status, false
-	}
-}
-
-// reportFreshness gives the page each changed status and lease. With the lease,
-// the page marks a feed stale on time even if this thread stops.
+// reportFreshness gives each tab each changed status and lease. With the lease,
+// a tab marks a feed stale on time even if this thread stops.
 func (d *wasmDriver) reportFreshness() {
 	for _, s := range d.subscriptions {
 		var staleTime core.Time
@@ -184,7 +107,9 @@ func (d *wasmDriver) reportFreshness() {
 		if err := provider.DescribeItemError(d.peer.GetItemError(s.id)); err != nil {
 			reason = err.Error()
 		}
-		hostReportFreshness(s.handle, s.status.String(), reason, toMilliseconds(s.reportedStaleTime))
+		for _, w := range s.watchers {
+			hostReportFreshness(w.handle, s.status.String(), reason, toMilliseconds(s.reportedStaleTime), s.value == nil)
+		}
 	}
 }
 
@@ -194,7 +119,7 @@ func (d *wasmDriver) reportFreshness() {
 func hostDeliverRecord(handle uint32, epoch float64, version, revision uint64, publishedAt, asOf float64, origin uint32, content, encoded string)
 
 //go:wasmimport fetchmesh reportFreshness
-func hostReportFreshness(handle uint32, status, itemError string, staleTimeMs float64)
+func hostReportFreshness(handle uint32, status, itemError string, staleTimeMs float64, isCatchingUp bool)
 
 //go:wasmimport fetchmesh failSubscription
 func hostFailSubscription(handle uint32, message string)

@@ -1,7 +1,8 @@
 //go:build wasip1
 
 // Command wasm is the browser driver's Go half: a WASI reactor that runs one
-// core.Peer in a Worker. js/src/worker/abi.ts declares the same functions.
+// core.Peer in a Worker, for all tabs of a browser.
+// js/src/worker/abi.ts declares the same functions.
 //
 // Times are milliseconds of the Worker's monotonic clock. Byte arguments are
 // written through pushArgument before the call that consumes them. The Worker
@@ -31,6 +32,9 @@ type wasmDriver struct {
 	// gets maps a pending Get to the page's id for it.
 	gets     map[driver.RequestID]uint32
 	trackers trackerSockets
+	// failureCount counts the failed requests, and lastRequesterTab is the tab whose request has ended last.
+	failureCount     uint64
+	lastRequesterTab uint32
 }
 
 var (
@@ -155,14 +159,14 @@ func ReadStats(nowMs float64) {
 	stats := d.peer.GetStats()
 	hostReportStats(uint64(d.peer.ID()), stats.IsJoined, stats.IsRouter, int32(stats.LinkCount), stats.PeerCountEstimate,
 		int32(stats.WatchedFeedCount), int32(stats.RelayedFeedCount), int32(stats.HeldVersionCount),
-		float64(stats.DisplayCount), float64(stats.SharedDisplayCount), float64(stats.SentBytes), float64(stats.ReceivedBytes))
+		float64(stats.SentBytes), float64(stats.ReceivedBytes))
 }
 
 // ReportEvent implements driver.Host.
 func (d *wasmDriver) ReportEvent(event driver.Event) {
 	var handle uint32
 	if s := d.findSubscription(event.Feed); s != nil {
-		handle = s.handle
+		handle = s.watchers[0].handle
 	}
 	var hash []byte
 	if event.Kind.HasHash() {
@@ -173,7 +177,7 @@ func (d *wasmDriver) ReportEvent(event driver.Event) {
 
 //go:wasmimport fetchmesh reportStats
 func hostReportStats(peer uint64, isJoined, isRouter bool, linkCount int32, peerCountEstimate float64,
-	watchedFeedCount, relayedFeedCount, heldVersionCount int32, displayCount, sharedDisplayCount, sentBytes, receivedBytes float64)
+	watchedFeedCount, relayedFeedCount, heldVersionCount int32, sentBytes, receivedBytes float64)
 
 //go:wasmimport fetchmesh reportEvent
 func hostReportEvent(kind string, handle uint32, feed, version uint64, hash string)

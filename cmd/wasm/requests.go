@@ -24,7 +24,7 @@ type request struct {
 	items          []*provider.Feed
 	checkedIndexes []int
 	fetch          driver.FetchRequest
-	handle         uint32
+	requester      *watcher
 	// handleCheckResponse is set while the request of a provider.Check is open.
 	handleCheckResponse func(provider.Response)
 }
@@ -32,7 +32,7 @@ type request struct {
 // Preconnect implements driver.Host.
 func (d *wasmDriver) Preconnect(feed core.FeedID) {
 	if s := d.findSubscription(feed); s != nil {
-		hostPreconnect(s.handle)
+		hostPreconnect(s.selectRequester(nil).handle)
 	}
 }
 
@@ -42,19 +42,20 @@ func (d *wasmDriver) Fetch(fetch driver.FetchRequest) {
 	if s == nil {
 		panic("the core fetched a feed that is not subscribed")
 	}
-	r := &request{feed: s.feed, items: s.feed.ResolveItems(fetch), fetch: fetch, handle: s.handle}
+	w := s.selectRequester(fetch.Items)
+	r := &request{feed: w.feed, items: w.feed.ResolveItems(fetch), fetch: fetch, requester: w}
 	id := uint32(fetch.ID)
 	d.requests[fetch.ID] = r
-	switch check := s.feed.TakeDeferredCheck(); {
+	switch check := w.feed.TakeDeferredCheck(); {
 	case check != nil:
 		r.handleCheckResponse = func(response provider.Response) {
 			d.advanceRequest(id, func(*request) (driver.FetchResult, error) { return check.ParseDeferredResponse(fetch, response) })
 		}
-		sendRequest(id, s.handle, s.feed.Source, check.Request)
+		sendRequest(id, w.handle, w.feed.Source, check.Request)
 	case len(r.items) > 0:
-		sendRequest(id, s.handle, s.feed.Source, provider.BuildBatchRequest(r.items, fetch))
+		sendRequest(id, w.handle, w.feed.Source, provider.BuildBatchRequest(r.items, fetch))
 	default:
-		sendRequest(id, s.handle, s.feed.Source, r.feed.BuildRequest(fetch))
+		sendRequest(id, w.handle, w.feed.Source, r.feed.BuildRequest(fetch))
 	}
 }
 
@@ -78,7 +79,7 @@ func (d *wasmDriver) CancelFetch(id driver.RequestID) {
 
 // ExpireFetch implements driver.TimeoutHost.
 func (d *wasmDriver) ExpireFetch(id driver.RequestID, err error) {
-	delete(d.requests, id)
+	d.endRequest(id, true)
 	hostFinishFetch(uint32(id), err.Error())
 }
 
@@ -131,7 +132,7 @@ func (d *wasmDriver) sendCheck(r *request, check *provider.Check, finishCheck fu
 		finishCheck(driver.FetchResult{}, nil)
 	case d.peer.AdmitExtraRequest(d.now, r.fetch.ID, check.HasSkippedVersion):
 		r.handleCheckResponse = func(response provider.Response) { finishCheck(check.ParseResponse(response)) }
-		sendRequest(uint32(r.fetch.ID), r.handle, r.feed.Source, check.Request)
+		sendRequest(uint32(r.fetch.ID), r.requester.handle, r.feed.Source, check.Request)
 	default:
 		check.Defer()
 		finishCheck(driver.FetchResult{Outcome: driver.OutcomeFailed}, errors.New("response needs a second request as a check: source has reached its maxRequestsPerMinute"))
@@ -209,9 +210,18 @@ func FailRequest(nowMs float64, id uint32, isOversized bool) {
 }
 
 func (d *wasmDriver) finishRequest(id uint32, result driver.FetchResult, message string) {
-	delete(d.requests, driver.RequestID(id))
+	d.endRequest(driver.RequestID(id), message != "")
 	hostFinishFetch(id, message)
 	d.peer.HandleFetchResult(d.now, driver.RequestID(id), result)
+}
+
+func (d *wasmDriver) endRequest(id driver.RequestID, hasFailed bool) {
+	if r := d.requests[id]; r != nil {
+		if d.lastRequesterTab = r.requester.tab; hasFailed {
+			d.recordFailure(r.requester)
+		}
+	}
+	delete(d.requests, id)
 }
 
 //go:wasmimport fetchmesh preconnect

@@ -105,7 +105,7 @@ export async function createPage(browser: Browser | BrowserContext): Promise<Pag
   page.setDefaultTimeout(60_000);
   // tsx wraps named functions in calls to __name, also inside functions passed to page.evaluate.
   await page.evaluateOnNewDocument('globalThis.__name = (target) => target');
-  page.on('pageerror', (error) => console.error(`uncaught error in ${page.url()}:`, error));
+  page.on('pageerror', (error) => console.error(`uncaught error in ${page.url().split('?')[0]}:`, error));
   if (process.env.FETCHMESH_E2E_VERBOSE) page.on('console', (message) => console.error(`console: ${message.text()}`));
   return page;
 }

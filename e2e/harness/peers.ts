@@ -54,7 +54,7 @@ export class Tab extends Peer {
     return this.page.evaluate(() => probe.events);
   }
 
-  getStats(): Promise<PeerStats> {
+  getStats(): Promise<MeshStats> {
     return this.page.evaluate(() => probe.mesh.getStats());
   }
 

@@ -22,7 +22,7 @@ for (const [scheme, set] of Object.entries(signers)) {
         const id = source.scheme === 'pyth-hermes' ? index.toString(16).padStart(64, '0') : String(index);
         const { format } = probe.createFeed({ ...source, id }) as unknown as { format: Required<DirectFormat> };
         const loadStart = performance.now();
-        await format.prepare();
+        await format.prepare({});
         loadMs ??= performance.now() - loadStart;
         const { url, ...init } = format.buildRequest();
         const body = new Uint8Array(await (await fetch(url, init)).arrayBuffer());

@@ -1,5 +1,6 @@
 // Builds dist/: the WebAssembly core, the Worker, secp256k1, the entry points and their types.
 import { execFileSync } from 'node:child_process';
+import { createHash } from 'node:crypto';
 import { readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { createRequire } from 'node:module';
 import { join } from 'node:path';
@@ -27,15 +28,17 @@ try {
 writeFileSync(modulePath, shortenFunctionNames(stripTracebackTables(mergeDataSegments(readFileSync(modulePath)))));
 
 const options = { absWorkingDir: root, outdir: 'dist', bundle: true, format: 'esm', target: 'es2022' };
-await build({ ...options, entryPoints: { index: 'js/src/index.ts', react: 'js/src/react.ts' }, external: ['react'] });
-// viem.js imports index.js and does not copy it, so that an application has one ProviderError class.
-const importIndex = { name: 'import-index', setup: (plugin) => plugin.onResolve({ filter: /^\.\.\/index\.ts$/ }, () => ({ path: './index.js', external: true })) };
-await build({ ...options, entryPoints: { viem: 'js/src/viem/index.ts' }, external: ['viem'], plugins: [importIndex] });
 // An application's bundler minifies the entry points, but may serve the Worker as it is.
 await build({ ...options, entryPoints: { worker: 'js/src/worker/main.ts', secp256k1: 'js/src/secp256k1.ts' }, minify: true });
 // Minifying removes the comments that tell a bundler to leave the import of secp256k1.js alone.
 const workerPath = join(root, 'dist/worker.js');
 writeFileSync(workerPath, readFileSync(workerPath, 'utf8').replace('await import(', '$&/* webpackIgnore: true */ /* @vite-ignore */'));
+// Only tabs with the same Worker and module share a peer.
+const buildId = createHash('sha256').update(readFileSync(workerPath)).update(readFileSync(modulePath)).digest('hex').slice(0, 16);
+await build({ ...options, entryPoints: { index: 'js/src/index.ts', react: 'js/src/react.ts', query: 'js/src/query.ts', testing: 'js/src/testing.ts' }, external: ['react'], define: { FETCHMESH_BUILD_ID: JSON.stringify(buildId) } });
+// viem.js imports index.js and does not copy it, so that an application has one ProviderError class.
+const importIndex = { name: 'import-index', setup: (plugin) => plugin.onResolve({ filter: /^\.\.\/index\.ts$/ }, () => ({ path: './index.js', external: true })) };
+await build({ ...options, entryPoints: { viem: 'js/src/viem/index.ts' }, external: ['viem'], plugins: [importIndex] });
 
 const tsc = createRequire(import.meta.url).resolve('typescript/bin/tsc');
 execFileSync(process.execPath, [tsc, '-p', 'js/tsconfig.build.json'], { cwd: root, stdio: 'inherit' });

@@ -4,15 +4,17 @@ import { PollJudge, toSample, type ProviderStates } from './direct/poll-judge.ts
 import { Poller, type PollContext } from './direct/poller.ts';
 import type { ProviderError } from './direct/provider-error.ts';
 import type { Engine, EngineSubscriber } from './engine/engine.ts';
-import type { CoreStatus } from './engine/messages.ts';
+import type { CoreInspection, CoreStatus } from './engine/messages.ts';
 import { callListener } from './errors.ts';
 import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
 import { FeedStorage } from './feed-storage.ts';
+import type { TransportDetails } from './inspection.ts';
 import { hasUsableTimes } from './lease/time-bound.ts';
 import type { ReferenceClock } from './reference-clock.ts';
 import type { PolledVersion, RefusedItems } from './refused-items.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
+import { getSubscriptionKey } from './sources/request-settings.ts';
 import type { StartEpoch } from './start-epoch.ts';
 import type { FeedState, MeshEvent, MeshOptions, Mode, Origin, StaleReason } from './types.ts';
 import type { Entry, ValueStore } from './value-store.ts';
@@ -35,6 +37,8 @@ export interface FeedContext extends PollContext {
   startEpoch: StartEpoch;
   /** Set from `pagehide` until the feeds have resumed. */
   hasLeftPage?: boolean;
+  /** Set once the remote configuration's `minRelease` has stopped the public feeds. */
+  isOutdated?: boolean;
   emit: (event: MeshEvent) => void;
 }
 
@@ -72,6 +76,9 @@ export class FeedController<T> implements EngineSubscriber {
   private storageKey: string | undefined;
   private meshCandidate: Candidate<T> | undefined;
   private meshStatus: CoreStatus = 'unconfirmed';
+  private coreInspection: CoreInspection | undefined;
+  /** What `inspectTransports` reports of the past. */
+  private readonly history: TransportDetails = {};
   private meshRequestError: Error | undefined;
   /** Why the feed has failed in a batch, whichever peer requested it. */
   private itemError: Error | undefined;
@@ -155,6 +162,20 @@ export class FeedController<T> implements EngineSubscriber {
     return this.lastResponse?.batchReadings?.has(other.feed.id) === true && this.pollJudge.isRefutingBatch();
   }
 
+  /** Keeps the HTTP status of a request for `requested`, if that is this feed or can share a request with it. */
+  recordResponse(requested: FeedDefinition, status: number): void {
+    const { feed } = this;
+    const isIncluded = feed.format.batch ? feed.format.batch.key === requested.format.batch?.key : feed.id === requested.id && getSubscriptionKey(feed) === getSubscriptionKey(requested);
+    if (isIncluded) Object.assign(this.history, { lastHttpStatus: status, lastResponseAt: Date.now() });
+  }
+
+  inspectTransports(): TransportDetails {
+    const { poller, pollOutcome } = this;
+    const pollDelayMs = poller?.getNextPollDelayMs();
+    const polling = poller && { nextRequestAt: pollDelayMs === undefined ? null : Math.round(Date.now() + pollDelayMs), lastRequestError: pollOutcome instanceof Error ? pollOutcome.message : null };
+    return { isSubscribed: true, mode: this.mode, ...this.history, ...this.coreInspection, lastRequestError: this.meshRequestError?.message, ...polling };
+  }
+
   handleOnline(): void {
     this.poller?.handleOnline();
   }
@@ -216,11 +237,18 @@ export class FeedController<T> implements EngineSubscriber {
     if (this.mode === 'mesh') this.display.offer(this.meshCandidate);
   }
 
-  handleFreshness(status: CoreStatus, lease: Deadline | undefined, itemError: string | undefined): void {
+  handleLease(lease: Deadline | undefined): void {
+    if (this.meshCandidate) this.meshCandidate.lease = lease;
+  }
+
+  handleStatus(status: CoreStatus, itemError: string | undefined): void {
     this.meshStatus = status;
     this.itemError = itemError === undefined ? undefined : new Error(itemError);
-    if (this.meshCandidate) this.meshCandidate.lease = lease;
     this.update();
+  }
+
+  handleInspection(inspection: CoreInspection): void {
+    this.coreInspection = inspection;
   }
 
   handleInvalidSource(error: Error): void {
@@ -304,7 +332,7 @@ export class FeedController<T> implements EngineSubscriber {
 
   private leaveEngine(): void {
     this.unsubscribeFromEngine?.();
-    this.unsubscribeFromEngine = this.meshCandidate = this.sourceError = undefined;
+    this.unsubscribeFromEngine = this.meshCandidate = this.sourceError = this.coreInspection = undefined;
     this.meshStatus = 'unconfirmed';
   }
 
@@ -363,6 +391,7 @@ export class FeedController<T> implements EngineSubscriber {
     if (this.poller && lastValue) this.pollJudge.recordShown(lastValue);
     // The lease is read before the state, so that a state that is live always has a timer.
     const remainingMs = this.display.getRemainingLeaseMs();
+    this.history.leaseEndsAt = remainingMs > 0 ? Math.round(Date.now() + remainingMs) : this.history.leaseEndsAt && Math.min(this.history.leaseEndsAt, Date.now());
     clearTimeout(this.expiryTimer);
     if (remainingMs > 0 && !this.isSuspended) this.expiryTimer = setTimeout(() => this.update(), Math.ceil(remainingMs));
     this.getState();
@@ -407,7 +436,7 @@ export class FeedController<T> implements EngineSubscriber {
   private getStaleReason(): StaleReason {
     const { pollOutcome, meshStatus } = this;
     if (this.isSuspended) return 'suspended';
-    if (this.mode === 'off') return 'off';
+    if (this.mode === 'off') return this.context.isOutdated ? 'outdated' : 'off';
     if (!navigator.onLine) return 'offline';
     if (pollOutcome instanceof Error) return pollOutcome.kind === 'throttled' ? 'provider_throttled' : 'provider_failed';
     if (this.poller?.isCapped) return 'request_capped';

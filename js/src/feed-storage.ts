@@ -57,6 +57,8 @@ export class FeedStorage {
   private inherited: StoredEntry | undefined;
   /** Set for a private source without `owner`, whose users differ only in the credentials that it declares. */
   private readonly fingerprint: string | undefined;
+  /** The last entry that this storage has restored or saved. */
+  private lastFloor: StoredEntry | undefined;
   private readonly isPrivate: boolean;
   private readonly store: ValueStore;
   private isClosed = false;
@@ -74,7 +76,7 @@ export class FeedStorage {
 
   /** Returns an entry that precedes none that this storage has seen shown. It lacks its content if only the floor could be read. */
   async restore(): Promise<StoredEntry | undefined> {
-    const entry = await this.restoreEntry(this.keys);
+    const entry = (this.lastFloor = await this.restoreEntry(this.keys));
     if (entry || !this.ownerlessKeys) return entry;
     return (this.inherited = await this.restoreEntry(this.ownerlessKeys));
   }
@@ -96,8 +98,8 @@ export class FeedStorage {
   /** Resolves when `entry` may be shown. `isInDatabase` is set if the Worker has written it. `storedAt` is the date of an earlier entry that it repeats. */
   async save(entry: Entry, isInDatabase: boolean, storedAt?: number): Promise<void> {
     const stored = this.isPrivate ? removePrivateData({ ...entry, fingerprint: this.fingerprint }) : entry;
-    if (!isInDatabase || storedAt !== undefined) await this.store.write(this.key, stored, storedAt);
-    raiseFloor(this.keys.floorKey, stored);
+    if ((!isInDatabase && !this.isStoredByOtherTab(entry)) || storedAt !== undefined) await this.store.write(this.key, stored, storedAt);
+    raiseFloor(this.keys.floorKey, (this.lastFloor = stored));
     if (this.ownerlessKeys && this.inherited) raiseFloor(getPassedKey(this.ownerlessKeys), this.inherited);
     this.inherited = undefined;
   }
@@ -105,6 +107,12 @@ export class FeedStorage {
   /** Ends the retries of `restore`. */
   close(): void {
     this.isClosed = true;
+  }
+
+  /** Reports whether a running tab has raised the floor to the position of the mesh's `entry`, which it does after its write to the database. */
+  private isStoredByOtherTab(entry: Entry): boolean {
+    const floor = entry.record && this.lastFloor && isBefore(this.lastFloor, entry) ? readFloor(this.keys.floorKey) : undefined;
+    return floor?.epoch === entry.epoch && !isBefore(floor, entry);
   }
 
   private async restoreEntry(keys: EntryKeys): Promise<StoredEntry | undefined> {

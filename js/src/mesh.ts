@@ -7,10 +7,12 @@ import { FeedController, LOADING_STATE, type FeedContext } from './feed-controll
 import { buildValue } from './feed-display.ts';
 import { deleteOldestFloors } from './floor-store.ts';
 import { buildUnconfirmedError, checkGetArguments } from './get.ts';
+import { buildInspection } from './inspection.ts';
 import { watchLifecycle } from './page-lifecycle.ts';
 import { ProviderClient } from './provider-client.ts';
 import { ReferenceClock } from './reference-clock.ts';
 import { RefusedItems } from './refused-items.ts';
+import { parseRelease } from './release.ts';
 import { checkMode } from './remote-config.ts';
 import { RequestCaps } from './request-cap.ts';
 import { RolloutController } from './rollout.ts';
@@ -18,7 +20,7 @@ import { getDefinition, type FeedDefinition } from './sources/feed-definition.ts
 import { getSubscriptionKey } from './sources/request-settings.ts';
 import { parseSigners } from './sources/signers.ts';
 import { StartEpoch } from './start-epoch.ts';
-import type { Feed, FeedState, FeedValue, GetOptions, Mesh, MeshEvent, MeshOptions, MeshStats, Mode } from './types.ts';
+import type { Feed, FeedInspection, FeedState, FeedValue, GetOptions, Mesh, MeshEvent, MeshOptions, MeshStats, Mode } from './types.ts';
 import type { Entry } from './value-store.ts';
 import { ValueStore } from './value-store.ts';
 
@@ -28,7 +30,7 @@ const UNSUBSCRIBE_DELAY_MS = 1000;
 const CLOCK_CHECK_INTERVAL_MS = 250;
 
 const OPTION_KEYS =
-  'namespace trackers iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs clockUrl receiveOnly directFallback isMobile signers onEvent';
+  'namespace trackers iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs clockUrl receiveOnly directFallback isMobile sharePeer release workerUrl wasmUrl secp256k1Url signers onEvent';
 
 function checkOptions(options: MeshOptions): void {
   checkKeys('the argument of createMesh', options, OPTION_KEYS.split(' '));
@@ -43,6 +45,11 @@ function checkOptions(options: MeshOptions): void {
   if (options.clockUrl !== undefined && !/^(https?:\/\/[^\s/#]|\/(?!\/))\S*$/i.test(options.clockUrl)) {
     throw new TypeError(`clockUrl is ${JSON.stringify(options.clockUrl)}, expected http://HOST, https://HOST or /path`);
   }
+  for (const name of ['workerUrl', 'wasmUrl', 'secp256k1Url'] as const) {
+    const url: unknown = options[name];
+    if (url !== undefined && (!url || !['string', 'object'].includes(typeof url))) throw new TypeError(`${name} is ${JSON.stringify(url)}, expected a URL`);
+  }
+  if (options.release !== undefined) parseRelease('release', options.release);
   checkMode('mode', mode);
   checkRange('remoteConfigIntervalMs', remoteConfigIntervalMs, 100, 86_400_000);
 }
@@ -81,10 +88,11 @@ class PageMesh implements Mesh {
   constructor(options: MeshOptions) {
     const emit = (event: MeshEvent): void => options.onEvent && callListener(options.onEvent, event);
     const reportError = (error: Error): void => emit({ type: 'error', error });
-    const client = new ProviderClient();
+    const client = new ProviderClient(options);
     client.signers = JSON.stringify(options.signers);
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
     client.onExtraRequest = (feed) => caps.chargeExtraRequest(feed);
+    client.onResponse = (feed, status) => this.subscriptions.forEach(({ controller }) => controller.recordResponse(feed, status));
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
     const handleClockChange = (): void => {
       engine.reportReferenceClock();
@@ -209,6 +217,11 @@ class PageMesh implements Mesh {
     }
   }
 
+  inspect(feed: Feed<unknown>): FeedInspection {
+    const definition = getDefinition(feed);
+    return buildInspection(definition, this.getState(feed), this.subscriptions.get(getSubscriptionKey(definition))?.controller.inspectTransports() ?? {});
+  }
+
   getStats(): MeshStats {
     const { engine, client } = this.context;
     return { engine: engine.getState(), ...engine.getStats(), paidRequestCount: client.requestCount, modes: Object.fromEntries(this.modes) };
@@ -255,12 +268,13 @@ class PageMesh implements Mesh {
     const { rollout, context } = this;
     if (!rollout || this.abortController.signal.aborted) return;
     context.caps.setTabWideLimit(rollout.getMaxRequestsPerMinute());
-    context.engine.reportRequestCap();
+    context.engine.applySetting({ type: 'set_request_cap', perMinute: context.caps.tabWide.perMinute });
     context.client.signers = JSON.stringify({ ...context.options.signers, ...rollout.getSigners() });
-    context.engine.reportSigners();
+    context.engine.applySetting({ type: 'set_signers', signers: context.client.signers });
     if (rollout.getMode()) for (const resolve of this.configWaiters.splice(0)) resolve();
 
-    const previousModes = this.modes;
+    const [previousModes, wasOutdated, minRelease] = [this.modes, context.isOutdated, rollout.outdatedBy];
+    context.isOutdated = minRelease !== undefined;
     this.modes = new Map();
     const publicModes: (Mode | undefined)[] = [];
     for (const { controller } of this.subscriptions.values()) {
@@ -279,6 +293,7 @@ class PageMesh implements Mesh {
     else context.engine.disable(!this.isSuspended);
     for (const { controller } of [...changed]) controller.setMode(this.getMode(controller.feed), this.isSuspended);
     for (const [key, mode] of this.modes) if (previousModes.get(key) !== mode) context.emit({ type: 'mode_changed', key, mode });
+    if (minRelease !== undefined && !wasOutdated) context.emit({ type: 'outdated', minRelease });
   }
 
   private updateFeeds(): void {

@@ -1,3 +1,4 @@
+import type { AssetOptions } from './asset-urls.ts';
 import { ChainCheck } from './direct/chain-check.ts';
 import { ProviderError } from './direct/provider-error.ts';
 import { RetryDelays } from './direct/retry-after.ts';
@@ -18,11 +19,19 @@ export class ProviderClient {
   readonly retryDelays = new RetryDelays();
   /** Called for the second request that a redirect, a refused nonce or a silent proxy has caused, which has no token. */
   onExtraRequest: ((feed: FeedDefinition) => void) | undefined;
+  /** Called with the HTTP status of each response to this tab, also if the Worker has sent the request. */
+  onResponse: ((feed: FeedDefinition, status: number) => void) | undefined;
   /** Measures UTC by the reference clock. On a server the system's clock replaces that. */
   measureOffsets: OffsetSource = () => Promise.resolve(getWallOffsets());
   private readonly fetcher = new ProxyFailover(new FreshFetcher(() => this.measureOffsets()));
   /** In the order of their last use. */
   private readonly chainChecks = new Map<string, ChainCheck>();
+  /** Where the verifier of oracles and signing proxies is loaded from. */
+  readonly assets: AssetOptions;
+
+  constructor(assets: AssetOptions = {}) {
+    this.assets = assets;
+  }
 
   /** Returns the check that all declarations of a feed with the same URL and credentials share, because an application may declare it in every render. */
   getChainCheck(feed: FeedDefinition): ChainCheck {
@@ -45,6 +54,7 @@ export class ProviderClient {
     this.requestCount++;
     const response = await this.fetcher.send({ ...request, isStream, isPrivate: scope === 'private', fetch, cacheBusting, onRepeat: countExtraRequest }, signal);
     if (response.redirected) countExtraRequest();
+    this.onResponse?.(feed, response.status);
     return response;
   }
 }

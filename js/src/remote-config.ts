@@ -1,4 +1,5 @@
 import { checkKeys, checkRange, toError } from './errors.ts';
+import { parseRelease } from './release.ts';
 import { parseSigners } from './sources/signers.ts';
 import type { Mode, RemoteConfig, Rollout, Signers } from './types.ts';
 
@@ -8,7 +9,7 @@ const MAX_ROLLBACK_WINDOW_MS = 3_600_000;
 /** Replaces an invalid cap if the previous file had none: its author did not mean unlimited polling. */
 const FALLBACK_REQUESTS_PER_MINUTE = 1;
 
-export type ResolvedConfig = RemoteConfig & Required<Omit<RemoteConfig, 'signers'>>;
+export type ResolvedConfig = RemoteConfig & Required<Omit<RemoteConfig, 'signers' | 'minRelease'>>;
 
 export function checkMode(name: string, mode: unknown): asserts mode is Mode {
   if (!MODES.includes(mode as Mode)) throw new TypeError(`${name} is ${JSON.stringify(mode)}, expected "off", "direct", "shadow" or "mesh"`);
@@ -44,6 +45,11 @@ function parseNumber(name: string, value: unknown, maximum: number): number {
   const number = typeof value === 'string' && /\d/.test(value) && !Number.isNaN(Number(value)) ? Number(value) : value;
   checkRange(name, number, 0, maximum);
   return number;
+}
+
+function parseMinRelease(value: unknown): RemoteConfig['minRelease'] {
+  if (value !== undefined) parseRelease('minRelease', value);
+  return value as RemoteConfig['minRelease'];
 }
 
 function parseRollout(name: string, value: unknown): Rollout {
@@ -92,6 +98,7 @@ export function parseRemoteConfig(text: string, previousCap = Infinity, previous
       () => parseNumber('maxRequestsPerMinute', getRestriction(fields, 'maxRequestsPerMinute') ?? Infinity, Infinity),
       previousCap < Infinity ? previousCap : FALLBACK_REQUESTS_PER_MINUTE,
     ),
+    minRelease: parseField(() => parseMinRelease(getRestriction(fields, 'minRelease')), undefined),
     signers: parseField(() => (getRestriction(fields, 'signers') === undefined ? undefined : parseSigners(fields.signers)), previousSigners),
   };
   return { config, problems };

@@ -1,5 +1,6 @@
 import { toError } from './errors.ts';
 import { getDeviceId, readSetting, writeSetting } from './local-settings.ts';
+import { isReleaseBefore } from './release.ts';
 import { buildConfig, parseRemoteConfig, type ResolvedConfig } from './remote-config.ts';
 import { RemoteFile } from './remote-file.ts';
 import type { MeshOptions, Mode, RemoteConfig, Rollout, Signers } from './types.ts';
@@ -17,6 +18,9 @@ export function selectMode(rollout: Rollout, percentile: number): Mode {
 
 /** Decides each source's mode, and follows the remote configuration. */
 export class RolloutController {
+  /** The `minRelease` that has stopped this tab. */
+  outdatedBy: RemoteConfig['minRelease'];
+  private outdatedTimer: ReturnType<typeof setTimeout> | undefined;
   private config: ResolvedConfig | undefined;
   /** The configuration before a rollback, whose `mesh` modes hold until `rollbackTimer` fires. */
   private configBeforeRollback: RemoteConfig | undefined;
@@ -55,6 +59,10 @@ export class RolloutController {
 
   /** Returns the mode of the source with `key`, or of unlisted sources; undefined until the first read ends. */
   getMode(key?: string): Mode | undefined {
+    return this.outdatedBy === undefined ? this.getConfiguredMode(key) : 'off';
+  }
+
+  private getConfiguredMode(key?: string): Mode | undefined {
     const [previous, current] = [this.configBeforeRollback, this.config].map((config) => {
       if (!config) return undefined;
       const isListed = key !== undefined && config.sources && Object.hasOwn(config.sources, key);
@@ -74,7 +82,7 @@ export class RolloutController {
 
   close(): void {
     this.isClosed = true;
-    for (const timer of [this.rollbackTimer, this.readTimer, this.firstReadTimer]) clearTimeout(timer);
+    for (const timer of [this.outdatedTimer, this.rollbackTimer, this.readTimer, this.firstReadTimer]) clearTimeout(timer);
   }
 
   private async readConfig(url: string): Promise<void> {
@@ -129,6 +137,7 @@ export class RolloutController {
 
   private applyConfig(config: ResolvedConfig): void {
     clearTimeout(this.firstReadTimer);
+    this.applyMinRelease(config);
     const keys = [this.configBeforeRollback, this.config, config].flatMap((known) => Object.keys(known?.sources ?? {}));
     const listModes = (): string => JSON.stringify([undefined, ...keys].map((key) => this.getMode(key)));
     // Each source that is in mesh mode now stays in it until this tab's random time.
@@ -145,6 +154,19 @@ export class RolloutController {
       this.rollbackTimer = setTimeout(() => this.endRollback(), delayMs);
     }
     this.onChange();
+  }
+
+  /** Each tab becomes outdated at a random time in the window, so that the reloads do not coincide. A further edit of the file keeps that time. */
+  private applyMinRelease({ minRelease, rollbackWindowMs }: ResolvedConfig): void {
+    if (minRelease === undefined || !isReleaseBefore(this.options.release, minRelease)) {
+      clearTimeout(this.outdatedTimer);
+      this.outdatedTimer = this.outdatedBy = undefined;
+      return;
+    }
+    this.outdatedTimer ??= setTimeout(() => {
+      this.outdatedBy = this.config?.minRelease;
+      this.onChange();
+    }, Math.random() * rollbackWindowMs);
   }
 
   private endRollback(): void {

@@ -93,6 +93,7 @@ export type StaleReason =
   | 'request_capped'
   | 'below_stored_version'
   | 'off'
+  | 'outdated'
   | 'offline'
   | 'suspended'
   | 'worker_unresponsive';
@@ -128,17 +129,22 @@ export type MeshEvent =
   | ({ type: 'request'; mode: Mode; durationMs: number; error: Error | undefined } & FeedReference)
   | ({ type: 'shadow_compared'; version: bigint; result: 'match' | 'mismatch' | 'mesh_missed' } & FeedReference)
   | { type: 'mode_changed'; key: string; mode: Mode }
+  /** This page's `release` is before the `minRelease` of the remote configuration, and its public feeds have stopped. Reload it. */
+  | { type: 'outdated'; minRelease: string | number }
   | { type: 'error'; error: Error };
 
 /** A snapshot of a tab's counters, at most 1.5 s old. */
 export interface MeshStats {
   /** `failed` means that the Worker or the WebAssembly module could not run. */
   engine: 'stopped' | 'starting' | 'running' | 'failed';
+  /** Set if this tab runs the peer. The other tabs of the browser report that peer's figures, except its bytes. */
+  isLeader: boolean;
   /** 16 hex digits; empty until the engine runs. */
   peerId: string;
   isJoined: boolean;
   isRouter: boolean;
   linkCount: number;
+  /** The estimated number of routers. */
   peerCountEstimate: number;
   watchedFeedCount: number;
   relayedFeedCount: number;
@@ -155,6 +161,39 @@ export interface MeshStats {
   modes: Record<string, Mode>;
 }
 
+/** Why a feed has its state, as plain JSON for a support ticket. Times are Unix milliseconds on the device's clock. The mesh's fields are at most 1.5 s old. */
+export interface FeedInspection extends FeedReference {
+  inspectedAt: number;
+  isSubscribed: boolean;
+  mode: Mode | null;
+  status: FeedState<unknown>['status'];
+  staleReason: StaleReason | null;
+  error: string | null;
+  epoch: number | null;
+  /** In decimal digits. */
+  version: string | null;
+  origin: Origin | null;
+  /** On the provider's clock. */
+  publishedAt: number | null;
+  /** When the value turns stale unless it is confirmed or replaced, or when the last live value did. */
+  leaseEndsAt: number | null;
+  /** The status of the last response to this tab's own requests for the feed, or for its batch. */
+  lastHttpStatus: number | null;
+  lastResponseAt: number | null;
+  /** Why this tab's last request for the feed failed. */
+  lastRequestError: string | null;
+  /** When the next request is planned: by this tab if it polls or `isFetcher`, and otherwise by the feed's fetchers. */
+  nextRequestAt: number | null;
+  /** The `peerId` of the peer that forwards the feed to this one. */
+  parent: string | null;
+  /** Set if this peer is one of the few that may request the feed. */
+  isFetcher: boolean;
+  /** Why the cost limit allows or delays the next request. docs/integration.md lists the reasons. */
+  ledgerReason: string | null;
+  /** The requests that count toward the limit of 8 for the current version. */
+  versionRequestCount: number | null;
+}
+
 /** A mode, or the percentages of browsers in `mesh` and in `shadow` mode; the others are `direct`. */
 export type Rollout = Mode | { mesh?: number; shadow?: number };
 
@@ -163,7 +202,9 @@ export interface RemoteConfig {
   mode: Rollout;
   /** Replaces `mode` for the sources with these keys. */
   sources?: Record<string, Rollout>;
-  /** Each tab goes from `mesh` mode to polling at a random time within this window. Default 60,000. */
+  /** A tab with an earlier `release`, or with none, gets an `outdated` event and stops its public feeds. */
+  minRelease?: string | number;
+  /** Each tab goes from `mesh` mode to polling, or becomes outdated, at a random time within this window. Default 60,000. */
   rollbackWindowMs?: number;
   /** Caps each tab's requests for all public sources together, in every mode, except those of `fetchDirect`. It may be a fraction or zero. */
   maxRequestsPerMinute?: number;
@@ -197,6 +238,16 @@ export interface MeshOptions {
   directFallback?: boolean;
   /** Makes the tab a leaf as long as routers accept it. Default: detected. */
   isMobile?: boolean;
+  /** False gives this tab a peer of its own. By default the tabs of a browser that have the same release and options share one. */
+  sharePeer?: boolean;
+  /** The application's release, such as `2.14.0` or a build number, for the `minRelease` of the {@link RemoteConfig}. */
+  release?: string | number;
+  /** Replaces the URL of the package's `worker.js`. It may have another origin, or be a `TrustedScriptURL`. */
+  workerUrl?: string | URL | { toString(): string };
+  /** Replaces the URL of the package's `fetchmesh.wasm`. */
+  wasmUrl?: string | URL;
+  /** Replaces the URL of the package's `secp256k1.js`, which only some oracles need. */
+  secp256k1Url?: string | URL;
   /** Replaces the signers of oracles, also in the feeds that this tab only relays or holds. It changes no feed's identity. */
   signers?: Signers;
   onEvent?: (event: MeshEvent) => void;
@@ -219,6 +270,8 @@ export interface Mesh {
   get<T>(feed: Feed<T>, version: bigint | number, options?: GetOptions): Promise<FeedValue<T> | undefined>;
   /** Sends one paid request from this tab, in any mode. */
   fetchDirect<T>(feed: Feed<T>): Promise<FeedValue<T>>;
+  /** Says why a feed has its state. It changes nothing, and needs no answer from the Worker. */
+  inspect(feed: Feed<unknown>): FeedInspection;
   getStats(): MeshStats;
   /** Leaves the mesh and ends all subscriptions. */
   close(): void;

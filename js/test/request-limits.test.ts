@@ -40,7 +40,7 @@ test('polling resumes within one interval of the end of a long Retry-After', asy
 
 test("the Retry-After of the mesh's request outlives its Worker", async () => {
   await watchFeed(openMesh(), prices);
-  const finish = { type: 'finish_fetch', request: 1, message: 'provider returned HTTP 429', retryHint: { retryAfterMs: 60_000, isThrottled: true } } as const;
+  const finish = { type: 'finish_fetch', request: 1, message: 'provider returned HTTP 429', retryHint: { status: 429, retryAfterMs: 60_000, isThrottled: true } } as const;
   getWorker().send({ type: 'fetch_sent', request: 1, handle: getWorker().getHandle() }, finish);
   freezeAndResume();
   await advance(10_000);

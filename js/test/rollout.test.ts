@@ -94,7 +94,7 @@ test('the cap reaches the engine, which is told of polls, and the page refuses r
   for (const request of [1, 2]) worker.send({ type: 'fetch', request, handle: worker.getHandle(), httpRequest, isStream: false });
   await advance(50_000);
   expect(server.requestTimes).toHaveLength(3);
-  expect(worker.findMessages('set_request_cap')).toEqual([{ type: 'set_request_cap', perMinute: 3 }]);
+  expect(worker.findMessages('set_request_cap')).toMatchObject([{ type: 'set_request_cap', perMinute: 3 }]);
   expect(worker.findMessages('charge_request').at(-1)).toEqual({ type: 'charge_request', key: 'prices', isTabWide: true });
   expect(worker.findMessages('request_failed')).toMatchObject([{ request: 2 }]);
 });

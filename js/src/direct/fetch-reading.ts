@@ -115,7 +115,7 @@ export async function fetchReadings<T>(
 
   signal.addEventListener('abort', abort);
   try {
-    if (first.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, first.format.prepare());
+    if (first.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, first.format.prepare(client.assets));
     signal.throwIfAborted();
     timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
     const deferred = chain && deferredResponses.get(chain);

@@ -85,6 +85,11 @@ export class Poller<T> implements BisectionMember {
     return true;
   }
 
+  /** Returns the time until the next poll, or undefined while one is open or waits for a cap. */
+  getNextPollDelayMs(): number | undefined {
+    return this.timer === undefined ? undefined : Math.max(this.dueAt - performance.now(), 0);
+  }
+
   /** Ends a backoff that network errors caused. The provider's `Retry-After` still holds. */
   handleOnline(): void {
     if (this.timer === undefined || this.failure?.kind !== 'failed' || this.failure.retryAfterMs > 0) return;

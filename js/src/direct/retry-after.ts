@@ -14,13 +14,14 @@ export function parseRetryAfter(headers: Headers): number {
 
 /** What a response to one of the mesh engine's requests asks for if the engine finds that the request has failed. */
 export interface RetryHint {
+  status: number;
   retryAfterMs: number;
   isThrottled: boolean;
 }
 
 /** A JSON-RPC throttle has the status 200. */
 export function readRetryHint({ status, headers }: Response): RetryHint {
-  return { retryAfterMs: parseRetryAfter(headers), isThrottled: [200, 418, 429].includes(status) };
+  return { status, retryAfterMs: parseRetryAfter(headers), isThrottled: [200, 418, 429].includes(status) };
 }
 
 /** A public feed has one state for all headers and secrets, which an application may compute in every render, so it has one delay too. */

@@ -1,5 +1,5 @@
 // The requests and proofs of oracles and of the signing proxy have one implementation, in Go. Direct mode runs it in an instance of the module that has no peer.
-import { getCurveUrl, getModuleUrl } from '../asset-urls.ts';
+import { getCurveUrl, getModuleUrl, type AssetOptions } from '../asset-urls.ts';
 import { toError } from '../errors.ts';
 import type { BatchFormat, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
 import type { WasmImports } from '../worker/abi.ts';
@@ -13,7 +13,7 @@ import { ProviderError } from './provider-error.ts';
 let instance: Promise<VerifierModule> | undefined;
 
 class VerifierModule {
-  readonly curve = new CurveLoader(getCurveUrl());
+  readonly curve: CurveLoader;
   /** What the current call has produced. It stays empty if the call needs the curve. */
   private outputs: (HttpRequest | Reading | ProviderError)[] = [];
   private crash: Error | undefined;
@@ -25,7 +25,11 @@ class VerifierModule {
     },
   });
 
-  async instantiate(): Promise<this> {
+  constructor(curveUrl: string) {
+    this.curve = new CurveLoader(curveUrl);
+  }
+
+  async instantiate(url: string): Promise<this> {
     const { peer } = this;
     const imports: Partial<WasmImports> = {
       ...this.curve.createImports(peer),
@@ -35,7 +39,6 @@ class VerifierModule {
       },
       failDirect: (address, size, isRejected) => this.outputs.push(new ProviderError(peer.readText(address, size), isRejected ? 'rejected' : 'failed')),
     };
-    const url = getModuleUrl();
     try {
       // Only a peer calls the other imports.
       await peer.instantiate(await compileModule(url), new Proxy(imports as WasmImports, { get: (target, name): unknown => Reflect.get(target, name) ?? (() => undefined) }));
@@ -72,8 +75,8 @@ export class VerifiedFormat implements DirectFormat {
     };
   }
 
-  async prepare(): Promise<void> {
-    const module = (this.module = await (instance ??= new VerifierModule().instantiate()));
+  async prepare(assets: AssetOptions): Promise<void> {
+    const module = (this.module = await (instance ??= new VerifierModule(getCurveUrl(assets)).instantiate(getModuleUrl(assets))));
     const error = this.buildRequest() ? undefined : await module.curve.attempt;
     if (error) throw error;
   }

@@ -1,4 +1,4 @@
-import { getCurveUrl, getModuleUrl } from '../asset-urls.ts';
+import { createWorker, getCurveUrl, getModuleUrl } from '../asset-urls.ts';
 import { Deadline } from '../deadline.ts';
 import { toError } from '../errors.ts';
 import { getDeviceId } from '../local-settings.ts';
@@ -10,7 +10,9 @@ import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { MeshEvent, MeshOptions, MeshStats, Origin } from '../types.ts';
 import type { Entry } from '../value-store.ts';
 import { ConnectionPool } from './connection-pool.ts';
-import type { CoreStats, CoreStatus, PageMessage, WorkerMessage } from './messages.ts';
+import { LeaderElection, type WorkerPort } from './leader-election.ts';
+import type { CoreInspection, CoreStats, CoreStatus, PageMessage, Setting, SettingMessage, WorkerMessage } from './messages.ts';
+import { getGroupName } from './peer-group.ts';
 import { canWorkerFetch, preconnect, RequestRunner, type RequestOwner } from './request-runner.ts';
 
 /** The Worker sends a heartbeat every second. After this silence it is reported as unresponsive. */
@@ -35,12 +37,9 @@ const EMPTY_STATS: CoreStats = {
   watchedFeedCount: 0,
   relayedFeedCount: 0,
   heldVersionCount: 0,
-  displayCount: 0,
-  sharedDisplayCount: 0,
   sentBytes: 0,
   receivedBytes: 0,
 };
-const COUNTERS = ['displayCount', 'sharedDisplayCount', 'sentBytes', 'receivedBytes'] as const;
 
 export interface EngineSubscriber extends RequestOwner {
   /** Called for each Worker that takes the subscription. Returns the record below which the core must display nothing, its epoch, and its age in storage or zero. */
@@ -48,8 +47,11 @@ export interface EngineSubscriber extends RequestOwner {
   /** Returns the key under which the Worker stores each record before it delivers it, if it should. */
   getStorageKey(): string | undefined;
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void;
-  /** Applies to the last record. `lease` is set if `status` is `live`, and `itemError` if the feed has failed in a batch. */
-  handleFreshness(status: CoreStatus, lease: Deadline | undefined, itemError: string | undefined): void;
+  /** Replaces the lease of the last record. It outlasts the Worker that has given it. */
+  handleLease(lease: Deadline | undefined): void;
+  /** Follows each `handleLease`. `itemError` is set if the feed has failed in a batch. */
+  handleStatus(status: CoreStatus, itemError: string | undefined): void;
+  handleInspection(inspection: CoreInspection): void;
   handleInvalidSource(error: Error): void;
   /** Called after `updateCredentials` if a request with the previous credentials is open. */
   handleOutdatedRequest(): void;
@@ -64,23 +66,20 @@ interface PendingGet {
   finish(result: Entry | Entry[] | Error | undefined): void;
 }
 
-/** One Worker, with the connections and requests of its peer. */
+/** The use of one Worker: the page's own, or the leader's. */
 interface Session {
-  worker: Worker;
-  connections: ConnectionPool;
+  worker: WorkerPort;
+  /** Set if the Worker is the page's own. */
+  connections: ConnectionPool | undefined;
   requests: RequestRunner;
   isRunning: boolean;
-  /** The tab-wide cap that the Worker knows. */
-  requestsPerMinute: number;
-  /** The signers that the Worker knows. */
-  signers: string;
   startedAt: number;
   silenceMs: number;
   hasServiceWorker: boolean;
   stopWatching?: () => void;
 }
 
-/** Runs the mesh engine in a Worker, and replaces the Worker if it fails. Subscriptions outlive Workers. */
+/** Runs the mesh engine in a Worker, or uses that of another tab, and replaces the Worker if it fails. Subscriptions outlive Workers. */
 export class Engine {
   /** Why the last Worker could not start, until one does. */
   loadError: Error | undefined;
@@ -89,6 +88,8 @@ export class Engine {
   /** Returns the bounds on UTC minus `performance.now()`, if the page has them. */
   getUtcOffsets: (() => { minOffset: number; maxOffset: number } | undefined) | undefined;
   private session: Session | undefined;
+  /** Set while the engine is enabled and shares its peer. */
+  private election: LeaderElection | undefined;
   private isEnabled = false;
   private restartTimer: ReturnType<typeof setTimeout> | undefined;
   private failureCount = 0;
@@ -98,7 +99,9 @@ export class Engine {
   /** The functions that finish each graceful close at once. */
   private readonly closingSessions = new Set<() => void>();
   private sessionStats = EMPTY_STATS;
-  private earlierStats = EMPTY_STATS;
+  /** The bytes are those of the page's earlier Workers. */
+  private readonly counters = { displayCount: 0, sharedDisplayCount: 0, sentBytes: 0, receivedBytes: 0 };
+  private readonly settings = new Map<Setting['type'], SettingMessage>();
   private readonly options: MeshOptions;
   private readonly client: ProviderClient;
   private readonly caps: RequestCaps;
@@ -125,16 +128,22 @@ export class Engine {
     return this.session?.isRunning ? this.session.silenceMs > UNRESPONSIVE_AFTER_MS : this.isEnabled && this.failureCount > 0;
   }
 
-  getStats(): CoreStats {
-    const stats = { ...this.sessionStats };
-    for (const counter of COUNTERS) stats[counter] += this.earlierStats[counter];
-    return stats;
+  /** Only the leader counts the peer's bytes, so that the sum over tabs is right. */
+  getStats(): Omit<MeshStats, 'engine' | 'modes' | 'paidRequestCount'> {
+    const { counters, sessionStats } = this;
+    const isLeader = this.session?.connections !== undefined;
+    const own = isLeader ? sessionStats : EMPTY_STATS;
+    return { ...sessionStats, isLeader, ...counters, sentBytes: counters.sentBytes + own.sentBytes, receivedBytes: counters.receivedBytes + own.receivedBytes };
   }
 
   enable(): void {
     if (this.isEnabled) return;
     this.isEnabled = true;
-    this.startSession();
+    const groupName = getGroupName(this.options);
+    const handlers = { onLead: (isShared: boolean) => this.startWorker(isShared ? groupName : undefined), onFollow: (port: WorkerPort) => this.startSession(port, false) };
+    this.election = this.options.sharePeer === false ? undefined : LeaderElection.open(groupName, handlers);
+    if (this.election) this.election.rejoin();
+    else this.startWorker(undefined);
   }
 
   /** Leaves the mesh. Unless `isGraceful`, every connection is closed before this returns. */
@@ -143,6 +152,8 @@ export class Engine {
     this.failureCount = 0;
     clearTimeout(this.restartTimer);
     this.endSession(isGraceful);
+    this.election?.close();
+    this.election = undefined;
     if (!isGraceful) for (const finish of this.closingSessions) finish();
   }
 
@@ -195,20 +206,13 @@ export class Engine {
     this.post({ type: 'visibility', isHidden: document.visibilityState === 'hidden' });
   }
 
-  /** Applies the current tab-wide cap, if the Worker has another. */
-  reportRequestCap(): void {
-    const { perMinute } = this.caps.tabWide;
-    if (!this.session?.isRunning || this.session.requestsPerMinute === perMinute) return;
-    this.session.requestsPerMinute = perMinute;
-    this.post({ type: 'set_request_cap', perMinute });
-  }
-
-  /** Applies the current signers, if the Worker has others. */
-  reportSigners(): void {
-    const { signers } = this.client;
-    if (!this.session?.isRunning || this.session.signers === signers) return;
-    this.session.signers = signers;
-    this.post({ type: 'set_signers', signers });
+  /** Passes a value of the remote configuration to this and each later Worker, if it has changed. */
+  applySetting(setting: Setting): void {
+    const previous = this.settings.get(setting.type);
+    if (previous && JSON.stringify(previous) === JSON.stringify({ ...previous, ...setting })) return;
+    const message = { ...setting, changedAt: Date.now() };
+    this.settings.set(setting.type, message);
+    this.post(message);
   }
 
   /** Passes on the current bounds of the reference clock. */
@@ -243,11 +247,12 @@ export class Engine {
   }
 
   private post(message: PageMessage): void {
-    if (this.session?.isRunning) this.session.worker.postMessage(message);
+    if (this.session?.isRunning) this.session.worker.postMessage(message, []);
   }
 
+  /** A follower sends its own requests, so that they pass its caps, its `Retry-After` delays and its service worker. */
   private getWorkerBaseUrl({ feed }: EngineSubscriber): string | undefined {
-    return canWorkerFetch(feed) && !this.client.retryDelays.get(feed) ? document.baseURI : undefined;
+    return this.session?.connections && canWorkerFetch(feed) && !this.client.retryDelays.get(feed) ? document.baseURI : undefined;
   }
 
   private sendSubscription(handle: number, subscriber: EngineSubscriber): void {
@@ -267,47 +272,55 @@ export class Engine {
     else if (pending.unconfirmed.entries.push(entry) === pending.unconfirmed.count) pending.finish(pending.unconfirmed.entries);
   }
 
-  private startSession(): void {
-    const { namespace, trackers, iceServers = [], iceTransportPolicy, isMobile, receiveOnly, directFallback } = this.options;
-    let worker: Worker;
-    try {
-      // Bundlers recognize exactly this expression.
-      worker = new Worker(new URL('./worker.js', import.meta.url), { type: 'module', name: 'fetchmesh' });
-    } catch (error) {
-      queueMicrotask(() => this.handleFailure(`cannot create the Worker: ${toError(error).message}`));
-      return;
-    }
+  /** Replaces the session. The previous one may have a Worker that has lost the lock. */
+  private startSession(worker: WorkerPort, isLeader: boolean): Session {
+    this.endSession(true);
+    const { iceServers = [], iceTransportPolicy } = this.options;
     const post = (message: PageMessage, transfer: Transferable[] = []): void => worker.postMessage(message, transfer);
     const session: Session = {
       worker,
-      connections: new ConnectionPool({ iceServers: [...iceServers], iceTransportPolicy }, post, (error) => this.emit({ type: 'error', error })),
+      connections: isLeader ? new ConnectionPool({ iceServers: [...iceServers], iceTransportPolicy }, post, (error) => this.emit({ type: 'error', error })) : undefined,
       requests: new RequestRunner(this.client, this.caps, post),
       isRunning: false,
-      requestsPerMinute: Infinity,
-      signers: this.client.signers,
       startedAt: performance.now(),
       silenceMs: 0,
       hasServiceWorker: false,
     };
     this.session = session;
-    session.stopWatching = watchServiceWorkers(() => {
-      if (!session.hasServiceWorker && session.isRunning) post({ type: 'service_worker_found' });
-      session.hasServiceWorker = true;
-    });
-    worker.onmessage = ({ data: messages }: MessageEvent<WorkerMessage[]>) => {
+    worker.onmessage = ({ data: messages }) => {
       for (const message of messages) {
-        if ('link' in message) session.connections.handleCommand(message);
+        if ('link' in message) session.connections?.handleCommand(message);
         else if (this.session === session) this.handleMessage(session, message);
       }
       this.onBatch();
     };
+    return session;
+  }
+
+  private startWorker(groupName: string | undefined): void {
+    const { namespace, trackers, isMobile, receiveOnly, directFallback } = this.options;
+    let worker: Worker;
+    try {
+      worker = createWorker(this.options);
+    } catch (error) {
+      this.endSession(true);
+      queueMicrotask(() => this.handleFailure(`cannot create the Worker: ${toError(error).message}`));
+      return;
+    }
+    const session = this.startSession(worker, true);
+    if (this.election) this.election.isWorkerStarting = true;
+    session.stopWatching = watchServiceWorkers(() => {
+      if (!session.hasServiceWorker) this.post({ type: 'service_worker_found' });
+      session.hasServiceWorker = true;
+    });
     worker.onerror = (event) => {
       event.preventDefault();
-      if (this.session === session) this.handleFailure(event.message || 'cannot load the Worker: check that worker.js is served and that worker-src allows it');
+      if (this.session === session) this.handleFailure(event.message || 'cannot load the Worker: check that worker.js is served, or set workerUrl, and that worker-src allows it');
     };
-    post({
+    worker.postMessage({
       type: 'start',
-      wasmUrl: getModuleUrl(),
+      groupName,
+      wasmUrl: getModuleUrl(this.options),
       options: {
         namespace,
         trackers: [...trackers],
@@ -315,28 +328,29 @@ export class Engine {
         isMobile: isMobile ?? detectMobile(),
         isReceiveOnly: receiveOnly ?? false,
         hasDirectFallback: directFallback ?? false,
-        curveUrl: getCurveUrl(),
-        signers: session.signers,
+        curveUrl: getCurveUrl(this.options),
+        signers: this.client.signers,
       },
-    });
+    } satisfies PageMessage);
   }
 
   private endSession(isGraceful: boolean): void {
     const { session } = this;
     if (!session) return;
     this.post({ type: 'close' });
+    const { sentBytes, receivedBytes } = this.getStats();
+    Object.assign(this.counters, { sentBytes, receivedBytes });
     this.session = undefined;
-    this.earlierStats = this.getStats();
     this.sessionStats = EMPTY_STATS;
     session.requests.close();
     session.stopWatching?.();
     const finish = (): void => {
       this.closingSessions.delete(finish);
       session.worker.onmessage = null;
-      session.connections.close();
+      session.connections?.close();
       session.worker.terminate();
     };
-    if (isGraceful && session.isRunning) {
+    if (isGraceful && session.isRunning && session.connections) {
       this.closingSessions.add(finish);
       setTimeout(finish, CLOSE_DELAY_MS);
     } else {
@@ -353,7 +367,9 @@ export class Engine {
     this.endSession(false);
     const delayMs = Math.min(1000 * 2 ** this.failureCount++, maxDelayMs);
     clearTimeout(this.restartTimer);
-    this.restartTimer = setTimeout(() => this.startSession(), delayMs * (0.5 + Math.random()));
+    // Another tab's Worker may run meanwhile.
+    this.election?.resign();
+    this.restartTimer = setTimeout(() => (this.election ? this.election.requestLock() : this.startWorker(undefined)), delayMs * (0.5 + Math.random()));
     this.emit({ type: 'error', error });
     this.onStateChange();
   }
@@ -365,9 +381,9 @@ export class Engine {
     if (!session.isRunning) {
       session.isRunning = this.hasRun = true;
       this.loadError = undefined;
+      if (this.election) this.election.isWorkerStarting = false;
       this.reportVisibility();
-      this.reportRequestCap();
-      this.reportSigners();
+      for (const setting of this.settings.values()) this.post(setting);
       this.reportReferenceClock();
       if (session.hasServiceWorker) this.post({ type: 'service_worker_found' });
       this.subscribers.forEach((subscriber, handle) => this.sendSubscription(handle, subscriber));
@@ -381,11 +397,14 @@ export class Engine {
     switch (message.type) {
       case 'record':
         this.addGetEntry(message.handle, message.entry);
+        if (subscriber) this.counters.displayCount++;
+        if (subscriber && message.origin === 'peer') this.counters.sharedDisplayCount++;
         return subscriber?.handleRecord(message.entry, message.origin, message.isStored ?? false);
-      case 'freshness': {
-        const lease = message.status === 'live' ? Deadline.afterMessage(message.leaseMs, message.sentAtWallMs) : undefined;
-        return subscriber?.handleFreshness(message.status, lease, message.itemError);
-      }
+      case 'freshness':
+        if (!message.isCatchingUp) subscriber?.handleLease(message.status === 'live' ? Deadline.afterMessage(message.leaseMs, message.sentAtWallMs) : undefined);
+        return subscriber?.handleStatus(message.status, message.itemError);
+      case 'inspection':
+        return subscriber?.handleInspection(message.inspection);
       case 'subscription_failed':
         return subscriber?.handleInvalidSource(new Error(message.message));
       case 'request_outdated':
@@ -415,6 +434,10 @@ export class Engine {
         if (type === 'held' || type === 'saved') return this.emit({ type, feedId, version, hash, ...reference });
         return this.emit(type === 'joined' || type === 'isolated' ? { type } : { type, feedId, version, ...reference });
       }
+      case 'ping':
+        return this.post({ type: 'pong' });
+      case 'replaced':
+        return this.election?.rejoin();
       case 'reference_clock_lost':
         return this.reportReferenceClock();
       case 'stats':

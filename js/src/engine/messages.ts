@@ -1,7 +1,7 @@
-// The messages between the page and the Worker. Each `postMessage` of the Worker is an array.
+// The messages between the pages and the Worker. Each `postMessage` of the Worker is an array.
 import type { RetryHint } from '../direct/retry-after.ts';
 import type { HttpRequest } from '../sources/feed-definition.ts';
-import type { MeshStats, Origin } from '../types.ts';
+import type { FeedInspection, MeshStats, Origin } from '../types.ts';
 import type { Entry } from '../value-store.ts';
 
 export type Bytes = Uint8Array<ArrayBuffer>;
@@ -33,7 +33,9 @@ export type CoreStatus =
 /** The names of core.EventKind. */
 export type CoreEventKind = 'joined' | 'isolated' | 'fetched' | 'stored' | 'held' | 'saved' | 'rejected';
 
-export type CoreStats = Omit<MeshStats, 'engine' | 'modes' | 'paidRequestCount'>;
+export type CoreStats = Omit<MeshStats, 'engine' | 'isLeader' | 'modes' | 'paidRequestCount' | 'displayCount' | 'sharedDisplayCount'>;
+
+export type CoreInspection = Pick<FeedInspection, 'nextRequestAt' | 'parent' | 'isFetcher' | 'ledgerReason' | 'versionRequestCount'>;
 
 export type ChannelReport = { type: 'link_open' | 'link_closed'; link: number } | { type: 'packet'; link: number; packet: ArrayBuffer };
 
@@ -69,27 +71,33 @@ export type RequestCommand =
   | { type: 'check_items'; request: number; items: ItemCheck[] }
   | { type: 'finish_fetch'; request: number; message: string; durationMs?: number; retryHint?: RetryHint | undefined };
 
+/** A value from the remote configuration, which the page has had since the Unix millisecond `changedAt`. */
+export type SettingMessage = Setting & { changedAt: number };
+export type Setting = { type: 'set_request_cap'; perMinute: number } | { type: 'set_signers'; signers: string };
+
 export type PageMessage =
+  | SettingMessage
   | LinkReport
   | RequestReport
-  | { type: 'start'; wasmUrl: string; options: EngineOptions }
-  | { type: 'subscribe'; handle: number; document: string; parameters: string; restored: Uint8Array | undefined; restoredEpoch?: number; restoredAgeMs?: number; workerBaseUrl?: string }
+  /** With `groupName` the Worker also serves the followers of that group. */
+  | { type: 'start'; wasmUrl: string; options: EngineOptions; groupName: string | undefined }
+  | { type: 'subscribe'; handle: number; tab?: number; document: string; parameters: string; restored: Uint8Array | undefined; restoredEpoch?: number; restoredAgeMs?: number; workerBaseUrl?: string }
   | { type: 'set_storage_key'; handle: number; storageKey: string | undefined }
   | { type: 'unsubscribe'; handle: number }
   | { type: 'get'; handle: number; document: string; parameters: string; version: bigint; hash: string | undefined }
-  | { type: 'set_request_cap'; perMinute: number }
-  | { type: 'set_signers'; signers: string }
   /** The bounds on UTC when the page's wall clock read `sentAtWallMs`. */
   | { type: 'set_reference_clock'; earliestMs: number; latestMs: number; sentAtWallMs: number }
   | { type: 'charge_request'; key: string; isTabWide: boolean }
   | { type: 'visibility'; isHidden: boolean }
-  | { type: 'online' | 'service_worker_found' | 'close' };
+  | { type: 'pong' | 'online' | 'service_worker_found' | 'close' };
 
 export type WorkerMessage =
   | LinkCommand
   | RequestCommand
   | { type: 'record'; handle: number; entry: Entry; origin: Origin; isStored?: boolean }
-  | { type: 'freshness'; handle: number; status: CoreStatus; itemError?: string; leaseMs: number; sentAtWallMs: number }
+  /** With `isCatchingUp` the core has delivered no record since it last subscribed, so the status is about none that the page has. */
+  | { type: 'freshness'; handle: number; status: CoreStatus; itemError?: string; leaseMs: number; sentAtWallMs: number; isCatchingUp?: boolean }
+  | { type: 'inspection'; handle: number; inspection: CoreInspection }
   /** Answers a second `subscribe` while a request with the previous credentials is open. */
   | { type: 'request_outdated'; handle: number }
   | { type: 'subscription_failed' | 'get_failed'; handle: number; message: string }
@@ -97,6 +105,30 @@ export type WorkerMessage =
   | { type: 'get_unconfirmed'; handle: number; count: number }
   | { type: 'preconnect'; handle: number }
   | { type: 'event'; kind: CoreEventKind; handle: number; feedId: string; version: bigint; hash: string }
-  | { type: 'reference_clock_lost' }
+  | { type: 'reference_clock_lost' | 'ping' }
+  /** The Worker has closed its peer, because that of another leader has started. */
+  | { type: 'replaced' }
   | { type: 'stats'; stats: CoreStats }
   | { type: 'error' | 'crashed'; message: string };
+
+/** A message on the channel of a group. A page sends the first three, and a Worker `ready` when its peer has started. */
+export type GroupMessage =
+  | { type: 'join'; channelName: string }
+  /** A follower has heard nothing. The leader's page answers with `elected` while its Worker loads. */
+  | { type: 'probe' }
+  | { type: 'elected' }
+  | { type: 'ready'; leaderId: string };
+
+/** A Worker's message on the channel of one follower. An empty batch is a heartbeat. */
+export interface LeaderBatch {
+  leaderId: string;
+  messages: WorkerMessage[];
+  /** `rejoin`: the Worker has removed the follower. `take_over`: the leader's page does not answer. */
+  command?: 'rejoin' | 'take_over' | undefined;
+}
+
+/** A follower's message on its channel. */
+export interface FollowerMessage {
+  leaderId: string | undefined;
+  message: PageMessage;
+}

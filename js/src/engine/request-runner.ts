@@ -71,6 +71,7 @@ export class RequestRunner {
     const open = this.requests.get(request);
     this.requests.delete(request);
     open?.abortController?.abort();
+    if (open && retryHint) this.client.onResponse?.(open.owner.feed, retryHint.status);
     const hint = retryHint ?? open?.retryHint;
     if (open && message && hint) this.client.retryDelays.add(open.owner.feed, new ProviderError(message, hint.isThrottled ? 'throttled' : 'failed', hint.retryAfterMs));
     if (open?.startedAt !== undefined) open.owner.handleRequestFinished(durationMs ?? performance.now() - open.startedAt, message ? new Error(message) : undefined);

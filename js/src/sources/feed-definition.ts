@@ -1,3 +1,4 @@
+import type { AssetOptions } from '../asset-urls.ts';
 import { isDerived } from '../derived-feed.ts';
 import type { ChainCheck } from '../direct/chain-check.ts';
 import type { CacheHeaders } from '../direct/headers.ts';
@@ -46,7 +47,7 @@ export interface ResponseCheck {
 /** Builds requests and parses responses in the page, with the same results as internal/provider. */
 export interface DirectFormat {
   /** Loads what the other methods need. Only an oracle or a source with a proxy has it. */
-  prepare?(): Promise<void>;
+  prepare?(assets: AssetOptions): Promise<void>;
   /** Returns the check that the `readings` of one response still need. They are those of `formats`, or undefined for a feed that has failed. */
   buildCheck?(chain: ChainCheck, formats: readonly DirectFormat[], readings: readonly (Reading | undefined)[]): ResponseCheck | undefined;
   buildRequest(): HttpRequest;

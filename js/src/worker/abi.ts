@@ -28,7 +28,7 @@ export interface WasmCalls {
   handleTrackerMessage: [connection: number, index: number];
   handleWriteResult: [isSuccess: boolean];
   restoreHeld: [];
-  subscribe: [handle: number, restoredEpoch: number, restoredAgeMs: number];
+  subscribe: [handle: number, tab: number, restoredEpoch: number, restoredAgeMs: number];
   unsubscribe: [handle: number];
   get: [handle: number, version: bigint];
   countRedirect: [request: number];
@@ -53,7 +53,7 @@ export interface WasmImports {
   disconnectTrackers(): void;
   sendToTracker(index: number, ...message: Slice): void;
   deliverRecord(handle: number, epoch: number, version: bigint, revision: bigint, publishedAt: number, asOf: number, origin: number, ...contentAndRecord: [...Slice, ...Slice]): void;
-  reportFreshness(handle: number, ...statusItemErrorAndStaleTime: [...Slice, ...Slice, number]): void;
+  reportFreshness(handle: number, ...statusItemErrorStaleTimeAndIsCatchingUp: [...Slice, ...Slice, number, number]): void;
   failSubscription(handle: number, ...message: Slice): void;
   reportUnconfirmed(handle: number, count: number): void;
   failGet(handle: number, ...message: Slice): void;
@@ -85,8 +85,6 @@ export interface WasmImports {
     watchedFeedCount: number,
     relayedFeedCount: number,
     heldVersionCount: number,
-    displayCount: number,
-    sharedDisplayCount: number,
     sentBytes: number,
     receivedBytes: number,
   ): void;

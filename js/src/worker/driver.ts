@@ -86,7 +86,7 @@ export class Driver {
       case 'subscribe':
         this.requests.setBaseUrl(message.handle, message.workerBaseUrl);
         if (this.requests.hasOpenRequest(message.handle)) this.outbox.post({ type: 'request_outdated', handle: message.handle });
-        return peer.call('subscribe', [message.handle, message.restoredEpoch ?? 0, message.restoredAgeMs ?? 0], message.document, message.parameters, message.restored ?? '');
+        return peer.call('subscribe', [message.handle, message.tab ?? 0, message.restoredEpoch ?? 0, message.restoredAgeMs ?? 0], message.document, message.parameters, message.restored ?? '');
       case 'set_storage_key':
         return this.outbox.setStorageKey(message.handle, message.storageKey);
       case 'unsubscribe':
@@ -178,10 +178,10 @@ export class Driver {
         };
         outbox.postFeedMessage({ type: 'record', handle, entry, origin: ORIGINS[origin] ?? 'peer' });
       },
-      reportFreshness: (handle, address, size, errorAddress, errorSize, staleTimeMs) => {
+      reportFreshness: (handle, address, size, errorAddress, errorSize, staleTimeMs, isCatchingUp) => {
         const status = peer.readText(address, size) as CoreStatus;
         const itemError = errorSize > 0 ? peer.readText(errorAddress, errorSize) : undefined;
-        outbox.postFeedMessage({ type: 'freshness', handle, status, itemError, leaseMs: peer.getRemainingMs(staleTimeMs), sentAtWallMs: Date.now() });
+        outbox.postFeedMessage({ type: 'freshness', handle, status, itemError, leaseMs: peer.getRemainingMs(staleTimeMs), sentAtWallMs: Date.now(), isCatchingUp: isCatchingUp !== 0 });
       },
       failSubscription: (handle, ...message) => outbox.post({ type: 'subscription_failed', handle, message: peer.readText(...message) }),
       reportUnconfirmed: (handle, count) => outbox.post({ type: 'get_unconfirmed', handle, count }),
@@ -210,11 +210,11 @@ export class Driver {
       failDirect: () => undefined,
 
       reportStats: (peerId, isJoined, isRouter, linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount, ...counters) => {
-        const [displayCount, sharedDisplayCount, sentBytes, receivedBytes] = counters;
+        const [sentBytes, receivedBytes] = counters;
         const gauges = { linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount };
         const identity = { peerId: formatId(peerId), isJoined: isJoined !== 0, isRouter: isRouter !== 0 };
         this.linkCount = linkCount;
-        const stats = { ...identity, ...gauges, displayCount, sharedDisplayCount, sentBytes, receivedBytes };
+        const stats = { ...identity, ...gauges, sentBytes, receivedBytes };
         // The first statistics tell the page that the engine runs.
         outbox[this.statsTimer === undefined ? 'post' : 'postTelemetry']({ type: 'stats', stats });
       },

@@ -1,6 +1,7 @@
 import { areBytesEqual } from '../bytes.ts';
 import type { WorkerMessage } from '../engine/messages.ts';
 import { withTimeout } from '../errors.ts';
+import { isBefore } from '../floor-store.ts';
 import { STORAGE_TIMEOUT_MS, ValueStore, type Entry, type Row } from '../value-store.ts';
 
 /** How long telemetry waits for another message to travel with. */
@@ -18,6 +19,8 @@ export class Outbox {
   private readonly initialRows = new Map<number, Promise<Row | undefined>>();
   /** The last pending write of each subscription, which its later messages follow. */
   private readonly writes = new Map<number, Promise<void>>();
+  /** The pending write under each storage key, which the subscriptions of several tabs share. */
+  private readonly sharedWrites = new Map<string, { entry: Entry; written: Promise<void> }>();
   private readonly store = new ValueStore(({ message }) => this.post({ type: 'error', message }));
   private readonly postMessages: (messages: WorkerMessage[]) => void;
 
@@ -69,7 +72,12 @@ export class Outbox {
     const row = await reading;
     const isRepeated = row?.epoch === entry.epoch && row.version === entry.version && areBytesEqual(row.content, entry.content);
     if (row && !isRepeated && this.initialRows.get(handle) === reading) this.initialRows.set(handle, reading.then(() => undefined));
-    await this.store.write(storageKey, entry, isRepeated ? row.storedAt : undefined);
+    const shared = this.sharedWrites.get(storageKey);
+    if (shared && !isBefore(shared.entry, entry) && !isBefore(entry, shared.entry)) return shared.written;
+    const written = this.store.write(storageKey, entry, isRepeated ? row.storedAt : undefined);
+    this.sharedWrites.set(storageKey, { entry, written });
+    await written;
+    if (this.sharedWrites.get(storageKey)?.written === written) this.sharedWrites.delete(storageKey);
   }
 
   private flush(): void {

@@ -1,20 +1,13 @@
+import { createRandomId, openChannel } from '../broadcast-channel.ts';
+
 const HEARTBEAT_INTERVAL_MS = 1000;
 /** A writer that has missed this many heartbeats has stopped. */
 const MAX_MISSED_COUNT = 3;
 
-/** Returns undefined if the browser blocks site data, for which Firefox throws a SecurityError. No tab writes held versions then. */
-function openChannel(name: string): BroadcastChannel | undefined {
-  try {
-    return new BroadcastChannel(name);
-  } catch {
-    return undefined;
-  }
-}
-
-/** Notices when another tab of this browser stops that has written held versions. A tab that crashes or is frozen sends no last message. */
+/** Notices when another peer of this browser stops that has written held versions. A tab that crashes or is frozen sends no last message. */
 export class SiblingWatch {
   private isWriter = false;
-  private readonly id = crypto.getRandomValues(new Uint32Array(2)).join();
+  private readonly id = createRandomId();
   private readonly channel: BroadcastChannel | undefined;
   private readonly timer: ReturnType<typeof setInterval>;
 
