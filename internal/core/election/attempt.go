@@ -48,7 +48,7 @@ func (s *Shortlist) StartRound(seed Seed, dueAt, now wire.Time) {
 	for index := range s.members {
 		m := &s.members[index]
 		if m.isAbsent = false; seed != s.seed {
-			m.ticket = seed.DrawTicket(m.Peer)
+			m.ticket, m.isSelfRanked = seed.DrawTicket(m.Peer), false
 		}
 		if seed != s.seed || m.requestDeadline <= now {
 			m.state, m.requestDeadline = attemptWaiting, 0
@@ -75,6 +75,9 @@ func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
 			isAhead = false
 		case m.state == attemptAnnounced:
 			startAt = max(startAt, m.requestDeadline+timing.Step)
+		case isAhead && m.state == attemptWaiting && m.isSelfRanked:
+			// A shift of one step would end in the step of a member that has not shifted.
+			aheadCount += ShortlistSize
 		case isAhead && m.state == attemptWaiting:
 			aheadCount++
 		}

@@ -15,7 +15,8 @@ const ReadinessLead = 900 * time.Millisecond
 // so that of two members with different lists, each of which ranks first in its own, the higher ticket waits.
 func (s *Shortlist) RecordReadiness(peer wire.PeerID, dueAt wire.Time) {
 	if index := s.find(peer); index >= 0 {
-		s.members[index].readyUntil, s.members[index].IsRanked = dueAt, true
+		m := &s.members[index]
+		m.readyUntil, m.isSelfRanked, m.IsRanked = dueAt, m.isSelfRanked || !m.IsRanked, true
 		s.sortMembers()
 	}
 }

@@ -55,6 +55,8 @@ type Member struct {
 	// readyUntil is the due time for which the member last reported its readiness. isAbsent means that it has not in this round.
 	readyUntil wire.Time
 	isAbsent   bool
+	// isSelfRanked means that only its own report of readiness has ranked the member, which other members may not have got.
+	isSelfRanked bool
 }
 
 // isKnown reports whether this peer or a fetcher has heard from the member. Any other
