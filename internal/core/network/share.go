@@ -398,7 +398,7 @@ func (p *Protocol) GetComponentSize() float64 {
 func (p *Protocol) tickShare() {
 	s := &p.Share
 	if !p.mustKeepNegativeDeficit() {
-		s.Account.Decay()
+		s.Account.Decay(!p.mayLackTracker())
 	}
 	if p.lacksWholeShare() && p.Join.Tracker.IsConnected() {
 		// Routers on the tracker must learn of a new label first, or they would advertise a second component.

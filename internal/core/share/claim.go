@@ -96,7 +96,7 @@ func (a *Account) setLabel(now wire.Time, label Label, drawnAt wire.Time) {
 		s.DrawnAt, s.RecentDeficit = drawnAt, 0
 		for _, loss := range a.losses {
 			if loss.getStartTime() >= drawnAt {
-				a.addDeficits(Transfer{RecentDeficit: loss.getDeficit()})
+				a.addDeficits(Transfer{RecentDeficit: loss.getChargedPart(loss.getDeficit())})
 			}
 		}
 	}
@@ -198,7 +198,7 @@ func (a *Account) ReconcileClaim(now wire.Time, census Census, entropy uint32) (
 	watchedSince := max(c.labelAt, census.ConnectedAt)
 	// A new mesh may be all that the tracker counts. Otherwise all its members are assumed to send offers.
 	isSearched := census.MemberCount == 1 || (s.IsNewMesh && census.Size >= float64(census.MemberCount)) || c.evidence*census.Size*float64(census.MinContenderCount) >= minEvidence
-	isAborted, claimedLevel := c.isContested || s.Grant == s.getGrant() || (s.IsNewMesh && !isNewMesh), math.Exp(-s.RecentDeficit)
+	isAborted, claimedLevel := c.isContested || s.Grant == s.getGrant() || (s.IsNewMesh && !isNewMesh), math.Exp(s.Churn.getUsualPart()-s.RecentDeficit)
 	// Only an attempt under a new id can cancel the recent losses. An id that stays keeps the ranks of components stable.
 	needsNewID := claimedLevel <= minClaimedLevel || (claimedLevel < fullLevel && (isAborted || s.Deficit-s.RecentDeficit < Tolerance))
 	awaitsYield := c.inferiorSeenAt != 0 && now-c.inferiorSeenAt < yieldDelay

@@ -4,7 +4,7 @@
 // sampling error of one survival estimate per component.
 //
 // Three operations change a share. A loss multiplies it by the fraction of
-// links that survived, and is undone for each link that answers again. Routers
+// links that survived, but for the usual rate of losses, and is undone for each link that answers again. Routers
 // that meet keep the higher share or an average, never the sum. A claim cancels
 // the losses that are older than the component's id, after the tracker has shown
 // no other id with a share or a higher rank. Routers that were lost later have
@@ -78,6 +78,7 @@ type State struct {
 	// RecentDeficit is the part of Deficit from the losses since DrawnAt, which is when Component was drawn.
 	RecentDeficit float64
 	DrawnAt       wire.Time
+	Churn         Churn
 }
 
 // GetLevel returns the estimated fraction, in [0, 1], of the granted mesh that is in this component.
@@ -85,7 +86,7 @@ func (s State) GetLevel() float64 {
 	if s.Grant == 0 {
 		return 0
 	}
-	return math.Exp(-max(s.Deficit, 0))
+	return math.Exp(-max(s.Deficit-s.Churn.getUsualPart(), 0))
 }
 
 // GetShare returns 0, 1 or a level between Min and fullLevel.
@@ -111,6 +112,7 @@ func (s State) Encode(w *wire.Writer, now wire.Time) {
 	encodeDeficit(w, s.Deficit)
 	encodeDeficit(w, s.RecentDeficit)
 	w.PutDuration(min(now-s.DrawnAt, lossLifetime))
+	s.Churn.encode(w)
 }
 
 // DecodeState reads what State.Encode wrote at sentAt, on the reader's clock.
@@ -119,6 +121,7 @@ func DecodeState(r *wire.Reader, sentAt wire.Time) (s State) {
 	r.GetFlags(&s.IsNewMesh)
 	s.Grant, s.Deficit, s.RecentDeficit = r.GetUint32(), decodeDeficit(r), decodeDeficit(r)
 	s.DrawnAt = sentAt - min(max(r.GetDuration(), 0), lossLifetime)
+	s.Churn = decodeChurn(r)
 	return s
 }
 
@@ -144,6 +147,8 @@ type Account struct {
 	total         total
 	limit         Limit
 	correction    correction
+	// excessTickCount counts the consecutive calls of Decay at which the fresh losses exceeded the usual ones.
+	excessTickCount int
 }
 
 // Limit keeps the level that a component had before it met one with a higher
@@ -192,6 +197,7 @@ func (a *Account) Merge(now wire.Time, other State, size float64) (isDifferent b
 		a.limit = Limit{a.GetLevel(now), now + minMergeTime + time.Duration(math.Log2(size)*float64(mergeTimePerDoubling))}
 		a.adoptGrant(now, other)
 	}
+	a.state.Churn.Usual = (own.Churn.Usual + other.Churn.Usual) / 2
 	isDeficitDifferent := max(math.Abs(own.Deficit-other.Deficit), math.Abs(own.RecentDeficit-other.RecentDeficit)) > Tolerance
 	return own.Label != other.Label || own.Grant != other.Grant || isDeficitDifferent
 }
@@ -215,7 +221,7 @@ func (a *Account) completeAttempt(now wire.Time) {
 func (a *Account) adoptGrant(now wire.Time, other State) {
 	a.replacedGrant, a.replacedAt = a.state.Grant, now
 	a.losses = slices.DeleteFunc(a.losses, func(loss *Loss) bool { return now-loss.recordedAt >= spreadTime })
-	a.state.Grant, a.state.Deficit, a.state.RecentDeficit = other.Grant, other.Deficit, other.RecentDeficit
+	a.state.Grant, a.state.Deficit, a.state.RecentDeficit, a.state.Churn.Fresh = other.Grant, other.Deficit, other.RecentDeficit, other.Churn.Fresh
 	for _, loss := range a.losses {
 		a.addLossDeficit(loss, loss.getDeficit())
 	}
@@ -225,10 +231,10 @@ func (a *Account) removeLossesBefore(at wire.Time) {
 	a.losses = slices.DeleteFunc(a.losses, func(loss *Loss) bool { return loss.getStartTime() < at })
 }
 
-// Transfer is a change of a State's two deficits.
-type Transfer struct{ Deficit, RecentDeficit float64 }
+// Transfer is a change of a State's two deficits, and of its Churn.Fresh.
+type Transfer struct{ Deficit, RecentDeficit, Fresh float64 }
 
-// IsSignificant reports whether either change exceeds Tolerance.
+// IsSignificant reports whether the change of either deficit exceeds Tolerance.
 func (t Transfer) IsSignificant() bool {
 	return max(math.Abs(t.Deficit), math.Abs(t.RecentDeficit)) > Tolerance
 }
@@ -237,16 +243,20 @@ func (t Transfer) IsSignificant() bool {
 func (t Transfer) Encode(w *wire.Writer) {
 	encodeDeficit(w, t.Deficit)
 	encodeDeficit(w, t.RecentDeficit)
+	encodeDeficit(w, t.Fresh)
 }
 
 // DecodeTransfer reads what Transfer.Encode wrote.
-func DecodeTransfer(r *wire.Reader) Transfer { return Transfer{decodeDeficit(r), decodeDeficit(r)} }
+func DecodeTransfer(r *wire.Reader) Transfer {
+	return Transfer{decodeDeficit(r), decodeDeficit(r), decodeDeficit(r)}
+}
 
 // Average moves the deficits halfway to a neighbor's, and returns the transfer
 // that the neighbor must pass to AddTransfer, so that their sums are conserved.
 func (a *Account) Average(other State) Transfer {
-	t := a.restrictTransfer(other, Transfer{(a.state.Deficit - other.Deficit) / 2, (a.state.RecentDeficit - other.RecentDeficit) / 2})
-	a.addDeficits(Transfer{-t.Deficit, -t.RecentDeficit})
+	own := &a.state
+	t := a.restrictTransfer(other, Transfer{(own.Deficit - other.Deficit) / 2, (own.RecentDeficit - other.RecentDeficit) / 2, (own.Churn.Fresh - other.Churn.Fresh) / 2})
+	a.addDeficits(Transfer{-t.Deficit, -t.RecentDeficit, -t.Fresh})
 	return t
 }
 
@@ -266,23 +276,28 @@ func (a *Account) restrictTransfer(other State, t Transfer) Transfer {
 
 func (a *Account) addDeficits(t Transfer) {
 	a.state.Deficit, a.state.RecentDeficit = clampDeficit(a.state.Deficit+t.Deficit), clampDeficit(a.state.RecentDeficit+t.RecentDeficit)
+	a.state.Churn.Fresh = clampDeficit(a.state.Churn.Fresh + t.Fresh)
 }
 
+// addLossDeficit applies a change of loss.getDeficit to the sums that still count the loss.
 func (a *Account) addLossDeficit(loss *Loss, change float64) {
-	t := Transfer{Deficit: change}
+	t := Transfer{Deficit: loss.getChargedPart(change), Fresh: change * loss.getFreshFraction()}
 	if loss.getStartTime() >= a.state.DrawnAt {
-		t.RecentDeficit = change
+		t.RecentDeficit = t.Deficit
 	}
 	a.addDeficits(t)
 }
 
 // Decay is called once a second. It keeps small losses from accumulating, and a negative deficit from hiding a later loss.
-func (a *Account) Decay() {
-	if a.state.GetShare() == 1 {
-		a.state.Deficit *= deficitDecay
+func (a *Account) Decay(hasTracker bool) {
+	a.forgiveChurn(hasTracker)
+	s := &a.state
+	isFull, usual := s.GetShare() == 1, s.Churn.getUsualPart()
+	if isFull {
+		s.Deficit = usual + (s.Deficit-usual)*deficitDecay
 	}
-	if a.state.GetShare() == 1 || a.state.RecentDeficit < -Tolerance {
-		a.state.RecentDeficit *= deficitDecay
+	if isFull || s.RecentDeficit < -Tolerance {
+		s.RecentDeficit = usual + (s.RecentDeficit-usual)*deficitDecay
 	}
 }
 
@@ -295,7 +310,12 @@ type Loss struct {
 	SampleTime time.Duration
 
 	recordedAt wire.Time
+	// tickCount counts the calls of Decay since recordedAt, which have taken forgivenFraction of the loss off the deficits.
+	tickCount        int
+	forgivenFraction float64
 }
+
+func (l *Loss) getChargedPart(deficit float64) float64 { return deficit * (1 - l.forgivenFraction) }
 
 func (l *Loss) getStartTime() wire.Time { return l.recordedAt - l.SampleTime }
 
@@ -330,7 +350,7 @@ func (a *Account) RestoreLink(loss *Loss) {
 	if loss.LostCount--; slices.Contains(a.losses, loss) {
 		a.addLossDeficit(loss, loss.getDeficit()-previous)
 	} else if slices.Contains(a.correction.losses, loss) {
-		a.correction.deficit += loss.getDeficit() - previous
+		a.correction.deficit += loss.getChargedPart(loss.getDeficit() - previous)
 	}
 }
 

@@ -243,9 +243,9 @@ func TestForgedValuesNeitherExceedOneNorHideALaterLoss(t *testing.T) {
 			}
 		}
 	}
-	a.AddTransfer(a.GetState(), Transfer{-2 * maxDeficit, -2 * maxDeficit})
+	a.AddTransfer(a.GetState(), Transfer{-2 * maxDeficit, -2 * maxDeficit, -2 * maxDeficit})
 	for range 30 {
-		a.Decay()
+		a.Decay(true)
 	}
 	if a.RecordLoss(testStart, &Loss{LinkCount: 3, LostCount: 2}); a.GetState().GetShare() > 0.52 {
 		t.Errorf("the share is %v after a loss of half, expected 0.5", a.GetState().GetShare())
@@ -253,7 +253,7 @@ func TestForgedValuesNeitherExceedOneNorHideALaterLoss(t *testing.T) {
 }
 
 func TestEncodingsRoundTrip(t *testing.T) {
-	state := State{Label{1 << 31, 300, true}, 5, 0.25, 0.125, testStart - time.Second}
+	state := State{Label{1 << 31, 300, true}, 5, 0.25, 0.125, testStart - time.Second, Churn{0.5, 1.0 / 32}}
 	for _, advertised := range []Advertisement{{9, 1, 1}, {9, Min, 1024}, {9, 0, 2}} {
 		w := wire.Writer{}
 		state.Encode(&w, testStart)
