@@ -23,6 +23,8 @@ type listenFlags struct {
 	// scheme is that of the server's URL without TLS. protocols is the list for ALPN.
 	scheme    string
 	protocols []string
+	// certificates is set by openListener if the server has TLS.
+	certificates *certificateReloader
 }
 
 func (f *listenFlags) addFlags(command *cobra.Command, defaultAddress string) {
@@ -40,6 +42,10 @@ func newMetricsRegistry() (*prometheus.Registry, http.Handler) {
 	return registry, promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount})
 }
 
+func (f *listenFlags) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return f.certificates.getCertificate(time.Now()), nil
+}
+
 // openListener prints the server's URL as the first line of output. With TLS it registers the certificate's expiry under metricPrefix.
 func (f *listenFlags) openListener(command *cobra.Command, registry *prometheus.Registry, metricPrefix string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", f.address)
@@ -55,10 +61,8 @@ func (f *listenFlags) openListener(command *cobra.Command, registry *prometheus.
 		}
 		options := prometheus.GaugeOpts{Name: metricPrefix + "certificate_expiry_timestamp_seconds", Help: "Unix time at which the served certificate expires."}
 		promauto.With(registry).NewGaugeFunc(options, func() float64 { return float64(certificates.getCertificate(time.Now()).Leaf.NotAfter.Unix()) })
-		getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return certificates.getCertificate(time.Now()), nil
-		}
-		scheme, listener = scheme+"s", tls.NewListener(listener, &tls.Config{GetCertificate: getCertificate, NextProtos: f.protocols})
+		f.certificates = certificates
+		scheme, listener = scheme+"s", tls.NewListener(listener, &tls.Config{GetCertificate: f.getCertificate, NextProtos: f.protocols})
 	}
 	if _, err := fmt.Fprintf(command.OutOrStdout(), "%s://%s\n", scheme, listener.Addr()); err != nil {
 		listener.Close()

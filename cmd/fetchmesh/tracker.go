@@ -1,10 +1,12 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fetchmesh/fetchmesh/internal/relay"
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
 )
 
@@ -13,6 +15,7 @@ func init() { commands = append(commands, newTrackerCommand) }
 type trackerFlags struct {
 	listenFlags
 	server tracker.ServerOptions
+	relay  relayFlags
 }
 
 func newTrackerCommand() *cobra.Command {
@@ -21,6 +24,7 @@ func newTrackerCommand() *cobra.Command {
 		Use:   "tracker",
 		Short: "Serve the WebTorrent tracker protocol, for first contact between peers",
 		Long: "Serve the WebTorrent tracker protocol, for first contact between peers, until interrupted.\n" +
+			"With --stun-listen it also serves STUN, and with --turn-address TURN; GET /ice-servers then returns their URLs and a credential.\n" +
 			"The first line of output is the URL. GET /healthz answers 200, /metrics has the counters for Prometheus and /stats as JSON.",
 		Args: cobra.NoArgs,
 		RunE: flags.runTracker,
@@ -30,6 +34,7 @@ func newTrackerCommand() *cobra.Command {
 	set.IntVar(&limits.MaxConnectionCount, "max-connections", limits.MaxConnectionCount, "connections beyond this get HTTP 503")
 	set.IntVar(&limits.MaxConnectionsPerAddress, "max-connections-per-address", 0, "the same for one IP address; 0 for no limit")
 	set.Float64Var(&limits.MessagesPerSecond, "messages-per-second", limits.MessagesPerSecond, "limit for one connection, with a burst of 5 seconds")
+	flags.relay.addFlags(command)
 	return command
 }
 
@@ -37,16 +42,29 @@ func (f *trackerFlags) runTracker(command *cobra.Command, _ []string) error {
 	if err := f.server.Validate(); err != nil {
 		return newBadInputError(err)
 	}
-	f.server.MaxConnectionCount = fitConnectionLimit(f.server.MaxConnectionCount, getDescriptorLimit())
+	if err := f.relay.completeFlags(command, &f.listenFlags); err != nil {
+		return newBadInputError(err)
+	}
+	f.server.MaxConnectionCount = fitConnectionLimit(f.server.MaxConnectionCount, f.relay.reserveDescriptors(getDescriptorLimit()))
 	registry, metrics := newMetricsRegistry()
 	f.server.Metrics = metrics
-	server := tracker.NewServer(f.server)
-	registerTrackerMetrics(registry, server, f.server.MaxConnectionCount)
 	listener, err := f.openListener(command, registry, trackerMetricPrefix)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
+	if f.relay.options.ListenAddress != "" {
+		relayServer, err := relay.Listen(f.relay.options)
+		if err != nil {
+			return newBadInputError(fmt.Errorf("--stun-listen or --turn-tls-listen: %w", err))
+		}
+		defer relayServer.Close()
+		f.server.ICEServers = relayServer
+		registerRelayMetrics(registry, relayServer)
+		slog.Info("STUN started", "port", relayServer.GetPort(), "has_turn", f.relay.options.PublicAddress.IsValid())
+	}
+	server := tracker.NewServer(f.server)
+	registerTrackerMetrics(registry, server, f.server.MaxConnectionCount)
 	slog.Info("tracker started", "address", listener.Addr().String(), "max_connections", f.server.MaxConnectionCount)
 	err = server.Serve(command.Context(), listener)
 	stats := server.GetStats()

@@ -147,3 +147,35 @@ func TestTrackerKeepsAValidCertificateAndLoadsARenewedOne(t *testing.T) {
 		t.Errorf("/metrics lacks %q", expected)
 	}
 }
+
+func TestTrackerListsItsICEServers(t *testing.T) {
+	address, _ := startTracker(t, 1024, "--stun-listen 127.0.0.1:0 --turn-address 127.0.0.1 --stun-host relay.test")
+	if servers := fetchText(t, http.DefaultClient, "http://"+address+"/ice-servers"); !strings.Contains(servers, `"turn:relay.test:`) {
+		t.Errorf("/ice-servers is %s, expected a TURN URL", servers)
+	}
+	if metrics := fetchText(t, http.DefaultClient, "http://"+address+"/metrics"); !strings.Contains(metrics, trackerMetricPrefix+"turn_allocations 0") {
+		t.Errorf("/metrics lacks turn_allocations:\n%s", metrics)
+	}
+}
+
+func TestTrackerNamesAnInvalidRelayFlag(t *testing.T) {
+	const valid = "--stun-listen 127.0.0.1:0 --turn-address 127.0.0.1 "
+	for flags, expected := range map[string]string{
+		"--turn-address 127.0.0.1":                            "expected --stun-listen",
+		"--stun-listen 127.0.0.1:0 --turn-kbps 5":             "expected --turn-address",
+		"--stun-listen 127.0.0.1:0 --turn-address relay.test": `--turn-address is "relay.test"`,
+		"--stun-listen 127.0.0.1:99999":                       "--stun-listen",
+		valid + "--turn-ports 9-8":                            `--turn-ports is "9-8"`,
+		valid + "--turn-allow 10.0.0.1":                       `--turn-allow is "10.0.0.1"`,
+		valid + "--turn-kbps 0":                               "expected at least 1",
+		valid + "--turn-tls-listen 127.0.0.1:0":               "expected --tls-cert",
+	} {
+		command := newTrackerCommand()
+		command.SetArgs(strings.Fields("--listen 127.0.0.1:0 " + flags))
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		if err := command.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: got error %v, expected %q in it", flags, err, expected)
+		}
+	}
+}

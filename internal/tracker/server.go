@@ -34,8 +34,8 @@ type ServerOptions struct {
 	// PingInterval is the time between pings and the timeout of each, so a dead
 	// peer is counted for at most twice as long. It also bounds the time to send an HTTP request.
 	PingInterval time.Duration
-	// Metrics serves /metrics. It may be nil.
-	Metrics http.Handler
+	// Metrics serves /metrics, and ICEServers /ice-servers. Each may be nil.
+	Metrics, ICEServers http.Handler
 }
 
 // DefaultServerOptions returns the default limits.
@@ -69,7 +69,7 @@ type ServerStats struct {
 	RefusedCount uint64 `json:"refused_count"`
 }
 
-// Server is an http.Handler that accepts WebSocket connections at any path but /stats, /healthz and /metrics.
+// Server is an http.Handler that accepts WebSocket connections at any path but /stats, /healthz, /metrics and /ice-servers.
 type Server struct {
 	options ServerOptions
 	ctx     context.Context
@@ -128,6 +128,11 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
 	case path == "/metrics" && s.options.Metrics != nil:
 		s.options.Metrics.ServeHTTP(writer, request)
+	case path == "/ice-servers" && s.options.ICEServers != nil:
+		s.options.ICEServers.ServeHTTP(writer, request)
+	case path == "/ice-servers":
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		http.Error(writer, "tracker serves no STUN: start it with --stun-listen", http.StatusNotFound)
 	default:
 		s.acceptWebSocket(writer, request)
 	}
