@@ -14,7 +14,7 @@ const (
 	// totalCount sums in a row must be over 1. One can count a component under two ids, or precede the averaging of a loss.
 	totalCount = 3
 	// totalMargin is taken in addition to the excess, so that routers that correct their levels in turn get under 1.
-	totalMargin = 1.02
+	totalMargin = 1.04
 )
 
 // total adds up the partial shares that the tracker shows. Each side estimates its own from a few links, and the errors can have the same sign.
