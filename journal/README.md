@@ -13,6 +13,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [ledger](ledger.md): one check of both cost limits before each request.
 - [excess](excess.md): a bound on what earlier updates pay for.
 - [shares](shares.md): one budget, however the mesh splits.
+- [churn-is-not-a-split](churn-is-not-a-split.md): which losses lower the share.
 - [unseen-requests](unseen-requests.md): requests that a member cannot have heard of.
 - [stalls](stalls.md): feeds that stop, and ninth requests.
 - [provider-recovery](provider-recovery.md): feeds resume together after an outage.

@@ -8,7 +8,7 @@ import (
 )
 
 // writeInput writes text to the file name in directory, and returns its path.
-func writeInput(t *testing.T, directory, name, text string) string {
+func writeInput(t testing.TB, directory, name, text string) string {
 	t.Helper()
 	path := filepath.Join(directory, name)
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {

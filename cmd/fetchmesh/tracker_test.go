@@ -111,7 +111,7 @@ func TestTrackerAnswersAndWarnsAtItsDescriptorLimit(t *testing.T) {
 }
 
 // writeCertificate writes a self-signed pair for 127.0.0.1, and returns a client that trusts only that pair.
-func writeCertificate(t *testing.T, directory string, expiresAt time.Time) *http.Client {
+func writeCertificate(t testing.TB, directory string, expiresAt time.Time) *http.Client {
 	t.Helper()
 	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: expiresAt, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}

@@ -50,7 +50,7 @@ func (d *wasmDriver) DisconnectTracker() {
 // AnnounceToTracker implements driver.Host.
 func (d *wasmDriver) AnnounceToTracker(offers []driver.Signal) {
 	if g := d.trackers.group; g != nil {
-		g.Announce(d.now, offers, true)
+		g.Announce(d.now, offers, d.peer.IsRouter())
 	}
 }
 

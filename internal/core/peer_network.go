@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 )
 
 // HandleLinkOpen reports that a link can carry packets.
@@ -35,6 +36,9 @@ func (p *Peer) HandlePacket(now Time, id driver.LinkID, packet []byte) {
 		p.finishCall()
 	}
 }
+
+// IsRouter reports whether the peer routes, and so must be on all trackers. It changes nothing, so a Host method may call it.
+func (p *Peer) IsRouter() bool { return p.network.Role == network.RoleRouter }
 
 // HandleTrackerOpen reports that Host.ConnectTracker succeeded.
 func (p *Peer) HandleTrackerOpen(now Time) {

@@ -96,7 +96,7 @@ func (h host) AnnounceToTracker(offers []driver.Signal) {
 		h.observeSent(offer.Payload)
 	}
 	if h.tracker != nil {
-		h.tracker.Announce(offers, true)
+		h.tracker.Announce(offers, h.peer.IsRouter())
 	}
 }
 

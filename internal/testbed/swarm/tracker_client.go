@@ -97,11 +97,11 @@ func (t *tab) leaveTracker(at time.Duration) {
 func (t *tab) AnnounceToTracker(offers []driver.Signal) {
 	if c := t.tracker; c != nil && c.isOpen && t.IsAlive() {
 		t.Traffic.SignalingCount++
-		offers = slices.Clone(offers)
+		offers, isRouter := slices.Clone(offers), t.Peer.IsRouter()
 		for index := range offers {
 			offers[index].Payload = bytes.Clone(offers[index].Payload)
 		}
-		t.sendToServer(&c.upstream, t.Now, len(c.codec.EncodeAnnounce(offers)), func() { c.client.Announce(offers, true) })
+		t.sendToServer(&c.upstream, t.Now, len(c.codec.EncodeAnnounce(offers)), func() { c.client.Announce(offers, isRouter) })
 	}
 }
 
