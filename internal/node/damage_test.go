@@ -76,6 +76,7 @@ func TestDamagedStateGivesAnErrorOrEveryFloor(t *testing.T) {
 	var snapshots [][]byte
 	for round := range 4 {
 		requireSuccess(t, s.save(storeWrite{values: buildStoredValues(round)}))
+		requireSuccess(t, s.(diskStore).log.log.Checkpoint())
 		snapshots = append(snapshots, readDatabase(t, directory, databaseName))
 	}
 	requireSuccess(t, s.close())
@@ -121,6 +122,7 @@ func TestDamagedHeldDatabaseKeepsItsIntactPages(t *testing.T) {
 	var snapshots [][]byte
 	for round := range 4 {
 		requireSuccess(t, s.apply(buildHeldBatch(round)))
+		requireSuccess(t, s.log.Checkpoint())
 		snapshots = append(snapshots, readDatabase(t, directory, heldDatabaseName))
 	}
 	requireSuccess(t, s.close())
@@ -198,6 +200,7 @@ func TestWriteOfAReleaseWithoutChecksumsIsNoDamage(t *testing.T) {
 	s, err := openStore(directory)
 	requireSuccess(t, err)
 	requireSuccess(t, s.save(storeWrite{values: buildStoredValues(0)}))
+	requireSuccess(t, s.(diskStore).log.log.Checkpoint())
 	requireSuccess(t, s.(diskStore).database.Update(func(transaction *bbolt.Tx) error {
 		return errors.Join(putEntry(transaction, recordsBucket, 1, []byte("later")), putEntry(transaction, savedBucket, 1, binary.BigEndian.AppendUint64(nil, 1)))
 	}))
@@ -229,7 +232,7 @@ func TestInspectionAcceptsEveryIntactDatabase(t *testing.T) {
 				batch.Puts = append(batch.Puts, held.Entry{Key: key, Value: make([]byte, random.IntN(1<<random.IntN(15)))})
 			}
 		}
-		requireSuccess(t, s.apply(batch))
+		requireSuccess(t, errors.Join(s.apply(batch), s.log.Checkpoint()))
 		requireSuccess(t, os.WriteFile(copyPath, readDatabase(t, directory, heldDatabaseName), 0o600))
 		if err := inspectDatabase(copyPath, nil); err != nil {
 			t.Fatalf("round %d: %v", round, err)

@@ -83,13 +83,16 @@ func (d *database) Close() error {
 	return d.bolt.Close()
 }
 
+// checkIntact returns an error if the file has been found damaged, or has lost its first pages.
+func (d *database) checkIntact() error { return d.View(func(*bbolt.Tx) error { return nil }) }
+
 // isDeleted reports whether the open file has no name any more. Some file systems report no links for every file, so its path must not lead to it either.
-func (d *database) isDeleted() bool {
-	opened, err := d.file.Stat()
+func isDeleted(file *os.File) bool {
+	opened, err := file.Stat()
 	if err != nil || hasLinks(opened) {
 		return false
 	}
-	named, err := os.Stat(d.file.Name())
+	named, err := os.Stat(file.Name())
 	return err != nil || !os.SameFile(opened, named)
 }
 

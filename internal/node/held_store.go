@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,13 +18,17 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/boltfile"
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	held "github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/writelog"
 )
 
 // heldDatabaseName has one bucket per namespace, with the entries of package store. It is apart from
 // the displayed values, so that neither waits for the other's writes. The number is its format.
 const heldDatabaseName = "held-1.db"
 
-var errFileDeleted = errors.New("the file was deleted or replaced while it was open, so no write to it survives a restart")
+var (
+	errFileDeleted   = errors.New("the file was deleted or replaced while it was open, so no write to it survives a restart")
+	errLogNotApplied = errors.New("the log of an earlier run could not be applied")
+)
 
 // rereadInterval is the time between two attempts to read a file that was not read whole at the start, unless a write comes first.
 const rereadInterval = 10 * time.Second
@@ -31,7 +36,9 @@ const rereadInterval = 10 * time.Second
 // heldStore implements driver.Storage in the state directory.
 type heldStore struct {
 	// database is nil while the file in directory is unreadable, or is damaged and could not be rebuilt.
-	database  *database
+	database *database
+	// log takes the writes to database, and is nil if that is.
+	log       *writelog.Log
 	directory string
 	logger    *slog.Logger
 	bucket    []byte
@@ -67,8 +74,8 @@ func (s *heldStore) open(directory string, logger *slog.Logger) (entries []held.
 	if err := removeTemporaryFiles(directory); err != nil {
 		logger.Warn("a temporary file of an earlier run remains", "error", err)
 	}
-	s.database, err = s.openFile()
-	if errors.Is(err, boltfile.ErrDamaged) || errors.Is(err, boltfile.ErrUnreadable) {
+	err = s.openFiles()
+	if errors.Is(err, boltfile.ErrDamaged) || errors.Is(err, boltfile.ErrUnreadable) || errors.Is(err, errLogNotApplied) {
 		// The disk may have no room for a rebuild, and an unreadable page may be intact.
 		logger.Error("this peer serves the held versions that it can read, and stores no new ones while the error lasts", "file", heldDatabaseName, "error", err)
 		return s.readDamagedEntries()
@@ -103,6 +110,30 @@ func (s *heldStore) readEntries() (entries []held.Entry, err error) {
 		s.logger.Error("held versions are moved from a bucket with a damaged name", "file", heldDatabaseName, "entry_count", len(misplaced), "error", s.moveEntries(misplaced))
 	}
 	return entries, nil
+}
+
+// openFiles opens the database unless it is open, and applies what a crashed process has logged.
+func (s *heldStore) openFiles() error {
+	if s.database != nil {
+		return nil
+	}
+	database, err := s.openFile()
+	if err != nil {
+		return err
+	}
+	log, found, err := s.openLog(database)
+	if err == nil {
+		if err = log.Checkpoint(); err != nil {
+			err = errors.Join(err, log.Abandon())
+		}
+	}
+	if err != nil {
+		return errors.Join(errLogNotApplied, err, database.Close())
+	}
+	if s.database, s.log = database, log; found.IsDamaged {
+		s.logger.Error("held versions in damaged parts of the log are dropped", "file", heldDatabaseName)
+	}
+	return nil
 }
 
 // openFile rebuilds the file if it is damaged.
@@ -189,6 +220,10 @@ func (s *heldStore) readDamagedEntries() (entries []held.Entry, err error) {
 	if errors.Is(err, boltfile.ErrUnreadable) {
 		err = nil
 	}
+	entries = s.addLoggedEntries(entries)
+	for _, entry := range entries {
+		s.restoredKeys[entry.Key] = true
+	}
 	return entries, err
 }
 
@@ -217,33 +252,27 @@ func (s *heldStore) close() error {
 	if s == nil || s.database == nil {
 		return nil
 	}
-	return s.database.Close()
+	logErr := s.log.Close()
+	err := errors.Join(logErr, s.database.Close())
+	s.database, s.log = nil, nil
+	return err
 }
 
 // WriteHeld implements driver.Storage.
 func (s *heldStore) WriteHeld(batch *held.Batch) { s.batches <- batch }
 
 // apply returns when batch is synchronized to the disk.
-func (s *heldStore) apply(batch *held.Batch) (err error) {
-	if s.database == nil {
-		if s.database, err = s.openFile(); err != nil {
-			return err
-		}
-	}
-	err = s.database.Update(func(transaction *bbolt.Tx) error {
-		bucket, err := transaction.CreateBucketIfNotExists(s.bucket)
-		for index := 0; err == nil && index < len(batch.Deletes); index++ {
-			err = bucket.Delete(batch.Deletes[index][:])
-		}
-		for index := 0; err == nil && index < len(batch.Puts); index++ {
-			err = bucket.Put(batch.Puts[index].Key[:], batch.Puts[index].Value)
-		}
+func (s *heldStore) apply(batch *held.Batch) error {
+	if err := s.openFiles(); err != nil {
 		return err
-	})
-	if err == nil && s.database.isDeleted() {
+	}
+	if err := cmp.Or(s.database.checkIntact(), s.log.Append(encodeHeldBatch(s.bucket, batch))); err != nil {
+		return err
+	}
+	if isDeleted(s.database.file) || isDeleted(s.log.GetFile()) {
 		return errFileDeleted
 	}
-	return err
+	return nil
 }
 
 // restoreUnreadEntries passes the peer the entries that open could not read, if there may be any.
@@ -252,10 +281,8 @@ func (n *Node) restoreUnreadEntries() (err error) {
 	if s.restoredKeys == nil {
 		return nil
 	}
-	if s.database == nil {
-		if s.database, err = s.openFile(); err != nil {
-			return err
-		}
+	if err := s.openFiles(); err != nil {
+		return err
 	}
 	entries, err := s.readEntries()
 	if err != nil {
@@ -269,6 +296,7 @@ func (n *Node) restoreUnreadEntries() (err error) {
 
 // writeHeldBatches applies the core's batches until the node is closed.
 func (n *Node) writeHeldBatches() {
+	var committedAt time.Time
 	for {
 		var reread <-chan time.Time
 		if n.heldStore.restoredKeys != nil {
@@ -281,6 +309,9 @@ func (n *Node) writeHeldBatches() {
 			// open has logged the error.
 			_ = n.restoreUnreadEntries()
 		case batch := <-n.heldStore.batches:
+			// The core gathers the next batch meanwhile.
+			n.waitForCommitInterval(committedAt, heldCommitInterval)
+			committedAt = time.Now()
 			err := n.restoreUnreadEntries()
 			if err == nil {
 				err = n.heldStore.apply(batch)

@@ -25,7 +25,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
-func startNode(t *testing.T, tracker string, options Options) *Node {
+func startNode(t testing.TB, tracker string, options Options) *Node {
 	t.Helper()
 	options.Peer.Config, options.Peer.Namespace = driver.DefaultConfig(), "test"
 	options.Trackers, options.Network.BindAddress = []string{tracker}, meshtest.Loopback

@@ -43,6 +43,7 @@ func TestRecordThatChangesInAnOpenStateDatabaseIsAnError(t *testing.T) {
 	requireSuccess(t, err)
 	defer s.close()
 	requireSuccess(t, s.save(storeWrite{values: map[core.FeedID]storedValue{1: {record: []byte("version 900")}, 2: {record: []byte("intact")}}}))
+	requireSuccess(t, s.(diskStore).log.log.Checkpoint())
 	file, err := os.OpenFile(filepath.Join(directory, databaseName), os.O_WRONLY, 0)
 	requireSuccess(t, err)
 	_, err = file.Write(bytes.ReplaceAll(readDatabase(t, directory, databaseName), []byte("version 900"), []byte("version 100")))

@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
@@ -21,9 +20,10 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/boltfile"
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/writelog"
 )
 
-// A state directory has one bbolt database. Its bucket "meta" has the keys "format", startEpochKey and "device", which is the
+// The displayed values are in a bbolt database, with a valueLog in front of it. Its bucket "meta" has the keys "format", startEpochKey and "device", which is the
 // big-endian driver.Options.Device. "records" maps each big-endian storage key, the result of computeStorageKey, to core.Record.Encoded.
 // "epochs" maps a key to its big-endian driver.Value.Epoch, if that is not zero. "successors"
 // maps an id of release 0.1.0 to the FeedID to which an earlier release has copied its record. "saved" maps
@@ -90,14 +90,21 @@ func openStore(directory string) (store, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("state directory %s: %w", directory, err)
 	}
+	log, err := openValueLog(database)
+	if errors.Is(err, writelog.ErrDamaged) {
+		err = fmt.Errorf("%w; restore the directory from a backup, or delete that file to forget which versions were shown last", err)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())
+	}
 	device, deviceErr := loadDevice(database)
 	startEpoch, err := loadStartEpoch(database)
 	if err = cmp.Or(deviceErr, err); err != nil {
-		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())
+		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), log.log.Abandon(), database.Close())
 	}
 	// A full disk must not prevent the start, and the next transaction reports any damage.
 	_ = dropUnusedContent(database)
-	return diskStore{database, device, startEpoch}, nil
+	return diskStore{database, log, device, max(startEpoch, log.pending.startEpoch)}, nil
 }
 
 // loadDevice returns the database's device id, which it draws and stores if there is none.
@@ -195,26 +202,16 @@ func createDatabase(directory, name string, initialize func(*bbolt.Tx) error, se
 		return err
 	}
 	for ; directory != existing; directory = filepath.Dir(directory) {
-		if err := syncDirectory(directory); err != nil {
+		if err := writelog.SyncDirectory(directory); err != nil {
 			return err
 		}
 	}
-	return syncDirectory(existing)
-}
-
-func syncDirectory(path string) error {
-	if runtime.GOOS == "windows" { // It cannot sync a directory.
-		return nil
-	}
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return writelog.SyncDirectory(existing)
 }
 
 type diskStore struct {
 	database   *database
+	log        *valueLog
 	device     uint32
 	startEpoch uint64
 }
@@ -242,6 +239,9 @@ func putEntry(transaction *bbolt.Tx, bucketName []byte, feed core.FeedID, value 
 }
 
 func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err error) {
+	if logged, isLogged := s.log.findValue(feed); isLogged {
+		return logged, s.database.checkIntact()
+	}
 	var needsMigration bool
 	err = s.database.View(func(transaction *bbolt.Tx) error {
 		value, needsMigration = readValue(transaction, feed), hasFormat1Record(transaction, feed, format1ID)
@@ -270,35 +270,25 @@ func readValue(transaction *bbolt.Tx, feed core.FeedID) storedValue {
 		value.epoch = binary.BigEndian.Uint64(epoch)
 	}
 	if savedAt := getEntry(transaction, savedBucket, feed); len(savedAt) == 8 {
-		// A write in the future shows only that the clock has been set back.
-		if age := time.Since(time.UnixMilli(int64(binary.BigEndian.Uint64(savedAt)))); age >= 0 {
-			value.age = age
-		}
+		value.age = computeAge(time.UnixMilli(int64(binary.BigEndian.Uint64(savedAt))))
 	}
 	return value
 }
 
-func (s diskStore) save(write storeWrite) error {
-	return s.database.Update(func(transaction *bbolt.Tx) error {
-		err := transaction.Bucket(metaBucket).Put(startEpochKey, binary.BigEndian.AppendUint64(nil, write.startEpoch))
-		for _, key := range write.deletedKeys {
-			for _, bucketName := range [...][]byte{recordsBucket, epochsBucket, savedBucket, ownersBucket, checksumsBucket} {
-				err = cmp.Or(err, deleteEntry(transaction, bucketName, key))
-			}
-		}
-		savedAt := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli()))
-		for key, value := range write.values {
-			if value.epoch != 0 {
-				err = cmp.Or(err, putEntry(transaction, epochsBucket, key, binary.BigEndian.AppendUint64(nil, value.epoch)))
-			}
-			err = cmp.Or(err, putEntry(transaction, recordsBucket, key, value.record), putEntry(transaction, savedBucket, key, savedAt),
-				putEntry(transaction, ownersBucket, key, value.ownerTag), putChecksum(transaction, key))
-		}
-		return err
-	})
+// computeAge returns unknownAge for a write in the future, which shows only that the clock has been set back.
+func computeAge(savedAt time.Time) time.Duration {
+	if age := time.Since(savedAt); age >= 0 {
+		return age
+	}
+	return unknownAge
 }
 
-func (s diskStore) close() error { return s.database.Close() }
+func (s diskStore) save(write storeWrite) error { return s.log.appendWrite(write) }
+
+func (s diskStore) close() error {
+	logErr := s.log.log.Close()
+	return errors.Join(logErr, s.database.Close())
+}
 
 type memoryStore struct {
 	mutex   sync.Mutex

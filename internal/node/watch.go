@@ -177,6 +177,7 @@ func (n *Node) buildState(w *watch) State {
 func (n *Node) writePendingValues() {
 	n.waitForReference()
 	var retry <-chan time.Time
+	var committedAt time.Time
 	for {
 		select {
 		case <-n.ctx.Done():
@@ -184,6 +185,8 @@ func (n *Node) writePendingValues() {
 		case <-n.hasPendingWrite:
 		case <-retry:
 		}
+		n.waitForCommitInterval(committedAt, valueCommitInterval)
+		committedAt = time.Now()
 		var writes map[*watch]checkedValue
 		var transaction storeWrite
 		n.call(func(core.Time) { writes, transaction = n.collectWrites() })

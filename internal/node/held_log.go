@@ -1,0 +1,105 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"go.etcd.io/bbolt"
+
+	held "github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/writelog"
+)
+
+// heldSegmentBytes bounds the memory of a checkpoint. The larger it is, the more versions of a feed share a written page.
+const heldSegmentBytes = 16 << 20
+
+// encodeHeldBatch returns a payload of the log: the bucket's name, the number of deleted keys and those keys, and the key and value of each put.
+func encodeHeldBatch(bucketName []byte, batch *held.Batch) []byte {
+	var w wire.Writer
+	w.PutBytes(bucketName)
+	w.PutUvarint(uint64(len(batch.Deletes)))
+	for _, key := range batch.Deletes {
+		w.PutRaw(key[:])
+	}
+	for _, entry := range batch.Puts {
+		w.PutRaw(entry.Key[:])
+		w.PutBytes(entry.Value)
+	}
+	return w.Bytes
+}
+
+// decodeHeldBatches returns the net effect of payloads on each bucket. A nil value is a delete, and the others alias payloads.
+func decodeHeldBatches(payloads [][]byte) map[string]map[held.Key][]byte {
+	buckets := map[string]map[held.Key][]byte{}
+	for _, payload := range payloads {
+		r := wire.Reader{Bytes: payload}
+		name := string(r.GetBytes())
+		if buckets[name] == nil {
+			buckets[name] = map[held.Key][]byte{}
+		}
+		for deleteCount := r.GetCount(len(payload)); len(r.Bytes) > 0; deleteCount-- {
+			var key held.Key
+			var value []byte
+			if copy(key[:], r.GetRaw(len(key))); deleteCount <= 0 {
+				value = r.GetBytes()
+			}
+			buckets[name][key] = value
+		}
+	}
+	return buckets
+}
+
+func writeHeldChanges(transaction *bbolt.Tx, bucketName string, changes map[held.Key][]byte) error {
+	bucket, err := transaction.CreateBucketIfNotExists([]byte(bucketName))
+	if err != nil {
+		return err
+	}
+	// bbolt splits a page only at the commit, so keys in random order would take quadratic time.
+	for _, key := range slices.SortedFunc(maps.Keys(changes), func(a, b held.Key) int { return bytes.Compare(a[:], b[:]) }) {
+		if value := changes[key]; value != nil {
+			err = cmp.Or(err, bucket.Put(key[:], value))
+		} else {
+			err = cmp.Or(err, bucket.Delete(key[:]))
+		}
+	}
+	return err
+}
+
+// openLog opens the log in front of database, which may be nil if the caller only reads the log.
+func (s *heldStore) openLog(database *database) (*writelog.Log, writelog.Recovery, error) {
+	return writelog.Open(writelog.Options{
+		Path: filepath.Join(s.directory, heldDatabaseName), SegmentBytes: heldSegmentBytes, SkipsDamage: true,
+		Apply: func(payloads [][]byte) error {
+			return database.Update(func(transaction *bbolt.Tx) (err error) {
+				for name, changes := range decodeHeldBatches(payloads) {
+					err = cmp.Or(err, writeHeldChanges(transaction, name, changes))
+				}
+				return err
+			})
+		},
+	})
+}
+
+// addLoggedEntries returns entries with the changes in a log that could not be applied, as far as it can be read.
+func (s *heldStore) addLoggedEntries(entries []held.Entry) []held.Entry {
+	log, found, err := s.openLog(nil)
+	if err != nil {
+		return entries
+	}
+	_ = log.Abandon() // Nothing was written.
+	changes := decodeHeldBatches(found.Payloads)[string(s.bucket)]
+	entries = slices.DeleteFunc(entries, func(entry held.Entry) bool {
+		_, isChanged := changes[entry.Key]
+		return isChanged
+	})
+	for key, value := range changes {
+		if value != nil {
+			entries = append(entries, held.Entry{Key: key, Value: value})
+		}
+	}
+	return entries
+}
