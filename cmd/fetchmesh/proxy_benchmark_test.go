@@ -26,9 +26,10 @@ import (
 )
 
 var (
-	benchmarkRate = flag.Int("proxy-rate", 5000, "requests a second of BenchmarkProxy")
-	benchmarkCPUs = flag.String("proxy-cpus", "", "CPU list for taskset, to which BenchmarkProxy pins the proxy")
-	benchmarkPath = flag.String("proxy-binary", "", "executable that BenchmarkProxy measures; default a build of this package")
+	benchmarkRate      = flag.Int("proxy-rate", 5000, "requests a second of BenchmarkProxy")
+	benchmarkCoreCount = flag.String("proxy-cores", "2", "GOMAXPROCS of the proxy in BenchmarkProxy")
+	benchmarkCPUs      = flag.String("proxy-cpus", "", "CPU list for taskset, to which BenchmarkProxy pins the proxy")
+	benchmarkPath      = flag.String("proxy-binary", "", "executable that BenchmarkProxy measures; default a build of this package")
 )
 
 // warmUpSeconds lets the proxy open its connections and touch each page of its heap once.
@@ -59,7 +60,7 @@ func measureLatencies(b *testing.B, count int, send func(index int) (*http.Respo
 	return latencies
 }
 
-// BenchmarkProxy compares requests through a proxy process with GOMAXPROCS=2 with requests to its provider. No two name the same feed within a second, so none is merged.
+// BenchmarkProxy compares requests through a proxy process with requests to its provider. No two name the same feed within a second, so none is merged.
 // Both connections of a request have the same protocol.
 func BenchmarkProxy(b *testing.B) {
 	binary := *benchmarkPath
@@ -105,7 +106,7 @@ func measureProxy(b *testing.B, binary string, usesHTTP2 bool) {
 		arguments = append([]string{"taskset", "--cpu-list", *benchmarkCPUs}, arguments...)
 	}
 	process := exec.CommandContext(b.Context(), arguments[0], arguments[1:]...)
-	process.Env = append(os.Environ(), "GOMAXPROCS=2", "SSL_CERT_FILE="+certificatePath)
+	process.Env = append(os.Environ(), "GOMAXPROCS="+*benchmarkCoreCount, "SSL_CERT_FILE="+certificatePath)
 	output, _ := process.StdoutPipe()
 	if err := process.Start(); err != nil {
 		b.Fatal(err)

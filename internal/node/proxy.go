@@ -128,9 +128,10 @@ func (f Feed) RequestUnverified(ctx context.Context, feeds []*provider.Feed) (re
 }
 
 // NewSingleAttemptTransport returns a transport that repeats no request which a provider may have billed.
-func NewSingleAttemptTransport(maxIdleCountPerHost int) http.RoundTripper {
+// Requests beyond maxConnectionsPerHost wait: a backlog would otherwise dial for each one, and the handshakes would add to it.
+func NewSingleAttemptTransport(maxConnectionsPerHost int) http.RoundTripper {
 	pool := newWarmTransport().pool
-	pool.MaxIdleConnsPerHost = maxIdleCountPerHost
+	pool.MaxConnsPerHost, pool.MaxIdleConnsPerHost = maxConnectionsPerHost, maxConnectionsPerHost
 	return singleAttemptTransport{pool}
 }
 

@@ -37,8 +37,8 @@ const (
 	// transferTimeout bounds reading a request, and writing a response once it is known.
 	transferTimeout = 10 * time.Second
 	idleTimeout     = 90 * time.Second
-	// maxIdleUpstreamCount is the number of idle HTTP/1.1 connections that are kept to one provider.
-	maxIdleUpstreamCount = 1024
+	// maxUpstreamConnectionCount connections to one provider carry 5,000 requests a second over HTTP/1.1 if each takes 200 ms.
+	maxUpstreamConnectionCount = 1024
 )
 
 // Options configures a Server.
@@ -72,7 +72,7 @@ type Server struct {
 // NewServer returns a server for options.Catalog.
 func NewServer(options Options) *Server {
 	if options.Transport == nil {
-		options.Transport = node.NewSingleAttemptTransport(maxIdleUpstreamCount)
+		options.Transport = node.NewSingleAttemptTransport(maxUpstreamConnectionCount)
 	}
 	if options.Logger == nil {
 		options.Logger = slog.Default()
