@@ -50,6 +50,20 @@ func splitBlocks(content, base []byte) func(yield func(block, dictionary []byte)
 	}
 }
 
+// IsLikelyRandom reports whether the start of content has as many distinct bytes as random data. It takes a hundredth of the time of Compress.
+func IsLikelyRandom(content []byte) bool {
+	// 256 random bytes have 162 distinct values, with a standard deviation of 5. Text has under 100.
+	const sampleBytes, minDistinctCount = 256, 140
+	var isSeen [256]bool
+	distinctCount := 0
+	for _, value := range content[:min(len(content), sampleBytes)] {
+		if !isSeen[value] {
+			isSeen[value], distinctCount = true, distinctCount+1
+		}
+	}
+	return distinctCount >= minDistinctCount
+}
+
 // Compress returns content deflated against base, which may be empty. It returns nil if that takes over maxBytes.
 func Compress(content, base []byte, maxBytes int) []byte {
 	var output bytes.Buffer

@@ -86,7 +86,7 @@ func (o *Options) CompleteVerifier() {
 	}
 	proofs, verifySignature := o.Proofs, o.VerifyRecord
 	if verifySignature == nil {
-		verifySignature = record.Verify
+		verifySignature = new(record.SignatureCache).Verify
 	}
 	o.VerifyRecord = func(feed wire.FeedID, descriptor *record.Descriptor, encoded []byte) (*record.Record, error) {
 		if descriptor.Proof != nil {

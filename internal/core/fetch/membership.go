@@ -111,10 +111,12 @@ func (p *Protocol) isOverloaded() bool {
 	count := 0
 	for _, entry := range p.feeds.Entries {
 		if own := FeedOf(entry.Feed).Membership; own != nil && !own.isFetchingLocally {
-			count++
+			if count++; count > MaxCongestedMembershipCount {
+				return true
+			}
 		}
 	}
-	return count > MaxCongestedMembershipCount
+	return false
 }
 
 // SetMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.

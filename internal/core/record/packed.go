@@ -67,7 +67,10 @@ func (r *Record) Compress(base *Record) *Record {
 	if len(r.Content) < minDeflatedBytes {
 		return r
 	}
-	compressed, forms := *r, &packing{deflated: compressContent(nil, r.Content, nil, len(r.Content))}
+	compressed, forms := *r, &packing{}
+	if len(r.Content) >= minDeltaBaseBytes || !compression.IsLikelyRandom(r.Content) {
+		forms.deflated = compressContent(nil, r.Content, nil, len(r.Content))
+	}
 	if compressed.packing = forms; base != nil && len(base.Content) > 0 && compressed.GetWholeBytes() >= minDeltaBaseBytes {
 		forms.delta = compressContent(bytes.Clone(base.Hash[:8]), r.Content, base.Content, compressed.GetWholeBytes()-len(r.Announcement))
 	}

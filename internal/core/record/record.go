@@ -154,6 +154,11 @@ func (r *Record) decodeAnnouncement(source *wire.Reader) {
 // Verify decodes a copy of encoded and checks its hash and its signature.
 // The result depends only on feed and encoded. A feed with a Descriptor.Proof needs VerifyProof.
 func Verify(feed wire.FeedID, descriptor *Descriptor, encoded []byte) (*Record, error) {
+	return verifyWith(feed, descriptor, encoded, ed25519.Verify)
+}
+
+// verifyWith calls checkSignature only with a key and a signature of the right sizes.
+func verifyWith(feed wire.FeedID, descriptor *Descriptor, encoded []byte, checkSignature func(key ed25519.PublicKey, statement, signature []byte) bool) (*Record, error) {
 	record, err := decodeForFeed(descriptor, encoded)
 	if err != nil {
 		return nil, err
@@ -164,7 +169,7 @@ func Verify(feed wire.FeedID, descriptor *Descriptor, encoded []byte) (*Record, 
 	} else {
 		statement = record.BuildPeerStatement(feed)
 	}
-	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, statement, record.Signature) {
+	if len(key) != ed25519.PublicKeySize || len(record.Signature) != ed25519.SignatureSize || !checkSignature(key, statement, record.Signature) {
 		return nil, ErrInvalidSignature
 	}
 	return record, nil
