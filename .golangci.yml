@@ -21,7 +21,7 @@ linters:
             - { pkg: github.com/fetchmesh/fetchmesh/internal/core/delivery$, desc: it is a later layer }
             - { pkg: github.com/fetchmesh/fetchmesh/internal/core/fetch$, desc: it is a later layer }
         driver:
-          files: ["**/internal/core/driver/*.go", "!$test"]
+          files: ["**/internal/core/driver/*.go", "**/internal/core/streaming/*.go", "!$test"]
           deny:
             - { pkg: github.com/fetchmesh/fetchmesh/internal/core/feed$, desc: it is a later layer }
             - { pkg: github.com/fetchmesh/fetchmesh/internal/core/network$, desc: it is a later layer }

@@ -53,6 +53,8 @@ type OracleSource struct {
 	// Timing must be TimingSampled. The default period is 2 s.
 	Timing Timing       `json:"timing,omitzero"`
 	Batch  *OracleBatch `json:"batch,omitempty"`
+	// IsStream reads the oracle's stream in place of polling it. The URL of Pyth Pro must then be that of its WebSocket.
+	IsStream bool `json:"stream,omitempty"`
 	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
 }

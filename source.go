@@ -170,6 +170,8 @@ type HTTPSource struct {
 	Timing    Timing     `json:"timing,omitzero"`
 	HasReorgs bool       `json:"hasReorgs,omitempty"`
 	Batch     *HTTPBatch `json:"batch,omitempty"`
+	// Stream makes URL a WebSocket or a source of server-sent events, whose messages have the layout Response.
+	Stream *HTTPStream `json:"stream,omitempty"`
 	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
 	MaxVersionsPerSecond uint64  `json:"maxVersionsPerSecond,omitempty"`

@@ -64,19 +64,29 @@ func SetSigners(_ float64) {
 func BuildDirectRequest(_ float64) {
 	if feeds, err := parseFeeds(arguments); err != nil {
 		hostFailDirect(err.Error(), true)
-	} else if !deferUntilVerifiable(feeds[0]) {
+	} else if deferUntilVerifiable(feeds[0]) {
+		return
+	} else if feeds[0].Source.IsStream() {
+		sendDirectStreamRequest(feeds)
+	} else {
 		sendRequest(0, 0, feeds[0].Source, provider.BuildBatchRequest(feeds, driver.FetchRequest{}))
 	}
 }
 
 // VerifyDirectResponse takes the arguments of a successful BuildDirectRequest and then the body.
-// It calls hostDeliverReading or hostFailDirect for each feed.
+// It calls hostDeliverReading or hostFailDirect for each feed, or for none if the body is a stream's message about none.
 //
 //go:wasmexport verifyDirectResponse
 func VerifyDirectResponse(_ float64) {
 	last := len(arguments) - 1
 	feeds, _ := parseFeeds(arguments[:last])
-	batch, batchErr := provider.ParseBatchResponse(feeds, provider.Response{Status: 200, Body: arguments[last]})
+	var batch provider.BatchResult
+	var batchErr error
+	if !feeds[0].Source.IsStream() {
+		batch, batchErr = provider.ParseBatchResponse(feeds, provider.Response{Status: 200, Body: arguments[last]})
+	} else if batch, batchErr = parseDirectMessage(feeds, arguments[last]); batchErr == nil && len(batch.Items) != len(feeds) {
+		return
+	}
 	for index, feed := range feeds {
 		result, err := batch.FetchResult, batchErr
 		if err == nil {

@@ -53,7 +53,13 @@ func estimateBill(feed *provider.Feed, feedCount int, meanGap time.Duration, opt
 	// A tab that polls by itself, today or for a private source, can fill each of its requests.
 	contract, pollRequestCount := source.Contract, math.Ceil(float64(feedCount)/float64(max(feed.Descriptor.GetRequestLimit(), 1)))
 	var requestsPerSecond float64
-	if source.IsPrivate {
+	if gap := cmp.Or(meanGap, getShortestGap(&contract, feedCount, 0)); source.IsStream() && gap > 0 {
+		// Every version on a connection is a request, also one that a declared period leaves out.
+		requestsPerSecond = float64(feedCount) * max(maxRequestsPerUpdate/min(gap, cmp.Or(contract.MinInterval, gap)).Seconds(), 1/quietRequestInterval.Seconds())
+		if source.IsPrivate {
+			requestsPerSecond *= tabs / maxRequestsPerUpdate
+		}
+	} else if source.IsPrivate {
 		// Each tab polls, however often the feed changes.
 		requestsPerSecond = tabs * min(pollRequestCount/getPollInterval(source).Seconds(), cmp.Or(source.MaxRequestsPerMinute, math.Inf(1))/60)
 	} else if meanGap = getShortestGap(&contract, feedCount, meanGap); meanGap > 0 {

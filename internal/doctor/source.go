@@ -49,6 +49,8 @@ func (c *check) checkSource(ctx context.Context, groups [][]*provider.Feed, opti
 	var meanGap time.Duration
 	if strings.HasPrefix(feed.BuildRequest(driver.FetchRequest{}).URL, "/") {
 		c.add(LevelWarn, "url is relative, so only a browser can use it and it is not checked")
+	} else if feed.Source.IsStream() {
+		meanGap = c.checkStream(ctx, groups[0], options)
 	} else if samples := c.collectSamples(ctx, groups[0], options); len(samples) > 0 {
 		convertToUTC(samples, c.getReference())
 		c.checkProviderTimes(samples, feed.Descriptor)

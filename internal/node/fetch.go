@@ -90,6 +90,9 @@ func RemoveURL(err error) error {
 // Request sends one paid request with f.Fetch, which must be set, and then a provider.Check if the response needs one. It passes
 // each heartbeat to handleHeartbeat. The error explains an unsuccessful Outcome of the final result.
 func (f Feed) Request(ctx context.Context, fetch driver.FetchRequest, handleHeartbeat func(driver.FetchResult)) (driver.FetchResult, error) {
+	if f.Source.IsStream() {
+		return f.requestFirstValue(ctx)
+	}
 	if len(fetch.Items) > 0 {
 		result, err := f.requestBatch(ctx, fetch)
 		return result.FetchResult, err
@@ -155,10 +158,7 @@ func (f Feed) sendRequest(
 		httpResponse.Body = http.NoBody
 	}
 	defer httpResponse.Body.Close()
-	response := provider.Response{Status: httpResponse.StatusCode}
-	for name, values := range httpResponse.Header {
-		response.Headers = append(response.Headers, provider.Header{Name: name, Value: strings.Join(values, ", ")})
-	}
+	response := convertResponse(httpResponse)
 	var body io.Reader = httpResponse.Body
 	// An http.Transport removes this header, unless the application's Fetch has set Accept-Encoding.
 	if strings.EqualFold(httpResponse.Header.Get("Content-Encoding"), "gzip") && response.Status/100 == 2 {

@@ -75,10 +75,11 @@ func CheckRedirect(request *http.Request, previous []*http.Request) error {
 func getOrigin(address *url.URL) string { return address.Scheme + "://" + address.Host }
 
 // RoundTrip uses a warm connection if one is free. HTTP/1.1 carries one request at a time, so it then opens a spare for the next.
+// A WebSocket's handshake needs HTTP/1.1, which only the pool ensures.
 func (t *warmTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	t.mutex.Lock()
 	var connection *warmConnection
-	if origin := t.origins[getOrigin(request.URL)]; origin != nil {
+	if origin := t.origins[getOrigin(request.URL)]; origin != nil && request.Header.Get("Upgrade") == "" {
 		if index := slices.IndexFunc(origin.connections, func(c *warmConnection) bool { return c.Reserve() == nil }); index >= 0 {
 			connection = origin.connections[index]
 			connection.idleTimer.Reset(warmIdleTimeout)
@@ -95,7 +96,7 @@ func (t *warmTransport) RoundTrip(request *http.Request) (*http.Response, error)
 // preconnect does not block, and ignores errors: the request that follows reports them.
 func (t *warmTransport) preconnect(address string) {
 	parsed, err := url.Parse(address)
-	if err != nil {
+	if err != nil || parsed.Scheme == "ws" || parsed.Scheme == "wss" {
 		return
 	}
 	t.mutex.Lock()

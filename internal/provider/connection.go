@@ -77,9 +77,22 @@ func (m *Message) addItem(item *connectionItem, result driver.FetchResult, err e
 
 // NewConnection returns the state of a connection that starts at now, for items, which ResolveItem has allowed. Without items it is for f.
 func (f *Feed) NewConnection(now time.Duration, items []driver.FetchItem) *Connection {
+	if len(items) == 0 {
+		return NewConnection(now, []*Feed{f})
+	}
+	c := NewConnection(now, f.ResolveItems(driver.FetchRequest{Items: items}))
+	for index, item := range items {
+		c.items[index].id = item.Feed
+	}
+	return c
+}
+
+// NewConnection is Feed.NewConnection for feeds that differ only in the batched parameter. Its messages have no feed ids.
+func NewConnection(now time.Duration, feeds []*Feed) *Connection {
+	f := feeds[0]
 	c := &Connection{feed: f, settings: f.Source.stream, createdAt: now}
-	if c.Extend(items); len(items) == 0 {
-		c.items = []connectionItem{{feed: f}}
+	for _, feed := range feeds {
+		c.items = append(c.items, connectionItem{feed: feed})
 	}
 	if slices.Contains(f.Source.url.listNames(), f.Source.batch.parameter) && c.settings.kind == record.StreamExtensible {
 		// The URL names the first feeds, and a message only those that are added later.
@@ -272,6 +285,10 @@ func (c *Connection) readHTTPMessage(message *Message, now time.Duration, f *htt
 			*message = Message{Err: describeFailure(source, text)}
 		}
 		return
+	}
+	if list := document.find(f.batch.items...); f.batch.hasItems && list != nil && list.kind == jsonparser.Array {
+		// A message can have several events of one feed, of which the last is its latest value.
+		slices.Reverse(list.children)
 	}
 	for index := range c.items {
 		if item := &c.items[index]; t.match.matches(document, item.feed.parameters) && f.hasItem(document, item.feed) {

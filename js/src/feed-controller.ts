@@ -3,6 +3,7 @@ import { buildEntry, type DirectResult } from './direct/fetch-reading.ts';
 import { PollJudge, toSample, type ProviderStates } from './direct/poll-judge.ts';
 import { Poller, type PollContext } from './direct/poller.ts';
 import type { ProviderError } from './direct/provider-error.ts';
+import { StreamReader } from './direct/stream-reader.ts';
 import type { Engine, EngineSubscriber } from './engine/engine.ts';
 import type { CoreInspection, CoreStatus } from './engine/messages.ts';
 import { callListener } from './errors.ts';
@@ -64,7 +65,7 @@ export class FeedController<T> implements EngineSubscriber {
   private readonly display: FeedDisplay<T>;
   private readonly context: FeedContext;
 
-  private poller: Poller<T> | undefined;
+  private poller: Poller<T> | StreamReader<T> | undefined;
   private pollOutcome: ProviderError | 'succeeded' | undefined;
   /** The last response, which may wait for the stored values of its batch, and for the reference clock. */
   private lastResponse: DirectResult<T> | undefined;
@@ -91,7 +92,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.decode = (content, batchedValue) => feed.decode(content, batchedValue);
     this.context = context;
     this.storage = new FeedStorage(feed, context.store, context.options.namespace);
-    this.pollJudge = new PollJudge(feed, context.providers, context.referenceClock, (lease) => this.poller?.pollBefore(lease), this.storage.refusedVersions);
+    this.pollJudge = new PollJudge(feed, context.providers, context.referenceClock, (lease) => this.poller instanceof Poller && this.poller.pollBefore(lease), this.storage.refusedVersions);
     this.display = new FeedDisplay(
       feed,
       this.storage,
@@ -171,7 +172,7 @@ export class FeedController<T> implements EngineSubscriber {
 
   inspectTransports(): TransportDetails {
     const { poller, pollOutcome } = this;
-    const pollDelayMs = poller?.getNextPollDelayMs();
+    const pollDelayMs = poller instanceof Poller ? poller.getNextPollDelayMs() : undefined;
     const polling = poller && { nextRequestAt: pollDelayMs === undefined ? null : Math.round(Date.now() + pollDelayMs), lastRequestError: pollOutcome instanceof Error ? pollOutcome.message : null };
     return { isSubscribed: true, mode: this.mode, ...this.history, ...this.coreInspection, lastRequestError: this.meshRequestError?.message, ...polling };
   }
@@ -289,7 +290,7 @@ export class FeedController<T> implements EngineSubscriber {
       if (poller) {
         poller.stop();
         this.poller = this.createPoller();
-        this.pollOutcome = this.poller.inheritSchedule(poller) ? pollOutcome : undefined;
+        this.pollOutcome = this.poller instanceof Poller && poller instanceof Poller && this.poller.inheritSchedule(poller) ? pollOutcome : undefined;
       }
       if (isSubscriptionKept) this.context.engine.updateCredentials(this);
       else this.leaveEngine();
@@ -317,8 +318,8 @@ export class FeedController<T> implements EngineSubscriber {
     });
   }
 
-  private createPoller(): Poller<T> {
-    return new Poller(this.context, this.feed, {
+  private createPoller(): Poller<T> | StreamReader<T> {
+    return new (this.feed.format.stream ? StreamReader : Poller)<T>(this.context, this.feed, {
       onResult: (outcome) => this.handlePoll(outcome),
       onRequestFinished: (durationMs, error) => this.emitRequest(this.mode === 'shadow' ? 'shadow' : 'direct', durationMs, error),
       onCapped: () => this.publishState(),

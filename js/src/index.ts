@@ -10,4 +10,5 @@ export { httpSource } from './sources/http-source.ts';
 export type { HttpSourceOptions, NumberFormat, ResponseField, ResponseLayout } from './sources/http-source.ts';
 export { oracle } from './sources/oracle.ts';
 export type { OracleOptions, OraclePrice } from './sources/oracle.ts';
+export type { HttpStreamOptions, StreamMatch, StreamMessage } from './sources/stream-options.ts';
 export type * from './types.ts';

@@ -1,6 +1,7 @@
 import { deriveState, deriveValue } from './derived-feed.ts';
 import { buildEntry, fetchReading } from './direct/fetch-reading.ts';
 import { ProviderStates } from './direct/poll-judge.ts';
+import { readFirstValue } from './direct/stream-reader.ts';
 import { Engine } from './engine/engine.ts';
 import { callListener, checkKeys, checkRange, toError } from './errors.ts';
 import { FeedController, LOADING_STATE, type FeedContext } from './feed-controller.ts';
@@ -207,7 +208,8 @@ class PageMesh implements Mesh {
     const startedAt = performance.now();
     let error: Error | undefined;
     try {
-      const result = await fetchReading(client, definition, this.abortController.signal, () => caps.takeDirectToken(definition));
+      const { signal } = this.abortController;
+      const result = await (definition.format.stream ? readFirstValue(client, definition, signal) : fetchReading(client, definition, signal, () => caps.takeDirectToken(definition)));
       return deriveValue(feed, buildValue(buildEntry(result, this.getEpoch(definition)), result.data, 'provider'));
     } catch (thrown) {
       error = toError(thrown);

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"errors"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -33,4 +34,19 @@ type StreamItem struct {
 	Feed wire.FeedID
 	// Result is OutcomeContent, OutcomeUnchanged, or a failure with an ItemError.
 	Result FetchResult
+}
+
+// StreamFailureHost is a StreamHost that reports failed connections to an application.
+type StreamFailureHost interface {
+	// FailStream replaces CloseStream for a connection that the Peer has given up. err says why.
+	FailStream(request RequestID, err error)
+}
+
+// FailStream closes a connection of host that has failed for reason.
+func FailStream(host StreamHost, request RequestID, reason string) {
+	if reporter, ok := host.(StreamFailureHost); ok {
+		reporter.FailStream(request, errors.New(reason))
+	} else {
+		host.CloseStream(request)
+	}
 }

@@ -8,14 +8,12 @@ import type { FeedDefinition, Reading, ResponseCheck } from '../sources/feed-def
 import type { Entry } from '../value-store.ts';
 import type { BatchReadings } from './batch-versions.ts';
 import type { ChainCheck } from './chain-check.ts';
-import { ProviderError } from './provider-error.ts';
+import { classifyStatus, ProviderError } from './provider-error.ts';
 import { parseRetryAfter } from './retry-after.ts';
 
-const REQUEST_TIMEOUT_MS = 15_000;
+export const REQUEST_TIMEOUT_MS = 15_000;
 const PREPARE_TIMEOUT_MS = 120_000;
 const MAX_CONTENT_BYTES = 256 << 10;
-/** The statuses with which providers refuse a whole batch for one unknown value, or for its size. */
-const DIVISIBLE_STATUSES = [400, 404, 413, 414, 422, 431];
 
 /** A parsed response, with the times of its request by `performance.now`. */
 export interface PolledResponse {
@@ -27,6 +25,8 @@ export interface PolledResponse {
   /** `sentAt` on both clocks. */
   sendTime: Deadline;
   isRedirected?: boolean;
+  /** Set for a stream's message: the last time at which it is known to have been the provider's latest value. */
+  currentAt?: number;
   /** All readings of its request. */
   batchReadings?: BatchReadings;
 }
@@ -36,6 +36,10 @@ export interface DirectResult<T> extends PolledResponse {
 }
 
 const toProviderError = (error: unknown): ProviderError => (error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed'));
+
+export function checkContentSize({ content: { length } }: Reading): void {
+  if (length > MAX_CONTENT_BYTES) throw new ProviderError(`content has ${length} bytes, expected at most ${MAX_CONTENT_BYTES}`, 'rejected');
+}
 
 /** The parsed response for the feeds of one request, with the check that it still needs. */
 interface UncheckedResponse {
@@ -140,8 +144,7 @@ export async function fetchReadings<T>(
       const reading = items[index] as Reading | ProviderError;
       if (reading instanceof Error) throw reading;
       batchReadings.set(feed.id, reading);
-      const { length } = reading.content;
-      if (length > MAX_CONTENT_BYTES) throw new ProviderError(`content has ${length} bytes, expected at most ${MAX_CONTENT_BYTES}`, 'rejected');
+      checkContentSize(reading);
       return { reading, ...times, batchReadings, data: await feed.decode(reading.content) };
     };
     return feeds.map((feed, index) => decodeItem(feed, index).catch(toProviderError));
@@ -175,14 +178,4 @@ async function readCheck(check: ResponseCheck, response: Response): Promise<void
 export function buildEntry({ reading, wallClock }: PolledResponse, epoch: number): Entry {
   const { version = BigInt(wallClock), content, publishedAt, asOf, nextAt } = reading;
   return { epoch, version, revision: 0n, content, publishedAt, asOf, nextAt, record: undefined };
-}
-
-function classifyStatus({ status }: Response, body: Uint8Array): ProviderError {
-  // Binance answers 418 to clients that ignore 429.
-  const isThrottled = status === 429 || status === 418;
-  const isRejected = status >= 400 && status < 500 && status !== 408 && status !== 425;
-  const kind = isThrottled ? 'throttled' : isRejected ? 'rejected' : 'failed';
-  // Pyth refuses a whole request with "403 Not entitled" for one feed outside the key's plan.
-  const isDivisible = DIVISIBLE_STATUSES.includes(status) || (status === 403 && /entitle/i.test(new TextDecoder().decode(body)));
-  return new ProviderError(`provider returned HTTP ${status}`, kind, 0, isDivisible);
 }

@@ -6,10 +6,10 @@ import type { JsonNode } from './json.ts';
 /** A hash or an address, which providers return in another letter case and with or without 0x. */
 const HEX_ID = /^(?:0x)?([0-9a-f]{32,})$/i;
 
-const normalizeItemKey = (text: string): string => HEX_ID.exec(text)?.[1]?.toLowerCase() ?? text;
+export const normalizeItemKey = (text: string): string => HEX_ID.exec(text)?.[1]?.toLowerCase() ?? text;
 
 /** Reports whether `value` has the placeholder `name` outside every array. */
-function hasPlaceholder(value: unknown, name: string): boolean {
+export function hasPlaceholder(value: unknown, name: string): boolean {
   if (typeof value === 'string') return listPlaceholders(value).includes(name);
   return typeof value === 'object' && value !== null && !Array.isArray(value) && Object.values(value).some((member) => hasPlaceholder(member, name));
 }
@@ -26,11 +26,12 @@ export function expandBatchBody(body: unknown, batch: HttpBatchOptions, values: 
   return Object.fromEntries(Object.entries(body).map(([name, member]) => [name, expandBatchBody(member, batch, values, expand)]));
 }
 
-/** Returns `node` with the array at `path` reduced to its first element that `getKey` maps to `value`, or undefined without one. */
+/** Returns `node` with the array at `path` reduced to its first element that `getKey` maps to `value`, or undefined without one. An object there is the only element. */
 export function selectItem(node: JsonNode | undefined, path: string[], getKey: (item: JsonNode) => string, value: string): JsonNode | undefined {
   const [first, ...remainder] = path;
   if (first === undefined) {
     const expected = normalizeItemKey(value);
+    if (node?.kind === 'object' && normalizeItemKey(getKey(node)) === expected) return node;
     const item = node?.kind === 'array' ? node.children.find(([, child]) => normalizeItemKey(getKey(child)) === expected) : undefined;
     return node && item && { ...node, children: [['0', item[1]]] };
   }

@@ -1,11 +1,14 @@
 import { toError } from '../errors.ts';
-import type { BatchFormat, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
+import { isWebSocketUrl } from '../sources/endpoint.ts';
+import type { BatchFormat, DirectFormat, HttpRequest, Reading, StreamFormat, StreamReading } from '../sources/feed-definition.ts';
 import type { HttpSourceOptions, NumberFormat, ResponseField, ResponseLayout } from '../sources/http-options.ts';
 import { quote } from '../sources/section.ts';
 import { escapeComponent, expandTemplate, listPlaceholders } from '../sources/template.ts';
+import { PROTOCOL_HEADER } from '../stream-socket.ts';
 import type { FeedParameters } from '../types.ts';
 import { readCacheHeaders } from './headers.ts';
 import { expandBatchBody, selectItem } from './http-batch.ts';
+import { HttpStream, type MessageReader } from './http-stream.ts';
 import { filterNode, findNode, formatNode, parseTree, type JsonNode } from './json.ts';
 import { ProviderError } from './provider-error.ts';
 import { redactCredentials } from './redact.ts';
@@ -13,20 +16,25 @@ import { redactCredentials } from './redact.ts';
 const ENVELOPE: ResponseLayout = {
   version: 'version', content: 'content', encoding: 'base64', publishedAt: 'published_at', asOf: 'as_of', nextAt: 'next_at', unchanged: 'unchanged',
 };
+/** A stream's message has none. */
+const NO_HEADERS = new Headers();
 /** The words of an error about a rate limit or a credential. */
 const REQUEST_WORDS = /limit|key|auth/;
 /** A time outside this range, 1973 to 2109, is in another unit than declared. */
 const MIN_UNIX_MS = 100_000_000_000n;
 const MAX_UNIX_MS = 2n ** 42n;
 
-type Options = Pick<HttpSourceOptions<unknown>, 'url' | 'headers' | 'secrets' | 'method' | 'body' | 'response' | 'trust' | 'batch'>;
+type Options = Pick<HttpSourceOptions<unknown>, 'url' | 'headers' | 'secrets' | 'method' | 'body' | 'response' | 'trust' | 'batch' | 'stream'>;
 
-export function buildHttpRequest({ url, headers = {}, secrets = {}, method }: Omit<Options, 'batch'>, parameters: FeedParameters, body: string | undefined): HttpRequest {
+export function buildHttpRequest({ url, headers = {}, secrets = {}, method, stream }: Omit<Options, 'batch'>, parameters: FeedParameters, body: string | undefined): HttpRequest {
   // An HTTP client decodes only the encodings that it has requested itself.
   const pairs = Object.entries(headers)
     .filter(([name]) => name.toLowerCase() !== 'accept-encoding')
     .map(([name, value]): [string, string] => [name, expandTemplate(value, secrets)]);
-  if (body && !pairs.some(([name]) => name.toLowerCase() === 'content-type')) pairs.push(['Content-Type', 'application/json']);
+  const addDefault = (name: string, value: string): unknown => pairs.some(([other]) => other.toLowerCase() === name.toLowerCase()) || pairs.push([name, value]);
+  if (stream && !isWebSocketUrl(url)) addDefault('Accept', 'text/event-stream');
+  if (stream?.protocols?.length) addDefault(PROTOCOL_HEADER, expandTemplate(stream.protocols.join(', '), secrets));
+  if (body) addDefault('Content-Type', 'application/json');
   return { method: method?.toUpperCase() ?? (body ? 'POST' : 'GET'), url: expandTemplate(url, { ...secrets, ...parameters }, escapeComponent), headers: pairs, body };
 }
 
@@ -84,11 +92,12 @@ function mayBlameAValue(text: string, values: string[]): boolean {
   return /unknown|invalid|found|support|exist/i.test(text) && !REQUEST_WORDS.test(ownWords);
 }
 
-export class HttpFormat implements DirectFormat {
+export class HttpFormat implements DirectFormat, MessageReader {
   readonly batch: BatchFormat | undefined;
-  private readonly options: Options;
+  readonly stream: StreamFormat | undefined;
+  readonly options: Options;
+  readonly parameters: FeedParameters;
   private readonly layout: ResponseLayout;
-  private readonly parameters: FeedParameters;
 
   constructor(options: Options, parameters: FeedParameters) {
     this.options = options;
@@ -105,6 +114,7 @@ export class HttpFormat implements DirectFormat {
         return (index) => (formats[index] as HttpFormat).readDocument(document, body, headers);
       },
     };
+    this.stream = options.stream && new HttpStream(this, options.stream, Boolean(this.layout.publishedAt ?? this.layout.asOf ?? options.stream.heartbeatTime));
   }
 
   buildRequest(): HttpRequest {
@@ -113,6 +123,38 @@ export class HttpFormat implements DirectFormat {
 
   parseResponse(body: Uint8Array, headers: Headers): Reading {
     return this.readDocument(this.parseDocument(body), body, headers);
+  }
+
+  getBatchedValue(): string {
+    return String(this.parameters[this.options.batch?.parameter ?? ''] ?? '');
+  }
+
+  readOptionalTime(document: JsonNode, field: ResponseField): number | undefined {
+    try {
+      return Number(parseNumber('', this.findField(document, NO_HEADERS, field)?.text ?? '', getFormat(field, 'unixMs')));
+    } catch {
+      return undefined;
+    }
+  }
+
+  checkMessageFailure(document: JsonNode): void {
+    if (!this.hasErrorPerItem()) this.checkFailure(document, NO_HEADERS);
+  }
+
+  readMessageItem(whole: JsonNode, data: Uint8Array): StreamReading | undefined {
+    const { content = '', unchanged } = this.layout;
+    const document = this.selectOwnItem(whole);
+    const end = content.replaceAll('\\.', '\0').split('.').findIndex((segment) => listPlaceholders(segment).includes(this.options.batch?.parameter ?? '')) + 1;
+    if (!findNode(document, this.options.batch?.itemKey === undefined ? this.expandPath(content).slice(0, end) : [])) return undefined;
+    if (this.findField(document, NO_HEADERS, unchanged)?.text !== 'true') return this.readDocument(whole, data, NO_HEADERS);
+    return { ...this.mapResponse((field) => this.findField(document, NO_HEADERS, field), new Uint8Array()), isUnchanged: true };
+  }
+
+  /** Returns `whole` without the elements of `batch.items` that are other feeds', or undefined if none is this one's. */
+  private selectOwnItem(whole: JsonNode | undefined): JsonNode | undefined {
+    const { items = '', itemKey } = this.options.batch ?? {};
+    const keyPath = this.expandPath(itemKey ?? '');
+    return itemKey === undefined ? whole : selectItem(whole, this.expandPath(items), (item) => findNode(item, keyPath)?.text ?? '', this.getBatchedValue());
   }
 
   private buildBatchRequest(formats: HttpFormat[]): HttpRequest {
@@ -166,14 +208,11 @@ export class HttpFormat implements DirectFormat {
   }
 
   private readDocument(whole: JsonNode | undefined, body: Uint8Array, headers: Headers): Reading {
-    const { items = '', itemKey, parameter = '' } = this.options.batch ?? {};
-    const value = String(this.parameters[parameter]);
-    const keyPath = this.expandPath(itemKey ?? '');
-    const document = itemKey === undefined ? whole : selectItem(whole, this.expandPath(items), (item) => findNode(item, keyPath)?.text ?? '', value);
+    const document = this.selectOwnItem(whole);
     this.checkFailure(document, headers);
     if (this.findField(document, headers, this.layout.unchanged)?.text === 'true') throw new ProviderError('response has no content', 'failed');
     try {
-      if (itemKey !== undefined && !document) throw new Error(`response has no element for ${quote(value)} at batch.items`);
+      if (this.options.batch?.itemKey !== undefined && !document) throw new Error(`response has no element for ${quote(this.getBatchedValue())} at batch.items`);
       const reading = this.mapResponse((field) => this.findField(document, headers, field), this.isWholeText() ? body : undefined);
       return { ...reading, ...readCacheHeaders(headers) };
     } catch (error) {
@@ -201,7 +240,7 @@ export class HttpFormat implements DirectFormat {
   }
 
   /** Splits `path` at each dot that has no backslash before it. "" is the whole document. */
-  private expandPath(path: string): string[] {
+  expandPath(path: string): string[] {
     if (path === '') return [];
     return path.replaceAll('\\.', '\0').split('.').map((segment) => expandTemplate(segment.replaceAll('\0', '.'), this.parameters));
   }

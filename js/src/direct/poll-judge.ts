@@ -202,7 +202,7 @@ export class PollJudge {
     // The evidence lacks the refused responses. A replica that has only just reached the shown version is still as far behind.
     const lagMs = this.refusals && receivedAt - this.refusals.lastAt < LAG_DOUBT_MS ? this.refusals.lastAt - this.refusals.firstAt : 0;
     if (this.refusals && lagMs >= FRESHNESS_BOUND_MS) evidence.recordLastingLag(lagMs, this.refusals.lastAt);
-    let { leaseAt } = evidence;
+    let leaseAt = Math.min(evidence.leaseAt, (response.currentAt ?? Infinity) + CLOCK_BASE_MS);
     if (evidence.timeBound === undefined) {
       if (lagMs >= FRESHNESS_BOUND_MS) leaseAt = Math.min(leaseAt, observation.sentAt - lagMs);
       if (firstReceipt) leaseAt = Math.min(leaseAt, getReceiptLimit(contract, fetched, firstReceipt.receivedAt));

@@ -9,13 +9,15 @@ interface Credentials {
   url: string;
   headers?: Record<string, string> | undefined;
   secrets?: Record<string, string> | undefined;
+  stream?: { protocols?: readonly string[] | undefined } | undefined;
 }
 
 /** Removes a source's credentials from text that its provider has written. Providers repeat a key that they refuse. */
-export function redactCredentials({ url, headers = {}, secrets = {} }: Credentials, text: string): string {
+export function redactCredentials({ url, headers = {}, secrets = {}, stream }: Credentials, text: string): string {
   return [
     ...Object.values(secrets).flatMap((secret) => [secret, escapeComponent(secret)]),
     ...Object.values(headers).map((value) => expandTemplate(value, secrets).replace(/.* /, '')),
+    ...(stream?.protocols ?? []),
     ...(/^\w+:\/\/([^/?@]*)@/.exec(url)?.[1]?.split(':') ?? []),
     ...url.split(/[/?&=:@.{}]/).filter(({ length }) => length >= MIN_URL_TOKEN_LENGTH),
   ]

@@ -1,7 +1,7 @@
 // The requests and proofs of oracles and of the signing proxy have one implementation, in Go. Direct mode runs it in an instance of the module that has no peer.
 import { getCurveUrl, getModuleUrl, type AssetOptions } from '../asset-urls.ts';
 import { toError } from '../errors.ts';
-import type { BatchFormat, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
+import type { BatchFormat, DirectFormat, HttpRequest, Reading, StreamFormat } from '../sources/feed-definition.ts';
 import type { WasmImports } from '../worker/abi.ts';
 import { compileModule } from '../worker/compile-module.ts';
 import { CurveLoader } from '../worker/curve-loader.ts';
@@ -59,6 +59,7 @@ class VerifierModule {
 
 export class VerifiedFormat implements DirectFormat {
   readonly batch: BatchFormat | undefined;
+  readonly stream: StreamFormat | undefined;
   private module: VerifierModule | undefined;
   private readonly document: string;
   private readonly parameters: string;
@@ -73,6 +74,7 @@ export class VerifiedFormat implements DirectFormat {
       buildRequest: (formats) => this.buildBatchRequest(formats as VerifiedFormat[]),
       parseResponse: (formats, ...response) => this.parseBatchResponse(formats as VerifiedFormat[], ...response),
     };
+    this.stream = 'stream' in document && document.stream === true ? this.createStream() : undefined;
   }
 
   async prepare(assets: AssetOptions): Promise<void> {
@@ -94,6 +96,21 @@ export class VerifiedFormat implements DirectFormat {
     return formats.flatMap(({ document, parameters }, index) => [document === formats[index - 1]?.document ? '' : document, parameters]);
   }
 
+  /** The module gives the subscription of a WebSocket as the body of its request, and a result for each feed or for none. */
+  private createStream(): StreamFormat {
+    return {
+      hasTimes: true,
+      listOpeningMessages: () => [],
+      listSubscriptions: (formats) => [this.buildBatchRequest(formats as VerifiedFormat[]).body ?? []].flat(),
+      parseMessage: (formats, data, signers) => ({ items: this.verifyBody(formats as VerifiedFormat[], data, signers).map((outcome, index) => ({ index, outcome })) }),
+    };
+  }
+
+  private verifyBody(formats: VerifiedFormat[], body: Uint8Array, signers = '{}'): (Reading | ProviderError)[] {
+    this.module?.call('setSigners', signers);
+    return (this.module?.call('verifyDirectResponse', ...VerifiedFormat.listArguments(formats), body) ?? []) as (Reading | ProviderError)[];
+  }
+
   private buildBatchRequest(formats: VerifiedFormat[]): HttpRequest {
     const [output] = this.module?.call('buildDirectRequest', ...VerifiedFormat.listArguments(formats)) ?? [];
     // The cause may be one feed's id.
@@ -101,9 +118,8 @@ export class VerifiedFormat implements DirectFormat {
     return output as HttpRequest;
   }
 
-  private parseBatchResponse(formats: VerifiedFormat[], body: Uint8Array, headers: Headers, signers = '{}'): (index: number) => Reading {
-    this.module?.call('setSigners', signers);
-    const outputs = this.module?.call('verifyDirectResponse', ...VerifiedFormat.listArguments(formats), body) ?? [];
+  private parseBatchResponse(formats: VerifiedFormat[], body: Uint8Array, headers: Headers, signers?: string): (index: number) => Reading {
+    const outputs = this.verifyBody(formats, body, signers);
     return (index) => {
       if (outputs[index] instanceof Error) throw outputs[index];
       return { ...(outputs[index] as Reading), ...readCacheHeaders(headers) };

@@ -62,8 +62,8 @@ function compilePattern(text: string): RegExp | undefined {
   }
 }
 
-/** `requestNames` has the parameters in the URL and the body, and `contentPath` is `response.content`. */
-export function checkHttpBatch(root: Section, requestNames: string[], contentPath: string): void {
+/** `requestNames` has the parameters in the URL, the body and a subscription, and `itemNames` those that select a feed's content. */
+export function checkHttpBatch(root: Section, requestNames: string[], itemNames: string[]): void {
   if (!root.has('batch')) return;
   const batch = root.getSection('batch');
   batch.checkKeys('parameter limit separator items itemKey allowedValues allowedPattern');
@@ -74,7 +74,7 @@ export function checkHttpBatch(root: Section, requestNames: string[], contentPat
   const paths = [batch.getString('items'), batch.getString('itemKey')];
   if (batch.has('items') && !batch.has('itemKey')) batch.fail('items', 'needs batch.itemKey');
   if (paths.flatMap(listPlaceholders).length > 0) batch.fail('items', 'or batch.itemKey has a placeholder, expected a fixed path');
-  if (!batch.has('itemKey') && !listPlaceholders(contentPath).includes(parameter)) {
+  if (!batch.has('itemKey') && !itemNames.includes(parameter)) {
     batch.fail('itemKey', `is missing and response.content lacks {${parameter}}, so every feed would get the same content`);
   }
   batch.getStrings('allowedValues');

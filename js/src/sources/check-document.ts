@@ -3,7 +3,8 @@
 import { parseTree } from '../direct/json.ts';
 import { checkEthereumBatch, checkHttpBatch } from './batch-options.ts';
 import { getJsonType, quote, Section } from './section.ts';
-import { expandTemplate, listPlaceholders, splitTemplate } from './template.ts';
+import { checkStreamKeys, checkStreamRules } from './stream-options.ts';
+import { expandTemplate, listPlaceholders, listStrings, splitTemplate } from './template.ts';
 
 const COMMON_KEYS = 'kind key scope owner trust proxy provider url endpointGroup headers secrets timing pollIntervalMs cacheBusting maxRequestsPerMinute maxVersionsPerSecond';
 const MAX_SOURCE_BYTES = 128 << 10;
@@ -109,8 +110,9 @@ function checkHeaders(root: Section): void {
 function checkUrl(root: Section): string[] {
   const url = root.getString('url');
   const [start = '', ...remainder] = splitTemplate(url);
-  const authority = /^https?:\/\/([^/?]*)([/?]?)/i.exec(start);
+  const authority = /^(?:http|ws)s?:\/\/([^/?]*)([/?]?)/i.exec(start);
   if (url === '') root.fail('url', 'is missing');
+  if (/^ws/i.test(url) && authority && !root.members.stream) root.fail('url', 'is a WebSocket, which needs the key stream');
   if (!authority && !/^\/[^/\\{]/.test(url)) root.fail('url', 'must start with http://, https:// or, in a browser, /path');
   if (authority?.[2] === '' && remainder.length > 0) root.fail('url', 'has a placeholder in its host, expected placeholders only in the path and the query');
   if (authority?.[1] === '') root.fail('url', 'has no host');
@@ -118,11 +120,6 @@ function checkUrl(root: Section): string[] {
   if (/[^!-\uffff]|#/.test(url)) root.fail('url', 'has white space, a control character or #, expected them percent-encoded');
   if (root.has('endpointGroup') && root.getString('endpointGroup') === '') root.fail('endpointGroup', 'is empty');
   return listPlaceholders(url);
-}
-
-/** Returns the strings in a JSON value, without the names of members. */
-export function listStrings(value: unknown): string[] {
-  return typeof value === 'string' ? [value] : typeof value === 'object' && value !== null ? Object.values(value).flatMap(listStrings) : [];
 }
 
 /** Returns the path of a field, or "" if it has none. */
@@ -151,7 +148,8 @@ function checkResponse(response: Section): string[] {
 /** Checks a document of the kind `http`. Returns the names of its parameters, sorted. */
 export function checkHttpDocument(root: Section): string[] {
   if (root.getString('key') === '') root.fail('key', 'is missing: name the data and its format, such as "prices/v1"');
-  const urlNames = checkCommonKeys(root, 'feed method body response hasReorgs batch');
+  const urlNames = checkCommonKeys(root, 'feed method body response hasReorgs batch stream');
+  const streamNames = checkStreamKeys(root);
   const { body } = root.members;
   if (body !== undefined && typeof body !== 'object') root.fail('body', `has type ${getJsonType(body)}, expected object or array`);
   const method = root.getString('method', body ? 'POST' : 'GET').toUpperCase();
@@ -162,11 +160,11 @@ export function checkHttpDocument(root: Section): string[] {
   const hasField = (key: string): boolean => isEnvelope || response.has(key);
   const feed = root.getString('feed');
   const secrets = root.getSection('secrets');
-  const publicNames = [feed, ...checkResponse(response)].flatMap(listPlaceholders);
+  const publicNames = [...[feed, checkField(root.getSection('stream'), 'heartbeatTime', TIME_FORMATS), ...checkResponse(response)].flatMap(listPlaceholders), ...streamNames.matched];
   const exposedSecret = publicNames.find((name) => secrets.has(name));
   if (exposedSecret) secrets.fail(exposedSecret, 'appears in feed or response, expected it only in url, headers and body');
-  const requestNames = [...urlNames, ...listStrings(body).flatMap(listPlaceholders)].filter((name) => !secrets.has(name));
-  const names = [...new Set([...publicNames, ...requestNames])].sort();
+  const requestNames = [...urlNames, ...listStrings(body).flatMap(listPlaceholders), ...streamNames.subscribed].filter((name) => !secrets.has(name));
+  const names = [...new Set([...publicNames, ...requestNames, ...streamNames.sent.filter((name) => !secrets.has(name))])].sort();
   const missingName = names.find((name) => root.has('feed') && !listPlaceholders(feed).includes(name));
   if (missingName) root.fail('feed', `lacks {${missingName}}, so different feeds would share one name`);
   if (splitTemplate(feed).slice(1, -1).some((part, index) => index % 2 === 1 && !/[/:,&=]/.test(part))) {
@@ -186,7 +184,18 @@ export function checkHttpDocument(root: Section): string[] {
   if ((mode === 'long_poll' || hasField('unchanged')) && !hasField('version')) {
     root.fail('response.version', 'is missing, and a long poll or response.unchanged needs it');
   }
-  checkHttpBatch(root, requestNames, response.getString('content'));
+  const contentNames = listPlaceholders(response.getString('content'));
+  checkHttpBatch(root, requestNames, [...contentNames, ...streamNames.routing]);
+  if (root.has('stream')) {
+    const batch = root.getSection('batch');
+    const fields = [...Object.values(response.members), root.getSection('stream').members.heartbeatTime] as ({ header?: string; format?: string } | undefined)[];
+    checkStreamRules(root, {
+      isSigned,
+      hasTimes: hasField('publishedAt') || hasField('asOf') || TIME_FORMATS.includes((response.members.version as { format?: string } | undefined)?.format ?? ''),
+      hasHeaderField: fields.some((field) => field?.header !== undefined),
+      hasItemPath: batch.has('itemKey') || contentNames.includes(batch.getString('parameter')),
+    });
+  }
   return names;
 }
 

@@ -2,6 +2,7 @@ import type { AssetOptions } from '../asset-urls.ts';
 import { isDerived } from '../derived-feed.ts';
 import type { ChainCheck } from '../direct/chain-check.ts';
 import type { CacheHeaders } from '../direct/headers.ts';
+import type { ProviderError } from '../direct/provider-error.ts';
 import { checkVerdict, withTimeout } from '../errors.ts';
 import { buildContract, type ChainTiming, type Contract } from '../lease/contract.ts';
 import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
@@ -54,6 +55,40 @@ export interface DirectFormat {
   parseResponse(body: Uint8Array, headers: Headers, signers?: string): Reading;
   /** Set if the feed can share a request with others. */
   readonly batch?: BatchFormat | undefined;
+  /** Set if the request opens a stream. */
+  readonly stream?: StreamFormat | undefined;
+}
+
+/** A value in a stream's message. One that only confirms a version has no content. */
+export interface StreamReading extends Reading {
+  isUnchanged?: boolean;
+}
+
+/** What a message says about the feed at `index` of a connection. */
+export interface StreamItem {
+  index: number;
+  outcome: StreamReading | ProviderError;
+}
+
+/** A parsed message of a stream. `sentAt` is the provider's time in a heartbeat. */
+export interface StreamEvent {
+  isReady?: boolean;
+  heartbeat?: { sentAt?: number | undefined };
+  items?: StreamItem[];
+}
+
+/** The messages of a connection for `formats`, which have one `BatchFormat.key` if there are several. */
+export interface StreamFormat {
+  /** Set if a message can have a time of the provider. */
+  readonly hasTimes: boolean;
+  /** Set if the subscriptions wait for an event with `isReady`. */
+  readonly needsReady?: boolean;
+  readonly ping?: { text: string; intervalMs: number } | undefined;
+  readonly heartbeatIntervalMs?: number | undefined;
+  listOpeningMessages(formats: readonly DirectFormat[]): string[];
+  listSubscriptions(formats: readonly DirectFormat[]): string[];
+  /** Throws if the provider reports an error of the whole connection. */
+  parseMessage(formats: readonly DirectFormat[], data: Uint8Array, signers?: string): StreamEvent;
 }
 
 /** The requests of several feeds. Each of `formats` has a `batch` with the same key, and so the same class. */
@@ -132,6 +167,7 @@ export function readDocument<Options extends CommonSourceOptions>(
   for (const [key, value] of Object.entries(verify === undefined ? functions : { ...functions, 'trust.verify': verify })) {
     if (value !== undefined && typeof value !== 'function') root.fail(key, `has type ${typeof value}, expected function`);
   }
+  if (root.has('proxy') && root.members.stream) root.fail('stream', 'excludes proxy: the signing proxy only answers requests, so remove one of them');
   const proxied = root.has('proxy') ? replaceEndpoint(root) : undefined;
   check(root);
   const options = { ...root.members, ...functions, ...(verify && { trust: { verify } }), ...proxied?.options } as Options;

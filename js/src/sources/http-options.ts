@@ -1,5 +1,6 @@
 import type { HttpBatchOptions } from './batch-options.ts';
 import type { CommonSourceOptions, Sharing } from './common-options.ts';
+import type { HttpStreamOptions } from './stream-options.ts';
 
 export type NumberFormat = 'decimal' | 'hex' | 'unixMs' | 'unixSeconds' | 'rfc3339';
 
@@ -36,6 +37,8 @@ export interface HttpSourceMembers<T> extends CommonSourceOptions {
   hasReorgs?: boolean;
   /** Lets one request name several feeds. */
   batch?: HttpBatchOptions;
+  /** Makes `url` a WebSocket or a source of server-sent events, whose messages have the layout `response`. */
+  stream?: HttpStreamOptions;
   /** Turns content into the argument of `parse`. Default: JSON, or a string for the encoding `text`. */
   decode?: (content: Uint8Array) => unknown;
   /** Turns decoded content into the feed's data. In JSON, an integer beyond 2^53 is a bigint. */

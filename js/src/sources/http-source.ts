@@ -10,6 +10,7 @@ import { hashEndpoint } from './endpoint.ts';
 import { defineFeed, readDocument } from './feed-definition.ts';
 import type { HttpSourceMembers, HttpSourceOptions, ResponseLayout } from './http-options.ts';
 import { checkProxiedTiming } from './proxy.ts';
+import type { HttpStreamOptions } from './stream-options.ts';
 import { escapeComponent, expandTemplate, type PlaceholderNames } from './template.ts';
 
 export type * from './http-options.ts';
@@ -35,10 +36,11 @@ export function httpSource<
   const Body extends object = never,
   const Layout extends ResponseLayout | 'envelope' = never,
   SecretName extends string = never,
+  const Stream extends HttpStreamOptions = never,
 >(
-  declared: Omit<HttpSourceMembers<T>, 'url' | 'feed' | 'body' | 'response' | 'secrets'> &
-    ((Sharing & { url: Url }) | { proxy: SigningProxy; url?: Url; trust?: undefined }) & { feed?: Name | string; body?: Body | object; response?: Layout | ResponseLayout | 'envelope'; secrets?: Readonly<Record<SecretName, string>> },
-): Source<T, Extract<ParameterNames<Name, Url | Body | Layout, SecretName>, string>>;
+  declared: Omit<HttpSourceMembers<T>, 'url' | 'feed' | 'body' | 'response' | 'secrets' | 'stream'> &
+    ((Sharing & { url: Url }) | { proxy: SigningProxy; url?: Url; trust?: undefined }) & { feed?: Name | string; body?: Body | object; response?: Layout | ResponseLayout | 'envelope'; secrets?: Readonly<Record<SecretName, string>>; stream?: Stream | HttpStreamOptions },
+): Source<T, Extract<ParameterNames<Name, Url | Body | Layout | Stream, SecretName>, string>>;
 export function httpSource<T>(declared: HttpSourceOptions<T> | Proxied<HttpSourceMembers<T>>): Source<T> {
   checkKeys('the argument of httpSource', declared);
   let names: string[] = [];
@@ -48,10 +50,10 @@ export function httpSource<T>(declared: HttpSourceOptions<T> | Proxied<HttpSourc
     names = checkHttpDocument(root);
     isSample = root.has('proxy') && checkProxiedTiming(root);
   });
-  const { key, pollIntervalMs, body, response, batch, decode, parse, validate } = options;
-  const timing = selectTiming(schedule, pollIntervalMs, isSample);
+  const { key, pollIntervalMs, body, response, batch, stream, decode, parse, validate } = options;
+  const timing = selectTiming(schedule, stream ? undefined : pollIntervalMs, isSample);
   const method = options.method?.toUpperCase() ?? (body ? 'POST' : 'GET');
-  const endpoint = hashEndpoint(options, [method, body, describeLayout(response), ...describeBatch(batch, { separator: ',', items: '', allowedValues: [] })]);
+  const endpoint = hashEndpoint(options, [method, body, describeLayout(response), ...describeBatch(batch, { separator: ',', items: '', allowedValues: [] }), ...(stream ? [{ ...stream, onOpen: undefined, protocols: undefined }] : [])]);
   const version = response === 'envelope' ? 'version' : response?.version;
   const isText = response !== 'envelope' && response?.encoding === 'text';
 

@@ -25,6 +25,8 @@ export interface OracleOptions extends Omit<CommonSourceOptions, 'trust' | 'timi
   timing?: ({ mode: 'sampled'; periodMs: number } & Partial<PublishDelay>) | PublishDelay;
   /** Lets one request name several feeds. */
   batch?: OracleBatchOptions;
+  /** Reads the oracle's stream in place of polling it. The `url` of Pyth Pro must then be that of its WebSocket. */
+  stream?: boolean;
 }
 
 /** The price is exactly `price` * 10^`exponent`, and likewise for `confidence`. */
@@ -44,11 +46,12 @@ function checkOracleDocument(root: Section): void {
   if (root.getString('scheme') === '') root.fail('scheme', 'is missing, expected a name such as "pyth-hermes"');
   if (root.has('trust')) root.fail('trust', "is set, but every peer verifies an oracle's proof: remove it");
   const secrets = root.getSection('secrets');
-  const parameter = checkCommonKeys(root, 'scheme signers batch', true).find((name) => !secrets.has(name));
+  const parameter = checkCommonKeys(root, 'scheme signers batch stream', true).find((name) => !secrets.has(name));
   if (parameter) root.fail('url', `has the placeholder {${parameter}}, expected its value in secrets`);
   const timing = root.getSection('timing');
   if (hasSchedule(root) && timing.getString('mode') !== 'sampled') timing.fail('mode', 'must be "sampled": an oracle signs new prices continuously');
   if (root.has('signers')) checkSignerSet(root.getSection('signers'));
+  root.getValue('stream', 'boolean');
   checkOracleBatch(root);
 }
 
@@ -68,7 +71,7 @@ export function oracle(declared: OracleOptions | Proxied<OracleOptions>): Source
   const { scheme, signers, pollIntervalMs } = options;
   const key = options.key || scheme;
   const document = { ...members, key, kind: 'oracle' };
-  const endpoint = hashEndpoint(options, [scheme, signers], ...describeBatch(options.batch, { allowedValues: [] }, normalizeId));
+  const endpoint = hashEndpoint(options, [scheme, signers], ...describeBatch(options.batch, { allowedValues: [] }, normalizeId), ...(options.stream ? ['stream'] : []));
   const timing = schedule ?? { mode: 'sampled', periodMs: pollIntervalMs ?? DEFAULT_PERIOD_MS };
 
   const withParameters = (values: FeedParameters): Feed<OraclePrice> => {

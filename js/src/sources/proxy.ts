@@ -1,8 +1,8 @@
 // The rules of internal/provider/proxy.go for a source with the key `proxy`.
 import type { SigningProxy } from '../types.ts';
-import { isPublicKey, listStrings } from './check-document.ts';
+import { isPublicKey } from './check-document.ts';
 import type { Section } from './section.ts';
-import { listPlaceholders } from './template.ts';
+import { listPlaceholders, listStrings } from './template.ts';
 
 const MAX_URL_COUNT = 8;
 const PROXY_URL = /^https?:\/\/(\[[^\]@/]+\]|[^@/:[]+)(:\d*)?(\/.*)?$/i;

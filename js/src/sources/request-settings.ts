@@ -12,9 +12,9 @@ const functionIds = new WeakMap<object, number>();
 let functionCount = 0;
 
 /** Returns the options besides `fetch` in which the requests for one feed id can differ. The result contains credentials. */
-export function describeRequestSettings({ url, headers = {}, secrets = {}, pollIntervalMs, maxRequestsPerMinute }: CommonSourceOptions): string {
+export function describeRequestSettings({ url, headers = {}, secrets = {}, pollIntervalMs, maxRequestsPerMinute, stream }: CommonSourceOptions & { stream?: unknown }): string {
   const normalizedHeaders = Object.fromEntries(Object.entries(headers).map(([name, value]) => [name.toLowerCase(), value]));
-  return JSON.stringify([url, normalizedHeaders, secrets, pollIntervalMs, maxRequestsPerMinute], sortMembers);
+  return JSON.stringify([url, normalizedHeaders, secrets, pollIntervalMs, maxRequestsPerMinute, ...(stream ? [stream] : [])], sortMembers);
 }
 
 /**

@@ -11,6 +11,11 @@ export function listPlaceholders(text: string): string[] {
   return splitTemplate(text).filter((_, index) => index % 2 === 1);
 }
 
+/** Returns the strings in a JSON value, without the names of members. */
+export function listStrings(value: unknown): string[] {
+  return typeof value === 'string' ? [value] : typeof value === 'object' && value !== null ? Object.values(value).flatMap(listStrings) : [];
+}
+
 /** Replaces each placeholder that has a value in `values`. */
 export function expandTemplate(text: string, values: FeedParameters, escape: (value: string) => string = String): string {
   return text.replace(PLACEHOLDER, (placeholder, name: string) => (Object.hasOwn(values, name) ? escape(String(values[name])) : placeholder));

@@ -1,0 +1,282 @@
+package streaming
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// TermLength is the mean time for which a member holds a connection. Each hand-over delivers every feed's
+	// version once more, so a version that lasts for 10 minutes uses at most four of its eight requests.
+	TermLength = 4 * time.Minute
+	// HandOverTimeout is how long a holder waits for a successor before it goes on, or replaces its connection itself.
+	HandOverTimeout = 5 * time.Second
+	// The first failure is often one member's, so the next follows at once. Later ones wait from minBackoff, doubling up to maxBackoff.
+	minBackoff, maxBackoff = 500 * time.Millisecond, 30 * time.Second
+	// stableTime is how long a connection must last to end a backoff.
+	stableTime = 10 * time.Second
+	// gapMemory is the time constant with which a long gap between heartbeats stops lengthening the timeout.
+	gapMemory = time.Minute
+	// maxLearnedTimeout keeps a takeover within the freshness bound.
+	maxLearnedTimeout = 2 * time.Second
+	// distrustInterval is how long the heartbeats of a holder that publishes nothing are ignored.
+	distrustInterval = time.Minute
+)
+
+// report is the last heartbeat of one peer.
+type report struct {
+	Heartbeat
+	sender wire.PeerID
+	// sentAt orders the sender's heartbeats, and the first successor acts at expiresAt.
+	sentAt, receivedAt, expiresAt wire.Time
+}
+
+func (r *report) isHolding() bool { return r.State >= StateHolding }
+
+// Term is one peer's view of who holds a group's connection. Set Group and Self before the first use.
+type Term struct {
+	Group wire.FeedID
+	Self  wire.PeerID
+	State State
+	// ChangedAt is when State was entered.
+	ChangedAt wire.Time
+	// own describes this member's connection, or its last one.
+	own      Heartbeat
+	openedAt wire.Time
+	// holder is the peer that delivers or has last closed, and opener one that has announced the next connection.
+	holder, opener report
+	// longestGap is the longest recent time between two heartbeats of one holder.
+	longestGap      time.Duration
+	distrusted      wire.PeerID
+	distrustedUntil wire.Time
+}
+
+// HasConnection reports whether this member has a connection, open or not.
+func (t *Term) HasConnection() bool { return t.State != StateStandby }
+
+// GetHolder returns the other peer whose heartbeats say that it delivers at now, or zero.
+func (t *Term) GetHolder(now wire.Time) wire.PeerID {
+	if t.holder.isHolding() && now < t.holder.receivedAt+maxLearnedTimeout+t.holder.Timeout {
+		return t.holder.sender
+	}
+	return 0
+}
+
+// getLatest returns the report that names the successors.
+func (t *Term) getLatest() *report {
+	if t.opener.sender != 0 {
+		return &t.opener
+	}
+	return &t.holder
+}
+
+// GetFailureCount returns the number of the group's connections in a row that have failed.
+func (t *Term) GetFailureCount() int { return int(t.getLatest().FailureCount) }
+
+func (t *Term) drawTicket(h *Heartbeat, peer wire.PeerID) float64 {
+	seed := election.Seed{Feed: t.Group, Version: uint64(h.Number)}
+	binary.BigEndian.PutUint64(seed.Hash[:], h.Digest)
+	return seed.DrawTicket(peer)
+}
+
+// rankMembers returns the members of h, the lowest ticket first.
+func (t *Term) rankMembers(h *Heartbeat) []wire.PeerID {
+	return slices.SortedFunc(slices.Values(h.Members), func(a, b wire.PeerID) int { return cmp.Compare(t.drawTicket(h, a), t.drawTicket(h, b)) })
+}
+
+// outranks reports whether the connection a of peerA replaces b of peerB. The numbers can wrap, so that no peer can claim the last one.
+func (t *Term) outranks(a *Heartbeat, peerA wire.PeerID, b *Heartbeat, peerB wire.PeerID) bool {
+	if a.Number != b.Number {
+		return int32(a.Number-b.Number) > 0
+	}
+	tie := Heartbeat{Number: a.Number}
+	return t.drawTicket(&tie, peerA) < t.drawTicket(&tie, peerB)
+}
+
+// GetExpiry returns when the first successor may open a connection. It is zero if no heartbeat has been heard.
+func (t *Term) GetExpiry() wire.Time { return max(t.holder.expiresAt, t.opener.expiresAt) }
+
+// GetRank returns the number of steps that this member waits after GetExpiry, and whether a heartbeat has listed it.
+// shortlist has the members in the order of their registration. One that is not listed may just be unknown to a holder, so it leaves time for an answer.
+func (t *Term) GetRank(shortlist []wire.PeerID) (rank int, isListed bool) {
+	latest := t.getLatest()
+	ranked := t.rankMembers(&latest.Heartbeat)
+	if rank = slices.Index(ranked, t.Self); rank >= 0 {
+		return rank, true
+	}
+	rank = len(ranked)
+	for _, peer := range shortlist[:max(slices.Index(shortlist, t.Self), 0)] {
+		if !slices.Contains(ranked, peer) && peer != latest.sender {
+			rank += 2
+		}
+	}
+	if latest.sender != 0 && latest.sender != t.Self && latest.State != StateStandby {
+		rank += 2
+	}
+	return rank, false
+}
+
+// ListOverdue returns the peers that have failed if opener is the first to act: a holder that has not closed, and the members ahead of opener.
+func (t *Term) ListOverdue(opener wire.PeerID) (overdue []wire.PeerID) {
+	latest := t.getLatest()
+	if latest.sender == opener {
+		return nil
+	}
+	if latest.State == StateHolding || latest.State == StateOpening {
+		overdue = append(overdue, latest.sender)
+	}
+	ranked := t.rankMembers(&latest.Heartbeat)
+	return append(overdue, ranked[:max(slices.Index(ranked, opener), 0)]...)
+}
+
+// Receive takes in a heartbeat that sender sent at sentAt. It reports whether this member must close its connection.
+func (t *Term) Receive(sender wire.PeerID, h Heartbeat, sentAt, now wire.Time) (mustClose bool) {
+	for _, known := range [...]*report{&t.holder, &t.opener} {
+		// Heartbeats can overtake each other. Their times have crossed links, so only the states order two that are close.
+		if known.sender == sender && (int32(h.Number-known.Number) < 0 || (h.Number == known.Number && isOutdated(&h, known, sentAt))) {
+			return false
+		}
+	}
+	if sender == t.Self || (sender == t.distrusted && now < t.distrustedUntil) {
+		return false
+	}
+	received := report{Heartbeat: h, sender: sender, sentAt: sentAt, receivedAt: now, expiresAt: now + h.Timeout}
+	switch h.State {
+	case StateStandby:
+		t.receiveClosed(&received)
+	case StateOpening:
+		if t.opener.sender == 0 || t.opener.sender == sender || now >= t.opener.expiresAt || t.outranks(&h, sender, &t.opener.Heartbeat, t.opener.sender) {
+			t.opener = received
+		}
+		return t.State == StateOpening && t.outranks(&h, sender, &t.own, t.Self)
+	default:
+		t.receiveHolding(&received, now)
+		// A holder that was only late keeps its connection, unless this member's already delivers.
+		isAlive := t.State == StateOpening && h.State == StateHolding
+		return t.HasConnection() && (isAlive || t.outranks(&h, sender, &t.own, t.Self))
+	}
+	return false
+}
+
+func isOutdated(h *Heartbeat, known *report, sentAt wire.Time) bool {
+	return known.State == StateStandby || (h.State == StateOpening && known.isHolding()) || (h.State != StateStandby && h.State == known.State && sentAt < known.sentAt)
+}
+
+func (t *Term) receiveClosed(received *report) {
+	if received.sender == t.opener.sender {
+		t.opener = report{}
+	}
+	if received.sender == t.holder.sender || t.GetHolder(received.receivedAt) == 0 || t.holder.State == StateHandingOver {
+		t.holder = *received
+	}
+}
+
+func (t *Term) receiveHolding(received *report, now wire.Time) {
+	known := &t.holder
+	if received.sender == t.opener.sender || now >= t.opener.expiresAt {
+		if received.IsShort && received.sender == t.opener.sender {
+			*known = t.opener
+		}
+		t.opener = report{}
+	}
+	switch {
+	case received.sender == known.sender && received.Number == known.Number:
+		if known.IsShort || received.IsShort {
+			gap := now - known.receivedAt
+			t.longestGap = max(t.longestGap-time.Duration(float64(t.longestGap)*min(gap.Seconds()/gapMemory.Seconds(), 1)), min(gap, maxLearnedTimeout))
+		}
+		if received.IsShort {
+			received.Digest, received.FailureCount, received.Members = known.Digest, known.FailureCount, known.Members
+		}
+	case known.isHolding() && now < known.expiresAt && !t.outranks(&received.Heartbeat, received.sender, &known.Heartbeat, known.sender):
+		return
+	}
+	switch {
+	case received.State == StateHolding:
+		received.expiresAt = now + max(received.Timeout, min(t.longestGap*5/4, maxLearnedTimeout))
+	case known.State == StateHandingOver && known.sender == received.sender:
+		// The steps count from the first request, not from its repetitions.
+		received.expiresAt = known.expiresAt
+	default:
+		received.expiresAt = now
+	}
+	*known = *received
+}
+
+// Distrust ignores the current holder for a while, because its feeds get no updates although its heartbeats go on.
+func (t *Term) Distrust(now wire.Time) {
+	t.distrusted, t.distrustedUntil, t.holder.expiresAt = t.holder.sender, now+distrustInterval, now
+}
+
+// MayDistrust reports whether there is a holder, and no other is being ignored.
+func (t *Term) MayDistrust(now wire.Time) bool {
+	return t.holder.State == StateHolding && now >= t.distrustedUntil
+}
+
+func (t *Term) enter(state State, now wire.Time) {
+	t.State, t.own.State, t.ChangedAt = state, state, now
+}
+
+// Open enters StateOpening. digest is that of the group's contents.
+func (t *Term) Open(digest uint64, now wire.Time) {
+	latest := t.getLatest()
+	number := latest.Number
+	if int32(t.holder.Number-number) > 0 {
+		number = t.holder.Number
+	}
+	t.own, t.openedAt = Heartbeat{Number: number + 1, Digest: digest, FailureCount: latest.FailureCount}, now
+	t.enter(StateOpening, now)
+}
+
+// Hold enters StateHolding, once the connection delivers or no successor has answered.
+func (t *Term) Hold(now wire.Time) {
+	t.enter(StateHolding, now)
+	t.holder, t.opener = report{}, report{}
+}
+
+// HandOver enters StateHandingOver.
+func (t *Term) HandOver(now wire.Time) { t.enter(StateHandingOver, now) }
+
+// IsSuccessorOpening reports whether another member has announced a connection that may yet deliver.
+func (t *Term) IsSuccessorOpening(now wire.Time) bool { return now < t.opener.expiresAt }
+
+// Close enters StateStandby, and returns the heartbeat that says so. hasFailed means that the provider or its network has ended the
+// connection, which other members may meet too. The next connection then waits for the backoff or for retryAfter.
+func (t *Term) Close(members []wire.PeerID, hasFailed bool, retryAfter time.Duration, now wire.Time) Heartbeat {
+	closed := t.BuildHeartbeat(members, 0, now)
+	if closed.State = StateStandby; hasFailed {
+		closed.FailureCount = min(closed.FailureCount, 100) + 1
+		if closed.FailureCount > 1 {
+			// The first Retry-After may be for one device.
+			closed.Timeout = min(max(min(minBackoff<<min(closed.FailureCount-2, 8), maxBackoff), retryAfter), maxHeartbeatTimeout)
+		}
+	}
+	t.enter(StateStandby, now)
+	t.receiveClosed(&report{Heartbeat: closed, sender: t.Self, sentAt: now, receivedAt: now, expiresAt: now + closed.Timeout})
+	return closed
+}
+
+// BuildHeartbeat returns the heartbeat of this member's connection.
+func (t *Term) BuildHeartbeat(members []wire.PeerID, timeout time.Duration, now wire.Time) Heartbeat {
+	if t.State != StateOpening && now-t.openedAt > stableTime {
+		t.own.FailureCount = 0
+	}
+	t.own.Members, t.own.Timeout = members, timeout
+	return t.own
+}
+
+// FindSuccessor returns the member with the lowest ticket in the last heartbeat of this member, or zero.
+func (t *Term) FindSuccessor() wire.PeerID {
+	if ranked := t.rankMembers(&t.own); len(ranked) > 0 {
+		return ranked[0]
+	}
+	return 0
+}
+
+// ListAnnouncedMembers returns the members in the last heartbeat of this member.
+func (t *Term) ListAnnouncedMembers() []wire.PeerID { return t.own.Members }

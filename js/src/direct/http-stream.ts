@@ -1,0 +1,125 @@
+// The messages of an HTTP source's stream, with the results of internal/provider/connection.go.
+import { toError } from '../errors.ts';
+import type { DirectFormat, StreamEvent, StreamFormat, StreamItem, StreamReading } from '../sources/feed-definition.ts';
+import type { HttpSourceOptions, ResponseField } from '../sources/http-options.ts';
+import type { HttpStreamOptions, StreamMatch, StreamMessage } from '../sources/stream-options.ts';
+import { expandTemplate, listPlaceholders, listStrings } from '../sources/template.ts';
+import { MAX_MESSAGE_BYTES } from '../stream-socket.ts';
+import type { FeedParameters } from '../types.ts';
+import { expandBatchBody, hasPlaceholder, normalizeItemKey } from './http-batch.ts';
+import { findNode, parseTree, type JsonNode } from './json.ts';
+import { ProviderError } from './provider-error.ts';
+
+const DEFAULT_PING_INTERVAL_MS = 1000;
+
+/** The part of one feed's format that reads a parsed message. */
+export interface MessageReader extends DirectFormat {
+  readonly options: Pick<HttpSourceOptions<unknown>, 'url' | 'secrets' | 'batch'>;
+  readonly parameters: FeedParameters;
+  /** Returns the feed's value of `batch.parameter`, or "" without batches. */
+  getBatchedValue(): string;
+  expandPath(path: string): string[];
+  /** Returns undefined unless `field` has a valid time. */
+  readOptionalTime(document: JsonNode, field: ResponseField): number | undefined;
+  /** Throws if the message has an error that is not one feed's. */
+  checkMessageFailure(document: JsonNode): void;
+  /** Returns undefined if the message is not about the feed, and throws if its value is invalid. */
+  readMessageItem(document: JsonNode, data: Uint8Array): StreamReading | undefined;
+}
+
+function containsToken(text: string, token: string): boolean {
+  return token !== '' && new RegExp(`(?<![A-Za-z0-9])${token.replace(/[^A-Za-z0-9]/g, '\\$&')}(?![A-Za-z0-9])`).test(text);
+}
+
+/** Fails the feeds of which `text` may have been a version, so that no heartbeat confirms the version before it. */
+function failNamedItems(formats: readonly MessageReader[], text: string, error: ProviderError): StreamItem[] {
+  return formats.flatMap((format, index) => ((formats.length === 1 && /^\s*[[{]/.test(text)) || containsToken(text, format.getBatchedValue()) ? [{ index, outcome: error }] : []));
+}
+
+export class HttpStream implements StreamFormat {
+  readonly ping: StreamFormat['ping'];
+  readonly heartbeatIntervalMs: number | undefined;
+  readonly needsReady: boolean;
+  readonly hasTimes: boolean;
+  private readonly format: MessageReader;
+  private readonly settings: HttpStreamOptions;
+
+  constructor(format: MessageReader, settings: HttpStreamOptions, hasTimes: boolean) {
+    const { ping } = settings;
+    this.hasTimes = hasTimes;
+    this.format = format;
+    this.settings = settings;
+    this.ping = ping && { text: this.buildMessages(ping.send, [format]).join(''), intervalMs: ping.intervalMs ?? DEFAULT_PING_INTERVAL_MS };
+    this.heartbeatIntervalMs = settings.heartbeatIntervalMs;
+    this.needsReady = settings.ready !== undefined;
+  }
+
+  listOpeningMessages(formats: readonly DirectFormat[]): string[] {
+    return (this.settings.onOpen ?? []).flatMap((message) => this.buildMessages(message, formats as MessageReader[]));
+  }
+
+  listSubscriptions(formats: readonly DirectFormat[]): string[] {
+    const { subscribe } = this.settings;
+    const { url, batch } = this.format.options;
+    const isNamedInUrl = batch && [[url], listStrings(subscribe)].every((texts) => texts.flatMap(listPlaceholders).includes(batch.parameter));
+    return subscribe === undefined || isNamedInUrl ? [] : this.buildMessages(subscribe, formats as MessageReader[]);
+  }
+
+  parseMessage(directFormats: readonly DirectFormat[], data: Uint8Array): StreamEvent {
+    const formats = directFormats as MessageReader[];
+    const { ready, heartbeat, heartbeatTime, match } = this.settings;
+    const text = new TextDecoder().decode(data);
+    if (data.length > MAX_MESSAGE_BYTES) return { items: failNamedItems(formats, text, new ProviderError(`message has more than ${MAX_MESSAGE_BYTES} bytes`, 'failed')) };
+    let document: JsonNode;
+    try {
+      document = parseTree(text);
+    } catch {
+      const isHeartbeat = heartbeat && this.matches(heartbeat, { kind: 'string', raw: text, text: text.trim(), children: [] }, this.format);
+      return isHeartbeat ? { heartbeat: {} } : { items: failNamedItems(formats, text, new ProviderError('message: text is not valid JSON', 'failed')) };
+    }
+    if (ready && this.matches(ready, document, this.format)) return { isReady: true };
+    if (heartbeat && this.matches(heartbeat, document, this.format)) {
+      const sentAt = heartbeatTime && this.format.readOptionalTime(document, heartbeatTime);
+      return heartbeatTime && !sentAt ? {} : { heartbeat: { sentAt: sentAt || undefined } };
+    }
+    try {
+      this.format.checkMessageFailure(document);
+    } catch (error) {
+      // One value that the provider does not know must not end the connection for all.
+      const items = failNamedItems(formats, text, error as ProviderError);
+      if (items.length === 0 || formats.length === 1) throw error;
+      return { items };
+    }
+    const { items: listPath = '', itemKey } = this.format.options.batch ?? {};
+    const list = findNode(document, this.format.expandPath(listPath));
+    // A message can have several events of one feed, of which the last is its latest value.
+    if (itemKey !== undefined && list?.kind === 'array') list.children.reverse();
+    const items = formats.flatMap((format, index): StreamItem[] => {
+      try {
+        const outcome = this.matches(match ?? {}, document, format) ? format.readMessageItem(document, data) : undefined;
+        return outcome ? [{ index, outcome }] : [];
+      } catch (error) {
+        return [{ index, outcome: error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed') }];
+      }
+    });
+    return { items };
+  }
+
+  private matches(conditions: StreamMatch, document: JsonNode, format: MessageReader): boolean {
+    return Object.entries(conditions).every(([path, value]) => {
+      const found = findNode(document, format.expandPath(path));
+      return found !== undefined && normalizeItemKey(found.text) === normalizeItemKey(expandTemplate(String(value), format.parameters));
+    });
+  }
+
+  /** A list in an array gives one message, and any other use of the batched parameter one per feed. */
+  private buildMessages(template: StreamMessage, formats: readonly MessageReader[]): string[] {
+    const { batch = { parameter: '', limit: 1 }, secrets } = this.format.options;
+    const values = [...new Set(formats.map((format) => format.getBatchedValue()))].sort();
+    const expand = (text: string, list: string): string => expandTemplate(text, { ...secrets, ...this.format.parameters, [batch.parameter]: list });
+    return (hasPlaceholder(template, batch.parameter) ? values.map((value) => [value]) : [values]).map((list) => {
+      const message = expandBatchBody(template, batch, list, expand);
+      return typeof message === 'string' ? message : JSON.stringify(message);
+    });
+  }
+}
