@@ -78,6 +78,12 @@ test('the demo', async (context) => {
     await page.waitForSelector('.peers ::-p-text(proxy-)');
   });
 
+  await context.test('runs no animation, although its data changes', async () => {
+    await page.evaluate("globalThis.animationCount = 0; for (const type of ['transitionrun', 'animationstart']) addEventListener(type, () => animationCount++)");
+    await waitForLaterVersions();
+    assert.equal(await page.evaluate('animationCount'), 0);
+  });
+
   await context.test('fits a phone without horizontal scrolling', async () => {
     await page.setViewport({ width: 360, height: 800 });
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
@@ -137,6 +143,12 @@ test('the demo', async (context) => {
     await waitUntil('all prices are stale', async () => (await countElements(selector)) === PRICE_COUNT);
     for (const text of await page.$$eval(selector, (footers) => footers.map((footer) => footer.textContent))) assert.match(text, /^[a-z]+( [a-z]+){2,}\d+ s old$/);
     await checkBill(page);
+  });
+
+  await context.test('inspects a stale price', async () => {
+    await page.click('.feed:has(.sparkline) .badge');
+    const { status, leaseEndsAt, inspectedAt } = JSON.parse(await page.$eval('.inspector pre', (element) => element.textContent));
+    assert.deepEqual([status, leaseEndsAt > 0 && leaseEndsAt <= inspectedAt], ['stale', true]);
   });
 
   await context.test('ends with its peers on an interrupt', async () => {

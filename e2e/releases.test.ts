@@ -6,9 +6,11 @@ import { join } from 'node:path';
 import { test } from 'node:test';
 import { promisify } from 'node:util';
 import { launchChromium } from './harness/browser.ts';
-import { assertSafety, waitForSharedValue, waitForUpdates } from './harness/checks.ts';
+import { assertSafety, waitForSharedValue, waitForStatus, waitForUpdates } from './harness/checks.ts';
 import { REPOSITORY_ROOT } from './harness/commands.ts';
 import { copyDistDirectory, serveSite, startMockDeployment } from './harness/deployment.ts';
+import { startHttpServer } from './harness/http.ts';
+import { waitUntil } from './harness/wait.ts';
 
 /** Returns the directory of a package whose wire protocol has another version. */
 async function buildIncompatibleRelease(): Promise<string> {
@@ -45,9 +47,27 @@ test('the first tabs of a release with another wire protocol are live beside the
   const { deployment } = await startMockDeployment(context);
   const oldPeers = deployment.startNativePeers(7);
   await waitForUpdates(oldPeers, 'mock/0', 0);
-  const browser = await launchChromium(context);
-  const newTabs = [await deployment.openTab(browser, { siteUrl }), await deployment.openTab(browser, { siteUrl })];
+  const [browser, tabOptions] = [await launchChromium(context), { siteUrl, options: { sharePeer: false } }];
+  const newTabs = [await deployment.openTab(browser, tabOptions), await deployment.openTab(browser, tabOptions)];
   await waitForUpdates([...oldPeers, ...newTabs], 'mock/0', 2);
   await Promise.all(newTabs.map((tab) => waitForSharedValue(tab, 'mock/0')));
   await assertSafety([...oldPeers, ...newTabs]);
+});
+
+test('minRelease ends the requests of an older tab, which gets an event and says why it is stale', async (context) => {
+  let remoteConfig: object = { mode: 'mesh', minRelease: '1.9' };
+  const { url } = await startHttpServer(context, (_, response) => response.writeHead(200, { 'access-control-allow-origin': '*' }).end(JSON.stringify(remoteConfig)));
+  const { deployment, provider, gateway } = await startMockDeployment(context);
+  const [browser, options] = [await launchChromium(context), { remoteConfigUrl: url, remoteConfigIntervalMs: 200 }];
+  const oldTab = await deployment.openTab(browser, { options: { ...options, release: '1.9' }, sources: [provider.buildSource(1, gateway.url)] });
+  const newTab = await deployment.openTab(browser, { options: { ...options, release: '1.10' } });
+  await waitForStatus(oldTab, 'mock/1', 'live');
+
+  remoteConfig = { mode: 'mesh', minRelease: '1.10', rollbackWindowMs: 1000 };
+  await waitForStatus(oldTab, 'mock/1', 'stale', 'outdated');
+  await waitUntil('the old tab has no Worker', () => oldTab.page.workers().length === 0);
+  const requestCount = gateway.requests.length;
+  await waitForUpdates([newTab], 'mock/0', 2);
+  assert.deepEqual(new Set(gateway.requests.slice(requestCount).map(({ path }) => path)), new Set(['/feeds/0']));
+  assert.deepEqual([(await oldTab.listEventsOfType('outdated')).length, (await newTab.listEventsOfType('outdated')).length], [1, 0]);
 });

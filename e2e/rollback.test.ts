@@ -107,7 +107,6 @@ test('the remote file caps the mesh, turns it off and rolls it back', async (con
   const browser = await launchChromium(context);
   const options = { remoteConfigUrl: url, remoteConfigIntervalMs: 200 };
   const tabs = [await deployment.openTab(browser, { options }), await deployment.openTab(browser, { options })];
-  await waitForLinks(tabs);
   await waitForPrice(tabs, 60_000);
   const waitForAll = (status: 'stale' | 'live', reason?: string): Promise<unknown> => Promise.all(tabs.map((tab) => waitForStatus(tab, KEY, status, reason)));
 
@@ -122,6 +121,6 @@ test('the remote file caps the mesh, turns it off and rolls it back', async (con
   assert.equal(provider.requestTimes.length, requestCount);
 
   remoteConfig = { mode: 'mesh', maxRequestsPerMinute: 100 };
-  await waitForLinks(tabs);
+  await waitUntil('both tabs use the mesh engine', async () => (await Promise.all(tabs.map((tab) => tab.getStats()))).every(({ engine }) => engine === 'running'));
   await waitForUpdates(tabs, KEY, 3);
 });

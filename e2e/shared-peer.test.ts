@@ -1,11 +1,13 @@
 // The tabs of one browser share a peer, and replace its leader, while 20 feeds change twice a second.
 import assert from 'node:assert/strict';
+import { appendFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { test, type TestContext } from 'node:test';
 import type { Browser, Page } from 'puppeteer-core';
 import { firefoxPath, launchChromium, launchFirefox } from './harness/browser.ts';
 import { assertSafety, waitForStatus } from './harness/checks.ts';
 import { startTracker } from './harness/commands.ts';
-import { Deployment, type TabOptions } from './harness/deployment.ts';
+import { copyDistDirectory, Deployment, serveSite, type TabOptions } from './harness/deployment.ts';
 import { startHttpServer } from './harness/http.ts';
 import type { Tab } from './harness/peers.ts';
 import { skipIfMissing } from './harness/process.ts';
@@ -69,9 +71,13 @@ for (const [name, launchBrowser, skip] of browsers) {
     const { keys } = deployment;
     const nativePeers = deployment.startNativePeers(2);
     const browser = await launchBrowser(context);
-    let tabs = [await deployment.openTab(browser)];
+    const distDirectory = copyDistDirectory();
+    appendFileSync(join(distDirectory, 'worker.js'), `globalThis.hangChannel = new BroadcastChannel('hang'); hangChannel.onmessage = () => { for (;;); };`);
+    const siteUrl = await serveSite(context, distDirectory);
+    const openTab = (tabOptions: TabOptions = {}): Promise<Tab> => deployment.openTab(browser, { siteUrl, ...tabOptions });
+    let tabs = [await openTab()];
     await waitForLeader(tabs);
-    tabs.push(await deployment.openTab(browser), await deployment.openTab(browser));
+    tabs.push(await openTab(), await openTab());
 
     /** Runs `stopLeader`, and waits until the other tabs have replaced it. */
     async function replaceLeader(stopLeader: (page: Page) => Promise<unknown>): Promise<Tab> {
@@ -90,7 +96,7 @@ for (const [name, launchBrowser, skip] of browsers) {
     });
 
     await context.test("a feed of followers alone is requested with a current watcher's credentials, and by that tab", async () => {
-      const openWatcher = (apiKey: string): Promise<Tab> => deployment.openTab(browser, { sources: [provider.buildSource('own', apiKey)] });
+      const openWatcher = (apiKey: string): Promise<Tab> => openTab({ sources: [provider.buildSource('own', apiKey)] });
       const listKeysSince = (index: number): Set<string | undefined> => new Set(provider.requests.slice(index).filter(({ key }) => key === 'own').map(({ apiKey }) => apiKey));
       const alice = await openWatcher('alice');
       assert.equal((await waitForStatus(alice, 'own', 'live')).origin, 'provider');
@@ -109,9 +115,9 @@ for (const [name, launchBrowser, skip] of browsers) {
     });
 
     await context.test("a tab with a revoked key does not stop another's feed", async () => {
-      const revoked = await deployment.openTab(browser, { sources: [provider.buildSource('renewed', REVOKED_KEY)] });
+      const revoked = await openTab({ sources: [provider.buildSource('renewed', REVOKED_KEY)] });
       await waitForStatus(revoked, 'renewed', 'error');
-      const valid = await deployment.openTab(browser, { sources: [provider.buildSource('renewed', 'valid')] });
+      const valid = await openTab({ sources: [provider.buildSource('renewed', 'valid')] });
       await waitForNewVersions([valid], ['renewed']);
       for (const tab of [revoked, valid]) await tab.page.close();
     });
@@ -126,7 +132,7 @@ for (const [name, launchBrowser, skip] of browsers) {
             postMessage.call(this, message);
           };
         }`);
-      const tab = await deployment.openTab(browser, { preparePage, sources: [provider.buildSource('price-0'), { ...provider.buildSource('secret-account', 'secret-token'), scope: 'private' }] });
+      const tab = await openTab({ preparePage, sources: [provider.buildSource('price-0'), { ...provider.buildSource('secret-account', 'secret-token'), scope: 'private' }] });
       await waitForNewVersions([tab], ['price-0', 'secret-account']);
       const broadcasts = (await tab.page.evaluate('broadcasts.join()')) as string;
       assert.match(broadcasts, /price-0/);
@@ -137,7 +143,7 @@ for (const [name, launchBrowser, skip] of browsers) {
     await context.test('a tab with sharePeer false, or of another release, has its own peer', async () => {
       const { peerId } = await (await waitForLeader(tabs)).getStats();
       for (const options of [{ sharePeer: false }, { release: '2.0' }] satisfies TabOptions['options'][]) {
-        const tab = await deployment.openTab(browser, { options, sources: [] });
+        const tab = await openTab({ options, sources: [] });
         await waitForLeader([tab], peerId);
         await tab.page.close();
       }
@@ -146,14 +152,13 @@ for (const [name, launchBrowser, skip] of browsers) {
     await context.test('a leader that closes is replaced', async () => {
       await assertSafety(tabs);
       const closed = await replaceLeader((page) => page.close());
-      tabs = [...tabs.filter((tab) => tab !== closed), await deployment.openTab(browser)];
+      tabs = [...tabs.filter((tab) => tab !== closed), await openTab()];
     });
 
     await context.test('a leader whose Worker hangs is replaced, and follows', async () => {
       const leader = await waitForLeader(tabs);
       const { peerId } = await leader.getStats();
-      const worker = await waitUntil('the leader has a Worker', () => leader.page.workers().at(-1));
-      await worker.evaluate('setTimeout(() => { for (;;); })');
+      await leader.page.evaluate(() => new BroadcastChannel('hang').postMessage(''));
       await waitForLeader(tabs, peerId);
       await waitForNewVersions(tabs, keys);
     });

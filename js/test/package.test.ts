@@ -33,3 +33,14 @@ test('a server renders the loading state and then exits by itself', { timeout: 6
     console.log(renderToString(createElement(() => useFeed(mesh, feed).status)));`;
   expect(execFileSync(process.execPath, ['--input-type=module', '--eval', program], { cwd: root, encoding: 'utf8', timeout: 50_000 })).toBe('loading\n');
 });
+
+test("a server's bundle, in which the URLs of the files are a site's paths, loads the installed files", { timeout: 60_000 }, () => {
+  // The provider's empty answer fails only in the module, after that and secp256k1 have loaded.
+  const program = `
+    import { createMesh, oracle } from 'fetchmesh';
+    globalThis.fetch = async () => new Response('{}');
+    const mesh = createMesh({ namespace: 'test', trackers: ['wss://tracker.test'], wasmUrl: '/_next/fetchmesh.1a2b.wasm', secp256k1Url: '/_next/secp256k1.3c4d.js' });
+    const feed = oracle({ scheme: 'pyth-pro-ecdsa', scope: 'public', url: 'https://oracle.test' }).withParameters({ id: 1 });
+    await mesh.fetchDirect(feed).catch(() => console.log(mesh.getStats().paidRequestCount));`;
+  expect(execFileSync(process.execPath, ['--input-type=module', '--eval', program], { cwd: root, encoding: 'utf8', timeout: 50_000 })).toBe('1\n');
+});

@@ -1,8 +1,9 @@
 import type { Mesh } from 'fetchmesh';
-import type { ReactElement } from 'react';
+import { useState, type ReactElement } from 'react';
 import type { DemoConfig } from './api.ts';
 import { FeedCard, type WatchedFeed } from './feed-card.tsx';
 import { useDemoState, useDisplays, useTabStats } from './hooks.ts';
+import { Inspector } from './inspector.tsx';
 import { MeshPanel } from './mesh-panel.tsx';
 
 const SECTION_TITLES = { price: 'Prices', balance: 'Balances', block: 'Blocks' };
@@ -24,12 +25,13 @@ export function Dashboard({ mesh, feeds, config }: DashboardProps): ReactElement
   const { displayCount, latencies } = useDisplays(mesh, feeds);
   const demo = useDemoState(config, displayCount);
   const stats = useTabStats(mesh);
+  const [inspected, setInspected] = useState<WatchedFeed>();
   const isLinked = stats.linkCount > 0;
   return (
     <>
       <header>
         <h1>Leona Markets</h1>
-        <p>A fetchmesh demo with mock data. One peer pays for each update and shares it over WebRTC.</p>
+        <p>A fetchmesh demo with mock data. One peer pays for each update and shares it over WebRTC. Click a feed’s status to inspect it.</p>
         <span className={isLinked ? 'connection joined' : 'connection'}>{isLinked ? 'In the mesh' : 'No link to the mesh'}</span>
       </header>
       {!demo.isReachable && <p role="alert">The demo process is not reachable. Run make demo again and open the URL that it prints.</p>}
@@ -40,7 +42,7 @@ export function Dashboard({ mesh, feeds, config }: DashboardProps): ReactElement
               <h2>{title}</h2>
               <ul className="feeds">
                 {feeds.filter((watched) => watched.kind === kind).map((watched) => (
-                  <FeedCard key={watched.index} mesh={mesh} watched={watched} purchases={demo.purchases} />
+                  <FeedCard key={watched.index} mesh={mesh} watched={watched} purchases={demo.purchases} onInspect={() => setInspected(watched)} />
                 ))}
               </ul>
             </section>
@@ -59,6 +61,7 @@ export function Dashboard({ mesh, feeds, config }: DashboardProps): ReactElement
         </main>
         <MeshPanel demo={demo} stats={stats} latencies={latencies} config={config} />
       </div>
+      {inspected && <Inspector key={inspected.index} mesh={mesh} watched={inspected} onClose={() => setInspected(undefined)} />}
     </>
   );
 }

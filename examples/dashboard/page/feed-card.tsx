@@ -13,6 +13,7 @@ const STALE_EXPLANATIONS: Partial<Record<StaleReason, string>> = {
   provider_throttled: 'the provider is throttling',
   provider_failed: 'the provider is failing',
   invalid_content: 'a peer sent invalid content',
+  outdated: 'this page must be reloaded',
   offline: 'this device is offline',
   suspended: 'this page was suspended',
   worker_unresponsive: 'the Worker does not respond',
@@ -24,9 +25,10 @@ interface FeedCardProps {
   mesh: Mesh;
   watched: WatchedFeed;
   purchases: DemoState['purchases'];
+  onInspect(): void;
 }
 
-export function FeedCard({ mesh, watched: { feed, index, kind, label, source }, purchases }: FeedCardProps): ReactElement {
+export function FeedCard({ mesh, watched: { feed, index, kind, label, source }, purchases, onInspect }: FeedCardProps): ReactElement {
   const state = useFeed(mesh, feed);
   const { status, staleReason, error, cached } = state;
   const { data, origin, version, publishedAt } = cached ?? state;
@@ -38,7 +40,7 @@ export function FeedCard({ mesh, watched: { feed, index, kind, label, source }, 
     <li className="feed" data-status={status} data-cached={cached && ''} data-version={state.version?.toString()}>
       <div className="feed-heading">
         <h3>{kind === 'balance' ? `${label.slice(0, 6)}…${label.slice(-4)}` : label}</h3>
-        <span className="badge">{cached && status === 'loading' ? 'cached' : status}</span>
+        <button className="badge" title="Inspect this feed" onClick={onInspect}>{cached && status === 'loading' ? 'cached' : status}</button>
       </div>
       <div className="feed-value">{data ? formatValue(data) : '–'}</div>
       {kind === 'price' && <Sparkline value={state.data?.kind === 'price' ? state.data.price : undefined} />}
