@@ -1,7 +1,7 @@
 // A deployment on the emulated network: a site and a provider with TLS and HTTP/2, a tracker, STUN, and native peers.
 import { execFileSync } from 'node:child_process';
 import { createHash, X509Certificate } from 'node:crypto';
-import { readFileSync, writeFileSync } from 'node:fs';
+import { copyFileSync, readFileSync, writeFileSync } from 'node:fs';
 import { Agent, request as sendRequest } from 'node:http';
 import { createSecureServer, type SecureServerOptions } from 'node:http2';
 import { extname, join } from 'node:path';
@@ -73,7 +73,9 @@ export async function startTestbed(scope: Scope, browserHostCount: number): Prom
   const subject = ['-subj', '/CN=testbed', '-addext', `subjectAltName=IP:${SERVER_ADDRESS}`];
   execFileSync('openssl', ['req', '-x509', '-newkey', 'ec', '-pkeyopt', 'ec_paramgen_curve:P-256', '-nodes', ...subject, '-keyout', keyPath, '-out', certificatePath], { stdio: 'ignore' });
   const tls = { key: readFileSync(keyPath), cert: readFileSync(certificatePath) };
-  const routerPath = buildRouterProgram();
+  // A build during the run must not change the peers that start later.
+  const [routerPath, leafPath] = [buildRouterProgram(), join(directory, 'fetchmesh')];
+  copyFileSync(CLI_PATH, leafPath);
   const peerCount = ROUTER_COUNT + LEAF_COUNT;
   const links = Array.from({ length: peerCount + browserHostCount }, (_, index) => (index < peerCount ? { uploadBitRate: 1e7, downloadBitRate: 1e9 } : { uploadBitRate: 1e6, downloadBitRate: 1e7 }));
   const hostPrefixes = await startNetwork(scope, links);
@@ -88,7 +90,7 @@ export async function startTestbed(scope: Scope, browserHostCount: number): Prom
     const watched = Array.from({ length: PEER_FEED_COUNT }, (_, offset) => provider.sources[(4 * index + 7 * offset) % FEED_COUNT]);
     const configPath = join(createTemporaryDirectory(), 'peer.json');
     writeFileSync(configPath, JSON.stringify({ ...options, feeds: watched, stateDirectory: 'state' }));
-    const command = [...(hostPrefixes[index] ?? []), index < ROUTER_COUNT ? routerPath : CLI_PATH, 'peer', configPath];
+    const command = [...(hostPrefixes[index] ?? []), index < ROUTER_COUNT ? routerPath : leafPath, 'peer', configPath];
     return startProcess(scope, 'env', [`SSL_CERT_FILE=${certificatePath}`, 'GOMAXPROCS=1', ...command]);
   };
   const peers: ManagedProcess[] = [];

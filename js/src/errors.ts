@@ -2,6 +2,11 @@ export function toError(thrown: unknown): Error {
   return thrown instanceof Error ? thrown : new Error(String(thrown));
 }
 
+/** Reports whether `thrown` is how the `fetch` of Next.js ends a prerendering, which must reach the framework unchanged so that the route becomes dynamic. */
+export function isRenderingSignal(thrown: unknown): boolean {
+  return typeof (thrown as { digest?: unknown } | undefined)?.digest === 'string';
+}
+
 /** Calls an application callback. What it throws is reported as uncaught, and does not disturb the caller. */
 export function callListener<T>(listener: (argument: T) => void, argument: T): void {
   try {

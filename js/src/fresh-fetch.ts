@@ -1,7 +1,7 @@
 // Every request to a provider, for the remote configuration and for the time goes through this file.
 import { deleteQueryNonceEntries, findNetworkResponse, hasOtherEntry, sendWithFragmentNonce } from './cache-storage.ts';
 import { ProviderError } from './direct/provider-error.ts';
-import { toError } from './errors.ts';
+import { isRenderingSignal, toError } from './errors.ts';
 import { HttpCacheBypass, selectCacheMode } from './http-cache.ts';
 import { addQueryNonce, createNonce, hasNonce, removeFragment } from './nonce.ts';
 import { RedirectMemory, splitQuery } from './redirects.ts';
@@ -187,7 +187,7 @@ export class FreshFetcher {
       return response;
     } catch (error) {
       const message = toError(error).message.replace(/\bhttps?:\/\/\S+/gi, '(URL)').replaceAll(url, url.length > 1 ? '(URL)' : url);
-      throw message === toError(error).message ? error : new Error(message);
+      throw message === toError(error).message || isRenderingSignal(error) ? error : new Error(message);
     }
   }
 }

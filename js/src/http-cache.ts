@@ -1,3 +1,4 @@
+import { buildFragment, createNonce, removeFragment } from './nonce.ts';
 import type { HttpRequest } from './sources/feed-definition.ts';
 
 const MAX_URL_COUNT = 4096;
@@ -11,6 +12,19 @@ function isHistoryNavigation(): boolean {
 /** Returns the cache mode that keeps the HTTP cache from answering. Browsers cache no response to a POST, but the `fetch` of a Next.js server does. */
 export function selectCacheMode(method: string): RequestCache {
   return method === 'POST' && 'location' in globalThis ? 'default' : 'no-store';
+}
+
+/**
+ * A static export of Next.js refuses `no-store` before it sends anything. Its cache's key has the URL's fragment,
+ * which the provider does not see, so a request with a random one gets no earlier build's response.
+ */
+async function fetchUncached(url: string, init: RequestInit): Promise<Response> {
+  try {
+    return await fetch(url, init);
+  } catch (error) {
+    if ((error as { code?: unknown } | undefined)?.code !== 'NEXT_STATIC_GEN_BAILOUT') throw error;
+    return fetch(removeFragment(url) + buildFragment(createNonce(), false), { ...init, cache: undefined });
+  }
 }
 
 /**
@@ -47,7 +61,7 @@ export class HttpCacheBypass {
   }
 
   async send({ method, url, headers, body, isStream, isPrivate }: HttpRequest & { isStream?: boolean; isPrivate?: boolean }, signal: AbortSignal): Promise<Response> {
-    const sendWith = (init: RequestInit): Promise<Response> => fetch(url, { method, headers, body, signal, ...init });
+    const sendWith = (init: RequestInit): Promise<Response> => fetchUncached(url, { method, headers, body, signal, ...init });
     const hasPreflight = !url.startsWith('/') && headers.some(([name]) => !SAFELISTED_HEADER.test(name));
     // An open stream would hold the cache's lock on its URL.
     if (method !== 'GET' || isStream || !hasPreflight) return sendWith({ cache: selectCacheMode(method) });

@@ -1,5 +1,6 @@
 import { afterEach, expect, test, vi } from 'vitest';
 import { FreshFetcher, type FreshRequest } from '../src/fresh-fetch.ts';
+import { createMesh, httpSource } from '../src/index.ts';
 
 const KEY_HEADER: FreshRequest['headers'] = [['x-api-key', 'demo']];
 const CACHEABLE = { 'Cache-Control': 'public, max-age=60' };
@@ -66,4 +67,23 @@ test.for(['https://user:SECRET@api.test/SECRET', '/prices?key=SECRET', '/prices?
   const fetch = (sentUrl: string): Promise<Response> => Promise.reject(new TypeError(`cannot fetch ${sentUrl} now`));
   const sending = new FreshFetcher().send({ method: 'GET', url, headers: [], body: undefined, isStream: false, isPrivate: false, fetch }, new AbortController().signal);
   await expect(sending).rejects.toThrow('cannot fetch (URL) now');
+});
+
+/** Calls `fetchDirect` on a server whose `fetch` throws `refusal` for the mode `no-store`, and otherwise answers with the URL. */
+async function fetchOnServer(refusal: Error): Promise<unknown> {
+  vi.stubGlobal('fetch', (url: string, { cache }: RequestInit) => (cache === 'no-store' ? Promise.reject(refusal) : Promise.resolve(Response.json(url))));
+  const feed = httpSource({ key: 'price', scope: 'public', trust: 'trustPeers', url: 'https://api.test/price' });
+  return (await createMesh({ namespace: 'test', trackers: ['wss://tracker.test'] }).fetchDirect(feed)).data;
+}
+
+test('in a static export of Next.js, each request has a URL that its cache has not seen', async () => {
+  const refusal = Object.assign(new Error('cannot be rendered statically'), { code: 'NEXT_STATIC_GEN_BAILOUT' });
+  const urls = [await fetchOnServer(refusal), await fetchOnServer(refusal)];
+  expect(urls[0]).toMatch(/^https:\/\/api\.test\/price#/);
+  expect(urls[1]).not.toBe(urls[0]);
+});
+
+test('the error with which Next.js makes a route dynamic reaches it unchanged', async () => {
+  const signal = Object.assign(new Error('Dynamic server usage: fetch https://api.test/price'), { digest: 'DYNAMIC_SERVER_USAGE' });
+  await expect(fetchOnServer(signal)).rejects.toBe(signal);
 });

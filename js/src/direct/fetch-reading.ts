@@ -1,5 +1,5 @@
 import { Deadline } from '../deadline.ts';
-import { toError, withTimeout } from '../errors.ts';
+import { isRenderingSignal, toError, withTimeout } from '../errors.ts';
 import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
 import { isCurrentAt } from '../lease/single-response.ts';
 import { readBody, type ProviderClient } from '../provider-client.ts';
@@ -150,6 +150,7 @@ export async function fetchReadings<T>(
     return feeds.map((feed, index) => decodeItem(feed, index).catch(toProviderError));
   } catch (error) {
     controller.abort();
+    if (isRenderingSignal(error) && typeof document === 'undefined') throw error;
     // A JSON-RPC throttle has the status 200.
     const { message, kind, retryAfterMs, isDivisible } = toProviderError(error);
     const failure = new ProviderError(message, kind, retryAfterMs || (response ? parseRetryAfter(response.headers) : 0), isDivisible);
