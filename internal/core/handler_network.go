@@ -31,6 +31,12 @@ func (h *networkHandler) IsDataLink(l *network.Link) bool { return h.delivery.Is
 
 func (h *networkHandler) HandleNewNeighbor(l *network.Link) { h.delivery.HandleNewNeighbor(l) }
 
+func (h *networkHandler) EncodeFeedList(w *wire.Writer, maxBytes int) {
+	h.delivery.EncodeFeedList(w, maxBytes)
+}
+
+func (h *networkHandler) HasSubscription(l *network.Link) bool { return h.delivery.HasSubscription(l) }
+
 func (h *networkHandler) RemoveChild(l *network.Link) { h.delivery.RemoveChild(l) }
 
 func (h *networkHandler) UpdateChild(l *network.Link) { h.delivery.UpdateChild(l) }

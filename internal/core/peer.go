@@ -125,6 +125,7 @@ func (p *Peer) Close(now Time) {
 	for _, entry := range p.feeds.Entries {
 		p.fetch.Resign(fetch.FeedOf(entry.Feed))
 	}
+	p.network.InviteSuccessor()
 	p.network.Transport.Flush()
 	p.env.IsClosed = true
 	p.network.CloseAllLinks()
@@ -216,6 +217,7 @@ func (p *Peer) finishCall() {
 
 func (p *Peer) runTick() {
 	p.network.TickNetwork()
+	p.storeRole()
 	p.delivery.ReleaseIdleLinks()
 	p.delivery.RunPlacement()
 	p.delivery.BypassStaleParents()

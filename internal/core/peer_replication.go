@@ -2,6 +2,7 @@ package core
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
@@ -21,7 +22,7 @@ func (p *Peer) HandleWriteResult(now Time, isSuccess bool) {
 // because it cannot know that they are the latest. A receive-only Peer does the same, because it may be their last holder.
 func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
 	if p.beginCall(now) {
-		p.replication.RestoreHeld(entries)
+		p.replication.RestoreHeld(slices.DeleteFunc(slices.Clone(entries), p.restoreRole))
 		p.reconcileAllFeeds()
 		p.finishCall()
 	}
@@ -45,6 +46,7 @@ func (p *Peer) startGet(now Time, descriptor *Descriptor, version uint64, hash *
 	if !p.beginCall(now) {
 		return 0, replication.ErrClosed
 	}
+	p.network.RequestRouter()
 	p.finishCall()
 	p.deadline = p.env.Now
 	return p.replication.StartGet(descriptor, version, hash), nil

@@ -25,6 +25,8 @@ type Attempts struct {
 	count, sentOfferCount, answerCount int
 	// loneAnswerCount counts the answers of routers that have no neighbor.
 	loneAnswerCount int
+	// crowdAnswerCount counts the answers of tabs that are no routers. answerCount leaves them out.
+	crowdAnswerCount int
 	// candidateOfferCount counts the offers from tabs that may found a mesh.
 	candidateOfferCount int
 	// receiveOnlyCount counts the members that answered the first attempt, and can neither give a link nor found a mesh.
@@ -41,6 +43,17 @@ func (a *Attempts) RecordAnswer(isFromLoneRouter bool) {
 	if a.answerCount++; isFromLoneRouter {
 		a.loneAnswerCount++
 	}
+}
+
+// RecordCrowdAnswer counts an answer with a description from a tab that is no router.
+func (a *Attempts) RecordCrowdAnswer() { a.crowdAnswerCount++ }
+
+// CountCrowdOffers returns how many offers a tab adds to its first attempt on a crowded tracker, once the answers are overdue.
+func (a *Attempts) CountCrowdOffers() int {
+	if a.answerCount > 0 {
+		return 0
+	}
+	return min(2*max(FirstOfferCount-a.crowdAnswerCount, 0), RetryOfferCount)
 }
 
 // RecordCandidateOffer counts an offer from a tab that is not receive-only.

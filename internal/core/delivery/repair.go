@@ -135,7 +135,7 @@ func (p *Protocol) repairFeed(f *Feed) {
 	case (p.network.IsCongested() && p.Now-max(f.AcceptedAt, f.parentStalledAt, f.parentSince) < congestedRepairInterval) || !p.network.TakeRepairToken():
 		f.RepairAt = p.Now + p.AddJitter(p.GetBackupDelay())
 		return
-	case f.Record == nil && f.repairCount < firstValueRepairCount && l.NeedsDeferral && !l.IsAvoided(p.Now):
+	case f.Record == nil && f.repairCount < firstValueRepairCount && l.IsMeshGrowing && !l.IsAvoided(p.Now):
 		// In a fast-growing mesh such a feed is probably waiting for its first fetcher, which more subscriptions would only delay.
 	default:
 		p.SendSubscribe(f, l)
@@ -164,7 +164,7 @@ func (p *Protocol) takeParentChangeToken(f *Feed) bool {
 func (p *Protocol) selectBackup(f *Feed) *network.Link {
 	candidates := slices.DeleteFunc(p.network.Table.ListClosest(uint64(f.ID), 4), func(r network.Router) bool { return r.Link == f.Parent || r.IsAvoided })
 	if len(candidates) == 0 {
-		return nil
+		return p.selectCrowdBackup(f)
 	}
 	return candidates[int(f.repairCount)/4%len(candidates)].Link
 }

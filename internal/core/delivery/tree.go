@@ -94,14 +94,14 @@ func (p *Protocol) ReconcileFeed(f *Feed) {
 	if !p.feeds.IsFetchedLocally(f.AsFeed()) {
 		route = p.network.SelectNextHop(uint64(f.ID), 0)
 	}
-	isCarried := f.HasChildren() || (f.IsWatched && (!p.network.Join.IsDeferring || p.feeds.IsFetchedLocally(f.AsFeed())))
+	isCarried := f.IsCarried()
 	if p.Now < f.HoldingUntil && !isCarried && p.handler.CountWatchers(f) >= minReplicaWeight && p.computeFirstHopRelayCount(f) == 0 {
 		isCarried = true
 		p.scheduleReview(f, f.HoldingUntil)
 	}
 	isClosest := !p.feeds.IsFetchedLocally(f.AsFeed()) && route == nil && p.network.Role == network.RoleRouter
 	p.handler.UpdateRoles(f, isClosest, isCarried)
-	best := p.selectParent(f, route)
+	best := p.selectParent(f, p.selectNewcomerRoute(f, route))
 	if !isCarried {
 		best, f.RepairAt, f.placement = nil, 0, placement{}
 		p.feeds.RecordIdle()

@@ -120,7 +120,7 @@ func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 
 // mayMissResults reports whether f can have fetchers that this peer does not hear from, because it has not joined or the mesh is split.
 func (p *Protocol) mayMissResults(f *Feed) bool {
-	return !p.feeds.IsFetchedLocally(f.AsFeed()) && p.network.GetShare() < 1
+	return !p.feeds.IsFetchedLocally(f.AsFeed()) && !p.network.HasWholeShare()
 }
 
 // isOutdated reports whether f.record is missing, or is from a peer that has missed the requests since its lease ended.

@@ -52,14 +52,15 @@ func (t *Table) Init(env *driver.Env, handler Handler) {
 
 // IsAtFeedLimit reports whether the application watches MaxFeedCount feeds.
 func (t *Table) IsAtFeedLimit() bool {
-	if len(t.Entries) < MaxFeedCount {
-		return false
-	}
-	count := 0
+	return len(t.Entries) >= MaxFeedCount && t.CountWatched() >= MaxFeedCount
+}
+
+// CountWatched returns the number of feeds that the application watches.
+func (t *Table) CountWatched() (count int) {
 	for _, entry := range t.Entries {
 		count += driver.CompareBools(entry.Feed.IsWatched, false)
 	}
-	return count >= MaxFeedCount
+	return count
 }
 
 // MayOpenFeed reports whether a message may add a feed.

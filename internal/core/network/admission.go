@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,58 +42,22 @@ func (p *Protocol) countWaitingTabs() int {
 	return 0
 }
 
-// needsDeferral reports whether this router's neighborhood grows fast, or is about to.
-func (p *Protocol) needsDeferral() bool {
-	return p.IsMeshGrowing() || (p.Now < p.Roles.backlogUntil && float64(p.Roles.waitingCount) > growthLag*p.estimatePeerCount())
-}
-
 // IsNeighborhoodGrowing is IsMeshGrowing for a router that may be too new to have joining neighbors of its own.
 func (p *Protocol) IsNeighborhoodGrowing() bool {
-	return p.IsMeshGrowing() || (p.Now-p.Roles.ChangedAt < EstablishedAge && p.doRoutersNeedDeferral())
+	return p.IsMeshGrowing() || (p.Now-p.Roles.ChangedAt < EstablishedAge && p.areNeighborsGrowing())
 }
 
-// doRoutersNeedDeferral reports whether at least half of the neighboring routers do.
-func (p *Protocol) doRoutersNeedDeferral() bool {
-	deferringCount, routers := 0, p.Table.ListRouters()
+// areNeighborsGrowing reports whether IsMeshGrowing holds on at least half of the neighboring routers.
+func (p *Protocol) areNeighborsGrowing() bool {
+	growingCount, routers := 0, p.Table.ListRouters()
 	for _, r := range routers {
-		deferringCount += driver.CompareBools(r.Link.NeedsDeferral, false)
+		growingCount += driver.CompareBools(r.Link.IsMeshGrowing, false)
 	}
-	return 2*deferringCount >= len(routers)
-}
-
-// updateDeferral holds back a newcomer's subscriptions while its routers let many others build tables. Congested
-// routers build slowly and leave gaps, in which a feed gets several shortlists and is paid for several times.
-func (p *Protocol) updateDeferral() {
-	if p.Role == RoleRouter && p.Roles.neededDeferral != p.needsDeferral() {
-		p.Roles.neededDeferral = !p.Roles.neededDeferral
-		for _, l := range p.Links.All {
-			if l.State == LinkReady && l.DeclaredRole != RoleRouter && l.isNewcomer {
-				p.SendHello(l)
-			}
-		}
-	}
-	if p.Join.IsDeferring && (!p.doRoutersNeedDeferral() || p.Now-p.Join.JoinedAt > maxDeferral) {
-		p.Join.IsDeferring, p.Table.hasChanged = false, true
-	}
-}
-
-func (p *Protocol) recordWaitingTabs(count int) {
-	if count == 0 {
-		return
-	}
-	// Counts are up to several seconds old, so in a growing crowd the highest is the latest.
-	if r := &p.Roles; count > r.waitingCount || p.Now-r.waitingCountAt > driver.TickInterval {
-		r.waitingCount, r.waitingCountAt = count, p.Now
-	}
-	p.Roles.backlogUntil = p.Now + 2*p.getFindTimeout()
+	return 2*growingCount >= len(routers)
 }
 
 func (p *Protocol) recordAdmission() {
-	cost := admissionInterval
-	if p.needsDeferral() {
-		cost /= 2
-	}
-	p.Roles.AdmissionDeficitUntil = max(p.Roles.AdmissionDeficitUntil, p.Now) + cost
+	p.Roles.AdmissionDeficitUntil = max(p.Roles.AdmissionDeficitUntil, p.Now) + admissionInterval
 }
 
 // CountLinksKeptForLeaves returns the links that a router's trees must leave free for its part of the leaves.
@@ -121,16 +86,26 @@ func (p *Protocol) selectLeastLoadedRouter(path []wire.PeerID) (best *Link) {
 
 // routeAttachment answers a leaf's offer or passes it on.
 func (p *Protocol) routeAttachment(m *Routed, terms OfferTerms) {
-	p.recordWaitingTabs(terms.waitingCount)
+	if p.Role != RoleRouter {
+		// Hops between leaves do not count toward the walk.
+		if next := cmp.Or(p.selectLeastLoadedRouter(m.Path), p.Table.Uplink); next != nil && !slices.Contains(m.Path, next.Peer) && len(m.Path) < noRouterDistance {
+			m.HopCount = 0
+			p.SendRoutedOver(next, m)
+		} else if terms.newcomer == 0 && !terms.canWait {
+			p.ForwardRouted(p.newAnswer(m, terms))
+		}
+		return
+	}
+	isDeclined := terms.canWait && p.IsBusy()
 	next := p.selectLeastLoadedRouter(m.Path)
 	isLast := next == nil || m.HopCount >= maxWalkHopCount
 	existing := p.Links.GetByPeer(terms.getOfferer(m))
 	hasBetter := !isLast && m.HopCount < selectiveHopCount && !terms.isUrgent && next.load.HasMoreRoomThan(p.getLoad())
 	switch {
-	case !hasBetter && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.State == LinkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.HopCount >= selectiveHopCount)):
+	case !hasBetter && !isDeclined && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.State == LinkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.HopCount >= selectiveHopCount)):
 		p.recordAdmission()
 		p.HandleOffer(m, &wire.Reader{Bytes: m.Payload})
-	case terms.newcomer != 0 && (isLast || (p.needsDeferral() && !next.load.AcceptsLeaf(false))):
+	case (terms.newcomer != 0 || terms.canWait) && (isLast || isDeclined || (p.IsMeshGrowing() && !next.load.AcceptsLeaf(false))):
 		// The newcomer makes other offers. In a crowd, longer walks and refusals would fill the uplinks that new routers need.
 	case !isLast:
 		p.SendRoutedOver(next, m)

@@ -31,6 +31,10 @@ type Handler interface {
 	IsDataLink(l *Link) bool
 	// HandleNewNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
 	HandleNewNeighbor(l *Link)
+	// EncodeFeedList writes up to maxBytes that tell a newcomer which feeds this peer receives.
+	EncodeFeedList(w *wire.Writer, maxBytes int)
+	// HasSubscription reports whether any feed has its parent, its backup or a child on l.
+	HasSubscription(l *Link) bool
 	// RemoveChild ends all subscriptions of a closed link.
 	RemoveChild(l *Link)
 	// UpdateChild takes the subtrees behind l out of the reports while it is unresponsive.

@@ -19,13 +19,12 @@ const (
 	maxHeldOffers      = 6
 	maxForwardedOffers = 8
 	// lingerInterval keeps a newcomer on a crowded tracker, so that the number of
-	// tabs that can pass on offers grows with the number that arrive.
-	lingerInterval = 6 * time.Second
+	// tabs that can answer offers grows with the number that arrive.
+	lingerInterval = 4 * time.Second
 	// delegatePrefixBits splits the id space into regions, each of which has one delegate; see isDelegate.
 	delegatePrefixBits = 5
-	// A newcomer that sees over minBacklogCount tabs wait defers its subscriptions for at most maxDeferral.
+	// Over minBacklogCount members that wait at the tracker send offers to all others.
 	minBacklogCount = 100
-	maxDeferral     = 20 * time.Second
 	// rejoinWindow is how long after a pause drawFounderFraction favors this peer.
 	rejoinWindow = 30 * time.Second
 	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
@@ -48,8 +47,8 @@ type joinState struct {
 	heldOffers       []trackerOffer
 	// forwardedOffers wait for the answer of a router.
 	forwardedOffers []trackerOffer
-	// IsDeferring holds back a newcomer's own subscriptions; see updateDeferral.
-	IsDeferring bool
+	// crowdOffersAt is when the answers to the first offers in a crowd are overdue, or zero.
+	crowdOffersAt wire.Time
 	// newcomerOfferAt holds the times of the last two offers from tabs that are no routers, latest first.
 	newcomerOfferAt [2]wire.Time
 	// RouterSeenAt is when a router whose component can fetch and save versions last sent a signal through the tracker.
@@ -72,15 +71,15 @@ func (p *Protocol) RunJoin() {
 	}
 	p.updateBootstrapRole()
 	p.expireForwardedOffers()
-	isCrowded := bootstrap.IsCrowded(j.Tracker.GetMemberCount(), p.EstimateTabCount())
-	isLingering := len(j.forwardedOffers) > 0 || (p.Now-j.JoinedAt < lingerInterval && (isCrowded || p.Role != RoleLeaf))
+	isAnswering := slices.ContainsFunc(p.Links.All, func(l *Link) bool { return l.isDownstream() && l.State == LinkDescribing })
+	isLingering := isAnswering || len(j.forwardedOffers) > 0 || (p.Now-j.JoinedAt < lingerInterval && ((p.isInCrowd() && p.handler.MayServeChildren()) || p.Role != RoleLeaf))
 	if isCutOff := p.isCutOff(); isCutOff != j.isCutOff {
 		if j.isCutOff = isCutOff; isCutOff && j.JoinedAt != 0 {
 			j.announceAt = p.Now
 		}
 	}
 	// A leaf with an uplink first tries an open dial, unless the time limit of a Get is running.
-	lacksRouter := p.isCutOff() && (p.Table.Uplink == nil || p.Role != RoleLeaf || p.Table.attachAttempts > 1 || p.Table.Uplink.IsSilent() || p.handler.HasPendingGets())
+	lacksRouter := p.isCutOff() && (p.Table.Uplink == nil || (!p.IsIndirectLeaf() && (p.Role != RoleLeaf || p.Table.attachAttempts > 1)) || p.Table.Uplink.IsSilent() || p.handler.HasPendingGets())
 	needsRoutersForGet := p.handler.NeedsRoutersForGet()
 	isNeeded := lacksRouter || needsRoutersForGet || p.hasLostMostRouters() || j.term.IsActive(p.Now) || (isLingering && j.Tracker.IsConnected())
 	switch {
@@ -102,7 +101,7 @@ func (p *Protocol) RunJoin() {
 		p.Host.ConnectTracker()
 		if j.attempts = (bootstrap.Attempts{}); j.JoinedAt == 0 && !j.Tracker.HasFailed() {
 			// Gathering candidates takes a round trip, which the connection hides.
-			p.createTrackerOffers(bootstrap.FirstOfferCount)
+			p.startAttempt(bootstrap.FirstOfferCount)
 		}
 	case j.Tracker.HasTimedOut(p.Now):
 		p.recordTrackerFailure()
@@ -204,8 +203,6 @@ func (p *Protocol) markJoined() {
 	j.firstJoinedAt = cmp.Or(j.firstJoinedAt, p.Now)
 	// The other offers of the attempt may still give a link.
 	p.Table.attachAt = p.Now + p.getFindTimeout()/2
-	j.IsDeferring = j.Tracker.GetMemberCount() > minBacklogCount && bootstrap.IsCrowded(j.Tracker.GetMemberCount(), p.EstimateTabCount())
-	p.updateDeferral()
 	p.answerHeldOffers()
 	if len(p.Table.ListRouters()) > 0 {
 		j.JoinFailureCount = 0
@@ -282,6 +279,8 @@ func (p *Protocol) announce() {
 			offerCount = 1
 		}
 		offerCount = min(max(offerCount, int(float64(memberCount)/size)), bootstrap.MaxOfferCount)
+	case p.IsIndirectLeaf() && !p.Table.Uplink.IsSilent() && !p.handler.HasPendingGets():
+		return
 	case j.JoinedAt != 0 && (isAlone || p.hasLostMostRouters()):
 		if offerCount = a.CountRejoinOffers(memberCount); p.handler.HasPendingGets() {
 			offerCount = bootstrap.MaxOfferCount
@@ -302,7 +301,7 @@ func (p *Protocol) announce() {
 	default:
 		offerCount = a.CountJoinOffers(memberCount, p.handler.HasHeldVersions())
 	}
-	if p.createTrackerOffers(offerCount) == 0 {
+	if p.startAttempt(offerCount) == 0 {
 		p.sendAnnounce(nil)
 	}
 }
@@ -316,16 +315,22 @@ func (p *Protocol) drawFounderFraction() float64 {
 	return p.DrawFraction()
 }
 
-// createTrackerOffers starts an attempt with up to count offers, and returns their number.
+// startAttempt starts an attempt with up to count offers, and returns their number.
+func (p *Protocol) startAttempt(count int) (createdCount int) {
+	createdCount = p.createTrackerOffers(count)
+	p.Join.attempts.RecordAttempt(createdCount)
+	if memberCount := p.Join.Tracker.GetMemberCount(); memberCount > 1 {
+		p.Share.Account.RecordOffers(createdCount, memberCount)
+	}
+	return createdCount
+}
+
+// createTrackerOffers creates up to count offers, and returns their number.
 func (p *Protocol) createTrackerOffers(count int) (createdCount int) {
 	for ; createdCount < count && p.HasLinkCapacity(reserveTracker); createdCount++ {
 		l := p.AddLink(0, nil)
 		l.IsOfferer, l.isFromTracker, l.Setup.offerID = true, true, uint64(l.ID)
 		p.Host.CreateOffer(l.ID)
-	}
-	p.Join.attempts.RecordAttempt(createdCount)
-	if memberCount := p.Join.Tracker.GetMemberCount(); memberCount > 1 {
-		p.Share.Account.RecordOffers(createdCount, memberCount)
 	}
 	return createdCount
 }
@@ -356,7 +361,13 @@ func (p *Protocol) HandleTrackerClosed() {
 
 // HandleTrackerCount records the swarm size, and founds a mesh if the peer is alone.
 func (p *Protocol) HandleTrackerCount(peerCount int) {
-	p.Join.Tracker.RecordCount(p.Now, peerCount)
+	j := &p.Join
+	isFirst := j.Tracker.GetCountTime() < j.Tracker.GetConnectTime()
+	if j.Tracker.RecordCount(p.Now, peerCount); isFirst && j.JoinedAt == 0 && p.isInCrowd() {
+		// An answer takes three round trips: two through the tracker, and one to gather candidates. The count has taken one.
+		j.crowdOffersAt = p.Now + min(p.Now-j.Tracker.GetConnectTime(), time.Second)*5/2
+		p.answerHeldOffers()
+	}
 	if peerCount <= 1 && p.Join.JoinedAt == 0 && p.mayFoundMesh() {
 		p.foundMesh()
 	}

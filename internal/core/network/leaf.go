@@ -31,16 +31,24 @@ type attachment struct {
 	hasRouter      bool
 	attachAt       wire.Time
 	attachAttempts uint8
+	// feasibleDistance is the lowest router distance since the peer last had no route, or zero. It takes none again before holdDownUntil.
+	feasibleDistance uint8
+	holdDownUntil    wire.Time
+	// urgentUntil is set by RequestRouter.
+	urgentUntil wire.Time
 }
 
-// selectUplink keeps the uplink while it works.
+// selectUplink returns the working neighbor with the lowest router distance. Among equals it keeps the uplink.
 func (p *Protocol) selectUplink() (best *Link) {
 	if len(p.Table.ListRouters()) > 0 {
 		return nil
 	}
+	getRank := func(l *Link) int {
+		return 2*(int(l.getRouterDistance())+noRouterDistance*driver.CompareBools(l.IsAvoided(p.Now), false)) - driver.CompareBools(l == p.Table.Uplink, false)
+	}
 	for _, l := range p.Links.All {
-		isCandidate := l.IsUsable() && l.HasRouter && l.Via == nil && l.DeclaredRole != RoleRouter
-		if isCandidate && (best == nil || (!l.IsAvoided(p.Now) && (l == p.Table.Uplink || best.IsAvoided(p.Now)))) {
+		isCandidate := l.IsUsable() && p.isFeasible(l) && l.Via == nil && l.DeclaredRole != RoleRouter
+		if isCandidate && (best == nil || getRank(l) < getRank(best)) {
 			best = l
 		}
 	}
@@ -62,7 +70,7 @@ func (p *Protocol) SelectRandomBridge() (selected *Link) {
 
 // MayRelayFor reports whether this peer routes the subscriptions of l's neighbor. A router that takes a leaf for a next hop has missed a change of role.
 func (p *Protocol) MayRelayFor(l *Link) bool {
-	return p.Role == RoleRouter || (len(p.Table.ListRouters()) > 0 && l.DeclaredRole != RoleRouter)
+	return p.Role == RoleRouter || ((len(p.Table.ListRouters()) > 0 || l.isCrowdLink) && l.DeclaredRole != RoleRouter)
 }
 
 // IsOverlayLink reports whether l, which leads to a leaf, is an attachment or may be an uplink in either direction.
@@ -70,7 +78,7 @@ func (p *Protocol) IsOverlayLink(l *Link) bool {
 	if p.Role == RoleRouter {
 		return !l.isRemoteSpare
 	}
-	return l == p.Table.Uplink || (!l.HasRouter && len(p.Table.ListRouters()) > 0)
+	return l == p.Table.Uplink || p.isCrowdLinkNeeded(l) || (!l.HasRouter && len(p.Table.ListRouters()) > 0)
 }
 
 // advertiseRouter tells the neighbors when this peer ceases or starts to be a possible uplink.
@@ -149,13 +157,17 @@ func (p *Protocol) maintainAttachments() {
 func (p *Protocol) dialAttachment() {
 	t := &p.Table
 	isUrgent := p.isCutOff()
+	canWait := p.IsIndirectLeaf() && p.Now >= t.urgentUntil && !p.handler.HasPendingGets()
 	firstHop := p.SelectNextHop(p.Random.Uint64(), 0)
 	// No other repair helps a leaf without a router, so its dial does not compete with them for tokens.
 	if t.attachAt = p.Now + driver.TickInterval; firstHop == nil || !p.MakeRoom(ReserveEssential) || (!isUrgent && !p.TakeDialTokens(transport.UrgencyHigh)) {
 		return
 	}
-	p.Dial(0, p.newOpenOffer(), OfferTerms{Purpose: PurposeAttachment, isUrgent: isUrgent}).Setup.firstHop = firstHop
+	p.Dial(0, p.newOpenOffer(), OfferTerms{Purpose: PurposeAttachment, isUrgent: isUrgent, canWait: canWait}).Setup.firstHop = firstHop
 	t.attachAt = p.Now + p.AddJitter(min(p.getFindTimeout()*3/2<<(t.attachAttempts/2), maxAttachInterval))
+	if p.IsIndirectLeaf() {
+		t.attachAt = min(t.attachAt, p.Now+p.AddJitter(maxIndirectAttachInterval))
+	}
 	t.attachAttempts = min(t.attachAttempts+1, 16)
 }
 

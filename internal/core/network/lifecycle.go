@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
@@ -50,6 +51,7 @@ func (p *Protocol) VerifyLinksAfterPause(gap time.Duration) {
 
 // TickNetwork runs the periodic work on links, joining, roles, the share and gossip.
 func (p *Protocol) TickNetwork() {
+	p.uplinkMeter.tick(p.Now)
 	p.expireLinks()
 	wasSlow := p.Transport.IsSlow()
 	if p.Transport.Tick(); wasSlow != p.Transport.IsSlow() {
@@ -88,6 +90,8 @@ func (p *Protocol) TakeRouteChange() bool {
 // RunTimers runs the due work on the share and the routing table.
 func (p *Protocol) RunTimers() {
 	p.runShare()
+	p.addCrowdOffers()
+	p.endHoldDown()
 	if p.Now >= p.Table.MaintainAt {
 		p.maintainTable()
 	}
@@ -95,5 +99,5 @@ func (p *Protocol) RunTimers() {
 
 // GetDeadline returns the earliest timer of the transport, the share and the routing table.
 func (p *Protocol) GetDeadline() wire.Time {
-	return min(p.Transport.GetDeadline(), p.Share.getDeadline(), p.Table.MaintainAt)
+	return min(p.Transport.GetDeadline(), p.Share.getDeadline(), cmp.Or(p.Join.crowdOffersAt, wire.Never), cmp.Or(p.Table.holdDownUntil, wire.Never), p.Table.MaintainAt)
 }

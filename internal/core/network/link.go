@@ -52,9 +52,12 @@ type Link struct {
 	Via      *Link       // The common neighbor of a relayed link.
 	transport.Link
 	linkShare
+	crowdLink
 	helloCount, remoteHelloCount uint32
 	helloEstimates               []byte // The estimates in the hello, until the clock offset is known.
 
+	// Features has the additions that both sides support.
+	Features      Features
 	Device        uint32
 	isEstablished bool
 	isFull        bool
@@ -181,6 +184,7 @@ func (p *Protocol) AddLink(peer wire.PeerID, via *Link) *Link {
 	s.setupCount++
 	if via == nil {
 		s.DirectCount++
+		p.uplinkMeter.sentBytes += driverHandshakeBytes
 	}
 	return l
 }
@@ -259,72 +263,6 @@ func (p *Protocol) openLink(l *Link) {
 	p.SendHello(l)
 }
 
-// SendHello sends this peer's identity and role, at the start and whenever they change.
-func (p *Protocol) SendHello(l *Link) {
-	w := NewWriter()
-	w.PutByte(ProtocolVersion)
-	w.PutUint64(uint64(p.ID))
-	w.PutByte(byte(p.Role))
-	w.PutUint32(p.Options.Device)
-	l.helloCount++
-	w.PutUvarint(uint64(l.helloCount))
-	w.PutFlags(l.IsSpare, p.Role == RoleRouter && p.Now-p.Roles.ChangedAt > EstablishedAge, p.Table.isFull, p.Options.IsMobile,
-		!p.isCutOff(), l.IsEvicting, p.Now < l.invitedUntil, p.IsVolatile)
-	p.encodeLoad(&w)
-	p.encodeShare(&w)
-	if l.State != LinkReady {
-		p.encodeEstimates(&w)
-	}
-	p.SendNow(l, Message{Kind: wire.MsgHello, Head: w.Bytes})
-}
-
-// HandleHello takes in a neighbor's identity and role, and closes l if they are invalid.
-func (p *Protocol) HandleHello(l *Link, r *wire.Reader) {
-	version, peer, remoteRole, device := r.GetByte(), wire.PeerID(r.GetUint64()), role(r.GetByte()), r.GetUint32()
-	count := uint32(r.GetUvarint())
-	var isSpare, isEstablished, isFull, isMobile, hasRouter, isAskedToMove, isInvited, isVolatile bool
-	r.GetFlags(&isSpare, &isEstablished, &isFull, &isMobile, &hasRouter, &isAskedToMove, &isInvited, &isVolatile)
-	loadReport := decodeLoadReport(r)
-	if r.HasFailed || version != ProtocolVersion || peer != l.Peer || remoteRole > RoleRouter {
-		p.CloseLink(l)
-		return
-	}
-	shareReport := p.decodeShareReport(l, r)
-	if len(r.Bytes) > 0 && l.hasHello && l.Via != nil && count == 1 && l.remoteHelloCount > 0 && l.State == LinkReady {
-		// The other side of a relayed link started over and needs this side's hello again.
-		l.remoteHelloCount, l.linkShare = 0, linkShare{Loss: l.Loss}
-		p.SendHello(l)
-	}
-	if count > l.remoteHelloCount {
-		l.hasInvitation, l.IsVolatile = isInvited, isVolatile
-		wasRouter := l.hasHello && l.Role == RoleRouter
-		l.remoteHelloCount, l.hasHello = count, true
-		l.DeclaredRole, l.Device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
-		l.updateRole()
-		l.isFull, l.IsMobile, l.HasRouter, l.isAskedToMove = isFull, isMobile, hasRouter, isAskedToMove
-		p.mergeLoad(l, loadReport)
-		p.mergeShare(l, shareReport)
-		if l.State == LinkReady {
-			p.InvalidateTable()
-			if wasRouter != (l.Role == RoleRouter) || len(p.Table.ListRouters()) == 0 {
-				p.RebuildRouters()
-			}
-			if p.isShareSourceOf(l) {
-				// The neighbor may have forgotten the share in a pause, or lost its routers.
-				p.sendShareNotice(l)
-			}
-			if !wasRouter && l.Role == RoleRouter {
-				p.introduceRouter(l)
-			}
-		}
-	}
-	if len(r.Bytes) > 0 {
-		l.helloEstimates = slices.Clone(r.Bytes[:min(len(r.Bytes), driver.MaxPacketBytes)])
-	}
-	p.completeLink(l)
-	p.acceptInvitation(l)
-}
-
 // completeLink makes l ready once it has both the hello and a clock offset.
 func (p *Protocol) completeLink(l *Link) {
 	if l.State != LinkOpen || !l.hasHello || !l.HasClock() {
@@ -346,6 +284,8 @@ func (p *Protocol) completeLink(l *Link) {
 			p.findSelf(l)
 		}
 		p.acceptInvitation(l)
+	} else if l.isCrowdLink {
+		p.RebuildRouters()
 	}
 	p.handler.HandleNewNeighbor(l)
 }

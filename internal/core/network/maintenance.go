@@ -20,6 +20,7 @@ func (p *Protocol) maintainTable() {
 		}
 	}
 	p.advertiseRouter()
+	p.resumeRole()
 	switch p.Role {
 	case RoleLeaf:
 		p.maintainAttachments()

@@ -101,6 +101,7 @@ func (h *transportHandler) SendPacket(to *transport.Link, packet []byte) {
 	if l.State == LinkClosed {
 		return
 	}
+	p.uplinkMeter.sentBytes += len(packet) + driverPacketBytes
 	p.Stats.SentBytes += uint64(len(packet))
 	p.Stats.SentBytesByMessage[kind] += uint64(len(packet))
 	p.Stats.SentPacketsByMessage[kind]++

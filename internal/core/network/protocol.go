@@ -20,6 +20,7 @@ type Protocol struct {
 	Table           table
 	Roles           roleState
 	Join            joinState
+	uplinkMeter     uplinkMeter
 	gossip          gossipState
 	Share           shareState
 	getStalledUntil wire.Time // See recordRetry.

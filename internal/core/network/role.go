@@ -1,7 +1,7 @@
 package network
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
@@ -43,22 +43,17 @@ type roleState struct {
 	// ChangedAt is when the peer took its role.
 	ChangedAt wire.Time
 	// notTinyAt is when a router last had overlay.NearCount others, or a reduced share.
-	notTinyAt wire.Time
-	// neededDeferral is the needsDeferral that a router last told its leaves.
-	neededDeferral bool
-	reportedLoad   overlay.Load
+	notTinyAt    wire.Time
+	reportedLoad overlay.Load
 	// TabsPerRouter is a router's own estimate, and a leaf's copy of one.
 	TabsPerRouter float64
 	// usualTabsPerRouter is its mean over the last usualSampleCount ticks with a whole share.
-	usualTabsPerRouter float64
-	// waitingCount tabs are taken to wait at the tracker until backlogUntil.
-	waitingCount                 int
-	backlog                      overlay.Backlog
-	waitingCountAt, backlogUntil wire.Time
-	AdmissionDeficitUntil        wire.Time
+	usualTabsPerRouter    float64
+	AdmissionDeficitUntil wire.Time
 	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
 	missingLeafCount             int
 	setupCount, failedSetupCount int
+	formerRole
 }
 
 // EstimateTabCount returns the estimated number of tabs in the mesh.
@@ -102,7 +97,7 @@ func (p *Protocol) getTicket() overlay.Ticket {
 		return overlay.TicketNone
 	}
 	return overlay.Candidate{
-		Age: p.Now - p.StartedAt, FreeLinkCount: p.getLoad().FreeLinkCount, IsMobile: p.Options.IsMobile,
+		Age: p.Now - p.StartedAt, FreeLinkCount: p.getLoad().FreeLinkCount, IsMobile: p.Options.IsMobile, FeedCount: p.feeds.CountWatched(),
 		SetupCount: p.Roles.setupCount, FailedSetupCount: p.Roles.failedSetupCount,
 	}.GetTicket()
 }
@@ -120,20 +115,20 @@ func (p *Protocol) encodeLoad(w *wire.Writer) {
 	}
 	load.Encode(w)
 	w.PutByte(byte(p.getTicket()))
-	w.PutFlags(p.isNewcomer(), p.needsDeferral())
+	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing())
 	w.PutByte(byte(min(4*p.Roles.TabsPerRouter, 255)))
 }
 
 type loadReport struct {
 	load                      overlay.Load
 	ticket                    overlay.Ticket
-	isNewcomer, NeedsDeferral bool
+	isNewcomer, IsMeshGrowing bool
 	tabsPerRouter             float64
 }
 
 func decodeLoadReport(r *wire.Reader) (report loadReport) {
 	report.load, report.ticket = overlay.DecodeLoad(r), overlay.Ticket(r.GetByte())
-	r.GetFlags(&report.isNewcomer, &report.NeedsDeferral)
+	r.GetFlags(&report.isNewcomer, &report.IsMeshGrowing)
 	report.tabsPerRouter = float64(r.GetByte()) / 4
 	return report
 }
@@ -148,18 +143,15 @@ func (p *Protocol) mergeLoad(l *Link, report loadReport) {
 // tickRole runs once per tick.
 func (p *Protocol) tickRole() {
 	p.advertiseRouter()
-	p.updateDeferral()
 	if p.Role != RoleRouter {
 		return
 	}
+	p.Roles.wasRouter = p.Roles.wasRouter && p.Now-p.Roles.ChangedAt < EstablishedAge
 	sample, routerCount := p.sampleLoads(), p.estimateRouterCountForRoles()
 	p.Roles.TabsPerRouter, p.Roles.missingLeafCount = sample.GetTabsPerRouter(), sample.CountMissingLeaves(p.getLoad())
 	if p.lacksWholeShare() {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
-	}
-	if p.Roles.backlog.AddSample(p.Roles.waitingCount * driver.CompareBools(p.Now < p.Roles.backlogUntil, false)); p.Now < p.Roles.backlogUntil && p.GetShare() > 0.5 {
-		sample.AddWaitingTabs(p.Roles.backlog.PredictCount() / p.estimateFutureRouterCount())
 	}
 	sample.AddInvitations(p.countInvitations())
 	isTiny := len(p.Table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()
@@ -187,21 +179,6 @@ func (p *Protocol) tickRole() {
 // estimateRouterCountForRoles is at least about the router's own density estimate, which follows growth sooner than gossip does.
 func (p *Protocol) estimateRouterCountForRoles() float64 {
 	return max(p.estimatePeerCount(), p.DistortEstimate(1/p.getLocalSpacing())*2/3)
-}
-
-// estimateFutureRouterCount counts the joining neighbors too. It is noisy, but lags behind growth by only a handshake.
-func (p *Protocol) estimateFutureRouterCount() float64 {
-	var distances []uint64
-	for _, l := range p.Links.All {
-		if l.IsUsable() && l.DeclaredRole != RoleLeaf {
-			distances = append(distances, p.distanceTo(l.Peer))
-		}
-	}
-	count := float64(len(distances) + 1)
-	if slices.Sort(distances); len(distances) >= overlay.NearCount {
-		count = nearSpacingCount * overlay.MaxDistance / float64(distances[overlay.NearCount-1])
-	}
-	return max(p.DistortEstimate(count), p.estimatePeerCount())
 }
 
 func (p *Protocol) getDemotionRate(sample overlay.Sample) float64 {
@@ -248,19 +225,28 @@ func (p *Protocol) countInvitations() (count int) {
 
 // inviteLeaf invites the eligible leaf with the highest ticket, and reports whether there was one.
 func (p *Protocol) inviteLeaf(isEligible func(*Link) bool) bool {
-	var best *Link
+	best := p.selectInvitee(isEligible)
+	if best == nil || p.countInvitations() >= maxInvitationCount {
+		return false
+	}
+	p.sendInvitation(best)
+	return true
+}
+
+// selectInvitee returns the eligible leaf with the highest ticket, or nil.
+func (p *Protocol) selectInvitee(isEligible func(*Link) bool) (best *Link) {
 	for _, l := range p.Links.All {
 		isCandidate := l.IsUsable() && l.DeclaredRole == RoleLeaf && p.Now >= l.invitedUntil && l.ticket != overlay.TicketNone && !l.IsAvoided(p.Now)
 		if isCandidate && isEligible(l) && (best == nil || l.ticket > best.ticket) {
 			best = l
 		}
 	}
-	if best == nil || p.countInvitations() >= maxInvitationCount {
-		return false
-	}
-	best.invitedUntil = p.Now + invitationTimeout
-	p.SendHello(best)
-	return true
+	return best
+}
+
+func (p *Protocol) sendInvitation(l *Link) {
+	l.invitedUntil = p.Now + invitationTimeout
+	p.SendHello(l)
 }
 
 func (p *Protocol) acceptInvitation(from *Link) {
@@ -268,10 +254,16 @@ func (p *Protocol) acceptInvitation(from *Link) {
 		return
 	}
 	if from.hasInvitation = false; p.Role == RoleLeaf && from.Role == RoleRouter && p.getTicket() != overlay.TicketNone {
-		p.setRole(RoleJoining)
-		p.Table.findSelfAt = p.Now + p.getFindTimeout()
-		p.findSelf(from)
+		// The inviter may be closing.
+		p.startPromotion(cmp.Or(p.SelectNextHop(uint64(p.ID), from.Peer), from))
 	}
+}
+
+// startPromotion makes a leaf build its table, beginning with a lookup over firstHop.
+func (p *Protocol) startPromotion(firstHop *Link) {
+	p.setRole(RoleJoining)
+	p.Table.findSelfAt = p.Now + p.getFindTimeout()
+	p.findSelf(firstHop)
 }
 
 // completePromotion makes a joining peer a router once its table is complete.

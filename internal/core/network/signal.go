@@ -2,7 +2,6 @@ package network
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -142,8 +141,8 @@ type OfferTerms struct {
 	prefixBits int
 	// isUrgent marks the attachment of a leaf that has no router.
 	isUrgent bool
-	// waitingCount is Peer.countWaitingTabs of the origin.
-	waitingCount int
+	// canWait marks that of an indirect leaf, which a busy router declines.
+	canWait bool
 	// newcomer made the offer, if its origin only passed it on from the tracker.
 	newcomer wire.PeerID
 }
@@ -153,16 +152,14 @@ func (t OfferTerms) encode() []byte {
 	w.PutUvarint(t.id)
 	w.PutUvarint(uint64(t.newcomer))
 	w.PutRaw([]byte{byte(t.Purpose), byte(t.Reserve), byte(t.prefixBits)})
-	w.PutUvarint(uint64(t.waitingCount))
-	w.PutFlags(t.isUrgent)
+	w.PutFlags(t.isUrgent, t.canWait)
 	return w.Bytes
 }
 
 func decodeOfferTerms(r *wire.Reader) (t OfferTerms) {
 	t.id, t.newcomer = r.GetUvarint(), wire.PeerID(r.GetUvarint())
 	t.Purpose, t.Reserve, t.prefixBits = Purpose(r.GetByte()), int(r.GetByte()), int(r.GetByte())
-	t.waitingCount = int(min(r.GetUvarint(), math.MaxInt32))
-	r.GetFlags(&t.isUrgent)
+	r.GetFlags(&t.isUrgent, &t.canWait)
 	return t
 }
 

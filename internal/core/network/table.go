@@ -50,6 +50,10 @@ func (p *Protocol) RebuildRouters() {
 	}
 	t.Uplink = p.selectUplink()
 	if p.Role != RoleRouter {
+		if p.updateFeasibleDistance(); p.IsIndirectLeaf() {
+			p.markJoined()
+		}
+		p.advertiseDistance()
 		p.AnnounceShare()
 	}
 	t.hasChanged = true

@@ -14,6 +14,8 @@ import (
 // signalHeader precedes the description in the payload of a tracker signal.
 type signalHeader struct {
 	isFromRouter, isFromReceiveOnly bool
+	// isInCrowd is the sender's Protocol.isInCrowd, while it has not joined.
+	isInCrowd bool
 	// hasSeenOutage is the sender's bootstrap.Tracker.IsRecovering.
 	hasSeenOutage bool
 	// component is present in the signals of routers.
@@ -33,7 +35,8 @@ type trackerOffer struct {
 func (p *Protocol) encodeSignal(answerer wire.PeerID, description []byte) []byte {
 	w := NewWriter()
 	w.PutUvarint(uint64(answerer))
-	if w.PutFlags(p.Role == RoleRouter, p.Options.IsReceiveOnly, p.Join.Tracker.IsRecovering(p.Now)); p.Role == RoleRouter {
+	isWaiting := p.Join.JoinedAt == 0
+	if w.PutFlags(p.Role == RoleRouter, p.Options.IsReceiveOnly, p.Join.Tracker.IsRecovering(p.Now), isWaiting && p.isInCrowd()); p.Role == RoleRouter {
 		p.Share.Account.Advertise(p.GetComponentSize()).Encode(&w)
 	}
 	w.PutRaw(description)
@@ -44,7 +47,7 @@ func (p *Protocol) encodeSignal(answerer wire.PeerID, description []byte) []byte
 func (p *Protocol) decodeSignal(signal driver.Signal) (header signalHeader, description []byte) {
 	r := &wire.Reader{Bytes: signal.Payload}
 	header.answerer = wire.PeerID(r.GetUvarint())
-	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly, &header.hasSeenOutage); header.isFromRouter {
+	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly, &header.hasSeenOutage, &header.isInCrowd); header.isFromRouter {
 		header.component = share.DecodeAdvertisement(r)
 	}
 	if !p.Join.Tracker.IsConnected() || signal.Peer == 0 || signal.Peer == p.ID || header.answerer == p.ID || r.HasFailed || len(r.Bytes) > driver.MaxDescriptionBytes {
@@ -114,6 +117,9 @@ func (p *Protocol) acceptTrackerOffer(offer trackerOffer) {
 	if !offer.isFromReceiveOnly {
 		p.Join.attempts.RecordCandidateOffer()
 	}
+	if p.acceptCrowdOffer(offer) {
+		return
+	}
 	if p.Role == RoleRouter || len(p.Table.ListRouters()) > 0 || offer.isFromRouter {
 		p.answerTrackerOffer(offer)
 		return
@@ -127,7 +133,6 @@ func (p *Protocol) acceptTrackerOffer(offer trackerOffer) {
 }
 
 func (p *Protocol) answerTrackerOffer(offer trackerOffer) {
-	p.recordWaitingTabs(p.countWaitingTabs())
 	existing := p.Links.GetByPeer(offer.peer)
 	isLinked := existing != nil && (existing.State < LinkReady || (offer.isFromRouter && !existing.IsSilent()))
 	next := p.selectLeastLoadedRouter([]wire.PeerID{offer.peer})
@@ -155,7 +160,7 @@ func (p *Protocol) forwardTrackerOffer(next *Link, offer trackerOffer) {
 		return
 	}
 	m := p.newOpenOffer()
-	m.Payload = append(OfferTerms{id: offer.id, newcomer: offer.peer, Purpose: PurposeAttachment, isUrgent: true, waitingCount: p.countWaitingTabs()}.encode(), offer.description...)
+	m.Payload = append(OfferTerms{id: offer.id, newcomer: offer.peer, Purpose: PurposeAttachment, isUrgent: true}.encode(), offer.description...)
 	j.forwardedOffers = append(j.forwardedOffers, trackerOffer{peer: offer.peer, id: offer.id, receivedAt: p.Now})
 	p.SendRoutedOver(next, m)
 }
@@ -177,6 +182,9 @@ func (p *Protocol) returnTrackerAnswer(newcomer wire.PeerID, offerID uint64, ans
 }
 
 func (p *Protocol) answerHeldOffers() {
+	p.Join.heldOffers = slices.DeleteFunc(p.Join.heldOffers, func(held trackerOffer) bool {
+		return p.Now-held.receivedAt < heldOfferTimeout && p.acceptCrowdOffer(held)
+	})
 	if p.Role != RoleRouter && len(p.Table.ListRouters()) == 0 {
 		return
 	}
@@ -196,7 +204,12 @@ func (p *Protocol) HandleTrackerAnswer(answer driver.Signal) {
 	switch {
 	case l == nil || !l.isFromTracker || l.Peer != 0 || l.State != LinkAwaitingAnswer:
 	case len(description) > 0:
-		if p.Join.attempts.RecordAnswer(header.isFromRouter && header.component.Size == 1); p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
+		if l.isCrowdLink = !header.isFromRouter && header.answerer == 0 && p.Role != RoleRouter; l.isCrowdLink {
+			p.Join.attempts.RecordCrowdAnswer()
+		} else {
+			p.Join.attempts.RecordAnswer(header.isFromRouter && header.component.Size == 1)
+		}
+		if p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
 			p.acceptAnswer(l, description)
 		}
 	case header.isFromRouter:

@@ -31,6 +31,8 @@ const (
 
 	// maxGrowthRate, in promotions per router and second, is about the inverse of the time to build a table.
 	maxGrowthRate = 0.45
+	// maxLoadGrowthRate applies to the promotions for more leaves, which other leaves serve meanwhile. Each promotion moves roots.
+	maxLoadGrowthRate = 0.15
 	// driftRate applies to the promotions that rest on the estimate of the router count, which may be wrong for a while.
 	driftRate = 1.0 / 90
 	// demotionRate is low, because each demotion costs the leaves and the neighbors about 40 dials.
@@ -84,11 +86,6 @@ func (s *Sample) Add(l Load) {
 	s.count, s.leafCount, s.freeLinkCount = s.count+1, s.leafCount+l.LeafCount, s.freeLinkCount+l.FreeLinkCount
 }
 
-// AddWaitingTabs adds future leaves, countPerRouter for each router.
-func (s *Sample) AddWaitingTabs(countPerRouter float64) {
-	s.leafCount += int(min(AttachmentCount*countPerRouter, 2*LinkScale) * float64(s.count))
-}
-
 // AddInvitations lets count future routers per router share the leaves. Without that, a table's building time makes growth overshoot twofold.
 func (s *Sample) AddInvitations(count int) { s.leafCount /= 1 + count }
 
@@ -118,7 +115,7 @@ func (s Sample) GetPressure() float64 {
 // GetPromotionRate returns how many of its leaves a router invites per second, in a mesh of about routerCount routers.
 func (s Sample) GetPromotionRate(routerCount float64) float64 {
 	pressure := max(s.GetPressure(), 0)
-	return max(pressure*math.Sqrt(pressure)*maxGrowthRate, (1-routerCount/MinRouterCount)*driftRate)
+	return max(min(pressure*math.Sqrt(pressure)*maxGrowthRate, maxLoadGrowthRate), (1-routerCount/MinRouterCount)*driftRate)
 }
 
 // GetReplacementRate is GetPromotionRate for routers that have lost many neighbors. A split or a departure
@@ -162,6 +159,8 @@ const (
 type Candidate struct {
 	Age           time.Duration
 	FreeLinkCount int
+	// FeedCount is the number of watched feeds, each of which needs a link to a parent.
+	FeedCount int
 	// Of SetupCount connections whose descriptions were exchanged, FailedSetupCount did not open.
 	SetupCount, FailedSetupCount int
 	IsMobile                     bool
@@ -176,7 +175,9 @@ func (c Candidate) GetTicket() Ticket {
 		return TicketMobile
 	}
 	const stepsPerDoubling, failureExponent, priorSetupCount = 6, 16, 4
+	const feedExponent, freeFeedCount = 4, 5
 	successRate := 1 - float64(c.FailedSetupCount)/float64(c.SetupCount+priorSetupCount)
-	score := math.Log2(1+c.Age.Seconds()) + failureExponent*math.Log2(successRate) + 2*math.Log2(float64(c.FreeLinkCount)/LinkScale)
+	score := math.Log2(1+c.Age.Seconds()) + failureExponent*math.Log2(successRate) + 2*math.Log2(float64(c.FreeLinkCount)/LinkScale) -
+		feedExponent*math.Log2(float64(max(c.FeedCount, freeFeedCount))/freeFeedCount)
 	return Ticket(min(max(math.MaxInt8+stepsPerDoubling*score, float64(TicketMobile+1)), math.MaxUint8))
 }

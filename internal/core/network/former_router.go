@@ -1,0 +1,77 @@
+package network
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// A reload of all tabs removes routers faster than load can show that they are missing. So a router notes its role in storage, and
+// its next run takes it again without an invitation.
+
+const (
+	// storedRoleLifetime separates a reload from a later visit, which would make every tab that was ever a router one for good.
+	storedRoleLifetime = 10 * time.Minute
+	storedRoleInterval = storedRoleLifetime / 3
+	// storedRoleFormat is the first byte of the stored role.
+	storedRoleFormat = 1
+)
+
+// formerRole is what connects a router's runs.
+type formerRole struct {
+	// wasRouter means that an earlier run was a router, and that this one has not been an established router yet.
+	wasRouter bool
+	// storedAt is when this run last wrote its role, or zero if storage has none of it.
+	storedAt wire.Time
+}
+
+// TakeRoleWrite returns the role's entry in storage if that is due to change. A nil value deletes it.
+func (p *Protocol) TakeRoleWrite() (value []byte, isDue bool) {
+	switch r := &p.Roles; {
+	case p.Role == RoleRouter && (r.storedAt == 0 || p.Now-r.storedAt >= storedRoleInterval):
+		r.storedAt = p.Now
+		w := wire.Writer{Bytes: []byte{storedRoleFormat}}
+		w.PutVarint(p.GetWallClock())
+		return w.Bytes, true
+	case p.Role == RoleLeaf && r.storedAt != 0 && len(p.Table.ListRouters()) > 0:
+		// A router that has lost its mesh keeps the entry.
+		r.storedAt = 0
+		return nil, true
+	}
+	return nil, false
+}
+
+// RestoreRole takes in the value that an earlier run had from TakeRoleWrite, and reports whether it is still valid.
+func (p *Protocol) RestoreRole(value []byte) bool {
+	r := wire.Reader{Bytes: value}
+	format, age := r.GetByte(), p.GetWallClock()-r.GetVarint()
+	isValid := !r.HasFailed && format == storedRoleFormat && max(age, -age) < storedRoleLifetime.Milliseconds()
+	p.Roles.wasRouter = p.Roles.wasRouter || (isValid && p.isNewcomer())
+	return isValid
+}
+
+func (p *Protocol) isFormerRouter() bool {
+	return p.Roles.wasRouter && p.isNewcomer() && p.getTicket() != overlay.TicketNone
+}
+
+// resumeRole makes a former router build its table as soon as it has a route. A phone waits for an invitation, as others may do by now.
+func (p *Protocol) resumeRole() {
+	if p.Role == RoleLeaf && p.isFormerRouter() && !p.Options.IsMobile && p.isJoined() {
+		p.startPromotion(p.SelectNextHop(uint64(p.ID), 0))
+	}
+}
+
+// InviteSuccessor precedes a router's close. It invites a leaf if the routers are leaving faster than the other tabs. A newcomer is
+// preferred, because the older tabs may be about to close for the same reason.
+func (p *Protocol) InviteSuccessor() {
+	if p.Role != RoleRouter || overlay.GetReplacementRate(p.Roles.TabsPerRouter, p.Roles.usualTabsPerRouter) <= 0 {
+		return
+	}
+	for _, needsNewcomer := range [...]bool{true, false} {
+		if l := p.selectInvitee(func(l *Link) bool { return l.ticket > overlay.TicketMobile && (l.isNewcomer || !needsNewcomer) }); l != nil {
+			p.sendInvitation(l)
+			return
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package core
+
+import (
+	"bytes"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+)
+
+// buildRoleKey returns the key of the stored role, which no version, ledger or run age has.
+func buildRoleKey() store.Key { return store.Key(bytes.Repeat([]byte{0xfd}, len(store.Key{}))) }
+
+// storeRole writes or deletes the stored role when that is due.
+func (p *Peer) storeRole() {
+	switch value, isDue := p.network.TakeRoleWrite(); {
+	case value != nil:
+		p.replication.Store.PutEntry(store.Entry{Key: buildRoleKey(), Value: value})
+	case isDue:
+		p.replication.Store.DeleteEntry(buildRoleKey())
+	}
+}
+
+// restoreRole reports whether entry is the stored role, and deletes it if it has expired.
+func (p *Peer) restoreRole(entry store.Entry) bool {
+	if entry.Key != buildRoleKey() {
+		return false
+	}
+	if !p.network.RestoreRole(entry.Value) {
+		p.replication.Store.DeleteEntry(entry.Key)
+	}
+	return true
+}
