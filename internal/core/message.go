@@ -27,6 +27,10 @@ func (p *Peer) dispatchMessage(from *network.Link, kind wire.MessageType, body [
 		p.delivery.HandleSlotQuery(from, r)
 	case wire.MsgSlotOffer:
 		p.delivery.HandleSlotOffer(from, r)
+	case wire.MsgFeedList:
+		p.delivery.HandleFeedList(from, r)
+	case wire.MsgStandby:
+		p.delivery.HandleStandby(from, r)
 	case wire.MsgUpdate:
 		p.delivery.HandleUpdate(from, r)
 	case wire.MsgPull:

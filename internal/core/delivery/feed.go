@@ -43,6 +43,9 @@ func (p *Protocol) RunFeedTimers(f *Feed) {
 	if f.probeAt != 0 && p.Now >= f.probeAt {
 		p.probeQuietParent(f)
 	}
+	if f.parentCheckAt != 0 && p.Now >= f.parentCheckAt {
+		p.checkParent(f)
+	}
 	if f.RepairAt != 0 && p.Now >= f.RepairAt {
 		p.repairFeed(f)
 	}
@@ -53,7 +56,8 @@ func (p *Protocol) RunFeedTimers(f *Feed) {
 
 // GetTreeDeadline returns the time at which RunFeedTimers is due.
 func (f *Feed) GetTreeDeadline() wire.Time {
-	return min(cmp.Or(f.probeAt, wire.Never), cmp.Or(f.RepairAt, wire.Never), cmp.Or(f.ReviewAt, wire.Never), cmp.Or(f.ChildPull.at, wire.Never))
+	return min(cmp.Or(f.probeAt, wire.Never), cmp.Or(f.parentCheckAt, wire.Never),
+		cmp.Or(f.RepairAt, wire.Never), cmp.Or(f.ReviewAt, wire.Never), cmp.Or(f.ChildPull.at, wire.Never))
 }
 
 // CopyAcceptTime gives a temporary feed the time of own's last update.

@@ -20,15 +20,9 @@ const (
 	reuseSlack = 28
 	// minOfferGain is how much earlier, in percent, a second offer must be to replace the one just taken.
 	minOfferGain = 12
-	// A neighbor is asked again for slots after requeryFactor times the link's age, within these bounds.
-	requeryFactor      = 3
-	minRequeryInterval = 10 * time.Second
-	maxRequeryInterval = 5 * time.Minute
 	// lateSlack is how much later than the frontier a subtree must be to search again, and minGain what it must gain.
 	lateSlack = 35
 	minGain   = 15
-	// Neighbors are asked for slots in the feeds that at least one in queryRatio tabs watches.
-	queryRatio = 60
 
 	minConcurrentSearches = 4
 	searchTimeout         = 3 * time.Second
@@ -140,7 +134,7 @@ func (p *Protocol) RunPlacement() {
 			if p.Now >= f.searchAt {
 				due = append(due, f)
 			}
-		case needsParent && !f.hasQueried && f.Announcement != nil && p.isWorthQuery(f):
+		case needsParent && !f.hasQueried && f.Announcement != nil && p.isOfferedByNeighbor(f):
 			f.hasQueried, unqueried = true, append(unqueried, f)
 			if f.Node.HasPlacedChild() {
 				due = append(due, f)
@@ -151,8 +145,9 @@ func (p *Protocol) RunPlacement() {
 			due = append(due, f)
 		}
 	}
-	for _, l := range p.network.Links.All {
-		p.querySlots(l, unqueried)
+	for index := 0; index < len(p.neighbors) && len(unqueried) > 0; index++ {
+		n := &p.neighbors[index]
+		p.querySlots(n.link, slices.DeleteFunc(slices.Clone(unqueried), func(f *Feed) bool { return !n.offersSlot(f) }), nil)
 	}
 	slices.SortStableFunc(due, func(a, b *Feed) int {
 		return cmp.Or(driver.CompareBools(b.IsLarge(), a.IsLarge()), cmp.Compare(b.SumWeights(), a.SumWeights()), cmp.Compare(a.Popularity, b.Popularity))
@@ -181,9 +176,9 @@ func (p *Protocol) estimateWatchedFraction(f *Feed) float64 {
 	return float64(uint64(1)<<f.Popularity) / p.network.EstimateTabCount()
 }
 
-// isWorthQuery reports whether enough tabs watch f that a neighbor may have an early slot.
-func (p *Protocol) isWorthQuery(f *Feed) bool {
-	return p.estimateWatchedFraction(f)*queryRatio >= 1 || !p.network.HasLinkCapacity(p.getParentReserve())
+// isOfferedByNeighbor reports whether some neighbor's list has a slot in f.
+func (p *Protocol) isOfferedByNeighbor(f *Feed) bool {
+	return slices.ContainsFunc(p.neighbors, func(n neighbor) bool { return n.offersSlot(f) })
 }
 
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
@@ -288,17 +283,14 @@ func (p *Protocol) place(f *Feed, l *network.Link, slot time.Duration, parentDep
 	p.ReconcileFeed(f)
 }
 
-// HandleNewNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
+// HandleNewNeighbor moves the feeds that waited for l to it, and sends it the feed list.
 func (p *Protocol) HandleNewNeighbor(l *network.Link) {
-	var feeds []*Feed
 	for _, entry := range p.feeds.Entries {
 		if f := FeedOf(entry.Feed); f.Placed == l {
 			p.ReconcileFeed(f)
-		} else if f.hasQueried && p.needsParent(f) {
-			feeds = append(feeds, f)
 		}
 	}
-	p.querySlots(l, feeds)
+	p.greetNeighbor(l)
 }
 
 // hasExclusiveLink reports whether the link to f's placed parent would close without f.
@@ -307,21 +299,19 @@ func (p *Protocol) hasExclusiveLink(f *Feed) bool {
 	return f.IsPlaced() && !f.IsFirstHopRelay && l.SubscriptionCount == 1 && p.Now >= l.PinnedUntil && !l.IsKeptForOverlay()
 }
 
-// querySlots asks l for slots in the unplaced feeds and, at growing intervals, in those whose own link it could replace.
-func (p *Protocol) querySlots(l *network.Link, unplaced []*Feed) {
-	if !l.IsUsable() || l.Via != nil || l.IsMobile || l.IsAvoided(p.Now) || (p.network.Role != network.RoleLeaf && !p.hasFewLeaves() && l.DeclaredRole != network.RoleLeaf) {
-		return
+// isBetterSlot reports whether placed feed f should move to slot at l: that closes a link, or is much earlier.
+func (p *Protocol) isBetterSlot(f *Feed, l *network.Link, slot time.Duration) bool {
+	if !f.IsPlaced() || f.IsFirstHopRelay || p.isDirect(f) {
+		return false
 	}
-	feeds := slices.Clip(unplaced)
-	if p.Now >= l.RequeryAt {
-		l.PostponeQuery(p.Now + p.AddJitter(min(max(requeryFactor*(p.Now-l.ReadyAt), minRequeryInterval), maxRequeryInterval)))
-		for _, entry := range p.feeds.Entries {
-			if f := FeedOf(entry.Feed); f.Parent != l && p.hasExclusiveLink(f) {
-				feeds = append(feeds, f)
-			}
-		}
-	}
-	if len(feeds) == 0 {
+	savesLink := p.hasExclusiveLink(f) && (l.SubscriptionCount > 0 || l.IsKeptForOverlay())
+	return (savesLink && slot <= addPercent(f.frontier, reuseSlack)) || slot < f.Node.GetArrival()-f.frontier*minGain/100
+}
+
+// querySlots asks l for slots in the unplaced feeds, and for better ones in the placed feeds.
+func (p *Protocol) querySlots(l *network.Link, unplaced, placed []*Feed) {
+	feeds := slices.Concat(unplaced, placed)
+	if len(feeds) == 0 || !l.IsUsable() || l.IsAvoided(p.Now) {
 		return
 	}
 	w := network.NewWriter()
@@ -346,8 +336,7 @@ func (p *Protocol) HandleSlotOffer(l *network.Link, r *wire.Reader) {
 			continue
 		}
 		isEarlier := f.Placed != nil && slot < addPercent(f.placedSlot, -minOfferGain) && p.Now-f.parentSince < searchTimeout
-		savesLink := p.hasExclusiveLink(f) && (l.SubscriptionCount > 0 || l.IsKeptForOverlay())
-		if (p.needsParent(f) || isEarlier || savesLink) && (!f.Node.HasPlacedChild() || (depth < f.Depth && slot <= f.Node.GetArrival())) {
+		if (p.needsParent(f) || isEarlier || p.isBetterSlot(f, l, slot)) && (!f.Node.HasPlacedChild() || (depth < f.Depth && slot <= f.Node.GetArrival())) {
 			p.place(f, l, slot, depth, false)
 		}
 	}

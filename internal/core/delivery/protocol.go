@@ -21,6 +21,10 @@ type Protocol struct {
 	uplinkLoad   float64
 	uplinkLoadAt wire.Time
 
+	neighbors []neighbor
+	// listReceivedAt is when the last feed list arrived.
+	listReceivedAt wire.Time
+
 	deltaPublications []*deltaPublication
 }
 

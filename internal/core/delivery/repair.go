@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -91,7 +93,7 @@ func (p *Protocol) scheduleRepair(f *Feed, previousDueAt wire.Time) {
 
 // probeQuietParent pings f's parent if a crash since its last packet would delay enough watchers.
 func (p *Protocol) probeQuietParent(f *Feed) {
-	if f.probeAt = 0; f.Parent == nil || p.isDirect(f) {
+	if f.probeAt = 0; f.Parent == nil || p.isDirect(f) || f.Standby != nil {
 		return
 	}
 	silence, silentCount := p.Now-f.Parent.GetHeardTime(), 0
@@ -149,6 +151,26 @@ func (p *Protocol) repairFeed(f *Feed) {
 		f.RepairAt += f.getRepairStagger()
 	}
 	f.repairCount = min(f.repairCount+1, 100)
+}
+
+// isOutdatedUpdate reports whether n tells of a successful request after the last one that f knows, although received
+// is an earlier record or repeats the provider's statement. Its sender then withholds the result, or has missed it.
+func (f *Feed) isOutdatedUpdate(received *record.Record, n *feed.Notice) bool {
+	if f.Announcement == nil || n.Failure != driver.StatusLive || n.CheckedAt <= f.Notice.CheckedAt+feed.ConfirmationSpacing {
+		return false
+	}
+	order := received.Compare(f.Record)
+	return order < 0 || (order == 0 && received.AsOf != 0 && received.AsOf <= f.Announcement.AsOf)
+}
+
+// bypassOutdatedParent takes a backup at once, because the parent answers pings. The provider may
+// be the cause, so the small subtrees of a large tree leave it to their standbys and the staggered repair.
+func (p *Protocol) bypassOutdatedParent(f *Feed) {
+	if f.Backup == nil && f.SumWeights() > 0 && f.getRepairStagger() == 0 && !p.network.IsCongested() && p.network.TakeRepairToken() {
+		f.parentStalledAt = p.Now
+		p.SetBackup(f, p.selectBackup(f), p.Now+MaxRepairInterval)
+		p.feeds.Schedule(f.AsFeed())
+	}
 }
 
 // takeParentChangeToken reports whether f may leave its parent now. Leaving one that still works can wait.

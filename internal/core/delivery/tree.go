@@ -33,6 +33,7 @@ type subscription struct {
 	Parent      *network.Link
 	parentSince wire.Time
 	placement
+	standbyState
 	gate *searchGate
 	// Backup is a second parent, kept until backupUntil or until the parent delivers.
 	Backup      *network.Link
@@ -189,9 +190,16 @@ func (p *Protocol) changeParent(f *Feed, parent *network.Link) {
 	if parent == f.Backup {
 		f.Backup = nil
 	}
+	if f.parentMissCount, f.parentCheckAt, f.standbyReviewedAt = 0, 0, 0; parent == f.Standby || parent == nil {
+		p.dropStandby(f)
+	}
 	if parent != nil {
 		if p.SendSubscribe(f, parent); f.IsPlaced() && !f.HasChildren() {
 			p.sendEntry(f)
+		}
+		if f.Standby == nil && !f.IsPlaced() {
+			// A neighbor that has the feed is closer than the first carrier on the route.
+			p.reviewStandby(f)
 		}
 		if f.RepairAt == 0 {
 			f.RepairAt = p.Now + 2*p.GetBackupDelay() + p.getTransferTime(f)
@@ -215,6 +223,9 @@ func (p *Protocol) SetBackup(f *Feed, backup *network.Link, until wire.Time) {
 	}
 	f.Backup, f.backupUntil = backup, until
 	if backup != nil {
+		if backup == f.Standby {
+			p.dropStandby(f)
+		}
 		p.SendSubscribe(f, backup)
 		p.scheduleReview(f, until)
 	}
@@ -338,6 +349,7 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 		f.SetGroupLevel(min(r.GetByte(), batch.MaxLevel))
 	}
 	f.Node.SetChild(child)
+	f.removeStandbyChild(l)
 	if child.IsPlaced && f.Placed == l && p.ID > l.Peer {
 		// The two have chosen each other.
 		p.dropPlacement(f, true)
@@ -382,8 +394,13 @@ func (p *Protocol) UpdateChild(l *network.Link) {
 // RemoveChild ends all subscriptions of a closed link.
 func (p *Protocol) RemoveChild(l *network.Link) {
 	for _, entry := range p.feeds.Entries {
-		FeedOf(entry.Feed).Node.RemoveChild(l)
+		f := FeedOf(entry.Feed)
+		f.Node.RemoveChild(l)
+		if f.removeStandbyChild(l); f.Standby == l {
+			f.Standby, f.standbyReviewedAt = nil, 0
+		}
 	}
+	p.removeNeighbor(l)
 	p.network.RecordRouteChange()
 }
 
@@ -402,11 +419,12 @@ func (p *Protocol) sendUnsubscribe(id wire.FeedID, l *network.Link) {
 	p.network.Send(l, network.Message{Kind: wire.MsgUnsubscribe, Head: w.Bytes})
 }
 
-// HandleUnsubscribe removes the sender from a feed's children.
+// HandleUnsubscribe removes the sender from a feed's children and standby children.
 func (p *Protocol) HandleUnsubscribe(l *network.Link, r *wire.Reader) {
 	if f := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))); f != nil {
-		f.Node.RemoveChild(l)
-		p.recordChildChange(f)
+		if f.removeStandbyChild(l); f.Node.RemoveChild(l) {
+			p.recordChildChange(f)
+		}
 	}
 }
 

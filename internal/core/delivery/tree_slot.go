@@ -84,14 +84,18 @@ func (p *Protocol) IsSlowFor(f *Feed) bool {
 	return f.IsLarge() && p.getCopyTime(f) > max(p.network.Transport.GetTypicalRoundTrip()/2, minSlowCopyTime) && p.network.Transport.GetUplinkRate() < maxSlowUplinkRate
 }
 
+// getCopyLoad returns the fraction of the uplink that one child of f fills.
+func (p *Protocol) getCopyLoad(f *Feed) float64 {
+	return float64(p.getCopyTime(f)) / float64(f.GetUpdateInterval())
+}
+
 // getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
 func (p *Protocol) getUplinkLoad(added *Feed) float64 {
-	getLoad := func(f *Feed) float64 { return float64(p.getCopyTime(f)) / float64(f.GetUpdateInterval()) }
 	if p.Now-p.uplinkLoadAt >= driver.TickInterval {
 		p.uplinkLoad, p.uplinkLoadAt = 0, p.Now
 		for _, entry := range p.feeds.Entries {
-			if count := len(FeedOf(entry.Feed).Node.ListChildren()); count > 0 {
-				p.uplinkLoad += float64(count) * getLoad(FeedOf(entry.Feed))
+			if f := FeedOf(entry.Feed); f.HasChildren() || len(f.standbyChildren) > 0 {
+				p.uplinkLoad += float64(len(f.Node.ListChildren())+len(f.standbyChildren)) * p.getCopyLoad(f)
 			}
 		}
 	}
@@ -102,7 +106,7 @@ func (p *Protocol) getUplinkLoad(added *Feed) float64 {
 			addedCount -= driver.CompareBools(!c.IsPlaced, false)
 		}
 	}
-	return p.uplinkLoad + float64(addedCount)*getLoad(added)
+	return p.uplinkLoad + float64(addedCount)*p.getCopyLoad(added)
 }
 
 // GetUpdateInterval returns about the time between f's updates.

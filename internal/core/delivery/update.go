@@ -28,6 +28,8 @@ type hop struct {
 	popularity uint8
 	// depth is the sender's number of hops from a holder.
 	depth uint8
+	// branch is the sender's getBranch.
+	branch uint8
 	// hasFirstHopRelayVacancy is set only if isFromRoot.
 	isFromRoot, hasFirstHopRelayVacancy bool
 }
@@ -40,13 +42,13 @@ func (p *Protocol) PutUpdateHead(w *wire.Writer, f *Feed, n *feed.Notice, origin
 	feed.PutNotice(w, &sent)
 	w.PutDuration(originAt - sent.CheckedAt)
 	tree.PutTime(w, f.frontier)
-	w.PutRaw([]byte{f.Popularity, f.Depth})
+	w.PutRaw([]byte{f.Popularity, f.Depth, p.getBranch(f)})
 	w.PutFlags(f.Root != nil, p.hasFirstHopRelayVacancy(f, false))
 }
 
 func (p *Protocol) getUpdateHead(l *network.Link, r *wire.Reader) (wire.FeedID, feed.Notice, hop) {
 	id, n := wire.FeedID(r.GetUint64()), p.feeds.GetNotice(r, l.GetClockOffset())
-	last := hop{originAt: n.CheckedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), network.MaxHops)}
+	last := hop{originAt: n.CheckedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), network.MaxHops), branch: r.GetByte()}
 	r.GetFlags(&last.isFromRoot, &last.hasFirstHopRelayVacancy)
 	return id, n, last
 }
@@ -128,7 +130,7 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 		return
 	}
 	f := FeedOf(p.feeds.GetPublic(id))
-	if f == nil || (l != f.Parent && l != f.Backup) {
+	if f == nil || (l != f.Parent && l != f.Backup && l != f.Standby) {
 		p.sendUnsubscribe(id, l)
 		return
 	}
@@ -139,10 +141,17 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 		return
 	}
 	order := record.Compare(f.Record)
+	if order >= 0 {
+		f.recordCopy(l)
+	}
+	isOutdated := f.isOutdatedUpdate(record, &n)
+	if l == f.Parent && isOutdated {
+		p.bypassOutdatedParent(f)
+	}
 	if l == f.Parent && order >= 0 {
 		p.recordHop(f, last, record.HasContent || !f.IsLarge())
 	}
-	if isFirst := order > 0 || (order == 0 && f.Announcement != nil && record.AsOf > f.Announcement.AsOf); !f.isParentUnderTest(l, record) &&
+	if isFirst := order > 0 || (order == 0 && f.Announcement != nil && record.AsOf > f.Announcement.AsOf); l != f.Standby && !isOutdated && !f.isParentUnderTest(l, record) &&
 		(isFirst || (order == 0 && p.Now-f.AcceptedAt < p.GetBackupDelay())) {
 		p.recordDelivery(f, l, isFirst)
 	}
@@ -168,7 +177,9 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 
 // recordHop takes in the parent's description of the tree. isSample is false for an announcement that is much faster than its content.
 func (p *Protocol) recordHop(f *Feed, last hop, isSample bool) {
-	f.hasFirstHopRelayVacancy = last.hasFirstHopRelayVacancy
+	if f.hasFirstHopRelayVacancy = last.hasFirstHopRelayVacancy; last.branch != f.parentBranch {
+		f.parentBranch, f.standbyReviewedAt = last.branch, 0
+	}
 	if f.frontier, f.Popularity, f.isParentRoot = last.frontier, last.popularity, last.isFromRoot; p.isDirect(f) || f.IsFirstHopRelay {
 		return
 	}
@@ -228,7 +239,10 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 		order = 1
 	}
 	if origin == driver.OriginPeer || p.Options.Config.Delivery == driver.DeliveryStandingPull {
-		p.forwardUpdate(f, source, order > 0, originAt)
+		if p.forwardUpdate(f, source, order > 0, originAt); order > 0 {
+			p.sendStandbyCopies(f, source, originAt)
+			p.countMisses(f, source)
+		}
 	}
 	f.AcceptedAt = p.Now
 	p.display.UpdateDisplay(f.AsDisplay(), origin)

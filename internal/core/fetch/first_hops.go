@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
-	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
-
 	// formerFirstHopRelayTimeout lets the first-hop relays move to a new root before the members forget them.
 	formerFirstHopRelayTimeout = 15 * time.Second
 )
@@ -32,8 +30,24 @@ func (p *Protocol) setHolderView(f *Feed, view HolderView) {
 	e.knownFirstHopRelays = slices.DeleteFunc(e.knownFirstHopRelays, func(t firstHopRelay) bool {
 		return slices.Contains(view.firstHopRelays, t.Peer) || p.Now-t.listedAt > formerFirstHopRelayTimeout+f.GetUpdateInterval()
 	})
+	// The listed relays go first, in the root's order, which is heaviest first.
+	known := make([]firstHopRelay, 0, len(view.firstHopRelays)+len(e.knownFirstHopRelays))
 	for _, peer := range view.firstHopRelays {
-		e.knownFirstHopRelays = driver.AppendBounded(e.knownFirstHopRelays, firstHopRelay{wire.Address{Peer: peer, Gateway: view.holders[0]}, p.Now}, delivery.MaxListedFirstHopRelays)
+		known = append(known, firstHopRelay{wire.Address{Peer: peer, Gateway: view.holders[0]}, p.Now})
+	}
+	known = append(known, e.knownFirstHopRelays...)
+	e.knownFirstHopRelays = known[:min(len(known), delivery.MaxListedFirstHopRelays)]
+}
+
+// MaintainFirstHopLinks runs on each tick. It dials the root and the first-hop relays that a member has no link to, so
+// that a change of either, a refusal or a lack of repair tokens does not last until after the member's next request.
+func (p *Protocol) MaintainFirstHopLinks() {
+	for _, entry := range p.feeds.Entries {
+		if f := FeedOf(entry.Feed); f.IsConfirmedMember() && len(f.Election.firstHopRelays) > 0 && len(f.Election.holders) > 0 && !p.network.IsCongested() {
+			root := f.Election.holders[0]
+			p.pinLink(f, wire.Address{Peer: root, Gateway: root}, false)
+			p.linkToFirstHopRelays(f)
+		}
 	}
 }
 

@@ -143,6 +143,7 @@ func (t *Transport) Flush() {
 		hasSent = t.sendFragmentOf(false) || hasSent
 	}
 	t.pumpBulk()
+	t.flushIdle()
 }
 
 // sendBundle sends the first message of queue whose link is not backlogged, in one packet with the

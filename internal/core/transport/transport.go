@@ -71,10 +71,12 @@ type Transport struct {
 	unacknowledged            []unacknowledged
 	uplinkFreeAt              wire.Time
 	pumpAt                    wire.Time // When the uplink has room for the fragments that wait.
+	idleAt                    wire.Time // When it has room for the messages in idle.
 	uplink                    uplink
 	buffer                    []byte
 	bulk                      []*bulkTransfer
 	overlay, control, updates []queuedMessage
+	idle                      []queuedMessage
 	inFlightBytes             int
 	window                    float64
 	intervalStart             wire.Time
@@ -88,14 +90,14 @@ type Transport struct {
 
 // Init prepares t. All times passed to it are later than a minute, so that zero means "unset".
 func (t *Transport) Init(handler Handler, now wire.Time) {
-	t.handler, t.now, t.window, t.pumpAt = handler, now, initialWindow, wire.Never
+	t.handler, t.now, t.window, t.pumpAt, t.idleAt = handler, now, initialWindow, wire.Never, wire.Never
 }
 
 // SetTime advances the clock. It precedes the other calls of one event.
 func (t *Transport) SetTime(now wire.Time) { t.now = now }
 
 // GetDeadline returns the time at which RunTimers and Flush are due.
-func (t *Transport) GetDeadline() wire.Time { return min(t.deadline, t.checkAt, t.pumpAt) }
+func (t *Transport) GetDeadline() wire.Time { return min(t.deadline, t.checkAt, t.pumpAt, t.idleAt) }
 
 // RunTimers retransmits, probes and grades what is due.
 func (t *Transport) RunTimers() {
@@ -157,7 +159,7 @@ func (t *Transport) DiscardQueued() {
 		t.discardLink(l)
 		l.waitingSince, l.checkAt, l.timeoutCount, l.isSilent = 0, 0, 0, false
 	}
-	t.overlay, t.control, t.updates = nil, nil, nil
+	t.overlay, t.control, t.updates, t.idle = nil, nil, nil, nil
 	t.updateDeadline()
 }
 

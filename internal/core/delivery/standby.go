@@ -1,0 +1,220 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// A standby is a second parent: a neighbor in another branch of the tree, which sends a copy of each new version when its
+// uplink is idle. It hides a lost packet, a failed parent and a long route at once, and needs no new link. It is not
+// part of the tree: it counts no weight, keeps nobody subscribed and is not acknowledged, so it cannot close a loop.
+const (
+	// maxStandbyLoad is the fraction of the uplink up to which a peer takes more standby children.
+	maxStandbyLoad = 0.2
+	// maxMissCount consecutive versions without a copy end a subscription to a standby or a placed parent.
+	maxMissCount = 3
+)
+
+// standbyState is a peer's second source of a feed, and the neighbors whose second source it is.
+type standbyState struct {
+	// Standby is the link to the second source, or nil.
+	Standby         *network.Link
+	standbyChildren []*network.Link
+	// standbyReviewedAt is when the neighbors' lists were last compared, or zero if that is due.
+	standbyReviewedAt wire.Time
+	// parentCheckAt is when the parent is probed unless it has sent the version that the standby has, or zero.
+	parentCheckAt wire.Time
+	// The counts are of the versions accepted since the last copy from each.
+	standbyMissCount, parentMissCount uint8
+	// parentBranch is the branch that the parent last named.
+	parentBranch uint8
+}
+
+// getBranch returns the tag of the peer from which this one's copies of f descend, among those that the fetchers send to.
+func (p *Protocol) getBranch(f *Feed) uint8 {
+	if p.isDirect(f) || f.IsFirstHopRelay {
+		return uint8(p.ID >> 8)
+	}
+	return f.parentBranch
+}
+
+// computeStandbySlot returns when the copy for one more standby child would arrive.
+func (p *Protocol) computeStandbySlot(f *Feed) time.Duration {
+	position := len(f.Node.ListChildren()) + len(f.standbyChildren) + 1
+	return f.Node.GetArrival() + p.network.Transport.GetTypicalRoundTrip()/2 + time.Duration(position)*p.getCopyTime(f)
+}
+
+// mayServeStandby reports whether this peer has f and the uplink for one more second copy of it.
+func (p *Protocol) mayServeStandby(f *Feed) bool {
+	return f.Announcement != nil && f.IsCarried() && !f.IsLarge() && !p.IsLiteral() && !p.Options.IsMobile && !p.Options.IsReceiveOnly &&
+		!p.network.Transport.IsSlow() && p.getUplinkLoad(f) <= maxStandbyLoad
+}
+
+// needsStandby reports whether a second copy of f would shorten a wait that matters. The wait for a blind feed's poll is far longer.
+func (p *Protocol) needsStandby(f *Feed) bool {
+	return f.Parent != nil && f.SumWeights() > 0 && !f.IsLarge() && !p.IsLiteral() && !p.isDirect(f) && !f.IsFirstHopRelay &&
+		(f.Announcement == nil || f.Descriptor.Contract.Timing != record.TimingNone)
+}
+
+// rateStandby returns when the copy of n would arrive, or tree.NoSlot if n cannot be f's standby.
+func (p *Protocol) rateStandby(f *Feed, n *neighbor) time.Duration {
+	l, listing := n.link, n.listings.Find(f.ID)
+	if listing == nil || (!listing.OffersStandby && l != f.Standby) || (listing.Branch == f.parentBranch && f.IsPlaced()) ||
+		l == f.Parent || l == f.Backup || !l.IsUsable() || l.IsAvoided(p.Now) || f.HasChild(l) {
+		return tree.NoSlot
+	}
+	return listing.GetSlot()
+}
+
+// reviewStandby takes the neighbor with the earliest copy as f's standby, unless the present one is less than a hop later.
+func (p *Protocol) reviewStandby(f *Feed) {
+	f.standbyReviewedAt = p.Now
+	var best *network.Link
+	bestSlot := tree.NoSlot
+	if p.needsStandby(f) {
+		for index := range p.neighbors {
+			n := &p.neighbors[index]
+			slot := p.rateStandby(f, n)
+			if n.link == f.Standby && slot < tree.NoSlot {
+				slot -= p.network.Transport.GetTypicalRoundTrip() / 2
+			}
+			if slot < bestSlot {
+				best, bestSlot = n.link, slot
+			}
+		}
+	}
+	if best == f.Standby {
+		return
+	}
+	p.dropStandby(f)
+	if best != nil && !p.network.IsCongested() {
+		f.Standby = best
+		p.sendStandbyMessage(f.ID, best, false, f.Record)
+	}
+}
+
+// dropStandby ends the subscription to f's standby, if there is one.
+func (p *Protocol) dropStandby(f *Feed) {
+	if l := f.Standby; l != nil && l.IsUsable() && l != f.Parent && l != f.Backup {
+		p.sendUnsubscribe(f.ID, l)
+	}
+	f.Standby, f.standbyMissCount = nil, 0
+}
+
+// excludeStandby follows the loss of l as f's standby. It looks for another, and passes over l until its next list.
+func (p *Protocol) excludeStandby(f *Feed, l *network.Link) {
+	if listing := p.openNeighbor(l).listings.Find(f.ID); listing != nil {
+		listing.OffersStandby = false
+	}
+	p.reviewStandby(f)
+}
+
+// ReviewStandbys runs on each tick.
+func (p *Protocol) ReviewStandbys() {
+	for _, entry := range p.feeds.Entries {
+		f := FeedOf(entry.Feed)
+		if f.standbyReviewedAt <= p.listReceivedAt || (f.Standby != nil && (!f.Standby.IsUsable() || !p.needsStandby(f))) {
+			p.reviewStandby(f)
+		}
+	}
+}
+
+// sendStandbyMessage sends a refusal, or a request for the versions after known, which may be nil.
+func (p *Protocol) sendStandbyMessage(id wire.FeedID, l *network.Link, isRefusal bool, known *record.Record) {
+	w := network.NewWriter()
+	w.PutUint64(uint64(id))
+	if w.PutFlags(isRefusal, known != nil); known != nil {
+		known.GetPosition().Encode(&w)
+	}
+	p.network.Send(l, network.Message{Kind: wire.MsgStandby, Head: w.Bytes})
+}
+
+// HandleStandby takes in a request to be a neighbor's standby, or the refusal of this peer's own.
+func (p *Protocol) HandleStandby(l *network.Link, r *wire.Reader) {
+	id := wire.FeedID(r.GetUint64())
+	var isRefusal, hasRecord bool
+	var known record.Position
+	if r.GetFlags(&isRefusal, &hasRecord); hasRecord {
+		known = record.DecodePosition(r)
+	}
+	switch f := FeedOf(p.feeds.GetPublic(id)); {
+	case r.HasFailed:
+	case isRefusal:
+		if f != nil && f.Standby == l {
+			f.Standby = nil
+			p.excludeStandby(f, l)
+		}
+	case f == nil || !p.mayServeStandby(f) || f.Parent == l:
+		p.sendStandbyMessage(id, l, true, nil)
+	case !slices.Contains(f.standbyChildren, l):
+		f.standbyChildren = append(f.standbyChildren, l)
+		p.uplinkLoad += p.getCopyLoad(f)
+		if !hasRecord || f.Record.GetPosition().Compare(known) > 0 {
+			p.sendUpdate(f, l, p.buildCatchUp(f, true))
+		}
+	}
+}
+
+func (f *Feed) removeStandbyChild(l *network.Link) {
+	f.standbyChildren = slices.DeleteFunc(f.standbyChildren, func(other *network.Link) bool { return other == l })
+}
+
+// sendStandbyCopies sends a new version to the standby children, behind all other packets.
+func (p *Protocol) sendStandbyCopies(f *Feed, source *network.Link, originAt wire.Time) {
+	if len(f.standbyChildren) == 0 || f.IsLarge() {
+		return
+	}
+	m := p.buildUpdate(f, true, originAt)
+	for _, l := range f.standbyChildren {
+		if l != source && l.IsUsable() && !f.HasChild(l) && m.Record != nil && m.Size() <= network.MaxBodyBytes {
+			p.network.Transport.SendWhenIdle(&l.Link, m.ToTransport())
+		}
+	}
+}
+
+// recordCopy notes that l has sent a version that is not older than f's.
+func (f *Feed) recordCopy(l *network.Link) {
+	switch l {
+	case f.Parent:
+		f.parentMissCount, f.parentCheckAt = 0, 0
+	case f.Standby:
+		f.standbyMissCount = 0
+	}
+}
+
+// countMisses follows a new version from source. Either parent would hide the failure of the other, so each has to keep sending.
+func (p *Protocol) countMisses(f *Feed, source *network.Link) {
+	switch {
+	case f.Standby == nil || source == nil:
+	case source != f.Standby:
+		if f.standbyMissCount++; f.standbyMissCount > maxMissCount {
+			l := f.Standby
+			p.dropStandby(f)
+			p.excludeStandby(f, l)
+		}
+	case f.Parent != nil:
+		f.parentMissCount++
+		f.parentCheckAt = p.Now + p.getOverdueMargin()
+	}
+}
+
+// checkParent runs when the parent has not sent a version that the standby has.
+func (p *Protocol) checkParent(f *Feed) {
+	switch f.parentCheckAt = 0; {
+	case f.Parent == nil:
+	case f.parentMissCount <= 1:
+		if p.Now-f.Parent.GetHeardTime() > p.getOverdueMargin() {
+			p.network.ProbeLink(f.Parent)
+		}
+	case f.parentMissCount > maxMissCount && f.IsPlaced():
+		p.dropPlacement(f, true)
+	case !p.network.IsCongested() && p.network.TakeRepairToken():
+		f.parentMissCount = min(f.parentMissCount, maxMissCount)
+		p.SendSubscribe(f, f.Parent)
+	}
+}

@@ -1,0 +1,38 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// Nothing overtakes a packet in the driver's queue, so optional packets wait here until that is almost empty.
+const (
+	// maxIdleQueueDelay is what they may add to the delay of a later packet.
+	maxIdleQueueDelay = 12 * time.Millisecond
+	// idleMessageLifetime is the wait after which one is dropped.
+	idleMessageLifetime = 500 * time.Millisecond
+)
+
+// SendWhenIdle transmits a one-packet message once, when no other packet waits. It drops m if the uplink stays busy.
+func (t *Transport) SendWhenIdle(l *Link, m Message) { t.enqueue(&t.idle, l, m, 0) }
+
+// flushIdle sends the messages of SendWhenIdle that the uplink has room for.
+func (t *Transport) flushIdle() {
+	doneCount := 0
+	for t.idleAt = wire.Never; doneCount < len(t.idle); doneCount++ {
+		q := &t.idle[doneCount]
+		if t.now-q.queuedAt > idleMessageLifetime || q.link.isBacklogged() || !t.HasRoom() {
+			continue
+		}
+		if t.uplinkFreeAt-t.now > maxIdleQueueDelay {
+			t.idleAt = t.uplinkFreeAt - maxIdleQueueDelay/4
+			break
+		}
+		t.SendOnce(q.link, q.Message)
+	}
+	if t.idle = slices.Delete(t.idle, 0, doneCount); len(t.idle) == 0 && cap(t.idle) > 8 {
+		t.idle = nil
+	}
+}
