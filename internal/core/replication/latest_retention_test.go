@@ -25,7 +25,15 @@ func newSpareNetwork(t *testing.T, seed uint64) (*coretest.Network, *core.Descri
 		disks[index].Start(n, driver.Options{})
 	}
 	n.Run(20 * time.Second)
-	for index := 0; ; index++ {
+	for index := 1; ; index++ {
+		if index%1000 == 0 {
+			// With some ids, no feed has the volatile tabs as its closest three.
+			disk := disks[index/1000%len(disks)]
+			disk.Tab.Call(disk.Tab.Peer.Close)
+			disk.Tab.IsStopped = true
+			disk.Start(n, driver.Options{})
+			n.Run(20 * time.Second)
+		}
 		descriptor := coretest.NewDescriptor(fmt.Sprint("feed", index))
 		closest := n.ListClosestTabs(descriptor.ComputeID("test"))
 		if !slices.ContainsFunc(closest[:driver.HolderCount], func(tab *coretest.Tab) bool { return !tab.Peer.Env.IsVolatile }) {
