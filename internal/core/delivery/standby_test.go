@@ -1,0 +1,170 @@
+package delivery_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+)
+
+// standbyMesh is a mesh without loss in which child has both a parent and a standby, of which neither is the root.
+type standbyMesh struct {
+	*coretest.Network
+	descriptor             *core.Descriptor
+	id                     core.FeedID
+	child, parent, standby *coretest.Tab
+}
+
+func getFeed(tab *coretest.Tab, id core.FeedID) *delivery.Feed {
+	return delivery.FeedOf(tab.Peer.Feeds.GetPublic(id))
+}
+
+func newStandbyMesh(t *testing.T) *standbyMesh {
+	m := &standbyMesh{Network: coretest.NewNetwork(t, 40), descriptor: coretest.NewDescriptor("eth")}
+	m.Loss, m.id = 0, m.SubscribeAll(m.descriptor)
+	m.Run(70 * time.Second)
+	for _, tab := range m.Tabs {
+		f := getFeed(tab, m.id)
+		if f.Standby == nil || f.HasChildren() || slices.Contains(m.ListMembers(m.ListRoots(m.id)[0], m.id), tab) {
+			continue
+		}
+		m.child, m.parent, m.standby = tab, m.FindTab(f.Parent.Peer), m.FindTab(f.Standby.Peer)
+		if source := getFeed(m.standby, m.id); getFeed(m.parent, m.id).Root == nil && source.Root == nil && source.Parent.Peer != f.Parent.Peer {
+			return m
+		}
+	}
+	t.Fatal("no tab has a standby and a parent below the root, expected one")
+	return nil
+}
+
+// measureLag returns the longest time for which the child lacks a version that the root has, in the next versionCount versions.
+func (m *standbyMesh) measureLag(versionCount int) (longest time.Duration) {
+	const step = 10 * time.Millisecond
+	root, lag := getFeed(m.ListRoots(m.id)[0], m.id), time.Duration(0)
+	for end := m.Now + time.Duration(versionCount)*m.descriptor.Contract.Period; m.Now < end; m.Run(step) {
+		if lag += step; m.child.Values[m.id].Record.Version >= root.Record.Version {
+			lag = 0
+		}
+		longest = max(longest, lag)
+	}
+	return longest
+}
+
+// maxStandbyLag is three hops. A repair takes over a second.
+const maxStandbyLag = 3*coretest.Latency + 50*time.Millisecond
+
+func withholdRecords(tab *coretest.Tab) {
+	tab.Peer.SetFaults(driver.Faults{RewriteRecord: func(core.FeedID, []byte) []byte { return nil }})
+}
+
+func TestStandbyHidesTheFailureOfAParent(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(m *standbyMesh){
+		"crash":    func(m *standbyMesh) { m.parent.IsStopped = true },
+		"close":    func(m *standbyMesh) { m.parent.Call(m.parent.Peer.Close); m.parent.IsStopped = true },
+		"withhold": func(m *standbyMesh) { withholdRecords(m.parent) },
+		"cut": func(m *standbyMesh) {
+			m.IsCut = func(from, to *coretest.Tab) bool { return from == m.parent && to == m.child }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newStandbyMesh(t)
+			fail(m)
+			if lag := m.measureLag(4); lag > maxStandbyLag {
+				t.Errorf("the child was %v behind the root, expected at most %v", lag, maxStandbyLag)
+			}
+			if parent := getFeed(m.child, m.id).Parent; name != "withhold" && parent.Peer == m.parent.Peer.ID() {
+				t.Error("the child keeps its failed parent after 4 versions, expected another")
+			}
+		})
+	}
+}
+
+func TestFailedStandbyIsReplacedAndDelaysNothing(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(m *standbyMesh){
+		"crash":    func(m *standbyMesh) { m.standby.IsStopped = true },
+		"withhold": func(m *standbyMesh) { withholdRecords(m.standby) },
+		"corrupt": func(m *standbyMesh) {
+			m.standby.Peer.SetFaults(driver.Faults{RewriteRecord: func(_ core.FeedID, encoded []byte) []byte {
+				corrupted := slices.Clone(encoded)
+				corrupted[len(corrupted)-1] ^= 1
+				return corrupted
+			}})
+		},
+		"unsubscribe": func(m *standbyMesh) { m.standby.Call(func(now core.Time) { m.standby.Peer.Unsubscribe(now, m.id) }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newStandbyMesh(t)
+			usualLag := m.measureLag(3)
+			fail(m)
+			if lag := m.measureLag(6); lag > max(usualLag+2*coretest.Latency, maxStandbyLag) {
+				t.Errorf("the child was %v behind the root, and %v before the failure; expected at most two hops more", lag, usualLag)
+			}
+			isCarried := name == "unsubscribe" && getFeed(m.standby, m.id) != nil && getFeed(m.standby, m.id).IsCarried()
+			if l := getFeed(m.child, m.id).Standby; l != nil && l.Peer == m.standby.Peer.ID() && !isCarried {
+				t.Error("the child keeps its failed standby after 6 versions, expected another or none")
+			}
+		})
+	}
+}
+
+func TestChildOfAPausedStandbyAndParentRecovers(t *testing.T) {
+	t.Parallel()
+	m := newStandbyMesh(t)
+	m.PauseTabs(8*time.Second, m.parent, m.standby)
+	m.RequireLive([]*coretest.Tab{m.child}, m.descriptor)
+	m.Run(10 * time.Second)
+	m.RequireLive(m.Tabs, m.descriptor)
+}
+
+func TestFalseFeedListCostsOneRequest(t *testing.T) {
+	t.Parallel()
+	m := newStandbyMesh(t)
+	index := slices.IndexFunc(m.child.Peer.Network.Links.All, func(l *network.Link) bool {
+		return l.IsUsable() && l.Peer != m.parent.Peer.ID() && l.Peer != m.standby.Peer.ID()
+	})
+	liar := m.FindTab(m.child.Peer.Network.Links.All[index].Peer)
+	// A receive-only tab refuses each request.
+	liar.Peer.Env.Options.IsReceiveOnly = true
+	var w wire.Writer
+	(&tree.Listing{Prefix: tree.GetPrefix(m.id), Branch: 7, OffersSlot: true, OffersStandby: true}).Encode(&w)
+	coretest.FloodTab(liar, m.child, 1, func(int) network.Message { return network.Message{Kind: wire.MsgFeedList, Head: w.Bytes} })
+	requestCount := 0
+	m.OnPacket = func(from, to *coretest.Tab, packet []byte) {
+		if from == m.child && to == liar && wire.MessageType(packet[0]) == wire.MsgStandby {
+			requestCount++
+		}
+	}
+	m.Run(10 * time.Second)
+	if l := getFeed(m.child, m.id).Standby; requestCount != 1 || l == nil || l.Peer == liar.Peer.ID() {
+		t.Errorf("the child sent %d requests to the false standby and has %v, expected 1 request and another standby", requestCount, l)
+	}
+}
+
+func TestPhonesListNoFeedsAndAreNoStandbys(t *testing.T) {
+	t.Parallel()
+	m := newStandbyMesh(t)
+	phone := m.AddTab(driver.Options{IsMobile: true})
+	phone.Subscribe(m.descriptor, driver.SubscribeOptions{})
+	m.Run(30 * time.Second)
+	l := phone.Peer.Network.Links.All[0]
+	var w wire.Writer
+	w.PutUint64(uint64(m.id))
+	w.PutFlags(false, false)
+	coretest.FloodTab(m.FindTab(l.Peer), phone, 1, func(int) network.Message { return network.Message{Kind: wire.MsgStandby, Head: w.Bytes} })
+	m.Run(6 * time.Second)
+	m.RequireLive([]*coretest.Tab{phone}, m.descriptor)
+	if sent := phone.Peer.Env.Stats.SentPacketsByMessage; sent[wire.MsgFeedList] != 0 || sent[wire.MsgUpdate] != 0 {
+		t.Errorf("the phone has sent %d feed lists and %d updates, expected none", sent[wire.MsgFeedList], sent[wire.MsgUpdate])
+	}
+}
