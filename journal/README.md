@@ -14,6 +14,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [excess](excess.md): a bound on what earlier updates pay for.
 - [shares](shares.md): one budget, however the mesh splits.
 - [churn-is-not-a-split](churn-is-not-a-split.md): which losses lower the share.
+- [trackers-share-the-joins](trackers-share-the-joins.md): one tracker per newcomer.
 - [unseen-requests](unseen-requests.md): requests that a member cannot have heard of.
 - [stalls](stalls.md): feeds that stop, and ninth requests.
 - [provider-recovery](provider-recovery.md): feeds resume together after an outage.

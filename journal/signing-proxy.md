@@ -101,5 +101,6 @@ Most of that heap is probably the connections that bursts have opened, each with
 Wrong guesses:
 
 - **A minimum heap would suffice.** It made cycles rarer, and no shorter. Without a collector the added p99 was 2.1 ms, so no setting reaches the target with a margin. One run each with `gcshrinkstackoff=1` and `gcstoptheworld=1` gave 8.7 ms.
-- **HTTP/2 would share system calls.** It cost 420 to 770 µs per request, and 1 ms at the median. In two of three runs of the final code requests failed, in one visibly because the provider ran out of file descriptors: `http.Transport` dials for each request that finds no free stream. A bound on concurrent dials is the next thing to try.
+- **HTTP/2 would share system calls.** It cost 420 to 770 µs per request, and 1 ms at the median. In two of three runs of the final code requests failed, in one visibly because the provider ran out of file descriptors: `http.Transport` dials for each request that finds no free stream. The proxy now keeps at most 1,024 connections to a provider. That protects the provider, and gains no time: 4.5 to 8.4 ms against 4.0 to 5.6 over HTTP/1.1.
+- **One instance per core would avoid the wake-ups between threads.** With `GOMAXPROCS=1` and 2,500 requests a second it used 326 to 340 µs per request and added 3.3, 3.9 and 185 ms. At 5,000 it was saturated, at 218 to 226 µs, which is the cost without idle time.
 - **Caching resolved feeds** was not built: parsing a request is 3 to 7% of the profile, and a cache would add to the live heap.

@@ -97,7 +97,8 @@ func measureProxy(b *testing.B, binary string, usesHTTP2 bool) {
 		server.Start()
 	}
 	providerURL, client := server.URL, server.Client()
-	client.Transport.(*http.Transport).MaxIdleConnsPerHost = 1024
+	transport := client.Transport.(*http.Transport)
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = 1024, 1024
 	if err := errors.Join(err, os.WriteFile(configPath, fmt.Appendf(nil, `{"sources":[{"key":"prices","scope":"public","feed":"{id}","url":"%s/{id}","response":{"publishedAt":"time"},`+
 		`"maxRequestsPerMinute":1000000,"proxy":{"url":"http://proxy.test","publicKey":"%x","allowedParameters":{"id":"[0-9]{1,6}"}}}]}`, providerURL, publicKey), 0o600)); err != nil {
 		b.Fatal(err)
@@ -119,6 +120,9 @@ func measureProxy(b *testing.B, binary string, usesHTTP2 bool) {
 		body := fmt.Sprintf(`{"source":"prices","feeds":[{"name":"%d","parameters":{"id":"%[1]d"}}]}`, index%*benchmarkRate)
 		return client.Post(strings.TrimSpace(proxyURL)+provider.ProxyPath, "text/plain", strings.NewReader(body))
 	}
+	// Until its first HTTP/2 connection is open, a client dials for every request.
+	measureLatencies(b, 1, sendDirect, `"price"`)
+	measureLatencies(b, 1, sendProxied, `"signature"`)
 	// Rounds of one second alternate, so that both kinds of request meet the same load of the machine.
 	measureLatencies(b, *benchmarkRate, sendDirect, `"price"`)
 	measureLatencies(b, warmUpSeconds**benchmarkRate, sendProxied, `"signature"`)
