@@ -1,7 +1,6 @@
 package delivery_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -17,9 +16,9 @@ func checkLargeFeedIsLive(t *testing.T, warmup, duration time.Duration) {
 	descriptor := &core.Descriptor{Source: "tickers", Name: "all", Contract: core.Contract{Timing: record.TimingSampled, Period: 2 * time.Second, IsUnversioned: true}}
 	for seed := range uint64(12) {
 		n := coretest.NewSeededNetwork(t, seed, 0)
-		n.Loss, n.ExtraDelay = 0, 2*time.Millisecond-coretest.Latency
+		n.Loss, n.ExtraDelay, n.ContentBytes = 0, 2*time.Millisecond-coretest.Latency, 120_000
 		n.Respond = func(*core.Descriptor) driver.FetchResult {
-			return driver.FetchResult{Content: fmt.Appendf(nil, "%0120000d", n.Now)}
+			return driver.FetchResult{Content: n.BuildContent("", uint64(n.Now))}
 		}
 		for range 4 {
 			n.AddTab(driver.Options{}).Subscribe(descriptor, driver.SubscribeOptions{})
