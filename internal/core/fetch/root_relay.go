@@ -35,8 +35,9 @@ type relayState struct {
 // mayRelyOnRoot reports whether the root is likely to get a message for f, and to copy it.
 func (p *Protocol) mayRelyOnRoot(f *Feed) bool {
 	e, next := f.Election, p.network.SelectNextHop(uint64(f.ID), 0)
-	// The members of a group have links to each other. A failure sends no version down the tree, which would show that its result was lost.
-	return !f.IsGroup() && e.Failure == driver.StatusLive && !f.Membership.isFetchingLocally && p.Now >= e.relay.directUntil && len(e.holders) > 1 && (f.Root != nil || (next != nil && !next.IsAvoided(p.Now)))
+	// The root itself would make the copies only after its request has left. The members of a group have links to each other.
+	// A failure sends no version down the tree, which would show that its result was lost.
+	return !f.IsGroup() && e.Failure == driver.StatusLive && !f.Membership.isFetchingLocally && p.Now >= e.relay.directUntil && len(e.holders) > 1 && next != nil && !next.IsAvoided(p.Now)
 }
 
 // GetAnnouncementLink returns the link over which this member expects the others' messages, or nil.
@@ -81,7 +82,10 @@ func (p *Protocol) broadcastResult(f *Feed, sent *Result, body, announcement []b
 func (p *Protocol) sendThroughRoot(f *Feed, kind wire.MessageType, body, announcement []byte) {
 	f.Election.relay.relayedAt = p.Now
 	p.recordBroadcast(f)
-	p.network.SendToRoot(f.AsFeed(), kind, p.BuildEnvelope(f, Envelope{IsForHolder: true, needsCopies: true}, body), announcement)
+	m := p.network.NewFeedMessage(kind, f.AsFeed(), p.BuildEnvelope(f, Envelope{IsForHolder: true, needsCopies: true}, body))
+	// One lost packet would keep an open request out of most ledgers if its fetcher crashed.
+	m.Record, m.IsSentTwice = announcement, f.Membership.Request != nil && kind == wire.MsgClaim
+	p.network.ForwardRouted(m)
 }
 
 // recordRelayFailure takes in what another member's message shows of the root's copies.

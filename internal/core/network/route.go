@@ -33,6 +33,8 @@ type Routed struct {
 	IsLocal bool
 	// IsInBurst marks one of many publications that the origin sends at once, and so without a second copy. It does not travel.
 	IsInBurst bool
+	// IsSentTwice marks a message that its origin may crash too soon to repeat. It does not travel.
+	IsSentTwice bool
 	// isPrivate marks a message about a private feed, which is never sent or delivered.
 	isPrivate bool
 	HopCount  uint8
@@ -304,6 +306,8 @@ func (p *Protocol) SendRoutedOver(l *Link, m *Routed) {
 	switch encoded := hop.Encode(); {
 	case m.Kind == wire.MsgPublish && m.Mode == RouteToKey && !m.IsInBurst && encoded.Size() <= MaxBodyBytes && p.Transport.HasRoom():
 		// Every watcher waits for this packet, so it is sent twice.
+		p.Transport.SendDuplicate(&l.Link, encoded.ToTransport(), p.SendNow(l, encoded))
+	case m.IsSentTwice && encoded.Size() <= MaxBodyBytes && p.Transport.HasRoom():
 		p.Transport.SendDuplicate(&l.Link, encoded.ToTransport(), p.SendNow(l, encoded))
 	case m.Kind == wire.MsgGot && encoded.Size() <= MaxBodyBytes && !p.Transport.IsUplinkFull():
 		// Long round trips fill the window although the uplink is idle, and a dropped answer costs another attempt.
