@@ -140,12 +140,14 @@ func (p *Protocol) HandleFeedList(l *network.Link, r *wire.Reader) {
 	n := p.openNeighbor(l)
 	n.listings, p.listReceivedAt = tree.DecodeListings(r), p.Now
 	var unplaced, placed []*Feed
+	// A listed slot follows the copies for standby children, which a placed child precedes.
+	standbyAllowance := p.network.Transport.GetTypicalRoundTrip() / 8
 	for _, entry := range p.feeds.Entries {
 		switch f := FeedOf(entry.Feed); {
 		case !n.offersSlot(f):
 		case p.needsParent(f):
 			unplaced = append(unplaced, f)
-		case f.Parent != l && p.isBetterSlot(f, l, n.listings.Find(f.ID).GetSlot()):
+		case f.Parent != l && p.isBetterSlot(f, l, n.listings.Find(f.ID).GetSlot()-standbyAllowance):
 			placed = append(placed, f)
 		}
 	}

@@ -12,12 +12,12 @@ import (
 // The first-hop relays of a tree are the few watchers that fetchers send to directly, beside the holders. They
 // save a hop, and keep the tree as it is when holders change. They are children of the root, which names them to the members.
 const (
-	maxFirstHopRelayCount = 8
+	maxFirstHopRelayCount = 20
 	// firstHopRelayBits is the number of bits in the watcher count from which a feed has a first-hop relay. It gets one more for each further bit.
 	firstHopRelayBits = 4
-)
-
-const (
+	// Twice the relays save each watcher the same time in any tree, and each relay costs a link to every member.
+	// So a feed whose latency matters has one for every watchersPerFirstHopRelay watchers, if that is more.
+	watchersPerFirstHopRelay = 96
 	// maxFirstHopRelayCopyTime bounds the time that a fetcher's uplink spends on the first-hop relays.
 	maxFirstHopRelayCopyTime = 150 * time.Millisecond
 	// minFirstHopRelayLimit copies fit into the slow start of large content, in which a fast uplink is mostly idle.
@@ -25,7 +25,7 @@ const (
 	// minFirstHopRelayFreeLinks is the room for children that a first-hop relay must have.
 	minFirstHopRelayFreeLinks = 24
 	// MaxListedFirstHopRelays bounds the first-hop relays in a message, former ones included.
-	MaxListedFirstHopRelays = 12
+	MaxListedFirstHopRelays = maxFirstHopRelayCount + 4
 )
 
 // computeFirstHopRelayCount returns the number of first-hop relays that the root wants.
@@ -34,6 +34,9 @@ func (p *Protocol) computeFirstHopRelayCount(f *Feed) int {
 	if copyTime > minSlowCopyTime {
 		// The root may have a slow uplink, which a first-hop relay has not.
 		count = max(count, bits.Len32(p.handler.CountWatchers(f))/3)
+	}
+	if f.isTimed() && !f.Descriptor.IsBatched() {
+		count = max(count, int(p.handler.CountWatchers(f))/watchersPerFirstHopRelay)
 	}
 	if count <= 0 || p.IsLiteral() {
 		return 0

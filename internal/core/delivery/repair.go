@@ -93,14 +93,19 @@ func (p *Protocol) scheduleRepair(f *Feed, previousDueAt wire.Time) {
 
 // probeQuietParent pings f's parent if a crash since its last packet would delay enough watchers.
 func (p *Protocol) probeQuietParent(f *Feed) {
-	if f.probeAt = 0; f.Parent == nil || p.isDirect(f) || f.Standby != nil {
+	if f.probeAt = 0; f.Parent == nil || p.isDirect(f) {
 		return
 	}
 	silence, silentCount := p.Now-f.Parent.GetHeardTime(), 0
 	for _, l := range p.network.Links.All {
 		silentCount += driver.CompareBools(l.IsSilent(), false)
 	}
-	isWorthProbe := silence >= minProbedSilence/time.Duration(max(f.SumWeights(), 1)) || silentCount >= departureSilentCount
+	exposedCount := max(f.SumWeights(), 1)
+	if f.Standby != nil {
+		// The subtree waits only if both fail.
+		exposedCount = 1
+	}
+	isWorthProbe := silence >= minProbedSilence/time.Duration(exposedCount) || silentCount >= departureSilentCount
 	if silence > p.GetBackupDelay() && isWorthProbe && p.network.Transport.TakeRepairTokens(0, transport.UrgencyLow) {
 		p.network.ProbeLink(f.Parent)
 	}
@@ -124,6 +129,8 @@ func (p *Protocol) repairFeed(f *Feed) {
 		return
 	}
 	switch l := f.Parent; {
+	case f.repairCount == 0 && f.Standby != nil && f.standbyMissCount == 0:
+		// Two branches are late, so the request probably is.
 	case f.repairCount == 0:
 		// A parent that is heard may still be slow, which only a round trip shows.
 		if margin := p.getOverdueMargin(); p.Now-l.GetAckTime() > margin && (p.Now-l.GetHeardTime() > margin || p.Now-l.GetAckTime() > driver.FreshnessBound) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
@@ -18,6 +19,8 @@ const (
 	maxStandbyLoad = 0.2
 	// maxMissCount consecutive versions without a copy end a subscription to a standby or a placed parent.
 	maxMissCount = 3
+	// A child with a standby acknowledges an update only after ackInterval, which tells the parent that it is still there.
+	ackInterval = 20 * time.Second
 )
 
 // standbyState is a peer's second source of a feed, and the neighbors whose second source it is.
@@ -31,6 +34,8 @@ type standbyState struct {
 	parentCheckAt wire.Time
 	// The counts are of the versions accepted since the last copy from each.
 	standbyMissCount, parentMissCount uint8
+	// isStandbyTimely means that the standby's last copy came before a retransmission by the parent could have.
+	isStandbyTimely bool
 	// parentBranch is the branch that the parent last named.
 	parentBranch uint8
 }
@@ -49,16 +54,22 @@ func (p *Protocol) computeStandbySlot(f *Feed) time.Duration {
 	return f.Node.GetArrival() + p.network.Transport.GetTypicalRoundTrip()/2 + time.Duration(position)*p.getCopyTime(f)
 }
 
+// fitsOnePacket reports whether f's content takes one packet without a base, or is unknown.
+func (f *Feed) fitsOnePacket() bool { return f.Record == nil || (!f.IsLarge() && !f.Record.HasDelta()) }
+
 // mayServeStandby reports whether this peer has f and the uplink for one more second copy of it.
 func (p *Protocol) mayServeStandby(f *Feed) bool {
-	return f.Announcement != nil && f.IsCarried() && !f.IsLarge() && !p.IsLiteral() && !p.Options.IsMobile && !p.Options.IsReceiveOnly &&
+	return f.Announcement != nil && f.IsCarried() && f.fitsOnePacket() && !p.IsLiteral() && !p.Options.IsMobile && !p.Options.IsReceiveOnly &&
 		!p.network.Transport.IsSlow() && p.getUplinkLoad(f) <= maxStandbyLoad
 }
 
-// needsStandby reports whether a second copy of f would shorten a wait that matters. The wait for a blind feed's poll is far longer.
+// isTimed reports whether f is requested as it is published. A blind feed waits far longer for its poll than for its tree.
+func (f *Feed) isTimed() bool { return f.Descriptor.Contract.Timing != record.TimingNone }
+
+// needsStandby reports whether a second copy of f would shorten a wait that matters.
 func (p *Protocol) needsStandby(f *Feed) bool {
-	return f.Parent != nil && f.SumWeights() > 0 && !f.IsLarge() && !p.IsLiteral() && !p.isDirect(f) && !f.IsFirstHopRelay &&
-		(f.Announcement == nil || f.Descriptor.Contract.Timing != record.TimingNone)
+	return f.Parent != nil && f.SumWeights() > 0 && f.fitsOnePacket() && !p.IsLiteral() && !p.isDirect(f) && !f.IsFirstHopRelay &&
+		(f.Announcement == nil || f.isTimed())
 }
 
 // rateStandby returns when the copy of n would arrive, or tree.NoSlot if n cannot be f's standby.
@@ -101,9 +112,9 @@ func (p *Protocol) reviewStandby(f *Feed) {
 // dropStandby ends the subscription to f's standby, if there is one.
 func (p *Protocol) dropStandby(f *Feed) {
 	if l := f.Standby; l != nil && l.IsUsable() && l != f.Parent && l != f.Backup {
-		p.sendUnsubscribe(f.ID, l)
+		p.declineUpdates(f.ID, l)
 	}
-	f.Standby, f.standbyMissCount = nil, 0
+	f.Standby, f.standbyMissCount, f.isStandbyTimely = nil, 0, false
 }
 
 // excludeStandby follows the loss of l as f's standby. It looks for another, and passes over l until its next list.
@@ -166,7 +177,7 @@ func (f *Feed) removeStandbyChild(l *network.Link) {
 
 // sendStandbyCopies sends a new version to the standby children, behind all other packets.
 func (p *Protocol) sendStandbyCopies(f *Feed, source *network.Link, originAt wire.Time) {
-	if len(f.standbyChildren) == 0 || f.IsLarge() {
+	if len(f.standbyChildren) == 0 || !f.fitsOnePacket() {
 		return
 	}
 	m := p.buildUpdate(f, true, originAt)
@@ -178,13 +189,26 @@ func (p *Protocol) sendStandbyCopies(f *Feed, source *network.Link, originAt wir
 }
 
 // recordCopy notes that l has sent a version that is not older than f's.
-func (f *Feed) recordCopy(l *network.Link) {
+func (p *Protocol) recordCopy(f *Feed, l *network.Link, isFirst bool) {
 	switch l {
 	case f.Parent:
 		f.parentMissCount, f.parentCheckAt = 0, 0
 	case f.Standby:
-		f.standbyMissCount = 0
+		// The limit has hysteresis, because each change costs a report.
+		limit := l.GetRetryTimeout() * time.Duration(2+driver.CompareBools(f.isStandbyTimely, false)) / 2
+		f.standbyMissCount, f.isStandbyTimely = 0, isFirst || p.Now-f.AcceptedAt < limit
 	}
+}
+
+// isCoveredByStandby reports whether a retransmission by the parent would gain nothing.
+func (f *Feed) isCoveredByStandby() bool {
+	return f.Standby != nil && f.isStandbyTimely && !f.HasChildren()
+}
+
+// needsNoAck reports whether c may get the one-packet update m without a retransmission.
+func (p *Protocol) needsNoAck(c *tree.Child[*network.Link], m network.Message) bool {
+	return c.HasStandby && m.Record != nil && m.Size() <= network.MaxBodyBytes && p.Now-c.Link.GetAckTime() < ackInterval &&
+		!c.Link.IsSilent() && p.network.Transport.HasRoom() && !p.network.Transport.IsUplinkFull()
 }
 
 // countMisses follows a new version from source. Either parent would hide the failure of the other, so each has to keep sending.

@@ -67,7 +67,7 @@ type subscription struct {
 }
 
 // childFlags are the flags of a tree.Child.
-type childFlags struct{ isPlaced, isDirect, isFirstHopRelay, needsRoute bool }
+type childFlags struct{ isPlaced, isDirect, isFirstHopRelay, needsRoute, hasStandby bool }
 
 // HasChildren reports whether any neighbor has subscribed to f at this peer.
 func (f *Feed) HasChildren() bool { return len(f.Node.ListChildren()) > 0 }
@@ -239,28 +239,31 @@ func (p *Protocol) EncodeChild(w *wire.Writer, f *Feed, l *network.Link) {
 		f.reported, f.reportedFlags = report, flags
 	}
 	w.PutUint64(uint64(f.ID))
-	w.PutFlags(flags.isPlaced, flags.isDirect, flags.isFirstHopRelay, flags.needsRoute)
+	w.PutFlags(flags.isPlaced, flags.isDirect, flags.isFirstHopRelay, flags.needsRoute, flags.hasStandby)
 	report.Encode(w)
 }
 
 func (p *Protocol) getChildFlags(f *Feed, l *network.Link) childFlags {
 	return childFlags{
 		isPlaced: l == f.Placed, isDirect: p.isDirect(f), isFirstHopRelay: l == f.Placed && f.IsFirstHopRelay,
-		needsRoute: l != f.Placed && (f.Node.HasPlacedChild() || f.Node.HasChildOnRoute()),
+		needsRoute: l != f.Placed && (f.Node.HasPlacedChild() || f.Node.HasChildOnRoute()), hasStandby: l == f.Placed && f.isCoveredByStandby(),
 	}
 }
 
 func decodeChild(l *network.Link, r *wire.Reader) (wire.FeedID, tree.Child[*network.Link]) {
 	id, child := wire.FeedID(r.GetUint64()), tree.Child[*network.Link]{Link: l, Peer: l.Peer}
-	r.GetFlags(&child.IsPlaced, &child.IsDirect, &child.IsFirstHopRelay, &child.NeedsRoute)
+	r.GetFlags(&child.IsPlaced, &child.IsDirect, &child.IsFirstHopRelay, &child.NeedsRoute, &child.HasStandby)
 	child.Report = tree.DecodeReport(r)
 	return id, child
 }
 
 // sendReport tells the parent of a change in this subtree that is large enough to matter.
 func (p *Protocol) sendReport(f *Feed) {
-	hasNewFlags := p.getChildFlags(f, f.Parent) != f.reportedFlags
-	if !hasNewFlags && !p.buildReport(f).Supersedes(f.reported, f.frontier, f.IsPlaced()) {
+	flags := p.getChildFlags(f, f.Parent)
+	hasNewStandby := flags.hasStandby && !f.reportedFlags.hasStandby
+	flags.hasStandby = flags.hasStandby && !hasNewStandby
+	hasNewFlags := flags != f.reportedFlags
+	if !hasNewFlags && !hasNewStandby && !p.buildReport(f).Supersedes(f.reported, f.frontier, f.IsPlaced()) {
 		return
 	}
 	w, formerWeight := network.NewWriter(), f.reported.Weight
@@ -413,10 +416,19 @@ func (p *Protocol) recordChildChange(f *Feed) {
 	}
 }
 
-func (p *Protocol) sendUnsubscribe(id wire.FeedID, l *network.Link) {
+func buildUnsubscribe(id wire.FeedID) network.Message {
 	w := wire.Writer{}
 	w.PutUint64(uint64(id))
-	p.network.Send(l, network.Message{Kind: wire.MsgUnsubscribe, Head: w.Bytes})
+	return network.Message{Kind: wire.MsgUnsubscribe, Head: w.Bytes}
+}
+
+func (p *Protocol) sendUnsubscribe(id wire.FeedID, l *network.Link) {
+	p.network.Send(l, buildUnsubscribe(id))
+}
+
+// declineUpdates is sendUnsubscribe without an acknowledgement, for a neighbor that counts no watcher here. If it is lost, the next update causes another.
+func (p *Protocol) declineUpdates(id wire.FeedID, l *network.Link) {
+	p.network.Transport.SendOnce(&l.Link, buildUnsubscribe(id).ToTransport())
 }
 
 // HandleUnsubscribe removes the sender from a feed's children and standby children.

@@ -104,7 +104,11 @@ func (p *Protocol) forwardUpdate(f *Feed, source *network.Link, isNewVersion boo
 	sequences := buffer[:0]
 	for _, c := range children {
 		var sequence uint16
-		if c.Link != source && c.Link.IsUsable() && !slices.Contains(streamed, &c.Link.Link) && !f.hasOwnCopy(&c) {
+		switch {
+		case c.Link == source || !c.Link.IsUsable() || slices.Contains(streamed, &c.Link.Link) || f.hasOwnCopy(&c):
+		case isNewVersion && p.needsNoAck(&c, m):
+			p.network.Transport.SendOnce(&c.Link.Link, m.ToTransport())
+		default:
 			sequence = p.sendUpdate(f, c.Link, m)
 		}
 		sequences = append(sequences, sequence)
@@ -131,7 +135,7 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 	}
 	f := FeedOf(p.feeds.GetPublic(id))
 	if f == nil || (l != f.Parent && l != f.Backup && l != f.Standby) {
-		p.sendUnsubscribe(id, l)
+		p.declineUpdates(id, l)
 		return
 	}
 	record := p.feeds.VerifyRecord(f.AsFeed(), r.Bytes, l.Peer)
@@ -142,7 +146,7 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 	}
 	order := record.Compare(f.Record)
 	if order >= 0 {
-		f.recordCopy(l)
+		p.recordCopy(f, l, order > 0)
 	}
 	isOutdated := f.isOutdatedUpdate(record, &n)
 	if l == f.Parent && isOutdated {

@@ -61,14 +61,28 @@ func (p *Protocol) linkToFirstHopRelays(f *Feed) {
 	}
 }
 
-// sendToFirstHopRelays sends a publication to each first-hop relay that this fetcher has a link to, and returns those.
-func (p *Protocol) sendToFirstHopRelays(f *Feed, m *network.Routed) (reached []wire.PeerID) {
+// listLinkedFirstHopRelays returns the first-hop relays to which this fetcher has a direct link.
+func (p *Protocol) listLinkedFirstHopRelays(f *Feed) (linked []wire.PeerID) {
 	for _, t := range f.Election.knownFirstHopRelays {
 		if l := p.network.Links.GetUsable(t.Peer); l != nil && l.Via == nil && !l.IsAvoided(p.Now) {
-			copied := *m
-			p.network.SendRoutedOver(l, copied.AddressTo(t.Address))
-			reached = append(reached, t.Peer)
+			linked = append(linked, t.Peer)
 		}
 	}
-	return reached
+	return linked
+}
+
+// sendToFirstHops sends toRoot to the root, and toRelay to each of relays. The root serves the longest routes, and the
+// relays that this fetcher has no link to, so one packet goes there first. Its second copy would delay every relay, and follows them.
+func (p *Protocol) sendToFirstHops(f *Feed, toRoot, toRelay *network.Routed, relays []wire.PeerID) {
+	last := *toRoot
+	if len(relays) > 0 && !toRoot.IsInBurst && toRoot.Encode().Size() <= network.MaxBodyBytes {
+		toRoot.IsInBurst, last.IsInBurst = true, true
+		p.network.ForwardRouted(toRoot)
+	}
+	for _, peer := range relays {
+		// If the link fails, the route to the feed ends at the relay's parent.
+		copied := *toRelay
+		p.network.ForwardRouted(copied.AddressTo(wire.Address{Peer: peer, Gateway: wire.PeerID(f.ID)}))
+	}
+	p.network.ForwardRouted(&last)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxPinnedLinks = 24
+	maxPinnedLinks = 36
 	pinInterval    = 30 * time.Second
 )
 

@@ -43,8 +43,9 @@ func (p *Protocol) sendVersion(f *Feed, n feed.Notice, hasContent, isRetry bool)
 	}
 	var reached []wire.PeerID
 	if !isRetry {
-		reached = p.sendToFirstHopRelays(f, m)
+		reached = p.listLinkedFirstHopRelays(f)
 	}
+	toRelay := *m
 	w.Bytes = slices.Clip(w.Bytes)
 	w.PutPeers(reached)
 	feed.PutDescriptor(&w, f.Descriptor)
@@ -56,7 +57,7 @@ func (p *Protocol) sendVersion(f *Feed, n feed.Notice, hasContent, isRetry bool)
 	first := *m
 	// A group has few hot feeds, whose new versions go twice and ahead of the queue.
 	first.IsInBurst = f.Descriptor.IsBatched() && (!hasContent || n.Group.Popularity < batch.HotBits)
-	p.network.ForwardRouted(&first)
+	p.sendToFirstHops(f, &first, &toRelay, reached)
 	for _, replica := range replicas {
 		if copied := *m; isCopied {
 			copied.Excluded = e.holders[0]

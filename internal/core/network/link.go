@@ -83,9 +83,8 @@ type Link struct {
 	PinnedUntil wire.Time
 	// UsedUntil keeps a link between a placed child and its parent.
 	UsedUntil wire.Time
-	// SubscriptionCount is the number of placed subscriptions in both directions, and RequeryAt when the neighbor is next asked for more.
+	// SubscriptionCount is the number of placed subscriptions in both directions.
 	SubscriptionCount int
-	RequeryAt         wire.Time
 	// directDialAt is the earliest time of the next dial that could make a relayed link direct.
 	directDialAt wire.Time
 	// IsForSlot marks a link that was dialed for a tree.
@@ -414,6 +413,3 @@ func (l *Link) Distrust(now, until wire.Time, isForgery bool) {
 
 // ClearSubscriptions starts a new count of RecordSubscription.
 func (l *Link) ClearSubscriptions() { l.SubscriptionCount = 0 }
-
-// PostponeQuery sets the time at which the neighbor is next asked for slots.
-func (l *Link) PostponeQuery(at wire.Time) { l.RequeryAt = at }
