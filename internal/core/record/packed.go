@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/compression"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -17,7 +18,7 @@ const (
 	formRaw
 	// formDeflated is the content's size, and its compression.
 	formDeflated
-	// formDelta is the first 8 bytes of the base's hash, the content's size, and its compression against the base.
+	// formDelta is the first 8 bytes of the base's hash, the content's size, and its compression.Diff from the base.
 	formDelta
 	formMask = 3
 
@@ -30,6 +31,9 @@ const (
 )
 
 const (
+	digestBytes = 8
+	// maxFormHeaderBytes holds a digest and a content's size.
+	maxFormHeaderBytes = digestBytes + 3
 	// minDeflatedBytes is the size under which a content is sent raw: it would save little beside its announcement and headers.
 	minDeflatedBytes = 320
 	// maxUnhashedBytes is the size of a content's form up to which the receiver computes the hash.
@@ -52,13 +56,12 @@ var incompressible = &packing{}
 // getCompressionLimit returns the largest compressed form that is worth sending in place of size bytes.
 func getCompressionLimit(size int) int { return size * 7 / 8 }
 
-// compressContent returns the form of content that follows prefix, or nil if that saves too little against alternativeBytes.
-func compressContent(prefix, content, base []byte, alternativeBytes int) []byte {
-	prefix = binary.AppendUvarint(prefix, uint64(len(content)))
-	if compressed := compression.Compress(content, base, getCompressionLimit(alternativeBytes)-len(prefix)); compressed != nil {
-		return append(prefix, compressed...)
+// buildForm returns prefix, the size of content and compressed, or nil if that is.
+func buildForm(prefix, content, compressed []byte) []byte {
+	if compressed == nil {
+		return nil
 	}
-	return nil
+	return slices.Concat(prefix, binary.AppendUvarint(nil, uint64(len(content))), compressed)
 }
 
 // Compress returns r with the compressed forms of its content. Its fetcher calls it, so that no later hop has to.
@@ -69,10 +72,11 @@ func (r *Record) Compress(base *Record) *Record {
 	}
 	compressed, forms := *r, &packing{}
 	if len(r.Content) >= minDeltaBaseBytes || !compression.IsLikelyRandom(r.Content) {
-		forms.deflated = compressContent(nil, r.Content, nil, len(r.Content))
+		forms.deflated = buildForm(nil, r.Content, compression.Compress(r.Content, getCompressionLimit(len(r.Content))-maxFormHeaderBytes))
 	}
 	if compressed.packing = forms; base != nil && len(base.Content) > 0 && compressed.GetWholeBytes() >= minDeltaBaseBytes {
-		forms.delta = compressContent(bytes.Clone(base.Hash[:8]), r.Content, base.Content, compressed.GetWholeBytes()-len(r.Announcement))
+		maxBytes := getCompressionLimit(min(compressed.GetWholeBytes()-len(r.Announcement), len(r.Content))) - maxFormHeaderBytes
+		forms.delta = buildForm(base.Hash[:digestBytes], r.Content, compression.Diff(r.Content, base.Content, maxBytes))
 	}
 	return &compressed
 }
@@ -190,14 +194,14 @@ func decodePacked(packed []byte) (*Record, error) {
 	source, fields, forms := wire.Reader{Bytes: packed}, Record{}, incompressible
 	flags := fields.decodePackedAnnouncement(&source)
 	form, body := flags&formMask, source.Bytes
-	if source.HasFailed || len(body) > MaxContentBytes || (form == formNone && len(body) > 0) || (form == formDelta && len(body) <= 8) {
+	if source.HasFailed || len(body) > MaxContentBytes || (form == formNone && len(body) > 0) || (form == formDelta && len(body) <= digestBytes) {
 		return nil, ErrMalformedRecord
 	}
 	switch form {
 	case formRaw:
 		fields.HasContent, fields.Content = true, body
 	case formDeflated:
-		content, err := decompressContent(body, nil)
+		content, err := decompressContent(body, compression.Decompress)
 		if err != nil {
 			return nil, err
 		}
@@ -211,15 +215,15 @@ func decodePacked(packed []byte) (*Record, error) {
 	return fields.build(forms), nil
 }
 
-// decompressContent allocates no more than MaxContentBytes, whatever body declares or inflates to.
-func decompressContent(body, base []byte) ([]byte, error) {
+// decompressContent returns at most MaxContentBytes, whatever body declares or inflates to.
+func decompressContent(body []byte, fill func(content, compressed []byte) error) ([]byte, error) {
 	source := wire.Reader{Bytes: body}
 	size := source.GetCount(MaxContentBytes)
 	if source.HasFailed || len(body) > getCompressionLimit(size) {
 		return nil, ErrMalformedRecord
 	}
 	content := make([]byte, size)
-	if compression.Decompress(content, source.Bytes, base) != nil {
+	if fill(content, source.Bytes) != nil {
 		return nil, ErrMalformedRecord
 	}
 	return content, nil
@@ -234,7 +238,7 @@ func (r *Record) build(forms *packing) *Record {
 
 // ApplyDelta returns r, which HasDelta, with its content. base has the digest GetBaseDigest.
 func (r *Record) ApplyDelta(base *Record) (*Record, error) {
-	content, err := decompressContent(r.packing.delta[8:], base.Content)
+	content, err := decompressContent(r.packing.delta[digestBytes:], func(content, delta []byte) error { return compression.Patch(content, delta, base.Content) })
 	if err != nil {
 		return nil, err
 	}

@@ -79,8 +79,8 @@ func TestDeltaYieldsOnlyTheSignedContent(t *testing.T) {
 	compressed := next.Compress(base)
 	packed := next.PackDelta(compressed)
 	announced, err := Verify(1, packedDescriptor, packed)
-	if err != nil || announced.HasContent || announced.GetBaseDigest() != base.GetDigest() || len(packed) > 1700 || len(next.Pack(compressed)) > 6000 {
-		t.Fatalf("the delta has %d bytes and the whole %d, with error %v, expected an announcement of at most 1700, and 6000", len(packed), len(next.Pack(compressed)), err)
+	if err != nil || announced.HasContent || announced.GetBaseDigest() != base.GetDigest() || len(packed) > 1000 || len(next.Pack(compressed)) > 6000 {
+		t.Fatalf("the delta has %d bytes and the whole %d, with error %v, expected an announcement of at most 1000, and 6000", len(packed), len(next.Pack(compressed)), err)
 	}
 	if applied, err := announced.ApplyDelta(base); err != nil || !bytes.Equal(applied.Encoded, next.Encoded) || !bytes.Equal(applied.PackDelta(applied), packed) {
 		t.Errorf("the delta gave another record, another delta for the next hop, or error %v", err)
@@ -110,7 +110,7 @@ func TestCompressedContentBeyondItsLimitsIsRefused(t *testing.T) {
 		"declared as huge":       {1 << 60, make([]byte, 1000)},
 		"no smaller than if raw": {1000, drawContent(1000)},
 	} {
-		body := append(binary.AppendUvarint(nil, test.declaredBytes), compression.Compress(test.content, nil, 1<<20)...)
+		body := append(binary.AppendUvarint(nil, test.declaredBytes), compression.Compress(test.content, 1<<20)...)
 		if _, err := Decode(announced.pack(formDeflated, body)); !errors.Is(err, ErrMalformedRecord) {
 			t.Errorf("%s: error is %v, expected %v", name, err, ErrMalformedRecord)
 		}
