@@ -1,11 +1,11 @@
 package core
 
 import (
-	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 )
 
@@ -20,12 +20,12 @@ func (h *deliveryHandler) UpdateRoles(f *delivery.Feed, isClosest, isCarried boo
 	h.fetch.UpdateRoles(fetch.FeedOf(f.AsFeed()), isClosest, isCarried)
 }
 
-func (h *deliveryHandler) GetRestoredCount(f *delivery.Feed) batch.RestoredCount {
-	return h.fetch.GetRestoredCount(fetch.FeedOf(f.AsFeed()))
+func (h *deliveryHandler) GetRestoredRequests(f *delivery.Feed) ledger.KeyedSet {
+	return h.fetch.GetRestoredRequests(fetch.FeedOf(f.AsFeed()))
 }
 
-func (h *deliveryHandler) RecordRestoredCount(f *delivery.Feed, count batch.RestoredCount) {
-	h.fetch.RecordRestoredCount(fetch.FeedOf(f.AsFeed()), count)
+func (h *deliveryHandler) RecordRestoredRequests(f *delivery.Feed, requests ledger.KeyedSet) {
+	h.fetch.RecordRestoredRequests(fetch.FeedOf(f.AsFeed()), requests)
 }
 
 func (h *deliveryHandler) Relay(m *network.Routed, to address, payload []byte) {
@@ -40,8 +40,8 @@ func (h *deliveryHandler) RecordProviderStatus(f *delivery.Feed) {
 	h.fetch.RecordProviderStatus(fetch.FeedOf(f.AsFeed()))
 }
 
-func (h *deliveryHandler) StoreRequestCount(f *delivery.Feed) {
-	h.fetch.StoreRequestCount(fetch.FeedOf(f.AsFeed()))
+func (h *deliveryHandler) StoreRequests(f *delivery.Feed) {
+	h.fetch.StoreRequests(fetch.FeedOf(f.AsFeed()))
 }
 
 func (h *deliveryHandler) ConsiderVolunteering(watched *delivery.Feed, level election.CallLevel) {

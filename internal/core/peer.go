@@ -209,7 +209,6 @@ func (p *Peer) finishCall() {
 		}
 	}
 	p.network.Transport.Flush()
-	p.fetch.StoreLastSplit()
 	p.fetch.RemoveExpiredLedgers()
 	p.replication.StartDueWrite()
 	p.deadline = max(p.env.Now+time.Millisecond, min(p.tickAt, p.network.GetDeadline(), p.feeds.GetDeadline(), p.replication.GetDeadline()))

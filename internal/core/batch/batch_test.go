@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -29,7 +30,7 @@ func newDescriptor(index int, contract record.Contract) *record.Descriptor {
 // model is one member with a provider whose clock is its own.
 type model struct {
 	table        Table
-	ledger       schedule.Ledger
+	ledger       ledger.Ledger
 	now          wire.Time
 	share        float64
 	spacing      time.Duration
@@ -83,7 +84,7 @@ func (m *model) answer(items []*Item, id uint32) {
 		publishedAt, content := m.publishTimes[item.Feed][version-1], []byte(strconv.Itoa(version))
 		current := &record.Record{Version: uint64(version), Hash: sha256.Sum256(content), PublishedAt: publishedAt.Milliseconds(), AsOf: m.now.Milliseconds()}
 		o := schedule.Observation{
-			Verdict: record.VerdictSame, Previous: item.GetKnown(content, false), Current: current, ServedAt: m.now, HasClock: true,
+			Verdict: record.VerdictSame, Previous: item.GetKnown(content, false), Current: current, Version: ledger.ComputeKey(&item.Contract, current), ServedAt: m.now, HasClock: true,
 			LeaseAt: max(m.now, publishedAt+max(item.Contract.MinInterval, item.Contract.Period)), FreshGap: 3 * time.Second, Budget: 1.43, Share: m.share,
 		}
 		if current.Compare(o.Previous) != 0 {
@@ -93,13 +94,15 @@ func (m *model) answer(items []*Item, id uint32) {
 			}
 		}
 		item.Ledger.CopyBalance(&m.ledger)
-		item.Plan.Observe(&item.Contract, &item.Ledger, id, &o)
+		answer, _ := item.Plan.Observe(&item.Contract, &item.Ledger, &o)
+		item.Ledger.Settle(id, m.now, answer)
+		item.Plan.Schedule(&item.Contract, &item.Ledger, &o)
 		item.Evidence.LeaseAt, item.Evidence.CheckedAt = o.LeaseAt, m.now
 		item.RetryIfEarly(a, current, o.Verdict)
 		item.Succeed(a, o.Verdict)
 		item.SetKnown(current)
 	}
-	m.table.CountUnseenRequests(a)
+	m.table.RecordShare(m.now, wire.Never, m.share)
 	m.ledger.SettleBatch(id, m.now, updateCount, time.Second)
 }
 
@@ -155,7 +158,7 @@ func TestRequestRateAndDelayFollowTheContract(t *testing.T) {
 		m := newModel(30, test.contract, test.drawInterval)
 		m.run(10*time.Minute, nil)
 		slices.Sort(m.delays)
-		if delay := m.delays[len(m.delays)*99/100]; m.requestCount > 10*test.maxRequestsPerMinute || delay > test.maxDelay || m.countMaxRequests() > schedule.MaxRequestsPerVersion-1 {
+		if delay := m.delays[len(m.delays)*99/100]; m.requestCount > 10*test.maxRequestsPerMinute || delay > test.maxDelay || m.countMaxRequests() > ledger.MaxRequestsPerVersion-1 {
 			t.Errorf("%s: got %d requests, a p99 delay of %v and %d requests for one version, expected at most %d, %v and 7",
 				test.name, m.requestCount, delay, m.countMaxRequests(), 10*test.maxRequestsPerMinute, test.maxDelay)
 		}
@@ -166,8 +169,7 @@ func TestNoVersionExceedsItsLimit(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		contract, share := [...]record.Contract{periodicContract, blindContract}[seed%2], [...]float64{1, 1, 0.7, 0.3}[seed/2%4]
-		// Either feeds pause or fetchers crash. A request without an answer counts only for as long as the contract holds.
-		hasPauses := seed/8%2 == 0
+		hasPauses, hasCrashes := seed/8%3 != 1, seed/8%3 != 0
 		m := newModel(1+random.IntN(20), contract, func(int, int) time.Duration {
 			switch {
 			case hasPauses && random.IntN(40) == 0:
@@ -178,12 +180,8 @@ func TestNoVersionExceedsItsLimit(t *testing.T) {
 			return time.Duration(2000+random.IntN(10000)) * time.Millisecond
 		})
 		m.share = share
-		m.run(15*time.Minute, func() bool { return !hasPauses && random.IntN(5) == 0 })
-		limit := int(schedule.MaxRequestsPerVersion * share)
-		if limit < schedule.MaxRequestsPerVersion/2 {
-			// The ledger gives a small side the request that rounding the limits of all sides down leaves over.
-			limit++
-		}
+		m.run(15*time.Minute, func() bool { return hasCrashes && random.IntN(5) == 0 })
+		limit := int(ledger.MaxRequestsPerVersion * share)
 		if count := m.countMaxRequests(); count > limit {
 			t.Errorf("seed %d: a version was returned %d times, expected at most %d at share %v", seed, count, limit, share)
 		}
@@ -241,7 +239,7 @@ func TestEnrollmentKeepsTheCountOfAWithdrawnFeed(t *testing.T) {
 		m.run(time.Second, nil)
 		m.table.Enroll(id, descriptor, Tree{}, Capacity{1, 1}, m.now)
 	}
-	if count := m.countMaxRequests(); count > schedule.MaxRequestsPerVersion {
+	if count := m.countMaxRequests(); count > ledger.MaxRequestsPerVersion {
 		t.Errorf("the version was returned %d times, expected at most 8", count)
 	}
 }
@@ -378,7 +376,7 @@ func TestLastRequestOfAVersionFollowsOneThatCameTooEarly(t *testing.T) {
 	m.run(72*time.Second, nil)
 	item := m.table.ListItems()[0]
 	version := item.known.Version
-	for m.countRequests(item, version) < schedule.MaxRequestsPerVersion-2 {
+	for m.countRequests(item, version) < ledger.MaxRequestsPerVersion-2 {
 		m.duplicate(item)
 	}
 	// The next version is published at 75 s.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -15,9 +15,6 @@ const (
 	sectionCount    = 6
 	maxSectionBytes = 1024
 )
-
-// hasSpacingFlag marks an inherited count whose Spacing is nonzero.
-const hasSpacingFlag = 0x80
 
 // putDifference writes the length of current, and for each 8 bytes a mask of those that differ from previous, followed by these.
 func putDifference(w *wire.Writer, previous, current []byte) {
@@ -89,8 +86,8 @@ func DecodeTable(r *wire.Reader, stamp wire.Time, uncertainty time.Duration) *Ta
 	return t
 }
 
-func (i *Item) listTimes() [6]*wire.Time {
-	return [...]*wire.Time{&i.answeredAt, &i.readyAt, &i.dueAt, &i.changedAt, &i.inherited.At, &i.Tree.At}
+func (i *Item) listTimes() [5]*wire.Time {
+	return [...]*wire.Time{&i.answeredAt, &i.readyAt, &i.dueAt, &i.changedAt, &i.Tree.At}
 }
 
 func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
@@ -99,17 +96,11 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	w.PutString(i.Parameter)
 
 	w = &sections[1]
-	hasExcess := i.excess != schedule.ItemExcess{}
+	hasExcess := i.excess != ledger.ItemExcess{}
 	w.PutUvarint(uint64(i.generation))
 	w.PutUvarint(uint64(i.suspectLimit))
-	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory, i.wasDivided, i.wasRejoined, i.restoredKey != 0, hasExcess)
-	if w.PutByte(i.answerCount); i.inherited.Spacing > 0 {
-		w.PutByte(i.inherited.RequestCount | hasSpacingFlag)
-		w.PutDuration(i.inherited.Spacing)
-	} else {
-		w.PutByte(i.inherited.RequestCount &^ hasSpacingFlag)
-	}
-	w.PutByte(i.unseenCount<<4 | i.addedCount)
+	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory, i.wasDivided, i.wasRejoined, hasExcess)
+	w.PutByte(i.answerCount)
 	w.PutUint32(i.requestID)
 	w.PutUint64(uint64(i.Tree.Root))
 	w.PutByte(i.Tree.Popularity)
@@ -119,9 +110,6 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	}
 	if w.PutUvarint(uint64(i.sizeLimit)); i.sizeLimit > 0 {
 		w.PutDuration(max(i.dividedUntil-stamp, 0))
-	}
-	if i.restoredKey != 0 {
-		w.PutUint64(i.restoredKey)
 	}
 	if hasExcess {
 		i.excess.Encode(w)
@@ -135,7 +123,7 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	}
 	i.Plan.Encode(&sections[3], stamp)
 	i.Evidence.Encode(&sections[4], stamp)
-	i.Ledger.EncodeEntries(&sections[5], stamp)
+	i.Ledger.EncodeItem(&sections[5], stamp)
 }
 
 func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
@@ -147,26 +135,18 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 
 	r = &sections[1]
 	i.generation, i.suspectLimit = uint32(r.GetCount(math.MaxInt32)), uint16(r.GetCount(record.MaxBatchLimit))
-	var hasRestoredKey, hasExcess bool
-	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory, &i.wasDivided, &i.wasRejoined, &hasRestoredKey, &hasExcess)
-	i.answerCount, i.inherited.RequestCount = min(r.GetByte(), settledAnswerCount+1), r.GetByte()
-	if i.inherited.RequestCount&hasSpacingFlag != 0 {
-		i.inherited.RequestCount, i.inherited.Spacing = i.inherited.RequestCount&^hasSpacingFlag, decodeSpacing(r)
-	}
-	counts := r.GetByte()
-	i.unseenCount, i.addedCount, i.requestID = counts>>4, min(counts&15, counts>>4), r.GetUint32()
+	var hasExcess bool
+	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory, &i.wasDivided, &i.wasRejoined, &hasExcess)
+	i.answerCount, i.requestID = min(r.GetByte(), settledAnswerCount+1), r.GetUint32()
 	i.Tree.Root, i.Tree.Popularity = wire.PeerID(r.GetUint64()), r.GetByte()
 	for _, t := range i.listTimes() {
 		*t = stamp + min(max(r.GetDuration(), -2*limitWindow), record.MaxContractDuration)
 	}
-	for _, t := range [...]*wire.Time{&i.answeredAt, &i.changedAt, &i.inherited.At, &i.Tree.At} {
+	for _, t := range [...]*wire.Time{&i.answeredAt, &i.changedAt, &i.Tree.At} {
 		*t = min(*t, stamp)
 	}
 	if i.sizeLimit = uint16(r.GetCount(record.MaxBatchLimit)); i.sizeLimit > 0 {
 		i.dividedUntil = stamp + min(max(r.GetDuration(), 0), divisionLifetime)
-	}
-	if hasRestoredKey {
-		i.restoredKey = r.GetUint64()
 	}
 	if hasExcess {
 		i.excess.Decode(r)
@@ -183,5 +163,5 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 	i.Plan.Decode(&sections[3], stamp)
 	i.Evidence.Decode(&sections[4], stamp)
 	i.Evidence.CheckedAt = min(i.Evidence.CheckedAt, stamp)
-	i.Ledger.DecodeEntries(&sections[5], stamp)
+	i.Ledger.DecodeItem(&sections[5], stamp)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -21,7 +22,9 @@ const (
 	spareCount = 2
 	// earlyPollCount polls follow the request that found a version, and leave lateCount: for when it is overdue, a short pause and a long one.
 	lateCount      = spareCount + 1
-	earlyPollCount = schedule.MaxRequestsPerVersion - 1 - lateCount
+	earlyPollCount = ledger.MaxRequestsPerVersion - 1 - lateCount
+	// A feed's first ownCauseCount failures in a row may come from their members' own checks.
+	ownCauseCount = 3
 	// abandonmentDelay covers two enrollments of a feed that is overdue.
 	abandonmentDelay = 4 * lease.FreshnessBound
 	// limitWindow is the time for which a request counts toward the limit of its version.
@@ -55,12 +58,8 @@ type State struct {
 	known    *record.Record
 	Plan     schedule.Plan
 	Evidence lease.Evidence
-	Ledger   schedule.Ledger
-	// inherited covers the requests for known that Ledger may lack.
-	inherited Count
-	// restoredKey is nonzero while inherited is a RestoredCount, and known is nil.
-	restoredKey uint64
-	excess      schedule.ItemExcess
+	Ledger   ledger.Ledger
+	excess   ledger.ItemExcess
 	// NeedsContent means that the feed's holders may lack the current version.
 	NeedsContent bool
 
@@ -75,8 +74,6 @@ type State struct {
 	division
 	// hasPaused means that a version has outlasted the contract, so the next pause needs the requests that early polls would use.
 	hasPaused bool
-	// unseenCount bounds the requests for the known version on the other sides of a split. inherited has addedCount of them.
-	unseenCount, addedCount uint8
 	// hasHistory means that the group has seen a version replaced since the feed was enrolled, and since another group last requested it.
 	hasHistory bool
 }
@@ -134,19 +131,33 @@ func (s *State) SetKnown(accepted *record.Record) {
 }
 
 // Adopt continues from a verified record that the feed's tree has, if that is later than the known one, and reports whether it is.
-// checkedAt is the earliest time at which the provider can have last served it.
-func (i *Item) Adopt(displayed *record.Record, isSigned bool, checkedAt, now wire.Time) bool {
-	if known := i.GetKnown(nil, isSigned); displayed == nil || (known != nil && displayed.GetPosition().Compare(known.GetPosition()) <= 0) {
+// checkedAt is the earliest time at which the provider can have last served it, and requests are those that the tree has for it.
+func (i *Item) Adopt(displayed *record.Record, isSigned bool, requests ledger.Set, checkedAt, now wire.Time) (isLater bool) {
+	if displayed == nil {
 		return false
 	}
-	i.Plan, i.Evidence = schedule.Plan{}, lease.Evidence{History: i.Evidence.History}
-	i.Evidence.History.Adopt(&i.Contract, displayed, checkedAt, now)
-	i.Ledger.RemoveAnswered()
-	if i.SetKnown(displayed); !i.resolveRestoredCount() {
-		i.inherited = Count{}
+	known := i.GetKnown(nil, isSigned)
+	if isLater = known == nil || displayed.GetPosition().Compare(known.GetPosition()) > 0; isLater {
+		i.Plan, i.Evidence = schedule.Plan{}, lease.Evidence{History: i.Evidence.History}
+		i.Evidence.History.Adopt(&i.Contract, displayed, checkedAt, now)
+		i.SetKnown(displayed)
 	}
-	return true
+	if version := ledger.ComputeKey(&i.Contract, displayed); version == ledger.ComputeKey(&i.Contract, i.known) {
+		i.Ledger.FollowSet(ledger.KeyedSet{Set: requests, Version: version}, checkedAt, now)
+	}
+	return isLater
 }
+
+// Restore adds requests that a watcher has stored in an earlier run, and reports whether the item has changed.
+func (i *Item) Restore(requests ledger.KeyedSet, now wire.Time) bool {
+	return !requests.IsEmpty() && (i.known == nil || requests.Version == i.Ledger.GetVersion()) && i.Ledger.AddKeyedSet(requests, now)
+}
+
+// IsRestored reports whether the feed's requests are known only from an earlier run.
+func (i *Item) IsRestored() bool { return i.known == nil && i.Ledger.GetVersion() != 0 }
+
+// RecordOtherGroup takes in that another group has requested the feed, and may be doing so at the same time.
+func (i *Item) RecordOtherGroup() { i.hasHistory = false }
 
 // RepeatIfMissed makes a timed feed due if its tree has only displayed, which precedes the known version.
 // Otherwise a record that was lost with a router would be replaced only by the next version.
@@ -177,8 +188,8 @@ type Answer struct {
 	// At is when the provider read the feeds, erring early, and ServedAt when it most likely answered.
 	At, ServedAt wire.Time
 	Share        float64
-	// Date is the response's Date header in Unix milliseconds, or zero.
-	Date int64
+	// IsExempt means that requests without an answer count toward no version: see ledger.AnswerExempt.
+	IsExempt bool
 	// Spacing is GetSpacing of the group, and WatchedCount its number of watched feeds.
 	Spacing      time.Duration
 	WatchedCount int
@@ -222,16 +233,7 @@ func (i *Item) RetryIfEarly(a *Answer, current *record.Record, verdict record.Ve
 func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	isAccepted, mayPollOften := verdict.IsAccepted(), i.MayPollOften(a, verdict)
 	i.hasHistory = i.hasHistory || mayPollOften
-	if isAccepted && i.resolveRestoredCount() {
-		i.resumePause(a)
-	} else if isAccepted && verdict != record.VerdictSame {
-		i.inherited, i.unseenCount, i.addedCount = Count{}, 0, 0
-		i.removeEarlierRequests()
-		i.assumeEarlierRequests(a)
-	} else if verdict == record.VerdictSame {
-		if i.wasFoundOverdueInSplit() {
-			i.assumeEarlierRequests(a)
-		}
+	if verdict == record.VerdictSame {
 		i.reserveLastRequest(a)
 	}
 	i.recordAnswer(a)
@@ -247,7 +249,7 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 		i.readyAt -= contract.Period / 2
 	case contract.Timing == record.TimingNone && !mayPollOften:
 		i.readyAt = min(max(i.Evidence.LeaseAt, i.dueAt-a.Spacing/2), i.dueAt)
-	case remainingCount > schedule.MaxRequestsPerVersion/2:
+	case remainingCount > ledger.MaxRequestsPerVersion/2:
 		i.readyAt = min(max(i.Evidence.LeaseAt, i.dueAt-a.Spacing), i.dueAt)
 	}
 	if contract.Timing == record.TimingNone && contract.MaxInterval == 0 && isAccepted {
@@ -285,12 +287,27 @@ func (i *Item) spreadPolls(a *Answer, remainingCount int, mayPollOften bool) {
 
 // Fail backs off a feed for which a successful request had an error. random is a fraction in [0, 1).
 func (i *Item) Fail(a *Answer, isRejected bool, random float64) {
-	i.Ledger.Settle(a.RequestID, a.At, schedule.Answer{Kind: schedule.AnswerFailed})
+	switch {
+	case isRejected || i.known == nil:
+		// A feed that the provider refuses, or has never served, has no version.
+		i.settleFailure(a, ledger.AnswerExempt)
+	case i.Plan.GetFailureCount() < ownCauseCount:
+		i.settleFailure(a, ledger.AnswerDeviceFailed)
+	default:
+		i.settleFailure(a, ledger.AnswerFailed)
+	}
 	i.Plan.ObserveFailure(&i.Ledger, schedule.Failure{At: a.At, IsRejected: isRejected, Random: random, Share: a.Share})
 	i.recordAnswer(a)
 	// It waits for a request that the other feeds need, so that it seldom causes one.
 	i.dueAt += cmp.Or(i.Contract.Period, i.Contract.MaxInterval, a.Spacing)
 	i.hasFailed = true
+}
+
+func (i *Item) settleFailure(a *Answer, kind ledger.AnswerKind) {
+	if a.IsExempt || i.Contract.Timing == record.TimingSampled {
+		kind = ledger.AnswerExempt
+	}
+	i.Ledger.Settle(a.RequestID, a.At, ledger.Answer{Kind: kind})
 }
 
 // Bisect takes in that the provider refused a request for items because of an unidentified one.
@@ -306,7 +323,10 @@ func Bisect(items []*Item, a *Answer) (invalidItem *Item) {
 			unknownCount++
 		}
 	}
-	FailRequest(items, a, false)
+	for _, i := range items {
+		i.settleFailure(a, ledger.AnswerExempt)
+		i.requestID, i.answeredAt = a.RequestID, a.ServedAt
+	}
 	divideIfTooLarge(items, a.At)
 	for _, i := range items {
 		if unknownCount == 0 || unknownCount == len(items) {

@@ -2,8 +2,8 @@ package batch
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -17,7 +17,7 @@ func (i *Item) PostponeOverdueRequest(a *Answer, verdict record.Verdict) {
 		return
 	}
 	overdueAt := i.Plan.GetOverdueTime()
-	if at := overdueAt + overdueRequestDelay; overdueAt != wire.Never && at > a.At && i.CountRequests(a.At) >= schedule.MaxRequestsPerVersion-lateCount {
+	if at := overdueAt + overdueRequestDelay; overdueAt != wire.Never && at > a.At && i.CountRequests(a.At) >= ledger.MaxRequestsPerVersion-lateCount {
 		i.Plan.SetDueTime(max(i.Plan.GetDueTime(), at))
 		i.Postpone(at)
 	}

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
 
 // observedVersion is the version of the first feed of newBlindModel that lasts for its lifetime.
@@ -41,14 +41,23 @@ func (m *model) duplicate(item *Item) {
 	m.answer([]*Item{item}, uint32(m.requestCount))
 }
 
+// buildSet returns count requests for version that another group has made up to lastAt, with ids from firstID on.
+func buildSet(item *Item, version *record.Record, firstID uint32, count int, lastAt time.Duration) ledger.Set {
+	var other ledger.Ledger
+	for index := range count {
+		other.Settle(firstID+uint32(index), lastAt, ledger.Answer{Kind: ledger.AnswerNew, Version: ledger.ComputeKey(&item.Contract, version)})
+	}
+	return other.BuildSet(lastAt, lastAt)
+}
+
 func TestDuplicatesDoNotRaiseTheLimitOfAPausedBlindVersion(t *testing.T) {
 	for delay := time.Duration(0); delay < 12*time.Second; delay += time.Second {
 		m, item := newBlindModel(time.Hour)
 		m.run(delay, nil)
-		for m.countRequests(item, observedVersion) < schedule.MaxRequestsPerVersion {
+		for m.countRequests(item, observedVersion) < ledger.MaxRequestsPerVersion {
 			m.duplicate(item)
 		}
-		if m.run(5*time.Minute, nil); m.countRequests(item, observedVersion) != schedule.MaxRequestsPerVersion {
+		if m.run(5*time.Minute, nil); m.countRequests(item, observedVersion) != ledger.MaxRequestsPerVersion {
 			t.Errorf("duplicates after %v: the version was returned %d times, expected 8", delay, m.countRequests(item, observedVersion))
 		}
 	}
@@ -86,7 +95,7 @@ func TestSidesOfASplitShareTheLimitOfAPausedBlindVersion(t *testing.T) {
 				}
 				sideCount += m.countRequests(item, observedVersion) - commonCount
 			}
-			if commonCount+sideCount > schedule.MaxRequestsPerVersion {
+			if commonCount+sideCount > ledger.MaxRequestsPerVersion {
 				t.Errorf("shares %v after %v: got %d requests before the split and %d since, expected at most 8 in all", shares, delay, commonCount, sideCount)
 			}
 		}
@@ -100,26 +109,8 @@ func TestLimitCoversARequestBeforeASideNoticedTheSplit(t *testing.T) {
 		m.share = 0.9
 		m.run(delay, nil)
 		m.share = 1
-		if m.run(5*time.Minute, nil); m.countRequests(item, observedVersion) >= schedule.MaxRequestsPerVersion {
+		if m.run(5*time.Minute, nil); m.countRequests(item, observedVersion) >= ledger.MaxRequestsPerVersion {
 			t.Errorf("split of %v: the majority made %d requests, expected at most 7", delay, m.countRequests(item, observedVersion))
-		}
-	}
-}
-
-func TestCountFromBeforeASplitLeavesRoomForTheOtherSide(t *testing.T) {
-	for _, requestCount := range []uint8{5, 6, 7} {
-		m, item := newBlindModel(time.Hour)
-		ownCount := m.countRequests(item, observedVersion)
-		m.now += time.Minute
-		count := Count{RequestCount: requestCount, At: m.now - 45*time.Second}
-		for range 2 {
-			item.Inherit(&record.Record{Version: observedVersion}, count, 0)
-			item.RecordSplitSince(count)
-		}
-		m.run(5*time.Minute, nil)
-		laterCount := m.countRequests(item, observedVersion) - ownCount
-		if expected := min(7-int(requestCount), 1); laterCount != expected {
-			t.Errorf("count %d: got %d requests after the split, expected %d", requestCount, laterCount, expected)
 		}
 	}
 }
@@ -128,14 +119,14 @@ func TestInheritedCountIsNotAddedToTheSameRequests(t *testing.T) {
 	m, item := newBlindModel(time.Hour)
 	stale := copyTable(t, &m.table, m.now)
 	m.run(7*time.Second, nil)
-	count, copied := Count{RequestCount: item.CountRequests(m.now), At: item.answeredAt}, stale.Find(item.Feed)
+	count, requests, copied := item.CountRequests(m.now), item.Ledger.BuildSet(m.now, m.now), stale.Find(item.Feed)
 	for _, step := range []func(){
-		func() { copied.Inherit(&record.Record{Version: observedVersion}, count, 0) },
-		func() { copied.Inherit(&record.Record{Version: observedVersion}, count, 0) },
+		func() { copied.Adopt(item.known, false, requests, item.answeredAt, m.now) },
+		func() { copied.Adopt(item.known, false, requests, item.answeredAt, m.now) },
 		func() { stale.Merge(copyTable(t, &m.table, m.now), m.now) },
 	} {
-		if step(); copied.CountRequests(m.now) != count.RequestCount || count.RequestCount < 3 {
-			t.Fatalf("got a count of %d, expected %d, which is at least 3", copied.CountRequests(m.now), count.RequestCount)
+		if step(); copied.CountRequests(m.now) != count || count < 3 {
+			t.Fatalf("got a count of %d, expected %d, which is at least 3", copied.CountRequests(m.now), count)
 		}
 	}
 }
@@ -150,7 +141,7 @@ func TestMembersThatGoAtOnceStayWithinTheLimit(t *testing.T) {
 				count++
 			}
 		}
-		if count > schedule.MaxRequestsPerVersion {
+		if count > ledger.MaxRequestsPerVersion {
 			t.Fatalf("five members would take the version to %d requests, expected at most 8", count)
 		}
 		if items, id := m.announce(); len(items) > 0 {
@@ -180,11 +171,10 @@ func TestSideWithoutHistoryRequestsAnOverdueVersionOnce(t *testing.T) {
 func TestMovedFeedKeepsItsLastRequestsForTheNextVersion(t *testing.T) {
 	for _, contract := range []record.Contract{periodicContract, blindContract} {
 		longest := max(contract.Period, contract.MaxInterval)
-		for requestCount, isExpectedAtOnce := range map[uint8]bool{repeatLimit - 1: true, repeatLimit: false, schedule.MaxRequestsPerVersion - 1: false} {
+		for requestCount, isExpectedAtOnce := range map[int]bool{repeatLimit - 1: true, repeatLimit: false, ledger.MaxRequestsPerVersion - 1: false} {
 			m := newModel(1, contract, func(int, int) time.Duration { return longest })
 			item, displayed := m.table.ListItems()[0], &record.Record{Version: 1}
-			item.Adopt(displayed, false, m.now, m.now)
-			item.Inherit(displayed, Count{RequestCount: requestCount, At: m.now}, 0)
+			item.Adopt(displayed, false, buildSet(item, displayed, 1000, requestCount, m.now), m.now, m.now)
 			isSelected := func(at time.Duration) bool {
 				return len(m.table.Select(&Request{SentAt: at, ArrivesAt: at, Share: 1, Limit: 1})) > 0
 			}
@@ -227,9 +217,10 @@ func TestMembersOfAnIrregularRoundLeaveARequestForTheNextVersion(t *testing.T) {
 func TestRequestOfAnotherGroupEndsTheEarlyPolls(t *testing.T) {
 	m, item := newBlindModel(blindContract.MaxInterval)
 	// The other group polls as often, and its count arrives 2 s late.
-	for count := uint8(1); count <= 3; count++ {
+	for count := 1; count <= 3; count++ {
 		m.run(2*time.Second, nil)
-		item.Inherit(item.known, Count{RequestCount: count, At: m.now - 2*time.Second}, TopLevel+1)
+		item.Adopt(item.known, false, buildSet(item, item.known, 1000, count, m.now-2*time.Second), m.now-2*time.Second, m.now)
+		item.RecordOtherGroup()
 	}
 	if m.run(2*time.Second, nil); item.CountRequests(m.now) > 6 {
 		t.Errorf("the version has %d requests before it is replaced, expected at most 6", item.CountRequests(m.now))

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // checkDueTimeAfterBurst makes a request that is slightly too early for the next version, on one half of a split.
-// requestCount further requests, as from a merge with the other half, have answers of kind. The feed must be due within a period.
-func checkDueTimeAfterBurst(t *testing.T, kind schedule.AnswerKind, requestCount int) {
+// requestCount further requests, as from a merge with the other half, have returned version. The feed must be due within a period.
+func checkDueTimeAfterBurst(t *testing.T, version uint64, requestCount int) {
 	const period = 12 * time.Second
 	contract := record.Contract{Timing: record.TimingDeclared, Period: period, HasReorgs: true}
 	m := newModel(1, contract, func(_, version int) time.Duration {
@@ -25,12 +25,15 @@ func checkDueTimeAfterBurst(t *testing.T, kind schedule.AnswerKind, requestCount
 		m.run(50*time.Millisecond, nil)
 	}
 	m.share, m.now = 0.5, item.Plan.GetOverdueTime()+10*time.Millisecond
+	other := item.Ledger
 	m.duplicate(item)
+	returned := item.Ledger.GetVersion() + ledger.Key(version-observedVersion)
 	for range requestCount {
 		m.requestCount, m.now = m.requestCount+1, m.now+300*time.Millisecond
-		item.Ledger.Settle(uint32(m.requestCount), m.now, schedule.Answer{Kind: kind})
+		other.AddRequest(uint32(m.requestCount), m.now, m.share)
+		other.Settle(uint32(m.requestCount), m.now, ledger.Answer{Kind: ledger.AnswerKnown, Version: returned})
 	}
-	m.table.CountUnseenRequests(&Answer{At: m.now, ServedAt: m.now, Share: m.share})
+	item.Ledger.MergeRequests(&other, m.now)
 	if delay := item.getDueTime(1) - m.now; delay > period {
 		t.Errorf("the next request is due in %v, expected at most %v", delay, period)
 	}
@@ -38,14 +41,14 @@ func checkDueTimeAfterBurst(t *testing.T, kind schedule.AnswerKind, requestCount
 
 func TestRequestsForALowerVersionDoNotChargeTheKnownOneForASplit(t *testing.T) {
 	for requestCount := 1; requestCount <= 6; requestCount++ {
-		checkDueTimeAfterBurst(t, schedule.AnswerOlder, requestCount)
+		checkDueTimeAfterBurst(t, observedVersion-1, requestCount)
 	}
 }
 
 func TestSevenRequestsForALowerVersionLeaveOneToFindTheNext(t *testing.T) {
-	knownbug.ExpectFailure(t, "K21 (reorg)", "the next request is due in", func(t *testing.T) { checkDueTimeAfterBurst(t, schedule.AnswerOlder, 7) })
+	knownbug.ExpectFailure(t, "K21 (reorg)", "the next request is due in", func(t *testing.T) { checkDueTimeAfterBurst(t, observedVersion-1, 7) })
 }
 
 func TestMergedRequestsOfAnotherSideAreNotChargedAgain(t *testing.T) {
-	knownbug.ExpectFailure(t, "K21 (merge)", "the next request is due in", func(t *testing.T) { checkDueTimeAfterBurst(t, schedule.AnswerSame, 4) })
+	checkDueTimeAfterBurst(t, observedVersion, 4)
 }

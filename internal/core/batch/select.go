@@ -7,8 +7,8 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -30,17 +30,17 @@ func (i *Item) getDueTime(share float64) wire.Time {
 		// Duplicates have used the early polls.
 		dueAt = i.Plan.GetDueTime()
 	}
-	return max(dueAt, i.getLimitEnd(share), i.getReserveEnd(share))
+	return max(dueAt, i.admit(share, false), i.getReserveEnd(share))
 }
 
 // IsFirstRequestDue reports whether the feed calls for a request, and the table knows of none for it, in this run or an earlier one.
 func (i *Item) IsFirstRequestDue(now wire.Time, share float64) bool {
-	return i.requestID == 0 && i.restoredKey == 0 && i.isActive() && i.Ledger.CountUnsettled() == 0 && i.getDueTime(share) <= now
+	return i.requestID == 0 && !i.IsRestored() && i.isActive() && i.Ledger.CountPending() == 0 && i.getDueTime(share) <= now
 }
 
 // HasNoRequest reports whether the table knows of no request for the feed. It is for the invariants, which must not depend on IsFirstRequestDue.
 func (i *Item) HasNoRequest() bool {
-	return i.requestID == 0 && i.restoredKey == 0 && i.Ledger.CountUnsettled() == 0
+	return i.requestID == 0 && !i.IsRestored() && i.Ledger.CountPending() == 0
 }
 
 // GetDueTime returns when the group's next request should reach the provider: when half of its
@@ -84,9 +84,20 @@ func (t *Table) GetDueTime(now wire.Time, share float64, spacing time.Duration) 
 	return min(max(mergedAt, t.getOutageRetryTime()), now+IdleInterval)
 }
 
+// GetProbeTime returns the time from which some feed's ledger allows the request after a failed one.
+func (t *Table) GetProbeTime(share float64) wire.Time {
+	at := wire.Never
+	for _, i := range t.items {
+		if i.isActive() {
+			at = min(at, max(i.getDueTime(share), i.admit(share, true)))
+		}
+	}
+	return at
+}
+
 // PredictRequestTime returns when the feed will be requested if the group's next request is at groupDueAt.
 func (i *Item) PredictRequestTime(groupDueAt wire.Time, share float64, spacing time.Duration) wire.Time {
-	if max(i.readyAt, i.getLimitEnd(share), i.getReserveEnd(share)) <= groupDueAt+TimeTolerance {
+	if max(i.readyAt, i.admit(share, false), i.getReserveEnd(share)) <= groupDueAt+TimeTolerance {
 		return groupDueAt
 	}
 	return min(max(i.getDueTime(share), groupDueAt+spacing), groupDueAt+IdleInterval)
@@ -102,6 +113,8 @@ type Request struct {
 	UnseenCount int
 	// IsIrregular means that the member is not first, is late, or lacks the outcome of a request. Any other member may then be paying too.
 	IsIrregular bool
+	// IsProbe means that the last request has failed. This one then names a single feed, because a failure counts toward the limit of each.
+	IsProbe bool
 	// IsInDeficit means that only a feed's first request is allowed.
 	IsInDeficit bool
 }
@@ -111,9 +124,9 @@ type Request struct {
 func (i *Item) mayName(r *Request) bool {
 	at, overdueAt := r.ArrivesAt+TimeTolerance, i.Plan.GetOverdueTime()
 	switch {
-	case !i.isActive() || max(i.readyAt, i.getReserveEnd(r.Share)) > at || i.getLimitEnd(r.Share) > r.SentAt:
+	case !i.isActive() || max(i.readyAt, i.getReserveEnd(r.Share)) > at || i.admit(r.Share, r.IsProbe) > r.SentAt:
 		return false
-	case r.IsIrregular && at < overdueAt && overdueAt != wire.Never && i.CountRequests(r.SentAt)+election.ShortlistSize >= schedule.MaxRequestsPerVersion:
+	case r.IsIrregular && at < overdueAt && overdueAt != wire.Never && i.CountRequests(r.SentAt)+election.ShortlistSize >= ledger.MaxRequestsPerVersion:
 		// One request must be left for the time when the version is replaced, or the feed stops for 10 minutes.
 		return false
 	case i.Plan.GetDueTime() <= at && (r.UnseenCount == 0 || overdueAt <= at || overdueAt == wire.Never || i.hasFailed):
@@ -146,5 +159,8 @@ func (t *Table) Select(r *Request) []*Item {
 		return nil
 	}
 	items = slices.DeleteFunc(items, func(i *Item) bool { return i.suspectLimit != first.suspectLimit })
+	if r.IsProbe && !r.IsInDeficit {
+		return []*Item{slices.MinFunc(items, func(a, b *Item) int { return a.CountRequests(r.SentAt) - b.CountRequests(r.SentAt) })}
+	}
 	return applySizeLimits(items[:min(len(items), r.Limit, cmp.Or(int(first.suspectLimit), r.Limit))])
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -96,7 +97,17 @@ func (t *Table) AddRequest(id uint32, tags []Tag, at wire.Time, share float64) {
 	}
 }
 
-// MarkSlow applies schedule.Ledger.MarkSlow to each feed that request id names.
+// RecordShare applies ledger.Ledger.RecordShare to each feed that is due by dueAt. After an answer
+// in a split that is wire.Never, because a side that has lost the table requests all of them.
+func (t *Table) RecordShare(now, dueAt wire.Time, share float64) {
+	for _, i := range t.items {
+		if i.known != nil && i.Plan.GetDueTime() <= dueAt {
+			i.Ledger.RecordShare(now, share)
+		}
+	}
+}
+
+// MarkSlow applies ledger.Ledger.MarkSlow to each feed that request id names.
 func (t *Table) MarkSlow(id uint32) {
 	for _, i := range t.items {
 		i.Ledger.MarkSlow(id)
@@ -104,10 +115,15 @@ func (t *Table) MarkSlow(id uint32) {
 }
 
 // FailRequest takes in that the request for items failed as a whole. One that has timed out may still have returned versions.
-func FailRequest(items []*Item, a *Answer, hasTimedOut bool) {
+func FailRequest(items []*Item, a *Answer, hasTimedOut, isUnauthorized bool) {
 	for _, i := range items {
-		if !hasTimedOut {
-			i.Ledger.Settle(a.RequestID, a.At, schedule.Answer{Kind: schedule.AnswerFailed})
+		switch {
+		case hasTimedOut && !a.IsExempt && i.Contract.Timing != record.TimingSampled:
+			i.Ledger.MarkSlow(a.RequestID)
+		case isUnauthorized:
+			i.settleFailure(a, ledger.AnswerDeviceFailed)
+		default:
+			i.settleFailure(a, ledger.AnswerFailed)
 		}
 		i.requestID, i.answeredAt = a.RequestID, a.ServedAt
 	}
@@ -129,7 +145,6 @@ func (t *Table) Merge(other *Table, now wire.Time) {
 }
 
 func (i *Item) merge(other *Item, now wire.Time) {
-	isSameVersion := i.known.Compare(other.known) == 0
 	// A later answer that was not accepted, as on a side that has missed versions, must not bring back the version before them.
 	isOutdated := func(a, b *Item) bool {
 		return a.known.Compare(b.known) < 0 && a.Evidence.CheckedAt < b.Evidence.CheckedAt
@@ -145,9 +160,11 @@ func (i *Item) merge(other *Item, now wire.Time) {
 		i.readyAt, i.dueAt, i.answerCount, i.NeedsContent = other.readyAt, other.dueAt, other.answerCount, other.NeedsContent
 	}
 	i.SetTree(other.Tree)
-	i.Restore(other.getRestoredCount())
-	i.Ledger.MergeEntries(&other.Ledger, isSameVersion, now)
-	i.removeEarlierRequests()
+	if i.known == nil {
+		i.Ledger.MergeLatest(&other.Ledger, now)
+	} else {
+		i.Ledger.MergeRequests(&other.Ledger, now)
+	}
 	if other.generation > i.generation {
 		i.generation, i.changedAt = other.generation, now
 	}
@@ -181,7 +198,8 @@ func (t *Table) GetLastAnswerTime() (at wire.Time) {
 // ResumeAfterPause makes the overdue feeds due, because another feed has ended a pause. It reports whether there was one.
 func (t *Table) ResumeAfterPause(other schedule.Pause, now wire.Time) (hasResumed bool) {
 	for _, i := range t.items {
-		if nextTimerAt := i.getResumeTime(other, now); i.Plan.ResumeAfterPause(other, nextTimerAt) {
+		if nextTimerAt := other.GetResumeTime(&i.Contract, &i.Ledger, i.Ledger.GetLastRequestTime(now, &i.Contract, 1), now); i.Plan.ResumeAfterPause(other, nextTimerAt) {
+			i.Ledger.Resume()
 			i.readyAt, i.dueAt, hasResumed = nextTimerAt, nextTimerAt, true
 		}
 	}

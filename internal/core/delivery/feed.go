@@ -3,8 +3,8 @@ package delivery
 import (
 	"cmp"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -63,8 +63,8 @@ func (f *Feed) GetTreeDeadline() wire.Time {
 // CopyAcceptTime gives a temporary feed the time of own's last update.
 func (f *Feed) CopyAcceptTime(own *Feed) { f.AcceptedAt = own.AcceptedAt }
 
-// SetRestoredCount keeps the count that a child has sent, for f's next subscription.
-func (f *Feed) SetRestoredCount(count batch.RestoredCount) { f.RestoredCount = count }
+// SetRestoredRequests keeps the requests that a child has sent, for f's next subscription.
+func (f *Feed) SetRestoredRequests(requests ledger.KeyedSet) { f.RestoredRequests = requests }
 
 // ExpectNoUpdate ends the time in which the peer carries f because it is a holder.
 func (f *Feed) ExpectNoUpdate() { f.HoldingUntil = 0 }

@@ -1,9 +1,9 @@
 package delivery
 
 import (
-	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -14,10 +14,10 @@ type Handler interface {
 	CountWatchers(f *Feed) uint32
 	// UpdateRoles starts or ends the peer's membership and root role for f. isClosest means that no neighbor is closer to f.
 	UpdateRoles(f *Feed, isClosest, isCarried bool)
-	// GetRestoredCount returns the latest count of an earlier run that this peer or its subtree has for f. An update replaces it.
-	GetRestoredCount(f *Feed) batch.RestoredCount
-	// RecordRestoredCount passes a child's count on toward f's group.
-	RecordRestoredCount(f *Feed, count batch.RestoredCount)
+	// GetRestoredRequests returns the requests of earlier runs that this peer or its subtree has for f. An update replaces them.
+	GetRestoredRequests(f *Feed) ledger.KeyedSet
+	// RecordRestoredRequests passes a child's requests on toward f's group.
+	RecordRestoredRequests(f *Feed, requests ledger.KeyedSet)
 	// Relay sends a copy of m with payload to another peer, and keeps its origin.
 	Relay(m *network.Routed, to wire.Address, payload []byte)
 	// SpreadCall sends a call for volunteers down the tree, separately from any update.
@@ -25,8 +25,8 @@ type Handler interface {
 	// RecordProviderStatus follows an update of f. A provider's recovery makes its
 	// feeds that are backing off due, so they need no requests to detect it.
 	RecordProviderStatus(f *Feed)
-	// StoreRequestCount follows an update. Any watcher may be the first to fetch after all peers have restarted.
-	StoreRequestCount(f *Feed)
+	// StoreRequests follows an update. Any watcher may be the first to fetch after all peers have restarted.
+	StoreRequests(f *Feed)
 	// ConsiderVolunteering draws the watcher's ticket against the threshold that came with an update or a call.
 	ConsiderVolunteering(watched *Feed, level election.CallLevel)
 	// AdoptPendingResult looks at a kept result again, because some content has arrived.

@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
@@ -62,8 +63,8 @@ type subscription struct {
 	Popularity uint8 // As in hop.
 	// Depth is the number of hops from a holder.
 	Depth uint8
-	// RestoredCount is the latest that a child has sent. See GetRestoredCount.
-	RestoredCount batch.RestoredCount
+	// RestoredRequests are those that children have sent. See GetRestoredRequests.
+	RestoredRequests ledger.KeyedSet
 }
 
 // childFlags are the flags of a tree.Child.
@@ -298,8 +299,8 @@ func (p *Protocol) SendSubscribe(f *Feed, l *network.Link) {
 	} else if f.SumWeights() == 0 {
 		bypassed = f.bypassed
 	}
-	restored := p.handler.GetRestoredCount(f)
-	if w.PutFlags(f.Record != nil, f.Announcement != nil, bypassed != 0, restored.RequestCount > 0); restored.RequestCount > 0 {
+	restored := p.handler.GetRestoredRequests(f)
+	if w.PutFlags(f.Record != nil, f.Announcement != nil, bypassed != 0, !restored.IsEmpty()); !restored.IsEmpty() {
 		restored.Encode(&w, p.Now)
 	}
 	if bypassed != 0 {
@@ -324,14 +325,14 @@ func (p *Protocol) SendSubscribe(f *Feed, l *network.Link) {
 // HandleSubscribe makes the sender a child, and sends it the latest version if it is behind.
 func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 	id, child := decodeChild(l, r)
-	var hasRecord, hasProof, isBypass, hasRestoredCount bool
-	var restored batch.RestoredCount
+	var hasRecord, hasProof, isBypass, hasRestoredRequests bool
+	var restored ledger.KeyedSet
 	var known record.Position
 	var checkedAt wire.Time
 	var bypassed wire.PeerID
-	if r.GetFlags(&hasRecord, &hasProof, &isBypass, &hasRestoredCount); hasRestoredCount {
+	if r.GetFlags(&hasRecord, &hasProof, &isBypass, &hasRestoredRequests); hasRestoredRequests {
 		// The time in transit makes its requests seem later, so they do not expire early.
-		restored = batch.DecodeRestoredCount(r, p.Now)
+		restored = ledger.DecodeKeyedSet(r, p.Now)
 	}
 	if isBypass {
 		bypassed = wire.PeerID(r.GetUint64())
@@ -374,7 +375,7 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 		p.recordChildPosition(f, l.Peer, nil)
 	}
 	f.bypassed = bypassed
-	p.handler.RecordRestoredCount(f, restored)
+	p.handler.RecordRestoredRequests(f, restored)
 	p.recordChildChange(f)
 	if f.Parent != nil && f.Parent.Peer == bypassed && f.Backup == nil {
 		if next := p.network.SelectNextHop(uint64(id), bypassed); next != nil {

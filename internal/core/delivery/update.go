@@ -233,9 +233,9 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 		// Without a failure, a later due time needs a later statement; otherwise a replay would postpone the repair forever.
 		(source == nil || f.Notice.DueAt == 0 || record.AsOf == 0 || n.Failure != driver.StatusLive || p.Now < f.Notice.DueAt):
 		f.Reschedule(&n)
-	case n.RequestCount > f.Notice.RequestCount && p.Now > f.Notice.DueAt:
+	case p.Now > f.Notice.DueAt && n.Requests.Count() > f.Notice.Requests.Count():
 		// A provider that is stuck repeats its statement.
-		f.SetRequestCount(n.RequestCount)
+		f.SetRequests(n.Requests)
 	default:
 		return
 	}
@@ -251,7 +251,7 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 	f.AcceptedAt = p.Now
 	p.display.UpdateDisplay(f.AsDisplay(), origin)
 	p.handler.RecordProviderStatus(f)
-	p.handler.StoreRequestCount(f)
+	p.handler.StoreRequests(f)
 	p.scheduleRepair(f, previousDueAt)
 	p.handler.ConsiderVolunteering(f, n.CallLevel)
 	p.handler.AdoptPendingResult(f)

@@ -3,6 +3,7 @@ package feed
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -64,11 +65,11 @@ func (f *Feed) Confirm(verified *record.Record, n Notice) {
 func (f *Feed) Reschedule(n *Notice) {
 	own := &f.Notice
 	own.extendLease(n)
-	own.RequestCount, own.DueAt, own.Failure, own.CallLevel, own.Group = n.RequestCount, n.DueAt, n.Failure, n.CallLevel, n.Group
+	own.Requests, own.DueAt, own.Failure, own.CallLevel, own.Group = n.Requests, n.DueAt, n.Failure, n.CallLevel, n.Group
 }
 
-// SetRequestCount replaces the number of requests that may have returned f's version.
-func (f *Feed) SetRequestCount(count uint8) { f.Notice.RequestCount = count }
+// SetRequests replaces the requests that may have returned f's version.
+func (f *Feed) SetRequests(requests ledger.Set) { f.Notice.Requests = requests }
 
 // SetFailure replaces the status after the last request.
 func (f *Feed) SetFailure(failure driver.Status) { f.Notice.Failure = failure }

@@ -7,8 +7,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -43,9 +43,9 @@ type Notice struct {
 	Failure driver.Status
 	// CallLevel encodes the ticket threshold for volunteers; zero means no vacancy.
 	CallLevel election.CallLevel
-	// RequestCount is the number of requests that may have returned the version. It outlasts the loss of all ledgers, as on a side of a split.
-	RequestCount uint8
-	Group        GroupNotice
+	// Requests are those that may have returned the version. They outlast the loss of all ledgers, as on a side of a split.
+	Requests ledger.Set
+	Group    GroupNotice
 }
 
 // Encode appends the notice to w.
@@ -100,8 +100,8 @@ func PutNotice(w *wire.Writer, n *Notice) {
 		w.PutDuration(n.RecordAge)
 	}
 	w.PutByte(byte(n.Failure))
-	w.PutByte(n.RequestCount)
 	w.PutByte(byte(n.CallLevel))
+	n.Requests.Encode(w, n.CheckedAt)
 }
 
 // GetNotice reads what PutNotice has written on a clock that is clockOffset ahead of this peer's.
@@ -120,7 +120,7 @@ func (t *Table) GetNotice(r *wire.Reader, clockOffset uint32) Notice {
 	if hasRecordAge {
 		n.RecordAge = r.GetDuration()
 	}
-	n.Failure, n.RequestCount, n.CallLevel = GetFailure(r), min(r.GetByte(), schedule.MaxRequestsPerVersion), election.CallLevel(r.GetByte())
+	n.Failure, n.CallLevel, n.Requests = GetFailure(r), election.CallLevel(r.GetByte()), ledger.DecodeSet(r, n.CheckedAt)
 	return n
 }
 

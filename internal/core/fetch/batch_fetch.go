@@ -12,6 +12,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -19,7 +20,7 @@ import (
 
 const (
 	// maxItemBudget is the most requests per update that the plan of a batched feed aims at.
-	maxItemBudget = schedule.MaxRequestsPerVersion / 2
+	maxItemBudget = ledger.MaxRequestsPerVersion / 2
 	// silenceSteps separate the members for the last requests of a version.
 	silenceSteps = 4
 	// mergeSettleTime is the time after a split within which duplicate groups and shortlists are resolved.
@@ -63,7 +64,7 @@ func (p *Protocol) selectBatch(group *Feed) *batchRequest {
 		descriptor := p.resolveItem(source, item)
 		if item.IsRefused = descriptor == nil; !item.IsRefused {
 			descriptors[item.Feed] = descriptor
-			p.postponeRestoredItem(group, item)
+			p.restoreItem(group, item)
 		} else if !item.HasKnownVersion() {
 			// No member has accepted it, so it gives up its slot until its root enrolls it again.
 			table.Withdraw(item.Feed, p.Now)
@@ -72,7 +73,7 @@ func (p *Protocol) selectBatch(group *Feed) *batchRequest {
 	selected := &batchRequest{source: source.ID, share: p.getElectionShare(group)}
 	selected.items = table.Select(&batch.Request{
 		SentAt: p.Now, ArrivesAt: p.Now + p.getLead(group), Share: selected.share, Limit: batch.GetRequestLimit(group.Descriptor),
-		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group), IsInDeficit: p.isGroupInDeficit(group),
+		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group), IsProbe: p.isProbing(group), IsInDeficit: p.isGroupInDeficit(group),
 	})
 	for _, item := range selected.items {
 		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
@@ -103,7 +104,7 @@ func (p *Protocol) countUnseenRequests(group *Feed) int {
 	e, own := group.Election, group.Membership
 	if !own.isFetchingLocally && e.repliedAt < e.Group.resultAt && e.AnsweredAt <= e.Group.resultAt {
 		own.renewAt = min(own.renewAt, p.Now+driver.TickInterval)
-		return schedule.MaxRequestsPerVersion - 2
+		return ledger.MaxRequestsPerVersion - 2
 	}
 	aheadCount := slices.IndexFunc(e.Shortlist.ListMembers(), func(m election.Member) bool { return m.Peer == p.ID })
 	return max(aheadCount-int((p.Now-own.attemptAt)/(silenceSteps*p.getStep())), 0)
@@ -168,7 +169,7 @@ func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
 	answer := &batch.Answer{
 		RequestID: q.ledgerID, At: o.ReadAt, ServedAt: o.ServedAt, Share: max(q.batch.share, p.getElectionShare(group)), Spacing: batch.GetSpacing(group.Descriptor), WatchedCount: e.Group.Table.CountWatched(),
 	}
-	answer.Date, answer.MayHaveDuplicates = result.Date, !group.IsLocalGroup() && p.Now-p.network.Share.ReducedAt < mergeSettleTime
+	answer.IsExempt, answer.MayHaveDuplicates = group.IsLocalGroup(), !group.IsLocalGroup() && p.Now-p.network.Share.ReducedAt < mergeSettleTime
 	var outcomes []itemOutcome
 	ownUpdateCount := 0
 	switch {
@@ -196,9 +197,9 @@ func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
 		if !o.hasFailed() || o.outcome > driver.OutcomeRejected {
 			o.outcome = driver.OutcomeFailed
 		}
-		batch.FailRequest(q.batch.items, answer, o.hasTimedOut)
+		batch.FailRequest(q.batch.items, answer, o.hasTimedOut, result.IsUnauthorized)
 	}
-	e.Group.Table.CountUnseenRequests(answer)
+	e.Group.Table.RecordShare(p.Now, wire.Never, answer.Share)
 	e.Group.OwnLedger.SettleBatch(q.ledgerID, o.ServedAt, ownUpdateCount, group.Descriptor.Contract.MinInterval)
 	e.Group.resultAt, o.batch.digest = p.Now, e.Group.Table.ComputeDigest()|1
 	p.updateCooldown(q, result, &o)
@@ -258,16 +259,18 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 		// The feed may have to wait for the others.
 		o.input.freshGap -= answer.Spacing / 2
 	}
-	observed := p.buildPlanObservation(view, &previous, current, &o)
+	observed := p.buildPlanObservation(view, &item.Ledger, &previous, current, &o)
 	if observed.Share = answer.Share; item.MayPollOften(answer, o.verdict) {
 		observed.Budget = min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
 	}
 	// Only an older item can show that a lasting lag of its batch has ended, so it does not back off while the others are sampled.
 	observed.HasSampledSibling = result.IsOutdated && item.HasLastingRegression(p.Now) && slices.ContainsFunc(q.batch.items, (*batch.Item).IsSampledWithoutRegression)
 	foundAt, updateCount := item.Ledger.GetFoundTime(), item.Plan.CountUpdates(&item.Contract, &observed)
-	isRestored, hasEarlierRun := isRestoredItemVersion(view, item, current), item.GetRestoredKey() != 0
+	// A version that an earlier run has displayed is no update.
+	isRestored, hasEarlierRun := !item.HasKnownVersion() && observed.Version != 0 && observed.Version == view.computeKey(view.Displayed), item.IsRestored()
+	item.Ledger.AddRequest(q.ledgerID, q.SentAt, answer.Share)
 	item.Ledger.CopyBalance(&group.Election.Ledger)
-	item.Plan.Observe(&item.Contract, &item.Ledger, q.ledgerID, &observed)
+	applyResponse(&item.Contract, &item.Plan, &item.Ledger, q.ledgerID, &observed)
 	if item.Evidence = o.evidence; current != previous.Record {
 		item.SetKnown(current)
 	}
@@ -339,7 +342,7 @@ func (p *Protocol) publishItem(group *Feed, outcome *itemOutcome, dueAt wire.Tim
 	n, _ := view.Election.buildNotice(&view.Descriptor.Contract)
 	if n.DueAt = dueAt; !group.IsLocalGroup() {
 		item := outcome.item
-		n.RequestCount = item.CountLastingRequests(p.Now)
+		n.Requests = item.Ledger.BuildSet(p.Now, n.CheckedAt)
 		n.Group = feed.GroupNotice{Level: group.Descriptor.Batch.GroupLevel, RootTag: uint8(item.Tree.Root), Popularity: item.Tree.Popularity}
 		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
 		if outcome.isNew {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
@@ -31,7 +31,7 @@ func TestLonePeerThatRestartsKeepsTheAverageOfAHealthyBatchedFeed(t *testing.T) 
 						n.RestartAll(disks, feed.Descriptor)
 						n.Run(runTime)
 					}
-					limit, maxCount := int(1.5*float64(10*time.Minute/period))+schedule.MaxRequestsPerVersion, 0
+					limit, maxCount := int(1.5*float64(10*time.Minute/period))+ledger.MaxRequestsPerVersion, 0
 					for first, last := 0, 0; last < len(n.RequestTimes); last++ {
 						for n.RequestTimes[last]-n.RequestTimes[first] >= 10*time.Minute {
 							first++

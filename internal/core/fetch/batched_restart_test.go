@@ -8,7 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
@@ -45,7 +45,7 @@ func checkBatchedCountsAfterRestart(t *testing.T, pause time.Duration) {
 		n.Run(duration)
 	}
 	for name, count := range requestCounts {
-		if count > schedule.MaxRequestsPerVersion {
+		if count > ledger.MaxRequestsPerVersion {
 			t.Errorf("the last version of feed %s was requested %d times, expected at most 8", name, count)
 		}
 	}

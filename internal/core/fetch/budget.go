@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -34,7 +35,7 @@ type Budget struct {
 }
 
 func (p *Protocol) getRequestBudget() float64 {
-	return min(p.Options.Config.RequestBudget, schedule.MaxBudget)
+	return min(p.Options.Config.RequestBudget, ledger.MaxBudget)
 }
 
 // GetBudget returns the provider's budget, decayed to the present. At the limit it replaces the smallest one.

@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -99,12 +100,11 @@ func (p *Protocol) broadcastClaim(f *Feed, c claim) {
 func (p *Protocol) askHolders(f *Feed, kind claimKind, excluded wire.PeerID) {
 	e := f.Election
 	if e.askedAt = p.Now; kind == claimRegister {
-		p.ReportRestoredLedger(f, resumedRequestCount)
+		p.ReportRestoredLedger(f, storedRequestCount)
 	}
 	w := wire.Writer{Bytes: claim{kind: kind, hasRound: e.HasRound()}.encode()}
 	if kind == claimRead && e.Record != nil {
 		// The reader may come from the other side of a split, with requests that the holders have not heard of.
-		e.Record.GetPosition().Encode(&w)
 		e.Ledger.Encode(&w, p.Now)
 	}
 	m := p.network.NewFeedMessage(wire.MsgClaim, f.AsFeed(), p.BuildEnvelope(f, Envelope{IsForHolder: true}, w.Bytes))
@@ -142,6 +142,7 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 		return
 	}
 	defer p.ReconcileElection(f)
+	p.mergeRestoredLedger(f)
 	e, sender := f.Election, m.Origin.Peer
 	isFirstHolder := m.Mode == network.RouteToKey && f.Root != nil
 	if isFirstHolder && c.hasRound && (!e.HasRound() || (f.Announcement == nil && (!f.IsGroup() || f.lacksTable()))) && sender != p.ID {
@@ -150,9 +151,7 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 	hasMoved := slices.ContainsFunc(e.Shortlist.ListMembers(), func(member election.Member) bool { return member.Peer == sender && member.Address != m.Origin })
 	switch c.kind {
 	case claimRestored:
-		if sender == p.ID {
-			p.addRestoredAnswers(f, p.findRestoredLedger(f.ID))
-		} else if !p.handleLedgerReport(f, m, r) {
+		if !p.handleLedgerReport(f, m, r) && sender != p.ID {
 			return
 		}
 		if isFirstHolder {
@@ -164,15 +163,13 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 		if !header.IsForHolder {
 			return
 		}
-		p.sendRestoredLedger(f, m.Origin)
 		isMember := p.Register(f, m)
 		if p.sendRound(f, m.Origin, RoundReply{HasState: isMember, hasTable: isFirstHolder}, false); !isMember {
 			return
 		}
 	case claimRead:
 		p.mergeReaderLedger(f, m, r)
-		p.sendRestoredLedger(f, m.Origin)
-		if e.HasRound() || e.Shortlist.CountAvailable(p.Now) > 0 {
+		if !e.Ledger.IsEmpty() || e.Shortlist.CountAvailable(p.Now) > 0 {
 			p.sendRound(f, m.Origin, RoundReply{HasState: true, hasTable: true}, c.needsContent)
 		}
 	case claimJoin:
@@ -220,12 +217,9 @@ func (p *Protocol) mergeReaderLedger(f *Feed, m *network.Routed, r *wire.Reader)
 	if len(r.Bytes) == 0 || e.Record == nil || m.Origin.Peer == p.ID {
 		return
 	}
-	if position := record.DecodePosition(r); position.Compare(e.Record.GetPosition()) != 0 && !isRenumbered(&f.Descriptor.Contract, e.Record, position) {
-		return
-	}
-	var ledger schedule.Ledger
-	if ledger.Decode(r, m.GetUnbiasedStamp()); !r.HasFailed {
-		p.mergeLedger(f, &ledger)
+	var received ledger.Ledger
+	if received.Decode(r, m.GetUnbiasedStamp()); !r.HasFailed {
+		e.Ledger.Merge(&received, p.Now)
 	}
 }
 
@@ -251,9 +245,7 @@ func (p *Protocol) recordClaimedRequest(f *Feed, fetcher wire.PeerID, c *claim, 
 			p.steps.AddSample(p.Now-announcedAt, p.network.Transport.GetTypicalRoundTrip())
 		}
 	}
-	if f.Descriptor.Contract.Timing == record.TimingLongPoll {
-		e.Ledger.RecordOpenPoll(c.requestID, min(announcedAt, p.Now))
-	} else if c.kind == claimRequest && c.elapsed > 0 {
+	if c.kind == claimRequest && c.elapsed > 0 && f.Descriptor.Contract.Timing != record.TimingLongPoll {
 		if e.Ledger.MarkSlow(c.requestID); e.Group != nil {
 			e.Group.Table.MarkSlow(c.requestID)
 		}
@@ -279,7 +271,7 @@ type RoundReply struct {
 	HolderView
 	members []election.Member
 	Round   Round
-	ledger  schedule.Ledger
+	ledger  ledger.Ledger
 	// hasTable asks for the table of a group, which is then table.
 	hasTable bool
 	table    *batch.Table
@@ -288,14 +280,14 @@ type RoundReply struct {
 func (p *Protocol) sendRound(f *Feed, to wire.Address, reply RoundReply, hasContent bool) {
 	e := f.Election
 	reply.HasRound = reply.HasState && reply.confirmedID == 0 && e.HasRound()
-	state, list, ledger := p.GetSentState(f, to)
+	state, list, sentLedger := p.GetSentState(f, to)
 	w := wire.Writer{Bytes: make([]byte, 0, 256)}
 	w.PutUvarint(uint64(reply.confirmedID))
 	w.PutFlags(reply.HasState, reply.HasRound, list.IsOverfullWithout(to.Peer, p.Now))
 	p.getHolderView(f).Encode(&w)
 	if reply.HasState {
 		list.Encode(&w)
-		ledger.Encode(&w, p.Now)
+		sentLedger.Encode(&w, p.Now)
 	}
 	var encoded []byte
 	if reply.HasRound {
@@ -392,11 +384,9 @@ func (p *Protocol) MergeReply(f *Feed, reply *RoundReply) {
 		}
 		return
 	}
-	if isSameLedger := hasSameLedger(&f.Descriptor.Contract, e.Record, reply.Round.Record); order >= 0 || isSameLedger {
-		if order > 0 && !isSameLedger {
-			// The entries of this peer's ledger are about an older version.
-			e.Ledger, reply.ledger = reply.ledger, schedule.Ledger{}
-		}
+	if order > 0 && !hasSameLedger(&f.Descriptor.Contract, e.Record, reply.Round.Record) {
+		e.Ledger.Adopt(&reply.ledger, p.Now)
+	} else if order >= 0 || reply.ledger.GetVersion() == e.Ledger.GetVersion() {
 		p.mergeLedger(f, &reply.ledger)
 	}
 	if !reply.HasRound {

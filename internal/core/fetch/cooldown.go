@@ -114,5 +114,5 @@ func (p *Protocol) isFirstValueCapped(f *Feed) bool {
 	if !f.IsCatchingUp() || f.Election == nil || f.Election.Group != nil || p.network.Share.IsSmallSide {
 		return false
 	}
-	return max(p.getAllowedTime(f), p.getRestoredAllowedTime(f)) > p.Now+driver.FreshnessBound
+	return p.admit(f).At > p.Now+driver.FreshnessBound
 }

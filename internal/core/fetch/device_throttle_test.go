@@ -84,7 +84,8 @@ func TestOneThrottledDeviceDoesNotStopAFeedAfterOtherDevicesHaveFailed(t *testin
 				t.Fatalf("%d devices have failed, expected 4", len(hasFailed))
 			}
 		}
-		n.Run(20 * time.Second)
+		// The ledger spaces the fifth request by about 30 s.
+		n.Run(35 * time.Second)
 		n.RequireLive(n.Tabs, descriptor)
 	}
 }

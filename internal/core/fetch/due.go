@@ -1,12 +1,14 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -74,33 +76,43 @@ func getVerdict(contract *record.Contract, previous, current *record.Record, o *
 	return record.VerdictSame
 }
 
-// planRequest settles the request of o in ledger, and returns the plan that follows previous and
+// planRequest settles the request of o in l, and returns the plan that follows previous and
 // what the request adds to the provider's pool. current is the next round's record.
-func (p *Protocol) planRequest(f *Feed, ledger *schedule.Ledger, previous *Round, current *record.Record, o *Observation) (schedule.Plan, schedule.Pool) {
-	next, observed := previous.Plan, p.buildPlanObservation(f, previous, current, o)
-	ledger.AddRequest(o.RequestID, o.SentAt, observed.Share)
-	ledger.PaceExtraRequests(&f.Descriptor.Contract, o.RequestID, o.extraCount)
-	pooled := next.Observe(&f.Descriptor.Contract, ledger, o.RequestID, &observed)
+func (p *Protocol) planRequest(f *Feed, l *ledger.Ledger, previous *Round, current *record.Record, o *Observation) (schedule.Plan, schedule.Pool) {
+	contract, next, observed := &f.Descriptor.Contract, previous.Plan, p.buildPlanObservation(f, l, previous, current, o)
+	l.AddRequest(o.RequestID, o.SentAt, observed.Share)
+	if o.isHeartbeat && observed.Verdict == record.VerdictSame {
+		next.ObserveHeartbeat(observed.ServedAt)
+		return next, schedule.Pool{}
+	}
+	l.PaceExtraRequests(contract, o.RequestID, o.extraCount)
+	pooled := applyResponse(contract, &next, l, o.RequestID, &observed)
 	return next, pooled
 }
 
-func (p *Protocol) buildPlanObservation(f *Feed, previous *Round, current *record.Record, o *Observation) schedule.Observation {
+// applyResponse enters the response to request id in plan and in l, which lists that request.
+func applyResponse(contract *record.Contract, plan *schedule.Plan, l *ledger.Ledger, id uint32, observed *schedule.Observation) schedule.Pool {
+	answer, pooled := plan.Observe(contract, l, observed)
+	l.Settle(id, observed.ServedAt, answer)
+	plan.Schedule(contract, l, observed)
+	return pooled
+}
+
+func (p *Protocol) buildPlanObservation(f *Feed, l *ledger.Ledger, previous *Round, current *record.Record, o *Observation) schedule.Observation {
 	contract := &f.Descriptor.Contract
 	observed := schedule.Observation{
-		Verdict: getVerdict(contract, previous.Record, current, o), IsHeartbeat: o.isHeartbeat, Lateness: o.evidence.GetLateness(),
+		Verdict: getVerdict(contract, previous.Record, current, o), Version: cmp.Or(o.otherVersion, f.computeKey(current)), Lateness: o.evidence.GetLateness(),
 		Previous: previous.evidence.GetCredibleRecord(contract, previous.Record), Current: o.evidence.GetCredibleRecord(contract, current),
 		ServedAt: o.ReadAt, LeaseAt: o.evidence.LeaseAt, IsTimed: o.evidence.Basis.IsTimed, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
 		FreshGap: min(max(o.input.freshGap, minFreshGap), driver.FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
 	}
-	if observed.Verdict == record.VerdictNew && p.isRestoredVersion(f, current) {
+	if observed.Verdict == record.VerdictNew && previous.Record == nil && observed.Version != 0 && observed.Version == l.GetVersion() {
+		// An earlier run has found it.
 		observed.Verdict = record.VerdictSame
 	}
 	if observed.Verdict == record.VerdictNew && lease.HasStalled(o.responseTime, previous.responseTime) {
 		// A provider that has stalled may have read the version long after the request arrived.
 		observed.ServedAt = o.ServedAt
-	}
-	if o.verdict == record.VerdictHeld && current != nil && !f.Descriptor.Contract.IsUnversioned {
-		observed.HeldTag = schedule.ComputeVersionTag(o.evidence.History.GetHeldVersion())
 	}
 	if current != nil && current.AsOf != 0 {
 		observed.ClockOffset, observed.HasClock = p.display.EstimateClockOffset(f.AsDisplay())
@@ -112,50 +124,78 @@ func (p *Protocol) buildPlanObservation(f *Feed, previous *Round, current *recor
 
 // planAfterResponse is planRequest without a change of state.
 func (p *Protocol) planAfterResponse(f *Feed, previous *Round, current *record.Record, o *Observation) (schedule.Plan, schedule.Pool) {
-	ledger := f.Election.Ledger
-	return p.planRequest(f, &ledger, previous, current, o)
+	copied := f.Election.Ledger
+	return p.planRequest(f, &copied, previous, current, o)
 }
 
 // planAfterFailure returns the plan that follows previous and a failure that is the feed's. It changes no state.
 func (p *Protocol) planAfterFailure(f *Feed, previous *Round, o *Observation) schedule.Plan {
 	next, failures := previous.Plan, previous.Failures
 	failures.Add(o.failure)
-	next.ObserveFailure(&f.Election.Ledger, schedule.Failure{
+	failure := schedule.Failure{
 		At: o.ServedAt, RetryAfter: failures.LimitRetryAfter(o.retryAfter), IsRejected: o.outcome == driver.OutcomeRejected, IsProviderWide: o.failure.IsProviderWide,
-		Random: float64(o.ID%1024) / 1024, Share: p.getElectionShare(f),
-	})
-	if o.retryAfter == 0 && !o.failure.MayLackSigners {
+		Random: float64(o.ID%1024) / 1024, Phase: float64(f.ID>>54) / 1024, Share: p.getElectionShare(f),
+	}
+	if next.ObserveFailure(&f.Election.Ledger, failure); o.retryAfter == 0 && !o.failure.MayLackSigners {
 		next.DelayRetryOfOutage(o.ServedAt)
 	}
-	if !f.IsPrivate {
-		next.DelayRetryOfStoppedFeed(&f.Descriptor.Contract, &f.Election.Ledger, o.ServedAt)
+	if settled := f.Election.Ledger; !p.isFailureExempt(f, o) {
+		p.settleFailure(f, &settled, o)
+		next.DelayRetry(&f.Descriptor.Contract, &settled, failure)
 	}
 	return next
 }
 
+// isFailureExempt reports whether the failed request of o counts toward no version of f. One that the provider refuses and has never served has none.
+func (p *Protocol) isFailureExempt(f *Feed, o *Observation) bool {
+	return f.IsGroup() || p.isExempt(f) || (o.outcome == driver.OutcomeRejected && !o.failure.IsUnauthorized && f.Election.Ledger.GetVersion() == 0)
+}
+
+// settleFailure enters a request of f that has failed or timed out in l.
+func (p *Protocol) settleFailure(f *Feed, l *ledger.Ledger, o *Observation) {
+	l.AddRequest(o.RequestID, o.SentAt, p.getElectionShare(f))
+	switch l.AddExtraRequests(o.RequestID, o.extraCount); {
+	case p.isFailureExempt(f, o):
+		l.Settle(o.RequestID, o.ServedAt, ledger.Answer{Kind: ledger.AnswerExempt})
+	case o.hasTimedOut:
+		l.MarkSlow(o.RequestID)
+	case o.failure.IsUnauthorized:
+		l.Settle(o.RequestID, o.ServedAt, ledger.Answer{Kind: ledger.AnswerDeviceFailed})
+	default:
+		l.Settle(o.RequestID, o.ServedAt, ledger.Answer{Kind: ledger.AnswerFailed})
+	}
+}
+
 // settleRequest enters a result in the ledger. previous is the round before it.
 func (p *Protocol) settleRequest(f *Feed, previous *Round, current *record.Record, o *Observation) {
-	switch ledger := &f.Election.Ledger; {
-	case o.hasTimedOut:
-		ledger.AddExtraRequests(o.RequestID, o.extraCount)
+	switch l := &f.Election.Ledger; {
 	case o.hasFailed():
-		ledger.AddRequest(o.RequestID, o.SentAt, p.getElectionShare(f))
-		ledger.AddExtraRequests(o.RequestID, o.extraCount)
-		if f.IsGroup() || f.IsPrivate {
-			ledger.Settle(o.RequestID, o.ServedAt, schedule.Answer{Kind: schedule.AnswerFailed})
-		} else {
-			ledger.SettleFailure(&f.Descriptor.Contract, o.RequestID, o.ServedAt)
-		}
+		p.settleFailure(f, l, o)
 	case f.IsGroup():
-		ledger.AddRequest(o.RequestID, o.SentAt, p.getElectionShare(f))
+		l.AddRequest(o.RequestID, o.SentAt, p.getElectionShare(f))
 		if o.extraCount > 0 {
-			ledger.AddGroupExtraRequests(f.listWatchedContracts(), o.RequestID, o.extraCount, o.batch.updateCount)
+			l.AddGroupExtraRequests(f.listWatchedContracts(), o.RequestID, o.extraCount, o.batch.updateCount)
 		}
-		if ledger.SettleBatch(o.RequestID, o.ServedAt, o.batch.updateCount, f.Descriptor.Contract.MinInterval); o.verdict == record.VerdictHeld {
-			ledger.ExpectConfirmation()
+		if l.SettleBatch(o.RequestID, o.ServedAt, o.batch.updateCount, f.Descriptor.Contract.MinInterval); o.verdict == record.VerdictHeld {
+			l.ExpectConfirmation()
 		}
 	default:
-		p.planRequest(f, ledger, previous, current, o)
+		p.planRequest(f, l, previous, current, o)
+	}
+}
+
+// settleResult is settleRequest for the result that ends f's round. A peer that has missed an update can
+// learn of it from a heartbeat, a failure or a rejected response, none of which has found that version.
+func (p *Protocol) settleResult(f *Feed, done *Result) {
+	e, previous, current := f.Election, f.Election.Round, done.Round.Record
+	isLater := current.Compare(e.Record) > 0 && f.computeKey(current) != e.Ledger.GetVersion() && f.computeKey(current) != 0
+	if hasReturnedRecord := !done.isHeartbeat && !done.hasFailed() && done.verdict.IsAccepted(); isLater && !hasReturnedRecord {
+		answeredAt := e.Ledger.GetLastAnswerTime()
+		e.Ledger.Follow(f.computeKey(current), min(max(done.Ledger.GetFoundTime(), answeredAt), done.ServedAt), answeredAt)
+		previous.Record = current
+	}
+	if p.settleRequest(f, &previous, current, &done.Observation); isLater {
+		e.Ledger.AdoptPublishBound(&done.Ledger)
 	}
 }
 

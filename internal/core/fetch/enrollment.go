@@ -11,6 +11,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -74,20 +75,21 @@ func (p *Protocol) computeGroupID(descriptor *record.Descriptor, id wire.FeedID,
 	return batch.DescribeGroup(descriptor, id, level).ComputeID(p.Options.Namespace)
 }
 
-// enroll sends f's group an enrollment with its batch.Tree, with latest, which may be nil, and the count of its requests in n.
+// enroll sends f's group an enrollment with its batch.Tree, with latest, which may be nil, and its requests in n.
 func (p *Protocol) enroll(f *Feed, latest *record.Record, n *feed.Notice) {
 	var w wire.Writer
 	w.PutUint64(uint64(p.ID))
 	w.PutByte(uint8(bits.Len32(f.SumWeights())))
 	f.Calls.hasEnrolled = true
-	if p.GetRestoredCount(f).Encode(&w, p.Now); latest != nil {
+	if p.GetRestoredRequests(f).Encode(&w, p.Now); latest != nil {
 		p.putEnrolledVersion(&w, latest, n)
 	}
 	p.SendEnrollment(f.Descriptor, f.ID, cmp.Or(f.Calls.level, f.Notice.Group.Level, batch.TopLevel), w.Bytes)
 }
 
 func (p *Protocol) putEnrolledVersion(w *wire.Writer, latest *record.Record, n *feed.Notice) {
-	w.PutRaw([]byte{n.Group.Level, n.RequestCount})
+	w.PutByte(n.Group.Level)
+	n.Requests.Encode(w, p.Now)
 	w.PutDuration(p.Now - n.CheckedAt)
 	w.PutDuration(n.RecordAge)
 	w.PutRaw(latest.Announcement)
@@ -146,7 +148,7 @@ func (p *Protocol) enrollItem(m *network.Routed, id wire.FeedID, r *wire.Reader)
 	}
 	state := wire.Reader{Bytes: treeState}
 	tree := batch.Tree{Root: wire.PeerID(state.GetUint64()), Popularity: state.GetByte(), At: m.Stamp}
-	restored := batch.DecodeRestoredCount(&state, m.Stamp)
+	restored := ledger.DecodeKeyedSet(&state, m.Stamp)
 	isFirstHolder, capacity := m.Mode == network.RouteToKey, batch.Capacity{FeedCount: batch.MaxItemCount / 2, Load: math.MaxInt}
 	if group = FeedOf(p.feeds.GetPublic(m.Feed)); isFirstHolder && p.feeds.MayOpenFeed() {
 		group = p.openGroup(batch.DescribeGroup(descriptor, id, level), false)
@@ -160,33 +162,28 @@ func (p *Protocol) enrollItem(m *network.Routed, id wire.FeedID, r *wire.Reader)
 		p.delivery.ReconcileFeed(group.AsDelivery())
 	}
 	item := e.Group.Table.Find(id)
-	isCountOnly := tree.Root == 0 && len(state.Bytes) > 0
-	if !isCountOnly {
+	// An enrollment without a root is from reportMissingRequests.
+	isReport := tree.Root == 0 && !restored.IsEmpty()
+	if !isReport {
 		item, hasChanged = e.Group.Table.Enroll(id, descriptor, tree, capacity, p.Now)
-		hasChanged = (item != nil && item.Restore(restored)) || hasChanged
 	}
-	switch {
-	case isCountOnly:
-		// See reportRestoredCount.
-		hasChanged = item != nil
+	switch hasChanged = (item != nil && item.Restore(restored, p.Now)) || hasChanged; {
+	case isReport:
 	case item == nil && isFirstHolder && level < batch.MaxLevel:
 		p.SendEnrollment(descriptor, id, level+1, treeState)
 	case item != nil && isFirstHolder:
 		p.sendItemMessage(group, id, p.buildEnrollmentReply(group, item))
 	}
 	if item != nil && len(state.Bytes) > 0 {
-		lastLevel, count := state.GetByte(), batch.Count{RequestCount: state.GetByte(), At: m.Stamp - max(state.GetDuration(), 0)}
-		recordAge := state.GetDuration()
+		lastLevel, requests := state.GetByte(), ledger.DecodeSet(&state, m.Stamp)
+		checkedAt, recordAge := m.Stamp-max(state.GetDuration(), 0), state.GetDuration()
 		if displayed, err := p.Options.VerifyRecord(id, descriptor, state.Bytes); err == nil {
-			if lastLevel == level {
-				lastLevel = 0
-			}
-			if item.Adopt(displayed, descriptor.IsSigned(), count.At, p.Now) {
-				item.Evidence.History.SyncClock(&item.Contract, displayed, count.At, recordAge)
+			if item.Adopt(displayed, descriptor.IsSigned(), requests, checkedAt, p.Now) {
+				item.Evidence.History.SyncClock(&item.Contract, displayed, checkedAt, recordAge)
 				hasChanged = true
 			}
-			if item.Inherit(displayed, count, lastLevel); count.At < p.network.Share.ReducedAt {
-				item.RecordSplitSince(count)
+			if lastLevel != level && lastLevel != 0 {
+				item.RecordOtherGroup()
 			}
 			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.Now)
 		}

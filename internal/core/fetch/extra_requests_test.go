@@ -7,8 +7,8 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
@@ -148,7 +148,7 @@ func checkCostOfRedirectedIrregularBatch(t *testing.T, hopCount int, minCost flo
 			publishDueVersions()
 			cost := float64(1+hopCount) * float64(len(n.RequestTimes)) / float64(version-firstVersion)
 			// A new feed may exceed the average by the limit of one version.
-			if maxCost := 1.5 + float64(max(1-index, 0)*schedule.MaxRequestsPerVersion)/float64(version-firstVersion); cost > maxCost || cost < minCost {
+			if maxCost := 1.5 + float64(max(1-index, 0)*ledger.MaxRequestsPerVersion)/float64(version-firstVersion); cost > maxCost || cost < minCost {
 				t.Errorf("%s, %d hops: %.2f requests per update in window %d, expected %v to %.2f", name, hopCount, cost, index, minCost, maxCost)
 			}
 		}
@@ -185,7 +185,7 @@ func TestRedirectedBatchWithQuietFeedsKeepsTheAverageCost(t *testing.T) {
 				n.RequestTimes = nil
 				n.Run(10 * time.Minute)
 				paidCount, updateCount := (1+test.hopCount)*len(n.RequestTimes), int(active.GetVersion()-firstVersion)
-				if maxCount := updateCount*3/2 + schedule.MaxRequestsPerVersion*max(test.quietCount, 1-index); paidCount > maxCount || paidCount < updateCount/2 {
+				if maxCount := updateCount*3/2 + ledger.MaxRequestsPerVersion*max(test.quietCount, 1-index); paidCount > maxCount || paidCount < updateCount/2 {
 					t.Errorf("%s, %+v: %d requests in window %d, expected %d to %d", name, test, paidCount, index, updateCount/2, maxCount)
 				}
 			}

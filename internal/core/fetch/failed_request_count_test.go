@@ -6,8 +6,8 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -38,12 +38,12 @@ func checkCountAfterOutage(t *testing.T, failureCount int) {
 
 func TestFailuresOfAShortOutageCountTowardAStoppedVersion(t *testing.T) {
 	t.Parallel()
-	checkCountAfterOutage(t, schedule.MaxRequestsPerVersion/2)
+	checkCountAfterOutage(t, ledger.MaxRequestsPerVersion/2)
 }
 
 func TestFailuresOfALongOutageCountTowardAStoppedVersion(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K15", versionLimitFailure, func(t *testing.T) { checkCountAfterOutage(t, schedule.MaxRequestsPerVersion) })
+	knownbug.ExpectFailure(t, "K15", versionLimitFailure, func(t *testing.T) { checkCountAfterOutage(t, ledger.MaxRequestsPerVersion) })
 }
 
 // bill-4. The provider fails and publishes nothing for outageDuration, and serves its last version for another 6 s.

@@ -128,7 +128,7 @@ func (p *Protocol) startFetch(f *Feed, rankedAt wire.Time, selected *batchReques
 		isLongPoll: hasKnownVersion && f.Descriptor.Contract.Timing == record.TimingLongPoll, batch: selected,
 	}
 	if q.permittedAt = rankedAt - p.getLead(f); !selected.hasFirstRequest() {
-		q.permittedAt = max(q.permittedAt, e.Ledger.GetNextRequestTime(p.Now, &f.Descriptor.Contract, p.getElectionShare(f)))
+		q.permittedAt = max(q.permittedAt, e.Ledger.Admit(p.buildQuery(f)).At)
 	}
 	f.Membership.Request = q
 	p.Fetcher.Requests = append(p.Fetcher.Requests, q)

@@ -25,7 +25,7 @@ func (p *Protocol) hasForeignRequestToken(group *Feed) bool {
 // takeForeignRequestToken precedes each of this peer's requests for group.
 func (p *Protocol) takeForeignRequestToken(group *Feed) {
 	state := group.Election.Group
-	if _, hasOwn := p.findFirstRequests(group, p.getElectionShare(group)); !hasOwn && state.OwnLedger.GetNextRequestTime(p.Now, &group.Descriptor.Contract, 1) > p.Now {
+	if _, hasOwn := p.findFirstRequests(group, p.getElectionShare(group)); !hasOwn && p.admitByOwnLedger(group).At > p.Now {
 		state.foreignRequestsPaidAt = max(state.foreignRequestsPaidAt, p.Now) + ForeignRequestInterval
 	}
 }
@@ -51,8 +51,7 @@ func (b *batchRequest) hasFirstRequest() bool {
 
 // isGroupInDeficit reports whether the group's ledger or this tab's own refuses a request now.
 func (p *Protocol) isGroupInDeficit(group *Feed) bool {
-	e, contract := group.Election, &group.Descriptor.Contract
-	return max(e.Ledger.GetNextRequestTime(p.Now, contract, p.getElectionShare(group)), e.Group.OwnLedger.GetNextRequestTime(p.Now, contract, 1)) > p.Now
+	return max(group.Election.Ledger.Admit(p.buildQuery(group)).At, p.admitByOwnLedger(group).At) > p.Now
 }
 
 // endFirstRequests follows each of this peer's requests. It includes the feeds that the request omits, which a forged table could arrange.

@@ -9,6 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
@@ -41,7 +42,7 @@ func countRequestsInDeficit(n *coretest.Network, duration time.Duration) (count 
 		requestCount := p.Env.Stats.PaidRequestCount
 		isInDeficit := slices.ContainsFunc(p.Feeds.Entries, func(entry feed.Entry) bool {
 			f := fetch.FeedOf(entry.Feed)
-			return f.IsGroup() && f.Membership != nil && f.Election.Ledger.GetNextRequestTime(p.Env.Now, &f.Descriptor.Contract, 1) > p.Env.Now+2*driver.TickInterval
+			return f.IsGroup() && f.Membership != nil && f.Election.Ledger.Admit(ledger.Query{Now: p.Env.Now, Contract: &f.Descriptor.Contract, Share: 1}).At > p.Env.Now+2*driver.TickInterval
 		})
 		if n.Run(coretest.Latency); isInDeficit && p.Env.Stats.PaidRequestCount > requestCount {
 			count++

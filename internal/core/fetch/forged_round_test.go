@@ -8,7 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
@@ -21,16 +21,16 @@ func buildOverdueRound(now core.Time) fetch.Round {
 }
 
 // buildRichLedger returns a ledger in which the request with id has found 4,000 updates.
-func buildRichLedger(id uint32, now core.Time) (ledger schedule.Ledger) {
-	ledger.Settle(id, now-time.Minute, schedule.Answer{Kind: schedule.AnswerNew, UpdateCount: 4000})
-	return ledger
+func buildRichLedger(id uint32, now core.Time) (l ledger.Ledger) {
+	l.Settle(id, now-time.Minute, ledger.Answer{Kind: ledger.AnswerNew, UpdateCount: 4000})
+	return l
 }
 
 // sendForgedReply sends target a holder's reply that it has not asked for.
-func sendForgedReply(tab *coretest.Tab, target *coretest.Tab, id core.FeedID, encoded []byte, ledger schedule.Ledger) {
+func sendForgedReply(tab *coretest.Tab, target *coretest.Tab, id core.FeedID, encoded []byte, l ledger.Ledger) {
 	tab.RunAction(func(p *core.Internals) {
 		overdue := buildOverdueRound(p.Env.Now)
-		p.Network.SendToPeer(target.GetAddress(), wire.MsgRound, id, encodeForgedReply(&overdue, &ledger, p.Env.Now), encoded)
+		p.Network.SendToPeer(target.GetAddress(), wire.MsgRound, id, encodeForgedReply(&overdue, &l, p.Env.Now), encoded)
 	})
 }
 
@@ -49,7 +49,7 @@ func TestForgedRoundsDoNotRaiseTheBill(t *testing.T) {
 	const window, forgeryDuration, interval = 10 * time.Minute, 2 * time.Minute, 100 * time.Millisecond
 	senders := map[string]func(visitor, target *coretest.Tab, descriptor *core.Descriptor, encoded []byte, index int){
 		"empty ledger": func(visitor, target *coretest.Tab, descriptor *core.Descriptor, encoded []byte, _ int) {
-			sendForgedReply(visitor, target, descriptor.ComputeID("test"), encoded, schedule.Ledger{})
+			sendForgedReply(visitor, target, descriptor.ComputeID("test"), encoded, ledger.Ledger{})
 		},
 		"rich ledger": func(visitor, target *coretest.Tab, descriptor *core.Descriptor, encoded []byte, index int) {
 			sendForgedReply(visitor, target, descriptor.ComputeID("test"), encoded, buildRichLedger(uint32(index+1), visitor.Peer.Env.Now))
@@ -98,7 +98,7 @@ func TestForgedRoundsDoNotRaiseTheBill(t *testing.T) {
 					counts[at/descriptor.Contract.Period]++
 					maxCount = max(maxCount, counts[at/descriptor.Contract.Period])
 				}
-				if len(n.RequestTimes) > updateCount*3/2+schedule.MaxRequestsPerVersion || maxCount > schedule.MaxRequestsPerVersion {
+				if len(n.RequestTimes) > updateCount*3/2+ledger.MaxRequestsPerVersion || maxCount > ledger.MaxRequestsPerVersion {
 					t.Errorf("%d requests for %d updates and %d for one, expected at most 1.5 per update and 8", len(n.RequestTimes), updateCount, maxCount)
 				}
 			})

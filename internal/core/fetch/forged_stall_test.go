@@ -11,6 +11,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -19,7 +20,7 @@ import (
 )
 
 // forgeRepliesToAll sends every watcher of a new mesh, for a period, replies with the current record and the round and ledger of forge.
-func forgeRepliesToAll(t *testing.T, forge func(sent *fetch.Round, ledger *schedule.Ledger, now core.Time)) (n *coretest.Network, watchers []*coretest.Tab, descriptor *core.Descriptor) {
+func forgeRepliesToAll(t *testing.T, forge func(sent *fetch.Round, l *ledger.Ledger, now core.Time)) (n *coretest.Network, watchers []*coretest.Tab, descriptor *core.Descriptor) {
 	n, descriptor = coretest.NewNetwork(t, 4), coretest.NewDescriptor("eth")
 	watchers, id := slices.Clone(n.Tabs), n.SubscribeAll(descriptor)
 	visitor := n.AddVisitor()
@@ -27,10 +28,10 @@ func forgeRepliesToAll(t *testing.T, forge func(sent *fetch.Round, ledger *sched
 	for range 100 {
 		encoded := n.ForgeCurrentRecord(visitor, descriptor, nil)
 		visitor.RunAction(func(p *core.Internals) {
-			sent, ledger := fetch.Round{AnsweredAt: p.Env.Now}, schedule.Ledger{}
-			forge(&sent, &ledger, p.Env.Now)
+			sent, l := fetch.Round{AnsweredAt: p.Env.Now}, ledger.Ledger{}
+			forge(&sent, &l, p.Env.Now)
 			for _, target := range watchers {
-				p.Network.SendToPeer(target.GetAddress(), wire.MsgRound, id, encodeForgedReply(&sent, &ledger, p.Env.Now), encoded)
+				p.Network.SendToPeer(target.GetAddress(), wire.MsgRound, id, encodeForgedReply(&sent, &l, p.Env.Now), encoded)
 			}
 		})
 		n.Run(200 * time.Millisecond)
@@ -39,20 +40,20 @@ func forgeRepliesToAll(t *testing.T, forge func(sent *fetch.Round, ledger *sched
 	return n, watchers, descriptor
 }
 
-func encodeForgedReply(sent *fetch.Round, ledger *schedule.Ledger, stamp core.Time) []byte {
+func encodeForgedReply(sent *fetch.Round, l *ledger.Ledger, stamp core.Time) []byte {
 	var w wire.Writer
 	w.PutUvarint(0)
 	w.PutFlags(true, true, false)
 	new(fetch.HolderView).Encode(&w)
 	new(election.Shortlist).Encode(&w)
-	ledger.Encode(&w, stamp)
+	l.Encode(&w, stamp)
 	sent.Encode(&w, stamp)
 	return w.Bytes
 }
 
 func TestForgedDueTimeStopsAFeedNoLongerThanARetryAfterCan(t *testing.T) {
 	t.Parallel()
-	n, watchers, descriptor := forgeRepliesToAll(t, func(sent *fetch.Round, _ *schedule.Ledger, now core.Time) { sent.Plan.SetDueTime(now + 1000*time.Hour) })
+	n, watchers, descriptor := forgeRepliesToAll(t, func(sent *fetch.Round, _ *ledger.Ledger, now core.Time) { sent.Plan.SetDueTime(now + 1000*time.Hour) })
 	n.Run(schedule.MaxRetryAfter + time.Minute)
 	n.RequireLive(watchers, descriptor)
 }
@@ -116,9 +117,9 @@ func checkForgedTable(t *testing.T, forge func(item *batch.Item, known *core.Rec
 
 func TestInventedRequestsDoNotStopASignedFeed(t *testing.T) {
 	knownbug.ExpectFailure(t, "K27", "expected live version", func(t *testing.T) {
-		n, watchers, descriptor := forgeRepliesToAll(t, func(_ *fetch.Round, ledger *schedule.Ledger, now core.Time) {
-			for id := range uint32(schedule.MaxRequestsPerVersion) {
-				ledger.Settle(id+1, now, schedule.Answer{Kind: schedule.AnswerSame})
+		n, watchers, descriptor := forgeRepliesToAll(t, func(_ *fetch.Round, l *ledger.Ledger, now core.Time) {
+			for id := range uint32(ledger.MaxRequestsPerVersion) {
+				l.Settle(id+1, now, ledger.Answer{Kind: ledger.AnswerKnown})
 			}
 		})
 		n.Run(time.Minute)

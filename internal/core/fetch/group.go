@@ -12,9 +12,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -35,7 +35,7 @@ const (
 type groupState struct {
 	Table batch.Table
 	// OwnLedger counts this peer's own requests against the updates in its own responses, so no message affects it.
-	OwnLedger schedule.Ledger
+	OwnLedger ledger.Ledger
 	// resultAt is when this peer sent its last result.
 	resultAt wire.Time
 	// foreignRequestsPaidAt is when this peer has all the tokens of hasForeignRequestToken again.
@@ -137,7 +137,7 @@ func (p *Protocol) enrollLocally(f *Feed) *Feed {
 		group.InheritCap(f.AsFeed())
 		group.credentialsID = f.credentialsID
 		if item, _ := p.OpenElection(group).Group.Table.Enroll(f.ID, f.Descriptor, batch.Tree{}, batch.GetCapacity(group.Descriptor), p.Now); item != nil {
-			item.Adopt(f.Record, f.Descriptor.IsSigned(), f.Notice.CheckedAt, p.Now)
+			item.Adopt(f.Record, f.Descriptor.IsSigned(), ledger.Set{}, f.Notice.CheckedAt, p.Now)
 			return group
 		}
 	}
@@ -155,7 +155,7 @@ func (f *Feed) lacksTable() bool {
 
 // isGroupIdle reports whether f is a group whose table has nothing that a late member may request. Silent members have then not failed.
 func (p *Protocol) isGroupIdle(f *Feed) bool {
-	request := batch.Request{SentAt: p.Now, ArrivesAt: p.Now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true}
+	request := batch.Request{SentAt: p.Now, ArrivesAt: p.Now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true, IsProbe: f.IsGroup() && p.isProbing(f)}
 	if e := f.Election; p.Now < max(e.GetDueTime(), e.blockedUntil)+election.ShortlistSize*silenceSteps*p.getStep() {
 		// The members are silenceSteps apart for a version's last request. One that is dropped meanwhile would miss its announcement.
 		request.UnseenCount = 1
@@ -178,31 +178,6 @@ func (p *Protocol) advanceDueTime(group *Feed, dueAt wire.Time) {
 		p.StartRound(group, e.Round)
 	}
 	p.ReconcileElection(group)
-}
-
-// getAllowedTime returns when the ledger allows the next request. For a group, this peer's own table and its own ledger must allow it too.
-func (p *Protocol) getAllowedTime(f *Feed) wire.Time {
-	e, contract, share := f.Election, &f.Descriptor.Contract, p.getElectionShare(f)
-	allowedAt := e.Ledger.GetNextRequestTime(p.Now, contract, share)
-	if e.Group == nil {
-		if allowedAt <= p.Now && e.AnsweredAt > e.Plan.GetOverdueTime() && e.Ledger.CountAnswers(p.Now) >= p.getVersionLimit(f) {
-			// The ledger forgives a duplicate because it expects the version to be replaced on time, which an answer has refuted.
-			return p.Now + ElectionLifetime
-		}
-		return allowedAt
-	}
-	e.Group.Table.RecordShare(p.Now+p.getLead(f), share)
-	hasFirstRequest, hasOwnFirstRequest := p.findFirstRequests(f, share)
-	if hasFirstRequest {
-		allowedAt = p.Now
-	}
-	if dueAt := p.getTableDueTime(f, share); dueAt > e.GetDueTime()+batch.TimeTolerance && !f.lacksTable() {
-		allowedAt = max(allowedAt, dueAt-p.getLead(f))
-	}
-	if f.Membership != nil && !hasOwnFirstRequest && (!hasFirstRequest || !p.hasForeignRequestToken(f)) {
-		allowedAt = max(allowedAt, e.Group.OwnLedger.GetNextRequestTime(p.Now, contract, 1))
-	}
-	return allowedAt
 }
 
 // sendTable sends a group's table to the members, in the order of the next round, and to its holders. After a split any of them may be the only one on its side.

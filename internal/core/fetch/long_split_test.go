@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -61,7 +61,7 @@ func TestLedgersThatMergeAfterASplitAreNotChargedForUnseenRequests(t *testing.T)
 		n.IsCut = nil
 		version := s.GetVersion()
 		// The last request is due within 6 minutes. One may be kept in reserve.
-		if n.Run(8 * time.Minute); len(s.RequestTimes[version]) < schedule.MaxRequestsPerVersion-1 {
+		if n.Run(8 * time.Minute); len(s.RequestTimes[version]) < ledger.MaxRequestsPerVersion-1 {
 			t.Errorf("seed %d: the version was requested at %v, expected at least 7 requests", seed, s.RequestTimes[version])
 		}
 	}

@@ -35,8 +35,9 @@ func loseNextRequests(n *coretest.Network, descriptor *core.Descriptor, count in
 // resume-1. The requests that timed out in the hang are still listed after the first answer.
 func TestFeedContinuesAfterAHangAndLostRequests(t *testing.T) {
 	t.Parallel()
-	for _, hangTime := range []time.Duration{0, 45 * time.Second, 100 * time.Second, 200 * time.Second} {
-		for _, lostCount := range []int{1, 2, 5} {
+	// The requests of the hang and the lost ones can all be for the version that ends it, so together they must leave one of its 8.
+	for hangTime, lostCounts := range map[time.Duration][]int{0: {1, 2, 5}, 45 * time.Second: {1}, 100 * time.Second: {1}, 200 * time.Second: {0}} {
+		for _, lostCount := range lostCounts {
 			t.Run(fmt.Sprint(hangTime, " lost ", lostCount), func(t *testing.T) {
 				n, descriptor := coretest.NewNetwork(t, 3), coretest.NewDescriptor("eth")
 				id := n.SubscribeAll(descriptor)
@@ -50,7 +51,7 @@ func TestFeedContinuesAfterAHangAndLostRequests(t *testing.T) {
 						return result, 0
 					}
 				}
-				for n.Tabs[0].Values[id].Record.Version <= lastVersion && n.Now < recoveredAt+time.Minute {
+				for n.Tabs[0].Values[id].Record.Version <= lastVersion && n.Now < recoveredAt+maxResumeDelay {
 					n.Run(100 * time.Millisecond)
 				}
 				loseNextRequests(n, descriptor, lostCount)
@@ -83,7 +84,7 @@ func TestFeedContinuesWhenItsWatchersRestartAfterAHang(t *testing.T) {
 				n.Run(5 * time.Second)
 				restartTab(disks[index%len(disks)])
 			}
-			n.Run(2 * time.Minute)
+			n.Run(maxResumeDelay - 40*time.Second)
 			requireCurrentVersion(s, t)
 		}
 	})

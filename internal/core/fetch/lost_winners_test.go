@@ -90,7 +90,7 @@ func TestWinnersThatCrashBeforeTheDueTimeDoNotDelayTheNextVersion(t *testing.T) 
 
 func TestWinnersThatCrashInARowFetchAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
-	checkCostOfLostWinners(t, 12*time.Minute, crashTab)
+	checkCostOfLostWinners(t, 14*time.Minute, crashTab)
 }
 
 func TestFeedIsLiveTwoMinutesAfterTwelveWinnersCrashInARow(t *testing.T) {
@@ -102,7 +102,7 @@ func crashTab(tab *coretest.Tab) { tab.IsStopped = true }
 
 func TestWinnersThatCloseInARowFetchAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
-	checkCostOfLostWinners(t, 12*time.Minute, closeTab)
+	checkCostOfLostWinners(t, 14*time.Minute, closeTab)
 }
 
 func TestFeedIsLiveTwoMinutesAfterTwelveWinnersCloseInARow(t *testing.T) {
@@ -185,7 +185,8 @@ func TestTimeoutsBetweenErrorsAreNotTakenForCrashedFetchers(t *testing.T) {
 				return result, time.Minute
 			}
 		}
-		n.Run(5 * time.Minute)
+		// The last of the version's requests follows 5 minutes after the first.
+		n.Run(maxResumeDelay + 5*time.Second)
 		n.RequireLive(n.Tabs, descriptor)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -45,6 +46,8 @@ type membership struct {
 	isIdle bool
 	// deferredUntil is the end of the last deferral that it announced.
 	deferredUntil wire.Time
+	// ineligibleCount counts its results that were too slow, or that its own checks had refused.
+	ineligibleCount uint8
 	// intentAt is when it sent a claimIntent in this round, or zero.
 	intentAt wire.Time
 	// missingShare is the most that its share lacked while its version was polled or refused, since it last registered.
@@ -93,7 +96,12 @@ func (p *Protocol) runMember(f *Feed) {
 // recordMissingShare makes a member whose version is overdue during a split watch for the return of its share.
 func (p *Protocol) recordMissingShare(f *Feed) {
 	own, e := f.Membership, f.Election
-	if p.Now < e.blockedUntil || e.Ledger.HasRepeatedRequest() {
+	if ownShare := p.getElectionShare(f); ownShare < 1 && f.IsGroup() {
+		e.Group.Table.RecordShare(p.Now, p.Now, ownShare)
+	} else if p.Now >= e.GetDueTime() {
+		e.Ledger.RecordShare(p.Now, ownShare)
+	}
+	if p.Now < e.blockedUntil || e.Ledger.CountRecentRequests() > 0 {
 		own.missingShare = max(own.missingShare, 1-p.getElectionShare(f))
 	}
 	if own.missingShare > share.Min {
@@ -107,14 +115,19 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	if !e.Shortlist.Hear(p.getMemberAddress(f), p.Now, p.Now) {
 		return p.Now + driver.TickInterval
 	}
-	if f.IsGroup() {
-		p.adoptGroupLedger(f)
+	if p.mergeRestoredLedger(f); f.IsGroup() {
 		p.deferWhileInDeficit(f)
+	} else if f.Notice.Requests.Count() > 1 && !p.isBehindTree(f) && f.Record.Compare(e.Record) == 0 {
+		// The tree may have the requests of another side of a split.
+		e.Ledger.FollowSet(f.getTreeRequests(), f.Notice.CheckedAt, p.Now)
 	}
-	p.addRestoredAnswers(f, p.findRestoredLedger(f.ID))
 	timing := p.getTiming(f)
 	rankedAttemptAt := e.Shortlist.GetAttemptTime(p.ID, timing)
 	attemptAt := max(rankedAttemptAt, own.notBefore)
+	if e.Failure != driver.StatusLive && !f.IsGroup() && f.cooldown.failedAt > e.Ledger.GetLastAnswerTime() && len(e.Shortlist.ListMembers()) > 1 {
+		// A version has few retries, and only that of another device shows whether this one is the cause.
+		attemptAt = max(attemptAt, rankedAttemptAt+election.ShortlistSize*timing.Step)
+	}
 	if !own.isFetchingLocally && !e.Shortlist.IsRanked(p.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))
@@ -122,7 +135,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	isLate := own.attemptAt == attemptAt && p.Now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
 	rankedAt := e.Shortlist.GetEarliestAttemptTime(p.ID, timing.Step)
-	gateway, probeAt := p.getUnheardGateway(own, timing), attemptAt-timing.Step*3/4
+	gateway, probeAt := p.getUnheardGateway(f, timing), attemptAt-timing.Step*3/4
 	switch cooldownEnd := p.getCooldownEnd(f); {
 	case p.Now < attemptAt && p.Now < e.blockedUntil:
 		return min(attemptAt, e.blockedUntil)
@@ -165,7 +178,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 		return own.notBefore
 	case p.isBehindTree(f):
 		// The other members rank by the round that they have, so this one keeps its attempt if the next request is already due.
-		if p.restartFromTree(f); p.getTiming(f).StartAt > p.Now || e.Ledger.IsNearVersionLimit(p.Now, &f.Descriptor.Contract) {
+		if p.restartFromTree(f); p.getTiming(f).StartAt > p.Now || e.Ledger.IsNearLimit(p.buildQuery(f)) {
 			return p.Now + time.Millisecond
 		}
 	}
@@ -181,10 +194,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 			return p.Now + time.Millisecond
 		}
 	}
-	isNearLimit := e.Ledger.IsNearVersionLimit(p.Now, &f.Descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.Now, selected.share))
-	// A split's side has a lower limit. A version's second request is exempt, because it is expected to find the next one.
-	isNearLimit = isNearLimit || (selected == nil && e.Ledger.CountAnswers(p.Now) >= max(p.getVersionLimit(f)-1, 2))
-	isNearLimit = isNearLimit || p.isNearRestoredLimit(f, selected) || (selected == nil && e.Ledger.IsNearLostRequestLimit(p.Now, &f.Descriptor.Contract))
+	isNearLimit := e.Ledger.IsNearLimit(p.buildQuery(f)) || (selected != nil && batch.AreNearLimit(selected.items, p.Now, selected.share))
 	if !own.isFetchingLocally && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
 		// Members with different lists, as after a split, can each rank first.
 		own.intentAt, own.notBefore = p.Now, p.Now+intentSteps*timing.Step
@@ -202,8 +212,8 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 
 // getUnheardGateway returns the link to the gateway of a member that has two others ahead, if it has carried nothing in this round.
 // The leaves of a shortlist all have the root as their gateway, so its crash hides each one's request from the others.
-func (p *Protocol) getUnheardGateway(own *membership, timing election.Timing) *network.Link {
-	l := p.network.Links.GetByPeer(own.gateway)
+func (p *Protocol) getUnheardGateway(f *Feed, timing election.Timing) *network.Link {
+	own, l := f.Membership, p.GetAnnouncementLink(f)
 	if l == nil || own.hasRead || own.attemptAt < timing.StartAt+timing.Step*3/2 || l.GetHeardTime() >= timing.StartAt {
 		return nil
 	}
@@ -228,30 +238,21 @@ func (p *Protocol) isBehind(f *Feed) bool {
 func (p *Protocol) isBehindTree(f *Feed) bool {
 	e := f.Election
 	order := f.Record.Compare(e.Record)
-	return order > 0 || (order == 0 && f.Notice.CheckedAt > e.AnsweredAt+p.getStep() && int(f.Notice.RequestCount) > p.countRequests(f))
+	return order > 0 || (order == 0 && f.Notice.CheckedAt > e.AnsweredAt+p.getStep() && f.Notice.Requests.Count() > e.Ledger.CountRequests(p.Now))
 }
 
 // restartFromTree continues from the displayed version when no holder has its round.
 func (p *Protocol) restartFromTree(f *Feed) {
 	defer p.limitReportedUpdate(f, f.Election.takeSnapshot())
-	previous, rebuilt := f.Election.Round, p.RebuildRound(f)
-	if f.Notice.RequestCount == schedule.MaxRequestsPerVersion-1 {
-		// The ledger lacks the times of those requests, so only the notice shows whether the last one is kept for a pause.
-		rebuilt.Plan.SetDueTime(f.Notice.DueAt)
+	e := f.Election
+	p.StartRound(f, p.RebuildRound(f))
+	if e.Ledger.FollowSet(f.getTreeRequests(), e.AnsweredAt, p.Now); f.Descriptor.Contract.Timing == record.TimingSampled {
+		// A sample has no key, and all peers count its unknown request under one id.
+		e.Ledger.Settle(uint32(f.Record.Version), e.AnsweredAt, ledger.Answer{Kind: ledger.AnswerNew, UpdateCount: 1, PublishedAfter: e.AnsweredAt})
 	}
-	p.StartRound(f, rebuilt)
-	// Somebody has paid for that version.
-	id := f.computePlaceholderID(f.Record)
-	p.settleRequest(f, &previous, f.Record, &Observation{RequestID: id, SentAt: f.Election.AnsweredAt, ServedAt: f.Election.AnsweredAt, ReadAt: f.Election.AnsweredAt})
-	f.Election.Ledger.AddPlaceholders(id, int(f.Notice.RequestCount)-p.countRequests(f))
 	if !f.Membership.isFetchingLocally {
 		p.sendVersion(f, f.Notice, true, true)
 	}
-}
-
-// computePlaceholderID returns the id under which all peers count an unknown request that found version.
-func (f *Feed) computePlaceholderID(version *record.Record) uint32 {
-	return uint32(version.Version) ^ uint32(f.ID)
 }
 
 // announceRequest tells the members and the holders that a request is open, and for how long they should wait.

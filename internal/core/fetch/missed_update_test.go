@@ -46,7 +46,9 @@ func runWithCountCheck(s *coretest.StoppableSource, t *testing.T, duration time.
 				continue
 			}
 			version := f.Election.Record.Version
-			if count, expected := f.Election.Ledger.CountAnswers(tab.Peer.Env.Now), len(s.RequestTimes[version]); count > expected {
+			// A request that has failed counts toward the ledger's version, although a later one may have been current.
+			expected := len(s.RequestTimes[version]) + len(s.RequestTimes[version+1]) + len(s.RequestTimes[version+2])
+			if count := f.Election.Ledger.CountRequests(tab.Peer.Env.Now) - f.Election.Ledger.CountPending(); count > expected {
 				t.Fatalf("tab %d counts %d answers for version %d at %v, expected at most %d", tab.Index, count, version, n.Now, expected)
 			}
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
@@ -63,11 +63,11 @@ func TestExhaustedLedgerOfAReplacedVersionDoesNotStopAFeed(t *testing.T) {
 	}
 	for _, tab := range n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Election != nil }) {
 		p, e := tab.Peer, fetch.FeedOf(tab.Peer.Feeds.Get(id)).Election
-		e.Record, e.Ledger, e.Shortlist = outdated, schedule.Ledger{}, election.Shortlist{}
+		e.Record, e.Ledger, e.Shortlist = outdated, ledger.Ledger{}, election.Shortlist{}
 		p.Fetch.StartRound(fetch.FeedOf(p.Feeds.Get(id)), e.Round)
 		e.Shortlist.Merge(names, false, p.Env.Now)
-		for index := range uint32(schedule.MaxRequestsPerVersion) {
-			e.Ledger.Settle(index+1, p.Env.Now-20*time.Second, schedule.Answer{Kind: min(schedule.AnswerNew+schedule.AnswerKind(index), schedule.AnswerSame), UpdateCount: 1})
+		for index := range uint32(ledger.MaxRequestsPerVersion) {
+			e.Ledger.Settle(index+1, p.Env.Now-20*time.Second, ledger.Answer{Kind: ledger.AnswerNew, Version: ledger.ComputeKey(&descriptor.Contract, outdated), UpdateCount: 1})
 		}
 	}
 	n.Run(20 * time.Second)
@@ -133,7 +133,7 @@ func TestCountOfAQuietVersionOutlastsAllItsLedgers(t *testing.T) {
 		tab.IsStopped = true
 	}
 	earlierCount := requestCount
-	if n.Run(8 * time.Minute); requestCount == earlierCount || requestCount > schedule.MaxRequestsPerVersion {
-		t.Errorf("the version had %d requests, expected %d to %d", requestCount, earlierCount+1, schedule.MaxRequestsPerVersion)
+	if n.Run(8 * time.Minute); requestCount == earlierCount || requestCount > ledger.MaxRequestsPerVersion {
+		t.Errorf("the version had %d requests, expected %d to %d", requestCount, earlierCount+1, ledger.MaxRequestsPerVersion)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -24,6 +25,8 @@ type Observation struct {
 	// evidence includes the response; it travels as part of the round.
 	verdict  record.Verdict
 	evidence lease.Evidence
+	// otherVersion is nonzero if the response has another version than the next round.
+	otherVersion ledger.Key
 	// hasTimedOut means that the provider may have answered with a version.
 	hasTimedOut bool
 	// hasUnknownSigners is FetchResult.HasUnknownSigners. It does not travel.
@@ -58,8 +61,11 @@ func (o *Observation) Encode(w *wire.Writer, stamp wire.Time) {
 	w.PutUint32(o.RequestID)
 	w.PutByte(byte(o.outcome))
 	w.PutByte(byte(o.verdict))
-	if w.PutFlags(o.isHeartbeat, o.hasTimedOut, o.extraCount > 0); o.extraCount > 0 {
+	if w.PutFlags(o.isHeartbeat, o.hasTimedOut, o.extraCount > 0, o.otherVersion != 0); o.extraCount > 0 {
 		w.PutUvarint(uint64(o.extraCount))
+	}
+	if o.otherVersion != 0 {
+		w.PutUvarint(uint64(o.otherVersion))
 	}
 	for _, duration := range [...]time.Duration{stamp - o.SentAt, stamp - o.ServedAt, stamp - o.ReadAt, o.retryAfter, o.lead, o.responseTime} {
 		w.PutDuration(duration)
@@ -79,9 +85,12 @@ func getPastTime(r *wire.Reader, stamp wire.Time) wire.Time {
 func DecodeObservation(r *wire.Reader, stamp wire.Time) Observation {
 	o := Observation{ID: r.GetUint32(), RequestID: r.GetUint32(), outcome: driver.Outcome(r.GetByte())}
 	o.verdict = min(record.Verdict(r.GetByte()), record.VerdictHeld)
-	var hasExtraRequests bool
-	if r.GetFlags(&o.isHeartbeat, &o.hasTimedOut, &hasExtraRequests); hasExtraRequests {
+	var hasExtraRequests, hasOtherVersion bool
+	if r.GetFlags(&o.isHeartbeat, &o.hasTimedOut, &hasExtraRequests, &hasOtherVersion); hasExtraRequests {
 		o.extraCount = r.GetCount(maxExtraRequestCount)
+	}
+	if hasOtherVersion {
+		o.otherVersion = ledger.Key(r.GetUvarint())
 	}
 	for _, t := range [...]*wire.Time{&o.SentAt, &o.ServedAt, &o.ReadAt} {
 		*t = getPastTime(r, stamp)
@@ -218,7 +227,6 @@ func (p *Protocol) observeResponse(q *request, result *driver.FetchResult) (o Ob
 	}
 	o.isHeartbeat = result.IsHeartbeat
 	o.input = p.buildPlanInput(f, result)
-	p.adoptRestoredLedger(f, current)
 	_, pooled := p.planAfterResponse(f, &f.Election.Round, current, &o)
 	p.addToPool(f, pooled)
 	return o, current

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -15,7 +15,7 @@ import (
 
 // GetSentState returns the state that this peer shows to recipient. An overspending peer
 // tells each that it is the only member, that a request is due, and that none has been made.
-func (p *Protocol) GetSentState(f *Feed, recipient wire.Address) (*Round, *election.Shortlist, *schedule.Ledger) {
+func (p *Protocol) GetSentState(f *Feed, recipient wire.Address) (*Round, *election.Shortlist, *ledger.Ledger) {
 	e := f.Election
 	if !p.Faults.IsOverspending {
 		return &e.Round, &e.Shortlist, &e.Ledger
@@ -23,7 +23,7 @@ func (p *Protocol) GetSentState(f *Feed, recipient wire.Address) (*Round, *elect
 	forged, list := e.Round, &election.Shortlist{}
 	forged.forgeDueTime(p.Now)
 	list.Merge([]election.Member{{Address: recipient, IsRanked: true}}, false, p.Now)
-	return &forged, list, &schedule.Ledger{}
+	return &forged, list, &ledger.Ledger{}
 }
 
 // Overspend sends a forged result, and a forged reply, to every member and every neighbor in the feed's tree.

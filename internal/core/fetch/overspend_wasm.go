@@ -2,14 +2,14 @@ package fetch
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // The WebAssembly build has no fault injection; see overspend.go.
 
 // GetSentState returns the state of f's election.
-func (p *Protocol) GetSentState(f *Feed, _ wire.Address) (*Round, *election.Shortlist, *schedule.Ledger) {
+func (p *Protocol) GetSentState(f *Feed, _ wire.Address) (*Round, *election.Shortlist, *ledger.Ledger) {
 	return &f.Election.Round, &f.Election.Shortlist, &f.Election.Ledger
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
@@ -31,11 +31,11 @@ func TestMemberWhoseOwnLedgerRefusesLeavesItsGroupToOthers(t *testing.T) {
 					p.Fetch.ReconcileElection(group)
 					continue
 				}
-				ledger := &group.Election.Group.OwnLedger
-				*ledger = schedule.Ledger{}
-				ledger.SettleBatch(1, p.Env.Now-time.Minute, 1, time.Second)
+				l := &group.Election.Group.OwnLedger
+				*l = ledger.Ledger{}
+				l.SettleBatch(1, p.Env.Now-time.Minute, 1, time.Second)
 				for id := range uint32(30) {
-					ledger.SettleBatch(id+2, p.Env.Now-time.Duration(29-id)*time.Second, 0, time.Second)
+					l.SettleBatch(id+2, p.Env.Now-time.Duration(29-id)*time.Second, 0, time.Second)
 				}
 			}
 			if delay := measureLongestDelay(n, n.Tabs[0], s.feeds, 80*time.Second); delay > 15*time.Second {

@@ -8,7 +8,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
-	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Protocol is one peer's state of this protocol.
@@ -29,8 +28,6 @@ type Protocol struct {
 	caps          requestCaps
 	rejections    []credentialRejection
 	unstoredItems unstoredItems
-	// storedSplitEnd is the EndedAt of the split in storage.
-	storedSplitEnd wire.Time
 }
 
 // Init connects p to the other parts of its peer. It calls none of them.

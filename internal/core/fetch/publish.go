@@ -14,9 +14,9 @@ import (
 // buildRoundNotice returns the notice for the record of f's round, and false if there is none.
 func (p *Protocol) buildRoundNotice(f *Feed) (feed.Notice, bool) {
 	n, isKnown := f.Election.buildNotice(&f.Descriptor.Contract)
-	n.RequestCount = uint8(f.Election.Ledger.CountLastingRequests(p.Now, &f.Descriptor.Contract))
+	n.Requests = f.Election.Ledger.BuildSet(p.Now, n.CheckedAt)
 	// Watchers that expect an update which the ledger does not allow would repair a tree that works.
-	if allowedAt := f.Election.Ledger.GetNextRequestTime(p.Now, &f.Descriptor.Contract, p.getElectionShare(f)); allowedAt > p.Now && allowedAt < wire.Never {
+	if allowedAt := f.Election.Ledger.Admit(p.buildQuery(f)).At; allowedAt > p.Now && allowedAt < wire.Never {
 		n.DueAt = max(n.DueAt, allowedAt)
 	}
 	return n, isKnown

@@ -99,7 +99,8 @@ func TestProviderOutageCostsFewRequestsAndEndsForAllFeedsTogether(t *testing.T) 
 			t.Errorf("seed %d: an outage of %v cost %d requests, expected at most 8 for each of %d feeds", seed, outageLength, count, feedCount)
 		}
 		n.Respond = n.BuildResponse
-		n.Run(6 * time.Second)
+		// The feeds spread their retries, so the wait is in proportion to the outage over their number.
+		n.Run(4 * outageLength / feedCount)
 		for _, descriptor := range descriptors {
 			n.RequireLive(n.Tabs, descriptor)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -31,7 +32,7 @@ func getResumeTimeout(s *coretest.StoppableSource) time.Duration {
 
 func checkVersionLimit(s *coretest.StoppableSource, t *testing.T) {
 	t.Helper()
-	const limit = schedule.MaxRequestsPerVersion
+	const limit = ledger.MaxRequestsPerVersion
 	for version, times := range s.RequestTimes {
 		for index := limit; index < len(times); index++ {
 			if times[index]-times[index-limit] < 10*time.Minute {
@@ -109,7 +110,7 @@ func TestLonePeerThatRestartsKeepsTheAverageOfAHealthyFeed(t *testing.T) {
 					n.Run(5*time.Second + time.Duration(n.Random.Int64N(int64(6*time.Second))))
 				}
 				checkVersionLimit(s, t)
-				if count, limit := len(n.RequestTimes), 1.5*float64((n.Now-startedAt)/period)+schedule.MaxRequestsPerVersion; float64(count) > limit {
+				if count, limit := len(n.RequestTimes), 1.5*float64((n.Now-startedAt)/period)+ledger.MaxRequestsPerVersion; float64(count) > limit {
 					t.Errorf("seed %d: %d requests were made, expected at most %v", seed, count, limit)
 				}
 				n.Run(3*period + driver.FreshnessBound)

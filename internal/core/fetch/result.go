@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -36,7 +38,7 @@ type Result struct {
 	contentBytes int
 	Round        Round
 	members      []election.Member
-	Ledger       schedule.Ledger
+	Ledger       ledger.Ledger
 }
 
 // outgoingResult is a result that the fetcher repeats until a holder has it and its content.
@@ -93,7 +95,8 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 		// The member gives up its place or, if no watcher can take it, ranks last.
 		f.VolunteerAt = max(p.Now+ReregistrationDelay, f.cooldown.until, f.VolunteerAt)
 		if isIneligible {
-			sent.deferral = ReregistrationDelay
+			// Each further time it ranks last for twice as long.
+			sent.deferral, own.ineligibleCount = ReregistrationDelay<<own.ineligibleCount, min(own.ineligibleCount+1, 3)
 		}
 	}
 	own.deferredUntil = f.cooldown.until
@@ -198,7 +201,7 @@ func (p *Protocol) releaseRequest(f *Feed, fetcher wire.PeerID, done *Result, cu
 func (p *Protocol) completeRound(f *Feed, fetcher wire.PeerID, done *Result) {
 	e := f.Election
 	timing := p.getTiming(f)
-	p.settleRequest(f, p.settleMissedUpdate(f, done), done.Round.Record, &done.Observation)
+	p.settleResult(f, done)
 	e.Shortlist.Complete(fetcher, p.ID, p.Now, timing)
 	if done.deferral > 0 {
 		e.Shortlist.Defer(fetcher, done.ServedAt+done.deferral, p.Now)
@@ -225,7 +228,7 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 		if received.Round.Record = p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); received.Round.Record == nil {
 			if e := f.Election; e.isAnnouncedBy(m.Origin.Peer, received.RequestID) {
 				// Left open, the request would count as a lost one toward the version that its fetcher has probably passed.
-				e.Ledger.Settle(received.RequestID, p.Now, schedule.Answer{Kind: schedule.AnswerFailed})
+				e.Ledger.Settle(received.RequestID, p.Now, ledger.Answer{Kind: ledger.AnswerExempt})
 			}
 			return
 		}
@@ -284,7 +287,10 @@ func (p *Protocol) awaitContent(f *Feed, m *network.Routed, received *Result) {
 		e.Pending = m
 	}
 	e.isPendingLarge = received.contentBytes > promptFragmentCount*network.MaxBodyBytes
-	e.Ledger.RemoveReplacedRequests(&received.Ledger, func(id uint32) bool { return e.isAnnouncedBy(m.Origin.Peer, id) })
+	if version := f.computeKey(received.Round.Record); version != 0 && !received.isHeartbeat && !received.hasFailed() && e.isAnnouncedBy(m.Origin.Peer, received.RequestID) {
+		// Whether or not the content comes, the request does not count toward the round's version.
+		e.Ledger.Settle(received.RequestID, received.ReadAt, ledger.Answer{Kind: ledger.AnswerHeld, Version: cmp.Or(received.otherVersion, version)})
+	}
 	deadline := received.ServedAt + p.getDeliveryTimeout(received.contentBytes)
 	e.pendingUntil, e.actAt = deadline+driver.FreshnessBound, p.Now+p.getStep()/2
 	if p.hearFetcher(f, m, received) {
@@ -333,8 +339,7 @@ func (p *Protocol) applyResult(f *Feed, m *network.Routed, received *Result) {
 		p.checkDueTime(f, received)
 	} else {
 		// This peer's ledger lacks the feed's history.
-		received.Ledger.Merge(&e.Ledger, p.Now)
-		e.Ledger = received.Ledger
+		e.Ledger.Adopt(&received.Ledger, p.Now)
 	}
 	own := f.Membership
 	if own != nil && own.Request != nil {
@@ -346,7 +351,7 @@ func (p *Protocol) applyResult(f *Feed, m *network.Routed, received *Result) {
 	}
 	hasOtherCount := order > 0 && hasSameLedger(&f.Descriptor.Contract, e.Record, current)
 	p.completeRound(f, m.Origin.Peer, received)
-	if p.mergeLedger(f, &received.Ledger); hasOtherCount && own != nil {
+	if e.Ledger.Merge(&received.Ledger, p.Now); hasOtherCount && own != nil {
 		// The fetcher took the content for new, so it and the holders may lack this side's requests.
 		p.askHolders(f, claimRead, 0)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/display"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -34,7 +35,7 @@ func (p *Protocol) RecordPublication(f *Feed) {
 	if schedule.IsPause(&f.Descriptor.Contract, p.Now-previousAt, seen.meanInterval) {
 		pause := schedule.Pause{StartedAt: previousAt, EndedAt: p.Now}
 		// A gap without unchanged answers can be this peer's own absence.
-		if schedule.HasStopped(&f.Descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
+		if ledger.HasStopped(&f.Descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
 			p.display.OpenClock(f.Clock).SetPause(pause)
 		}
 		p.resumeAfterPause(f.Provider, pause)
@@ -59,7 +60,7 @@ func (p *Protocol) resumeAfterPause(provider feed.ProviderKey, pause schedule.Pa
 	for _, entry := range p.feeds.Entries {
 		// The members learn of the pause at different times, and only the first may use a request for it.
 		if f, e := FeedOf(entry.Feed), FeedOf(entry.Feed).Election; f.Provider == provider && f.Membership != nil && !e.Ledger.HasResumedRequest() &&
-			e.Plan.ResumeAfterPause(pause, e.Ledger.GetResumeTime(&f.Descriptor.Contract, pause, p.Now)) {
+			e.Plan.ResumeAfterPause(pause, pause.GetResumeTime(&f.Descriptor.Contract, &e.Ledger, e.Ledger.GetReservedRequestTime(p.Now, &f.Descriptor.Contract, 1), p.Now)) {
 			p.restartResumedRound(f)
 		}
 	}
@@ -104,7 +105,7 @@ func (p *Protocol) ResumeFeeds(provider feed.ProviderKey, resumption func(*Elect
 
 // restartResumedRound follows a resume of f's plan.
 func (p *Protocol) restartResumedRound(f *Feed) {
-	f.Election.Ledger.ResumeAfterPause()
+	f.Election.Ledger.Resume()
 	p.StartRound(f, f.Election.Round)
 	p.ReconcileElection(f)
 }

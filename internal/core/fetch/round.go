@@ -8,9 +8,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -42,7 +42,7 @@ func decodeHolderView(r *wire.Reader) HolderView {
 type ElectionState struct {
 	Round
 	Shortlist election.Shortlist
-	Ledger    schedule.Ledger
+	Ledger    ledger.Ledger
 	HolderView
 	Group *groupState // Nil unless the feed is a group.
 	// Pending is a result whose content neither this peer nor a holder is known to have.
@@ -165,7 +165,7 @@ func (p *Protocol) getElectionShare(f *Feed) float64 {
 
 // getVersionLimit returns the number of requests for one version of f that this peer's component may make.
 func (p *Protocol) getVersionLimit(f *Feed) int {
-	return schedule.ComputeVersionLimit(p.getElectionShare(f))
+	return ledger.ComputeVersionLimit(p.getElectionShare(f))
 }
 
 // getTiming returns when the first member may send its request, by the round, the contract, the ledger and the share.
@@ -177,19 +177,11 @@ func (p *Protocol) getTiming(f *Feed) election.Timing {
 		startAt -= p.getLead(f)
 	}
 	// The ledger of a replaced version says nothing about the next request. A member updates it before it pays.
-	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f), p.getLostRequestsEnd(f), p.getLastSplitEnd(f)); allowedAt > p.Now && f.Record.Compare(e.Record) <= 0 {
+	if allowedAt := p.admit(f).At; allowedAt > p.Now && f.Record.Compare(e.Record) <= 0 {
 		// The share can return at any time. The members must then still be a step apart.
 		e.blockedUntil, startAt = min(allowedAt, p.Now+driver.TickInterval), max(startAt, min(allowedAt, p.Now+ElectionLifetime))
 	}
 	return election.Timing{StartAt: max(startAt, e.blockedUntil), Step: p.getStep()}
-}
-
-// getLostRequestsEnd returns the time from which the requests of f whose fetchers fell silent allow another.
-func (p *Protocol) getLostRequestsEnd(f *Feed) wire.Time {
-	if f.IsGroup() || f.IsPrivate {
-		return p.Now
-	}
-	return f.Election.Ledger.GetLostRequestsEnd(p.Now, &f.Descriptor.Contract)
 }
 
 // CountWatchers returns the best known number of f's watchers.

@@ -77,6 +77,9 @@ func (p *Protocol) judgeResult(q *request, result *driver.FetchResult, o *Observ
 			current = f.CompressFetched(current, e.Record)
 		}
 	}
+	if version := f.computeKey(fetched); version != f.computeKey(current) {
+		o.otherVersion = version
+	}
 	p.sampleObservation(f, current, o)
 	return current, true
 }

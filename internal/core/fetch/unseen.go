@@ -2,8 +2,6 @@ package fetch
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -33,11 +31,6 @@ func (p *Protocol) countRemainingRequests(f *Feed) int {
 	return f.Election.Ledger.CountRemainingRequests(p.Now, &f.Descriptor.Contract, p.getElectionShare(f))
 }
 
-// countRequests returns the number of requests that count toward the limit of f's version.
-func (p *Protocol) countRequests(f *Feed) int {
-	return f.Election.Ledger.CountRequests(p.Now, &f.Descriptor.Contract)
-}
-
 // needsConfirmation reports whether this member has used its part of the version's limit while it may be cut off.
 // Each of the other members may then be doing the same.
 func (p *Protocol) needsConfirmation(f *Feed) bool {
@@ -45,7 +38,7 @@ func (p *Protocol) needsConfirmation(f *Feed) bool {
 		return false
 	}
 	memberCount := min(max(int(f.CountWatchers()), len(f.Election.Shortlist.ListMembers())), election.ShortlistSize)
-	return (memberCount-1)*(p.countRequests(f)+1) >= p.countRemainingRequests(f)
+	return (memberCount-1)*(f.Election.Ledger.CountRequests(p.Now)+1) >= p.countRemainingRequests(f)
 }
 
 // awaitConfirmation reads the holders once the confirmation is late, and returns when to do so again.
@@ -67,17 +60,4 @@ func (p *Protocol) awaitConfirmation(f *Feed) wire.Time {
 func (p *Protocol) mayFollowUnseenRequests(f *Feed, attemptAt wire.Time) bool {
 	e := f.Election
 	return !f.IsGroup() && e.holderStateAt < attemptAt-p.getStep()/2 && e.Shortlist.CountSilentAhead(p.ID) >= max(p.countRemainingRequests(f), 1)
-}
-
-// mergeLedger takes in another peer's ledger for the version of f's round.
-func (p *Protocol) mergeLedger(f *Feed, other *schedule.Ledger) {
-	ledger := &f.Election.Ledger
-	// The ledger of a group or of a sampled feed may be about an earlier answer.
-	if ledger.Merge(other, p.Now); !f.IsGroup() && f.Descriptor.Contract.Timing != record.TimingSampled {
-		if ledger.AddAnswers(other, p.Now); f.Election.Record != nil {
-			ledger.RemovePlaceholders(f.computePlaceholderID(f.Election.Record))
-		}
-	} else {
-		ledger.RemoveEarlierHang()
-	}
 }

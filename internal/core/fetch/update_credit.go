@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -29,7 +29,7 @@ type updateCredit struct {
 type roundSnapshot struct {
 	record *record.Record
 	dueAt  wire.Time
-	ledger schedule.Ledger
+	ledger ledger.Ledger
 }
 
 func (e *ElectionState) takeSnapshot() *roundSnapshot {

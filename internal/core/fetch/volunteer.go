@@ -245,7 +245,7 @@ func (p *Protocol) runCalls(f *Feed) wire.Time {
 // No update then carries the call, and a member whose uplink is full stays listed by its short messages.
 func (p *Protocol) lacksUploadingMember(f *Feed) bool {
 	e := f.Election
-	return e.Pending != nil && e.isPendingLarge && e.Ledger.CountUnsettled() > 1 && f.isOverdue(p.Now) && e.Shortlist.CountAvailable(p.Now) < min(election.ShortlistSize, int(f.CountWatchers()))
+	return e.Pending != nil && e.isPendingLarge && e.Ledger.CountHeld() > 1 && f.isOverdue(p.Now) && e.Shortlist.CountAvailable(p.Now) < min(election.ShortlistSize, int(f.CountWatchers()))
 }
 
 // SpreadCall sends a call for volunteers down the tree, separately from any update.

@@ -68,7 +68,6 @@ type shareState struct {
 	joinStatus driver.Status
 	sample     linkSample
 	awaited    []awaitedRouter
-	Splits     splitHistory
 }
 
 // GetShare returns the fraction of the deployment's request budget that this peer's component may spend.
@@ -420,7 +419,6 @@ func (p *Protocol) tickShare() {
 	if p.Role == RoleRouter && s.Account.ReconcileTotal(p.Now) {
 		p.spreadShare()
 	}
-	s.Splits.update(p.Now, p.GetRecordedShare())
 	p.updateAwaitedRouters()
 	p.reconcileClaim()
 	p.AnnounceShare()

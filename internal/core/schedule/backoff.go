@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -17,15 +18,17 @@ const (
 	firstFailureDelay  = 400 * time.Millisecond
 	steadyFailureDelay = 5 * time.Second
 	maxRejectionDelay  = time.Minute
+	// Four retries from firstOutageDelay on, each outageDelayRatio times as late as the last, cover ledger.MaxPauseGap.
+	firstOutageDelay, outageDelayRatio = 4 * time.Second, 2.9
 	// MaxRetryAfter is the longest Retry-After that is obeyed.
-	MaxRetryAfter = costWindow
+	MaxRetryAfter = ledger.Window
 )
 
 // spreadRequests returns the delay to the first of requestCount requests that must last until horizon.
 // elapsed and horizon count from the start of the gap, and each delay is in proportion to elapsed.
 func spreadRequests(elapsed, horizon time.Duration, requestCount int) time.Duration {
-	steadyDelay := min(elapsed/4, costWindow/time.Duration(max(requestCount, MaxRequestsPerVersion-1)))
-	if elapsed >= horizon || elapsed >= costWindow {
+	steadyDelay := min(elapsed/4, ledger.Window/time.Duration(max(requestCount, ledger.MaxRequestsPerVersion-1)))
+	if elapsed >= horizon || elapsed >= ledger.Window {
 		return steadyDelay
 	}
 	position := math.Pow(float64(max(elapsed, minRetryDelay))/float64(horizon), 1/backoffExponent)
@@ -35,13 +38,13 @@ func spreadRequests(elapsed, horizon time.Duration, requestCount int) time.Durat
 }
 
 // backOff returns the due time after a response without the version that should exist by now.
-func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.Time {
+func (p *Plan) backOff(contract *record.Contract, o *Observation, q ledger.Quota) wire.Time {
 	p.lateCount = min(p.lateCount+1, 100)
 	isTimed := p.phase.isKnown && contract.Timing != record.TimingNone
 	retryDelay := p.phase.getRetryDelay(contract.Jitter)
 	// An answer whose own time is earlier does not show that the version is overdue.
 	isLagging := o.HasClock && !o.HasAge && o.LeaseAt < p.overdueAt-clockMargin-minRetryDelay
-	if q.remainingCount > q.limit/2 || ((isTimed || isLagging) && q.remainingCount > q.limit/4) {
+	if q.RemainingCount > q.Limit/2 || ((isTimed || isLagging) && q.RemainingCount > q.Limit/4) {
 		if p.lateCount == 1 && !isTimed {
 			return o.ServedAt + retryDelay
 		}
@@ -58,29 +61,29 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 			latestAt = p.phase.expectedAt - p.phase.shift
 		}
 		// After a long run of versions in a narrower band, only a surplus pays for the rest of the jitter.
-		isSlotLikelyMissed := !o.HasClock && p.phase.isConfirmed && p.pace.sampleCount >= maxDamping && q.surplus < MaxRequestsPerVersion
+		isSlotLikelyMissed := !o.HasClock && p.phase.isConfirmed && p.pace.sampleCount >= maxDamping && q.Surplus < ledger.MaxRequestsPerVersion
 		if isTimed && p.lateCount == 2 && latestAt > o.ServedAt+minRetryDelay/2 && !isSlotLikelyMissed {
 			return max(latestAt, o.ServedAt+minRetryDelay)
 		}
 	}
 	// A split's lower limit is left to the ledger, so that the wait ends when the share returns.
-	q.remainingCount += MaxRequestsPerVersion - q.limit
+	q.RemainingCount += ledger.MaxRequestsPerVersion - q.Limit
 	startAt := p.overdueAt
-	if isTimed && q.isNewFeed && q.remainingCount < q.limit/2 && p.phase.expectedAt > startAt+time.Second && p.phase.expectedAt <= o.ServedAt+minRetryDelay {
+	if isTimed && q.IsNewFeed && q.RemainingCount < q.Limit/2 && p.phase.expectedAt > startAt+time.Second && p.phase.expectedAt <= o.ServedAt+minRetryDelay {
 		// Few requests are left, so their gaps are long. A new feed's probe is seconds ahead of its version, and must not lengthen them further.
 		startAt = p.phase.expectedAt
 	}
-	elapsed, requestCount := max(o.ServedAt-startAt, 0), q.remainingCount
+	elapsed, requestCount := max(o.ServedAt-startAt, 0), q.RemainingCount
 	if isTimed && o.Share >= 1 && p.keepsRequestForResume(contract, elapsed, requestCount) {
 		requestCount--
 	}
-	dueAt := o.ServedAt + max(spreadRequests(elapsed, q.renewedAt-startAt, requestCount), minRetryDelay)
-	if o.Share < 1 {
+	dueAt := o.ServedAt + max(spreadRequests(elapsed, q.RenewedAt-startAt, requestCount), minRetryDelay)
+	if !ledger.IsPaidByUpdate(o.Share) {
 		// The share can return long before the quota is renewed. The ledger enforces the limit until then.
 		dueAt = min(dueAt, o.ServedAt+max(o.ServedAt-p.overdueAt, maxSplitRetryDelay))
 	}
-	if getLongestInterval(contract) == 0 && o.Verdict == record.VerdictSame {
-		dueAt = max(dueAt, o.ServedAt+p.pace.getGap(contract, o, q.surplus))
+	if contract.GetLongestInterval() == 0 && o.Verdict == record.VerdictSame {
+		dueAt = max(dueAt, o.ServedAt+p.pace.getGap(contract, o, q.Surplus))
 	}
 	if contract.Timing != record.TimingDeclared || !isTimed || (!o.Verdict.IsAccepted() && o.ServedAt < p.phase.expectedAt) {
 		return dueAt
@@ -95,7 +98,7 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 	switch {
 	case dueAt < nextSlotAt-period/2:
 		return dueAt
-	case q.remainingCount >= 3 && nextSlotAt <= firstSlotAt+2*period && period > 2*o.FreshGap:
+	case q.RemainingCount >= 3 && nextSlotAt <= firstSlotAt+2*period && period > 2*o.FreshGap:
 		return nextSlotAt
 	}
 	return max(firstSlotAt+(dueAt-firstSlotAt).Round(period), nextSlotAt)
@@ -111,11 +114,13 @@ type Failure struct {
 	IsProviderWide bool
 	// Random is a fraction in [0, 1), which keeps the provider's feeds from retrying together.
 	Random float64
-	Share  float64
+	// Phase is such a fraction that is constant for a feed.
+	Phase float64
+	Share float64
 }
 
 // ObserveFailure backs the feed off, so that the ledger's surplus lasts for an outage of any length.
-func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
+func (p *Plan) ObserveFailure(l *ledger.Ledger, failure Failure) {
 	if p.failureCount == 0 {
 		p.failedAt = failure.At
 	}
@@ -133,8 +138,8 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 		delay, limit = max(elapsed, steadyFailureDelay), 2*steadyFailureDelay
 	}
 	// A feed in deficit is left to the ledger, which allows it requests at doubling intervals.
-	affordableCount := int((ledger.getBalance(failure.At) + MaxRequestsPerVersion*requestCost) / computeCost(failure.Share))
-	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, costWindow, max(affordableCount, 2*MaxRequestsPerVersion)))
+	affordableCount := l.CountAffordableRequests(failure.At, failure.Share)
+	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, ledger.Window, max(affordableCount, 2*ledger.MaxRequestsPerVersion)))
 	delay = time.Duration(float64(delay) * (0.7 + 0.6*failure.Random))
 	p.retryAt, p.dueAt = failure.At, failure.At+delay
 	if failure.RetryAfter > 0 {
@@ -143,6 +148,20 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 	if p.failureCount = min(p.failureCount+1, 100); failure.IsRejected {
 		p.retryAt = p.dueAt
 	}
+}
+
+// DelayRetry follows ObserveFailure for a feed whose failures count toward its version, so that it has only a few retries. l must list this one.
+// If all feeds of the provider fail, their retries grow by one ratio from different phases, so that one of them soon finds the recovery.
+func (p *Plan) DelayRetry(contract *record.Contract, l *ledger.Ledger, failure Failure) {
+	p.dueAt = max(p.dueAt, l.GetRetryTime(contract), l.GetReservedRequestTime(failure.At, contract, 1))
+	if !failure.IsProviderWide {
+		return
+	}
+	elapsed := time.Duration(float64(firstOutageDelay) * math.Pow(outageDelayRatio, failure.Phase)).Round(time.Millisecond)
+	for elapsed < (failure.At-p.failedAt)*3/2 {
+		elapsed = time.Duration(float64(elapsed) * outageDelayRatio)
+	}
+	p.dueAt = max(p.dueAt, min(p.failedAt+elapsed, max(p.failedAt+ledger.MaxPauseGap, failure.At)+time.Duration(failure.Phase*float64(time.Minute))))
 }
 
 // DelayRetryOfOutage follows ObserveFailure for a request that has failed as a whole. Two devices have then had

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -86,7 +87,7 @@ func TestIrregularProvidersKeepTheAverageInEveryWindow(t *testing.T) {
 				for seed := range uint64(feedCount) {
 					result := w.run(seed)
 					traces = append(traces, result)
-					if from, excess := findWorstWindow(span{0, w.duration}, result); excess > MaxRequestsPerVersion {
+					if from, excess := findWorstWindow(span{0, w.duration}, result); excess > ledger.MaxRequestsPerVersion {
 						t.Errorf("seed %d: %v requests beyond 1.5 per update from %v, expected at most 8", seed, excess, from)
 					}
 					// No feed may stop to save requests.
@@ -141,7 +142,7 @@ func TestFeedThatSpeedsUpAgainIsSoonPrompt(t *testing.T) {
 				}
 			}
 			maxDelay := 8 * minute
-			if getLongestInterval(&w.contract) == 0 {
+			if w.contract.GetLongestInterval() == 0 {
 				// The plan has learned the long intervals.
 				maxDelay = 15 * minute
 			}

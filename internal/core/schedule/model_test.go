@@ -2,12 +2,14 @@ package schedule
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -82,7 +84,7 @@ type trace struct {
 // component is the state that travels between the fetchers of one side of a split.
 type component struct {
 	plan    Plan
-	ledger  Ledger
+	ledger  ledger.Ledger
 	current *record.Record
 	now     wire.Time
 }
@@ -104,9 +106,7 @@ func (w *world) run(seed uint64) *trace {
 		}
 		main = slices.MaxFunc(sides, func(a, b component) int { return a.current.Compare(b.current) })
 		for index := range sides {
-			if sides[index].current.Compare(main.current) == 0 {
-				main.ledger.Merge(&sides[index].ledger, main.now)
-			}
+			main.ledger.Merge(&sides[index].ledger, main.now)
 		}
 	}
 	w.runComponent(&main, t, random, w.duration, 1)
@@ -117,9 +117,9 @@ func (w *world) run(seed uint64) *trace {
 func (w *world) runComponent(c *component, t *trace, random *rand.Rand, until time.Duration, share float64) {
 	for {
 		if w.isAlwaysResumed && c.plan.ResumeAfterFailure(c.now) {
-			c.ledger.ResumeAfterPause()
+			c.ledger.Resume()
 		}
-		sentAt := c.ledger.GetNextRequestTime(max(c.now, c.plan.GetDueTime()), &w.contract, share)
+		sentAt := c.ledger.Admit(ledger.Query{Now: max(c.now, c.plan.GetDueTime()), Contract: &w.contract, Share: share}).At
 		if sentAt >= testStart+until {
 			c.now = max(c.now, testStart+until)
 			return
@@ -153,17 +153,29 @@ func (w *world) runComponent(c *component, t *trace, random *rand.Rand, until ti
 		case random.Float64() < w.crashFraction:
 			c.now += time.Second
 		case request.index < 0:
-			c.ledger.Settle(id, sentAt, Answer{Kind: AnswerFailed})
-			c.plan.ObserveFailure(&c.ledger, Failure{At: sentAt, Random: random.Float64(), Share: share})
+			failure := Failure{At: sentAt, Random: random.Float64(), Share: share}
+			c.ledger.Settle(id, sentAt, ledger.Answer{Kind: ledger.AnswerFailed})
+			c.plan.ObserveFailure(&c.ledger, failure)
+			c.plan.DelayRetry(&w.contract, &c.ledger, failure)
 		default:
 			request.isReported = true
 			o := w.observe(c.current, t, request.index, sentAt, readAt, share)
-			c.plan.Observe(&w.contract, &c.ledger, id, &o)
+			applyResponse(&w.contract, &c.plan, &c.ledger, id, &o)
 			c.current = o.Current
 		}
 		t.requests = append(t.requests, request)
 		c.handOver(w.clockError.draw(random))
 	}
+}
+
+// applyResponse enters o in plan and l, as each member does.
+func applyResponse(contract *record.Contract, plan *Plan, l *ledger.Ledger, id uint32, o *Observation) {
+	observed := *o
+	observed.Version = cmp.Or(o.Version, ledger.ComputeKey(contract, o.Current))
+	l.AddRequest(id, o.ServedAt, o.Share)
+	answer, _ := plan.Observe(contract, l, &observed)
+	l.Settle(id, o.ServedAt, answer)
+	plan.Schedule(contract, l, &observed)
 }
 
 func (c *component) handOver(clockError time.Duration) {
@@ -189,8 +201,9 @@ func toProviderTime(at wire.Time) int64 { return (at + providerOffset).Milliseco
 func (w *world) observe(previous *record.Record, t *trace, index int, sentAt, readAt wire.Time, share float64) Observation {
 	v, contract := t.versions[index], &w.contract
 	fetched := &record.Record{Version: w.numberVersion(t, index), PublishedAt: toProviderTime(v.visibleAt)}
+	binary.BigEndian.PutUint32(fetched.Hash[:], uint32(index))
 	o := Observation{
-		Previous: previous, Current: fetched, ServedAt: sentAt, LeaseAt: sentAt,
+		Previous: previous, Current: fetched, Version: ledger.ComputeKey(contract, fetched), ServedAt: sentAt, LeaseAt: sentAt,
 		FreshGap: testFreshGap, Budget: testBudget, Share: share, Terms: w.terms,
 	}
 	if w.reportsSlot {
@@ -238,14 +251,16 @@ func (t *trace) getCost(s span) float64 {
 	return float64(requestCount) / float64(max(updateCount, 1))
 }
 
-// countMaxPerVersion returns the most requests that returned one version in 10 minutes, whether or not their fetchers survived.
+// countMaxPerVersion returns the most requests for one version in 10 minutes, whether or not their fetchers survived.
+// One that has failed counts toward the version that was current.
 func (t *trace) countMaxPerVersion() (maxCount int) {
 	times := map[int][]wire.Time{}
 	for _, r := range t.requests {
-		if r.index >= 0 {
-			times[r.index] = append(slices.DeleteFunc(times[r.index], func(at wire.Time) bool { return r.at-at >= costWindow }), r.at)
-			maxCount = max(maxCount, len(times[r.index]))
+		if r.index < 0 {
+			r.index = t.findVersion(r.at)
 		}
+		times[r.index] = append(slices.DeleteFunc(times[r.index], func(at wire.Time) bool { return r.at-at >= ledger.Window }), r.at)
+		maxCount = max(maxCount, len(times[r.index]))
 	}
 	return maxCount
 }
@@ -278,7 +293,7 @@ func findWorstWindow(s span, traces ...*trace) (worstFrom time.Duration, maxExce
 	}
 	var steps []step
 	addEvent := func(at wire.Time, weight float64) {
-		steps = append(steps, step{max(at-testStart-costWindow+1, s.from), weight}, step{max(at-testStart+1, s.from), -weight})
+		steps = append(steps, step{max(at-testStart-ledger.Window+1, s.from), weight}, step{max(at-testStart+1, s.from), -weight})
 	}
 	for _, t := range traces {
 		for _, r := range t.requests {
@@ -291,7 +306,7 @@ func findWorstWindow(s span, traces ...*trace) (worstFrom time.Duration, maxExce
 	slices.SortFunc(steps, func(a, b step) int { return cmp.Compare(a.from, b.from) })
 	excess, maxExcess := 0.0, math.Inf(-1)
 	for index, current := range steps[:len(steps)-1] {
-		if excess += current.change; excess > maxExcess && steps[index+1].from > current.from && current.from+costWindow <= s.until {
+		if excess += current.change; excess > maxExcess && steps[index+1].from > current.from && current.from+ledger.Window <= s.until {
 			worstFrom, maxExcess = current.from, excess
 		}
 	}

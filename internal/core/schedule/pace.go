@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -12,8 +13,10 @@ const (
 	minDamping, maxDamping = 2, 16
 	// maxCorrection bounds the requests that one version can add to the gap or take from it, so that a pause is soon forgotten.
 	maxCorrection = 4
+	// Each request of excess beyond ledger.PacedExcess corrects the gap, up to the longest interval, as much as excessGain of a request over the budget.
+	excessGain = 0.1
 	// minOfferingSurplus is what a feed keeps for its own retries before it offers savings to other feeds.
-	minOfferingSurplus = MaxRequestsPerVersion / 2
+	minOfferingSurplus = ledger.MaxRequestsPerVersion / 2
 )
 
 // pace is the gap between the polls of a feed with unknown publish times. It integrates
@@ -41,10 +44,10 @@ func (p *pace) getBaseGap(contract *record.Contract, o *Observation) time.Durati
 func (p *pace) getGap(contract *record.Contract, o *Observation, surplus float64) time.Duration {
 	gap, factor := p.getBaseGap(contract, o), getDeficitFactor(surplus)
 	// Slow peers can pass for a small split, in which a surplus lasts for minutes.
-	if surplus < MaxRequestsPerVersion || computeCost(o.Share) > creditPerUpdate {
-		factor *= float64(computeCost(o.Share)) / float64(requestCost)
+	if surplus < ledger.MaxRequestsPerVersion || !ledger.IsPaidByUpdate(o.Share) {
+		factor *= ledger.ComputeCost(o.Share)
 	}
-	if computeCost(o.Share) > creditPerUpdate {
+	if !ledger.IsPaidByUpdate(o.Share) {
 		// The learned gap may rely on the savings of other feeds, which do not move during a split.
 		gap = max(gap, (&pace{}).getBaseGap(contract, o))
 	}
@@ -52,18 +55,18 @@ func (p *pace) getGap(contract *record.Contract, o *Observation, surplus float64
 }
 
 func getDeficitFactor(surplus float64) float64 {
-	return 1 + min(max(pollSurplus-surplus, 0), MaxRequestsPerVersion)/MaxRequestsPerVersion
+	return 1 + min(max(pollSurplus-surplus, 0), ledger.MaxRequestsPerVersion)/ledger.MaxRequestsPerVersion
 }
 
 // addUpdates corrects the gap after a request that found updateCount versions, delay after it was due.
 // It returns what the feed takes from its provider's other feeds, and what it offers or demands.
-func (p *pace) addUpdates(contract *record.Contract, c *cadence, ledger *Ledger, o *Observation, updateCount int, delay time.Duration) (transfer float64, pooled Pool) {
+func (p *pace) addUpdates(contract *record.Contract, c *cadence, l *ledger.Ledger, o *Observation, updateCount int, delay time.Duration) (transfer float64, pooled Pool) {
 	if o.Share < 1 {
 		return 0, pooled
 	}
-	requestCount, updates, meanInterval := float64(ledger.recentCount), float64(updateCount), ledger.getMeanInterval()
-	surplus := ledger.getQuota(o.ServedAt, contract, o.Share).surplus + 1
-	unpaidCount := max(ledger.window.excess.countRequests()-pacedExcess, 0)
+	requestCount, updates, meanInterval := float64(l.CountRecentRequests()), float64(updateCount), l.GetMeanInterval()
+	q := l.GetQuota(o.ServedAt, contract, o.Share)
+	surplus, unpaidCount := q.Surplus+1, max(q.Excess-ledger.PacedExcess, 0)
 	if excess := estimateCost(contract, meanInterval, c.learnedPeriod, o.FreshGap) - o.Budget; excess > 0 {
 		limit := o.Terms.MaxTransferRate * meanInterval.Seconds()
 		pooled.Demanded = updates * min(excess, limit)
@@ -90,7 +93,7 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, ledger *Ledger,
 			damping += maxDamping * 3 / 4
 		}
 		factor := max(1+correction/float64(damping), 0.5)
-		p.gap = min(time.Duration(float64(p.getBaseGap(contract, o))*factor).Round(time.Millisecond), costWindow)
+		p.gap = min(time.Duration(float64(p.getBaseGap(contract, o))*factor).Round(time.Millisecond), ledger.Window)
 	}
 	p.sampleCount = min(p.sampleCount+1, maxDamping)
 	return transfer, pooled
@@ -107,7 +110,7 @@ func estimateCost(contract *record.Contract, meanInterval, learnedPeriod, freshG
 	case contract.Timing != record.TimingNone:
 		return 1
 	case learnedPeriod > 0:
-		return min(max(math.Ceil(float64(learnedPeriod-contract.MinInterval)/float64(freshGap)), 1), MaxRequestsPerVersion/2)
+		return min(max(math.Ceil(float64(learnedPeriod-contract.MinInterval)/float64(freshGap)), 1), ledger.MaxRequestsPerVersion/2)
 	}
-	return min(max(float64(meanInterval-contract.MinInterval)/float64(freshGap)+0.5, 1), MaxRequestsPerVersion/2)
+	return min(max(float64(meanInterval-contract.MinInterval)/float64(freshGap)+0.5, 1), ledger.MaxRequestsPerVersion/2)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -14,15 +15,9 @@ const minPause = time.Minute
 // pauseStartTolerance covers the delay with which a feed's last version is found.
 const pauseStartTolerance = 5 * time.Second
 
-// HasStopped reports whether a feed whose usual interval is meanInterval has missed a version if it is unchanged after interval.
-func HasStopped(contract *record.Contract, interval, meanInterval time.Duration) bool {
-	usual := cmp.Or(getLongestInterval(contract), 3*meanInterval)
-	return usual != 0 && interval > 2*usual
-}
-
 // IsPause reports whether a feed whose usual interval is meanInterval has stopped for interval, and was not just late.
 func IsPause(contract *record.Contract, interval, meanInterval time.Duration) bool {
-	return HasStopped(contract, interval-minPause, meanInterval)
+	return ledger.HasStopped(contract, interval-minPause, meanInterval)
 }
 
 // Pause is the time between two versions of a feed that had stopped. Its zero value is no pause.
@@ -46,28 +41,23 @@ func (p Pause) Encode(w *wire.Writer, stamp wire.Time) {
 
 // DecodePause reads what Pause.Encode wrote. stamp is the same instant on the reader's clock.
 func DecodePause(r *wire.Reader, stamp wire.Time) Pause {
-	return Pause{StartedAt: getPastTime(r, stamp), EndedAt: getPastTime(r, stamp), isReported: true}
+	return Pause{StartedAt: stamp - max(r.GetDuration(), 0), EndedAt: stamp - max(r.GetDuration(), 0), isReported: true}
 }
 
-// IsSamePause reports whether other has started within about one interval of the time at which the current version was found.
-func (l *Ledger) IsSamePause(contract *record.Contract, other Pause) bool {
-	return (other.StartedAt - l.foundAt).Abs() <= cmp.Or(getLongestInterval(contract), 2*l.getMeanInterval())+pauseStartTolerance
-}
-
-// GetResumeTime returns the time from now on at which the end of other may prompt a request.
-// Only the end of the same pause may use the reserved one, after which the feed has none for over maxPauseGap.
-func (l *Ledger) GetResumeTime(contract *record.Contract, other Pause, now wire.Time) wire.Time {
-	if l.IsSamePause(contract, other) {
+// GetResumeTime returns the time from now on at which the end of p may prompt a request of the feed with the ledger l. Only the end of
+// the same pause, which started within about one interval of the feed's last version, may use the request that is reserved until reservedAt.
+func (p Pause) GetResumeTime(contract *record.Contract, l *ledger.Ledger, reservedAt, now wire.Time) wire.Time {
+	if (p.StartedAt - l.GetFoundTime()).Abs() <= cmp.Or(contract.GetLongestInterval(), 2*l.GetMeanInterval())+pauseStartTolerance {
 		return now
 	}
-	return max(now, l.getReservedRequestTime(contract))
+	return max(now, reservedAt)
 }
 
 // keepsRequestForResume reports whether a timed version that is overdue by elapsed spreads its remainingCount requests as if it had one fewer.
 // Its seventh then comes after about 3.5 minutes in place of 2.5, and is available to ResumeAfterPause until then.
 // Without version numbers, the versions that this skips would not repay the requests.
 func (p *Plan) keepsRequestForResume(contract *record.Contract, elapsed time.Duration, remainingCount int) bool {
-	return !p.wasResumed && !contract.IsUnversioned && remainingCount == 2 && elapsed >= minPause*3/4 && elapsed < maxPauseGap/2
+	return !p.wasResumed && !contract.IsUnversioned && remainingCount == 2 && elapsed >= minPause*3/4 && elapsed < ledger.MaxPauseGap/2
 }
 
 // ResumeAfterPause makes an overdue request due at nextTimerAt, because another feed of the provider has ended a pause that included this

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -14,8 +15,8 @@ const (
 	minRetryDelay = 250 * time.Millisecond
 	// HeartbeatInterval is the expected time between a long poll's heartbeats.
 	HeartbeatInterval = 2 * time.Second
-	// maxConfirmationCount is the number of prompt requests that may follow unconfirmed responses to one version.
-	maxConfirmationCount = 2
+	// maxDividedExcess is the excess from which a feed with a learned period is not polled between its versions.
+	maxDividedExcess = 3
 	// pollSurplus is the surplus below which polls slow down.
 	pollSurplus = 2
 )
@@ -25,10 +26,8 @@ type Observation struct {
 	Verdict record.Verdict
 	// Previous and Current are the feed's accepted records before and after the response, with only their credible times. Either may be nil.
 	Previous, Current *record.Record
-	// HeldTag identifies the version of a response that was held back. It is zero if Current is nil.
-	HeldTag VersionTag
-	// IsHeartbeat means that the request is a long poll that stays open.
-	IsHeartbeat bool
+	// Version is the one that the response has, whatever its verdict.
+	Version ledger.Key
 	// HasSampledSibling means that the response counts as a sample of another feed of its batch, so that naming this one costs no request.
 	HasSampledSibling bool
 	// ServedAt estimates when the request reached the provider, or when the provider answered a long poll.
@@ -66,6 +65,17 @@ func (o *Observation) lacksLease() bool {
 // agreesWithTimestamp reports whether a version has been found within window of its publish time by the reference clock.
 func (o *Observation) agreesWithTimestamp(window time.Duration) bool {
 	return o.Phase.TimestampAt != 0 && o.Phase.FoundAt <= o.Phase.TimestampAt+window+time.Second/2
+}
+
+// getVersionAge returns how long before the response Current was published, or zero if its times do not show that.
+func (o *Observation) getVersionAge() time.Duration {
+	switch {
+	case o.Current != nil && o.Current.AsOf != 0 && o.Current.PublishedAt != 0:
+		return toDuration(o.Current.AsOf - o.Current.PublishedAt)
+	case o.Phase.TimestampAt != 0:
+		return o.ServedAt - o.Phase.TimestampAt
+	}
+	return 0
 }
 
 // toLocal converts Unix milliseconds on the provider's clock. It requires HasClock.
@@ -106,31 +116,16 @@ func (p *Plan) GetDueTime() wire.Time { return p.dueAt }
 // SetDueTime replaces the due time, as after a failure that is only its fetcher's.
 func (p *Plan) SetDueTime(at wire.Time) { p.dueAt = at }
 
-// Observe settles request id in ledger, and plans the next one. It returns what the feed adds to its provider's Pool.
-func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *Observation) (pooled Pool) {
-	failureCount := int(p.failureCount)
-	// A resume that ended a failure leaves the one for the end of a pause.
-	p.failureCount, p.retryAt, p.wasResumed = 0, 0, p.wasResumed && p.failureCount == 0
-	if o.IsHeartbeat && o.Verdict == record.VerdictSame {
-		p.checkedAt, p.dueAt = o.ServedAt, o.ServedAt+HeartbeatInterval
-		ledger.addHeartbeat(o.ServedAt)
-		return pooled
-	}
-	answer := Answer{Kind: AnswerSame}
-	if o.Verdict == record.VerdictLagging {
-		answer.Kind = AnswerOlder
-	} else if o.HeldTag != 0 && o.HeldTag != ComputeVersionTag(o.Current.Version) {
-		answer.Tag = o.HeldTag
-	}
-	ledger.AddRequest(id, o.ServedAt, o.Share)
+// Observe takes in a response whose request l lists as pending. It returns the answer with which the caller must settle that request
+// before it calls Schedule, and what the feed adds to its provider's Pool. A heartbeat needs neither call.
+func (p *Plan) Observe(contract *record.Contract, l *ledger.Ledger, o *Observation) (answer ledger.Answer, pooled Pool) {
+	answer = ledger.Answer{Kind: ledger.AnswerKnown, Version: o.Version}
 	switch {
 	case o.isNew() || isSample(contract, o):
-		answer = Answer{Kind: AnswerNew, UpdateCount: p.CountUpdates(contract, o), Spacing: max(contract.Period, contract.MinInterval), PublishedAfter: p.getPublishBound(o)}
-		if o.isNew() {
-			answer.Tag = ComputeVersionTag(o.Current.Version)
-		}
-		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, ledger, o, answer.UpdateCount, o.ServedAt-p.dueAt)
-		answer.PreviousLifetime = p.getPreviousLifetime(contract, o)
+		answer.Kind, answer.UpdateCount, answer.Spacing = ledger.AnswerNew, p.CountUpdates(contract, o), max(contract.Period, contract.MinInterval)
+		answer.PublishedAfter, answer.PreviousLifetime = p.getPublishBound(contract, o), p.getPreviousLifetime(contract, o)
+		answer.HasStopped = ledger.HasStopped(contract, o.getVersionAge(), 0)
+		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, l, o, answer.UpdateCount, o.ServedAt-p.dueAt)
 		p.observeVersionStep(contract, o, answer.UpdateCount)
 		p.confirmationCount, p.lateCount, p.wasResumed = 0, 0, false
 		if o.Verdict == record.VerdictAmended && p.phase.isKnown && o.Current.PublishedAt != 0 && o.Current.PublishedAt == o.Previous.PublishedAt {
@@ -139,42 +134,63 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		}
 		p.observeVersion(contract, o)
 	case o.Verdict == record.VerdictSame && !p.hasVersion:
-		p.observeVersion(contract, o)
+		p.observeFirstAnswer(contract, l, o)
 	case o.Verdict == record.VerdictSame:
 		// The response ends a dispute, so the next one needs its own confirmations. Only a held response raises the count above 1.
 		p.confirmationCount = min(p.confirmationCount, 1)
 		p.observeOverdueAnswer(o)
-		p.observeUnchanged(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
+		p.observeUnchanged(contract, o, l.GetQuota(o.ServedAt, contract, o.Share))
+	case o.Verdict == record.VerdictHeld && o.Version != l.GetVersion():
+		answer.Kind = ledger.AnswerHeld
 	}
 	p.observeCache(contract, o)
+	return answer, pooled
+}
+
+// observeFirstAnswer starts the plan of a version that only the ledger knows, as after a restart. If that has had most of its requests, the backoff continues.
+func (p *Plan) observeFirstAnswer(contract *record.Contract, l *ledger.Ledger, o *Observation) {
+	if l.CountRequests(o.ServedAt) > ledger.MaxRequestsPerVersion/2 {
+		p.overdueAt = l.GetFoundTime() + contract.GetLongestInterval()
+		p.observeOverdueAnswer(o)
+	} else {
+		p.observeVersion(contract, o)
+	}
+}
+
+// ObserveHeartbeat takes in that a long poll stays open with the current version.
+func (p *Plan) ObserveHeartbeat(at wire.Time) {
+	p.endFailures()
+	p.checkedAt, p.dueAt = at, at+HeartbeatInterval
+}
+
+func (p *Plan) endFailures() {
+	// A resume that ended a failure leaves the one for the end of a pause.
+	p.failureCount, p.retryAt, p.wasResumed = 0, 0, p.wasResumed && p.failureCount == 0
+}
+
+// Schedule follows Observe, once l has the answer. It sets the time of the next request.
+func (p *Plan) Schedule(contract *record.Contract, l *ledger.Ledger, o *Observation) {
+	followsOutage := p.failureCount > 0
+	p.endFailures()
+	q := l.GetQuota(o.ServedAt, contract, o.Share)
 	// A peer that has restarted has the feed's ledger, but none of its evidence.
-	isFirstVersion := !p.hasVersion
+	q.IsNewFeed = q.IsNewFeed || (!p.hasVersion && !l.HasExcess())
 	if o.Verdict.IsAccepted() {
 		p.checkedAt, p.hasVersion = o.ServedAt, true
 	}
-	ledger.Settle(id, o.ServedAt, answer)
-	isOverdueAfterOutage := failureCount > 0 && o.Verdict.IsAccepted() && o.Current != nil && hasOutlastedContract(contract, ledger, o)
-	if isOverdueAfterOutage {
-		// The first failure was only its fetcher's, so the plan has not counted it.
-		ledger.chargeFailures(contract, failureCount+1, o)
-		// None of the remaining requests goes to a prompt retry.
-		p.lateCount = max(p.lateCount, 2)
+	if followsOutage && o.Verdict.IsAccepted() && o.ServedAt > p.overdueAt+time.Second && contract.Timing != record.TimingLongPoll {
+		// A provider that has restarted serves its last version first, and soon publishes again. The backoff for that starts now.
+		p.overdueAt, p.lateCount = o.ServedAt, max(p.lateCount, 2)
+		p.dueAt = o.ServedAt + contract.GetLongestInterval() + spreadRequests(0, q.RenewedAt-o.ServedAt, q.RemainingCount)
+	} else {
+		p.dueAt = p.chooseDueTime(contract, o, q)
 	}
-	q := ledger.getQuota(o.ServedAt, contract, o.Share)
-	q.isNewFeed = q.isNewFeed || (isFirstVersion && !ledger.HasExcess())
-	p.dueAt = p.chooseDueTime(contract, o, q)
 	if o.Verdict == record.VerdictAmended && o.Current.PublishedAt == 0 && contract.Timing == record.TimingDeclared {
 		// The version's number has not advanced the phase, but the reorg may have used the slot. One request tests the phase, and a miss is no pause.
-		p.overdueAt = max(p.overdueAt, o.ServedAt+getLongestInterval(contract))
-	}
-	if isOverdueAfterOutage {
-		if o.isNew() && o.ServedAt >= p.overdueAt && q.remainingCount <= q.limit/2 && contract.Timing != record.TimingLongPoll {
-			p.dueAt = p.backOff(contract, o, q)
-		}
-		p.dueAt = computeRecoveryDueTime(contract, o, q, p.dueAt)
+		p.overdueAt = max(p.overdueAt, o.ServedAt+contract.GetLongestInterval())
 	}
 	// The ledger would refuse an earlier request, and only a plan that is not due yet can be resumed.
-	p.dueAt = max(p.dueAt, ledger.getReservedRequestTime(contract))
+	p.dueAt = max(p.dueAt, l.GetReservedRequestTime(o.ServedAt, contract, 1))
 	// A timed feed's probes and confirmations are unchanged without any cache.
 	isTimed := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint
 	// An origin without a cache sends an Age of zero too, and the wait would outlast every lease.
@@ -182,9 +198,8 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	mayBeUncached := o.HasAge && !p.hasCache && o.MaxAge > lease.FreshnessBound
 	if !mayBeUncached && (o.HasAge || (o.Verdict == record.VerdictSame && (!isTimed || p.lateCount > 2)) || (o.isNew() && contract.Timing == record.TimingNone)) {
 		// A cache would return the same response until then.
-		p.dueAt = max(p.dueAt, o.ServedAt+min(o.MaxAge-o.Age, costWindow))
+		p.dueAt = max(p.dueAt, o.ServedAt+min(o.MaxAge-o.Age, ledger.Window))
 	}
-	return pooled
 }
 
 // observeCache learns from a cached response that lacked a due version. A provider's clock makes the phase follow such misses by itself.
@@ -204,10 +219,17 @@ func isSample(contract *record.Contract, o *Observation) bool {
 }
 
 // getPublishBound returns the earliest time at which o.Current can have been published.
-func (p *Plan) getPublishBound(o *Observation) wire.Time {
-	bound := o.ServedAt - costWindow
+func (p *Plan) getPublishBound(contract *record.Contract, o *Observation) wire.Time {
+	bound := o.ServedAt - ledger.Window
 	if p.hasVersion {
 		bound = p.checkedAt
+	}
+	if step := p.getVersionStep(contract, o); step > 1 && !p.numbering.wasOverdue {
+		// The versions that it has overtaken each lasted for the shortest interval.
+		bound = max(bound, min(bound+time.Duration(step-1)*max(contract.Period, contract.MinInterval)-contract.Jitter, o.ServedAt))
+	}
+	if o.Phase.TimestampAt != 0 {
+		bound = max(bound, min(o.Phase.TimestampAt-time.Second, o.ServedAt))
 	}
 	if o.HasClock && o.Current.PublishedAt != 0 {
 		bound = max(bound, min(o.toLocal(o.Current.PublishedAt), o.ServedAt))
@@ -228,7 +250,7 @@ func (p *Plan) observeVersion(contract *record.Contract, o *Observation) {
 	if o.HasClock && o.Current.PublishedAt != 0 {
 		publishedBefore = min(publishedBefore, o.toLocal(o.Current.PublishedAt)+clockMargin)
 	}
-	switch longest := getLongestInterval(contract); {
+	switch longest := contract.GetLongestInterval(); {
 	case next.isDeclared && p.phase.isKnown:
 		if !o.HasClock && next.jitter <= o.FreshGap+time.Second {
 			p.phase.fitLease(o, next.jitter)
@@ -247,26 +269,26 @@ func (p *Plan) observeVersion(contract *record.Contract, o *Observation) {
 }
 
 // observeUnchanged follows a hint that has moved, with the first half of the version's requests. The hints of a feed that has stopped can keep moving.
-func (p *Plan) observeUnchanged(contract *record.Contract, o *Observation, q quota) {
-	if contract.Timing == record.TimingHint && q.remainingCount > q.limit/2 && p.phase.isKnown && o.Previous != nil && o.Previous.NextAt != 0 && o.Current.NextAt > o.Previous.NextAt {
+func (p *Plan) observeUnchanged(contract *record.Contract, o *Observation, q ledger.Quota) {
+	if contract.Timing == record.TimingHint && q.RemainingCount > q.Limit/2 && p.phase.isKnown && o.Previous != nil && o.Previous.NextAt != 0 && o.Current.NextAt > o.Previous.NextAt {
 		p.phase.expectedAt += min(time.Duration(o.Current.NextAt-o.Previous.NextAt)*time.Millisecond, record.MaxContractDuration)
 		p.overdueAt, p.lateCount = p.phase.getDueTime(), max(p.lateCount, 2)
 	}
 }
 
 // chooseDueTime returns the time of the request after o.
-func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q quota) wire.Time {
+func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q ledger.Quota) wire.Time {
 	// The last requests of a version are kept for the case that it is never replaced.
-	reservedCount := (q.limit - 1) * 3 / 7
+	reservedCount := (q.Limit - 1) * 3 / 7
 	switch {
-	case o.Verdict == record.VerdictHeld && p.confirmationCount < maxConfirmationCount:
+	case o.Verdict == record.VerdictHeld && p.confirmationCount < ledger.MaxConfirmationCount:
 		p.confirmationCount++
 		return o.ServedAt
-	case o.Verdict == record.VerdictHeld && p.confirmationCount == maxConfirmationCount:
+	case o.Verdict == record.VerdictHeld && p.confirmationCount == ledger.MaxConfirmationCount:
 		// A restart without times is accepted only once it has lasted and advanced.
 		p.confirmationCount++
-		return o.ServedAt + max(record.ContradictionTime, getLongestInterval(contract)) + minRetryDelay
-	case o.lacksLease() && p.confirmationCount == 0 && q.surplus >= pollSurplus && q.isNewFeed:
+		return o.ServedAt + max(record.ContradictionTime, contract.GetLongestInterval()) + minRetryDelay
+	case o.lacksLease() && p.confirmationCount == 0 && q.Surplus >= pollSurplus && q.IsNewFeed:
 		// One response could be from a lagging replica, so it is not live yet. If that lasts, repeating does not help.
 		p.confirmationCount++
 		return o.ServedAt + minRetryDelay
@@ -286,21 +308,21 @@ func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q quota)
 	case contract.Timing == record.TimingSampled:
 		p.overdueAt = o.ServedAt + contract.Period
 		return p.overdueAt
-	case contract.Timing == record.TimingLongPoll && (o.isNew() || q.remainingCount > reservedCount):
+	case contract.Timing == record.TimingLongPoll && (o.isNew() || q.RemainingCount > reservedCount):
 		return max(o.ServedAt, o.LeaseAt-time.Second)
 	case o.Verdict == record.VerdictSame && o.ServedAt >= p.overdueAt-onTimeTolerance:
 		return p.backOff(contract, o, q)
-	case o.Verdict == record.VerdictSame && p.overdueAt == wire.Never && q.remainingCount <= reservedCount:
+	case o.Verdict == record.VerdictSame && p.overdueAt == wire.Never && q.RemainingCount <= reservedCount:
 		// No contract says when the version is overdue, so the polls so far are the measure.
-		p.overdueAt = q.renewedAt - entryLifetime
+		p.overdueAt = q.RenewedAt - ledger.Window - maxClockError
 		return p.backOff(contract, o, q)
 	}
-	return p.chooseEarlyTime(contract, o, q, q.remainingCount-reservedCount)
+	return p.chooseEarlyTime(contract, o, q, q.RemainingCount-reservedCount)
 }
 
 // chooseEarlyTime returns the next of at most requestCount requests until the version is overdue.
-func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quota, requestCount int) wire.Time {
-	start, gap, end := max(o.LeaseAt, o.ServedAt), p.pace.getGap(contract, o, q.surplus), p.overdueAt
+func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q ledger.Quota, requestCount int) wire.Time {
+	start, gap, end := max(o.LeaseAt, o.ServedAt), p.pace.getGap(contract, o, q.Surplus), p.overdueAt
 	isDeclared := contract.Timing == record.TimingDeclared || (contract.Timing == record.TimingHint && p.phase.isKnown)
 	switch {
 	case isDeclared && !p.phase.isKnown:
@@ -312,15 +334,15 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 			}
 		}
 		return min(end, o.ServedAt+max(contract.Period/4, min(contract.Period/2, o.FreshGap), (end-o.ServedAt)/time.Duration(max(requestCount, 1))))
-	case isDeclared && q.remainingCount <= 1:
+	case isDeclared && q.RemainingCount <= 1:
 		// A request that came too early would be the version's last.
 		return max(p.phase.expectedAt, o.ServedAt) + p.phase.getRetryDelay(contract.Jitter)
 	case isDeclared:
-		if slotAt := p.overdueAt - o.Lateness; o.isNew() && o.Lateness > o.FreshGap && q.surplus >= pollSurplus {
+		if slotAt := p.overdueAt - o.Lateness; o.isNew() && o.Lateness > o.FreshGap && q.Surplus >= pollSurplus {
 			// The next version may be in its usual slot.
 			return max(slotAt, o.ServedAt+minRetryDelay)
 		}
-		if o.isNew() && !q.hasRetry {
+		if o.isNew() && !q.HasRetry {
 			if p.overdueAt = p.phase.expectedAt + p.cacheDelay; p.phase.probe <= 2*onTimeTolerance {
 				// The request would pass for the probe.
 				p.phase.probe = 0
@@ -340,7 +362,7 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		return max(min(start+max(gap, (end-start)/time.Duration(max(requestCount, 1))), end), o.ServedAt+minRetryDelay)
 	}
 	// The time until a predicted version is divided evenly.
-	if partCount := min((end-start+gap-1)/gap, time.Duration(requestCount)); partCount > 1 && q.surplus >= pollSurplus && (isDeclared || q.excess < maxDividedExcess) {
+	if partCount := min((end-start+gap-1)/gap, time.Duration(requestCount)); partCount > 1 && q.Surplus >= pollSurplus && (isDeclared || q.Excess < maxDividedExcess) {
 		return start + (end-start)/partCount
 	}
 	return end

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -13,6 +14,8 @@ const (
 	second      = time.Second
 	minute      = time.Minute
 )
+
+var declaredContract = record.Contract{Timing: record.TimingDeclared, Period: 5 * second}
 
 func newDeclaredWorld(period, jitter time.Duration) world {
 	return world{
@@ -116,7 +119,7 @@ func TestWaitIsInProportionToTheGap(t *testing.T) {
 			for name, w := range map[string]world{"quiet": base.with(func(w *world) { w.quiet = gap }), "lag": base.with(func(w *world) { w.lag = gap })} {
 				for seed := range uint64(10) {
 					result := w.run(seed)
-					if delay, count := getRecoveryDelay(result, gap), result.countMaxPerVersion(); delay > test.maxDelay || count > MaxRequestsPerVersion {
+					if delay, count := getRecoveryDelay(result, gap), result.countMaxPerVersion(); delay > test.maxDelay || count > ledger.MaxRequestsPerVersion {
 						t.Errorf("%s for %v, period %v, seed %d: delay %v and %d requests for one version, expected at most %v and 8", name, test.length, w.contract.Period, seed, delay, count, test.maxDelay)
 					}
 				}
@@ -150,8 +153,9 @@ func TestNewFeedIsCheapFromItsFourthVersion(t *testing.T) {
 	}
 }
 
-func TestOutageOfAnyLengthEndsPromptly(t *testing.T) {
-	for _, test := range []struct{ length, maxDelay time.Duration }{{20 * second, 7 * second}, {3 * minute, 30 * second}, {25 * minute, 3 * minute}} {
+// Failed requests count toward the limit of a version, so a feed that no other one resumes can retry only 7 times in 10 minutes.
+func TestWaitAfterAnOutageIsInProportionToItsLength(t *testing.T) {
+	for _, test := range []struct{ length, maxDelay time.Duration }{{10 * second, 15 * second}, {20 * second, 30 * second}, {3 * minute, 125 * second}, {25 * minute, 3 * minute}} {
 		for seed := range uint64(20) {
 			w := newDeclaredWorld(5*second, 0).withClock().with(func(w *world) { w.outage = span{5 * minute, 5*minute + test.length} })
 			if delay := getRecoveryDelay(w.run(seed), w.outage); delay > test.maxDelay {
@@ -163,13 +167,13 @@ func TestOutageOfAnyLengthEndsPromptly(t *testing.T) {
 
 func TestHeldVersionIsRequestedAgainAtOnce(t *testing.T) {
 	var plan Plan
-	var ledger Ledger
+	var l ledger.Ledger
 	current := &record.Record{Version: 1}
 	o := Observation{Current: current, ServedAt: testStart, FreshGap: testFreshGap, Budget: testBudget, Share: 1}
-	plan.Observe(&declaredContract, &ledger, 1, &o)
+	applyResponse(&declaredContract, &plan, &l, 1, &o)
 	for index, isPrompt := range []bool{true, true, false} {
 		o.Verdict, o.Previous, o.ServedAt = record.VerdictHeld, current, plan.GetDueTime()+100*millisecond
-		if plan.Observe(&declaredContract, &ledger, uint32(2+index), &o); (plan.GetDueTime() == o.ServedAt) != isPrompt {
+		if applyResponse(&declaredContract, &plan, &l, uint32(2+index), &o); (plan.GetDueTime() == o.ServedAt) != isPrompt {
 			t.Errorf("held response %d: the next request is due after %v, expected at once: %v", index, plan.GetDueTime()-o.ServedAt, isPrompt)
 		}
 	}
@@ -204,12 +208,12 @@ func TestFeedThatUsedUpItsSideOfASplitResumesWithItsShare(t *testing.T) {
 
 func TestMovingHintsDoNotUseUpAVersionsRequests(t *testing.T) {
 	var plan Plan
-	var ledger Ledger
+	var l ledger.Ledger
 	contract := record.Contract{Timing: record.TimingHint, MaxInterval: 12 * second}
 	o := Observation{ServedAt: testStart, HasClock: true, ClockOffset: providerOffset, FreshGap: testFreshGap, Budget: testBudget, Share: 1}
-	for id := range uint32(MaxRequestsPerVersion - 1) {
+	for id := range uint32(ledger.MaxRequestsPerVersion - 1) {
 		o.Previous, o.Current = o.Current, &record.Record{Version: 1, AsOf: toProviderTime(o.ServedAt), NextAt: toProviderTime(o.ServedAt + 5*second)}
-		plan.Observe(&contract, &ledger, id, &o)
+		applyResponse(&contract, &plan, &l, id, &o)
 		o.Verdict, o.ServedAt = record.VerdictSame, plan.GetDueTime()
 	}
 	if elapsed := o.ServedAt - testStart; elapsed < 4*minute || elapsed > 6*minute {
@@ -254,15 +258,15 @@ func TestResumeAfterFailureObeysTheProviderAndAppliesOnce(t *testing.T) {
 		"a rejection":   {Failure{IsRejected: true}, 7560 * millisecond},
 	} {
 		var plan Plan
-		var ledger Ledger
+		var l ledger.Ledger
 		test.failure.At, test.failure.Share = testStart, 1
 		for range 4 {
-			plan.ObserveFailure(&ledger, test.failure)
+			plan.ObserveFailure(&l, test.failure)
 		}
 		if plan.ResumeAfterFailure(testStart + second); (plan.GetDueTime() - testStart - test.expected).Abs() > millisecond {
 			t.Errorf("after %s the request is due after %v, expected %v", name, plan.GetDueTime()-testStart, test.expected)
 		}
-		if plan.ObserveFailure(&ledger, test.failure); plan.ResumeAfterFailure(testStart + second) {
+		if plan.ObserveFailure(&l, test.failure); plan.ResumeAfterFailure(testStart + second) {
 			t.Errorf("after %s the feed was resumed twice for one version", name)
 		}
 	}
@@ -283,7 +287,7 @@ func TestBlindFeedSpendsItsSurplusBeforeASmallLossOfShareSlowsIt(t *testing.T) {
 func TestOverlappingFailuresObeyTheLongestRetryAfter(t *testing.T) {
 	for retryAfter, expected := range map[time.Duration]time.Duration{0: 30 * second, 10 * second: 30 * second, minute: minute, time.Hour: MaxRetryAfter} {
 		var plan Plan
-		plan.ObserveFailure(&Ledger{}, Failure{At: testStart, RetryAfter: 30 * second, Share: 1})
+		plan.ObserveFailure(&ledger.Ledger{}, Failure{At: testStart, RetryAfter: 30 * second, Share: 1})
 		plan.ObserveRetryAfter(testStart, retryAfter)
 		delay := plan.GetDueTime() - testStart
 		plan.ResumeAfterFailure(testStart)

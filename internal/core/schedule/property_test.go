@@ -2,10 +2,10 @@ package schedule
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -85,28 +85,15 @@ func runFaultyWorlds(isSelected func(w *world) bool, check func(seed uint64, w *
 
 func (w *world) hasPause() bool { return w.quiet != span{} }
 
-// losesRequestsWhileStopped reports whether fetchers crash while the feed may break its contract.
-func (w *world) losesRequestsWhileStopped() bool {
-	return w.crashFraction > 0 && (w.hasPause() || w.missedFraction > 0)
-}
-
 // hasUnpaidRequests reports whether versions fail to appear, or requests fail or are lost at random.
 func (w *world) hasUnpaidRequests() bool {
 	return w.hasPause() || w.missedFraction > 0 || w.crashFraction > 0 || w.failedFraction > 0
 }
 
-func checkVersionLimit(t *testing.T, isSelected func(w *world) bool) {
-	runFaultyWorlds(isSelected, func(seed uint64, w *world, result *trace) {
-		if count := result.countMaxPerVersion(); count > MaxRequestsPerVersion {
-			t.Errorf("seed %d: %d requests for one version in %+v", seed, count, w)
-		}
-	})
-}
-
 // checkEveryWindow requires at most 1.5 requests per update in any 10 minutes, besides the allowance of a new or quiet feed.
 func checkEveryWindow(t *testing.T, isSelected func(w *world) bool) {
 	runFaultyWorlds(isSelected, func(seed uint64, w *world, result *trace) {
-		if from, excess := findWorstWindow(span{0, w.duration}, result); excess > MaxRequestsPerVersion {
+		if from, excess := findWorstWindow(span{0, w.duration}, result); excess > ledger.MaxRequestsPerVersion {
 			t.Errorf("seed %d: %v requests beyond 1.5 per update from %v in %+v", seed, excess, from, w)
 		}
 	})
@@ -114,22 +101,9 @@ func checkEveryWindow(t *testing.T, isSelected func(w *world) bool) {
 
 func TestNoVersionIsFetchedOverEightTimes(t *testing.T) {
 	t.Parallel()
-	checkVersionLimit(t, func(w *world) bool { return !w.losesRequestsWhileStopped() })
-}
-
-func TestNoVersionIsFetchedOverEightTimesWhenFetchersCrashAndTheFeedStops(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "K15", "requests for one version", func(t *testing.T) {
-		checkVersionLimit(t, (*world).losesRequestsWhileStopped)
-	})
-}
-
-func TestNoVersionIsReportedOverEightTimesWhenFetchersCrashAndTheFeedStops(t *testing.T) {
-	t.Parallel()
-	runFaultyWorlds((*world).losesRequestsWhileStopped, func(seed uint64, w *world, result *trace) {
-		result.requests = slices.DeleteFunc(result.requests, func(r paidRequest) bool { return !r.isReported })
-		if count := result.countMaxPerVersion(); count > MaxRequestsPerVersion {
-			t.Errorf("seed %d: %d answers with one version in %+v", seed, count, w)
+	runFaultyWorlds(func(*world) bool { return true }, func(seed uint64, w *world, result *trace) {
+		if count := result.countMaxPerVersion(); count > ledger.MaxRequestsPerVersion {
+			t.Errorf("seed %d: %d requests for one version in %+v", seed, count, w)
 		}
 	})
 }
@@ -157,13 +131,13 @@ func TestWindowThatEndsAtARequestIsBoundedUnderFaults(t *testing.T) {
 		for _, r := range result.requests {
 			until := r.at - testStart + 1
 			// Lost answers also hide that a feed has stopped.
-			if until < costWindow || (w.crashFraction > 0 && w.quiet.contains(until)) {
+			if until < ledger.Window || (w.crashFraction > 0 && w.quiet.contains(until)) {
 				continue
 			}
 			// The ledger knows the time of an update to one bucket, and counts the one that is overdue.
-			requestCount, _ := result.countIn(span{until - costWindow, until})
-			if _, updateCount := result.countIn(span{until - costWindow - bucketLength, until}); float64(requestCount) > 1.5*float64(updateCount+1)+MaxRequestsPerVersion {
-				t.Errorf("seed %d: %d requests for %d updates from %v in %+v", seed, requestCount, updateCount, until-costWindow, w)
+			requestCount, _ := result.countIn(span{until - ledger.Window, until})
+			if _, updateCount := result.countIn(span{until - ledger.Window - minute, until}); float64(requestCount) > 1.5*float64(updateCount+1)+ledger.MaxRequestsPerVersion {
+				t.Errorf("seed %d: %d requests for %d updates from %v in %+v", seed, requestCount, updateCount, until-ledger.Window, w)
 				break
 			}
 		}
@@ -192,29 +166,6 @@ func TestSteadyFeedsAreCheapAndPrompt(t *testing.T) {
 	}
 }
 
-func TestMergeNeverAllowsMore(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 4))
-	drawLedger := func(now wire.Time) (l Ledger) {
-		for at, gap := now-(span{second, 15 * minute}).draw(random), (span{second, minute}).draw(random); at < now; at += (span{0, gap}).draw(random) {
-			id := random.Uint32N(64)
-			if l.AddRequest(id, at, 0.2+random.Float64()); random.IntN(4) > 0 {
-				l.Settle(id, at, Answer{Kind: AnswerNew + AnswerKind(random.IntN(4)), UpdateCount: random.IntN(8), PublishedAfter: at - gap})
-			}
-		}
-		return l
-	}
-	for round := range 3000 {
-		own, other, contract := drawLedger(testStart), drawLedger(testStart), drawWorld(random).contract
-		merged := own
-		merged.Merge(&other, testStart)
-		for _, share := range []float64{1, 0.4} {
-			if before, after := own.GetNextRequestTime(testStart, &contract, share), merged.GetNextRequestTime(testStart, &contract, share); after <= before-searchStep {
-				t.Fatalf("round %d: a request is allowed at %v, and was at %v\n%+v\n%+v", round, after, before, own, merged)
-			}
-		}
-	}
-}
-
 func FuzzDecodedState(f *testing.F) {
 	w := newMainnetWorld()
 	c, encoded := component{now: testStart}, wire.Writer{}
@@ -234,10 +185,10 @@ func FuzzDecodedState(f *testing.F) {
 			Verdict: record.Verdict(verdict) % (record.VerdictHeld + 1), Previous: c.current, Current: c.current,
 			ServedAt: c.now, FreshGap: testFreshGap, Budget: testBudget, Share: 1,
 		}
-		decoded.plan.Observe(&contract, &decoded.ledger, 1, &o)
+		applyResponse(&contract, &decoded.plan, &decoded.ledger, 1, &o)
 		decoded.plan.ObserveFailure(&decoded.ledger, Failure{At: c.now, Share: 1})
-		if at := decoded.ledger.GetNextRequestTime(c.now, &contract, 1); at > c.now+3*costWindow {
-			t.Errorf("the next request is allowed after %v, expected at most %v", at-c.now, 3*costWindow)
+		if at := decoded.ledger.Admit(ledger.Query{Now: c.now, Contract: &contract, Share: 1}).At; at > c.now+3*ledger.Window {
+			t.Errorf("the next request is allowed after %v, expected at most %v", at-c.now, 3*ledger.Window)
 		}
 	})
 }

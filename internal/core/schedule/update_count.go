@@ -38,7 +38,7 @@ func (p *Plan) CountUpdates(contract *record.Contract, o *Observation) int {
 		return 1
 	}
 	count, elapsed := 1+time.Duration(p.numbering.unseenAmount/unseenUnit), max(o.ServedAt-p.checkedAt, 0)
-	if longest := getLongestInterval(contract); contract.Timing == record.TimingDeclared {
+	if longest := contract.GetLongestInterval(); contract.Timing == record.TimingDeclared {
 		// The publish times are exact, but may be wrong.
 		count = (elapsed + contract.Period/2) / contract.Period
 		if count = max(count, min(countSlots(contract, o), count+1), 1); step <= uint64(count*3/4) {

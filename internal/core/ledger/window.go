@@ -1,4 +1,4 @@
-package schedule
+package ledger
 
 import (
 	"time"
@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// costWindow is the length of the sliding window of the cost promise.
-	costWindow   = 10 * time.Minute
+	// Window is the length of the sliding window of the cost promise.
+	Window       = 10 * time.Minute
 	bucketLength = time.Minute
-	bucketCount  = int(costWindow/bucketLength) + 1
+	bucketCount  = int(Window/bucketLength) + 1
 	// maxBucketCost bounds a bucket, so that sums of decoded ones cannot overflow.
 	maxBucketCost = 1 << 24
 )
@@ -20,6 +20,8 @@ type cost int32
 
 const requestCost cost = 100
 
+func (c cost) countRequests() float64 { return float64(c) / float64(requestCost) }
+
 func limitCost[T cost | int64](amount T) cost {
 	return cost(min(max(amount, -maxBucketCost), maxBucketCost))
 }
@@ -28,7 +30,7 @@ type bucket struct{ earnedCredit, spending cost }
 
 func (b bucket) getBalance() cost { return b.earnedCredit - b.spending }
 
-// window holds the credit and spending of the last costWindow. Only the start
+// window holds the credit and spending of the last Window. Only the start
 // of its newest bucket is a time, so clock conversions never change an amount.
 type window struct {
 	newestAt wire.Time

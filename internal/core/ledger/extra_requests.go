@@ -1,4 +1,4 @@
-package schedule
+package ledger
 
 import (
 	"cmp"
@@ -14,14 +14,14 @@ const (
 	// extraRequestBurst extra requests delay nothing, so that each member of a new shortlist can check its node's chain.
 	extraRequestBurst = 5
 	// maxExtraRequestDelay bounds a delay that another peer reports.
-	maxExtraRequestDelay = costWindow
+	maxExtraRequestDelay = Window
 )
 
 // AddExtraRequests adds the cost of count further HTTP requests that request id has needed, such as the hops of a redirect.
-// They return no version, so they count only toward the average. It reports whether id is between AddRequest and Settle, and otherwise has no effect.
+// They return no version, so they count only toward the average. It reports whether id has no accepted answer yet, and otherwise has no effect.
 func (l *Ledger) AddExtraRequests(id uint32, count int) bool {
-	e := l.findEntry(id)
-	if e == nil || e.kind != unsettled {
+	e := l.findRequest(id)
+	if e == nil || (!e.isPending() && e.state != stateHeld) {
 		return false
 	}
 	if count > 0 {
@@ -34,9 +34,9 @@ func (l *Ledger) AddExtraRequests(id uint32, count int) bool {
 // a ledger in deficit still allows one request per update. So a leaky bucket keeps the extra requests to extraRequestRate.
 func (l *Ledger) PaceExtraRequests(contract *record.Contract, id uint32, count int) {
 	if count > 0 && l.AddExtraRequests(id, count) {
-		e := l.findEntry(id)
-		interval := cmp.Or(contract.Period, min(l.getMeanInterval(), maxCoveredDelay, cmp.Or(getLongestInterval(contract), costWindow)))
-		gap := time.Duration(float64(min(interval, costWindow)) / extraRequestRate)
+		e := l.findRequest(id)
+		interval := cmp.Or(contract.Period, min(l.GetMeanInterval(), maxCoveredDelay, cmp.Or(contract.GetLongestInterval(), Window)))
+		gap := time.Duration(float64(min(interval, Window)) / extraRequestRate)
 		paidAt := max(l.getExtraRequestEnd(), e.at-extraRequestBurst*gap) + gap*time.Duration(cost(count)*e.cost)/time.Duration(requestCost)
 		l.extraRequestsPaidAt = min(paidAt, e.at+maxExtraRequestDelay)
 	}
@@ -59,12 +59,12 @@ func (l *Ledger) AddGroupExtraRequests(contracts []*record.Contract, id uint32, 
 		l.AddExtraRequests(id, count)
 		return
 	}
-	if e := l.findEntry(id); count > 1 && e != nil && l.getBalance(e.at) < 0 {
+	if e := l.findRequest(id); count > 1 && e != nil && l.getBalance(e.at) < 0 {
 		l.PaceExtraRequests(combined, id, count)
 	} else {
 		l.AddExtraRequests(id, count)
 	}
-	if e := l.findEntry(id); e != nil && l.window.hasStart(e.at) && !isPaidBy(max(len(contracts), updateCount)) {
+	if e := l.findRequest(id); e != nil && l.window.hasStart(e.at) && !isPaidBy(max(len(contracts), updateCount)) {
 		// The buckets before the group's start have the surplus of requests without extra ones. This cancels it for a group of few feeds.
 		l.AddExtraRequests(id, count)
 	}
@@ -74,7 +74,7 @@ func (l *Ledger) AddGroupExtraRequests(contracts []*record.Contract, id uint32, 
 func combineContracts(contracts []*record.Contract) *record.Contract {
 	var rate float64
 	for _, contract := range contracts {
-		if interval := cmp.Or(contract.Period, getLongestInterval(contract)); interval != 0 {
+		if interval := cmp.Or(contract.Period, contract.GetLongestInterval()); interval != 0 {
 			rate += 1 / float64(interval)
 		}
 	}

@@ -1,4 +1,4 @@
-package schedule
+package ledger
 
 import (
 	"time"
@@ -9,10 +9,10 @@ import (
 // LimitGain follows a change that made l from before, by another peer's report of at most updateCount updates that are at least
 // spacing apart. It removes any further credit, and returns the number of updates whose credit it has left.
 func (l *Ledger) LimitGain(before *Ledger, now wire.Time, updateCount float64, spacing time.Duration) float64 {
-	if before.window.usedCount == 0 {
+	if before.IsEmpty() {
 		return 0
 	}
-	if l.window.usedCount == 0 {
+	if l.IsEmpty() {
 		*l = *before
 		l.Settle(uint32(now/time.Millisecond), now, Answer{Kind: AnswerNew, UpdateCount: 1, PublishedAfter: before.foundAt})
 	}

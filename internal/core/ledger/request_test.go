@@ -1,4 +1,4 @@
-package schedule
+package ledger
 
 import (
 	"testing"
@@ -12,14 +12,14 @@ func TestVersionKeyWithReorgsDependsOnVersionAndContent(t *testing.T) {
 	stored := record.Record{Version: 100}
 	nextBlock, fork, renumbered := stored, stored, stored
 	nextBlock.Version, fork.Hash[0], renumbered.Revision = 101, 1, 7
-	key := ComputeVersionKey(&contract, &stored)
-	if ComputeVersionKey(&contract, &nextBlock) == key {
+	key := ComputeKey(&contract, &stored)
+	if ComputeKey(&contract, &nextBlock) == key {
 		t.Error("versions 100 and 101 with one content have the same key, expected different ones")
 	}
-	if ComputeVersionKey(&contract, &fork) == key {
+	if ComputeKey(&contract, &fork) == key {
 		t.Error("two contents of version 100 have the same key, expected different ones")
 	}
-	if ComputeVersionKey(&contract, &renumbered) != key {
+	if ComputeKey(&contract, &renumbered) != key {
 		t.Error("two revisions with one version and content have different keys, expected the same")
 	}
 }

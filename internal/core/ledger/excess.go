@@ -1,4 +1,4 @@
-package schedule
+package ledger
 
 import (
 	"time"
@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// Beyond pacedExcess each request of excess corrects the gap of a polled feed, up to its longest interval, as much as excessGain of a request over its budget.
-	pacedExcess, excessGain = 2, 0.1
-	// maxDividedExcess is the excess from which a feed with a learned period is not polled between its versions.
-	maxDividedExcess = 3
+	// PacedExcess is the excess, in requests, that chance explains.
+	PacedExcess = 2
 	// toleratedExcess is left to the plan, whose requests per version vary around its budget.
 	toleratedExcess = 4 * requestCost
 	// toleratedSearchExcess replaces it for a timed feed that misses no version. The search for its phase ends only if requests are repeated promptly.
@@ -23,7 +21,7 @@ const (
 	excessReduction cost = 12
 	maxExcess            = 12 * requestCost
 	// maxExcessGap keeps a feed within the allowance of a quiet one, whatever its updates.
-	maxExcessGap = costWindow / MaxRequestsPerVersion
+	maxExcessGap = Window / MaxRequestsPerVersion
 	// minHitCount versions in a row that took one request each pay for a request without a gap, which shows whether the feed has become faster.
 	minHitCount = 5
 )
@@ -65,13 +63,11 @@ func (e *excess) getRequestGap(contract *record.Contract, hasMissed bool) time.D
 		return 0
 	}
 	tolerated := toleratedExcess
-	if (contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint) && e.longestLifetime <= getLongestInterval(contract) {
+	if (contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint) && e.longestLifetime <= contract.GetLongestInterval() {
 		tolerated = toleratedSearchExcess
 	}
 	return min(e.lifetime*time.Duration(max(e.amount-tolerated, 0))/time.Duration(excessPerLifetime), maxExcessGap)
 }
-
-func (e *excess) countRequests() float64 { return float64(e.amount) / float64(requestCost) }
 
 func (e *excess) merge(other excess) {
 	*e = excess{max(e.amount, other.amount), max(e.lifetime, other.lifetime), max(e.longestLifetime, other.longestLifetime), min(e.hitCount, other.hitCount)}
@@ -92,20 +88,20 @@ func (e *excess) decode(r *wire.Reader) {
 	}
 }
 
-// addVersionToExcess precedes the removal of the entries of the version that is replaced at at.
-// answer has found its successor, and earned credit.
-func (l *Ledger) addVersionToExcess(at wire.Time, answer *Answer, earnedCredit cost) {
+// addVersionToExcess precedes the removal of the requests of the version that is replaced at at.
+// Request id has found its successor with answer, and earned credit.
+func (l *Ledger) addVersionToExcess(id uint32, at wire.Time, answer *Answer, earnedCredit cost) {
 	balance, unchangedAge := earnedCredit-requestCost, time.Duration(0)
-	for _, e := range l.entries[:l.entryCount] {
+	for _, r := range l.listRequests() {
 		switch {
-		case at-e.at >= entryLifetime:
-		case e.kind == unsettled && e.at > l.foundAt:
+		case r.id == id || r.cost == 0 || at-r.at >= requestLifetime:
+		case r.isPending() && r.at > l.foundAt:
 			balance -= requestCost
-		case e.kind == AnswerSame && e.heldTag == 0:
-			balance, unchangedAge = balance-requestCost, max(unchangedAge, e.at-l.foundAt)
-		case e.kind == AnswerSame || e.kind == AnswerOlder:
+		case r.state == stateAnswered && r.version == l.version:
+			balance, unchangedAge = balance-requestCost, max(unchangedAge, r.at-l.foundAt)
+		case r.state == stateHeld || l.isLagging(&r):
 			// A lagging replica answers at any age, so a longer gap would only raise its own measure.
-			balance, unchangedAge = balance-requestCost, max(unchangedAge, min(e.at-l.foundAt, answer.Spacing))
+			balance, unchangedAge = balance-requestCost, max(unchangedAge, min(r.at-l.foundAt, answer.Spacing))
 		}
 	}
 	if answer.PreviousLifetime > 0 {
@@ -124,9 +120,15 @@ func (l *Ledger) addVersionToExcess(at wire.Time, answer *Answer, earnedCredit c
 
 // getExcessEnd returns the time from which the excess allows a request.
 func (l *Ledger) getExcessEnd(contract *record.Contract) wire.Time {
-	gap := l.window.excess.getRequestGap(contract, l.HasRepeatedRequest())
+	gap := l.window.excess.getRequestGap(contract, l.recentCount > 0)
 	if gap == 0 || l.isResumed || l.needsConfirmation() {
 		return -wire.Never
 	}
 	return l.GetLastAnswerTime() + gap
+}
+
+// HasExcess reports whether recent versions have cost over their credit by more than chance explains.
+func (l *Ledger) HasExcess() bool {
+	// The excess leaves out the first versions of a new feed.
+	return l.window.excess.amount > PacedExcess*requestCost || l.window.getBalance(l.foundAt, 0) < -PacedExcess*requestCost
 }

@@ -1,4 +1,4 @@
-package schedule
+package ledger
 
 import (
 	"testing"
@@ -25,7 +25,7 @@ func (f *punctualFeed) run(duration time.Duration, share float64) (requestCount 
 	liveTime = duration
 	for {
 		due := max(wire.Time(f.version+1)*testPeriod, f.now)
-		at := f.ledger.GetNextRequestTime(due, &declaredContract, share)
+		at := admit(&f.ledger, due, &declaredContract, share)
 		if at > due {
 			liveTime = min(liveTime, due-start)
 		}
@@ -35,10 +35,14 @@ func (f *punctualFeed) run(duration time.Duration, share float64) (requestCount 
 		}
 		version := int(at / testPeriod)
 		f.ledger.AddRequest(uint32(version), at, share)
-		f.ledger.Settle(uint32(version), at, Answer{Kind: AnswerNew, UpdateCount: version - f.version, Spacing: testPeriod, PublishedAfter: wire.Time(version) * testPeriod})
+		f.ledger.Settle(uint32(version), at, Answer{Kind: AnswerNew, Version: Key(version), UpdateCount: version - f.version, Spacing: testPeriod, PublishedAfter: wire.Time(version) * testPeriod})
 		f.now, f.version = at, version
 		requestCount++
 	}
+}
+
+func admit(l *Ledger, now wire.Time, contract *record.Contract, share float64) wire.Time {
+	return l.Admit(Query{Now: now, Contract: contract, Share: share}).At
 }
 
 func copyThroughWire(t *testing.T, l *Ledger, stamp wire.Time, clockError time.Duration) *Ledger {
@@ -56,15 +60,15 @@ func TestShareLimitsHowLongAFeedStaysLive(t *testing.T) {
 	for _, test := range []struct {
 		share            float64
 		minLive, maxLive time.Duration
-	}{{1, costWindow, costWindow}, {0.7, costWindow, costWindow}, {0.3, 100 * time.Second, 150 * time.Second}, {0.12, 0, testPeriod}} {
+	}{{1, Window, Window}, {0.7, Window, Window}, {0.3, 100 * time.Second, 150 * time.Second}, {0.12, 0, testPeriod}} {
 		for _, age := range []time.Duration{160 * time.Second, time.Hour} {
 			var f punctualFeed
 			f.run(age, 1)
-			requestCount, liveTime := f.run(costWindow, test.share)
+			requestCount, liveTime := f.run(Window, test.share)
 			if liveTime < test.minLive || liveTime > test.maxLive {
 				t.Errorf("share %v at age %v: live for %v, expected %v to %v", test.share, age, liveTime, test.minLive, test.maxLive)
 			}
-			if limit := 1.5 * test.share * float64(costWindow/testPeriod); float64(requestCount) > limit {
+			if limit := 1.5 * test.share * float64(Window/testPeriod); float64(requestCount) > limit {
 				t.Errorf("share %v at age %v: %d requests, expected at most %v", test.share, age, requestCount, limit)
 			}
 		}
@@ -77,28 +81,24 @@ func TestFeedIsLiveWhenItsShareReturns(t *testing.T) {
 		f.run(time.Hour, 1)
 		f.run(split, 0.3)
 		f.run(testPeriod, 1)
-		if _, liveTime := f.run(2*costWindow, 1); liveTime != 2*costWindow {
+		if _, liveTime := f.run(2*Window, 1); liveTime != 2*Window {
 			t.Errorf("after a split of %v: a request was delayed after %v", split, liveTime)
 		}
 	}
 }
 
-func TestUnansweredRequestsCountUntilTheVersionIsReplaced(t *testing.T) {
-	for _, test := range []struct {
-		contract record.Contract
-		minSpan  time.Duration
-		maxSpan  time.Duration
-	}{{declaredContract, testPeriod, 2 * testPeriod}, {record.Contract{}, costWindow, costWindow + 3*time.Minute}} {
+func TestUnansweredRequestsCountForTheWholeWindow(t *testing.T) {
+	for _, contract := range []record.Contract{declaredContract, {}} {
 		var f punctualFeed
 		f.run(time.Hour, 1)
-		var times []wire.Time
-		for id := range uint32(12) {
-			f.now = f.ledger.GetNextRequestTime(f.now+100*time.Millisecond, &test.contract, 1)
+		times := []wire.Time{f.ledger.foundAt}
+		for id := range uint32(MaxRequestsPerVersion) {
+			f.now = admit(&f.ledger, f.now+100*time.Millisecond, &contract, 1)
 			f.ledger.AddRequest(1e6+id, f.now, 1)
 			times = append(times, f.now)
 		}
-		if span := times[MaxRequestsPerVersion] - times[0]; span < test.minSpan || span > test.maxSpan {
-			t.Errorf("contract %+v: 9 requests in %v, expected %v to %v", test.contract, span, test.minSpan, test.maxSpan)
+		if span := times[MaxRequestsPerVersion] - times[0]; span < Window || span > Window+time.Minute {
+			t.Errorf("contract %+v: 9 requests in %v, expected 10m to 11m", contract, span)
 		}
 	}
 }
@@ -134,31 +134,13 @@ func TestObserverWithoutAShareDoesNotInflateAnotherPeersRequests(t *testing.T) {
 	}
 }
 
-func TestDuplicateRequestDoesNotStopAFeedOnASmallSide(t *testing.T) {
-	const share, foundAt = 0.3, time.Hour
-	var l Ledger
-	request := func(id uint32, at wire.Time, kind AnswerKind) {
-		l.AddRequest(id, at, share)
-		l.Settle(id, at, Answer{Kind: kind, UpdateCount: 1, PublishedAfter: foundAt})
-	}
-	request(1, foundAt, AnswerNew)
-	request(2, foundAt+300*time.Millisecond, AnswerSame)
-	if at := l.GetNextRequestTime(foundAt+testPeriod, &declaredContract, share); at != foundAt+testPeriod {
-		t.Errorf("the next version may be requested %v late, expected on time", at-foundAt-testPeriod)
-	}
-	request(3, foundAt+testPeriod, AnswerSame)
-	if at := l.GetNextRequestTime(foundAt+testPeriod, &declaredContract, share); at < foundAt+costWindow {
-		t.Errorf("a stalled feed may be requested again after %v, expected %v", at-foundAt, costWindow)
-	}
-}
-
 func TestUnansweredRequestDoesNotShortenTheBackoff(t *testing.T) {
 	var f punctualFeed
 	f.run(time.Hour, 1)
 	f.ledger.AddRequest(1e6, f.ledger.foundAt+500*time.Millisecond, 1)
 	now := f.ledger.foundAt + time.Second
-	if remaining := f.ledger.getQuota(now, &declaredContract, 1).renewedAt - now; remaining < costWindow {
-		t.Errorf("the version's requests must last for %v, expected at least %v", remaining, costWindow)
+	if remaining := f.ledger.GetQuota(now, &declaredContract, 1).RenewedAt - now; remaining < Window {
+		t.Errorf("the version's requests must last for %v, expected at least %v", remaining, Window)
 	}
 }
 
@@ -168,9 +150,9 @@ func TestEarlyRequestsLeaveOneForTheNextVersion(t *testing.T) {
 		f.run(time.Minute, 1)
 		foundAt, at := f.ledger.foundAt, f.ledger.foundAt
 		for id := uint32(1000); at < foundAt+testPeriod; id++ {
-			if at = f.ledger.GetNextRequestTime(at+100*time.Millisecond, &declaredContract, share); at < foundAt+testPeriod {
+			if at = admit(&f.ledger, at+100*time.Millisecond, &declaredContract, share); at < foundAt+testPeriod {
 				f.ledger.AddRequest(id, at, share)
-				f.ledger.Settle(id, at, Answer{Kind: AnswerSame})
+				f.ledger.Settle(id, at, Answer{Kind: AnswerKnown, Version: f.ledger.version})
 			}
 		}
 		if at != foundAt+testPeriod {
@@ -179,32 +161,17 @@ func TestEarlyRequestsLeaveOneForTheNextVersion(t *testing.T) {
 	}
 }
 
-func TestAddAnswersCountsTheRequestWithWhichAnotherSideFoundTheVersion(t *testing.T) {
-	contract, start := &record.Contract{Timing: record.TimingDeclared, Period: 2 * time.Second}, wire.Time(time.Hour)
+func TestMergeCountsTheRequestWithWhichAnotherSideFoundTheVersion(t *testing.T) {
+	const start = time.Hour
 	var early, late Ledger
-	early.Settle(1, start, Answer{Kind: AnswerNew, UpdateCount: 1})
+	early.Settle(1, start, Answer{Kind: AnswerNew, Version: 2, UpdateCount: 1})
 	// The other side finds the previous version at the same time, and this one later.
-	late.Settle(2, start, Answer{Kind: AnswerNew, UpdateCount: 1})
-	late.Settle(3, start+2*time.Second, Answer{Kind: AnswerNew, UpdateCount: 1})
+	late.Settle(2, start, Answer{Kind: AnswerNew, Version: 1, UpdateCount: 1})
+	late.Settle(3, start+2*time.Second, Answer{Kind: AnswerNew, Version: 2, UpdateCount: 1})
 	now := start + 3*time.Second
-	late.Merge(&early, now)
 	for range 2 {
-		if late.AddAnswers(&early, now); late.CountRemainingRequests(now, contract, 1) != MaxRequestsPerVersion-2 {
-			t.Errorf("%d requests remain, expected 6", late.CountRemainingRequests(now, contract, 1))
-		}
-	}
-}
-
-func TestMergedDuplicateIsForgivenOnlyAtALimitOfTwo(t *testing.T) {
-	const foundAt = time.Hour
-	var first, second Ledger
-	first.Settle(1, foundAt, Answer{Kind: AnswerNew, UpdateCount: 1})
-	second.Settle(2, foundAt+300*time.Millisecond, Answer{Kind: AnswerNew, UpdateCount: 1})
-	first.Merge(&second, foundAt+time.Second)
-	first.AddAnswers(&second, foundAt+time.Second)
-	for share, expected := range map[float64]int{0.3: 1, 0.4: 1, 1: 6} {
-		if count := first.getQuota(foundAt+2*testPeriod, &declaredContract, share).remainingCount; count != expected {
-			t.Errorf("%d requests remain at a share of %v, expected %d", count, share, expected)
+		if late.Merge(&early, now); late.CountRequests(now) != 2 {
+			t.Errorf("the version has %d requests, expected 2", late.CountRequests(now))
 		}
 	}
 }
@@ -221,5 +188,64 @@ func TestMergeTakesTheCreditThatPaidForMissedRequests(t *testing.T) {
 	minBalance := ownBalance - cost(bucketLength/testPeriod)*requestCost
 	if balance := returning.getBalance(f.now); balance > ownBalance || balance < minBalance {
 		t.Errorf("the balance is %d, expected %d to %d", balance, minBalance, ownBalance)
+	}
+}
+
+func TestRequestCountsTowardTheVersionThatItReturned(t *testing.T) {
+	contract := &record.Contract{Timing: record.TimingDeclared, Period: 3 * time.Second}
+	var l Ledger
+	const known, first, second = 25, 1, 2
+	for index, step := range []struct {
+		kind          AnswerKind
+		version       Key
+		expectedCount int
+	}{
+		{AnswerNew, known, 7}, {AnswerHeld, first, 7}, {AnswerHeld, first, 6}, {AnswerKnown, known, 6},
+		{AnswerHeld, first, 5}, {AnswerHeld, second, 5}, {AnswerNew, second, 6},
+	} {
+		now := time.Hour + time.Duration(index)*time.Second
+		l.Settle(uint32(index+1), now, Answer{Kind: step.kind, Version: step.version})
+		var w wire.Writer
+		l.Encode(&w, now)
+		l.Decode(&wire.Reader{Bytes: w.Bytes}, now)
+		if count := l.CountRemainingRequests(now, contract, 1); count != step.expectedCount {
+			t.Errorf("%d requests remain after answer %d, expected %d", count, index, step.expectedCount)
+		}
+	}
+}
+
+// newLedgerWithDeficit returns a ledger that has just found a version at foundAt, and has spent its surplus in a split.
+func newLedgerWithDeficit(foundAt wire.Time) *Ledger {
+	var l Ledger
+	for index := range 40 {
+		id, at := uint32(100+index), foundAt-time.Duration(39-index)*3*time.Second
+		l.AddRequest(id, at, 0.25)
+		l.Settle(id, at, Answer{Kind: AnswerNew, Version: Key(id), UpdateCount: 1, PublishedAfter: at})
+	}
+	l.hasMergedSides = true
+	return &l
+}
+
+func TestFeedInDeficitRepeatsARequestAfterASplitPromptly(t *testing.T) {
+	const foundAt = time.Hour
+	contract := &record.Contract{Timing: record.TimingDeclared, Period: 3 * time.Second}
+	for name, test := range map[string]struct {
+		answers  []Answer
+		expected time.Duration
+	}{
+		"a held version":         {[]Answer{{Kind: AnswerHeld, Version: 1}}, 0},
+		"two held versions":      {[]Answer{{Kind: AnswerHeld, Version: 1}, {Kind: AnswerHeld, Version: 2}}, 0},
+		"three held versions":    {[]Answer{{Kind: AnswerHeld, Version: 1}, {Kind: AnswerHeld, Version: 2}, {Kind: AnswerHeld, Version: 3}}, 18 * time.Second},
+		"a request without news": {[]Answer{{Kind: AnswerFailed}}, 4500 * time.Millisecond},
+		"the known version":      {[]Answer{{Kind: AnswerKnown, Version: 139}}, 32 * time.Second},
+	} {
+		// The split allows no request for 70 s.
+		l, now := newLedgerWithDeficit(foundAt), foundAt+70*time.Second
+		for index, answer := range test.answers {
+			l.Settle(uint32(index+1), now, answer)
+		}
+		if delay := admit(l, now, contract, 1) - now; (delay - test.expected).Abs() > searchStep {
+			t.Errorf("after %s the next request waits %v, expected %v", name, delay, test.expected)
+		}
 	}
 }

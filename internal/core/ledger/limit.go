@@ -1,0 +1,172 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// majorityShare is one that no two sides have, although shares are estimates.
+const majorityShare = 0.55
+
+// ComputeVersionLimit returns the number of requests that a side with share may make for a version that no other side shares requests of.
+func ComputeVersionLimit(share float64) int { return int(MaxRequestsPerVersion * min(share, 1)) }
+
+func (l *Ledger) isAnswerOf(version Key, r *request) bool {
+	// Samples have no key, so only their times tell them apart.
+	return r.hasAnswer() && r.version == version && (version != 0 || r.at >= l.foundAt-timeTolerance)
+}
+
+// isCountedToward reports whether r may have been for version, which is the current one or a later one.
+func (l *Ledger) isCountedToward(version Key, r *request) bool {
+	return l.isAnswerOf(version, r) || (r.isUnanswered() && r.at >= l.publishedAfter-maxArrivalDelay)
+}
+
+// isLagging reports whether r has returned an earlier version after the current one was found.
+func (l *Ledger) isLagging(r *request) bool {
+	return r.state == stateAnswered && r.version != l.version && r.at > l.foundAt
+}
+
+// tally describes the requests that count toward one version at some time.
+type tally struct {
+	count int
+	// commonCount of them were made with the whole share, and are known to every side of a later split.
+	commonCount int
+	// unseenCount bounds the further ones on sides whose ledgers have not merged with this one.
+	unseenCount int
+	// firstAt is the time of the earliest, or wire.Never.
+	firstAt wire.Time
+}
+
+func (l *Ledger) countVersion(version Key, now wire.Time) tally {
+	t := tally{firstAt: wire.Never}
+	for _, r := range l.listRequests() {
+		if l.isCountedToward(version, &r) && now-r.at < requestLifetime {
+			if t.count, t.firstAt = t.count+1, min(t.firstAt, r.at); !r.isFromSplit() {
+				t.commonCount++
+			}
+		}
+	}
+	return t
+}
+
+// countLagging returns the requests for the version of a replica that is stuck. It had some of them while it was current.
+func (l *Ledger) countLagging(now wire.Time) tally {
+	t := tally{firstAt: wire.Never}
+	for _, r := range l.listRequests() {
+		if l.isLagging(&r) && now-r.at < requestLifetime {
+			t.count, t.firstAt = t.count+1, min(t.firstAt, r.at)
+		}
+	}
+	if t.count > 1 && now-l.foundAt < requestLifetime {
+		t.count, t.firstAt = t.count+min(l.previousCount, MaxRequestsPerVersion/2), l.foundAt
+	}
+	return t
+}
+
+// countUnseen returns what the other sides of a split may have made for the current version, because they can leave with their ledgers.
+// That is all that their shares allow, if the version is overdue or its requests fail. A healthy one takes about one request on each side.
+// A share under 1 stands for a split that still lasts.
+func (l *Ledger) countUnseen(now wire.Time, share float64, isOverdue bool) int {
+	splitAt, splitCost, sideCount := wire.Never, requestCost, 0
+	for _, r := range l.listRequests() {
+		if r.isFromSplit() && l.isCountedToward(l.version, &r) && now-r.at < requestLifetime {
+			splitAt, splitCost, sideCount = min(splitAt, r.at), max(splitCost, r.cost), sideCount+1
+		}
+	}
+	if sideCount == 0 && l.splitCost != 0 && now-l.splitAt < requestLifetime {
+		splitAt, splitCost = l.splitAt, l.splitCost
+	}
+	if l.hasMergedSides {
+		splitAt, splitCost = wire.Never, requestCost
+	}
+	if splitCost = max(splitCost, computeCost(share)); splitCost == requestCost {
+		return 0
+	}
+	restCount := MaxRequestsPerVersion
+	for _, r := range l.listRequests() {
+		if !r.isFromSplit() && l.isCountedToward(l.version, &r) && r.at < splitAt {
+			restCount--
+		}
+	}
+	if l.lacksHistory && !l.hasMergedSides && restCount == MaxRequestsPerVersion && now-l.foundAt < requestLifetime {
+		// The other sides count on this one knowing the common requests, which may be all the rest.
+		return MaxRequestsPerVersion - 1
+	}
+	allowedCount := restCount * int(splitCost-requestCost) / int(splitCost)
+	if isOverdue {
+		// However small the other side is, it can make a request before it has noticed the split.
+		return max(allowedCount, 1)
+	}
+	if found := l.findRun(); sideCount > 0 && found.isProviderAtFault && found.count >= hedgedCount {
+		return allowedCount
+	}
+	return 0
+}
+
+// getLimit returns the count up to which a side with share may request the version. The sides divide what its common requests
+// leave, less one that another side may have made before it saw the split. A single one goes to a side with a clear majority.
+func (t tally) getLimit(share float64) int {
+	limit := ComputeVersionLimit(share)
+	restCount := max(MaxRequestsPerVersion-1-t.commonCount, 0)
+	ownCount := int(min(share, 1) * float64(restCount))
+	if restCount == 1 && share > majorityShare {
+		ownCount = 1
+	}
+	if ownCount > 0 && limit > 0 {
+		limit = max(limit, t.commonCount+ownCount)
+	}
+	return min(limit, MaxRequestsPerVersion-t.unseenCount)
+}
+
+func (t tally) countRemaining(share float64) int { return t.getLimit(share) - t.count }
+
+func (l *Ledger) countCurrent(now wire.Time, contract *record.Contract, share float64) tally {
+	t := l.countVersion(l.version, now)
+	if t.count > t.commonCount || (t.count > 0 && (share < 1 || l.splitCost != 0)) {
+		t.unseenCount = l.countUnseen(now, share, l.hasOverdueAnswer(contract))
+	}
+	return t
+}
+
+// countScarcest returns the tally with the fewest remaining requests among the versions that
+// the next request can return: the current one, each that is held back, and a lagging replica's.
+func (l *Ledger) countScarcest(now wire.Time, contract *record.Contract, share float64) tally {
+	scarcest := l.countCurrent(now, contract, share)
+	for _, r := range l.listRequests() {
+		var other tally
+		switch {
+		case r.state == stateHeld && r.version != l.version:
+			other = l.countVersion(r.version, now)
+		case l.isLagging(&r):
+			other = l.countLagging(now)
+		default:
+			continue
+		}
+		if other.countRemaining(share) < scarcest.countRemaining(share) {
+			scarcest = other
+		}
+	}
+	return scarcest
+}
+
+// getLimitEnd returns the first time from now on at which no version that the next request can return has reached its limit.
+func (l *Ledger) getLimitEnd(now wire.Time, contract *record.Contract, share float64) wire.Time {
+	for t := l.countScarcest(now, contract, share); t.count > 0 && t.countRemaining(share) <= 0; t = l.countScarcest(now, contract, share) {
+		now = t.firstAt + requestLifetime
+	}
+	if 1+l.previousCount >= ComputeVersionLimit(share) && slices.ContainsFunc(l.listRequests(), func(r request) bool { return l.isLagging(&r) }) {
+		// A replica that is one version behind returns the previous one until the current one is replaced.
+		return max(now, l.GetReplacedTime(contract))
+	}
+	return now
+}
+
+// CountRequests returns the number of listed requests that may have returned the current version.
+func (l *Ledger) CountRequests(now wire.Time) int { return l.countVersion(l.version, now).count }
+
+// CountRemainingRequests returns how many more requests a side with share may make before a new version is found.
+func (l *Ledger) CountRemainingRequests(now wire.Time, contract *record.Contract, share float64) int {
+	return l.countScarcest(now, contract, share).countRemaining(share)
+}

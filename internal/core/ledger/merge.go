@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// Merge takes in another peer's ledger, of any version. l keeps its version and its credit, and counts every request that it counted before.
+func (l *Ledger) Merge(other *Ledger, now wire.Time) {
+	if l.IsEmpty() {
+		*l = *other
+		return
+	}
+	if other.IsEmpty() {
+		return
+	}
+	// Both windows must have the cost of the same requests before they are compared.
+	completed := other.window
+	for _, r := range l.listRequests() {
+		if !other.HasRequest(r.id) && !other.isInWindow(r.at) {
+			completed.add(r.at, bucket{spending: r.cost})
+		}
+	}
+	l.MergeRequests(other, now)
+	l.window.merge(completed, now, l.getInitialBucket())
+	if other.getExtraRequestEnd() > l.getExtraRequestEnd() {
+		l.extraRequestsPaidAt = other.extraRequestsPaidAt
+	}
+}
+
+// Adopt is Merge with the roles exchanged, for a ledger other that is about a later version or has the feed's history.
+func (l *Ledger) Adopt(other *Ledger, now wire.Time) {
+	merged := *other
+	merged.Merge(l, now)
+	*l = merged
+}
+
+// MergeLatest is Merge for a peer that has no record by which to order the versions. It takes the one that was returned last.
+func (l *Ledger) MergeLatest(other *Ledger, now wire.Time) {
+	if other.version != l.version && other.version != 0 && (l.version == 0 || other.GetLastAnswerTime() > l.GetLastAnswerTime()) {
+		l.Adopt(other, now)
+	} else {
+		l.Merge(other, now)
+	}
+}
+
+// AdoptPublishBound follows the result that has found the current version, whose fetcher has the ledger other. A peer that
+// has missed earlier results still lists their requests as open, and only the fetcher knows that they preceded this version.
+func (l *Ledger) AdoptPublishBound(other *Ledger) {
+	if other.version == l.version && !other.IsEmpty() {
+		l.removeRequests(func(r request) bool {
+			return r.state == stateOpen && r.at < min(other.publishedAfter, l.foundAt)-maxArrivalDelay
+		})
+	}
+}
+
+// MergeRequests is Merge without the balance of other. It reports whether other had a request that l lacked and counts.
+func (l *Ledger) MergeRequests(other *Ledger, now wire.Time) (hasAdded bool) {
+	if other.version == l.version {
+		l.hasMergedSides = l.hasMergedSides || other.hasMergedSides || (l.hasSplitRequestBesides(other) && other.hasSplitRequestBesides(l))
+		if other.splitCost != 0 && (l.splitCost == 0 || other.splitAt > l.splitAt) {
+			l.splitAt, l.splitCost = min(other.splitAt, now), other.splitCost
+		}
+		l.previousCount = max(l.previousCount, other.previousCount)
+		l.isResumed, l.hasResumedRequest = l.isResumed && !other.hasResumedRequest, l.hasResumedRequest || other.hasResumedRequest
+	}
+	for _, r := range other.listRequests() {
+		if r.at = min(r.at, now); now-r.at >= requestLifetime {
+			continue
+		}
+		if other.version == l.version && l.version != 0 && other.isCountedToward(l.version, &r) && !l.isInWindow(r.at) && !l.HasRequest(r.id) {
+			// Of two bounds for one version, the earlier holds.
+			l.publishedAfter = min(l.publishedAfter, r.at)
+		}
+		hasAdded = l.mergeRequest(r) || hasAdded
+	}
+	return hasAdded
+}
+
+// mergeRequest reports whether it has added r to the count of the current version.
+func (l *Ledger) mergeRequest(r request) bool {
+	if own := l.findRequest(r.id); own != nil {
+		// No report takes a request out of the count: only its own result does, through Settle. A sample earns its credit there too.
+		if own.isPending() && r.state > own.state && (r.isUnanswered() || (r.version == l.version && l.version != 0)) {
+			own.at, own.state, own.version = r.at, r.state, r.version
+		} else if own.state == stateSlow && r.state == stateSlow && r.at > own.at+time.Second {
+			own.at = r.at
+		}
+		return false
+	}
+	l.start(r.at)
+	isCharged := !l.isInWindow(r.at)
+	switch {
+	case r.hasAnswer() && r.version == l.version && l.version != 0:
+	case r.at < l.foundAt && (!isCharged || !l.isCountedToward(l.version, &r)):
+		// The request was for an earlier version.
+		return false
+	case r.state == stateExempt && !isCharged:
+		return false
+	}
+	l.addRequest(r, isCharged)
+	return l.isCountedToward(l.version, &r)
+}
+
+func (l *Ledger) hasSplitRequestBesides(other *Ledger) bool {
+	return slices.ContainsFunc(l.listRequests(), func(r request) bool {
+		return r.isFromSplit() && l.isAnswerOf(l.version, &r) && !other.HasRequest(r.id)
+	})
+}
+
+// HasRequestBesides reports whether l counts a request toward its version that other does not list.
+func (l *Ledger) HasRequestBesides(other *Ledger) bool {
+	return slices.ContainsFunc(l.listRequests(), func(r request) bool { return l.isCountedToward(l.version, &r) && !other.HasRequest(r.id) })
+}
