@@ -1,12 +1,15 @@
 // Builds dist/: the WebAssembly core, the Worker, secp256k1, the entry points and their types.
 import { execFileSync } from 'node:child_process';
 import { createHash } from 'node:crypto';
-import { readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { createRequire } from 'node:module';
+import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import process from 'node:process';
 import { build } from 'esbuild';
-import { mergeDataSegments } from './merge-data-segments.js';
+import { clearFunctionBuckets } from './clear-function-buckets.js';
+import { mergeDataSegments, omitZeroPages } from './data-segments.js';
+import { writeLibraryOverlay } from './library-overlay.js';
 import { shortenFunctionNames } from './shorten-function-names.js';
 import { stripTracebackTables } from './strip-traceback-tables.js';
 
@@ -18,14 +21,18 @@ const modulePath = join(root, 'dist/fetchmesh.wasm');
 // Without inlining in this module's packages the download is 74 KB smaller, and the core about 11% slower.
 // The standard library keeps it only where the time goes, which saves another 9 KB.
 const inlining = ['-gcflags=all=-l', ...['runtime', 'internal/...', 'crypto/...', 'math/...', 'encoding/binary'].map((pattern) => `-gcflags=${pattern}=`)];
-const goArguments = ['build', '-buildmode=c-shared', '-buildvcs=false', '-trimpath', ...inlining, '-ldflags=-s -w', '-o', modulePath, './cmd/wasm'];
+const overlayDirectory = mkdtempSync(join(tmpdir(), 'fetchmesh-overlay-'));
+const goArguments = ['-buildmode=c-shared', '-buildvcs=false', '-trimpath', ...inlining, '-ldflags=-s -w', '-o', modulePath, './cmd/wasm'];
 try {
-  execFileSync('go', goArguments, { cwd: root, stdio: 'inherit', env: { ...process.env, GOOS: 'wasip1', GOARCH: 'wasm' } });
+  execFileSync('go', ['build', ...writeLibraryOverlay(overlayDirectory, root), ...goArguments], { cwd: root, stdio: 'inherit', env: { ...process.env, GOOS: 'wasip1', GOARCH: 'wasm' } });
 } catch (error) {
   if (error.code !== 'ENOENT') throw error;
   throw new Error('building fetchmesh from source needs Go on PATH; a packed tarball does not', { cause: error });
+} finally {
+  rmSync(overlayDirectory, { recursive: true });
 }
-writeFileSync(modulePath, shortenFunctionNames(stripTracebackTables(mergeDataSegments(readFileSync(modulePath)))));
+const passes = [mergeDataSegments, stripTracebackTables, shortenFunctionNames, clearFunctionBuckets, omitZeroPages];
+writeFileSync(modulePath, passes.reduce((module, applyPass) => applyPass(module), readFileSync(modulePath)));
 
 const options = { absWorkingDir: root, outdir: 'dist', bundle: true, format: 'esm', target: 'es2022' };
 // An application's bundler minifies the entry points, but may serve the Worker as it is.

@@ -89,7 +89,9 @@ export class Hub {
 
   /** Distributes one batch of the driver. */
   routeMessages(messages: WorkerMessage[]): void {
-    const urgentTabs = new Set([this.leader]);
+    // One tab gets each version at once, and stores it before the hidden ones do.
+    const isLeaderUrgent = [...this.followers.values()].every(({ isHidden }) => isHidden);
+    const urgentTabs = new Set(isLeaderUrgent ? [this.leader] : []);
     for (const message of messages) {
       const call = 'handle' in message ? this.calls.get(message.handle) : undefined;
       const isDeferrable = this.isDeferrable(message, call);
@@ -112,7 +114,7 @@ export class Hub {
   }
 
   /**
-   * Reports whether a hidden follower may get `message` with its next heartbeat, because its value stays live until then.
+   * Reports whether a hidden tab may get `message` with its next heartbeat, because its value stays live until then.
    * That saves the tab most of its tasks, and it finds that another tab has stored the version.
    */
   private isDeferrable(message: WorkerMessage, call: Call | undefined): boolean {
@@ -143,9 +145,10 @@ export class Hub {
       const handle = tab.handles.get(message.handle) ?? this.addCall(tab, message.handle, message.type === 'get');
       driver?.handleMessage(message.type === 'subscribe' ? { ...message, handle, tab: tab.id } : { ...message, handle });
       if (message.type === 'unsubscribe') this.removeCall(tab, message.handle);
-    } else if (tab.channel && message.type === 'visibility') {
+    } else if (message.type === 'visibility') {
       tab.isHidden = message.isHidden;
-      this.flushQueue(tab);
+      if (tab.queue.length > 0) this.flushQueue(tab);
+      if (!tab.channel) driver?.handleMessage(message);
     } else if (tab.channel && message.type === 'close') {
       this.removeFollower(tab);
     } else {
@@ -183,7 +186,7 @@ export class Hub {
     channel.onmessage = ({ data }: MessageEvent<FollowerMessage>) => data.leaderId === this.id && this.handleMessage(tab, data.message);
     if (this.followers.size === 0) {
       this.leader.unansweredPingCount = 0;
-      this.heartbeatTimer = setInterval(() => this.followers.forEach((follower) => this.flushQueue(follower)), HEARTBEAT_INTERVAL_MS);
+      this.heartbeatTimer = setInterval(() => this.sendHeartbeats(), HEARTBEAT_INTERVAL_MS);
     }
     this.followers.set(channelName, tab);
     tab.queue.push(...this.greeting.values());
@@ -195,6 +198,7 @@ export class Hub {
     this.followers.delete(tab.channel?.name ?? '');
     tab.channel?.close();
     if (this.followers.size === 0) clearInterval(this.heartbeatTimer);
+    if (this.leader.queue.length > 0) this.flushQueue(this.leader);
     for (const handle of [...tab.handles.keys()]) this.handleMessage(tab, { type: 'unsubscribe', handle });
     for (const [request, requester] of this.requesters) {
       if (requester !== tab) continue;
@@ -202,6 +206,11 @@ export class Hub {
       this.driver?.handleMessage({ type: 'request_failed', request, message: 'the tab that sent the request has stopped' });
     }
     this.applySettings();
+  }
+
+  private sendHeartbeats(): void {
+    for (const follower of this.followers.values()) this.flushQueue(follower);
+    if (this.leader.queue.length > 0) this.flushQueue(this.leader);
   }
 
   /** Pings count the Worker's own running time, so a pause of the whole browser removes no tab. */
