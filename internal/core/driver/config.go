@@ -96,6 +96,9 @@ type Options struct {
 	// live, and is off by default because 1% of tabs doing so cost several times
 	// the whole budget; see journal/joining.md.
 	HasDirectFallback bool
+	// AllowTURN precedes the Host.CreateOffer or Host.AcceptOffer of the few links that may use a TURN server.
+	// It is nil if the driver treats all links alike.
+	AllowTURN func(link LinkID)
 	// Storage keeps held versions across restarts. Without it the peer holds them in
 	// memory and serves them, but does not count toward EventSaved.
 	Storage Storage

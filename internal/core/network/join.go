@@ -27,8 +27,6 @@ const (
 	minBacklogCount = 100
 	// rejoinWindow is how long after a pause drawFounderFraction favors this peer.
 	rejoinWindow = 30 * time.Second
-	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
-	fallbackDelay = 10 * time.Second
 )
 
 // joinState is the state of first contact through the tracker.
@@ -54,7 +52,8 @@ type joinState struct {
 	// RouterSeenAt is when a router whose component can fetch and save versions last sent a signal through the tracker.
 	RouterSeenAt wire.Time
 	isCutOff     bool
-	isFallback   bool
+	connectivity connectivity
+	turn         turnState
 }
 
 // RunJoin connects to the trackers while the peer needs them, and announces when that is due.
@@ -65,10 +64,7 @@ func (p *Protocol) RunJoin() {
 	} else if j.JoinedAt != 0 && !p.hasRouterLink() && !p.mayStayAlone() {
 		p.restartJoin()
 	}
-	if isFallback := p.Options.HasDirectFallback && j.JoinedAt == 0 && p.Now-max(j.IsolatedAt, p.StartedAt) > fallbackDelay; isFallback != j.isFallback {
-		j.isFallback, p.Table.hasChanged = isFallback, true
-		p.feeds.SetFallback(isFallback)
-	}
+	p.updateConnectivity()
 	p.updateBootstrapRole()
 	p.expireForwardedOffers()
 	isAnswering := slices.ContainsFunc(p.Links.All, func(l *Link) bool { return l.isDownstream() && l.State == LinkDescribing })
@@ -108,6 +104,7 @@ func (p *Protocol) RunJoin() {
 	case j.Tracker.IsConnected() && p.Now >= j.announceAt:
 		p.announce()
 	}
+	p.updateTURN()
 	p.flushOffers(true)
 }
 
@@ -183,15 +180,12 @@ func (p *Protocol) hasRouterLink() bool {
 // restartJoin makes the peer a newcomer again. It keeps its links: a neighbor may get a router back while the tracker is down.
 func (p *Protocol) restartJoin() {
 	j := &p.Join
-	wasJoined := j.JoinedAt != 0
 	j.JoinedAt, j.IsolatedAt, j.attempts, j.announceAt = 0, p.Now, bootstrap.Attempts{}, 0
 	p.forgetShare()
 	p.Table.unreachable = nil
 	p.setRole(RoleLeaf)
 	p.handler.UpdateAllStatuses()
-	if wasJoined {
-		p.Host.ReportEvent(driver.Event{Kind: driver.EventIsolated})
-	}
+	p.updateConnectivity()
 }
 
 func (p *Protocol) markJoined() {
@@ -208,7 +202,7 @@ func (p *Protocol) markJoined() {
 		j.JoinFailureCount = 0
 	}
 	p.handler.ResendInventories()
-	p.Host.ReportEvent(driver.Event{Kind: driver.EventJoined})
+	p.updateConnectivity()
 	p.handler.UpdateAllStatuses()
 }
 
@@ -330,6 +324,7 @@ func (p *Protocol) createTrackerOffers(count int) (createdCount int) {
 	for ; createdCount < count && p.HasLinkCapacity(reserveTracker); createdCount++ {
 		l := p.AddLink(0, nil)
 		l.IsOfferer, l.isFromTracker, l.Setup.offerID = true, true, uint64(l.ID)
+		p.considerTURN(l)
 		p.Host.CreateOffer(l.ID)
 	}
 	return createdCount

@@ -93,7 +93,7 @@ func (p *Protocol) sampleLoads() (sample overlay.Sample) {
 }
 
 func (p *Protocol) getTicket() overlay.Ticket {
-	if p.Options.IsReceiveOnly || p.Transport.IsSlow() {
+	if p.Options.IsReceiveOnly || p.Transport.IsSlow() || p.Join.turn.isNeeded {
 		return overlay.TicketNone
 	}
 	return overlay.Candidate{

@@ -173,7 +173,9 @@ func (p *Protocol) Dial(peer wire.PeerID, signal *Routed, terms OfferTerms) *Lin
 	l.IsOfferer, l.IsForSlot = true, terms.Purpose == PurposeSlot
 	l.Setup.signal = signal
 	terms.id = uint64(l.ID)
-	signal.Payload = terms.encode()
+	if signal.Payload = terms.encode(); terms.Purpose == PurposeAttachment {
+		p.considerTURN(l)
+	}
 	p.Host.CreateOffer(l.ID)
 	return l
 }

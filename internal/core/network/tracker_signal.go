@@ -142,6 +142,7 @@ func (p *Protocol) answerTrackerOffer(offer trackerOffer) {
 		p.recordAdmission()
 		l := p.AddLink(offer.peer, nil)
 		l.isFromTracker, l.Setup.offerID, l.Setup.isAttachment = true, offer.id, !offer.isFromRouter
+		p.considerTURN(l)
 		p.Host.AcceptOffer(l.ID, offer.description)
 	case offer.isFromRouter && p.Role == RoleRouter:
 		if offer.component.Component != p.Share.Account.GetState().Component {
