@@ -53,6 +53,9 @@ func (d *wasmDriver) verifyItems(id uint32, r *request, result provider.BatchRes
 //go:wasmexport acceptItems
 func AcceptItems(nowMs float64, id uint32) {
 	d := beginCall(nowMs)
+	if s := d.findStream(driver.RequestID(id)); s != nil {
+		d.acceptStreamItems(s, arguments[0])
+	}
 	r := d.requests[driver.RequestID(id)]
 	if r == nil {
 		return

@@ -29,6 +29,7 @@ type wasmDriver struct {
 
 	subscriptions []*subscription
 	requests      map[driver.RequestID]*request
+	streams       []*openStream
 	// gets maps a pending Get to the page's id for it.
 	gets     map[driver.RequestID]uint32
 	trackers trackerSockets
@@ -115,7 +116,7 @@ func FinishCall() float64 {
 	}
 	d.deferred = nil
 	d.reportFreshness()
-	return toMilliseconds(min(d.peer.NextDeadline(), d.trackers.getDeadline()))
+	return toMilliseconds(min(d.peer.NextDeadline(), d.trackers.getDeadline(), d.sendDuePings()))
 }
 
 //go:wasmexport handleTimer

@@ -112,7 +112,11 @@ func parseHeaders(text []byte) []provider.Header {
 func HandleResponse(nowMs float64, id, status uint32) {
 	d := beginCall(nowMs)
 	response := provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]}
-	if r := d.requests[driver.RequestID(id)]; r != nil && r.handleCheckResponse != nil {
+	if s := d.findStream(driver.RequestID(id)); s != nil {
+		result, err := s.ParseRefusal(response)
+		d.endStream(s.id, result, err.Error())
+		return
+	} else if r := d.requests[driver.RequestID(id)]; r != nil && r.handleCheckResponse != nil {
 		r.handleCheckResponse(response)
 		return
 	} else if r != nil && len(r.items) > 0 {
@@ -202,6 +206,7 @@ func AcceptContent(nowMs float64, id uint32) {
 //go:wasmexport failRequest
 func FailRequest(nowMs float64, id uint32, isOversized bool) {
 	d := beginCall(nowMs)
+	d.endStream(driver.RequestID(id), driver.FetchResult{Outcome: driver.OutcomeFailed}, string(arguments[0]))
 	if r := d.requests[driver.RequestID(id)]; r != nil && len(r.items) > 0 && isOversized {
 		d.finishRequest(id, driver.FetchResult{Outcome: driver.OutcomeRejected, ItemError: driver.ItemErrorOversized}, string(arguments[0]))
 	} else if r != nil {

@@ -40,6 +40,11 @@ type watcher struct {
 	failureNumber uint64
 }
 
+// hasSameSource reports whether w and other are subscriptions of one tab to one source.
+func (w *watcher) hasSameSource(other *watcher) bool {
+	return w.tab == other.tab && w.feed.Source.Key == other.feed.Source.Key
+}
+
 // floor is a record that a tab has shown, with its position in that tab. encoded is empty if there is none.
 type floor struct {
 	encoded                  []byte
@@ -112,6 +117,7 @@ func (d *wasmDriver) addWatcher(added *watcher, restored floor) error {
 	for _, w := range s.watchers {
 		if w.handle == added.handle {
 			w.feed, w.failureNumber = added.feed, 0
+			d.endOutdatedStreams(w.hasSameSource)
 			return nil
 		} else if w.tab == added.tab {
 			return errors.New(`two different sources have the key "` + added.feed.Source.Key + `"`)
@@ -168,6 +174,7 @@ func Unsubscribe(nowMs float64, handle uint32) {
 		} else if isUsed {
 			d.startSubscription(s)
 		}
+		d.endOutdatedStreams(d.isSourceUnused)
 		return
 	}
 }
@@ -190,7 +197,7 @@ func (d *wasmDriver) recordFailure(failed *watcher) {
 	d.failureCount++
 	for _, s := range d.subscriptions {
 		for _, w := range s.watchers {
-			if w.tab == failed.tab && w.feed.Source.Key == failed.feed.Source.Key {
+			if w.hasSameSource(failed) {
 				w.failureNumber = d.failureCount
 			}
 		}

@@ -88,6 +88,8 @@ func (p *Peer) deliverRouted(m *network.Routed) {
 		p.fetch.HandleEnroll(m, r)
 	case wire.MsgTable:
 		p.fetch.HandleTable(m, r)
+	case wire.MsgHeartbeat:
+		p.fetch.HandleHeartbeat(m, r)
 	case wire.MsgItem:
 		p.fetch.HandleItem(m, r)
 	case wire.MsgInventory:

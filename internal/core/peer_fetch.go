@@ -12,6 +12,22 @@ func (p *Peer) HandleFetchResult(now Time, id driver.RequestID, result driver.Fe
 	}
 }
 
+// HandleStreamMessage passes in a message of a connection that driver.StreamHost has opened.
+func (p *Peer) HandleStreamMessage(now Time, id driver.RequestID, message driver.StreamMessage) {
+	if p.beginCall(now) {
+		p.fetch.HandleStreamMessage(id, &message)
+		p.finishCall()
+	}
+}
+
+// HandleStreamClosed passes in that a connection was refused or has ended.
+func (p *Peer) HandleStreamClosed(now Time, id driver.RequestID, result driver.FetchResult) {
+	if p.beginCall(now) {
+		p.fetch.HandleStreamClosed(id, &result)
+		p.finishCall()
+	}
+}
+
 // SetRequestCap caps the peer's requests for all public feeds together. perMinute
 // may be a fraction or zero; positive infinity removes the cap.
 func (p *Peer) SetRequestCap(now Time, perMinute float64) {

@@ -103,6 +103,7 @@ type Node struct {
 	tracker      *tracker.Client
 	links        map[driver.LinkID]*webrtc.Link
 	fetches      map[driver.RequestID]openFetch
+	streams      map[driver.RequestID]*openStream
 	gets         map[driver.RequestID]chan driver.GetResult
 	watches      map[core.FeedID]*watch
 	requestTimes map[string][]core.Time
@@ -166,6 +167,7 @@ func New(options Options) (*Node, error) {
 		wallClock:       options.Peer.WallClock,
 		links:           map[driver.LinkID]*webrtc.Link{},
 		fetches:         map[driver.RequestID]openFetch{},
+		streams:         map[driver.RequestID]*openStream{},
 		gets:            map[driver.RequestID]chan driver.GetResult{},
 		watches:         map[core.FeedID]*watch{},
 		checkedWatches:  map[*watch]struct{}{},

@@ -50,7 +50,7 @@ func describe(feed *record.Descriptor, level uint8, index uint64) *record.Descri
 	return &record.Descriptor{
 		Source: feed.Source, Name: strconv.FormatUint(index, 10), Provider: feed.Provider, PublicKey: feed.PublicKey, Proof: feed.Proof, Endpoint: feed.Endpoint,
 		Contract: record.Contract{MinInterval: spacing, MaxInterval: 2 * lease.FreshnessBound},
-		Batch:    record.Batch{Limit: feed.Batch.Limit, Parameter: encodeSharedContract(feed), GroupLevel: level},
+		Batch:    record.Batch{Limit: feed.Batch.Limit, Parameter: encodeSharedContract(feed), GroupLevel: level, Stream: feed.Batch.Stream},
 	}
 }
 
@@ -86,7 +86,7 @@ func encodeSharedContract(d *record.Descriptor) string {
 
 // IsSameSource reports whether one request can name the feeds of a and b, each of which describes a feed or a group.
 func IsSameSource(a, b *record.Descriptor) bool {
-	return a.Batch.Limit == b.Batch.Limit && a.Endpoint == b.Endpoint && a.Source == b.Source && a.Provider == b.Provider &&
+	return a.Batch.Limit == b.Batch.Limit && a.Batch.Stream == b.Batch.Stream && a.Endpoint == b.Endpoint && a.Source == b.Source && a.Provider == b.Provider &&
 		bytes.Equal(a.EncodeTrust(), b.EncodeTrust()) && encodeSharedContract(a) == encodeSharedContract(b)
 }
 
@@ -105,6 +105,8 @@ func GetCapacity(group *record.Descriptor) Capacity {
 	size := GroupSize
 	if group.Batch.GroupLevel == LocalLevel {
 		size = group.Batch.Limit
+	} else if group.IsStreamed() {
+		return getStreamCapacity(group)
 	} else if isBlindGroup(group) {
 		size = blindGroupSize
 	}

@@ -11,6 +11,7 @@ import (
 type StreamHost interface {
 	// OpenStream opens one paid connection for request.Items. The driver calls HandleStreamMessage with an empty
 	// message once it is open and then with each message in order, and HandleStreamClosed if it ends. It does not reconnect.
+	// OutcomeUnchanged marks an end that the driver has caused, as for new credentials.
 	OpenStream(request FetchRequest)
 	// ExtendStream subscribes an open connection to further items. It is called only for record.StreamExtensible.
 	ExtendStream(request RequestID, items []FetchItem)

@@ -313,14 +313,7 @@ func (p *Protocol) failItem(group *Feed, item *batch.Item, part *driver.FetchRes
 
 // publishItems sends each feed's outcome to its root: new versions first, and of those the ones with the most watchers per byte.
 func (p *Protocol) publishItems(group *Feed, outcomes []itemOutcome) {
-	getRank := func(outcome *itemOutcome) int {
-		if outcome.isNew || outcome.isFirst {
-			// Twice the watchers make up for twice the bytes.
-			return bits.Len(uint(len(outcome.view.Election.Record.Encoded))) - int(outcome.item.Tree.Popularity)
-		}
-		return math.MaxUint8
-	}
-	slices.SortStableFunc(outcomes, func(a, b itemOutcome) int { return getRank(&a) - getRank(&b) })
+	sortOutcomes(outcomes)
 	share, spacing := p.getElectionShare(group), batch.GetSpacing(group.Descriptor)
 	groupDueAt := max(p.getTableDueTime(group, share), p.Now)
 	for _, outcome := range outcomes {
@@ -376,4 +369,16 @@ func (p *Protocol) isOwnItem(id wire.FeedID) bool {
 		group := FeedOf(entry.Feed)
 		return group.Membership != nil && !group.Membership.isFetchingLocally && group.GetTable() != nil && group.GetTable().Find(id) != nil
 	})
+}
+
+// sortOutcomes puts new versions first, by watchers per byte.
+func sortOutcomes(outcomes []itemOutcome) {
+	getRank := func(outcome *itemOutcome) int {
+		if outcome.isNew || outcome.isFirst {
+			// Twice the watchers make up for twice the bytes.
+			return bits.Len(uint(len(outcome.view.Election.Record.Encoded))) - int(outcome.item.Tree.Popularity)
+		}
+		return math.MaxUint8
+	}
+	slices.SortStableFunc(outcomes, func(a, b itemOutcome) int { return getRank(&a) - getRank(&b) })
 }

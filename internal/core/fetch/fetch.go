@@ -167,6 +167,7 @@ func (p *Protocol) cancelFetch(f *Feed) {
 
 // CancelFetches abandons every open request.
 func (p *Protocol) CancelFetches() {
+	p.closeStreams()
 	for len(p.Fetcher.Requests) > 0 {
 		p.cancelFetch(p.Fetcher.Requests[0].Feed)
 	}

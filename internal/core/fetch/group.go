@@ -40,6 +40,8 @@ type groupState struct {
 	resultAt wire.Time
 	// foreignRequestsPaidAt is when this peer has all the tokens of hasForeignRequestToken again.
 	foreignRequestsPaidAt wire.Time
+	// stream is set once a streamed group needs it.
+	stream *streamState
 }
 
 // GetTable returns the table of a group that has an election, and otherwise nil.

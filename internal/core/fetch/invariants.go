@@ -2,10 +2,14 @@
 
 package fetch
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
+)
 
 // CheckInvariants returns an error unless every shortlist is ranked by its tickets, no private feed has a holder or
-// another member, and each open request belongs to a member of a watched feed that has announced it.
+// another member, and each open request or connection belongs to a member of a watched feed that has announced it.
 func (p *Protocol) CheckInvariants() error {
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)
@@ -27,6 +31,11 @@ func (p *Protocol) CheckInvariants() error {
 	for _, q := range p.Fetcher.Requests {
 		if f := q.Feed; (!f.IsWatched && (!f.IsGroup() || p.findSourceFeed(f) == nil)) || f.Membership == nil || f.Membership.Request != q || q.SentAt < q.permittedAt {
 			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.ID, q.SentAt, q.permittedAt)
+		}
+	}
+	for _, group := range p.streamedGroups {
+		if group.Membership == nil || group.Membership.Request != nil || group.GetStreamState() == streaming.StateStandby || p.feeds.Get(group.ID) != group.AsFeed() {
+			return fmt.Errorf("group %x has a connection in the state %v, expected a member without a request", group.ID, group.GetStreamState())
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
+	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -69,6 +70,8 @@ func (p *Protocol) runMember(f *Feed) {
 		own.actAt = min(own.actAt, p.Now+driver.TickInterval)
 	}
 	switch {
+	case f.GetStreamState() != streaming.StateStandby:
+		own.actAt = min(own.actAt, p.runStream(f))
 	case own.Request != nil:
 		if p.Now >= own.progressAt {
 			p.announceRequest(f)
@@ -111,6 +114,9 @@ func (p *Protocol) recordMissingShare(f *Feed) {
 
 // runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
 func (p *Protocol) runAttempt(f *Feed) wire.Time {
+	if f.IsStreamedGroup() {
+		return p.runStream(f)
+	}
 	own, e := f.Membership, f.Election
 	if !e.Shortlist.Hear(p.getMemberAddress(f), p.Now, p.Now) {
 		return p.Now + driver.TickInterval

@@ -49,6 +49,7 @@ func (p *Protocol) Resign(f *Feed) {
 	if f.Membership == nil {
 		return
 	}
+	p.closeStream(f)
 	if !f.Membership.isFetchingLocally && f.Election.askedAt != 0 {
 		c := claim{kind: claimResign}
 		if q := f.Membership.Request; q != nil {
@@ -61,6 +62,7 @@ func (p *Protocol) Resign(f *Feed) {
 
 func (p *Protocol) endMembership(f *Feed) {
 	p.cancelFetch(f)
+	p.closeStream(f)
 	e := f.Election
 	f.Membership = nil
 	if e.IsHolder {

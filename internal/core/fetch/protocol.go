@@ -28,6 +28,8 @@ type Protocol struct {
 	caps          requestCaps
 	rejections    []credentialRejection
 	unstoredItems unstoredItems
+	// streamedGroups are those for which this peer has a connection.
+	streamedGroups []*Feed
 }
 
 // Init connects p to the other parts of its peer. It calls none of them.

@@ -205,7 +205,9 @@ func (p *Protocol) removeFailedMembers(f *Feed) (overdueAt wire.Time) {
 	}
 	list.RemoveSilent(p.ID, p.Now)
 	timing := p.getTiming(f)
-	if !list.HasRenewedMember(p.Now) {
+	if f.IsStreamedGroup() {
+		timing = p.getStreamTiming(f)
+	} else if !list.HasRenewedMember(p.Now) {
 		// Members that wait for the ledger still renew. These names and the ledger may be from a former holder.
 		timing.StartAt = min(timing.StartAt, f.Election.GetDueTime())
 	}

@@ -422,6 +422,8 @@ export class Engine {
         return session.requests.start(message, subscriber);
       case 'fetch_sent':
         return session.requests.addSent(message.request, subscriber);
+      case 'stream_send':
+        return session.requests.sendStreamMessage(message.request, message.text);
       case 'check_content':
         return session.requests.checkContent(message.request, message.content);
       case 'check_items':

@@ -54,6 +54,8 @@ export type RequestReport =
   | { type: 'extra_request'; request: number }
   | { type: 'response'; request: number; status: number; headers: string; body: Bytes }
   | { type: 'stream_line'; request: number; headers: string; line: Bytes }
+  /** A message of a WebSocket or a chunk of events. The first of a connection is empty, and reports the handshake. */
+  | { type: 'stream_data'; request: number; data: Bytes }
   | { type: 'content_accepted'; request: number }
   | { type: 'items_checked'; request: number; verdicts: boolean[] }
   | { type: 'request_failed'; request: number; message: string; isOversized?: boolean };
@@ -67,6 +69,7 @@ export interface ItemCheck {
 export type RequestCommand =
   | { type: 'fetch'; request: number; handle: number; httpRequest: HttpRequest; isStream: boolean }
   | { type: 'fetch_sent'; request: number; handle: number }
+  | { type: 'stream_send'; request: number; text: string }
   | { type: 'check_content'; request: number; content: Bytes }
   | { type: 'check_items'; request: number; items: ItemCheck[] }
   | { type: 'finish_fetch'; request: number; message: string; durationMs?: number; retryHint?: RetryHint | undefined };

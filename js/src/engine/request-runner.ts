@@ -3,6 +3,7 @@ import { readRetryHint, type RetryHint } from '../direct/retry-after.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
+import { readStream } from '../stream-socket.ts';
 import type { ItemCheck, RequestCommand, RequestReport } from './messages.ts';
 import { describeFailure, reportResponse } from './request-reports.ts';
 
@@ -21,11 +22,13 @@ interface OpenRequest {
   /** Unset if the request was refused by a cap or a `Retry-After`. */
   startedAt?: number;
   retryHint?: RetryHint;
+  /** Set once a stream is open. */
+  send?: (text: string) => void;
 }
 
-/** Reports whether the Worker may send a feed's requests. The application's `fetch` and the source's cap exist only in the page. */
-export function canWorkerFetch({ options }: FeedDefinition): boolean {
-  return options.fetch === undefined && options.maxRequestsPerMinute === undefined;
+/** Reports whether the Worker may send a feed's requests. The application's `fetch` and the source's cap exist only in the page, and so do streams. */
+export function canWorkerFetch({ options, format }: FeedDefinition): boolean {
+  return !format.stream && options.fetch === undefined && options.maxRequestsPerMinute === undefined;
 }
 
 /** The page's side of the requests that the core decides on. The core has the timeouts. */
@@ -50,6 +53,10 @@ export class RequestRunner {
   addSent(request: number, owner: RequestOwner | undefined): void {
     this.client.requestCount++;
     if (owner) this.requests.set(request, { owner, startedAt: performance.now() });
+  }
+
+  sendStreamMessage(request: number, text: string): void {
+    this.requests.get(request)?.send?.(text);
   }
 
   checkContent(request: number, content: Uint8Array): void {
@@ -94,6 +101,16 @@ export class RequestRunner {
     }
     this.caps.takeMeshToken(owner.feed);
     open.startedAt = performance.now();
+    if (owner.feed.format.stream) {
+      const onData = (data: Uint8Array<ArrayBuffer>): void => this.post({ type: 'stream_data', request, data });
+      const onOpen = (send: (text: string) => void): void => {
+        open.send = send;
+        onData(new Uint8Array());
+      };
+      const refusal = await readStream(this.client, owner.feed, httpRequest, abortController.signal, { onOpen, onData });
+      open.retryHint = readRetryHint(refusal);
+      return reportResponse(request, new Response(null, refusal), false, this.post);
+    }
     const response = await this.client.send(owner.feed, httpRequest, abortController.signal, isStream, () => this.post({ type: 'extra_request', request }));
     open.retryHint = readRetryHint(response);
     await reportResponse(request, response, isStream, this.post);
@@ -114,7 +131,7 @@ export function preconnect({ options }: FeedDefinition): void {
   const link = document.createElement('link');
   link.rel = 'preconnect';
   link.crossOrigin = 'anonymous';
-  link.href = new URL(options.url, location.href).origin;
+  link.href = new URL(options.url.replace(/^ws(s?:)/i, 'http$1'), location.href).origin;
   document.head.append(link);
   setTimeout(() => link.remove(), PRECONNECT_LIFETIME_MS);
 }

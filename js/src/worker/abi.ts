@@ -34,6 +34,7 @@ export interface WasmCalls {
   countRedirect: [request: number];
   handleResponse: [request: number, status: number];
   handleStreamLine: [request: number];
+  handleStreamData: [request: number];
   acceptContent: [request: number];
   acceptItems: [request: number];
   failRequest: [request: number, isOversized: boolean];
@@ -63,6 +64,8 @@ export interface WasmImports {
   preconnect(handle: number): void;
   /** The slices are the method, the URL, the headers and the body. For a signing proxy the URL is that of every instance, each followed by a space. */
   fetch(request: number, handle: number, ...slicesAndIsStream: [...Slice, ...Slice, ...Slice, ...Slice, number]): void;
+  sendStreamMessage(request: number, ...text: Slice): void;
+  countStreamedVersion(request: number): void;
   checkContent(request: number, ...content: Slice): void;
   addItemCheck(...parameterAndContent: [...Slice, ...Slice]): void;
   /** Has the page check the items that were added since the last call. */

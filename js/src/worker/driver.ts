@@ -102,6 +102,8 @@ export class Driver {
         return peer.call('handleResponse', [message.request, message.status], message.headers, message.body);
       case 'stream_line':
         return peer.call('handleStreamLine', [message.request], message.headers, message.line);
+      case 'stream_data':
+        return peer.call('handleStreamData', [message.request], message.data);
       case 'content_accepted':
         return peer.call('acceptContent', [message.request]);
       case 'items_checked':
@@ -196,6 +198,9 @@ export class Driver {
 
       preconnect: (handle) => outbox.post({ type: 'preconnect', handle }),
       fetch: (request, handle, ...slices) => requests.start({ type: 'fetch', request, handle, httpRequest: peer.readRequest(slices), isStream: slices[8] !== 0 }),
+      sendStreamMessage: (request, ...text) => outbox.post({ type: 'stream_send', request, text: peer.readText(...text) }),
+      // No subscription has the handle 0, so the page only counts it.
+      countStreamedVersion: (request) => outbox.postTelemetry({ type: 'fetch_sent', request, handle: 0 }),
       checkContent: (request, ...content) => outbox.post({ type: 'check_content', request, content: peer.viewBytes(...content).slice() }),
       addItemCheck: (address, size, ...content) => itemChecks.push({ parameter: peer.readText(address, size), content: peer.viewBytes(...content).slice() }),
       checkItems: (request) => outbox.post({ type: 'check_items', request, items: itemChecks.splice(0) }),

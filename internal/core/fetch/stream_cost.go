@@ -1,0 +1,165 @@
+package fetch
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
+)
+
+// Opening a connection or adding feeds to it is a request, and so is each version that it receives. The group's ledger has their balance,
+// and each feed's ledger the connections that may have received its version. A second balance has only this peer's own connections, so no message affects it.
+
+const (
+	maxStreamRetryAfter = 10 * time.Minute
+	// streamCapCooldown follows a connection that has used up this peer's request cap.
+	streamCapCooldown = time.Minute
+)
+
+// getExpectedInterval returns a time within which item is expected to have a new version.
+func getExpectedInterval(item *batch.Item) time.Duration {
+	return cmp.Or(item.Contract.GetLongestInterval(), item.Contract.Period, item.Ledger.GetMeanInterval()*3/2)
+}
+
+// buildStreamQuery describes requestCount requests for a connection that will have feedCount feeds.
+func (p *Protocol) buildStreamQuery(group *Feed, feedCount, requestCount int) ledger.StreamQuery {
+	query := ledger.StreamQuery{Now: p.Now, Share: p.getElectionShare(group), FeedCount: feedCount, RequestCount: requestCount}
+	for _, item := range group.GetTable().ListItems() {
+		since := p.getStream(group).deliveredAt
+		switch {
+		case !item.IsWatched():
+			continue
+		case !item.HasKnownVersion():
+			query.NewFeedCount++
+			continue
+		case item.Ledger.GetVersion() != 0 && ledger.IsPaidByUpdate(query.Share):
+			since = min(since, item.Ledger.GetFoundTime())
+		}
+		query.OverdueCount += int((p.Now - since) / getExpectedInterval(item))
+	}
+	return query
+}
+
+// mayPayForStream reports whether both balances allow requestCount requests for a connection that will have feedCount feeds.
+func (p *Protocol) mayPayForStream(group *Feed, feedCount, requestCount int) bool {
+	p.mergeRestoredLedger(group)
+	e, query := group.Election, p.buildStreamQuery(group, feedCount, requestCount)
+	own := ledger.StreamQuery{Now: p.Now, Share: 1, FeedCount: feedCount, NewFeedCount: feedCount, RequestCount: requestCount}
+	return e.Ledger.AdmitStream(query).At <= p.Now && e.Group.OwnLedger.AdmitStream(own).At <= p.Now
+}
+
+// mayKeepStream reports whether the balance and this peer's caps allow the further versions of its connection.
+func (p *Protocol) mayKeepStream(group *Feed, s *streamState) bool {
+	if s.own.isCapped {
+		group.cooldown.until = p.Now + streamCapCooldown
+		return false
+	}
+	query := ledger.StreamQuery{Now: p.Now, Share: p.getElectionShare(group), FeedCount: len(s.own.Items)}
+	return !s.own.hasPublished || group.Election.Ledger.AdmitStream(query).At <= p.Now
+}
+
+// mayRequestStreamItem reports whether the limit of item's version allows a connection to receive it again.
+func (p *Protocol) mayRequestStreamItem(group *Feed, item *batch.Item) bool {
+	if stored := p.findRestoredLedger(item.Feed); stored != nil && !item.HasKnownVersion() && !group.IsLocalGroup() {
+		item.Ledger.MergeLatest(&stored.Ledger, p.Now)
+	}
+	query := ledger.Query{Now: p.Now, Contract: &item.Contract, Share: p.getElectionShare(group), Kind: ledger.KindItem}
+	return group.IsLocalGroup() || item.Ledger.Admit(query).At <= p.Now
+}
+
+// canSpareRequest reports whether a further connection would leave the version of item enough requests for a few takeovers.
+func (p *Protocol) canSpareRequest(group *Feed, item *batch.Item) bool {
+	return item.Ledger.CountRemainingRequests(p.Now, &item.Contract, p.getElectionShare(group)) > ledger.MaxRequestsPerVersion/2
+}
+
+// mayReplaceStream reports whether the ledgers allow a new connection for all watched feeds, so that none of the current one's is left out.
+func (p *Protocol) mayReplaceStream(group *Feed, s *streamState) bool {
+	table := group.GetTable()
+	for _, item := range table.ListItems() {
+		if item.IsWatched() && s.own.Find(item.Feed) != nil && !group.IsLocalGroup() &&
+			(!p.mayRequestStreamItem(group, item) || item.Ledger.CountRemainingRequests(p.Now, &item.Contract, p.getElectionShare(group)) <= 2) {
+			return false
+		}
+	}
+	return p.mayPayForStream(group, table.CountWatched(), table.CountWatched()+1)
+}
+
+// canAffordHandOver reports whether a hand-over, which only spreads the work, leaves the ledgers enough for a takeover.
+func (p *Protocol) canAffordHandOver(group *Feed) bool {
+	table := group.GetTable()
+	for _, item := range table.ListItems() {
+		if item.IsWatched() && !p.canSpareRequest(group, item) {
+			return false
+		}
+	}
+	return group.Election.Ledger.HasStreamSurplus(p.Now, p.getElectionShare(group), 2*(table.CountWatched()+1))
+}
+
+func (p *Protocol) chargeStream(group *Feed, s *streamState, updateCount int) {
+	e := group.Election
+	p.Stats.PaidRequestCount++
+	e.Ledger.ChargeStream(p.Now, p.getElectionShare(group), updateCount)
+	e.Group.OwnLedger.ChargeStream(p.Now, 1, updateCount)
+	if !p.TakeRequestToken(group) {
+		s.own.isCapped = true
+	}
+}
+
+// chargeSubscription counts the request that names selected. It counts toward each one's version until that has an answer.
+func (p *Protocol) chargeSubscription(group *Feed, s *streamState, selected *batchRequest) {
+	p.chargeStream(group, s, 0)
+	for _, item := range selected.items {
+		item.Ledger.AddRequest(s.own.ledgerID, p.Now, selected.share)
+	}
+	if p.storeLedger(group); p.canStoreLedger(group) {
+		p.storeItemRequests(selected.items)
+	}
+}
+
+// chargeVersion counts a version that this member's connection has received.
+func (p *Protocol) chargeVersion(group *Feed, s *streamState, receipt streaming.Receipt) {
+	own, item, result := s.own, group.GetTable().Find(receipt.Item.Feed), &receipt.Item.Result
+	if item == nil || !item.IsWatched() {
+		own.WastedCount++
+		p.chargeStream(group, s, 0)
+		return
+	}
+	key := ledger.ComputeKey(&item.Contract, &record.Record{Version: result.Version, Hash: sha256.Sum256(result.Content)})
+	answer := ledger.Answer{Kind: ledger.AnswerNew, Version: key, UpdateCount: 1, PublishedAfter: p.Now}
+	isNew := key == 0 || key != item.Ledger.GetVersion()
+	if !isNew {
+		answer.UpdateCount = 0
+	}
+	if receipt.IsFirst {
+		// The last holder has had the credit of the versions before the gap, and may have received this one after its last table.
+		answer.UpdateCount = 0
+		if isNew && item.HasKnownVersion() {
+			answer.UpdateCount = int(own.gap / getExpectedInterval(item))
+		}
+		if answer.PublishedAfter = item.Ledger.GetLastAnswerTime(); isNew && key != 0 && item.Ledger.HasRequest(s.lastID) {
+			item.Ledger.Settle(s.lastID, p.Now, answer)
+		}
+	}
+	if key != 0 && key == item.Ledger.GetVersion() {
+		answer.Kind = ledger.AnswerKnown
+	}
+	item.Ledger.Settle(own.ledgerID, p.Now, answer)
+	p.chargeStream(group, s, answer.UpdateCount)
+}
+
+// settleFailedStream takes in that a connection has ended. It still counts toward the version of each feed that it has not delivered.
+func (p *Protocol) settleFailedStream(group *Feed, own *ownStream) {
+	for _, streamed := range own.Items {
+		if item := group.GetTable().Find(streamed.Feed); item != nil {
+			answer := ledger.Answer{Kind: ledger.AnswerFailed}
+			if item.Contract.Timing == record.TimingSampled {
+				answer.Kind = ledger.AnswerExempt
+			}
+			item.Ledger.Settle(own.ledgerID, p.Now, answer)
+		}
+	}
+}

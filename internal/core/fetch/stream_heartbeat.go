@@ -1,0 +1,187 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
+	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// heartbeatInterval is that of the heartbeats to all members and holders, which carry the group's balance.
+	heartbeatInterval = time.Second
+	// The first successor also gets short heartbeats, at popularHeartbeatInterval if many tabs wait for a takeover. journal/streams.md has the effect of other values.
+	shortHeartbeatInterval, popularHeartbeatInterval = 500 * time.Millisecond, 200 * time.Millisecond
+	// The table follows a connection's first versions by firstTableDelay, and is then repeated for the members that have joined.
+	firstTableDelay, tableInterval = time.Second, 20 * time.Second
+	// openingSteps is how long the members wait for a connection that is announced as opening, which is repeated after one step.
+	openingSteps = 3
+)
+
+// listShortlist returns the members of group in the order of their registration.
+func (p *Protocol) listShortlist(group *Feed) (peers []wire.PeerID) {
+	for _, m := range group.Election.Shortlist.ListMembers() {
+		peers = append(peers, m.Peer)
+	}
+	return peers
+}
+
+// listSuccessors returns the other members of group, without those whose link has failed.
+func (p *Protocol) listSuccessors(group *Feed) []wire.PeerID {
+	return slices.DeleteFunc(p.listShortlist(group), func(peer wire.PeerID) bool {
+		l := p.network.Links.GetByPeer(peer)
+		return peer == p.ID || (l != nil && l.State == network.LinkReady && !l.IsUsable())
+	})
+}
+
+// getHeartbeatTimeout allows for the loss of one heartbeat, and for the queue of the next.
+func (p *Protocol) getHeartbeatTimeout(interval time.Duration) time.Duration {
+	if p.AreTimersThrottled {
+		interval = max(interval, driver.TickInterval)
+	}
+	return 2*interval + p.getStep()/4
+}
+
+func (p *Protocol) getShortHeartbeatInterval(group *Feed) time.Duration {
+	if slices.ContainsFunc(group.GetTable().ListItems(), func(item *batch.Item) bool { return item.IsWatched() && item.Tree.Popularity >= batch.PopularBits }) {
+		return popularHeartbeatInterval
+	}
+	return shortHeartbeatInterval
+}
+
+// sendDueHeartbeats also sends the table, and returns when it is next due.
+func (p *Protocol) sendDueHeartbeats(group *Feed, s *streamState) wire.Time {
+	own := s.own
+	if group.IsLocalGroup() {
+		return wire.Never
+	}
+	if p.Now >= own.heartbeatAt || !slices.Equal(p.listSuccessors(group), s.ListAnnouncedMembers()) {
+		p.sendHeartbeat(group, s, nil)
+	}
+	if s.State == streaming.StateOpening {
+		return own.heartbeatAt
+	}
+	if p.Now >= own.tableAt {
+		own.tableAt = p.Now + tableInterval
+		p.sendTable(group)
+	}
+	if p.Now >= own.shortHeartbeatAt {
+		interval := p.getShortHeartbeatInterval(group)
+		own.shortHeartbeatAt = p.Now + interval
+		short := s.BuildHeartbeat(s.ListAnnouncedMembers(), p.getHeartbeatTimeout(interval), p.Now)
+		short.IsShort = true
+		w := network.NewWriter()
+		short.Encode(&w)
+		for _, m := range group.Election.Shortlist.ListMembers() {
+			if m.Peer == s.FindSuccessor() {
+				p.network.SendToPeer(m.Address, wire.MsgHeartbeat, group.ID, p.BuildEnvelope(group, Envelope{}, w.Bytes), nil)
+			}
+		}
+	}
+	return min(own.heartbeatAt, own.shortHeartbeatAt, own.tableAt)
+}
+
+// sendHeartbeat tells all members and holders of this member's connection. tags name the feeds that it is about to request.
+func (p *Protocol) sendHeartbeat(group *Feed, s *streamState, tags []batch.Tag) {
+	interval, timeout := heartbeatInterval, p.getHeartbeatTimeout(heartbeatInterval)
+	if s.State == streaming.StateOpening {
+		interval, timeout = p.getStep(), openingSteps*p.getStep()
+	}
+	// The first successor gets its shorter timeout right after this one.
+	s.own.heartbeatAt, s.own.shortHeartbeatAt = p.Now+interval, p.Now
+	for _, peer := range p.listShortlist(group) {
+		if l := p.network.Links.GetByPeer(peer); l != nil && l.State == network.LinkReady && l.GetHealth() >= transport.HealthUnresponsive {
+			group.Election.Shortlist.Remove(peer, p.Now, p.Now)
+		}
+	}
+	h := s.BuildHeartbeat(p.listSuccessors(group), timeout, p.Now)
+	p.broadcastHeartbeat(group, s, &h, tags)
+}
+
+func (p *Protocol) broadcastHeartbeat(group *Feed, s *streamState, h *streaming.Heartbeat, tags []batch.Tag) {
+	if group.IsLocalGroup() {
+		return
+	}
+	w := wire.Writer{Bytes: make([]byte, 0, 160)}
+	h.Encode(&w)
+	w.PutUint32(s.own.ledgerID)
+	share.EncodeShare(&w, p.getElectionShare(group))
+	group.Election.Ledger.EncodeBalance(&w, p.Now)
+	putTags(&w, tags)
+	p.broadcast(group, wire.MsgHeartbeat, w.Bytes, nil)
+}
+
+// HandleHeartbeat takes in the state of another member's connection.
+func (p *Protocol) HandleHeartbeat(m *network.Routed, r *wire.Reader) {
+	group, header := p.openEnvelope(m, r)
+	body, sender := r.Bytes, m.Origin.Peer
+	h := streaming.DecodeHeartbeat(r)
+	var id uint32
+	var senderShare float64
+	var balance ledger.Ledger
+	if !h.IsShort {
+		id, senderShare = r.GetUint32(), share.DecodeShare(r)
+		balance.DecodeBalance(r, m.GetUnbiasedStamp())
+	}
+	if group == nil || r.HasFailed || !group.IsStreamedGroup() {
+		return
+	}
+	defer p.ReconcileElection(group)
+	e, s := group.Election, p.getStream(group)
+	if sender != p.ID {
+		e.Shortlist.Hear(m.Origin, m.Stamp, p.Now)
+		if !h.IsShort {
+			e.Ledger.MergeBalance(&balance, p.Now)
+			e.Group.Table.AddRequest(id, getTags(r), m.Stamp, senderShare)
+		}
+		p.applyHeartbeat(group, s, sender, &h, id, m.Stamp)
+	}
+	if m.Mode == network.RouteToKey && group.Root != nil && !h.IsShort {
+		// The sender may not know the newest members. A change of its state also takes this second route to the others.
+		p.relayToMembers(group, m, body, func(peer wire.PeerID) bool {
+			return h.State != streaming.StateHolding || !slices.Contains(h.Members, peer)
+		})
+		p.relayToHolders(group, m, body, header.listReachedReplicas())
+		if sender != p.ID && !slices.Equal(header.holders, p.getHolderView(group).holders) {
+			// No result has a reply that would tell the sender of the holders.
+			p.Relay(m, m.Origin, p.BuildEnvelope(group, Envelope{IsRelayed: true}, body))
+		}
+	}
+}
+
+func (p *Protocol) applyHeartbeat(group *Feed, s *streamState, sender wire.PeerID, h *streaming.Heartbeat, id uint32, sentAt wire.Time) {
+	if h.State == streaming.StateOpening && s.own == nil {
+		p.removeOverdueMembers(group, s.ListOverdue(sender))
+	}
+	mustClose := s.Receive(sender, *h, sentAt, p.Now)
+	if s.GetHolder(p.Now) == sender {
+		if s.deliveredAt = p.Now; !h.IsShort {
+			s.lastID = id
+		}
+	}
+	switch {
+	case mustClose:
+		p.closeStream(group)
+	case s.own != nil && h.State != streaming.StateStandby && s.State != streaming.StateHandingOver:
+		// The sender has missed this member's heartbeats.
+		s.own.heartbeatAt = min(s.own.heartbeatAt, p.Now+p.getStep()/4)
+	}
+}
+
+// removeOverdueMembers drops the members that another has had to replace, so that the root calls for new ones. One that is alive says so at once.
+func (p *Protocol) removeOverdueMembers(group *Feed, overdue []wire.PeerID) {
+	for _, peer := range overdue {
+		if peer != p.ID {
+			group.Election.Shortlist.Remove(peer, p.Now-p.getStep(), p.Now)
+		} else if group.Membership != nil {
+			group.Membership.renewAt = p.Now
+		}
+	}
+}

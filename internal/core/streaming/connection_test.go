@@ -1,0 +1,127 @@
+package streaming
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const epochMs = 1_700_000_000_000
+
+// testConnection has two feeds, and opens at startTime. Its methods take and return seconds since then.
+type testConnection struct {
+	*Connection
+	reference lease.ReferenceClock
+}
+
+func toTime(second float64) wire.Time { return startTime + time.Duration(second*float64(time.Second)) }
+
+func toProviderTime(second float64) int64 { return epochMs + int64(second*1000) }
+
+func openTestConnection(descriptor record.Descriptor) *testConnection {
+	c := &testConnection{Connection: NewConnection(startTime)}
+	c.reference.AddSample(startTime, time.UnixMilli(epochMs), time.UnixMilli(epochMs))
+	c.Subscribe(0, &descriptor, startTime)
+	c.Subscribe(1, &descriptor, startTime)
+	c.receive(0, driver.StreamMessage{})
+	return c
+}
+
+func (c *testConnection) receive(second float64, message driver.StreamMessage) []Receipt {
+	return c.Receive(&message, &c.reference, toTime(second))
+}
+
+func (c *testConnection) receiveResult(second float64, result driver.FetchResult) []Receipt {
+	return c.receive(second, driver.StreamMessage{Items: []driver.StreamItem{{Result: result}}})
+}
+
+func (c *testConnection) receiveVersion(second float64, version uint64, publishedSecond float64) []Receipt {
+	return c.receiveResult(second, driver.FetchResult{Version: version, Content: []byte{byte(version)}, PublishedAt: toProviderTime(publishedSecond)})
+}
+
+func TestCurrentTime(t *testing.T) {
+	heartbeat := driver.StreamMessage{IsHeartbeat: true, Age: 500 * time.Millisecond}
+	for _, test := range []struct {
+		name       string
+		descriptor record.Descriptor
+		run        func(*testConnection)
+		expected   float64
+	}{
+		{name: "a version is as old as its time", run: func(c *testConnection) { c.receiveVersion(9, 2, 2) }, expected: 2},
+		{name: "a repeated version confirms nothing", run: func(c *testConnection) { c.receiveVersion(9, 1, -60) }},
+		{name: "a version without a time is as old as the last heartbeat", expected: 2.5, run: func(c *testConnection) {
+			c.receive(3, heartbeat)
+			c.receiveResult(9, driver.FetchResult{Version: 2})
+		}},
+		{name: "a heartbeat confirms", run: func(c *testConnection) { c.receive(3, heartbeat) }, expected: 2.5},
+		{name: "a heartbeat is as old as its time", expected: 1, run: func(c *testConnection) {
+			c.receive(9, driver.StreamMessage{IsHeartbeat: true, SentAt: toProviderTime(1)})
+		}},
+		{name: "a heartbeat from the future confirms nothing", run: func(c *testConnection) {
+			c.receive(3, driver.StreamMessage{IsHeartbeat: true, SentAt: toProviderTime(60)})
+		}},
+		{name: "a heartbeat lags with the data", expected: 2.5, run: func(c *testConnection) {
+			c.receiveVersion(9, 2, 1)
+			c.receive(9.5, heartbeat)
+		}},
+		{name: "a heartbeat does not confirm a signed feed", descriptor: record.Descriptor{PublicKey: []byte{1}}, run: func(c *testConnection) { c.receive(3, heartbeat) }},
+		{name: "a heartbeat does not confirm an overdue version", descriptor: record.Descriptor{Contract: record.Contract{Timing: record.TimingDeclared, Period: time.Second}},
+			run: func(c *testConnection) { c.receive(9, heartbeat) }, expected: 1},
+		{name: "a heartbeat does not confirm a feed that has lost a message", run: func(c *testConnection) {
+			c.receiveResult(1, driver.FetchResult{Outcome: driver.OutcomeFailed})
+			c.receive(3, heartbeat)
+		}},
+		{name: "a confirmation of the version counts", expected: 2, run: func(c *testConnection) {
+			c.receiveResult(3, driver.FetchResult{Outcome: driver.OutcomeUnchanged, Version: 1, AsOf: toProviderTime(2)})
+		}},
+		{name: "a confirmation of another version does not", run: func(c *testConnection) {
+			c.receiveResult(3, driver.FetchResult{Outcome: driver.OutcomeUnchanged, Version: 2, AsOf: toProviderTime(2)})
+		}},
+	} {
+		c := openTestConnection(test.descriptor)
+		c.receiveVersion(0.1, 1, -60)
+		test.run(c)
+		if lead := toTime(test.expected) - c.Items[0].CurrentAt; lead < 0 || lead > 20*time.Millisecond || c.Items[1].CurrentAt != 0 {
+			t.Errorf("%s: the feeds are current at %v and %v, expected %v and 0", test.name, c.Items[0].CurrentAt, c.Items[1].CurrentAt, toTime(test.expected))
+		}
+	}
+}
+
+func TestEachVersionHasOneReceipt(t *testing.T) {
+	c := openTestConnection(record.Descriptor{})
+	first, repeated, second := c.receiveVersion(1, 1, 1), c.receiveVersion(2, 1, 1), c.receiveVersion(3, 2, 3)
+	if len(first) != 1 || !first[0].IsFirst || len(repeated) != 0 || len(second) != 1 || second[0].IsFirst {
+		t.Errorf("receipts are %v, %v and %v", first, repeated, second)
+	}
+}
+
+func TestFastVersionsAreSkipped(t *testing.T) {
+	c := openTestConnection(record.Descriptor{})
+	c.receiveVersion(1, 1, 1)
+	c.Items[0].RecordPublication(toTime(1))
+	c.receiveVersion(1.01, 2, 1.01)
+	c.receiveVersion(1.02, 3, 1.02)
+	if dueAt := c.Items[0].GetDueTime(false, time.Second); dueAt != toTime(2) || c.Items[0].Result.Version != 3 {
+		t.Errorf("version %d is due at %v", c.Items[0].Result.Version, dueAt)
+	}
+}
+
+func TestDeadline(t *testing.T) {
+	if deadline, fault := NewConnection(startTime).GetDeadline(); deadline != startTime+OpenTimeout || fault != FaultHandshake {
+		t.Errorf("a handshake ends at %v with %q", deadline, fault)
+	}
+	c := openTestConnection(record.Descriptor{})
+	c.receive(1, driver.StreamMessage{IsHeartbeat: true})
+	if deadline, fault := c.GetDeadline(); deadline != toTime(1)+silenceTimeout || fault != FaultSilence {
+		t.Errorf("a silent connection ends at %v with %q", deadline, fault)
+	}
+	c.receiveVersion(2, 1, 2)
+	c.receiveVersion(9, 2, 3)
+	if deadline, fault := c.GetDeadline(); deadline != toTime(9) || fault != FaultBacklog {
+		t.Errorf("a connection that is 6 s behind ends at %v with %q", deadline, fault)
+	}
+}
