@@ -173,7 +173,7 @@ func (f *Feed) isOutdatedUpdate(received *record.Record, n *feed.Notice) bool {
 // bypassOutdatedParent takes a backup at once, because the parent answers pings. The provider may
 // be the cause, so the small subtrees of a large tree leave it to their standbys and the staggered repair.
 func (p *Protocol) bypassOutdatedParent(f *Feed) {
-	if f.Backup == nil && f.SumWeights() > 0 && f.getRepairStagger() == 0 && !p.network.IsCongested() && p.network.TakeRepairToken() {
+	if f.Backup == nil && f.SumWeights() > 0 && f.getRepairStagger() < staggerPerBit && !p.network.IsCongested() && p.network.TakeRepairToken() {
 		f.parentStalledAt = p.Now
 		p.SetBackup(f, p.selectBackup(f), p.Now+MaxRepairInterval)
 		p.feeds.Schedule(f.AsFeed())

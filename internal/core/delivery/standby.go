@@ -68,15 +68,22 @@ func (f *Feed) isTimed() bool { return f.Descriptor.Contract.Timing != record.Ti
 
 // needsStandby reports whether a second copy of f would shorten a wait that matters.
 func (p *Protocol) needsStandby(f *Feed) bool {
-	return f.Parent != nil && f.SumWeights() > 0 && f.fitsOnePacket() && !p.IsLiteral() && !p.isDirect(f) && !f.IsFirstHopRelay &&
-		(f.Announcement == nil || f.isTimed())
+	if f.SumWeights() == 0 || !f.fitsOnePacket() || p.IsLiteral() {
+		return false
+	}
+	return p.isOverdueRoot(f) || (f.Parent != nil && !p.isDirect(f) && !f.IsFirstHopRelay && (f.Announcement == nil || f.isTimed()))
+}
+
+// isOverdueRoot reports whether this root, which has no parent to repair, has missed an update. The fetcher may know a closer router.
+func (p *Protocol) isOverdueRoot(f *Feed) bool {
+	return f.Root != nil && f.Notice.DueAt != 0 && p.Now > f.Notice.DueAt+p.network.Transport.GetTypicalRoundTrip()+p.getOverdueMargin()
 }
 
 // rateStandby returns when the copy of n would arrive, or tree.NoSlot if n cannot be f's standby.
 func (p *Protocol) rateStandby(f *Feed, n *neighbor) time.Duration {
 	l, listing := n.link, n.listings.Find(f.ID)
 	if listing == nil || (!listing.OffersStandby && l != f.Standby) || (listing.Branch == f.parentBranch && f.IsPlaced()) ||
-		l == f.Parent || l == f.Backup || !l.IsUsable() || l.IsAvoided(p.Now) || f.HasChild(l) {
+		l == f.Parent || l == f.Backup || !l.IsUsable() || l.IsAvoided(p.Now) || (f.HasChild(l) && f.Root == nil) {
 		return tree.NoSlot
 	}
 	return listing.GetSlot()
@@ -129,7 +136,7 @@ func (p *Protocol) excludeStandby(f *Feed, l *network.Link) {
 func (p *Protocol) ReviewStandbys() {
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)
-		if f.standbyReviewedAt <= p.listReceivedAt || (f.Standby != nil && (!f.Standby.IsUsable() || !p.needsStandby(f))) {
+		if f.standbyReviewedAt <= p.listReceivedAt || (f.Standby != nil && (!f.Standby.IsUsable() || !p.needsStandby(f))) || (f.Standby == nil && p.isOverdueRoot(f)) {
 			p.reviewStandby(f)
 		}
 	}
@@ -160,7 +167,7 @@ func (p *Protocol) HandleStandby(l *network.Link, r *wire.Reader) {
 			f.Standby = nil
 			p.excludeStandby(f, l)
 		}
-	case f == nil || !p.mayServeStandby(f) || f.Parent == l:
+	case f == nil || !p.mayServeStandby(f):
 		p.sendStandbyMessage(id, l, true, nil)
 	case !slices.Contains(f.standbyChildren, l):
 		f.standbyChildren = append(f.standbyChildren, l)

@@ -2,6 +2,7 @@ package delivery_test
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
@@ -166,5 +168,39 @@ func TestPhonesListNoFeedsAndAreNoStandbys(t *testing.T) {
 	m.RequireLive([]*coretest.Tab{phone}, m.descriptor)
 	if sent := phone.Peer.Env.Stats.SentPacketsByMessage; sent[wire.MsgFeedList] != 0 || sent[wire.MsgUpdate] != 0 {
 		t.Errorf("the phone has sent %d feed lists and %d updates, expected none", sent[wire.MsgFeedList], sent[wire.MsgUpdate])
+	}
+}
+
+// A sampled oracle's lease ends about 1.9 s after its next request is due, so the root's children must not wait for a ping first.
+// The modified tab is the root with about a quarter of the seeds. It does not watch, so it spends none of the feed's requests.
+func TestWatchersStayLiveUnderARootThatRepeatsAnOldRecord(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {
+			t.Parallel()
+			n := coretest.NewSeededNetwork(t, seed, 3)
+			n.ExtraDelay = 12*time.Millisecond - coretest.Latency
+			descriptor := n.ServeOracle(0)
+			id := n.SubscribeAll(descriptor)
+			n.Run(6*time.Second + time.Duration(seed)*37*time.Millisecond)
+			honest, first := slices.Clone(n.Tabs), getFeed(n.Tabs[0], id).Record
+			n.AddTab(driver.Options{}).Peer.SetFaults(driver.Faults{RewriteRecord: func(_ core.FeedID, encoded []byte) []byte {
+				if original, _ := record.Decode(encoded); !original.HasContent {
+					return first.Announcement
+				}
+				return first.Encoded
+			}})
+			for step := range 2500 {
+				if step == 1000 {
+					n.AddTab(driver.Options{}).Subscribe(descriptor, driver.SubscribeOptions{})
+				}
+				n.Run(10 * time.Millisecond)
+				for _, tab := range honest {
+					if status := tab.Values[id].Status; status != driver.StatusLive {
+						t.Fatalf("tab %d has status %v at %v, expected live", tab.Index, status, n.Now)
+					}
+				}
+			}
+		})
 	}
 }
