@@ -31,6 +31,9 @@ Only the chosen options were built, except where the next table says so.
 | real sockets: four stopped peers on npm's tracker | a newcomer is live after 7.8 s; in 0.1.0 not in 240 s |
 | real sockets: twelve peers behind NATs, no STUN server | the first pays, and eleven show `isolated` |
 
+Both sides count the same lost links, so their errors add: 150 tabs in two halves settled at 0.52 and 0.49, which only the tracker can correct. Each loss therefore has a margin of one standard error, 2% at that size and none where all routers are linked.
+Two standard errors put a side of 0.35 under 0.30.
+
 Old tabs link more to each other, so a split by age is not a random sample: two sides of 35% each measured 0.42. Splits by network or region are independent of ids and age.
 
 ## What failed

@@ -333,8 +333,19 @@ func (l *Loss) GetSurvivingFraction() float64 {
 	return 1 - (1-ownWeight)*float64(l.LostCount)/float64(l.LinkCount)
 }
 
+// getMargin returns the standard error of the sum of the shares after an even split, or less for a small loss.
+// All sides count the same lost links, so their errors have the same sign. A router with a link to every other has none.
+func (l *Loss) getMargin() float64 {
+	if l.LostCount == 0 {
+		return 0
+	}
+	linkCount := float64(l.LinkCount)
+	otherCount := max(l.RouterCount-1, linkCount)
+	return math.Sqrt((1-linkCount/otherCount)/((otherCount+1)*linkCount/2)) * min(2*float64(l.LostCount)/linkCount, 1)
+}
+
 // getDeficit is a logarithm, so the average over a component is a geometric mean, which errs low.
-func (l *Loss) getDeficit() float64 { return -math.Log(l.GetSurvivingFraction()) }
+func (l *Loss) getDeficit() float64 { return l.getMargin() - math.Log(l.GetSurvivingFraction()) }
 
 // RecordLoss lowers the share by a significant loss. The Account keeps the pointer.
 func (a *Account) RecordLoss(now wire.Time, loss *Loss) {
