@@ -95,6 +95,14 @@ for (const [name, launchBrowser, skip] of browsers) {
       await waitForNewVersions(tabs, keys);
     });
 
+    await context.test("a follower inspects its feeds by the peer's figures", async () => {
+      const peerIds = await Promise.all(nativePeers.map(async (peer) => (await peer.getStats()).peerId));
+      await waitUntil('a feed has a native parent, a lease and a planned request', async () => {
+        const inspections = await tabs[2]?.page.evaluate(() => probe.config.sources.map((source) => probe.mesh.inspect(probe.createFeed(source))));
+        return inspections?.some(({ parent, leaseEndsAt, nextRequestAt, inspectedAt }) => peerIds.includes(parent ?? '') && (leaseEndsAt ?? 0) > inspectedAt && Math.abs((nextRequestAt ?? 0) - inspectedAt) < 5000);
+      });
+    });
+
     await context.test("a feed of followers alone is requested with a current watcher's credentials, and by that tab", async () => {
       const openWatcher = (apiKey: string): Promise<Tab> => openTab({ sources: [provider.buildSource('own', apiKey)] });
       const listKeysSince = (index: number): Set<string | undefined> => new Set(provider.requests.slice(index).filter(({ key }) => key === 'own').map(({ apiKey }) => apiKey));
@@ -117,6 +125,7 @@ for (const [name, launchBrowser, skip] of browsers) {
     await context.test("a tab with a revoked key does not stop another's feed", async () => {
       const revoked = await openTab({ sources: [provider.buildSource('renewed', REVOKED_KEY)] });
       await waitForStatus(revoked, 'renewed', 'error');
+      assert.equal(await revoked.page.evaluate((source) => probe.mesh.inspect(probe.createFeed(source)).lastHttpStatus, provider.buildSource('renewed', REVOKED_KEY)), 401);
       const valid = await openTab({ sources: [provider.buildSource('renewed', 'valid')] });
       await waitForNewVersions([valid], ['renewed']);
       for (const tab of [revoked, valid]) await tab.page.close();

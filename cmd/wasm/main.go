@@ -152,11 +152,12 @@ func ClosePeer(nowMs float64) {
 	d.peer.Close(d.now)
 }
 
-// ReadStats calls hostReportStats.
+// ReadStats calls hostReportInspection and hostReportStats.
 //
 //go:wasmexport readStats
 func ReadStats(nowMs float64) {
 	d := beginCall(nowMs)
+	d.reportInspections()
 	stats := d.peer.GetStats()
 	hostReportStats(uint64(d.peer.ID()), stats.IsJoined, stats.IsRouter, int32(stats.LinkCount), stats.PeerCountEstimate,
 		int32(stats.WatchedFeedCount), int32(stats.RelayedFeedCount), int32(stats.HeldVersionCount),

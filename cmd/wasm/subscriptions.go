@@ -38,6 +38,8 @@ type watcher struct {
 	isUsed bool
 	// failureNumber orders the last failed requests of the watchers, and is zero before the first.
 	failureNumber uint64
+	// inspection is the last one that the tab has got.
+	inspection driver.Inspection
 }
 
 // hasSameSource reports whether w and other are subscriptions of one tab to one source.

@@ -321,6 +321,7 @@ func (h host) Fetch(request driver.FetchRequest) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	h.fetches[request.ID] = openFetch{request: request, cancel: cancel}
 	feed := h.applyDefaultFetch(w.feed, request.ID)
+	feed.Fetch = h.observeResponses(request, feed.Fetch)
 	h.countRequest(feed.Source, false)
 	if len(request.Items) > 0 {
 		h.fetchBatch(ctx, feed, request)
@@ -363,16 +364,10 @@ func (h host) ExpireFetch(id driver.RequestID, err error) {
 		return
 	}
 	h.CancelFetch(id)
-	items := open.request.Items
-	if len(items) == 0 {
-		items = []driver.FetchItem{{Feed: open.request.Feed}}
-	}
-	for _, item := range items {
-		if w := h.watches[item.Feed]; w != nil {
-			h.setFetchError(w, err)
-		}
+	for _, w := range h.listRequestedWatches(open.request) {
+		h.setFetchError(w, err)
 	}
 	if w := h.watches[open.request.Feed]; w != nil {
-		h.options.Logger.Warn("provider request failed", "source", w.feed.Source.Key, "feedCount", len(items), "error", err)
+		h.options.Logger.Warn("provider request failed", "source", w.feed.Source.Key, "feedCount", max(len(open.request.Items), 1), "error", err)
 	}
 }

@@ -71,7 +71,8 @@ type watch struct {
 	// isChanged means that the watch is in Node.changedWatches.
 	isChanged bool
 
-	state State
+	history History
+	state   State
 	// hasChanged is closed and replaced when state changes.
 	hasChanged chan struct{}
 }
@@ -145,6 +146,7 @@ func (n *Node) refreshWatch(w *watch) {
 		w.hasChanged = make(chan struct{})
 	}
 	w.state = state
+	w.recordLease(n.readAt)
 }
 
 func (n *Node) buildState(w *watch) State {

@@ -79,6 +79,8 @@ export interface WasmImports {
   deferCall(): void;
   deliverReading(version: bigint, publishedAt: number, asOf: number, nextAt: number, ...content: Slice): void;
   failDirect(...messageAndIsRejected: [...Slice, number]): void;
+  /** `nextRequestMs` is NaN if it is unknown, and `parent` zero. */
+  reportInspection(handle: number, parent: bigint, isFetcher: number, nextRequestMs: number, versionRequestCount: number, ...ledgerReason: Slice): void;
   reportStats(
     peer: bigint,
     isJoined: number,

@@ -214,6 +214,11 @@ export class Driver {
       deliverReading: () => undefined,
       failDirect: () => undefined,
 
+      reportInspection: (handle, parent, isFetcher, nextRequestMs, versionRequestCount, ...reason) => {
+        const nextRequestAt = Math.round(Date.now() + peer.getRemainingMs(nextRequestMs)) || null;
+        const inspection = { parent: parent ? formatId(parent) : null, isFetcher: isFetcher !== 0, nextRequestAt, versionRequestCount, ledgerReason: peer.readText(...reason) || null };
+        outbox.postTelemetry({ type: 'inspection', handle, inspection });
+      },
       reportStats: (peerId, isJoined, isRouter, linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount, ...counters) => {
         const [sentBytes, receivedBytes] = counters;
         const gauges = { linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount };
