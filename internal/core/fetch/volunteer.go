@@ -41,7 +41,9 @@ type registration struct {
 
 // ConsiderVolunteering draws the watcher's ticket against the threshold that came with an update.
 func (p *Protocol) ConsiderVolunteering(watched *Feed, level election.CallLevel) {
-	p.answerCall(watched, level, watched.isOverdue(p.Now))
+	if !p.ignoresCall(watched) {
+		p.answerCall(watched, level, watched.isOverdue(p.Now))
+	}
 }
 
 // answerCall volunteers if the watcher's ticket is under the threshold of level. isUnserved means that no other peer seems to fetch the feed.
@@ -178,7 +180,7 @@ func (p *Protocol) computeCallLevel(f *Feed) election.CallLevel {
 	if e == nil || p.feeds.IsFetchedLocally(f.AsFeed()) || f.Descriptor.IsBatched() {
 		return 0
 	}
-	level := election.ComputeCallLevel(p.network.DistortEstimate(float64(f.CountWatchers())), e.Shortlist.CountAvailable(p.Now), e.UnansweredCallCount)
+	level := election.ComputeCallLevel(p.network.DistortEstimate(float64(f.CountWatchers())), election.ShortlistSize-p.countVacancies(f, e.Shortlist.CountAvailable(p.Now)), e.UnansweredCallCount)
 	if p.Faults.IsOverspending {
 		return election.CallEveryone
 	}
