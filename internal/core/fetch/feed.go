@@ -68,6 +68,7 @@ func (f *Feed) SetRequestOptions(options *driver.SubscribeOptions) {
 func (p *Protocol) ForgetTimes(f *Feed) {
 	f.ResetTimes()
 	f.EndRootRole()
+	p.rootProbes = rootProbes{}
 	f.Election, f.Membership, f.LocalGroup = nil, nil, nil
 	p.feeds.RecordIdle()
 	p.display.UpdateStatus(f.AsDisplay())

@@ -4,29 +4,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-const (
-	// rootProbeCount lookups through distant neighbors must find no closer router before a root calls for volunteers.
-	rootProbeCount     = 2
-	rootProbeRetry     = 600 * time.Millisecond
-	burstProbeInterval = 2500 * time.Millisecond
-	rootProbeInterval  = 20 * time.Second
-	// splitRepairTime bounds the time in which the routers of a split's side replace their lost links.
-	splitRepairTime = 16 * time.Second
-)
+// splitRepairTime bounds the time in which the routers of a split's side replace their lost links.
+const splitRepairTime = 16 * time.Second
 
-// rootCalls is the state of a root's probes and its calls for volunteers. It exists exactly while the RootState does.
+// rootCalls is the state of a root's calls for volunteers. It exists exactly while the RootState does.
 type rootCalls struct {
 	actAt wire.Time
-	// confirmationCount counts the consecutive probes that found no closer router.
-	confirmationCount int
-	probeAt, probedAt wire.Time
-	probeCount        uint8
+	// isConfirmed means that lookups have found no closer router.
+	isConfirmed bool
 	// callAt is the earliest time of the next call that no update carries.
 	callAt wire.Time
 	// vacancyCallAt is the same for a group that still has members.
@@ -70,7 +60,7 @@ func (p *Protocol) isConfirmedRoot(f *Feed) bool {
 	isAlone := len(p.network.Table.ListRouters()) == 0 && !slices.ContainsFunc(p.network.Links.All, func(l *network.Link) bool {
 		return l.DeclaredRole == network.RoleRouter && (l.State == network.LinkOpen || (l.State == network.LinkReady && l.Loss == nil && !l.IsSilent()))
 	})
-	return p.network.GetShare() > 0 && (isAlone || (f.Calls.confirmationCount >= rootProbeCount && !p.MayHaveCompetingRoot(f)))
+	return p.network.GetShare() > 0 && (isAlone || (f.Calls.isConfirmed && !p.MayHaveCompetingRoot(f)))
 }
 
 // mayListFirst reports whether this router may be the first to list a volunteer. A route can end at any router whose table has a gap.
@@ -102,60 +92,20 @@ func (p *Protocol) MayHaveCompetingRoot(f *Feed) bool {
 	}
 	// The neighbors of a new router are new too, and lookups end at the gaps that they share.
 	isNew := p.Now-p.network.Roles.ChangedAt < network.EstablishedAge
+	if xAge >= 0 {
+		return p.network.IsNeighborhoodGrowing() && (p.Now-p.network.Roles.ChangedAt < xAge || isDialingCloser || p.network.LacksRouteTo(key) || len(routers) < overlay.NearCount)
+	}
 	return p.network.IsNeighborhoodGrowing() && (isNew || isDialingCloser || p.network.LacksRouteTo(key) || overlay.GetBucket(uint64(p.ID)^key) < overlay.GetBucket(p.network.Table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
-}
-
-// HandleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
-func (p *Protocol) HandleRootProbe(id wire.FeedID, isClosest, isFromNeighbor bool, firstHop *network.Link) {
-	f := FeedOf(p.feeds.GetPublic(id))
-	if f == nil || f.Root == nil {
-		return
-	}
-	calls := f.Calls
-	if isClosest && !isFromNeighbor && calls.probeCount <= rootProbeCount {
-		// The answer shows a gap in this peer's table, which the next dials usually close.
-		return
-	}
-	if !isClosest {
-		calls.confirmationCount = 0
-		calls.probeAt = min(calls.probeAt, p.Now+rootProbeRetry)
-		// A link to a closer router can take several failed dials. Until then the neighbor that has a route delivers.
-		if firstHop != nil && f.Backup == nil && f.SumWeights() > 0 && p.network.TakeRepairToken() {
-			p.delivery.SetBackup(f.AsDelivery(), firstHop, p.Now+delivery.BackupInterval)
-		}
-	} else if calls.confirmationCount++; calls.confirmationCount == rootProbeCount {
-		calls.probeAt, calls.probeCount = p.Now+p.AddJitter(p.getRootProbeInterval()), 0
-	}
-	calls.actAt = p.Now
-	p.feeds.Schedule(f.AsFeed())
-}
-
-// getRootProbeInterval is short in a fast-growing mesh, when a closer router appears every few seconds.
-func (p *Protocol) getRootProbeInterval() time.Duration {
-	if p.network.IsMeshGrowing() {
-		return burstProbeInterval
-	}
-	return rootProbeInterval
 }
 
 // runRootTimer sends a root's due probes and calls for volunteers.
 func (p *Protocol) runRootTimer(f *Feed) {
 	calls := f.Calls
 	calls.actAt = wire.Never
-	if f.SumWeights() == 0 && !f.hasWatchedItems() {
+	if !f.needsProbes() {
 		return
 	}
-	if p.Now >= calls.probeAt {
-		calls.probeAt, calls.probedAt = p.Now+p.AddJitter(p.getRootProbeInterval()), p.Now
-		for range max(1, rootProbeCount-calls.confirmationCount) {
-			p.network.SendFind(p.network.SelectRandomRouter(), uint64(f.ID), network.PrefixExact, f.ID)
-		}
-		if calls.confirmationCount < rootProbeCount {
-			calls.probeAt = p.Now + min(rootProbeRetry*time.Duration(2+calls.probeCount/2), maxCallInterval)
-			calls.probeCount = min(calls.probeCount+1, 100)
-			p.readFromOtherHolders(f)
-		}
-	}
+	probeAt := p.runRootProbes(f)
 	var callAt wire.Time
 	switch {
 	case f.IsGroup():
@@ -165,7 +115,7 @@ func (p *Protocol) runRootTimer(f *Feed) {
 	default:
 		callAt = p.runCalls(f)
 	}
-	calls.actAt = min(calls.probeAt, callAt)
+	calls.actAt = min(probeAt, callAt)
 }
 
 // EndRootRole discards the state that the peer has as f's root.
@@ -173,3 +123,5 @@ func (f *Feed) EndRootRole() {
 	f.EndRoot()
 	f.Calls = nil
 }
+
+var xAge = network.TuneTime("AGE", -1)

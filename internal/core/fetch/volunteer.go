@@ -237,7 +237,7 @@ func (p *Protocol) runCalls(f *Feed) wire.Time {
 	case p.Now >= calls.callAt:
 		calls.callAt = p.Now + min(max(callInterval, 2*p.getStep())*time.Duration(1+e.UnansweredCallCount/4), maxCallInterval)
 		// The members may be sending their results to a closer router that this peer has no link to.
-		calls.probeAt = min(calls.probeAt, max(calls.probedAt+maxCallInterval, p.Now))
+		p.hastenRootProbe()
 		level := p.computeCallLevel(f)
 		e.UnansweredCallCount++
 		p.SpreadCall(f, level, e.Failure)
