@@ -18,11 +18,13 @@ func (p *Protocol) Register(f *Feed, m *network.Routed) bool {
 		}
 		// An excluded watcher is better than none, once calls have found no other.
 		isExcluded := e.Shortlist.IsExcluded(m.Origin.Peer, p.Now) && (e.UnansweredCallCount < 2 || e.Shortlist.CountAvailable(p.Now) > 0)
-		isFull := e.Shortlist.CountAvailable(p.Now) >= election.ShortlistSize || (m.Mode == network.RouteToKey && p.countVacancies(f, e.Shortlist.CountAvailable(p.Now)) == 0)
+		isFull := e.Shortlist.CountAvailable(p.Now) >= election.ShortlistSize
 		if (isExcluded && f.Root != nil || isFull) && !p.Faults.IsOverspending {
 			return false
 		}
-		e.UnansweredCallCount = 0
+		if e.UnansweredCallCount = 0; f.Calls != nil {
+			f.Calls.limitedCallCount = 0
+		}
 	}
 	return p.hearMember(f, m)
 }
@@ -39,7 +41,7 @@ func (p *Protocol) hearMember(f *Feed, m *network.Routed) bool {
 
 // countUnansweredCall follows a result that lists listedCount members. The last update has called for the missing ones.
 func (p *Protocol) countUnansweredCall(f *Feed, listedCount int) {
-	if e := f.Election; f.Root != nil && max(e.Shortlist.CountAvailable(p.Now), listedCount) < min(p.getShortlistTarget(f), int(f.CountWatchers())) {
+	if e := f.Election; f.Root != nil && !p.limitsCalls(f) && max(e.Shortlist.CountAvailable(p.Now), listedCount) < min(election.ShortlistSize, int(f.CountWatchers())) {
 		e.UnansweredCallCount++
 	}
 }

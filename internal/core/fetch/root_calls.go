@@ -19,6 +19,9 @@ type rootCalls struct {
 	isConfirmed bool
 	// callAt is the earliest time of the next call that no update carries.
 	callAt wire.Time
+	// limitedCallAt is the time of the last call with a quota, of which limitedCallCount have had no volunteer.
+	limitedCallAt    wire.Time
+	limitedCallCount int
 	// vacancyCallAt is the same for a group that still has members.
 	vacancyCallAt wire.Time
 	enrollment
@@ -66,8 +69,11 @@ func (p *Protocol) isConfirmedRoot(f *Feed) bool {
 // mayListFirst reports whether this router may be the first to list a volunteer. A route can end at any router whose table has a gap.
 // Each of those would start a shortlist, whose updates would call for more volunteers.
 func (p *Protocol) mayListFirst(f *Feed) bool {
-	if f.Root != nil && p.isConfirmedRoot(f) {
-		return true
+	if f.Root != nil {
+		// The tree may still be on its way from a former root.
+		if p.runRootProbes(f); p.isConfirmedRoot(f) {
+			return true
+		}
 	}
 	return f.Election.Shortlist.CountAvailable(p.Now) > 0 && !p.network.IsNeighborhoodGrowing()
 }

@@ -41,7 +41,7 @@ type registration struct {
 
 // ConsiderVolunteering draws the watcher's ticket against the threshold that came with an update.
 func (p *Protocol) ConsiderVolunteering(watched *Feed, level election.CallLevel) {
-	if !p.ignoresCall(watched) {
+	if !p.isCallOutdated(watched) {
 		p.answerCall(watched, level, watched.isOverdue(p.Now))
 	}
 }
@@ -71,6 +71,13 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 	// A tab with outdated signers finds the feed overdue while others fetch it.
 	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.Now-watched.RejectedAt < delivery.OutdatedSignersInterval)
 	if (ticket >= threshold && !p.Faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.Now {
+		return
+	}
+	if p.network.IsIndirectLeaf() {
+		// The holders have no route to this tab. It answers a later call.
+		if !watched.isBeingFetched(p.Now) {
+			p.network.RequestRouter()
+		}
 		return
 	}
 	if f.IsGroup() {
@@ -180,9 +187,12 @@ func (p *Protocol) computeCallLevel(f *Feed) election.CallLevel {
 	if e == nil || p.feeds.IsFetchedLocally(f.AsFeed()) || f.Descriptor.IsBatched() {
 		return 0
 	}
-	level := election.ComputeCallLevel(p.network.DistortEstimate(float64(f.CountWatchers())), election.ShortlistSize-p.countVacancies(f, e.Shortlist.CountAvailable(p.Now)), e.UnansweredCallCount)
-	if p.Faults.IsOverspending {
+	level := election.ComputeCallLevel(p.network.DistortEstimate(float64(f.CountWatchers())), e.Shortlist.CountAvailable(p.Now), e.UnansweredCallCount)
+	switch {
+	case p.Faults.IsOverspending:
 		return election.CallEveryone
+	case p.limitsCalls(f) && e.Shortlist.CountAvailable(p.Now) > 0 && !p.lacksUploadingMember(f):
+		return 0
 	}
 	return level
 }
@@ -230,6 +240,8 @@ func (p *Protocol) runCalls(f *Feed) wire.Time {
 	// The other holders, which the volunteers also ask, may count a longer step.
 	overdueAt := p.removeFailedMembers(f)
 	switch {
+	case p.limitsCalls(f) && !p.lacksUploadingMember(f) && (e.Shortlist.CountAvailable(p.Now) > 0 || calls.limitedCallCount < maxLimitedCallCount):
+		return min(overdueAt, p.runLimitedCalls(f))
 	case e.Shortlist.CountAvailable(p.Now) > 0 && !p.lacksUploadingMember(f):
 		return min(overdueAt, p.Now+maxCallInterval)
 	case !p.isConfirmedRoot(f):
@@ -252,6 +264,17 @@ func (p *Protocol) lacksUploadingMember(f *Feed) bool {
 	return e.Pending != nil && e.isPendingLarge && e.Ledger.CountHeld() > 1 && f.isOverdue(p.Now) && e.Shortlist.CountAvailable(p.Now) < min(election.ShortlistSize, int(f.CountWatchers()))
 }
 
+// encodeCall returns a call with a threshold or, if quota is not zero, with that quota.
+func (f *Feed) encodeCall(level election.CallLevel, failure driver.Status, quota int) []byte {
+	w := wire.Writer{}
+	w.PutUint64(uint64(f.ID))
+	w.PutRaw([]byte{byte(level), byte(failure), byte(quota)})
+	if f.Descriptor.IsBatched() {
+		f.Notice.Group.Encode(&w)
+	}
+	return w.Bytes
+}
+
 // SpreadCall sends a call for volunteers down the tree, separately from any update.
 func (p *Protocol) SpreadCall(f *Feed, level election.CallLevel, failure driver.Status) {
 	if f.IsGroup() {
@@ -260,15 +283,10 @@ func (p *Protocol) SpreadCall(f *Feed, level election.CallLevel, failure driver.
 		}
 		return
 	}
-	w := wire.Writer{}
-	w.PutUint64(uint64(f.ID))
-	w.PutRaw([]byte{byte(level), byte(failure)})
-	if f.Descriptor.IsBatched() {
-		f.Notice.Group.Encode(&w)
-	}
+	call := f.encodeCall(level, failure, 0)
 	for _, c := range f.Node.ListChildren() {
 		if c.Weight > 0 && c.Link.IsUsable() {
-			p.network.Send(c.Link, network.Message{Kind: wire.MsgCall, Head: w.Bytes})
+			p.network.Send(c.Link, network.Message{Kind: wire.MsgCall, Head: call})
 		}
 	}
 	if f.Record == nil && f.Notice.Failure != failure {
@@ -294,11 +312,16 @@ func (p *Protocol) renewMembership(f *Feed) {
 // HandleCall considers a call for volunteers, and passes it down the tree.
 func (p *Protocol) HandleCall(l *network.Link, r *wire.Reader) {
 	f, level, failure := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))), election.CallLevel(r.GetByte()), feed.GetFailure(r)
+	quota := r.GetCount(maxCallQuota)
 	if !r.HasFailed && f != nil && l == f.Parent && (f.Node.FindChild(l) == nil || f.Node.FindChild(l).Weight == 0) {
 		if f.Descriptor.IsBatched() {
 			f.SetGroup(feed.DecodeGroupNotice(r))
 		}
-		p.SpreadCall(f, level, failure)
+		if quota > 0 {
+			p.spreadLimitedCall(f, quota, failure)
+		} else {
+			p.SpreadCall(f, level, failure)
+		}
 		p.feeds.Schedule(f.AsFeed())
 	}
 }

@@ -1,0 +1,91 @@
+package fetch
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// A threshold is right only for the watcher count that the root knows, and widens while registrations are slow. In a crowd both
+// fail, and a registration costs the routers about as much as three rounds. So a root under load calls with a quota, which the tree
+// divides among its subtrees, and keeps a feed with few watchers at the members that it needs to be fetched.
+//
+// Invariant: a call with a quota brings at most that many volunteers, whatever the weights in the tree say.
+
+const (
+	// reducedShortlistSize leaves one member for the case that the first fails.
+	reducedShortlistSize = 2
+	// limitedCallSteps is the time in which a call crosses a loaded tree, and a registration returns.
+	limitedCallSteps = 4
+	// After maxLimitedCallCount calls without a volunteer, a feed without members calls all its watchers.
+	maxLimitedCallCount = 5
+	maxCallQuota        = 1 << maxLimitedCallCount
+)
+
+// limitsCalls reports whether f's vacancies are left to the root's calls with a quota.
+func (p *Protocol) limitsCalls(f *Feed) bool { return !f.IsGroup() && p.network.IsUnderLoad() }
+
+// countVacancies returns the number of volunteers that a root under load calls for.
+func (p *Protocol) countVacancies(f *Feed) int {
+	size := election.ShortlistSize
+	if f.CountWatchers() < delivery.PopularWeight {
+		size = min(reducedShortlistSize, int(f.CountWatchers()))
+	}
+	return max(size-f.Election.Shortlist.CountAvailable(p.Now), 0)
+}
+
+// runLimitedCalls is runCalls for a root under load. Each call without a volunteer doubles the quota. It returns when to look again.
+func (p *Protocol) runLimitedCalls(f *Feed) wire.Time {
+	e, calls, vacancyCount := f.Election, f.Calls, p.countVacancies(f)
+	if vacancyCount == 0 || !p.isConfirmedRoot(f) {
+		return p.Now + driver.TickInterval
+	}
+	interval := min(limitedCallSteps*p.getStep(), maxCallInterval)
+	if e.Shortlist.CountAvailable(p.Now) > 0 {
+		interval = maxCallInterval << min(calls.limitedCallCount, 3)
+	}
+	if p.Now >= calls.limitedCallAt+interval {
+		p.hastenRootProbe()
+		p.spreadLimitedCall(f, min(vacancyCount<<calls.limitedCallCount, maxCallQuota), e.Failure)
+		calls.limitedCallAt, calls.limitedCallCount = p.Now, min(calls.limitedCallCount+1, maxLimitedCallCount)
+	}
+	return min(calls.limitedCallAt+interval, p.Now+maxCallInterval)
+}
+
+// spreadLimitedCall takes one of quota for this peer if it volunteers, and gives the others to random watchers of its subtrees.
+func (p *Protocol) spreadLimitedCall(f *Feed, quota int, failure driver.Status) {
+	children := f.Node.ListChildren()
+	quotas, weight := make([]int, len(children)), 0
+	getRoom := func(index int) int {
+		return (int(children[index].Weight) - quotas[index]) * driver.CompareBools(children[index].Link.IsUsable(), false)
+	}
+	for index := range children {
+		weight += getRoom(index)
+	}
+	isSuited := !p.network.IsBusy() && !p.Options.IsMobile && !p.AreTimersThrottled && !p.isSlowFetcher(f) && !p.network.IsIndirectLeaf()
+	if f.Membership == nil && (isSuited || weight < quota) {
+		p.answerCall(f, election.CallEveryone, f.isOverdue(p.Now) && failure == driver.StatusLive && weight == 0)
+		quota -= driver.CompareBools(f.Membership != nil, false)
+	} else if f.isOverdue(p.Now) {
+		p.renewMembership(f)
+	}
+	for ; quota > 0 && weight > 0; quota, weight = quota-1, weight-1 {
+		index := 0
+		for draw := p.DrawIndex(weight); draw >= getRoom(index); index++ {
+			draw -= getRoom(index)
+		}
+		quotas[index]++
+	}
+	for index, c := range children {
+		if quotas[index] > 0 {
+			p.network.Send(c.Link, network.Message{Kind: wire.MsgCall, Head: f.encodeCall(0, failure, quotas[index])})
+		}
+	}
+}
+
+// isCallOutdated reports whether the call in this newcomer's first update of watched predates the crowd with which it has arrived.
+func (p *Protocol) isCallOutdated(watched *Feed) bool {
+	return p.network.HasJoinedInCrowd() && watched.Notice.CheckedAt < p.network.Join.JoinedAt+callInterval && p.Now < watched.Notice.DueAt+callInterval
+}
