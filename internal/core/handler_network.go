@@ -45,8 +45,8 @@ func (h *networkHandler) CountRootedFeeds() (count int) { return h.delivery.Coun
 
 func (h *networkHandler) MayServeChildren() bool { return h.delivery.MayServeChildren() }
 
-func (h *networkHandler) HandleRootProbe(id FeedID, isClosest, isFromNeighbor bool, firstHop *network.Link) {
-	h.fetch.HandleRootProbe(id, isClosest, isFromNeighbor, firstHop)
+func (h *networkHandler) HandleRootProbe(key uint64, closest PeerID, isFromNeighbor bool, firstHop *network.Link) {
+	h.fetch.HandleRootProbe(key, closest, isFromNeighbor, firstHop)
 }
 
 func (h *networkHandler) HasUnsentBudget() bool { return h.fetch.HasUnsentBudget() }

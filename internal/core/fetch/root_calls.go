@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -130,4 +131,4 @@ func (f *Feed) EndRootRole() {
 	f.Calls = nil
 }
 
-var xAge = network.TuneTime("AGE", -1)
+var xAge = driver.TuneTime("AGE", -1)

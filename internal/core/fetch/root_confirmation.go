@@ -119,14 +119,14 @@ func (p *Protocol) hastenRootProbe() {
 }
 
 // HandleRootProbe takes in the answer to a lookup of key that avoided this peer, and left over firstHop, which may be nil.
-// closest is the router of the answer that is closest to key.
-func (p *Protocol) HandleRootProbe(key wire.FeedID, isClosest, isFromNeighbor bool, firstHop *network.Link, closest wire.PeerID) {
-	s, buckets := &p.rootProbes, uint64(p.ID)^uint64(key)
+// closest is the router closest to key, among this peer and those of the answer.
+func (p *Protocol) HandleRootProbe(key uint64, closest wire.PeerID, isFromNeighbor bool, firstHop *network.Link) {
+	s, buckets := &p.rootProbes, uint64(p.ID)^key
 	var occupied uint64
 	switch {
 	case p.Now-s.probedAt > 2*maxCallInterval:
 		return
-	case !isClosest:
+	case closest != p.ID:
 		occupied = getBucketBit(uint64(p.ID ^ closest))
 		if s.forgetBuckets(occupied); p.listNeededBuckets(buckets&^occupied)&^s.emptyTwice != 0 {
 			// The other feeds must not wait for a link to that router.

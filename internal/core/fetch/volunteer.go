@@ -73,11 +73,7 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 	if (ticket >= threshold && !p.Faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.Now {
 		return
 	}
-	if p.network.IsIndirectLeaf() {
-		// The holders have no route to this tab. It answers a later call.
-		if !watched.isBeingFetched(p.Now) {
-			p.network.RequestRouter()
-		}
+	if p.network.IsIndirectLeaf() && watched.isBeingFetched(p.Now) {
 		return
 	}
 	if f.IsGroup() {
@@ -115,6 +111,10 @@ func (p *Protocol) runRegistration(f *Feed) {
 	own := f.Membership
 	switch {
 	case p.Now < own.askAt:
+	case p.network.IsIndirectLeaf():
+		// The holders have no route to this tab before it has a router.
+		p.network.RequestRouter()
+		own.askAt = p.Now + p.getStep()/2
 	case own.askCount >= 2 && len(own.listedBy) > 0 && len(own.unlistedBy) == 0 && !f.isBeingFetched(p.Now):
 		// No second holder answers, on either of two routes. It may only be busy, so that counts only if nobody else fetches.
 		p.confirmRegistration(f)

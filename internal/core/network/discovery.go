@@ -166,11 +166,11 @@ func (p *Protocol) HandleFound(m *Routed, r *wire.Reader) {
 	}
 	switch {
 	case m.Feed != 0:
-		isClosest := !slices.ContainsFunc(peers, func(peer wire.PeerID) bool { return uint64(peer)^key < uint64(p.ID)^key })
+		closest := slices.MinFunc(append(peers, p.ID), func(a, b wire.PeerID) int { return cmp.Compare(uint64(a)^key, uint64(b)^key) })
 		// An answer from anyone but a runner-up only shows that the lookup met a gap. This peer may still lack a link to that one.
 		isRunnerUp := slices.ContainsFunc(p.Table.ListClosest(key, driver.HolderCount), func(r Router) bool { return uint64(responder)^key <= uint64(r.Peer)^key })
-		if isRunnerUp || !isClosest {
-			p.handler.HandleRootProbe(m.Feed, isClosest, slices.ContainsFunc(p.Table.ListRouters(), func(r Router) bool { return r.Peer == responder }), p.Links.GetUsable(path[min(1, len(path)-1)]))
+		if isRunnerUp || closest != p.ID {
+			p.handler.HandleRootProbe(key, closest, slices.ContainsFunc(p.Table.ListRouters(), func(r Router) bool { return r.Peer == responder }), p.Links.GetUsable(path[min(1, len(path)-1)]))
 		}
 	case prefixBits == PrefixExact && key == uint64(p.ID):
 		// An answer far from where the peer count puts the nearest routers comes from a gap.
@@ -229,7 +229,7 @@ func (p *Protocol) seekLinks() (isComplete bool) {
 	// Some of the nearest may be unreachable or gone.
 	foundBucket := overlay.GetBucket(t.foundDistance)
 	isComplete = len(t.ListRouters()) >= max(1, t.foundCount-1) &&
-		(overlay.GetBucket(p.distanceTo(t.ListRouters()[0].Peer)) >= foundBucket || p.Now-p.Table.startedAt > connectTimeout)
+		(overlay.GetBucket(p.distanceTo(t.ListRouters()[0].Peer)) >= foundBucket || p.Now-p.Table.startedAt > connectTimeout) && !p.isDialingNearRouter()
 	soughtCount := 0
 	switch {
 	case len(distances) >= overlay.NearCount && t.HasFoundSelf:
@@ -298,6 +298,15 @@ func (p *Protocol) seekLinks() (isComplete bool) {
 	}
 	// Routes go around a router that still lacks a bucket or two, so a slow link does not hold it up.
 	return isComplete && missingCount <= min(int((p.Now-p.Table.startedAt)/p.getFindTimeout()), 2)
+}
+
+// isDialingNearRouter reports whether a joining peer has yet to link to a router whose keys it will take over. Both would be their root.
+// Those routers are in its nearest bucket.
+func (p *Protocol) isDialingNearRouter() bool {
+	nearestBucket := overlay.GetBucket(p.distanceTo(p.Table.ListRouters()[0].Peer))
+	return p.Role == RoleJoining && p.Now-p.Table.startedAt < 2*connectTimeout && slices.ContainsFunc(p.Links.All, func(l *Link) bool {
+		return l.State < LinkReady && l.FillsSlot() && overlay.GetBucket(p.distanceTo(l.Peer)) >= nearestBucket
+	})
 }
 
 func (p *Protocol) seekNearRouters() {

@@ -43,8 +43,9 @@ type Handler interface {
 	CountRootedFeeds() (count int)
 	// MayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
 	MayServeChildren() bool
-	// HandleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
-	HandleRootProbe(id wire.FeedID, isClosest, isFromNeighbor bool, firstHop *Link)
+	// HandleRootProbe takes in the answer to a lookup of key that avoided this peer, and left over firstHop, which may be nil.
+	// closest is the router closest to key, among this peer and those of the answer.
+	HandleRootProbe(key uint64, closest wire.PeerID, isFromNeighbor bool, firstHop *Link)
 	// HasUnsentBudget reports whether this peer has made requests for a public provider that no neighbor has heard of.
 	HasUnsentBudget() bool
 	// EncodeBudgets writes the next budgets in rotation for the neighbor on l.
