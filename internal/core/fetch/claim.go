@@ -43,6 +43,8 @@ const (
 	claimRestored
 	// claimReady says that the member will request the next version, which is due after duration.
 	claimReady
+	// claimHandOver precedes a former root's RoundReply.
+	claimHandOver
 )
 
 type claim struct {
@@ -157,6 +159,11 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 		if isFirstHolder {
 			p.relayToMembers(f, m, body, func(wire.PeerID) bool { return true })
 			p.relayToHolders(f, m, body, nil)
+		}
+		return
+	case claimHandOver:
+		if isFirstHolder {
+			p.acceptHandOver(f, m, r)
 		}
 		return
 	case claimRegister:
@@ -278,6 +285,12 @@ type RoundReply struct {
 }
 
 func (p *Protocol) sendRound(f *Feed, to wire.Address, reply RoundReply, hasContent bool) {
+	payload, encoded := p.encodeRound(f, to, reply, hasContent)
+	p.network.SendToPeer(to, wire.MsgRound, f.ID, payload, encoded)
+}
+
+// encodeRound returns reply with this peer's state, and the round's record.
+func (p *Protocol) encodeRound(f *Feed, to wire.Address, reply RoundReply, hasContent bool) (payload, encoded []byte) {
 	e := f.Election
 	reply.HasRound = reply.HasState && reply.confirmedID == 0 && e.HasRound()
 	state, list, sentLedger := p.GetSentState(f, to)
@@ -289,7 +302,6 @@ func (p *Protocol) sendRound(f *Feed, to wire.Address, reply RoundReply, hasCont
 		list.Encode(&w)
 		sentLedger.Encode(&w, p.Now)
 	}
-	var encoded []byte
 	if reply.HasRound {
 		state.Encode(&w, p.Now)
 		encoded = f.EncodeRecord(e.Record, hasContent)
@@ -297,7 +309,7 @@ func (p *Protocol) sendRound(f *Feed, to wire.Address, reply RoundReply, hasCont
 	if e.Group != nil && reply.HasState && (reply.hasTable || !e.HasRound()) {
 		e.Group.Table.Encode(&w, p.Now)
 	}
-	p.network.SendToPeer(to, wire.MsgRound, f.ID, w.Bytes, encoded)
+	return w.Bytes, encoded
 }
 
 func decodeRoundReply(r *wire.Reader, stamp wire.Time, uncertainty time.Duration) RoundReply {

@@ -28,6 +28,7 @@ type Protocol struct {
 	caps          requestCaps
 	rejections    []credentialRejection
 	unstoredItems unstoredItems
+	rootProbes    rootProbes
 	// streamedGroups are those for which this peer has a connection.
 	streamedGroups []*Feed
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -40,10 +39,8 @@ func (p *Protocol) updateRootRole(f *Feed, isRoot bool) {
 	case !isRoot && f.Root != nil:
 		f.Holding.RequestInventory(p.Now)
 		f.EndRootRole()
-		if p.feeds.RecordIdle(); f.Election.HasRound() && !p.feeds.IsFetchedLocally(f.AsFeed()) {
-			// The new root reads the round from a peer that shows that it has one.
-			p.askHolders(f, claimRead, 0)
-		}
+		p.feeds.RecordIdle()
+		p.sendHandOver(f)
 	case isRoot && f.Root == nil:
 		p.replication.StartRoot(f.AsReplication())
 		f.Calls = &rootCalls{}
@@ -54,6 +51,26 @@ func (p *Protocol) updateRootRole(f *Feed, isRoot bool) {
 			f.Holding.RequestInventory(p.Now)
 		}
 		f.Calls.actAt = p.Now
+	}
+}
+
+// sendHandOver sends the shortlist, the round and the ledger of a former root to the new one, so that the members need not be asked or called again.
+func (p *Protocol) sendHandOver(f *Feed) {
+	e := f.Election
+	if e == nil || p.feeds.IsFetchedLocally(f.AsFeed()) || (!e.HasRound() && e.Shortlist.CountAvailable(p.Now) == 0) {
+		return
+	}
+	// The new root reads large content only if no child or replica brings it.
+	state, encoded := p.encodeRound(f, p.network.GetAddress(0), RoundReply{HasState: true, hasTable: true}, !f.IsLarge())
+	body := append(claim{kind: claimHandOver, hasRound: f.IsLarge()}.encode(), state...)
+	p.network.SendToRoot(f.AsFeed(), wire.MsgClaim, p.BuildEnvelope(f, Envelope{IsForHolder: true}, body), encoded)
+}
+
+// acceptHandOver takes in a former root's state like a holder's reply. Only a root that is new, or has no round, accepts one unasked.
+func (p *Protocol) acceptHandOver(f *Feed, m *network.Routed, r *wire.Reader) {
+	if e := f.Election; !e.HasRound() || p.Now-f.Root.StartedAt < 3*maxTransitSteps*p.getStep() {
+		e.askedAt = p.Now
+		p.HandleRound(m, r)
 	}
 }
 
@@ -99,9 +116,6 @@ func (p *Protocol) MayHaveCompetingRoot(f *Feed) bool {
 	}
 	// The neighbors of a new router are new too, and lookups end at the gaps that they share.
 	isNew := p.Now-p.network.Roles.ChangedAt < network.EstablishedAge
-	if xAge >= 0 {
-		return p.network.IsNeighborhoodGrowing() && (p.Now-p.network.Roles.ChangedAt < xAge || isDialingCloser || p.network.LacksRouteTo(key) || len(routers) < overlay.NearCount)
-	}
 	return p.network.IsNeighborhoodGrowing() && (isNew || isDialingCloser || p.network.LacksRouteTo(key) || overlay.GetBucket(uint64(p.ID)^key) < overlay.GetBucket(p.network.Table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
 }
 
@@ -130,5 +144,3 @@ func (f *Feed) EndRootRole() {
 	f.EndRoot()
 	f.Calls = nil
 }
-
-var xAge = driver.TuneTime("AGE", -1)

@@ -1,10 +1,16 @@
 package network
 
-import "github.com/fetchmesh/fetchmesh/internal/core/wire"
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
 
 const (
 	// busyUplinkLoad is the GetUplinkLoad from which a peer declines work that can wait. Bursts of updates need the rest.
 	busyUplinkLoad = 0.4
+	// busyHoldTime keeps a peer under load between the bursts of a surge.
+	busyHoldTime = 10 * time.Second
 	// The driver sends about driverPacketBytes with each packet, and driverHandshakeBytes for each connection.
 	driverPacketBytes    = 90
 	driverHandshakeBytes = 2500
@@ -17,11 +23,17 @@ type uplinkMeter struct {
 	tickAt    wire.Time
 	// bytesPerSecond is the mean until tickAt, in which each tick has half the weight of the next.
 	bytesPerSecond float64
+	// peakBytesPerSecond is the highest bytesPerSecond since peakAt, which is at most busyHoldTime ago.
+	peakBytesPerSecond float64
+	peakAt             wire.Time
 }
 
 func (m *uplinkMeter) tick(now wire.Time) {
 	if elapsed := now - m.tickAt; elapsed > 0 {
 		m.bytesPerSecond += (float64(m.sentBytes)/elapsed.Seconds() - m.bytesPerSecond) / 2
+	}
+	if m.bytesPerSecond >= m.peakBytesPerSecond || now-m.peakAt > busyHoldTime {
+		m.peakBytesPerSecond, m.peakAt = m.bytesPerSecond, now
 	}
 	m.sentBytes, m.tickAt = 0, now
 }
@@ -34,3 +46,12 @@ func (p *Protocol) GetUplinkLoad() float64 {
 
 // IsBusy reports whether the uplink is so full that more work would delay updates.
 func (p *Protocol) IsBusy() bool { return p.GetUplinkLoad() > busyUplinkLoad || p.IsCongested() }
+
+// IsUnderLoad reports whether the uplink is busy or has been at a recent tick, or the neighborhood is adding routers fast.
+func (p *Protocol) IsUnderLoad() bool {
+	isGrowing := p.IsNeighborhoodGrowing() || (p.Role != RoleRouter && p.areNeighborsGrowing())
+	return p.IsBusy() || p.uplinkMeter.peakBytesPerSecond > busyUplinkLoad*p.Transport.GetUplinkRate() || (isGrowing && len(p.Table.ListRouters()) > 0)
+}
+
+// HasJoinedInCrowd reports whether this peer is one of many that have just arrived together.
+func (p *Protocol) HasJoinedInCrowd() bool { return p.isNewcomer() && p.isInCrowd() }
