@@ -115,8 +115,7 @@ func (p *Protocol) MayHaveCompetingRoot(f *Feed) bool {
 		return true
 	}
 	// The neighbors of a new router are new too, and lookups end at the gaps that they share.
-	isNew := p.Now-p.network.Roles.ChangedAt < network.EstablishedAge
-	return p.network.IsNeighborhoodGrowing() && (isNew || isDialingCloser || p.network.LacksRouteTo(key) || overlay.GetBucket(uint64(p.ID)^key) < overlay.GetBucket(p.network.Table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
+	return p.network.IsNeighborhoodGrowing() && (isDialingCloser || p.network.LacksRouteTo(key) || len(routers) < overlay.NearCount)
 }
 
 // runRootTimer sends a root's due probes and calls for volunteers.
