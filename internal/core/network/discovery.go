@@ -305,7 +305,7 @@ func (p *Protocol) seekLinks() (isComplete bool) {
 func (p *Protocol) isDialingNearRouter() bool {
 	nearestBucket := overlay.GetBucket(p.distanceTo(p.Table.ListRouters()[0].Peer))
 	return p.Role == RoleJoining && p.Now-p.Table.startedAt < 2*connectTimeout && slices.ContainsFunc(p.Links.All, func(l *Link) bool {
-		return l.State < LinkReady && l.FillsSlot() && overlay.GetBucket(p.distanceTo(l.Peer)) >= nearestBucket
+		return l.State < LinkReady && l.FillsSlot() && !l.isFromTracker && overlay.GetBucket(p.distanceTo(l.Peer)) >= nearestBucket
 	})
 }
 
