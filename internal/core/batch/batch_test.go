@@ -182,6 +182,10 @@ func TestNoVersionExceedsItsLimit(t *testing.T) {
 		m.share = share
 		m.run(15*time.Minute, func() bool { return hasCrashes && random.IntN(5) == 0 })
 		limit := int(ledger.MaxRequestsPerVersion * share)
+		if limit < ledger.MaxRequestsPerVersion/2 {
+			// The ledger gives a small side the request that rounding the limits of all sides down leaves over.
+			limit++
+		}
 		if count := m.countMaxRequests(); count > limit {
 			t.Errorf("seed %d: a version was returned %d times, expected at most %d at share %v", seed, count, limit, share)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // No answer shows the pause before the failures, which with the first answer after them leave fewer than two requests.
@@ -47,17 +46,15 @@ func TestTimedFeedResumesSoonAfterAStallAndAShortOutage(t *testing.T) {
 
 func TestAnswersOfATimedFeedBeforeAShortOutageCountWithItsFailures(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K15 (short outage)", versionLimitFailure, func(t *testing.T) {
-		for seed := range uint64(4) {
-			for _, delay := range []time.Duration{5 * time.Second, 6 * time.Second, 8 * time.Second} {
-				n := coretest.NewSeededNetwork(t, seed, 3)
-				s := coretest.NewStoppableSource(n, countedContracts["declared"], 4*time.Second)
-				n.SubscribeAll(s.Descriptor)
-				n.Run(time.Minute)
-				outageInPause{delay, 12 * time.Second, false}.start(s)
-				n.Run(9 * time.Minute)
-				checkVersionLimit(s, t)
-			}
+	for seed := range uint64(4) {
+		for _, delay := range []time.Duration{5 * time.Second, 6 * time.Second, 8 * time.Second} {
+			n := coretest.NewSeededNetwork(t, seed, 3)
+			s := coretest.NewStoppableSource(n, countedContracts["declared"], 4*time.Second)
+			n.SubscribeAll(s.Descriptor)
+			n.Run(time.Minute)
+			outageInPause{delay, 12 * time.Second, false}.start(s)
+			n.Run(9 * time.Minute)
+			checkVersionLimit(s, t)
 		}
-	})
+	}
 }

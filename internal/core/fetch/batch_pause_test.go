@@ -70,7 +70,7 @@ func TestCrashOfAnIdlePeerDoesNotLengthenAShortPauseOfABatch(t *testing.T) {
 
 func TestCrashOfAnIdlePeerDoesNotLengthenALongerPauseOfABatch(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "load-5", "after the pause", func(t *testing.T) { checkPauseAfterCrash(t, 130*time.Second) })
+	checkPauseAfterCrash(t, 130*time.Second)
 }
 
 // checkPauseAfterCrash starts the pause 4 s after the crash. The delay after it may exceed that of a run without the crash only by two slots,

@@ -209,6 +209,7 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 			if c.requestID != 0 {
 				// The resignation can overtake the announcement of the request that it abandons.
 				p.recordClaimedRequest(f, sender, &c, m.Stamp)
+				e.observationIDs.add(c.requestID)
 			}
 			e.Shortlist.Remove(sender, m.Stamp, p.Now)
 		}
@@ -243,11 +244,7 @@ func (p *Protocol) recordClaimedRequest(f *Feed, fetcher wire.PeerID, c *claim, 
 		e.lastPoll = announcedPoll{fetcher, c.requestID, announcedAt - c.elapsed, deadline}
 	}
 	if !e.isAnnouncedBy(fetcher, c.requestID) {
-		e.announcedIDs.add(c.requestID ^ uint32(fetcher))
-		e.Ledger.AddRequest(c.requestID, announcedAt-c.elapsed, c.share)
-		if e.Group != nil {
-			e.Group.Table.AddRequest(c.requestID, c.tags, announcedAt-c.elapsed, c.share)
-		}
+		p.countAnnouncedRequest(f, fetcher, c, announcedAt-c.elapsed)
 		if fetcher != p.ID {
 			p.steps.AddSample(p.Now-announcedAt, p.network.Transport.GetTypicalRoundTrip())
 		}

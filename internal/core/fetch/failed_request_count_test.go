@@ -43,7 +43,7 @@ func TestFailuresOfAShortOutageCountTowardAStoppedVersion(t *testing.T) {
 
 func TestFailuresOfALongOutageCountTowardAStoppedVersion(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K15", versionLimitFailure, func(t *testing.T) { checkCountAfterOutage(t, ledger.MaxRequestsPerVersion) })
+	checkCountAfterOutage(t, ledger.MaxRequestsPerVersion)
 }
 
 // bill-4. The provider fails and publishes nothing for outageDuration, and serves its last version for another 6 s.

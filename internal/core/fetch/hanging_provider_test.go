@@ -8,7 +8,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // checkLongPollAfterHang requires a new version within maxDelay after the provider of a long poll without intervals has answered nothing for hangDuration.
@@ -42,7 +41,7 @@ func TestLongPollWithoutIntervalsResumesAfterItsProviderHangs(t *testing.T) {
 // Each silent poll may be one of a stopped feed, which has 8 requests in 10 minutes.
 func TestLongPollWithoutIntervalsResumesPromptlyAfterALongHang(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "bill-5", "the long poll resumed", func(t *testing.T) { checkLongPollAfterHang(t, 5*time.Minute, 32*time.Second) })
+	checkLongPollAfterHang(t, 5*time.Minute, 32*time.Second)
 }
 
 // unresponsiveHost answers no request that starts before recoveredAt.

@@ -44,14 +44,11 @@ func TestRequestsOfASideThatNeverReturnsCountTowardTheirVersion(t *testing.T) {
 	}
 }
 
-// The remaining side has the same inputs as after a crash of the other.
 func TestRequestsOfASideThatLeavesAfterAShortSplitCountTowardTheirVersion(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K14", versionLimitFailure, func(t *testing.T) {
-		for seed := range uint64(4) {
-			checkCountAfterSideLeaves(t, seed, 6, countedContracts["declared"], 0, 10*time.Second)
-		}
-	})
+	for seed := range uint64(4) {
+		checkCountAfterSideLeaves(t, seed, 6, countedContracts["declared"], 0, 10*time.Second)
+	}
 }
 
 func TestLedgersThatMergeAfterASplitAreNotChargedForUnseenRequests(t *testing.T) {

@@ -130,10 +130,6 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	timing := p.getTiming(f)
 	rankedAttemptAt := e.Shortlist.GetAttemptTime(p.ID, timing)
 	attemptAt := max(rankedAttemptAt, own.notBefore)
-	if e.Failure != driver.StatusLive && !f.IsGroup() && f.cooldown.failedAt > e.Ledger.GetLastAnswerTime() && len(e.Shortlist.ListMembers()) > 1 {
-		// A version has few retries, and only that of another device shows whether this one is the cause.
-		attemptAt = max(attemptAt, rankedAttemptAt+election.ShortlistSize*timing.Step)
-	}
 	if !own.isFetchingLocally && !e.Shortlist.IsRanked(p.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))

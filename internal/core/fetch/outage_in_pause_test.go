@@ -8,23 +8,20 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-// The polls before the hang use three requests, and the unanswered ones stop counting because no answer has shown the pause.
+// The polls before the hang use three requests, and no answer has shown the pause.
 func TestBlindFeedKeepsItsLimitIfAHangStartsEarlyInItsPause(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "final-6 (limit)", versionLimitFailure, func(t *testing.T) {
-		for seed := uint64(0); seed < 8 && !t.Failed(); seed++ {
-			n := coretest.NewSeededNetwork(t, seed, 3)
-			s := coretest.NewStoppableSource(n, countedContracts["blind"], 4*time.Second)
-			n.SubscribeAll(s.Descriptor)
-			n.Run(time.Minute)
-			outageInPause{10 * time.Second, 40 * time.Second, true}.start(s)
-			n.Run(11 * time.Minute)
-			checkVersionLimit(s, t)
-		}
-	})
+	for seed := uint64(0); seed < 8 && !t.Failed(); seed++ {
+		n := coretest.NewSeededNetwork(t, seed, 3)
+		s := coretest.NewStoppableSource(n, countedContracts["blind"], 4*time.Second)
+		n.SubscribeAll(s.Descriptor)
+		n.Run(time.Minute)
+		outageInPause{10 * time.Second, 40 * time.Second, true}.start(s)
+		n.Run(11 * time.Minute)
+		checkVersionLimit(s, t)
+	}
 }
 
 // checkGapsAfterRecovery runs outage during the pause of one of a provider's two feeds.
@@ -59,7 +56,5 @@ func TestPausedFeedIsRequestedEveryFiveMinutesAfterItsProviderRecovers(t *testin
 // The seventh request fails, and the recovery of the provider's other feed prompts the last request of the paused version.
 func TestPausedFeedIsRequestedEveryFiveMinutesAfterItsSeventhRequestFails(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "final-6 (recovery)", "no request was made for", func(t *testing.T) {
-		checkGapsAfterRecovery(t, outageInPause{140 * time.Second, 100 * time.Second, false})
-	})
+	checkGapsAfterRecovery(t, outageInPause{140 * time.Second, 100 * time.Second, false})
 }

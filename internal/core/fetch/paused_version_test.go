@@ -141,15 +141,12 @@ func TestFeedResumesSoonAfterALongerPauseThatFollowsAnOutage(t *testing.T) {
 	knownbug.ExpectFailure(t, "final-5", "does not show version", func(t *testing.T) { checkPauseAfterOutage(t, 45*time.Second) })
 }
 
-// Until an answer shows the pause, the requests are those for a provider that hangs and publishes.
 func TestFeedThatStopsDuringALongHangIsRequestedEveryFiveMinutes(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "final-6", "no request was made for", func(t *testing.T) {
-		s := startWatchedSource(t, newFastDeclaredSource)
-		recoveredAt := outageInPause{duration: 90 * time.Second, isHang: true}.start(s)
-		s.Network.Run(11 * time.Minute)
-		checkRequestGaps(s, t, recoveredAt)
-	})
+	s := startWatchedSource(t, newFastDeclaredSource)
+	recoveredAt := outageInPause{duration: 90 * time.Second, isHang: true}.start(s)
+	s.Network.Run(11 * time.Minute)
+	checkRequestGaps(s, t, recoveredAt)
 }
 
 // K19.

@@ -14,38 +14,36 @@ import (
 // rejoin-4. Half of the answers lag by 9 s from 10 s before a split of 5 and 2 tabs until its end.
 func TestBatchContinuesAfterLaggingAnswersDuringASplit(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "rejoin-4", "are over 3 versions behind", func(t *testing.T) {
-		const lag, lagStart, splitStart, splitEnd = 9 * time.Second, 40 * time.Second, 50 * time.Second, 80 * time.Second
-		for seed := uint64(0); seed < 100 && !t.Failed(); seed++ {
-			n := coretest.NewSeededNetwork(t, seed, 7)
-			s := newBatchedSource(n, countedContracts["declared"], 5)
-			s.hasClock = true
-			n.RespondToBatch = func(items []driver.FetchItem) driver.FetchResult {
-				result := s.buildResponse(items)
-				result.Date = coretest.Epoch + n.Now.Truncate(time.Second).Milliseconds()
-				for index := range result.Items {
-					item, dataAt, period := &result.Items[index], n.Now-lag, s.feeds[0].Period
-					if n.Now > lagStart && n.Now < splitEnd && n.Random.Float64() < 0.5 {
-						item.Version = uint64(dataAt/period) + 1
-						item.Content, item.AsOf = fmt.Append(nil, item.Version), coretest.Epoch+dataAt.Milliseconds()
-						item.PublishedAt = coretest.Epoch + int64(item.Version-1)*period.Milliseconds()
-					}
+	const lag, lagStart, splitStart, splitEnd = 9 * time.Second, 40 * time.Second, 50 * time.Second, 80 * time.Second
+	for seed := uint64(0); seed < 100 && !t.Failed(); seed++ {
+		n := coretest.NewSeededNetwork(t, seed, 7)
+		s := newBatchedSource(n, countedContracts["declared"], 5)
+		s.hasClock = true
+		n.RespondToBatch = func(items []driver.FetchItem) driver.FetchResult {
+			result := s.buildResponse(items)
+			result.Date = coretest.Epoch + n.Now.Truncate(time.Second).Milliseconds()
+			for index := range result.Items {
+				item, dataAt, period := &result.Items[index], n.Now-lag, s.feeds[0].Period
+				if n.Now > lagStart && n.Now < splitEnd && n.Random.Float64() < 0.5 {
+					item.Version = uint64(dataAt/period) + 1
+					item.Content, item.AsOf = fmt.Append(nil, item.Version), coretest.Epoch+dataAt.Milliseconds()
+					item.PublishedAt = coretest.Epoch + int64(item.Version-1)*period.Milliseconds()
 				}
-				return result
 			}
-			for _, index := range []int{0, 1, 6} {
-				s.subscribeFeeds(n.Tabs[index], s.feeds)
-			}
-			n.Run(splitStart - n.Now)
-			n.IsCut = func(from, to *coretest.Tab) bool { return (from.Index < 5) != (to.Index < 5) }
-			n.Run(splitEnd - n.Now)
-			n.IsCut = nil
-			n.Run(150 * time.Second)
-			if count := countOutdatedFeeds(n.Tabs[0], s.feeds, 3); count > 0 {
-				t.Errorf("seed %d: %d feeds are over 3 versions behind, expected 0", seed, count)
-			}
+			return result
 		}
-	})
+		for _, index := range []int{0, 1, 6} {
+			s.subscribeFeeds(n.Tabs[index], s.feeds)
+		}
+		n.Run(splitStart - n.Now)
+		n.IsCut = func(from, to *coretest.Tab) bool { return (from.Index < 5) != (to.Index < 5) }
+		n.Run(splitEnd - n.Now)
+		n.IsCut = nil
+		n.Run(150 * time.Second)
+		if count := countOutdatedFeeds(n.Tabs[0], s.feeds, 3); count > 0 {
+			t.Errorf("seed %d: %d feeds are over 3 versions behind, expected 0", seed, count)
+		}
+	}
 }
 
 // rejoin-5. The first tab that founds a mesh after the pause claims the share, whichever side it is on.

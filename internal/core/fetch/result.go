@@ -224,7 +224,8 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 	if f == nil || r.HasFailed || (!received.Ledger.HasRequest(received.RequestID) && !f.Election.isAnnouncedBy(m.Origin.Peer, received.RequestID)) {
 		return
 	}
-	if len(m.Record) > 0 {
+	// An accepted response has a record, so a result that lacks it is invalid too.
+	if len(m.Record) > 0 || (!f.IsGroup() && !received.hasFailed() && received.verdict.IsAccepted()) {
 		if received.Round.Record = p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); received.Round.Record == nil {
 			if e := f.Election; e.isAnnouncedBy(m.Origin.Peer, received.RequestID) {
 				// Left open, the request would count as a lost one toward the version that its fetcher has probably passed.

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -60,4 +61,20 @@ func (p *Protocol) awaitConfirmation(f *Feed) wire.Time {
 func (p *Protocol) mayFollowUnseenRequests(f *Feed, attemptAt wire.Time) bool {
 	e := f.Election
 	return !f.IsGroup() && e.holderStateAt < attemptAt-p.getStep()/2 && e.Shortlist.CountSilentAhead(p.ID) >= max(p.countRemainingRequests(f), 1)
+}
+
+// countAnnouncedRequest enters the first announcement of a request in f's ledger, and in those of the feeds that it names.
+//
+// An honest fetcher sends the result of one request before it announces the next. One that withholds
+// its results could use up a version's limit, so only the first of its requests counts until it sends one.
+func (p *Protocol) countAnnouncedRequest(f *Feed, fetcher wire.PeerID, c *claim, sentAt wire.Time) {
+	e := f.Election
+	isWithholding := fetcher != p.ID && e.Ledger.HasPendingRequest(func(id uint32) bool { return e.isAnnouncedBy(fetcher, id) && !e.observationIDs.contains(id) })
+	e.announcedIDs.add(c.requestID ^ uint32(fetcher))
+	switch e.Ledger.AddRequest(c.requestID, sentAt, c.share); {
+	case isWithholding && e.Group == nil:
+		e.Ledger.Settle(c.requestID, sentAt, ledger.Answer{Kind: ledger.AnswerExempt})
+	case !isWithholding && e.Group != nil:
+		e.Group.Table.AddRequest(c.requestID, c.tags, sentAt, c.share)
+	}
 }

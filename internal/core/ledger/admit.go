@@ -119,6 +119,10 @@ func (l *Ledger) applyVersionRules(q *Query, d *Decision) {
 	if q.HasNoPlan && l.sampleCount > 0 {
 		d.Postpone(l.getRestartTime(q.Now, q.Contract), ReasonRestart)
 	}
+	if ComputeVersionLimit(share) == 2 && l.sampleCount > 0 {
+		// Only a duplicate can then be that close to the request that found the version.
+		d.Postpone(l.foundAt+getDuplicateDelay(q.Contract), ReasonReserved)
+	}
 	if limit := t.getLimit(share); q.Kind == KindRequired && limit > 2 && t.countRemaining(share) <= (limit+1)/4 && l.sampleCount > 0 {
 		// The last requests of a version wait until it is overdue, or early ones could stop the feed for 10 minutes.
 		d.Postpone(l.foundAt+min(q.Contract.GetLongestInterval(), Window), ReasonReserved)
@@ -129,5 +133,5 @@ func (l *Ledger) applyVersionRules(q *Query, d *Decision) {
 func (l *Ledger) IsNearLimit(q Query) bool {
 	t := l.countScarcest(q.Now, q.Contract, q.Share)
 	// On a side of a split, a version's second request is exempt, because it is expected to find the next one.
-	return t.countRemaining(1) <= 2 || (t.countRemaining(q.Share) <= 1 && t.count >= 2) || l.findRun().count > hedgedCount || (q.HasNoPlan && t.count >= restartedCount)
+	return t.countRemaining(1) <= 2 || (t.countRemaining(q.Share) <= 1 && t.count >= 2) || l.findRun().count >= hedgedCount || (q.HasNoPlan && t.count >= restartedCount)
 }

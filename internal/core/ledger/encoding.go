@@ -84,7 +84,7 @@ func (l *Ledger) DecodeItem(r *wire.Reader, stamp wire.Time) {
 }
 
 func (l *Ledger) encodeRequests(w *wire.Writer, stamp wire.Time) {
-	w.PutFlags(l.hasResumedRequest, l.hasMergedSides, l.lacksHistory, l.extraRequestsPaidAt != 0, l.splitCost != 0)
+	w.PutFlags(l.hasResumedRequest, l.hasMergedSides, l.lacksHistory, l.extraRequestsPaidAt != 0, l.splitAt != 0)
 	w.PutRaw([]byte{byte(l.recentCount), byte(l.previousCount), byte(l.sampleCount), byte(l.requestCount)})
 	for _, duration := range [...]time.Duration{stamp - l.foundAt, l.foundAt - l.publishedAfter, stamp - l.removedAt, l.meanInterval} {
 		w.PutDuration(duration)
@@ -96,9 +96,8 @@ func (l *Ledger) encodeRequests(w *wire.Writer, stamp wire.Time) {
 	if l.extraRequestsPaidAt != 0 {
 		w.PutDuration(l.extraRequestsPaidAt - stamp)
 	}
-	if l.splitCost != 0 {
+	if l.splitAt != 0 {
 		w.PutDuration(stamp - l.splitAt)
-		w.PutUvarint(uint64(l.splitCost))
 	}
 }
 
@@ -118,6 +117,6 @@ func (l *Ledger) decodeRequests(r *wire.Reader, stamp wire.Time) {
 		l.extraRequestsPaidAt = stamp + min(r.GetDuration(), maxExtraRequestDelay)
 	}
 	if hasSplit {
-		l.splitAt, l.splitCost = getPastTime(r, stamp), cost(r.GetCount(int(maxRequestCost)))
+		l.splitAt = getPastTime(r, stamp)
 	}
 }

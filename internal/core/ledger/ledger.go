@@ -25,10 +25,8 @@ const (
 	maxIntervalSamples  = 32
 	// maxIntervalFactor times the mean bounds a sample, so that a pause does not slow the requests after it.
 	maxIntervalFactor = 8
-	// A ledger whose last answer is at most maxFollowingGap old has followed its feed.
-	maxFollowingGap = 20 * time.Second
-	maxRecentCount  = 100
-	maxUpdateCount  = 1 << 12
+	maxRecentCount    = 100
+	maxUpdateCount    = 1 << 12
 )
 
 // Ledger counts one feed's requests and updates. The zero value is that of a new feed.
@@ -41,9 +39,8 @@ type Ledger struct {
 	publishedAfter wire.Time
 	// foundAt is when version was found, or the first request was made.
 	foundAt wire.Time
-	// splitAt is when a request for version was last due in a split, and splitCost what it would have cost, or zero.
-	splitAt   wire.Time
-	splitCost cost
+	// splitAt is when a request for version was last due in a split, or zero.
+	splitAt wire.Time
 	// hasMergedSides means that requests are from more than one side of a split.
 	hasMergedSides bool
 	// lacksHistory means that a side of a split has found version long after it stopped, without knowing the requests from before the split.
@@ -146,7 +143,7 @@ func (l *Ledger) isInWindow(at wire.Time) bool {
 // RecordShare takes in that a request is due on a side with share. The other sides may make theirs even if this one cannot.
 func (l *Ledger) RecordShare(now wire.Time, share float64) {
 	if computeCost(share) > requestCost && !l.IsEmpty() {
-		l.splitCost, l.splitAt = computeCost(share), now
+		l.splitAt = now
 	}
 }
 
@@ -169,7 +166,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 		l.addRequest(request{at: at, id: id, cost: requestCost}, isCharged)
 	}
 	r := l.findRequest(id)
-	if !r.isPending() && !isNew {
+	if !r.isPending() && !isNew && (r.state != stateExempt || l.version == 0) {
 		return
 	}
 	r.at, r.state, r.version = at, answer.getState(), answer.Version
@@ -242,14 +239,14 @@ func (l *Ledger) replaceVersion(id uint32, at wire.Time, answer *Answer) {
 	}
 	// No request before the last answer with the previous version has returned this one.
 	l.version, l.publishedAfter = answer.Version, min(max(answer.PublishedAfter, min(answeredAt, at)), l.endStall(id, at))
-	l.lacksHistory = answer.HasStopped && l.HasRequest(id) && l.findRequest(id).cost > minSplitCost && at-answeredAt > maxFollowingGap
+	l.lacksHistory = answer.HasStopped && l.HasRequest(id) && l.findRequest(id).cost > minSplitCost && at-answeredAt >= requestLifetime
 	l.removeRequests(func(r request) bool {
 		if r.isUnanswered() {
 			return !l.isCountedToward(l.version, &r)
 		}
 		return r.id != id && (r.version != l.version || l.version == 0)
 	})
-	l.recentCount, l.splitCost, l.hasMergedSides, l.isResumed, l.hasResumedRequest = 0, 0, false, false, false
+	l.recentCount, l.splitAt, l.hasMergedSides, l.isResumed, l.hasResumedRequest = 0, 0, false, false, false
 	for index := range l.listRequests() {
 		r := &l.requests[index]
 		if r.state == stateHeld || r.state == stateSlow {

@@ -2,13 +2,18 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// majorityShare is one that no two sides have, although shares are estimates.
-const majorityShare = 0.55
+const (
+	// majorityShare is one that no two sides have, although shares are estimates.
+	majorityShare = 0.55
+	// maxDuplicateDelay is how much later than the first a second member's request for one round can start.
+	maxDuplicateDelay = 2 * time.Second
+)
 
 // ComputeVersionLimit returns the number of requests that a side with share may make for a version that no other side shares requests of.
 func ComputeVersionLimit(share float64) int { return int(MaxRequestsPerVersion * min(share, 1)) }
@@ -66,23 +71,16 @@ func (l *Ledger) countLagging(now wire.Time) tally {
 }
 
 // countUnseen returns what the other sides of a split may have made for the current version, because they can leave with their ledgers.
-// That is all that their shares allow, if the version is overdue or its requests fail. A healthy one takes about one request on each side.
-// A share under 1 stands for a split that still lasts.
+// That is all that their shares allow, if the version is overdue or its requests have failed in the split. A healthy one takes
+// about one request on each side. A share under 1 stands for a split that still lasts.
 func (l *Ledger) countUnseen(now wire.Time, share float64, isOverdue bool) int {
-	splitAt, splitCost, sideCount := wire.Never, requestCost, 0
+	splitAt, splitCost, failedCount := wire.Never, computeCost(share), 0
 	for _, r := range l.listRequests() {
-		if r.isFromSplit() && l.isCountedToward(l.version, &r) && now-r.at < requestLifetime {
-			splitAt, splitCost, sideCount = min(splitAt, r.at), max(splitCost, r.cost), sideCount+1
+		if r.isFromSplit() && l.isCountedToward(l.version, &r) && now-r.at < requestLifetime && !l.hasMergedSides {
+			if splitAt, splitCost = min(splitAt, r.at), max(splitCost, r.cost); r.state == stateFailed || r.state == stateSlow {
+				failedCount++
+			}
 		}
-	}
-	if sideCount == 0 && l.splitCost != 0 && now-l.splitAt < requestLifetime {
-		splitAt, splitCost = l.splitAt, l.splitCost
-	}
-	if l.hasMergedSides {
-		splitAt, splitCost = wire.Never, requestCost
-	}
-	if splitCost = max(splitCost, computeCost(share)); splitCost == requestCost {
-		return 0
 	}
 	restCount := MaxRequestsPerVersion
 	for _, r := range l.listRequests() {
@@ -90,16 +88,15 @@ func (l *Ledger) countUnseen(now wire.Time, share float64, isOverdue bool) int {
 			restCount--
 		}
 	}
-	if l.lacksHistory && !l.hasMergedSides && restCount == MaxRequestsPerVersion && now-l.foundAt < requestLifetime {
+	allowedCount := max(restCount, 0) * int(splitCost-requestCost) / int(splitCost)
+	switch {
+	case l.lacksHistory && splitAt != wire.Never && restCount == MaxRequestsPerVersion:
 		// The other sides count on this one knowing the common requests, which may be all the rest.
 		return MaxRequestsPerVersion - 1
-	}
-	allowedCount := restCount * int(splitCost-requestCost) / int(splitCost)
-	if isOverdue {
-		// However small the other side is, it can make a request before it has noticed the split.
+	case isOverdue && (splitCost > requestCost || (l.splitAt != 0 && now-l.splitAt < requestLifetime && !l.hasMergedSides)):
+		// However small another side is, it can make a request before it has noticed the split.
 		return max(allowedCount, 1)
-	}
-	if found := l.findRun(); sideCount > 0 && found.isProviderAtFault && found.count >= hedgedCount {
+	case failedCount >= hedgedCount:
 		return allowedCount
 	}
 	return 0
@@ -124,10 +121,26 @@ func (t tally) countRemaining(share float64) int { return t.getLimit(share) - t.
 
 func (l *Ledger) countCurrent(now wire.Time, contract *record.Contract, share float64) tally {
 	t := l.countVersion(l.version, now)
-	if t.count > t.commonCount || (t.count > 0 && (share < 1 || l.splitCost != 0)) {
+	if t.count > t.commonCount || (t.count > 0 && (share < 1 || l.splitAt != 0)) {
 		t.unseenCount = l.countUnseen(now, share, l.hasOverdueAnswer(contract))
 	}
+	if t.count == 2 && ComputeVersionLimit(share) == 2 && l.hasDuplicate(contract) {
+		// Two members that start together would stop the feed on this side until the split ends. If the feed stops
+		// at just that version, the excess is the request that rounding the limits of two sides down leaves over.
+		t.count--
+	}
 	return t
+}
+
+func getDuplicateDelay(contract *record.Contract) time.Duration {
+	return min(contract.GetLongestInterval()/2, maxDuplicateDelay)
+}
+
+// hasDuplicate reports whether all requests for the current version were made together with the one that found it.
+func (l *Ledger) hasDuplicate(contract *record.Contract) bool {
+	return !slices.ContainsFunc(l.listRequests(), func(r request) bool {
+		return l.isCountedToward(l.version, &r) && (r.at-l.foundAt).Abs() >= getDuplicateDelay(contract)-timeTolerance
+	})
 }
 
 // countScarcest returns the tally with the fewest remaining requests among the versions that

@@ -60,8 +60,8 @@ func (l *Ledger) AdoptPublishBound(other *Ledger) {
 func (l *Ledger) MergeRequests(other *Ledger, now wire.Time) (hasAdded bool) {
 	if other.version == l.version {
 		l.hasMergedSides = l.hasMergedSides || other.hasMergedSides || (l.hasSplitRequestBesides(other) && other.hasSplitRequestBesides(l))
-		if other.splitCost != 0 && (l.splitCost == 0 || other.splitAt > l.splitAt) {
-			l.splitAt, l.splitCost = min(other.splitAt, now), other.splitCost
+		if other.splitAt != 0 && (l.splitAt == 0 || other.splitAt > l.splitAt) {
+			l.splitAt = min(other.splitAt, now)
 		}
 		l.previousCount = max(l.previousCount, other.previousCount)
 		l.isResumed, l.hasResumedRequest = l.isResumed && !other.hasResumedRequest, l.hasResumedRequest || other.hasResumedRequest
@@ -83,7 +83,8 @@ func (l *Ledger) MergeRequests(other *Ledger, now wire.Time) (hasAdded bool) {
 func (l *Ledger) mergeRequest(r request) bool {
 	if own := l.findRequest(r.id); own != nil {
 		// No report takes a request out of the count: only its own result does, through Settle. A sample earns its credit there too.
-		if own.isPending() && r.state > own.state && (r.isUnanswered() || (r.version == l.version && l.version != 0)) {
+		isAnswer := r.hasAnswer() && r.version == l.version && l.version != 0
+		if (own.isPending() && r.state > own.state && (r.isUnanswered() || isAnswer)) || (own.state == stateExempt && isAnswer) {
 			own.at, own.state, own.version = r.at, r.state, r.version
 		} else if own.state == stateSlow && r.state == stateSlow && r.at > own.at+time.Second {
 			own.at = r.at
@@ -113,4 +114,9 @@ func (l *Ledger) hasSplitRequestBesides(other *Ledger) bool {
 // HasRequestBesides reports whether l counts a request toward its version that other does not list.
 func (l *Ledger) HasRequestBesides(other *Ledger) bool {
 	return slices.ContainsFunc(l.listRequests(), func(r request) bool { return l.isCountedToward(l.version, &r) && !other.HasRequest(r.id) })
+}
+
+// HasPendingRequest reports whether a request for which isSelected is true has no result.
+func (l *Ledger) HasPendingRequest(isSelected func(id uint32) bool) bool {
+	return slices.ContainsFunc(l.listRequests(), func(r request) bool { return r.isPending() && isSelected(r.id) })
 }

@@ -87,7 +87,8 @@ func TestRestoredVersionsAreServedButNeverDisplayed(t *testing.T) {
 		}
 	}
 	n.Respond = n.BuildResponse
-	n.Run(30 * time.Second)
+	// The failed requests count toward the limit of the version, which spaces the next one.
+	n.Run(time.Minute)
 	n.RequireLive(n.ListRunning(), descriptor)
 }
 
