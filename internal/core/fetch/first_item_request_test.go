@@ -59,7 +59,8 @@ func TestFirstRequestOfAFeedInAGroupInDeficitKeepsTheInvariants(t *testing.T) {
 	t.Parallel()
 	s := newSourceWithDeficit(t, 6, 6)
 	n := s.network
-	s.subscribeFeeds(n.Tabs[0], s.feeds[5:])
+	// The request may leave during the subscription, so that must be within the count.
+	n.After(coretest.Latency/2, func() { s.subscribeFeeds(n.Tabs[0], s.feeds[5:]) })
 	if count := countRequestsInDeficit(n, driver.FreshnessBound); count != 1 {
 		t.Errorf("%d requests passed the group's ledger, expected the new feed's first one", count)
 	}
