@@ -39,12 +39,15 @@ type streamState struct {
 	lastID uint32
 	// queriedExpiry is the expiry after which this member has asked whether there is a holder that does not list it.
 	queriedExpiry, preparedAt wire.Time
+	// refusedUntil is when the steps start after the ledger has refused a connection.
+	refusedUntil wire.Time
 }
 
 type ownStream struct {
 	*streaming.Connection
-	id       driver.RequestID
-	ledgerID uint32
+	id driver.RequestID
+	// rivalID is the ledger's id of the last connection that another member has opened beside this one.
+	ledgerID, rivalID uint32
 	// gap is the time without any connection that preceded this one.
 	gap time.Duration
 	// termEnd is when to hand over, and retryAt the earliest time for another attempt.
@@ -115,24 +118,31 @@ func (p *Protocol) runStandby(group *Feed, s *streamState) wire.Time {
 		s.Distrust(p.Now)
 	}
 	rank, isListed := s.GetRank(p.listShortlist(group))
-	expiry := max(s.GetExpiry(), own.confirmedAt, group.Election.blockedUntil)
+	expiry := max(s.GetExpiry(), own.confirmedAt)
 	if !isListed && rank > 0 && p.Now >= expiry && s.queriedExpiry != s.GetExpiry() {
 		// A holder answers a member that it did not know with a heartbeat.
 		s.queriedExpiry, own.renewAt = s.GetExpiry(), p.Now
 		return p.Now + time.Millisecond
 	}
-	if openAt := max(expiry+time.Duration(rank)*step, own.notBefore, p.getCooldownEnd(group)); p.Now < openAt {
-		if openAt > p.Now+driver.FreshnessBound && p.getCooldownEnd(group) == openAt {
-			// The root calls for another member.
-			group.VolunteerAt = max(group.VolunteerAt, openAt)
-		}
-		return min(openAt, p.Now+driver.TickInterval)
+	cooldownEnd := p.getCooldownEnd(group)
+	if cooldownEnd > p.Now+driver.FreshnessBound {
+		// The root calls for another member.
+		group.VolunteerAt = max(group.VolunteerAt, cooldownEnd)
+	}
+	if readyAt := max(expiry, own.notBefore, cooldownEnd); p.Now < readyAt {
+		return min(readyAt, p.Now+driver.TickInterval)
 	}
 	selected := p.selectStreamItems(group, nil)
 	if selected == nil || !p.mayPayForStream(group, len(selected.items), len(selected.items)+1) {
-		// The members must still be a step apart when the ledger allows a connection.
-		group.Election.blockedUntil = p.Now + admissionInterval*time.Duration(min(rank, 1))
+		// The members ask at different times, and must still be a step apart when the ledger allows a connection.
+		s.refusedUntil = p.Now + admissionInterval*time.Duration(1+min(rank, 1))
 		return p.Now + admissionInterval
+	}
+	if openAt := max(expiry, s.refusedUntil) + time.Duration(rank)*step; p.Now < openAt {
+		return min(openAt, p.Now+driver.TickInterval)
+	}
+	if p.Now > s.deliveredAt+step && !group.IsLocalGroup() {
+		p.reduceToProbe(selected)
 	}
 	p.openStream(group, s, selected)
 	return p.Now
@@ -274,7 +284,7 @@ func (p *Protocol) runHolding(group *Feed, s *streamState) wire.Time {
 		if own.addAt = p.Now + admissionInterval; p.mayPayForStream(group, table.CountWatched(), len(added.items)+1) && p.HasRequestToken(group) {
 			p.Options.Streams.ExtendStream(own.id, p.subscribeItems(group, s, added))
 		}
-	case needsOtherList && p.mayReplaceStream(group, s):
+	case needsOtherList && p.mayReplaceStream(group, s, added):
 		own.isReplacing, own.heartbeatAt = true, p.Now
 		s.HandOver(p.Now)
 	case needsOtherList:

@@ -9,6 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Opening a connection or adding feeds to it is a request, and so is each version that it receives. The group's ledger has their balance,
@@ -48,7 +49,7 @@ func (p *Protocol) buildStreamQuery(group *Feed, feedCount, requestCount int) le
 func (p *Protocol) mayPayForStream(group *Feed, feedCount, requestCount int) bool {
 	p.mergeRestoredLedger(group)
 	e, query := group.Election, p.buildStreamQuery(group, feedCount, requestCount)
-	own := ledger.StreamQuery{Now: p.Now, Share: 1, FeedCount: feedCount, NewFeedCount: feedCount, RequestCount: requestCount}
+	own := ledger.StreamQuery{Now: p.Now, Share: 1, FeedCount: feedCount, NewFeedCount: feedCount, RequestCount: requestCount, OverdueCount: requestCount}
 	return e.Ledger.AdmitStream(query).At <= p.Now && e.Group.OwnLedger.AdmitStream(own).At <= p.Now
 }
 
@@ -68,24 +69,43 @@ func (p *Protocol) mayRequestStreamItem(group *Feed, item *batch.Item) bool {
 		item.Ledger.MergeLatest(&stored.Ledger, p.Now)
 	}
 	query := ledger.Query{Now: p.Now, Contract: &item.Contract, Share: p.getElectionShare(group), Kind: ledger.KindItem}
-	return group.IsLocalGroup() || item.Ledger.Admit(query).At <= p.Now
+	// A version that has had all its requests stops its feed for 10 minutes, so the last two wait until it should have been replaced.
+	isReserved := item.HasKnownVersion() && p.countRemainingItemRequests(group, item) <= 2 && p.Now < item.Ledger.GetReplacedTime(&item.Contract)
+	return group.IsLocalGroup() || (!isReserved && item.Ledger.Admit(query).At <= p.Now)
+}
+
+func (p *Protocol) countRemainingItemRequests(group *Feed, item *batch.Item) int {
+	return item.Ledger.CountRemainingRequests(p.Now, &item.Contract, p.getElectionShare(group))
+}
+
+// reduceToProbe leaves in selected, after a few failed connections, only the feed whose version has had the fewest requests, because a failure counts for each feed.
+func (p *Protocol) reduceToProbe(selected *batchRequest) {
+	best, isFailing := 0, false
+	for index, item := range selected.items {
+		isFailing = isFailing || item.Ledger.GetRetryTime(&item.Contract) != -wire.Never
+		if item.Ledger.CountRequests(p.Now) < selected.items[best].Ledger.CountRequests(p.Now) {
+			best = index
+		}
+	}
+	if isFailing {
+		selected.items, selected.descriptors = selected.items[best:best+1], selected.descriptors[best:best+1]
+	}
 }
 
 // canSpareRequest reports whether a further connection would leave the version of item enough requests for a few takeovers.
 func (p *Protocol) canSpareRequest(group *Feed, item *batch.Item) bool {
-	return item.Ledger.CountRemainingRequests(p.Now, &item.Contract, p.getElectionShare(group)) > ledger.MaxRequestsPerVersion/2
+	return p.countRemainingItemRequests(group, item) > ledger.MaxRequestsPerVersion/2
 }
 
-// mayReplaceStream reports whether the ledgers allow a new connection for all watched feeds, so that none of the current one's is left out.
-func (p *Protocol) mayReplaceStream(group *Feed, s *streamState) bool {
-	table := group.GetTable()
+// mayReplaceStream reports whether the ledgers allow a new connection for the watched feeds, which must gain more of them than it leaves out. added may be nil.
+func (p *Protocol) mayReplaceStream(group *Feed, s *streamState, added *batchRequest) bool {
+	table, lostCount := group.GetTable(), 0
 	for _, item := range table.ListItems() {
-		if item.IsWatched() && s.own.Find(item.Feed) != nil && !group.IsLocalGroup() &&
-			(!p.mayRequestStreamItem(group, item) || item.Ledger.CountRemainingRequests(p.Now, &item.Contract, p.getElectionShare(group)) <= 2) {
-			return false
+		if item.IsWatched() && s.own.Find(item.Feed) != nil && !group.IsLocalGroup() && (!p.mayRequestStreamItem(group, item) || p.countRemainingItemRequests(group, item) <= 2) {
+			lostCount++
 		}
 	}
-	return p.mayPayForStream(group, table.CountWatched(), table.CountWatched()+1)
+	return (lostCount == 0 || (added != nil && lostCount < len(added.items))) && p.mayPayForStream(group, table.CountWatched(), table.CountWatched()+1)
 }
 
 // canAffordHandOver reports whether a hand-over, which only spreads the work, leaves the ledgers enough for a takeover.
@@ -102,8 +122,8 @@ func (p *Protocol) canAffordHandOver(group *Feed) bool {
 func (p *Protocol) chargeStream(group *Feed, s *streamState, updateCount int) {
 	e := group.Election
 	p.Stats.PaidRequestCount++
-	e.Ledger.ChargeStream(p.Now, p.getElectionShare(group), updateCount)
-	e.Group.OwnLedger.ChargeStream(p.Now, 1, updateCount)
+	e.Ledger.ChargeStream(p.Now, p.getElectionShare(group), 1, updateCount)
+	e.Group.OwnLedger.ChargeStream(p.Now, 1, 1, updateCount)
 	if !p.TakeRequestToken(group) {
 		s.own.isCapped = true
 	}
@@ -138,7 +158,10 @@ func (p *Protocol) chargeVersion(group *Feed, s *streamState, receipt streaming.
 		// The last holder has had the credit of the versions before the gap, and may have received this one after its last table.
 		answer.UpdateCount = 0
 		if isNew && item.HasKnownVersion() {
-			answer.UpdateCount = int(own.gap / getExpectedInterval(item))
+			age := time.Duration(p.GetUTC()-result.PublishedAt) * time.Millisecond
+			if answer.UpdateCount = int(own.gap / getExpectedInterval(item)); result.PublishedAt != 0 && p.GetUTC() != 0 && age < own.gap {
+				answer.UpdateCount = max(answer.UpdateCount, 1)
+			}
 		}
 		if answer.PublishedAfter = item.Ledger.GetLastAnswerTime(); isNew && key != 0 && item.Ledger.HasRequest(s.lastID) {
 			item.Ledger.Settle(s.lastID, p.Now, answer)

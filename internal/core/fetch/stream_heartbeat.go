@@ -138,8 +138,14 @@ func (p *Protocol) HandleHeartbeat(m *network.Routed, r *wire.Reader) {
 	if sender != p.ID {
 		e.Shortlist.Hear(m.Origin, m.Stamp, p.Now)
 		if !h.IsShort {
+			tags := getTags(r)
+			if s.own != nil && len(tags) > 0 && id != s.own.rivalID {
+				// Balances merge by their maximum, which would drop the cost of one of two connections.
+				s.own.rivalID = id
+				e.Ledger.ChargeStream(p.Now, p.getElectionShare(group), len(tags)+1, 0)
+			}
 			e.Ledger.MergeBalance(&balance, p.Now)
-			e.Group.Table.AddRequest(id, getTags(r), m.Stamp, senderShare)
+			e.Group.Table.AddRequest(id, tags, m.Stamp, senderShare)
 		}
 		p.applyHeartbeat(group, s, sender, &h, id, m.Stamp)
 	}
@@ -160,8 +166,9 @@ func (p *Protocol) applyHeartbeat(group *Feed, s *streamState, sender wire.PeerI
 	if h.State == streaming.StateOpening && s.own == nil {
 		p.removeOverdueMembers(group, s.ListOverdue(sender))
 	}
+	wasHolder := s.GetHolder(p.Now) == sender
 	mustClose := s.Receive(sender, *h, sentAt, p.Now)
-	if s.GetHolder(p.Now) == sender {
+	if wasHolder || s.GetHolder(p.Now) == sender {
 		if s.deliveredAt = p.Now; !h.IsShort {
 			s.lastID = id
 		}

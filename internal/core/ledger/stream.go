@@ -21,10 +21,10 @@ type StreamQuery struct {
 	OverdueCount int
 }
 
-// ChargeStream counts one request of a connection, which has brought updateCount updates.
-func (l *Ledger) ChargeStream(at wire.Time, share float64, updateCount int) {
+// ChargeStream counts requestCount requests of a connection, which have brought updateCount updates.
+func (l *Ledger) ChargeStream(at wire.Time, share float64, requestCount, updateCount int) {
 	l.start(at)
-	l.window.add(at, bucket{spending: computeCost(share), earnedCredit: cost(min(max(updateCount, 0), maxUpdateCount)) * creditPerUpdate})
+	l.window.add(at, bucket{spending: limitCost(int64(requestCount) * int64(computeCost(share))), earnedCredit: cost(min(max(updateCount, 0), maxUpdateCount)) * creditPerUpdate})
 }
 
 // AdmitStream is Admit for a streamed group. A refusal holds for a moment only, because overdue versions add to the allowance.
@@ -44,7 +44,8 @@ func (l *Ledger) AdmitStream(q StreamQuery) Decision {
 	case IsPaidByUpdate(q.Share) && q.RequestCount == 0:
 		return Decision{At: q.Now}
 	case IsPaidByUpdate(q.Share):
-		allowance = min(allowance+overdueCredit, limit)
+		// The last connection that the limit allows waits for versions that pay for it.
+		allowance = min(allowance+overdueCredit, limit-price+min(overdueCredit, price))
 	case q.RequestCount == 0:
 		allowance /= 2
 	case !l.IsEmpty():

@@ -80,12 +80,14 @@ func (i *Item) getLongestInterval() time.Duration {
 }
 
 // GetDueTime returns when the item must be published, or wire.Never. needsContent means that the feed's root lacks its version.
-// Versions are at least minGap apart, and a declared period.
+// Versions are at least minGap apart. Samples are nearly a period apart: a whole one would never make up for a delay.
 func (i *Item) GetDueTime(needsContent bool, minGap time.Duration) wire.Time {
 	switch contract := &i.Descriptor.Contract; {
 	case !i.IsWatched:
+	case i.state == itemPending && contract.Timing == record.TimingSampled:
+		return i.contentSentAt + max(contract.Period*7/8, minGap)
 	case i.state == itemPending:
-		return i.contentSentAt + max(contract.Period-contract.Jitter, minGap)
+		return i.contentSentAt + minGap
 	case i.state == itemFailed:
 		// A feed whose next version follows in time shows no failure.
 		return max(i.sentAt, i.sentCurrentAt) + retryInterval

@@ -18,6 +18,7 @@ const minTimerInterval = time.Millisecond
 // application's part of driver.Host, and drops every effect unless Slot.IsAlive.
 type Driver interface {
 	driver.Host
+	driver.StreamHost
 	// StartTab is called before a tab's Peer is created.
 	StartTab()
 	// EndTab is called after the last call into a tab's Peer.
@@ -210,7 +211,7 @@ func (s *Slot) openTab() {
 	peer, err := core.NewPeer(s.GetPeerTime(), driver.Options{
 		Config: s.harness.Workload.Configure(s.harness.options.Config), Namespace: workload.Namespace, Seed: s.tab.Seed,
 		WallClock: s.readWallClock(),
-		IsMobile:  s.tab.Class.IsMobile, VerifyRecord: s.harness.getVerifier(s.driver), Storage: s,
+		IsMobile:  s.tab.Class.IsMobile, VerifyRecord: s.harness.getVerifier(s.driver), Storage: s, Streams: s.driver,
 	}, s.driver)
 	if err != nil {
 		panic(fmt.Errorf("core.NewPeer rejected validated options: %w", err))

@@ -17,8 +17,9 @@ type eventKind uint8
 const (
 	// eventLink carries the fields of a linkhost.Event.
 	eventLink eventKind = iota
-	// eventReply and the provider's events have a driver.RequestID.
+	// eventReply, eventStreamMessage and the provider's events have a driver.RequestID.
 	eventReply
+	eventStreamMessage
 	// The tracker's events, in both directions, have the number of the tab's tracker connection.
 	eventTrackerOpen
 	eventTrackerClosed
@@ -32,6 +33,10 @@ const (
 	eventRequest
 	eventCancel
 	eventSendReply
+	eventOpenStream
+	eventExtendStream
+	eventCloseStream
+	eventSendStream
 
 	// Events for the tracker.
 	eventConnect

@@ -49,6 +49,7 @@ type provider struct {
 	model      *mockprovider.Model
 	random     rand.PCG
 	requests   map[connectionKey]*openRequest
+	streams    map[connectionKey]*openStream
 	publishes  []nextPublish
 	// lastRequestTimes has the arrival of each feed's last request.
 	lastRequestTimes []time.Duration
@@ -89,6 +90,8 @@ func (p *provider) publishVersions() {
 func (p *provider) handleEvent(e *event) {
 	key := connectionKey{e.detail.source, e.id}
 	switch open := p.requests[key]; {
+	case e.kind >= eventOpenStream:
+		p.handleStreamEvent(e)
 	case e.kind == eventRequest:
 		p.admitRequest(key, e)
 	case open == nil:

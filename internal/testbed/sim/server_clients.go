@@ -19,6 +19,7 @@ const trackerPingTimeout = 20 * time.Second
 type providerClient struct {
 	stream   linkmodel.Stream
 	requests []driver.RequestID
+	streams  []driver.FetchRequest
 }
 
 // trackerClient is a tab's connection to the tracker.
@@ -160,6 +161,7 @@ func (t *tab) handleTrackerEvent(e *event) {
 }
 
 func (t *tab) closeServerConnections(isCrash bool) {
+	t.closeStreams()
 	if isCrash {
 		t.leaveTracker(t.Now + trackerPingTimeout)
 		return

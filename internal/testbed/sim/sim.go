@@ -177,7 +177,7 @@ func (s *simulation) createServices() {
 	}
 	s.provider = provider{
 		service: newService(providerIndex), simulation: s, model: mockprovider.NewModel(s.workload, mockprovider.Options{Epoch: epoch}),
-		requests: map[connectionKey]*openRequest{}, publishes: make([]nextPublish, len(s.workload.Feeds)),
+		requests: map[connectionKey]*openRequest{}, streams: map[connectionKey]*openStream{}, publishes: make([]nextPublish, len(s.workload.Feeds)),
 		lastRequestTimes: make([]time.Duration, len(s.workload.Feeds)),
 	}
 	s.provider.random.Seed(s.workload.ComputeHash("provider links", 0, 0), 0)

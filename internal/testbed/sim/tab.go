@@ -97,6 +97,8 @@ func (t *tab) handleEvent(e *event) {
 		t.HandleLinkEvent(&linkhost.Event{Kind: e.linkKind, LinkID: e.id, IsLost: e.isLost, Payload: e.payload})
 	case eventReply:
 		t.receiveReply(e)
+	case eventStreamMessage:
+		t.receiveStreamMessage(e)
 	case eventProbe:
 		t.Probe(e.detail.probe)
 	default:
@@ -117,6 +119,9 @@ func (t *tab) deferEvent(e *event) {
 	default:
 		t.deferred = append(t.deferred, *e)
 		t.deferred[len(t.deferred)-1].payload = bytes.Clone(e.payload)
+		if e.kind == eventStreamMessage {
+			t.limitDeferredStream(e)
+		}
 	}
 }
 

@@ -25,6 +25,7 @@ type providerClient struct {
 	upstream, downstream linkmodel.Stream
 	// requests has, for each open request, the function that aborts it.
 	requests map[driver.RequestID]func()
+	streams  map[driver.RequestID]*openStream
 }
 
 // declareFeeds returns the request builder and response parser of each feed.
@@ -83,13 +84,6 @@ func (t *tab) Fetch(request driver.FetchRequest) {
 
 // performRequest runs on its own goroutine.
 func (t *tab) performRequest(ctx context.Context, id int, class string, feed *provider.Feed, request driver.FetchRequest) {
-	sendRequest := func(httpRequest *http.Request) (*http.Response, error) {
-		query := httpRequest.URL.Query()
-		query.Set("tab", strconv.Itoa(id))
-		query.Set("class", class)
-		httpRequest.URL.RawQuery = query.Encode()
-		return t.worker.host.httpClient.Do(httpRequest)
-	}
 	passResult := func(result driver.FetchResult) {
 		size := linkmodel.HTTPHeaderBytes + len(result.Content) + max(len(result.Items)-1, 0)*linkmodel.BatchItemBytes
 		for _, item := range result.Items {
@@ -97,7 +91,7 @@ func (t *tab) performRequest(ctx context.Context, id int, class string, feed *pr
 		}
 		t.receiveFromServer(id, &t.provider.downstream, size, modeDeferred, func() { t.receiveResult(request.ID, result, size) })
 	}
-	result, _ := node.Feed{Feed: feed, Fetch: sendRequest}.Request(ctx, request, passResult) // The error only explains result.Outcome.
+	result, _ := node.Feed{Feed: feed, Fetch: t.buildSender(id, class)}.Request(ctx, request, passResult) // The error only explains result.Outcome.
 	passResult(result)
 }
 
@@ -120,5 +114,16 @@ func (t *tab) CancelFetch(request driver.RequestID) {
 	if abort := t.provider.requests[request]; abort != nil && t.IsAlive() {
 		delete(t.provider.requests, request)
 		t.sendToServer(&t.provider.upstream, t.Now, 0, abort)
+	}
+}
+
+// buildSender returns a function that sends a request in the name of the tab with id.
+func (t *tab) buildSender(id int, class string) func(*http.Request) (*http.Response, error) {
+	return func(httpRequest *http.Request) (*http.Response, error) {
+		query := httpRequest.URL.Query()
+		query.Set("tab", strconv.Itoa(id))
+		query.Set("class", class)
+		httpRequest.URL.RawQuery = query.Encode()
+		return t.worker.host.httpClient.Do(httpRequest)
 	}
 }

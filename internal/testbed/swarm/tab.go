@@ -99,6 +99,7 @@ func (t *tab) StartTab() {
 
 // EndTab implements harness.Driver. Neighbors of a crashed tab learn of it by timeout.
 func (t *tab) EndTab(isCrash bool) {
+	t.closeStreams()
 	if isCrash {
 		t.leaveTracker(t.Now + trackerCrashTimeout)
 	} else {

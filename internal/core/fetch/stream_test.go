@@ -1,0 +1,335 @@
+package fetch_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+)
+
+const streamSeedCount = 2
+
+// streamMesh is a mesh in which every tab watches three feeds of one group.
+type streamMesh struct {
+	*coretest.StreamNetwork
+	names []string
+}
+
+func startStreamMesh(t *testing.T, seed uint64, tabCount int, source coretest.StreamSource) *streamMesh {
+	m := &streamMesh{coretest.NewStreamNetwork(t, seed, tabCount, source), []string{"coin0", "coin1", "coin2"}}
+	m.Watch(m.Tabs, m.names...)
+	m.Run(15 * time.Second)
+	m.requireOneConnection()
+	return m
+}
+
+// runStreamCases runs test with a signed source that needs a new connection for a new feed, and with an unsigned one that does not.
+func runStreamCases(t *testing.T, tabCount int, period time.Duration, test func(*testing.T, *streamMesh)) {
+	for seed := range uint64(streamSeedCount) {
+		for _, source := range []coretest.StreamSource{{Period: period, Stream: record.StreamFixed}, {Period: period, Stream: record.StreamExtensible, IsUnsigned: true}} {
+			t.Run(fmt.Sprintf("seed=%d,unsigned=%t", seed, source.IsUnsigned), func(t *testing.T) {
+				t.Parallel()
+				m := startStreamMesh(t, seed, tabCount, source)
+				if test(t, m); m.MaxVersionCost > ledger.MaxRequestsPerVersion {
+					t.Errorf("one version cost %d requests", m.MaxVersionCost)
+				}
+			})
+		}
+	}
+}
+
+func (m *streamMesh) requireOneConnection() {
+	m.T.Helper()
+	if len(m.Connections) != 1 {
+		m.T.Fatalf("%d connections are open at %v, expected 1", len(m.Connections), m.Now)
+	}
+	for _, name := range m.names {
+		descriptor := m.Describe(name)
+		for _, tab := range m.ListRunning() {
+			// The network fails the test if a live value is outdated.
+			if status := tab.Values[descriptor.ComputeID("test")].Status; status != driver.StatusLive {
+				m.T.Fatalf("tab %d has status %v for %s at %v", tab.Index, status, name, m.Now)
+			}
+		}
+	}
+}
+
+// countUpdates returns the number of versions of all feeds in duration.
+func (m *streamMesh) countUpdates(duration time.Duration) int {
+	return len(m.names) * int(duration/m.Source.Period)
+}
+
+// measureDelivery runs until at least fraction of the running tabs show a version of each feed that is newer than the provider's current one.
+func (m *streamMesh) measureDelivery(fraction float64) time.Duration {
+	m.T.Helper()
+	startedAt, version := m.Now, m.GetVersion(m.Describe(m.names[0]))
+	for ; m.Now < startedAt+time.Minute; m.Run(50 * time.Millisecond) {
+		updated := slices.DeleteFunc(m.ListRunning(), func(tab *coretest.Tab) bool {
+			return slices.ContainsFunc(m.names, func(name string) bool {
+				value := tab.Values[m.Describe(name).ComputeID("test")]
+				return value.Record == nil || value.Record.Version <= version || value.Status != driver.StatusLive
+			})
+		})
+		if float64(len(updated)) >= fraction*float64(len(m.ListRunning())) {
+			return m.Now - startedAt
+		}
+	}
+	m.T.Fatalf("no version after %d has arrived within a minute, with %d connections open", version, len(m.Connections))
+	return 0
+}
+
+func TestStreamIsHandedOverWithoutStaleValues(t *testing.T) {
+	runStreamCases(t, 12, time.Second, func(t *testing.T, m *streamMesh) {
+		const duration = 2*streaming.TermLength + 2*time.Minute
+		paidCount, openedCount, overlapTime, holders := m.PaidCount, m.OpenedCount, m.OverlapTime, map[int]bool{}
+		for end := m.Now + duration; m.Now < end; m.Run(time.Second) {
+			if len(m.Connections) == 0 {
+				t.Fatalf("no connection is open at %v", m.Now)
+			}
+			holders[m.Connections[0].Tab.Index] = true
+			for _, tab := range m.Tabs {
+				if status := tab.Values[m.Describe("coin0").ComputeID("test")].Status; status != driver.StatusLive {
+					t.Fatalf("tab %d has status %v at %v", tab.Index, status, m.Now)
+				}
+			}
+		}
+		openedCount, overlapTime = m.OpenedCount-openedCount, m.OverlapTime-overlapTime
+		if len(holders) < 2 || openedCount > 6 || overlapTime > time.Duration(openedCount)*time.Second {
+			t.Errorf("%d holders opened %d connections, which overlapped for %v", len(holders), openedCount, overlapTime)
+		}
+		if paidCount = m.PaidCount - paidCount; paidCount > m.countUpdates(duration)*102/100 {
+			t.Errorf("%d updates cost %d requests", m.countUpdates(duration), paidCount)
+		}
+	})
+}
+
+func TestStreamOfCrashedHolderIsTakenOver(t *testing.T) {
+	runStreamCases(t, 24, 500*time.Millisecond, func(t *testing.T, m *streamMesh) {
+		for range 4 {
+			crashedAt, openedCount := m.Now, m.OpenedCount
+			m.Connections[0].Tab.IsStopped = true
+			m.RunUntil("a takeover", func() bool { return m.OpenedCount > openedCount })
+			if m.Now-crashedAt > 2*time.Second {
+				t.Errorf("the next connection was opened after %v", m.Now-crashedAt)
+			}
+			// The holder may also have been a feed's root or a relay.
+			m.measureDelivery(1)
+			m.Run(15 * time.Second)
+			if m.requireOneConnection(); m.OpenedCount > openedCount+2 {
+				t.Errorf("a takeover opened %d connections", m.OpenedCount-openedCount)
+			}
+		}
+	})
+}
+
+func TestFaultyStreamIsReplaced(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		inject   func(*streamMesh, *coretest.Connection)
+		maxDelay time.Duration
+	}{
+		{"closed", (*streamMesh).CloseConnection, 2 * time.Second},
+		{"silent", func(_ *streamMesh, c *coretest.Connection) { c.IsSilent = true }, 5 * time.Second},
+		{"delayed", func(_ *streamMesh, c *coretest.Connection) { c.Lag = 10 * time.Second }, 5 * time.Second},
+		{"falling behind", func(m *streamMesh, c *coretest.Connection) {
+			for step := range 100 {
+				m.After(time.Duration(step)*100*time.Millisecond, func() { c.Lag += 200 * time.Millisecond })
+			}
+			m.Run(7 * time.Second)
+		}, 4 * time.Second},
+		{"holder closes its peer", func(_ *streamMesh, c *coretest.Connection) {
+			c.Tab.Call(c.Tab.Peer.Close)
+			c.Tab.IsStopped = true
+		}, 3 * time.Second},
+		{"holder is paused", func(m *streamMesh, c *coretest.Connection) { m.PauseTabs(8*time.Second, c.Tab) }, 4 * time.Second},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			runStreamCases(t, 12, 500*time.Millisecond, func(t *testing.T, m *streamMesh) {
+				faulty := m.Connections[0]
+				c.inject(m, faulty)
+				if delay := m.measureDelivery(0.5); delay > c.maxDelay {
+					t.Errorf("the next versions arrived after %v, expected at most %v", delay, c.maxDelay)
+				}
+				m.Run(15 * time.Second)
+				if m.requireOneConnection(); m.Connections[0] == faulty {
+					t.Error("the faulty connection is still open")
+				}
+			})
+		})
+	}
+}
+
+func TestQuietStreamStaysLiveAndCostsOnlyItsVersions(t *testing.T) {
+	runStreamCases(t, 12, time.Minute, func(t *testing.T, m *streamMesh) {
+		paidCount := m.PaidCount
+		for range 180 {
+			m.Run(time.Second)
+			m.requireOneConnection()
+		}
+		if paidCount = m.PaidCount - paidCount; paidCount != m.countUpdates(3*time.Minute) {
+			t.Errorf("%d updates cost %d requests", m.countUpdates(3*time.Minute), paidCount)
+		}
+	})
+}
+
+func TestStreamThatKeepsFailingStaysWithinVersionLimit(t *testing.T) {
+	runStreamCases(t, 12, 2*time.Minute, func(t *testing.T, m *streamMesh) {
+		for range 180 {
+			for m.Run(time.Second); len(m.Connections) > 0; {
+				m.CloseConnection(m.Connections[0])
+			}
+		}
+		for end := m.Now + ledger.MaxPauseGap; len(m.Connections) == 0 && m.Now < end; {
+			m.Run(time.Second)
+		}
+		m.Run(10 * time.Second)
+		m.requireOneConnection()
+	})
+}
+
+func TestRefusedStreamBacksOffAndRecovers(t *testing.T) {
+	runStreamCases(t, 12, time.Second, func(t *testing.T, m *streamMesh) {
+		openedCount := m.OpenedCount
+		m.Refuse = func(*coretest.Tab) *driver.FetchResult { return &driver.FetchResult{Outcome: driver.OutcomeFailed} }
+		m.CloseConnection(m.Connections[0])
+		m.Run(time.Minute)
+		for _, tab := range m.Tabs {
+			if status := tab.Values[m.Describe("coin0").ComputeID("test")].Status; status != driver.StatusProviderFailed {
+				t.Errorf("tab %d has status %v during the outage", tab.Index, status)
+			}
+		}
+		if m.OpenedCount-openedCount > 12 {
+			t.Errorf("%d handshakes in an outage of a minute", m.OpenedCount-openedCount)
+		}
+		m.Refuse = nil
+		if delay := m.measureDelivery(1); delay > time.Minute*3/4 {
+			t.Errorf("the feeds recovered %v after the provider", delay)
+		}
+	})
+}
+
+func TestStreamMovesToTabWithValidCredentials(t *testing.T) {
+	runStreamCases(t, 12, time.Second, func(t *testing.T, m *streamMesh) {
+		m.Refuse = func(tab *coretest.Tab) *driver.FetchResult {
+			if tab.Index%4 == 0 {
+				return nil
+			}
+			return &driver.FetchResult{Outcome: driver.OutcomeRejected, IsUnauthorized: true}
+		}
+		m.CloseConnection(m.Connections[0])
+		if delay := m.measureDelivery(1); delay > 15*time.Second {
+			t.Errorf("a tab with valid credentials delivered after %v", delay)
+		}
+	})
+}
+
+func TestStreamFollowsWatchedFeeds(t *testing.T) {
+	runStreamCases(t, 12, time.Second, func(t *testing.T, m *streamMesh) {
+		openedCount, tab := m.OpenedCount, m.Tabs[5]
+		m.Watch([]*coretest.Tab{tab}, "coin3")
+		m.Run(3 * time.Second)
+		m.RequireLive([]*coretest.Tab{tab}, m.Describe("coin3"))
+		if m.requireOneConnection(); (m.OpenedCount == openedCount) != (m.Source.Stream == record.StreamExtensible) {
+			t.Errorf("a further feed opened %d connections", m.OpenedCount-openedCount)
+		}
+		unwatch := func(tab *coretest.Tab, name string) {
+			id := m.Describe(name).ComputeID("test")
+			tab.Call(func(now core.Time) { tab.Peer.Unsubscribe(now, id) })
+			delete(tab.Descriptors, id)
+		}
+		unwatch(tab, "coin3")
+		m.Run(time.Minute)
+		paidCount := m.PaidCount
+		if m.Run(20 * time.Second); m.PaidCount-paidCount != m.countUpdates(20*time.Second) {
+			t.Errorf("%d updates of the watched feeds cost %d requests", m.countUpdates(20*time.Second), m.PaidCount-paidCount)
+		}
+		for _, tab := range m.Tabs {
+			for _, name := range m.names {
+				unwatch(tab, name)
+			}
+		}
+		if m.Run(time.Second); len(m.Connections) > 0 {
+			t.Error("a connection is open with no watcher")
+		}
+	})
+}
+
+func TestSplitStreamStaysWithinCostLimits(t *testing.T) {
+	for _, sideCount := range []int{2, 4} {
+		t.Run(fmt.Sprint(sideCount, " sides"), func(t *testing.T) {
+			runStreamCases(t, 24, time.Second, func(t *testing.T, m *streamMesh) {
+				const duration = 5 * time.Minute
+				paidCount := m.PaidCount
+				m.Partition(func(tab *coretest.Tab) int { return tab.Index % sideCount })
+				m.Run(duration)
+				m.IsCut = nil
+				if paidCount = m.PaidCount - paidCount; paidCount > m.countUpdates(duration)*3/2 {
+					t.Errorf("%d updates cost %d requests", m.countUpdates(duration), paidCount)
+				}
+				m.Run(2 * time.Minute)
+				m.requireOneConnection()
+			})
+		})
+	}
+}
+
+func TestLoneTabReadsStream(t *testing.T) {
+	runStreamCases(t, 1, time.Second, func(t *testing.T, m *streamMesh) {
+		if m.Run(2 * streaming.TermLength); m.OpenedCount != 1 {
+			t.Errorf("%d connections were opened", m.OpenedCount)
+		}
+		m.CloseConnection(m.Connections[0])
+		if delay := m.measureDelivery(1); delay > 3*time.Second {
+			t.Errorf("the tab recovered after %v", delay)
+		}
+	})
+}
+
+func TestPrivateStreamIsNotShared(t *testing.T) {
+	n := coretest.NewStreamNetwork(t, 1, 6, coretest.StreamSource{Period: time.Second, Stream: record.StreamFixed})
+	for _, tab := range n.Tabs[:2] {
+		tab.Subscribe(n.Describe("coin0"), driver.SubscribeOptions{IsPrivate: true, ResolveItem: n.Describe})
+	}
+	n.Run(20 * time.Second)
+	if n.RequireLive(n.Tabs[:2], n.Describe("coin0")); n.OpenedCount != 2 || len(n.ListRoots(n.Describe("coin0").ComputeID("test"))) > 2 {
+		t.Errorf("two tabs opened %d connections", n.OpenedCount)
+	}
+}
+
+func TestForgedHeartbeatsDoNotStopStream(t *testing.T) {
+	runStreamCases(t, 12, time.Second, func(t *testing.T, m *streamMesh) {
+		holder, forger := m.Connections[0].Tab, m.AddVisitor()
+		var group *fetch.Feed
+		for _, entry := range holder.Peer.Feeds.Entries {
+			if f := fetch.FeedOf(entry.Feed); f.IsStreamedGroup() {
+				group = f
+			}
+		}
+		w := network.NewWriter()
+		(&streaming.Heartbeat{State: streaming.StateHolding, Number: 1000, Timeout: time.Hour, IsShort: true}).Encode(&w)
+		body := holder.Peer.Fetch.BuildEnvelope(group, fetch.Envelope{}, w.Bytes)
+		for second := range 40 {
+			m.After(time.Duration(second)*time.Second, func() {
+				for _, tab := range m.Tabs[:12] {
+					forger.RunAction(func(p *core.Internals) {
+						p.Network.SendToPeer(tab.GetAddress(), wire.MsgHeartbeat, group.ID, body, nil)
+					})
+				}
+			})
+		}
+		m.Run(2 * time.Second)
+		if delay := m.measureDelivery(0.9); delay > 15*time.Second {
+			t.Errorf("a peer without a connection stopped the feeds for %v", delay)
+		}
+	})
+}
