@@ -102,7 +102,7 @@ func (p *Protocol) shouldResign(f *Feed) bool {
 	case f.CountWatchers() >= delivery.PopularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.ID) && p.isSlowFetcher(f):
 		return p.Now-own.confirmedAt > minMemberTerm
 	}
-	return p.Now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.ID
+	return p.Now >= own.termEnd && len(members) >= election.ShortlistSize && members[len(members)-1].Peer == p.ID
 }
 
 // isOverloaded reports whether the peer's uplink is congested while it is on many shortlists.
