@@ -32,7 +32,10 @@ func TestTURNIsAllowedOnlyAfterDirectLinksHaveFailedAndForTwoLinks(t *testing.T)
 		}
 	}
 	n.IsCut = nil
-	n.RunUntil("the tab has joined", func() bool { return blocked.Peer.GetStats().IsJoined })
+	// The backoff between attempts to join is up to a minute, plus its jitter.
+	if n.Run(90 * time.Second); !blocked.Peer.GetStats().IsJoined {
+		t.Error("the tab has not joined 90 s after its links work again")
+	}
 }
 
 func TestDirectFallbackLastsUntilALinkExists(t *testing.T) {

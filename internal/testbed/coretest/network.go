@@ -1,12 +1,15 @@
 package coretest
 
 import (
+	"cmp"
 	"container/heap"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -126,12 +129,21 @@ func NewNetwork(t testing.TB, tabCount int) *Network {
 	return NewSeededNetwork(t, 1, tabCount)
 }
 
+// getSalt returns the value of FETCHMESH_TEST_SALT, which gives every network other draws. A test that fails at some salts passes by chance.
+func getSalt(t testing.TB) uint64 {
+	salt, err := strconv.ParseUint(cmp.Or(os.Getenv("FETCHMESH_TEST_SALT"), "0"), 10, 64)
+	if err != nil {
+		t.Fatalf("FETCHMESH_TEST_SALT: %v", err)
+	}
+	return salt
+}
+
 // NewSeededNetwork returns a settled mesh of tabCount tabs. With -short it ends the test at a seed above 1.
 func NewSeededNetwork(t testing.TB, seed uint64, tabCount int) *Network {
 	if testing.Short() && seed > 1 {
 		t.Skipf("seed is %d, and -short runs only seeds 0 and 1", seed)
 	}
-	n := &Network{T: t, Random: rand.New(rand.NewPCG(seed, 2)), Config: driver.DefaultConfig(), Loss: 0.02, ContentBytes: 300}
+	n := &Network{T: t, Random: rand.New(rand.NewPCG(seed, 2+getSalt(t))), Config: driver.DefaultConfig(), Loss: 0.02, ContentBytes: 300}
 	n.Respond, n.effects = n.BuildResponse, startEffectDigest(t)
 	n.Grow(tabCount)
 	return n
