@@ -266,7 +266,7 @@ func (p *Protocol) SelectRoute(m *Routed) (next *Link, isDestination bool) {
 		next = p.SelectNextHop(m.Key, excluded)
 	}
 	// A retry also goes around a router that has no link to a recent arrival.
-	if next == nil && m.HopCount < MaxHops*2/3 && ((m.Mode == RouteToKey && p.LacksRouteTo(m.Key)) || (m.Mode == RouteToPeer && m.IsScattered)) {
+	if next == nil && int(m.HopCount) < p.getMaxDetourHops() && ((m.Mode == RouteToKey && p.LacksRouteTo(m.Key)) || (m.Mode == RouteToPeer && m.IsScattered)) {
 		// Another router probably has the link that this one lacks.
 		if next = p.SelectRandomRouter(); next != nil && next.Peer != excluded {
 			return next, false
@@ -274,6 +274,12 @@ func (p *Protocol) SelectRoute(m *Routed) (next *Link, isDestination bool) {
 		return nil, false
 	}
 	return next, next == nil && m.Mode == RouteToKey && p.Role == RoleRouter
+}
+
+// getMaxDetourHops bounds the hops up to which a message without a route is passed to a random router. One for a
+// peer that has left makes all of them, so in a small mesh it would pass the same few routers again and again.
+func (p *Protocol) getMaxDetourHops() int {
+	return int(min(MaxHops*2/3, max(p.estimatePeerCount(), float64(1+len(p.Table.ListRouters())))))
 }
 
 // isScatteredHere reports whether this hop of a scattered message is random. A random hop makes less progress. The routes

@@ -70,6 +70,9 @@ func (p *Protocol) hasWorkingLink() bool {
 
 // RecordCutOff records that the peer has lately had a link, and none answers now.
 func (p *Protocol) RecordCutOff() {
+	if p.linkedAt <= p.cutOffAt {
+		p.otherMeshSeenAt = p.network.Join.RouterSeenAt
+	}
 	if p.hasWorkingLink() {
 		p.linkedAt = p.Now
 	} else if p.Now-p.linkedAt < tableRepairTime {
@@ -86,7 +89,12 @@ func (p *Protocol) expectsLinks(get *pendingGet) bool {
 	case !p.network.Share.WasJoined:
 		return j.JoinFailureCount == 0
 	default:
-		return get.hasOwnRecord && p.Now-p.cutOffAt < SettleTime && j.RouterSeenAt > min(p.linkedAt, p.cutOffAt-driver.TickInterval)
+		// A content that this holder lacks was saved by three other peers. Once it has a link again, a mesh of that size may include itself.
+		seenAt := p.otherMeshSeenAt
+		if p.linkedAt <= p.cutOffAt {
+			seenAt = j.RouterSeenAt
+		}
+		return get.hasOwnRecord && p.Now-p.cutOffAt < SettleTime && seenAt > min(p.linkedAt, p.cutOffAt-driver.TickInterval)
 	}
 }
 

@@ -20,6 +20,7 @@ type Protocol struct {
 	KnownHolders       []KnownHolder // The most recently heard last.
 	getOverdraftAt     wire.Time     // See takeGetToken.
 	linkedAt, cutOffAt wire.Time     // See RecordCutOff.
+	otherMeshSeenAt    wire.Time     // The last RouterSeenAt of a time in which the peer was cut off.
 	Store              *store.Store
 	// signersRevision is the last proof.Verifier.GetRevision for which DropRevokedRecords has run.
 	signersRevision uint32
