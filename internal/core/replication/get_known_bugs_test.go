@@ -17,7 +17,8 @@ import (
 func TestGetIsOnTimeAfterACommonPause(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "calls-6", "has no result after 10s", func(t *testing.T) {
-		for seed := uint64(0); seed < 20 && !t.Failed(); seed++ {
+		// About one run in 150 fails.
+		for seed := uint64(0); seed < 2000 && !t.Failed(); seed++ {
 			n := newSavedNetwork(t, seed, 5, false, 300)
 			version := n.waitUntilSaved()
 			n.PauseTabs(7*time.Second, n.Tabs...)

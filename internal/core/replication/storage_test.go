@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
@@ -50,7 +51,7 @@ func TestOneRestartedHolderServesEverySavedVersion(t *testing.T) {
 			n, descriptor, id := coretest.NewDiskNetwork(t, 1, 20)
 			closest := n.ListClosestTabs(id)
 			for _, tab := range n.Tabs {
-				tab.IsStopped = len(coretest.GetDisk(tab).Entries) > 0
+				tab.IsStopped = coretest.GetDisk(tab).HasVersionOf(id)
 			}
 			saved := n.ListSaved()
 			n.Run(20 * time.Second)
@@ -170,6 +171,11 @@ func TestPrivateFeedNeverReachesStorage(t *testing.T) {
 		t.Errorf("the feed is %v, expected live", status)
 	}
 	delete(expected, fetch.BuildLedgerKey(id))
+	// A router renews its stored role, which names no feed.
+	roleKey := store.Key(bytes.Repeat([]byte{0xfd}, len(store.Key{})))
+	if role, isStored := disk.Entries[roleKey]; isStored {
+		expected[roleKey] = role
+	}
 	if !maps.EqualFunc(disk.Entries, expected, bytes.Equal) {
 		t.Errorf("the disk has %d entries, expected only the %d public versions from before", len(disk.Entries), len(expected))
 	}

@@ -2,6 +2,7 @@ package coretest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"testing"
@@ -61,6 +62,16 @@ func (d *Disk) Start(n *Network, options driver.Options) {
 		entries = append(entries, store.Entry{Key: key, Value: d.Entries[key]})
 	}
 	d.Tab.Call(func(now core.Time) { d.Tab.Peer.RestoreHeld(now, entries) })
+}
+
+// HasVersionOf reports whether the disk has an entry of a version of feed.
+func (d *Disk) HasVersionOf(feed core.FeedID) bool {
+	for key := range d.Entries {
+		if core.FeedID(binary.BigEndian.Uint64(key[:])) == feed {
+			return true
+		}
+	}
+	return false
 }
 
 // GetDisk returns the storage of tab.
