@@ -15,7 +15,7 @@ import (
 // The longer delay makes the root take the links of live winners for failed.
 func TestWinnersThatAreDroppedAsUnresponsiveFetchAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
-	checkCostOfUnresponsiveWinners(t, fetch.ElectionLifetime)
+	checkCostOfUnresponsiveWinners(t, fetch.ElectionLifetime+2*time.Minute)
 }
 
 func TestEightUnresponsiveWinnersAreReplacedWithin150Seconds(t *testing.T) {

@@ -54,7 +54,9 @@ func (l *Ledger) hasOverdueAnswer(contract *record.Contract) bool {
 // GetLastRequestTime returns the time from which a request that uses up the limit of an overdue version leaves at most MaxPauseGap until the next.
 func (l *Ledger) GetLastRequestTime(now wire.Time, contract *record.Contract, share float64) wire.Time {
 	t := l.countScarcest(now, contract, share)
-	if t.unseenCount = l.countUnseen(now, share, true); t.count > 0 && t.countRemaining(1) <= 1 {
+	// Without a longest interval, a caller can mistake a healthy version on a side of a split for an overdue one.
+	isOverdue := contract.GetLongestInterval() != 0 || l.hasOverdueAnswer(contract)
+	if t.unseenCount = l.countUnseen(now, share, isOverdue); t.count > 0 && t.countRemaining(1) <= 1 {
 		return t.firstAt + requestLifetime - MaxPauseGap
 	}
 	return -wire.Never
