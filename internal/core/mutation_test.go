@@ -173,7 +173,7 @@ func FuzzTable(f *testing.F) {
 			dueAt := table.GetDueTime(now, share, batch.GetSpacing(group))
 			for _, item := range table.Select(&batch.Request{SentAt: now + time.Minute, ArrivesAt: now + time.Minute, Share: share, Limit: 3}) {
 				item.PredictRequestTime(dueAt, share, batch.GetSpacing(group))
-				item.Fail(&batch.Answer{RequestID: 1, At: now + time.Minute, ServedAt: now + time.Minute, Share: share}, false, 0)
+				item.Fail(&batch.Answer{RequestID: 1, At: now + time.Minute, ServedAt: now + time.Minute, Share: share}, false, false, 0)
 			}
 		}
 		var again wire.Writer

@@ -268,7 +268,7 @@ func TestBisectionIsolatesTheRefusedFeed(t *testing.T) {
 		if !slices.Contains(items, refused) {
 			m.answer(items, id)
 		} else if refusalCount++; Bisect(items, a) == refused {
-			refused.Fail(a, true, 0.5)
+			refused.Fail(a, true, false, 0.5)
 		}
 	}
 	for _, item := range m.table.ListItems() {

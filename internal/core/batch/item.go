@@ -286,21 +286,24 @@ func (i *Item) spreadPolls(a *Answer, remainingCount int, mayPollOften bool) {
 }
 
 // Fail backs off a feed for which a successful request had an error. random is a fraction in [0, 1).
-func (i *Item) Fail(a *Answer, isRejected bool, random float64) {
+// isRejected means that the provider refuses the feed, and isInvalid that the fetcher's own checks do.
+func (i *Item) Fail(a *Answer, isRejected, isInvalid bool, random float64) {
+	mayBeOwnCause := isInvalid && i.known != nil && i.Plan.GetFailureCount() < ownCauseCount
 	switch {
 	case isRejected || i.known == nil:
 		// A feed that the provider refuses, or has never served, has no version.
 		i.settleFailure(a, ledger.AnswerExempt)
-	case i.Plan.GetFailureCount() < ownCauseCount:
+	case mayBeOwnCause:
 		i.settleFailure(a, ledger.AnswerDeviceFailed)
 	default:
 		i.settleFailure(a, ledger.AnswerFailed)
 	}
 	i.Plan.ObserveFailure(&i.Ledger, schedule.Failure{At: a.At, IsRejected: isRejected, Random: random, Share: a.Share})
 	i.recordAnswer(a)
-	// It waits for a request that the other feeds need, so that it seldom causes one.
-	i.dueAt += cmp.Or(i.Contract.Period, i.Contract.MaxInterval, a.Spacing)
-	i.hasFailed = true
+	if i.hasFailed = true; !mayBeOwnCause || a.IsExempt {
+		// It waits for a request that the other feeds need, so that it seldom causes one.
+		i.dueAt += cmp.Or(i.Contract.Period, i.Contract.MaxInterval, a.Spacing)
+	}
 }
 
 func (i *Item) settleFailure(a *Answer, kind ledger.AnswerKind) {

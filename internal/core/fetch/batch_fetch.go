@@ -307,7 +307,7 @@ func (p *Protocol) failItem(group *Feed, item *batch.Item, part *driver.FetchRes
 		outcome.failure = driver.StatusProviderRejected
 	}
 	item.Ledger.CopyBalance(&group.Election.Ledger)
-	item.Fail(answer, part.Outcome == driver.OutcomeRejected, p.DrawFraction())
+	item.Fail(answer, part.Outcome == driver.OutcomeRejected, part.ItemError == driver.ItemErrorInvalid, p.DrawFraction())
 	return outcome
 }
 
