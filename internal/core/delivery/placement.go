@@ -221,12 +221,15 @@ func (p *Protocol) searchParent(f *Feed) {
 	}
 	f.searchAt = p.Now + p.AddJitter(min(searchTimeout<<min(backoff, 6), maxSearchInterval))
 	f.searchCount = min(f.searchCount+1, 100)
+	search.NeedsPath = p.network.IsIndirectLeaf()
 	w := network.NewWriter()
 	search.Encode(&w)
 	m := p.network.NewRouted(wire.MsgSearch, f.ID, w.Bytes)
 	if entry := f.takeSearchEntry(&search); entry != nil {
 		// The grant and the dial return along the search's path, so no router carries them.
 		m.AddressTo(wire.Address{Peer: entry.Peer}).Path = []wire.PeerID{p.ID}
+	} else if search.NeedsPath {
+		m.Path = []wire.PeerID{p.ID}
 	}
 	if next, _ := p.network.SelectRoute(m); next != nil {
 		p.network.SendRoutedOver(next, m)

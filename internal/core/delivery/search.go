@@ -98,7 +98,7 @@ func (p *Protocol) RouteSearch(m *network.Routed) {
 // searchSubtree takes a search's step at a peer of the tree.
 func (p *Protocol) searchSubtree(f *Feed, m *network.Routed, search *tree.Search) {
 	isLinked := p.network.Links.GetUsable(m.Origin.Peer) != nil
-	if f.Depth == 0 {
+	if f.Depth == 0 && !search.NeedsPath {
 		// The grant and the dial go through the routers, because the few peers at the top have no uplink to spare.
 		m.Path = nil
 	}

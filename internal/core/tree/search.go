@@ -41,6 +41,8 @@ type Search struct {
 	HasChildren bool
 	// MayBeFirstHopRelay says that the peer could be a first-hop relay, and WasFirstHopRelay that it was one under an earlier root.
 	MayBeFirstHopRelay, WasFirstHopRelay bool
+	// NeedsPath means that the peer has no address, so the grant has to return along the path of the search.
+	NeedsPath bool
 	// Target is the slot that keeps a subtree on time, and Limit the latest that is worth a new link.
 	Target, Limit time.Duration
 	// Sender is the last peer that had the search. Its subtree's earliest slot is SenderSlot if the
@@ -55,7 +57,7 @@ type Search struct {
 // Encode writes s.
 func (s *Search) Encode(w *wire.Writer) {
 	w.PutRaw([]byte{byte(s.Phase), s.ReturnCount})
-	w.PutFlags(s.HasChildren, s.MayBeFirstHopRelay, s.WasFirstHopRelay)
+	w.PutFlags(s.HasChildren, s.MayBeFirstHopRelay, s.WasFirstHopRelay, s.NeedsPath)
 	w.PutUvarint(uint64(s.Weight))
 	for _, value := range [...]time.Duration{s.Target, s.Limit, s.SenderSlot} {
 		PutTime(w, value)
@@ -67,7 +69,7 @@ func (s *Search) Encode(w *wire.Writer) {
 // DecodeSearch reads what Search.Encode wrote.
 func DecodeSearch(r *wire.Reader) Search {
 	s := Search{Phase: Phase(r.GetByte()), ReturnCount: r.GetByte()}
-	r.GetFlags(&s.HasChildren, &s.MayBeFirstHopRelay, &s.WasFirstHopRelay)
+	r.GetFlags(&s.HasChildren, &s.MayBeFirstHopRelay, &s.WasFirstHopRelay, &s.NeedsPath)
 	s.Weight, s.Target, s.Limit, s.SenderSlot = uint32(r.GetCount(MaxWeight)), GetTime(r), GetTime(r), GetTime(r)
 	s.Sender, s.Excluded = wire.PeerID(r.GetUint64()), r.GetPeers(maxExcludedCount)
 	if s.Phase > PhaseDescend {
