@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -54,12 +55,14 @@ func (p *Protocol) computeStandbySlot(f *Feed) time.Duration {
 	return f.Node.GetArrival() + p.network.Transport.GetTypicalRoundTrip()/2 + time.Duration(position)*p.getCopyTime(f)
 }
 
-// fitsOnePacket reports whether f's content takes one packet without a base, or is unknown.
-func (f *Feed) fitsOnePacket() bool { return f.Record == nil || (!f.IsLarge() && !f.Record.HasDelta()) }
+// fitsStandbyCopy reports whether f's content is unknown, or needs no base and is short enough for a copy without retransmissions.
+func (f *Feed) fitsStandbyCopy() bool {
+	return f.Record == nil || (!f.Record.HasDelta() && f.Record.GetUpdateBytes()+updateOverheadBytes <= transport.MaxIdleMessageBytes)
+}
 
 // mayServeStandby reports whether this peer has f and the uplink for one more second copy of it.
 func (p *Protocol) mayServeStandby(f *Feed) bool {
-	return f.Announcement != nil && f.IsCarried() && f.fitsOnePacket() && !p.IsLiteral() && !p.Options.IsMobile && !p.Options.IsReceiveOnly &&
+	return f.Announcement != nil && f.IsCarried() && f.fitsStandbyCopy() && !p.IsLiteral() && !p.Options.IsMobile && !p.Options.IsReceiveOnly &&
 		!p.network.Transport.IsSlow() && p.getUplinkLoad(f) <= maxStandbyLoad
 }
 
@@ -68,7 +71,7 @@ func (f *Feed) isTimed() bool { return f.Descriptor.Contract.Timing != record.Ti
 
 // needsStandby reports whether a second copy of f would shorten a wait that matters.
 func (p *Protocol) needsStandby(f *Feed) bool {
-	if f.SumWeights() == 0 || !f.fitsOnePacket() || p.IsLiteral() {
+	if f.SumWeights() == 0 || !f.fitsStandbyCopy() || p.IsLiteral() {
 		return false
 	}
 	return p.isOverdueRoot(f) || (f.Parent != nil && !p.isDirect(f) && !f.IsFirstHopRelay && (f.Announcement == nil || f.isTimed()))
@@ -184,12 +187,12 @@ func (f *Feed) removeStandbyChild(l *network.Link) {
 
 // sendStandbyCopies sends a new version to the standby children, behind all other packets.
 func (p *Protocol) sendStandbyCopies(f *Feed, source *network.Link, originAt wire.Time) {
-	if len(f.standbyChildren) == 0 || !f.fitsOnePacket() {
+	if len(f.standbyChildren) == 0 || !f.fitsStandbyCopy() {
 		return
 	}
 	m := p.buildUpdate(f, true, originAt)
 	for _, l := range f.standbyChildren {
-		if l != source && l.IsUsable() && !f.HasChild(l) && m.Record != nil && m.Size() <= network.MaxBodyBytes {
+		if l != source && l.IsUsable() && !f.HasChild(l) && m.Record != nil {
 			p.network.Transport.SendWhenIdle(&l.Link, m.ToTransport())
 		}
 	}

@@ -15,8 +15,21 @@ const (
 	idleMessageLifetime = 500 * time.Millisecond
 )
 
-// SendWhenIdle transmits a one-packet message once, when no other packet waits. It drops m if the uplink stays busy.
-func (t *Transport) SendWhenIdle(l *Link, m Message) { t.enqueue(&t.idle, l, m, 0) }
+// MaxIdleMessageBytes is the size limit of SendWhenIdle. More would wait for the link's slow start, and seldom arrive whole.
+const MaxIdleMessageBytes = firstFlightBytes / (wire.MaxPacketBytes + packetOverheadBytes) * fragmentBytes
+
+// SendWhenIdle transmits m once, when no other packet waits. It drops m if the uplink stays busy, or m exceeds MaxIdleMessageBytes.
+func (t *Transport) SendWhenIdle(l *Link, m Message) {
+	switch {
+	case m.Size() <= MaxBodyBytes:
+		t.enqueue(&t.idle, l, m, 0)
+	case m.Size() <= MaxIdleMessageBytes:
+		l.nextSequence++
+		for b := (bulkTransfer{id: l.nextSequence, byteCount: m.Size(), Message: m}); b.nextIndex < b.countFragments(); b.nextIndex++ {
+			t.enqueue(&t.idle, l, b.buildFragment(), 0)
+		}
+	}
+}
 
 // flushIdle sends the messages of SendWhenIdle that the uplink has room for.
 func (t *Transport) flushIdle() {

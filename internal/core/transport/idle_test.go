@@ -43,3 +43,16 @@ func TestIdleMessageIsDroppedWhileTheUplinkStaysBusy(t *testing.T) {
 		t.Errorf("the idle message was sent %d times, expected never", waiting.sentCounts[testType])
 	}
 }
+
+func TestIdleMessageArrivesInFragmentsUpToItsLimit(t *testing.T) {
+	n, hub := newStar(1, 40*time.Millisecond)
+	end := hub.ends[0]
+	receivedCount := len(end.remote.received)
+	for _, size := range []int{MaxIdleMessageBytes + 1, MaxIdleMessageBytes} {
+		hub.SendWhenIdle(&end.Link, Message{Type: testType, Head: []byte{1}, Body: make([]byte, size-1)})
+	}
+	n.run(time.Second)
+	if received := end.remote.received[receivedCount:]; len(received) != 1 || len(received[0]) != MaxIdleMessageBytes {
+		t.Errorf("%d messages have arrived, expected only that of %d bytes", len(received), MaxIdleMessageBytes)
+	}
+}
