@@ -17,6 +17,9 @@ const (
 	minListInterval     = 2 * time.Second
 	maxListInterval     = 45 * time.Second
 	listRefreshInterval = 150 * time.Second
+	// A list is compared with the parents on its arrival, and again after the link's age, within these bounds.
+	minQueryInterval = 8 * time.Second
+	maxQueryInterval = 5 * time.Minute
 	// A feed is listed if its watcher count has minListedPopularity bits, or one in listedRatio tabs watches it.
 	// A neighbor is unlikely to want a rarer feed, and that of a wallet would identify its watcher.
 	minListedPopularity = 6
@@ -30,6 +33,8 @@ type neighbor struct {
 	// sentAt is when the neighbor last got this peer's list, or zero. sentDigest identifies the feeds in it.
 	sentAt     wire.Time
 	sentDigest uint32
+	// queryAt is when the listings are next compared with this peer's parents.
+	queryAt wire.Time
 }
 
 func (n *neighbor) offersSlot(f *Feed) bool {
@@ -132,13 +137,20 @@ func (p *Protocol) greetNeighbor(l *network.Link) {
 	}
 }
 
-// HandleFeedList takes in a neighbor's list, and asks for the slots in it that would improve on a parent.
+// HandleFeedList takes in a neighbor's list.
 func (p *Protocol) HandleFeedList(l *network.Link, r *wire.Reader) {
 	if l.Via != nil || l.State != network.LinkReady {
 		return
 	}
 	n := p.openNeighbor(l)
 	n.listings, p.listReceivedAt = tree.DecodeListings(r), p.Now
+	p.queryListedSlots(n)
+}
+
+// queryListedSlots asks n for the slots in its list that would replace a route or improve on a parent.
+func (p *Protocol) queryListedSlots(n *neighbor) {
+	l := n.link
+	n.queryAt = p.Now + min(max(p.Now-l.ReadyAt, minQueryInterval), maxQueryInterval)
 	var unplaced, placed []*Feed
 	// A listed slot follows the copies for standby children, which a placed child precedes.
 	standbyAllowance := p.network.Transport.GetTypicalRoundTrip() / 8

@@ -145,9 +145,12 @@ func (p *Protocol) RunPlacement() {
 			due = append(due, f)
 		}
 	}
-	for index := 0; index < len(p.neighbors) && len(unqueried) > 0; index++ {
-		n := &p.neighbors[index]
-		p.querySlots(n.link, slices.DeleteFunc(slices.Clone(unqueried), func(f *Feed) bool { return !n.offersSlot(f) }), nil)
+	for index := range p.neighbors {
+		if n := &p.neighbors[index]; len(n.listings) > 0 && p.Now >= n.queryAt {
+			p.queryListedSlots(n)
+		} else if len(unqueried) > 0 {
+			p.querySlots(n.link, slices.DeleteFunc(slices.Clone(unqueried), func(f *Feed) bool { return !n.offersSlot(f) }), nil)
+		}
 	}
 	slices.SortStableFunc(due, func(a, b *Feed) int {
 		return cmp.Or(driver.CompareBools(b.IsLarge(), a.IsLarge()), cmp.Compare(b.SumWeights(), a.SumWeights()), cmp.Compare(a.Popularity, b.Popularity))
