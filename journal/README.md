@@ -11,6 +11,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [leader-free-election](leader-free-election.md): each member of the shortlist decides for itself.
 - [scheduling](scheduling.md): when to fetch, with and without a known period.
 - [ledger](ledger.md): one check of both cost limits before each request.
+- [one-set-of-requests](one-set-of-requests.md): one representation of a version's count, and why failed requests are in it.
 - [excess](excess.md): a bound on what earlier updates pay for.
 - [shares](shares.md): one budget, however the mesh splits.
 - [churn-is-not-a-split](churn-is-not-a-split.md): which losses lower the share.

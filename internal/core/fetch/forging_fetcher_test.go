@@ -15,6 +15,22 @@ import (
 
 // A reorg takes the slot of the next block, so the version is overdue while a member's results are invalid.
 func TestChainResumesAfterAReorgBesideAForgingFetcher(t *testing.T) {
+	checkChainAfterReorg(t, func(_ core.FeedID, encoded []byte) []byte {
+		forged, err := record.Decode(encoded)
+		if err != nil {
+			return encoded
+		}
+		forged.Version++
+		return forged.Encode()
+	})
+}
+
+// The member announces its requests, and drops every message with a record, which includes its results.
+func TestChainResumesAfterAReorgBesideAWithholdingFetcher(t *testing.T) {
+	checkChainAfterReorg(t, func(core.FeedID, []byte) []byte { return nil })
+}
+
+func checkChainAfterReorg(t *testing.T, rewriteRecord func(core.FeedID, []byte) []byte) {
 	const blockTime, maxStaleTime = 2 * time.Second, 20 * time.Second
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -40,14 +56,7 @@ func TestChainResumesAfterAReorgBesideAForgingFetcher(t *testing.T) {
 				result.Signature = proof.SignAsProxy(coretest.ProviderKey, statement)
 				return result
 			}
-			n.Tabs[3].Peer.SetFaults(driver.Faults{RewriteRecord: func(_ core.FeedID, encoded []byte) []byte {
-				forged, err := record.Decode(encoded)
-				if err != nil {
-					return encoded
-				}
-				forged.Version++
-				return forged.Encode()
-			}})
+			n.Tabs[3].Peer.SetFaults(driver.Faults{RewriteRecord: rewriteRecord})
 			id := n.SubscribeAll(chain.descriptor)
 			n.Run(time.Duration(reorgSlot)*blockTime - n.Now)
 			longest, liveAt := time.Duration(0), n.Now

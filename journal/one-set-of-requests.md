@@ -1,0 +1,48 @@
+# One set of requests
+
+All figures are simulated.
+
+## The problem
+
+A version's count of requests had seven forms: the ledger's entries, placeholders, a count in each update, an estimate in storage, and in batches an inherited count, an unseen count and a restored one.
+An entry said how a request related to this peer's *current* version (new, same, older), and not which version it had returned. Wherever two peers disagreed about the current version, or one had restarted, a special case followed, and estimates had to be matched to real entries by their times.
+
+The limit of 8 was also broken by design. A request without an answer stopped counting when the contract said that its version was replaced, and a failed one counted only after an answer had shown the stop. A feed that went quiet during an outage got 15 requests.
+
+## The limit
+
+A peer that has no answer cannot tell a feed that has stopped from one that publishes. So among all requests between two answers, at most 8 in 10 minutes can be made, and no rule does better.
+After the request that found the version and two that show the failure to be the provider's, five are left. Equal ratios from 1.5 s to 5 minutes minimize the worst ratio of delay to outage, at 2.8.
+With N feeds of one provider whose retries have different phases, the first success follows an outage of length t after about 1.1 t / N.
+
+## The design
+
+- A request is (id, time, cost, state, version key). Merging is a union by id, and no report takes a request out of the count.
+- The same encoding is in results, replies, tables and storage. An update carries the requests of its version alone, still encoded, in 8 bytes for one, where the count took 1.
+- The requests of replaced versions are folded into the 11 buckets of the balance. The whole window as a set would be 300 entries for a feed of 2 s, or 2 KB in each result.
+- `Admit` returns a time and a reason. `Plan.Observe` returns an answer, the caller settles it, and `Plan.Schedule` reads the result.
+
+| change, by itself | gain |
+| --- | --- |
+| failed and unanswered requests count | `quiet-during-outage` 15 to 6 requests per version, its batched form 10 to 5; the model of the plan keeps 8 in all 2,000 faulty worlds, failures included, where those with crashes and a stop were an expected failure |
+| ids in updates and storage | no estimate is matched by time any more; the hang before a restart keeps its limit on 300 seeds |
+| one spacing rule | replaces six: stalled providers with and without intervals, silent polls, lost requests, retries of stopped feeds, and failures charged afterward |
+| one rule for unseen sides | replaces the stored split, the split history and the two counts of a batch; a side that leaves after 10 s is now covered |
+| a batch probes with one feed | a group of 40 has 200 retries in place of 5, so it keeps its retry every 5 to 10 s |
+| a withholding fetcher counts once | five such members no longer stop a healthy feed |
+
+The price is recovery from an outage with few feeds: a lone feed resumed within 30 s of an outage of 3 minutes, and now takes 2 minutes.
+
+## The model
+
+`internal/core/ledger/model_test.go` has members without a plan, which make every request that `Admit` allows, under splits into up to six sides, outages, hangs, crashes, lost results and restarts from disks and updates.
+It found one error that no other test did: a ledger built from an update had a later bound for the version's publication than the ledger that it merged with, and dropped that one's unanswered request. Of two bounds the earlier now holds.
+
+## What failed
+
+- **Retries with a random factor** came in waves: 12 feeds all retried 28 to 40 s into an outage, and none from 41 to 67 s. A fixed phase per feed in a geometric series has no gap.
+- **A member that had failed yielded its retry** to devices that had not. The others took it for absent, the lists diverged, and three members then went at once, which used up the version.
+- **Two hedges in a stall in place of three, with a request kept for the version that ends it,** took a hang of 20 s to 55 s.
+- **Charging the other sides' whole allowance for any split** stopped healthy feeds for 9 minutes in 3 of 40 random split schedules: the charge met throttled requests after the split, or a side that had made none. It now needs an overdue answer, or failures within the split.
+- **No forgiveness for a duplicate where the limit is 2** stopped a side of 35 to 40% for the rest of a split. It stays, and is the one case in which the model's bound can be exceeded by members that do not hear each other.
+- **The previous version's requests as entries** would have added 1.2 KB to a table of 32 blind feeds. They remain one number, which only the rule for lagging replicas reads.
