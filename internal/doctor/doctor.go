@@ -59,6 +59,8 @@ type Report struct {
 	Findings []Finding `json:"findings"`
 	// Bills has the sources whose update rate was observed or declared.
 	Bills []Bill `json:"bills"`
+	// UploadKbps estimates the mean upload of a tab that watches every feed. It is zero if no public source was observed.
+	UploadKbps float64 `json:"uploadKbps"`
 	// PaidRequestCount counts the requests that Run sent, without preflights.
 	PaidRequestCount int `json:"paidRequestCount"`
 }
@@ -73,6 +75,7 @@ type check struct {
 	Report
 	subject string
 	caps    *requestCaps
+	sizes   sizeSampler
 	// getReference waits for the measurement of the reference clock.
 	getReference func() refclock.Bounds
 }
@@ -134,6 +137,8 @@ func Run(ctx context.Context, options Options) Report {
 		report.Findings = append(report.Findings, c.Findings...)
 		report.Bills = append(report.Bills, c.Bills...)
 		report.PaidRequestCount += c.PaidRequestCount
+		report.UploadKbps += c.UploadKbps
 	}
+	report.addUploadFinding()
 	return report
 }

@@ -58,11 +58,14 @@ func (c *check) checkSource(ctx context.Context, groups [][]*provider.Feed, opti
 		c.checkStaleness(samples, &feed.Descriptor.Contract)
 	}
 	c.checkProxy(ctx, feed, options)
+	feedCount := 0
 	for _, group := range groups {
+		feedCount += len(group)
 		if bill, ok := estimateBill(group[0], len(group), meanGap, options); ok {
 			c.Bills = append(c.Bills, bill)
 		}
 	}
+	c.estimateUpload(feed, feedCount, meanGap)
 }
 
 // checkBatch sends one request for the first two feeds of a batched group, which shows whether the provider understands the list.
@@ -157,6 +160,7 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 			break
 		}
 		samples = append(samples, newSample(sentAt, &result))
+		c.sizes.addResult(&result)
 		if len(samples) == 1 {
 			c.add(LevelOK, "feed %q has %d bytes of valid content after %v", feed.Descriptor.Name, len(result.Content), time.Since(sentAt).Round(time.Millisecond))
 			c.checkRedirects(feed, redirectHeaders, options.Origin)

@@ -126,7 +126,10 @@ func (c *check) observeStream(ctx context.Context, probe node.Feed, group []*pro
 		}
 	})
 	_, err := probe.PrepareStream(items).Run(ctx, func(message *provider.Message) {
-		for range o.addMessage(message, options) {
+		for _, receipt := range o.addMessage(message, options) {
+			if receipt.Item.Feed == 0 {
+				c.sizes.addResult(&receipt.Item.Result)
+			}
 			if c.PaidRequestCount++; !c.caps.admitRequest(probe.Source) {
 				cancel(errCapReached)
 			}
