@@ -52,6 +52,11 @@ func (t *Tracker) StartConnecting(now wire.Time) {
 	t.state, t.deadline = stateConnecting, now+connectTimeout
 }
 
+// IsLate reports whether the connection has used half of its time to open.
+func (t *Tracker) IsLate(now wire.Time) bool {
+	return t.IsConnecting() && now >= t.deadline-connectTimeout/2
+}
+
 // HasTimedOut reports whether the connection has taken too long to open.
 func (t *Tracker) HasTimedOut(now wire.Time) bool { return t.IsConnecting() && now >= t.deadline }
 

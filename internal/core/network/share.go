@@ -358,8 +358,14 @@ func (p *Protocol) updateOutage() {
 		return
 	}
 	s := &p.Share
+	if p.Join.Tracker.IsLate(p.Now) {
+		// At the timeout, the report would spread only just before the other side's claim ends.
+		s.outage.RecordFailure(p.Now)
+	}
 	level := s.Account.GetState().GetLevel() * s.sample.getSurvivingFraction(p.Now)
-	if s.outage.Review(p.Now, p.Join.Tracker.IsConnected(), !p.hasWorkingRouterBesides(nil), level) {
+	// A socket can be dead for seconds before its next announce shows that.
+	isConnected := p.Join.Tracker.IsConnected() && (!p.lacksWholeShare() || p.hasRecentTrackerCount())
+	if s.outage.Review(p.Now, isConnected, !p.hasWorkingRouterBesides(nil), level) {
 		s.exchangeCount = shareExchangeCount
 	}
 }
@@ -431,9 +437,14 @@ func (p *Protocol) mustKeepNegativeDeficit() bool {
 		(s.exchangeCount > 0 || slices.ContainsFunc(p.Table.ListRouters(), func(r Router) bool { return r.Link.hasShare && r.Link.recordedShare < 1 }))
 }
 
+// hasRecentTrackerCount reports whether the tracker has replied to one of the last announces of a router that lacks the whole share.
+func (p *Protocol) hasRecentTrackerCount() bool {
+	return p.Join.Tracker.GetCountTime() >= p.Now-2*joinInterval
+}
+
 func (p *Protocol) reconcileClaim() {
 	j := &p.Join
-	if p.Role != RoleRouter || !j.Tracker.IsConnected() || j.Tracker.GetCountTime() < max(j.Tracker.GetConnectTime(), p.Now-2*joinInterval) || p.Share.sample.isComplete {
+	if p.Role != RoleRouter || !j.Tracker.IsConnected() || j.Tracker.GetCountTime() < j.Tracker.GetConnectTime() || !p.hasRecentTrackerCount() || p.Share.sample.isComplete {
 		return
 	}
 	census := share.Census{ConnectedAt: j.Tracker.GetConnectTime(), MemberCount: j.Tracker.GetMemberCount(), CountedAt: j.Tracker.GetCountTime(), Size: p.GetComponentSize(), MinContenderCount: 1}

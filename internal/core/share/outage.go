@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// outageDelay is the time for which a failure must stay unrefuted. With the 10 s of a connection timeout it is under claimTime.
+	// outageDelay is the time for which a failure must stay unrefuted. With the 5 s after which a connection is late, it is well under claimTime.
 	outageDelay = 5 * time.Second
 	// reportInterval limits the reports of a router that cannot reach a tracker that others reach.
 	reportInterval = 4 * time.Second
@@ -60,7 +60,7 @@ type Outage struct {
 // GetReport returns the report to gossip.
 func (o *Outage) GetReport() OutageReport { return o.report }
 
-// RecordFailure records that this peer's connection to the tracker failed or timed out.
+// RecordFailure records that this peer's connection to the tracker failed or is late.
 func (o *Outage) RecordFailure(now wire.Time) { o.failedAt = now }
 
 // HasRecentFailure reports whether this peer has failed to reach the tracker so recently that it may still be retrying.
