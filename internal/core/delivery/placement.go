@@ -18,6 +18,8 @@ import (
 const (
 	// reuseSlack is how much later than the frontier, in percent, a slot may be if it needs no new link.
 	reuseSlack = 28
+	// minSlackHopCount is the least frontier, in hops, of which the slacks are percentages. Even the last watchers of a small tree are early.
+	minSlackHopCount = 3
 	// minOfferGain is how much earlier, in percent, a second offer must be to replace the one just taken.
 	minOfferGain = 12
 	// lateSlack is how much later than the frontier a subtree must be to search again, and minGain what it must gain.
@@ -72,6 +74,11 @@ func addPercent(value time.Duration, percent int) time.Duration {
 	return value * time.Duration(100+percent) / 100
 }
 
+// addSlack returns f's frontier with a slack of percent.
+func (p *Protocol) addSlack(f *Feed, percent int) time.Duration {
+	return f.frontier + max(f.frontier, minSlackHopCount*p.network.Transport.GetTypicalRoundTrip()/2)*time.Duration(percent)/100
+}
+
 // mayLeaveRoute reports whether f can have a placed parent. A holder's parent is the root.
 func (p *Protocol) mayLeaveRoute(f *Feed) bool {
 	return f.isHub() && !p.feeds.IsFetchedLocally(f.AsFeed()) && (p.network.Role == network.RoleLeaf || (!p.isHolding(f) && (!f.IsFirstHopRelay || p.hasTreeLinks(f))))
@@ -92,12 +99,12 @@ func (p *Protocol) getParentReserve() int {
 }
 
 // isLate reports whether f's subtree gets its updates more than lateSlack after the frontier.
-func (f *Feed) isLate() bool {
+func (p *Protocol) isLate(f *Feed) bool {
 	mean := f.Node.BuildReport(f.IsWatched, tree.NoSlot).MeanArrival
 	if f.HasChildren() {
 		mean = mean * 11 / 10
 	}
-	return f.frontier != 0 && mean < tree.NoSlot && mean > addPercent(f.frontier, lateSlack)
+	return f.frontier != 0 && mean < tree.NoSlot && mean > p.addSlack(f, lateSlack)
 }
 
 // RunPlacement asks the neighbors for slots, and starts the searches that are due. Feeds with
@@ -121,7 +128,7 @@ func (p *Protocol) RunPlacement() {
 			p.network.Transport.MeasureUplink()
 		}
 		needsParent := p.needsParent(f)
-		if !f.IsPlaced() || !f.isLate() || p.isDirect(f) || f.IsFirstHopRelay {
+		if !f.IsPlaced() || !p.isLate(f) || p.isDirect(f) || f.IsFirstHopRelay {
 			f.lateSince = 0
 		} else if f.lateSince == 0 {
 			f.lateSince = p.Now
@@ -311,7 +318,7 @@ func (p *Protocol) isBetterSlot(f *Feed, l *network.Link, slot time.Duration) bo
 		return false
 	}
 	savesLink := p.hasExclusiveLink(f) && (l.SubscriptionCount > 0 || l.IsKeptForOverlay())
-	return (savesLink && slot <= addPercent(f.frontier, reuseSlack)) || slot < f.Node.GetArrival()-f.frontier*minGain/100
+	return (savesLink && slot <= p.addSlack(f, reuseSlack)) || slot < f.Node.GetArrival()-f.frontier*minGain/100
 }
 
 // querySlots asks l for slots in the unplaced feeds, and for better ones in the placed feeds.
