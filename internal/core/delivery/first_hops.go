@@ -35,7 +35,7 @@ func (p *Protocol) computeFirstHopRelayCount(f *Feed) int {
 		// The root may have a slow uplink, which a first-hop relay has not.
 		count = max(count, bits.Len32(p.handler.CountWatchers(f))/3)
 	}
-	if f.isTimed() && !f.Descriptor.IsBatched() {
+	if f.isTimed() {
 		count = max(count, int(p.handler.CountWatchers(f))/watchersPerFirstHopRelay)
 	}
 	if count <= 0 || p.IsLiteral() {
