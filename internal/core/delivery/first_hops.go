@@ -44,6 +44,11 @@ func (p *Protocol) computeFirstHopRelayCount(f *Feed) int {
 	return min(count, maxFirstHopRelayCount, max(int(maxFirstHopRelayCopyTime/copyTime), minFirstHopRelayLimit))
 }
 
+// EstimateFirstHopRelayCount returns about the result of the root's computeFirstHopRelayCount, from what a watcher knows.
+func (f *Feed) EstimateFirstHopRelayCount() int {
+	return min(max(int(f.Popularity)-firstHopRelayBits, 1<<min(f.Popularity, 24)/watchersPerFirstHopRelay), maxFirstHopRelayCount)
+}
+
 // hasFirstHopRelayVacancy reports whether the root accepts another first-hop relay. A former first-hop relay is accepted even if the count is reached.
 func (p *Protocol) hasFirstHopRelayVacancy(f *Feed, wasFirstHopRelay bool) bool {
 	if f.Root == nil {

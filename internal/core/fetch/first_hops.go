@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -37,6 +38,15 @@ func (p *Protocol) setHolderView(f *Feed, view HolderView) {
 	}
 	known = append(known, e.knownFirstHopRelays...)
 	e.knownFirstHopRelays = known[:min(len(known), delivery.MaxListedFirstHopRelays)]
+}
+
+// lacksFirstHopLinks reports whether this peer, as a member of f, would have no room for the links to the first hops: the first-hop relays, or a group's roots.
+func (p *Protocol) lacksFirstHopLinks(f *Feed) bool {
+	count := f.EstimateFirstHopRelayCount()
+	if f.IsGroup() {
+		count = batch.GroupSize / 2
+	}
+	return !p.network.HasLinkCapacity(network.ReservePinned + count)
 }
 
 // MaintainFirstHopLinks runs on each tick. It dials the root and the first-hop relays that a member has no link to, so

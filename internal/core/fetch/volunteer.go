@@ -56,7 +56,7 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 		return
 	}
 	ticket, threshold := election.NewSeed(watched.ID, watched.Record).DrawTicket(p.ID), level.GetThreshold()
-	if p.AreTimersThrottled || p.Options.IsMobile || p.isSlowFetcher(f) {
+	if p.AreTimersThrottled || p.Options.IsMobile || p.isSlowFetcher(f) || p.lacksFirstHopLinks(f) {
 		ticket *= ticketPenalty
 	}
 	if p.delivery.IsSlowFor(f.AsDelivery()) {
