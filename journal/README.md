@@ -70,6 +70,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [delivery](delivery.md): the standing pull against announce, then pull.
 - [shortcuts](shortcuts.md): links past idle relays. **Replaced** by the next.
 - [trees](trees.md): a watcher takes the earliest free slot.
+- [standby-parents](standby-parents.md): a second source among the neighbors, more first-hop relays, and fewer acknowledgements.
 - [large-content](large-content.md): fan-out in proportion to a measured uplink.
 
 ## Structure and drivers

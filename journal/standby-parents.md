@@ -1,0 +1,65 @@
+# Standby parents, and the rest of the spread
+
+All figures are **simulated**, with churn, in ms. The *spread* is the time from a version's first fetch to its display, which leaves out the provider's TCP tail.
+
+## Problem and limit
+
+At 150,000 tabs the spread of prices was about 430 / 706 (p50 / p99). Ideal trees on the same links have 307 / 470 ([where the time goes](where-the-time-goes.md)), and a p99 of 800 from publication leaves about 650.
+
+A temporary log of every acceptance, with its sender and the receiver's state, gave each delivery's path. We blamed a delivery over 600 on its slowest hop or, if no hop took over 270, on the route or the depth.
+At 10,000 tabs and 500 feeds, 2.1% were that late:
+
+| cause | % of deliveries |
+| --- | --- |
+| a retransmission or a crash between placed watchers | 0.85 |
+| a hop on the route: a new subscription, an orphan, or a tab without free links | about 0.8 |
+| the root or a replica got the version late | 0.2 |
+| a deep tree | 0.1 |
+
+The first two rows have one thing in common: the watcher has a single source.
+
+## Each change by itself
+
+`A` is `bench/scenarios/peak-500-feeds.yaml` at 10,000 tabs. `B` has half its feeds at 20,000 tabs and `C` at 14,000, so a feed has about as many tabs as at full size. A cell covers the time from 30 s after the warmup, in one run
+of seed 1. Upload, links and dials cover the whole run of 60 to 80 s, so they include the young mesh. Each pair of rows is from one build, and later pairs include the earlier changes. Differences under 20 at p99, or 25 dials, are noise.
+
+| change | mesh | spread p50 / p99 | over 600, % | kbps | links | dials per tab-hour |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | A | 316 / 661 | 2.08 | 52.6 | 24.3 | 238 |
+| **feed lists and standbys** | A | 308 / 529 | 0.39 | 57.4 | 24.8 | 219 |
+| before | B | 345 / 555 | 0.50 | 53.8 | 23.3 | 202 |
+| **tabs with few feeds become routers** | B | 343 / 550 | 0.43 | 52.8 | 23.7 | 177 |
+| before | B | 338 / 548 | 0.46 | 51.7 | 23.7 | 178 |
+| **up to 20 first-hop relays, and the root first** | B | 322 / 532 | 0.33 | 52.7 | 23.9 | 196 |
+| **and no acknowledgements under a standby** | B | 322 / 534 | 0.40 | 50.2 | 23.6 | 173 |
+
+- The lists also cut a new subscription from 461 to 179 at the median, and a new tab's first live value from 2,395 to 2,255: its router asks an attached leaf, and not the route.
+- Routers have few links for parents. Choosing them by their feeds halved those on the route, from 0.51% of the deliveries to 0.25%.
+- **Standby copies of up to three packets** took the spread of `chain_state` from 615 / 1,203 to 614 / 967 (C), for 1 to 2 kbps. An earlier attempt with parity had failed because it delayed the later children. A standby is usually a leaf with an idle uplink.
+- **As many relays for batched feeds** took their spread from 365 / 889 to 343 / 689 (12,000 tabs, 300 feeds). Most of that p99 is a few late publications, which vary from run to run.
+- **Grants that return along the search.** In a tenfold surge half the grants were lost, because a leaf without a router has no address. The spread of that surge went from 360 / 968 to 326 / 903 (1,200 to 12,000 tabs), and in C the dials of the first 80 s from 227 (in 60 s) to 172.
+
+## Options
+
+| for | option | result |
+| --- | --- | --- |
+| finding a second source | asking every neighbor, as for slots | 0.7 queries a second before any standby, and a round trip before a first value. Not built |
+| | **lists that each tab pushes** | 0.5 packets a second, and they made most queries unnecessary. Chosen |
+| independence of the two sources | the parent's id, and a guess by arrival times about descendants | It covers only the last hop. Not built |
+| | **the branch: one byte in each update** | The two paths share only the fetcher. Chosen |
+| when it sends | on a pull at the update's deadline | A margin and a round trip, which is what a retransmission costs. Not built |
+| | **always, when its uplink is idle** | It is first for 10% of the prices and 20% of `chain_state`. Chosen |
+| watchers on the route | a dialed standby, or more links for routers | Both cost links. A standby at any router on the route shortens it as well, and under 0.2% of the deliveries are now late for a route |
+| number of relays | one per doubling of the watchers, up to 8 | the rows above |
+| | one per 48 or 64 watchers, up to 24, the root last | The median gained 5 to 12, and the young mesh lost: 690 against 607 at p99, because the root's copy waited for 24 others |
+| | **one per 96, up to 20, the root first** | A doubling saves each watcher the same time in any tree, and costs links per watcher that fall with the tree. So the best count is proportional. Chosen |
+
+## Failures and wrong guesses
+
+- **Tighter placement** (12% of slack for reuse, a search from 25% late) gained 1 at p50 and nothing at p99, for 1.2 links and 2 kbps.
+- **Looser placement was needed in small trees.** With more exact trees, no slot of the next level was within 28% of the frontier, and a subscription took 0.85 to 0.92 links in a test where it had taken 0.7. We first blamed outdated lists; sending them sooner changed nothing.
+  The slack is now at least that of a tree three hops deep, which gives 0.55 to 0.65.
+- **Unacknowledged unsubscriptions** left relays subscribed for good when the last watcher's was lost, because no further update prompted another. Only those to a standby or a stray sender are unacknowledged now.
+- **No ping ahead of an update under a standby** failed when both had crashed during a long period. Such a subtree now pings like a single watcher.
+- **Members lacked 5% of their links to the relays and the root**, although they had room: they dialed only when a round ended, with the view of the round before. They now check on each tick.
+- **A root that repeats an old record** made a sampled oracle stale in 14 of 300 small meshes, because its children pinged it before they took a backup. Treating the notice as proof of the failure left 2. One was a stagger of 6 ms that disabled the rule, and one a former root that no fetcher sent to.
