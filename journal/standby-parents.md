@@ -37,7 +37,7 @@ of seed 1. Upload, links and dials cover the whole run of 60 to 80 s, so they in
 - Routers have few links for parents. Choosing them by their feeds halved those on the route, from 0.51% of the deliveries to 0.25%.
 - **Standby copies of up to three packets** took the spread of `chain_state` from 615 / 1,203 to 614 / 967 (C), for 1 to 2 kbps. An earlier attempt with parity had failed because it delayed the later children. A standby is usually a leaf with an idle uplink.
 - **As many relays for batched feeds** took their spread from 365 / 889 to 343 / 689 (12,000 tabs, 300 feeds). Most of that p99 is a few late publications, which vary from run to run.
-- **Grants that return along the search.** In a tenfold surge half the grants were lost, because a leaf without a router has no address. The spread of that surge went from 360 / 968 to 326 / 903 (1,200 to 12,000 tabs), and in C the dials of the first 80 s from 227 (in 60 s) to 172.
+- **Grants that return along the search.** In a tenfold surge half the grants were lost, because a leaf without a router has no address. The spread of that surge went from 360 / 968 to 326 / 903 (1,200 to 12,000 tabs).
 
 ## Options
 
@@ -57,7 +57,7 @@ of seed 1. Upload, links and dials cover the whole run of 60 to 80 s, so they in
 ## Failures and wrong guesses
 
 - **Tighter placement** (12% of slack for reuse, a search from 25% late) gained 1 at p50 and nothing at p99, for 1.2 links and 2 kbps.
-- **Looser placement was needed in small trees.** With more exact trees, no slot of the next level was within 28% of the frontier, and a subscription took 0.85 to 0.92 links in a test where it had taken 0.7. We first blamed outdated lists; sending them sooner changed nothing.
+- **Looser placement was needed in small trees.** With more exact trees, no slot of the next level was within 28% of the frontier, and a subscription took 0.85 to 0.92 links in a test where it had taken 0.7. We first blamed outdated lists; sending them sooner changed nothing, and was removed.
   The slack is now at least that of a tree three hops deep, which gives 0.55 to 0.65.
 - **Unacknowledged unsubscriptions** left relays subscribed for good when the last watcher's was lost, because no further update prompted another. Only those to a standby or a stray sender are unacknowledged now.
 - **No ping ahead of an update under a standby** failed when both had crashed during a long period. Such a subtree now pings like a single watcher.

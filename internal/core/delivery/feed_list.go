@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -14,7 +13,7 @@ import (
 // Each peer that serves children tells its neighbors which feeds it carries, and how early. A neighbor then
 // knows without a round trip whom to ask for a slot, a second copy or a first value, none of which needs a new link.
 const (
-	// A list is sent again after minListInterval if it has grown by half, after maxListInterval if it has changed, and otherwise after listRefreshInterval.
+	// A list whose feeds have changed is sent again after the peer's age, within these bounds. Any other after listRefreshInterval.
 	minListInterval     = 2 * time.Second
 	maxListInterval     = 45 * time.Second
 	listRefreshInterval = 150 * time.Second
@@ -27,21 +26,13 @@ const (
 	listedRatio         = 200
 )
 
-// listSummary shows whether a feed list is worth sending again. It is zero for an empty list.
-type listSummary struct {
-	// digest changes with the listed feeds and their branches.
-	digest uint32
-	// score counts each listed feed, and one with a placed parent twice.
-	score int32
-}
-
 // neighbor is the exchange of feed lists on one direct link.
 type neighbor struct {
 	link     *network.Link
 	listings tree.Listings
-	// sentAt is when the neighbor last got this peer's list, or zero.
-	sentAt wire.Time
-	sent   listSummary
+	// sentAt is when the neighbor last got this peer's list, or zero. sentDigest identifies the feeds in it.
+	sentAt     wire.Time
+	sentDigest uint32
 	// queryAt is when the listings are next compared with this peer's parents.
 	queryAt wire.Time
 }
@@ -70,14 +61,14 @@ func (p *Protocol) isListed(f *Feed) bool {
 		(f.Popularity >= minListedPopularity || (f.Popularity > 1 && p.estimateWatchedFraction(f)*listedRatio >= 1))
 }
 
-func (p *Protocol) summarizeFeedList() (summary listSummary) {
+// computeListDigest returns a value that changes with the listed feeds and their parents, and is zero without any.
+func (p *Protocol) computeListDigest() (digest uint32) {
 	for _, entry := range p.feeds.Entries {
 		if f := FeedOf(entry.Feed); p.isListed(f) {
-			summary.digest += tree.GetPrefix(f.ID) * (uint32(p.getBranch(f))<<1 | 1)
-			summary.score += 1 + int32(driver.CompareBools(f.IsPlaced(), false))
+			digest += tree.GetPrefix(f.ID) * (uint32(p.getBranch(f))<<1 | 1)
 		}
 	}
-	return summary
+	return digest
 }
 
 // encodeFeedList lists the most popular feeds, as many as fit.
@@ -108,27 +99,24 @@ func (p *Protocol) SendFeedLists() {
 		return
 	}
 	var encoded []byte
-	summary := p.summarizeFeedList()
+	digest, changeInterval := p.computeListDigest(), min(max(p.Now-p.StartedAt, minListInterval), maxListInterval)
 	for index := range p.neighbors {
 		n, interval := &p.neighbors[index], listRefreshInterval
-		switch {
-		case 2*summary.score > 3*n.sent.score:
-			interval = minListInterval
-		case summary != n.sent:
-			interval = min(p.Now-p.StartedAt, maxListInterval)
-		case summary.score == 0:
+		if n.sentDigest != digest {
+			interval = changeInterval
+		} else if digest == 0 {
 			continue
 		}
 		if n.sentAt == 0 || p.Now-n.sentAt >= interval {
 			if encoded == nil {
 				encoded = p.encodeFeedList()
 			}
-			p.sendFeedList(n, encoded, summary)
+			p.sendFeedList(n, encoded, digest)
 		}
 	}
 }
 
-func (p *Protocol) sendFeedList(n *neighbor, encoded []byte, summary listSummary) {
+func (p *Protocol) sendFeedList(n *neighbor, encoded []byte, digest uint32) {
 	if !n.link.IsUsable() || n.link.Via != nil || !p.network.Transport.HasRoom() {
 		return
 	}
@@ -138,14 +126,14 @@ func (p *Protocol) sendFeedList(n *neighbor, encoded []byte, summary listSummary
 	} else {
 		p.network.Transport.SendWhenIdle(&n.link.Link, m.ToTransport())
 	}
-	n.sentAt, n.sent = p.Now, summary
+	n.sentAt, n.sentDigest = p.Now, digest
 }
 
 // greetNeighbor sends the list to a new neighbor, which is about to choose its other parents.
 func (p *Protocol) greetNeighbor(l *network.Link) {
 	n := p.openNeighbor(l)
-	if summary := p.summarizeFeedList(); summary.score > 0 && p.MayServeChildren() && !p.network.IsCongested() {
-		p.sendFeedList(n, p.encodeFeedList(), summary)
+	if digest := p.computeListDigest(); digest != 0 && p.MayServeChildren() && !p.network.IsCongested() {
+		p.sendFeedList(n, p.encodeFeedList(), digest)
 	}
 }
 

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type standbyState struct {
 	standbyReviewedAt wire.Time
 	// parentCheckAt is when the parent is probed unless it has sent the version that the standby has, or zero.
 	parentCheckAt wire.Time
+	// parentVersion is that of the last copy from the parent that was current or had advanced.
+	parentVersion uint64
 	// The counts are of the versions accepted since the last copy from each.
 	standbyMissCount, parentMissCount uint8
 	// isStandbyTimely means that the standby's last copy came before a retransmission by the parent could have.
@@ -198,15 +201,18 @@ func (p *Protocol) sendStandbyCopies(f *Feed, source *network.Link, originAt wir
 	}
 }
 
-// recordCopy notes that l has sent a version that is not older than f's.
-func (p *Protocol) recordCopy(f *Feed, l *network.Link, isFirst bool) {
-	switch l {
-	case f.Parent:
-		f.parentMissCount, f.parentCheckAt = 0, 0
-	case f.Standby:
+// recordCopy notes that l has sent received, whose order against f's record is order.
+func (p *Protocol) recordCopy(f *Feed, l *network.Link, received *record.Record, order int) {
+	switch {
+	case l == f.Parent:
+		// A fast feed's parent may work although it is a version behind the standby.
+		if order >= 0 || received.Version > f.parentVersion {
+			f.parentMissCount, f.parentCheckAt, f.parentVersion = 0, 0, received.Version
+		}
+	case l == f.Standby && order >= 0:
 		// The limit has hysteresis, because each change costs a report.
 		limit := l.GetRetryTimeout() * time.Duration(2+driver.CompareBools(f.isStandbyTimely, false)) / 2
-		f.standbyMissCount, f.isStandbyTimely = 0, isFirst || p.Now-f.AcceptedAt < limit
+		f.standbyMissCount, f.isStandbyTimely = 0, order > 0 || p.Now-f.AcceptedAt < limit
 	}
 }
 
@@ -247,8 +253,8 @@ func (p *Protocol) checkParent(f *Feed) {
 		}
 	case f.parentMissCount > maxMissCount && f.IsPlaced():
 		p.dropPlacement(f, true)
-	case !p.network.IsCongested() && p.network.TakeRepairToken():
-		f.parentMissCount = min(f.parentMissCount, maxMissCount)
+	case bits.OnesCount8(f.parentMissCount) == 1 && !p.network.IsCongested() && p.network.TakeRepairToken():
+		// The intervals double, because the hop of a route may withhold for good.
 		p.SendSubscribe(f, f.Parent)
 	}
 }

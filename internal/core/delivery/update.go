@@ -145,9 +145,7 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 		return
 	}
 	order := record.Compare(f.Record)
-	if order >= 0 {
-		p.recordCopy(f, l, order > 0)
-	}
+	p.recordCopy(f, l, record, order)
 	isOutdated := f.isOutdatedUpdate(record, &n)
 	if l == f.Parent && isOutdated {
 		p.bypassOutdatedParent(f)
