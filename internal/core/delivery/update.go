@@ -153,8 +153,9 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 	if l == f.Parent && order >= 0 {
 		p.recordHop(f, last, record.HasContent || !f.IsLarge())
 	}
-	if isFirst := order > 0 || (order == 0 && f.Announcement != nil && record.AsOf > f.Announcement.AsOf); l != f.Standby && !isOutdated && !f.isParentUnderTest(l, record) &&
-		(isFirst || (order == 0 && p.Now-f.AcceptedAt < p.GetBackupDelay())) {
+	// A newer version without its content is not delivered yet, and the backup may be the one that was asked for it.
+	isFirst := (order > 0 && record.HasContent) || (order == 0 && f.Announcement != nil && record.AsOf > f.Announcement.AsOf)
+	if l != f.Standby && !isOutdated && !f.isParentUnderTest(l, record) && (isFirst || (order == 0 && p.Now-f.AcceptedAt < p.GetBackupDelay())) {
 		p.recordDelivery(f, l, isFirst)
 	}
 	if order > 0 && !record.HasContent {
