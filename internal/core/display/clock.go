@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,10 +19,15 @@ const (
 	MaxClockCount       = 256
 	maxSharedClockCount = 16
 	// timingSampleCount requests give the estimate that times the next one.
-	timingSampleCount = 7
+	timingSampleCount = 15
 	// maxTimingSampleLead is how far a sample may be above the proven offset. A higher one is from a response that was delayed.
 	maxTimingSampleLead = 1200 * time.Millisecond
+	// spanTolerance is how much longer than the fastest one a request may have taken for its sample to count. A lost segment takes far longer.
+	spanTolerance = 60 * time.Millisecond
 )
+
+// timingSample is an estimate of a provider's clock minus the local time, from a request that took span.
+type timingSample struct{ offset, span time.Duration }
 
 // ProviderClock is what all feeds of one provider have shown of its clock, its replicas and its pauses.
 type ProviderClock struct {
@@ -31,7 +37,7 @@ type ProviderClock struct {
 	// Arrivals is for the records without AsOf.
 	Arrivals lease.Arrivals
 	// timingSamples are estimates of the offset from recent requests. They never affect a lease.
-	timingSamples []time.Duration
+	timingSamples []timingSample
 	SampledAt     wire.Time // When the provider read the last of them.
 	// Pause is the last one that a feed is known to have ended.
 	Pause    schedule.Pause
@@ -90,6 +96,10 @@ func (p *Protocol) SampleUpdateClock(f *Feed, received *record.Record, n feed.No
 	switch c.Replicas.AddAnswer(&f.Descriptor.Contract, received, n.CheckedAt, p.Now); {
 	case received.AsOf != 0:
 		c.addReading(received.AsOf, p.GetUTC(), p.Now)
+		// A new member has heard of few results, but as a watcher of many requests.
+		if timing := f.Descriptor.Contract.Timing; (timing == record.TimingDeclared || timing == record.TimingHint) && n.CheckSpan > 0 && !f.Descriptor.IsBatched() {
+			c.keepTimingSample(timingSample{time.Duration(received.AsOf)*time.Millisecond - n.CheckedAt - n.CheckSpan/2, n.CheckSpan})
+		}
 	case !isRepeated:
 		c.Arrivals.Add(f.ID, received.PublishedAt, p.Now)
 	}
@@ -104,15 +114,19 @@ func (c *ProviderClock) addReading(asOf, utc int64, now wire.Time) {
 	c.asOf.AddReading(reading, now)
 }
 
-// AddTimingSample notes that the provider's clock read asOf at about readAt, unless other readings show that the response lagged.
-func (c *ProviderClock) AddTimingSample(asOf, utc int64, readAt, now wire.Time) {
+// AddTimingSample notes that the provider's clock read asOf at about readAt, during a request that took span.
+func (c *ProviderClock) AddTimingSample(asOf, utc int64, readAt wire.Time, span time.Duration, now wire.Time) {
 	c.SampledAt = readAt
-	offset := time.Duration(asOf)*time.Millisecond - readAt
 	c.addReading(asOf, utc, now)
+	c.keepTimingSample(timingSample{time.Duration(asOf)*time.Millisecond - readAt, span})
+}
+
+// keepTimingSample adds a sample, and drops those whose responses other readings show to have lagged.
+func (c *ProviderClock) keepTimingSample(added timingSample) {
 	low, _ := c.asOf.GetMinOffset()
-	c.timingSamples = append(c.timingSamples[max(len(c.timingSamples)-timingSampleCount+1, 0):], offset)
-	c.timingSamples = slices.DeleteFunc(c.timingSamples, func(sample time.Duration) bool {
-		return sample < low-lease.Margin || sample > low+maxTimingSampleLead
+	c.timingSamples = append(slices.Delete(c.timingSamples, 0, max(len(c.timingSamples)-timingSampleCount+1, 0)), added)
+	c.timingSamples = slices.DeleteFunc(c.timingSamples, func(sample timingSample) bool {
+		return sample.offset < low-lease.Margin || sample.offset > low+maxTimingSampleLead
 	})
 }
 
@@ -123,11 +137,16 @@ func (p *Protocol) EstimateClockOffset(f *Feed) (offset time.Duration, isKnown b
 		return 0, false
 	}
 	var buffer [timingSampleCount]time.Duration
-	sorted := append(buffer[:0], c.timingSamples...)
+	sorted, fastest := buffer[:0], slices.MinFunc(c.timingSamples, func(a, b timingSample) int { return cmp.Compare(a.span, b.span) })
+	for _, sample := range c.timingSamples {
+		if sample.span <= fastest.span*5/4+spanTolerance {
+			sorted = append(sorted, sample.offset)
+		}
+	}
 	slices.Sort(sorted)
 	low, _ := c.asOf.GetMinOffset()
-	// A request that lost a packet gives a sample that is too high, and a group's new member may have only one other.
-	return max(sorted[(len(sorted)-driver.CompareBools(f.Descriptor.Batch.Limit != 0, false))/2], low), true
+	// An estimate that is too high costs a second request, and one that is too low only its error.
+	return max(sorted[(len(sorted)-1)/2], low), true
 }
 
 // EncodeClocks writes, for each provider, the evidence on its replicas and a recent pause.

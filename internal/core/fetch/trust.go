@@ -1,7 +1,9 @@
 package fetch
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
@@ -103,6 +105,9 @@ func (p *Protocol) reconcileResponse(f *Feed, fetched *record.Record, evidence *
 	return true
 }
 
+// getSpan returns how long the request of o took or, for a long poll, the time within which its answer was generated.
+func (o *Observation) getSpan() time.Duration { return cmp.Or(o.responseTime, o.ServedAt-o.SentAt) }
+
 // sampleObservation adds what a request, this peer's or another member's, shows about the provider.
 func (p *Protocol) sampleObservation(f *Feed, current *record.Record, o *Observation) {
 	c := p.display.OpenClock(f.Clock)
@@ -112,8 +117,8 @@ func (p *Protocol) sampleObservation(f *Feed, current *record.Record, o *Observa
 	// All feeds of a batch give one sample.
 	isRepeated := f.Descriptor.IsBatched() && c.SampledAt == o.ReadAt
 	if !o.hasFailed() && o.verdict.IsAccepted() && current != nil && current.AsOf != 0 && !isRepeated {
-		c.AddTimingSample(current.AsOf, p.GetUTC(), o.ReadAt, p.Now)
+		c.AddTimingSample(current.AsOf, p.GetUTC(), o.ReadAt, o.getSpan(), p.Now)
 	} else if f.IsGroup() && o.batch.asOf != 0 {
-		c.AddTimingSample(o.batch.asOf, p.GetUTC(), o.ReadAt, p.Now)
+		c.AddTimingSample(o.batch.asOf, p.GetUTC(), o.ReadAt, o.getSpan(), p.Now)
 	}
 }
