@@ -1,0 +1,262 @@
+package priority
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	testProvider Provider = 2
+	modelStep             = 20 * time.Millisecond
+	// modelDelay is the time from a count to the Controller, and again from there to the feeds.
+	modelDelay = 2
+)
+
+type modelFeed struct {
+	watcherCount      float64
+	period            time.Duration
+	answeredAt, dueAt wire.Time
+	pacer             Pacer
+	requestCount      int
+}
+
+// model runs periodic feeds against a provider with a token bucket, and a Controller behind a delay.
+type model struct {
+	now                          wire.Time
+	feeds                        []*modelFeed
+	limits                       Limits
+	rateLimit, tokenCount        float64
+	controller                   *Controller
+	usages                       [modelDelay + 1]Usage
+	thresholds                   [modelDelay + 1]Thresholds
+	requestCount, throttledCount int
+	optionalCount, updateCount   int
+	random                       *rand.Rand
+}
+
+func newModel() *model {
+	return &model{now: time.Hour, rateLimit: 1e6, limits: Limits{OptionalBudget: 1}, controller: NewController(&Thresholds{}), random: rand.New(rand.NewPCG(1, 2))}
+}
+
+// addFeeds adds count feeds with periods of 2 to 12 s.
+func (m *model) addFeeds(count int, countWatchers func(rank int) float64) []*modelFeed {
+	for index := range count {
+		period := 2*time.Second + time.Duration(m.random.Int64N(int64(10*time.Second)))
+		m.feeds = append(m.feeds, &modelFeed{watcherCount: countWatchers(index + 1), period: period, answeredAt: m.now, dueAt: m.now + time.Duration(m.random.Int64N(int64(period)))})
+	}
+	return m.feeds[len(m.feeds)-count:]
+}
+
+func (m *model) run(duration time.Duration) {
+	m.requestCount, m.throttledCount, m.optionalCount, m.updateCount = 0, 0, 0, 0
+	for _, f := range m.feeds {
+		f.requestCount = 0
+	}
+	for end := m.now + duration; m.now < end; m.now += modelStep {
+		m.tokenCount = min(m.tokenCount+m.rateLimit*modelStep.Seconds(), m.rateLimit)
+		for index, f := range m.feeds {
+			m.runFeed(wire.FeedID(index), f)
+		}
+		if m.now%time.Second == 0 {
+			computed := m.controller.Update(&m.usages[modelDelay], time.Second, m.limits)
+			copy(m.usages[1:], m.usages[:])
+			copy(m.thresholds[:], m.thresholds[1:])
+			m.usages[0], m.thresholds[modelDelay] = Usage{}, computed
+		}
+	}
+}
+
+func (m *model) runFeed(id wire.FeedID, f *modelFeed) {
+	usage, applied := &m.usages[0], m.thresholds[0].Get(testProvider)
+	threshold := max(applied.Throttle, m.thresholds[0].Cap)
+	allowedAt := f.pacer.GetAllowedTime(Input{id, uint64(f.answeredAt), m.now, f.answeredAt, f.dueAt, ComputeGap(threshold, f.watcherCount)})
+	if m.now < max(f.dueAt, allowedAt) {
+		return
+	}
+	value := f.watcherCount * (m.now - f.answeredAt).Seconds()
+	if allowedAt != 0 {
+		value = min(value, threshold)
+	}
+	usage.AddRequired(testProvider, value, threshold)
+	usage.Add(testProvider, Requests, 1)
+	usage.Add(testProvider, UnbatchedRequests, 1)
+	m.requestCount++
+	if f.answeredAt = m.now; m.tokenCount < 1 {
+		usage.Add(testProvider, Throttled, 1)
+		m.throttledCount, f.dueAt = m.throttledCount+1, m.now+time.Second
+		return
+	}
+	m.tokenCount, m.updateCount, f.requestCount = m.tokenCount-1, m.updateCount+1, f.requestCount+1
+	f.dueAt = m.now + f.period
+	usage.Add(testProvider, Served, 1)
+	usage.Add(testProvider, UnbatchedUpdates, 1)
+	usage.Add(testProvider, Offered, 0.43)
+	usage.AddCandidate(testProvider, f.watcherCount)
+	if ComputeLevel(f.watcherCount, id, int64(m.now/time.Minute)) >= applied.OptionalLevel {
+		usage.Add(testProvider, Requests, 1)
+		usage.Add(testProvider, Optional, 1)
+		m.requestCount, m.optionalCount = m.requestCount+1, m.optionalCount+1
+	}
+}
+
+// getFetchedFraction returns the part of their versions that feeds were served in the last run, which took duration.
+func getFetchedFraction(feeds []*modelFeed, duration time.Duration) float64 {
+	var fetched, published float64
+	for _, f := range feeds {
+		fetched, published = fetched+float64(f.requestCount), published+duration.Seconds()/f.period.Seconds()
+	}
+	return fetched / published
+}
+
+func countZipfWatchers(rank int) float64 { return math.Ceil(4000 / float64(rank)) }
+
+func countOneWatcher(int) float64 { return 1 }
+
+func TestLeastWatchedFeedsSlowDownUntilTheProviderStopsRefusing(t *testing.T) {
+	m := newModel()
+	m.rateLimit = 40
+	prices, wallets := m.addFeeds(40, countZipfWatchers), m.addFeeds(1000, countOneWatcher)
+	m.run(30 * time.Second)
+	m.run(2 * time.Minute)
+	if rate, refused := float64(m.requestCount)/120, float64(m.throttledCount)/float64(m.requestCount); rate < 36 || rate > 46 || refused > 0.1 {
+		t.Errorf("%.1f requests per second, of which %.3f were refused; expected 36 to 46, and at most 0.1", rate, refused)
+	}
+	if fraction := getFetchedFraction(prices, 2*time.Minute); fraction < 0.97 {
+		t.Errorf("the popular feeds fetched %.3f of their versions, expected at least 0.97", fraction)
+	}
+	m.rateLimit = 1e6
+	m.run(25 * time.Second)
+	if m.run(time.Minute); getFetchedFraction(wallets, time.Minute) < 0.97 || m.thresholds[0].IsPacing() {
+		t.Errorf("25 s after the limit ended, the other feeds fetched %.3f of their versions", getFetchedFraction(wallets, time.Minute))
+	}
+}
+
+func TestCapHoldsInEveryMinute(t *testing.T) {
+	for _, test := range []struct{ feedCount, perMinute int }{{5, 30}, {20, 60}, {200, 100}, {200, 1500}, {1000, 3000}} {
+		m := newModel()
+		m.limits = Limits{RequestRate: float64(test.perMinute) / 60, OptionalBudget: 1.25}
+		feeds := m.addFeeds(test.feedCount, countZipfWatchers)
+		m.run(90 * time.Second)
+		for range 4 {
+			if m.run(time.Minute); math.Abs(float64(m.requestCount-test.perMinute)) > max(0.1*float64(test.perMinute), 4) {
+				t.Errorf("%+v: %d requests in a minute", test, m.requestCount)
+			}
+		}
+		if first, last := getFetchedFraction(feeds[:2], time.Minute), getFetchedFraction(feeds[len(feeds)/2:], time.Minute); first <= last {
+			t.Errorf("%+v: the most watched feeds fetched %.2f of their versions, and the others %.2f", test, first, last)
+		}
+	}
+}
+
+func TestCapAboveTheDemandSlowsNothing(t *testing.T) {
+	m := newModel()
+	m.limits = Limits{RequestRate: 45, OptionalBudget: 1.25}
+	feeds := m.addFeeds(200, countZipfWatchers)
+	m.run(time.Minute)
+	if m.run(3 * time.Minute); getFetchedFraction(feeds, 3*time.Minute) < 0.99 || m.requestCount > 45*180 {
+		t.Errorf("%d requests fetched %.3f of the versions", m.requestCount, getFetchedFraction(feeds, 3*time.Minute))
+	}
+}
+
+func TestOptionalRequestsUseTheBudget(t *testing.T) {
+	for name, countWatchers := range map[string]func(int) float64{"zipf": countZipfWatchers, "equal": func(int) float64 { return 100 }} {
+		for _, budget := range []float64{1, 1.1, 1.25} {
+			m := newModel()
+			m.limits.OptionalBudget = budget
+			m.addFeeds(100, countWatchers)
+			m.run(10 * time.Minute)
+			if cost := float64(m.requestCount) / float64(m.updateCount); cost > budget || cost < budget-0.04 {
+				t.Errorf("%s: %.3f requests per update with a budget of %v", name, cost, budget)
+			}
+		}
+	}
+}
+
+func TestBlindFeedsComeBeforeOptionalRequests(t *testing.T) {
+	c := NewController(&Thresholds{})
+	var usage Usage
+	for counter, amount := range map[Counter]float64{Requests: 10, UnbatchedRequests: 10, UnbatchedUpdates: 10, Offered: 4, Demanded: 3} {
+		usage.Add(testProvider, counter, amount)
+	}
+	usage.AddCandidate(testProvider, 1000)
+	for range 60 {
+		if computed := c.Update(&usage, time.Second, Limits{OptionalBudget: 1.5}); computed.Get(testProvider).OptionalLevel != noLevel {
+			t.Fatalf("got %+v, expected no optional requests", computed)
+		}
+	}
+}
+
+func TestNewControllerContinuesFromItsPredecessor(t *testing.T) {
+	m := newModel()
+	m.limits.RequestRate = 20
+	m.addFeeds(500, countZipfWatchers)
+	m.run(2 * time.Minute)
+	for range 6 {
+		m.controller = NewController(&m.thresholds[0])
+		if m.run(20 * time.Second); m.requestCount < 340 || m.requestCount > 460 {
+			t.Errorf("%d requests in the 20 s after a change, expected about 400", m.requestCount)
+		}
+	}
+}
+
+func TestPacerReleasesNoBurstWhenTheGapShrinks(t *testing.T) {
+	var pacer Pacer
+	start := pacer.GetAllowedTime(Input{1, 0, time.Hour, time.Hour, time.Hour, 40 * time.Second})
+	getWait := func(elapsed, gap time.Duration) time.Duration {
+		return pacer.GetAllowedTime(Input{1, 0, start + elapsed, start, start, gap}) - start
+	}
+	whole := getWait(0, 40*time.Second)
+	if wait := getWait(whole/2, 20*time.Second); (wait - whole*3/4).Abs() > time.Millisecond {
+		t.Errorf("a wait of %v whose second half goes twice as fast takes %v", whole, wait)
+	}
+	if wait := getWait(whole*5/8, 0); wait != whole*5/8 {
+		t.Errorf("the wait takes %v, expected it to end with the threshold after %v", wait, whole*5/8)
+	}
+}
+
+func TestAuditIgnoresOneLiar(t *testing.T) {
+	for _, test := range []struct {
+		honest, forged Report
+		isAllowed      bool
+	}{
+		{Report{200, 100, 2}, Report{1e5, 1e5, 1}, false},
+		{Report{120, 100, 1.2}, Report{0, 0, 8}, true},
+	} {
+		var audit Audit
+		for sender := range wire.PeerID(4) {
+			audit.AddReport(sender, test.honest, time.Hour)
+		}
+		for range 100 {
+			audit.AddReport(9, test.forged, time.Hour)
+		}
+		if cost := audit.BuildReport(false, time.Hour).cost; audit.AllowsOptional(true, time.Hour) != test.isAllowed || cost != test.honest.cost {
+			t.Errorf("%+v: the estimate is %v, and the verdict %v", test, cost, !test.isAllowed)
+		}
+	}
+}
+
+func FuzzDecodedMessagesKeepTheControllerFinite(f *testing.F) {
+	var usage Usage
+	usage.Add(testProvider, Throttled, 1e30)
+	usage.AddRequired(testProvider, 1, 1e30)
+	var w wire.Writer
+	usage.Encode(&w)
+	f.Add(w.Bytes, []byte{0xff, 0x7f, 0xff, 0x7f, 1, 0, 0, 0, 2, 0, 1, 1, 1, 1, 1})
+	f.Fuzz(func(t *testing.T, encodedUsage, encodedThresholds []byte) {
+		decoded, previous := DecodeUsage(&wire.Reader{Bytes: encodedUsage}), DecodeThresholds(&wire.Reader{Bytes: encodedThresholds})
+		c := NewController(&previous)
+		for range 20 {
+			computed := c.Update(&decoded, time.Second, Limits{RequestRate: 1, OptionalBudget: 1.25})
+			var w wire.Writer
+			computed.Encode(&w)
+			r := wire.Reader{Bytes: w.Bytes}
+			if DecodeThresholds(&r); r.HasFailed || !(computed.Cap <= maxThreshold) || math.IsNaN(computed.RequestRate) {
+				t.Fatalf("got %+v", computed)
+			}
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package priority
+
+import (
+	"math"
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// maxThreshold lets a feed of a million watchers be slowed to one request in 20 s.
+const maxThreshold = 2e7
+
+// significantRatio is the change of a threshold that members must hear of at once.
+const significantRatio = 1.08
+
+// ProviderThresholds is what applies to the feeds of one provider.
+type ProviderThresholds struct {
+	Provider Provider
+	// Throttle is the value that a request needs under the provider's rate limit, or zero.
+	Throttle float64
+	// OptionalLevel is the level from which a feed makes optional requests.
+	OptionalLevel Level
+	// Offered, Demanded and Optional are the rates of those counters, per second. Offered is less Overdrawn, and at least zero.
+	Offered, Demanded, Optional float64
+	// rateLimit is the number of answers per second at which the provider has lately refused more, or zero. It is for the next Controller.
+	rateLimit float64
+}
+
+// Thresholds is a Controller's result. The zero value slows no feed, and allows no optional request.
+type Thresholds struct {
+	// RequestRate is the number of requests per second to all providers.
+	RequestRate float64
+	// Cap is the value that a request needs under the deployment's cap, or zero.
+	Cap       float64
+	Providers []ProviderThresholds
+}
+
+// Get returns the thresholds of provider.
+func (t *Thresholds) Get(provider Provider) ProviderThresholds {
+	for _, p := range t.Providers {
+		if p.Provider == provider {
+			return p
+		}
+	}
+	return ProviderThresholds{Provider: provider, OptionalLevel: noLevel}
+}
+
+// IsPacing reports whether some feeds may be slowed down.
+func (t *Thresholds) IsPacing() bool {
+	return t.Cap > 0 || slices.ContainsFunc(t.Providers, func(p ProviderThresholds) bool { return p.Throttle > 0 })
+}
+
+// DiffersFrom reports whether t changes the pace of feeds noticeably, compared with other.
+func (t *Thresholds) DiffersFrom(other *Thresholds) bool {
+	isDifferent := func(a, b float64) bool { return max(a, b) > significantRatio*min(a, b) }
+	for _, p := range slices.Concat(t.Providers, other.Providers) {
+		if isDifferent(t.Get(p.Provider).Throttle, other.Get(p.Provider).Throttle) {
+			return true
+		}
+	}
+	return isDifferent(t.Cap, other.Cap)
+}
+
+// putQuantity writes a number of 2^-16 to 2^48 in at most two bytes, to within 0.2%, and a smaller one as zero.
+func putQuantity(w *wire.Writer, value float64) {
+	w.PutUvarint(uint64(min(max(math.Round(256*(math.Log2(value)+16)), 0), 1<<14-1)))
+}
+
+func getQuantity(r *wire.Reader) float64 {
+	if code := r.GetCount(1<<14 - 1); code > 0 {
+		return math.Exp2(float64(code)/256 - 16)
+	}
+	return 0
+}
+
+// Encode writes t.
+func (t *Thresholds) Encode(w *wire.Writer) {
+	putQuantity(w, t.RequestRate)
+	putQuantity(w, t.Cap)
+	w.PutByte(byte(len(t.Providers)))
+	for _, p := range t.Providers {
+		w.PutUint32(uint32(p.Provider))
+		w.PutUvarint(uint64(math.Round(float64(p.OptionalLevel) * 256)))
+		for _, value := range [...]float64{p.Throttle, p.Offered, p.Demanded, p.Optional, p.rateLimit} {
+			putQuantity(w, value)
+		}
+	}
+}
+
+// DecodeThresholds reads what Thresholds.Encode wrote.
+func DecodeThresholds(r *wire.Reader) Thresholds {
+	t := Thresholds{RequestRate: getQuantity(r), Cap: min(getQuantity(r), maxThreshold)}
+	t.Providers = make([]ProviderThresholds, r.GetCount(MaxProviderCount))
+	for index := range t.Providers {
+		t.Providers[index] = ProviderThresholds{
+			Provider: Provider(r.GetUint32()), OptionalLevel: Level(r.GetCount(levelCount*256)) / 256, Throttle: min(getQuantity(r), maxThreshold),
+			Offered: getQuantity(r), Demanded: getQuantity(r), Optional: getQuantity(r), rateLimit: getQuantity(r),
+		}
+	}
+	return t
+}
