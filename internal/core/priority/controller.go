@@ -33,9 +33,9 @@ const (
 
 const (
 	// Requests beyond the cap or the optional budget are made up for within about repaymentTime.
-	repaymentTime = 20
+	repaymentTime = 12
 	// maxCapCorrection is the largest fraction of the cap by which that lowers or raises the rate.
-	maxCapCorrection = 0.25
+	maxCapCorrection = 0.4
 	// budgetMargin is left of the optional budget, in requests per update, for the requests that crashed peers never count.
 	budgetMargin = 0.01
 	// GrantedFraction of the feeds' savings is passed on, because some feeds cannot give up what they have offered.
