@@ -50,6 +50,7 @@ const (
 type account struct {
 	ProviderThresholds
 	recent, long meter
+	halts        haltDetector
 	// lastServedCount and lastThrottledCount are those of the last call. A refusal raises the threshold only while it is new.
 	lastServedCount, lastThrottledCount float64
 	// calmTime is how long nearly no request has been refused, without the time in which the threshold kept them under rateLimit.
@@ -100,9 +101,12 @@ func (c *Controller) Update(usage *Usage, sinceLast time.Duration, limits Limits
 		c.openAccount(counted.provider)
 	}
 	for _, a := range c.accounts {
-		a.addUsage(usage, elapsed)
+		last := a.addUsage(usage, elapsed)
+		a.halts.update(&a.Halt, &last, elapsed, c.age)
 	}
-	c.accounts = slices.DeleteFunc(c.accounts, func(a *account) bool { return c.age > longMemory && a.long.getRate(Requests) < idleRate })
+	c.accounts = slices.DeleteFunc(c.accounts, func(a *account) bool {
+		return c.age > longMemory && a.long.getRate(Requests) < idleRate && a.Halt.Stage == HaltNone
+	})
 	if c.age >= pacingStartTime {
 		for _, a := range c.accounts {
 			a.updateThrottle(elapsed)
@@ -132,14 +136,14 @@ func (c *Controller) sumRates(getRate func(*account) float64) (sum float64) {
 	return sum
 }
 
-func (a *account) addUsage(usage *Usage, elapsed float64) {
+// addUsage returns the counts of a in usage.
+func (a *account) addUsage(usage *Usage, elapsed float64) (last [counterCount]float64) {
 	memory := float64(maxRecentMemory)
 	if a.recent.sums[Requests] > 0 {
 		memory = min(max(recentRequestCount/a.recent.getRate(Requests), minRecentMemory), maxRecentMemory)
 	}
 	a.recent.advance(elapsed, memory)
 	a.long.advance(elapsed, longMemory)
-	var last [counterCount]float64
 	for _, counted := range usage.counts {
 		if counted.provider == a.Provider {
 			last[counted.counter] = counted.amount
@@ -148,6 +152,7 @@ func (a *account) addUsage(usage *Usage, elapsed float64) {
 		}
 	}
 	a.lastServedCount, a.lastThrottledCount, a.optionalExcess = last[Served], last[Throttled], a.optionalExcess+last[Optional]
+	return last
 }
 
 // updateThrottle follows the provider's rate limit, which only its refusals show.

@@ -44,12 +44,12 @@ type Input struct {
 // GetAllowedTime returns when the feed's next request has a token, or zero if that is no later than it is due.
 func (p *Pacer) GetAllowedTime(in Input) wire.Time {
 	if in.AnsweredAt > p.answeredAt {
-		p.takeToken(in.AnsweredAt, drawFraction(in.Feed, in.Round))
+		p.takeToken(in.AnsweredAt, DrawFraction(in.Feed, in.Round))
 	}
 	switch {
 	case in.Gap == p.gap:
 	case p.gap == 0:
-		p.tokenAt, p.releasedAt = p.answeredAt+scale(in.Gap, drawFraction(in.Feed, in.Round)), 0
+		p.tokenAt, p.releasedAt = p.answeredAt+scale(in.Gap, DrawFraction(in.Feed, in.Round)), 0
 	case in.Gap == 0 && p.tokenAt > in.Now:
 		// The members must still be a step apart.
 		p.releasedAt = in.Now

@@ -22,6 +22,7 @@ type ProviderThresholds struct {
 	OptionalLevel Level
 	// Offered, Demanded and Optional are the rates of those counters, per second. Offered is less Overdrawn, and at least zero.
 	Offered, Demanded, Optional float64
+	Halt                        Halt
 	// rateLimit is the number of answers per second at which the provider has lately refused more, or zero. It is for the next Controller.
 	rateLimit float64
 }
@@ -50,11 +51,16 @@ func (t *Thresholds) IsPacing() bool {
 	return t.Cap > 0 || slices.ContainsFunc(t.Providers, func(p ProviderThresholds) bool { return p.Throttle > 0 })
 }
 
-// DiffersFrom reports whether t changes the pace of feeds noticeably, compared with other.
+// HasHalt reports whether some provider has a Halt.
+func (t *Thresholds) HasHalt() bool {
+	return slices.ContainsFunc(t.Providers, func(p ProviderThresholds) bool { return p.Halt.Stage != HaltNone })
+}
+
+// DiffersFrom reports whether t changes the times of requests noticeably, compared with other.
 func (t *Thresholds) DiffersFrom(other *Thresholds) bool {
 	isDifferent := func(a, b float64) bool { return max(a, b) > significantRatio*min(a, b) }
 	for _, p := range slices.Concat(t.Providers, other.Providers) {
-		if isDifferent(t.Get(p.Provider).Throttle, other.Get(p.Provider).Throttle) {
+		if a, b := t.Get(p.Provider), other.Get(p.Provider); isDifferent(a.Throttle, b.Throttle) || a.Halt.Stage != b.Halt.Stage {
 			return true
 		}
 	}
@@ -84,6 +90,7 @@ func (t *Thresholds) Encode(w *wire.Writer) {
 		for _, value := range [...]float64{p.Throttle, p.Offered, p.Demanded, p.Optional, p.rateLimit} {
 			putQuantity(w, value)
 		}
+		p.Halt.encode(w)
 	}
 }
 
@@ -94,7 +101,7 @@ func DecodeThresholds(r *wire.Reader) Thresholds {
 	for index := range t.Providers {
 		t.Providers[index] = ProviderThresholds{
 			Provider: Provider(r.GetUint32()), OptionalLevel: Level(r.GetCount(levelCount*256)) / 256, Throttle: min(getQuantity(r), maxThreshold),
-			Offered: getQuantity(r), Demanded: getQuantity(r), Optional: getQuantity(r), rateLimit: getQuantity(r),
+			Offered: getQuantity(r), Demanded: getQuantity(r), Optional: getQuantity(r), rateLimit: getQuantity(r), Halt: decodeHalt(r),
 		}
 	}
 	return t

@@ -13,7 +13,7 @@ type Provider uint32
 // Counter names one sum over a provider's feeds.
 type Counter uint8
 
-// The counters. Those after Demanded are written by AddRequired and AddCandidate.
+// The counters. Those after Resumed are written by AddRequired and AddCandidate.
 const (
 	// Requests counts all paid requests.
 	Requests Counter = iota
@@ -32,6 +32,10 @@ const (
 	Offered
 	Overdrawn
 	Demanded
+	// Stopped counts the feeds whose version proves to be overdue. Probes counts the later answers to the feeds of a Halt, and Resumed those with a new version.
+	Stopped
+	Probes
+	Resumed
 	// pacedValue sums the threshold over the requests that it has timed. Its rate is about the number of their feeds' watchers.
 	pacedValue
 	// firstValueBin starts the histogram of the other required requests, by value.
@@ -62,15 +66,15 @@ const noLevel Level = levelCount
 
 // ComputeLevel returns the level of a feed. Feeds with about as many watchers take turns by minute.
 func ComputeLevel(watcherCount float64, feed wire.FeedID, minute int64) Level {
-	return Level(float64(getLevelBin(watcherCount)) + drawFraction(feed, uint64(minute)))
+	return Level(float64(getLevelBin(watcherCount)) + DrawFraction(feed, uint64(minute)))
 }
 
 func getLevelBin(watcherCount float64) Counter {
 	return Counter(min(levelsPerDoubling*math.Log2(max(watcherCount, 1)), levelCount-1))
 }
 
-// drawFraction returns a hash of its arguments in [0, 1), by the finalizer of SplitMix64.
-func drawFraction(feed wire.FeedID, salt uint64) float64 {
+// DrawFraction returns a hash of its arguments in [0, 1), by the finalizer of SplitMix64.
+func DrawFraction(feed wire.FeedID, salt uint64) float64 {
 	x := uint64(feed) + salt*0x9e3779b97f4a7c15
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
