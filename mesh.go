@@ -7,6 +7,7 @@
 package fetchmesh
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -73,6 +74,12 @@ type Options struct {
 	// MaxRequestsPerMinute caps the peer's requests for all public feeds together, FetchDirect
 	// excepted. It may point to a fraction or to zero. Nil means no cap.
 	MaxRequestsPerMinute *float64
+	// MaxTotalRequestsPerMinute caps the requests of the whole deployment for public feeds, to within about 10% of a
+	// minute's. The least watched feeds slow down first. Give every peer the same value. Zero means no cap.
+	MaxTotalRequestsPerMinute float64
+	// OptionalRequestBudget is the mean of requests per update, from 1 to 1.5, up to which the most watched
+	// feeds get a second fetcher. That lowers their p99 latency. 1 means none, and zero the default of 1.25.
+	OptionalRequestBudget float64
 	// Signers replaces, by source key, the signer sets that the peer accepts for an OracleSource, also in
 	// the feeds that it only relays or holds. It changes no feed's id, so a rotation does not split the mesh.
 	Signers map[string][]SignerSet
@@ -120,6 +127,7 @@ type Stats struct {
 // Mesh is one peer. It is safe for concurrent use.
 type Mesh struct {
 	node              *node.Node
+	optionalBudget    float64
 	proofs            *proof.Verifier
 	events            chan Event
 	droppedEventCount atomic.Uint64
@@ -132,9 +140,11 @@ func New(options Options) (*Mesh, error) {
 	if err := m.SetSigners(options.Signers); err != nil {
 		return nil, err
 	}
+	config := options.buildConfig()
+	m.optionalBudget = config.OptionalRequestBudget
 	nodeOptions := node.Options{
 		Peer: driver.Options{
-			Config: driver.DefaultConfig(), Namespace: options.Namespace, Proofs: m.proofs,
+			Config: config, Namespace: options.Namespace, Proofs: m.proofs,
 			IsReceiveOnly: options.ReceiveOnly, HasDirectFallback: options.DirectFallback,
 		},
 		Trackers:             append([]string{}, options.Trackers...),
@@ -160,6 +170,17 @@ func New(options Options) (*Mesh, error) {
 		}
 	}()
 	return m, nil
+}
+
+func (o *Options) buildConfig() driver.Config {
+	config := driver.DefaultConfig()
+	config.MaxTotalRequestsPerMinute, config.OptionalRequestBudget = o.MaxTotalRequestsPerMinute, cmp.Or(o.OptionalRequestBudget, config.OptionalRequestBudget)
+	return config
+}
+
+// SetMaxTotalRequestsPerMinute replaces Options.MaxTotalRequestsPerMinute in a running peer. After an error the previous cap stays.
+func (m *Mesh) SetMaxTotalRequestsPerMinute(perMinute float64) error {
+	return m.node.SetRequestLimits(perMinute, m.optionalBudget)
 }
 
 func (m *Mesh) queueEvent(event driver.Event, feed *provider.Feed) {

@@ -42,15 +42,17 @@ type configFile struct {
 		Username   string     `json:"username"`
 		Credential string     `json:"credential"`
 	} `json:"iceServers"`
-	StateDirectory       string                           `json:"stateDirectory"`
-	BindAddress          string                           `json:"bindAddress"`
-	IncludeLoopback      bool                             `json:"includeLoopback"`
-	ReceiveOnly          bool                             `json:"receiveOnly"`
-	DirectFallback       bool                             `json:"directFallback"`
-	MaxRequestsPerMinute *float64                         `json:"maxRequestsPerMinute"`
-	Signers              map[string][]fetchmesh.SignerSet `json:"signers"`
-	Sources              []json.RawMessage                `json:"sources"`
-	Feeds                []struct {
+	StateDirectory            string                           `json:"stateDirectory"`
+	BindAddress               string                           `json:"bindAddress"`
+	IncludeLoopback           bool                             `json:"includeLoopback"`
+	ReceiveOnly               bool                             `json:"receiveOnly"`
+	DirectFallback            bool                             `json:"directFallback"`
+	MaxRequestsPerMinute      *float64                         `json:"maxRequestsPerMinute"`
+	MaxTotalRequestsPerMinute *float64                         `json:"maxTotalRequestsPerMinute"`
+	OptionalRequestBudget     *float64                         `json:"optionalRequestBudget"`
+	Signers                   map[string][]fetchmesh.SignerSet `json:"signers"`
+	Sources                   []json.RawMessage                `json:"sources"`
+	Feeds                     []struct {
 		// Source is a key or a source document.
 		Source     json.RawMessage `json:"source"`
 		Parameters json.RawMessage `json:"parameters"`
@@ -100,6 +102,18 @@ func loadConfig[Config any](path string, parse func(input io.Reader, directory s
 	return config, nil
 }
 
+// readNumber sets option to value, which must be from 1 to maximum, unless that is nil.
+func readNumber(option *float64, name string, value *float64, maximum float64) error {
+	switch {
+	case value == nil:
+	case *value < 1 || *value > maximum:
+		return fmt.Errorf("%s is %v, expected a number from 1 to %v", name, *value, maximum)
+	default:
+		*option = *value
+	}
+	return nil
+}
+
 // parsePeerConfig resolves a relative stateDirectory against directory.
 func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 	file, err := decodeConfigFile(input)
@@ -127,6 +141,12 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 		}
 	}
 	if err := errors.Join(refclock.ValidateURL(options.ClockURL), node.ValidateRequestCap(options.MaxRequestsPerMinute)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(
+		readNumber(&options.MaxTotalRequestsPerMinute, "maxTotalRequestsPerMinute", file.MaxTotalRequestsPerMinute, 1e9),
+		readNumber(&options.OptionalRequestBudget, "optionalRequestBudget", file.OptionalRequestBudget, 1.5),
+	); err != nil {
 		return nil, err
 	}
 	if options.StateDirectory != "" && !filepath.IsAbs(options.StateDirectory) {

@@ -89,6 +89,15 @@ func SetRequestCap(nowMs, perMinute float64) {
 	d.peer.SetRequestCap(d.now, perMinute)
 }
 
+// SetRequestLimits takes values that the page has validated.
+//
+//go:wasmexport setRequestLimits
+func SetRequestLimits(_, maxTotalPerMinute, optionalBudget float64) {
+	if err := instance.peer.SetRequestLimits(maxTotalPerMinute, optionalBudget); err != nil {
+		panic(err.Error())
+	}
+}
+
 // ChargeRequest counts a request that the page decided on. Its argument is the source's provider.Source.GetCapKey.
 //
 //go:wasmexport chargeRequest

@@ -49,11 +49,9 @@ func (h *networkHandler) HandleRootProbe(key uint64, closest PeerID, isFromNeigh
 	h.fetch.HandleRootProbe(key, closest, isFromNeighbor, firstHop)
 }
 
-func (h *networkHandler) HasUnsentBudget() bool { return h.fetch.HasUnsentBudget() }
-
 func (h *networkHandler) EncodeBudgets(w *wire.Writer, l *network.Link) { h.fetch.EncodeBudgets(w, l) }
 
-func (h *networkHandler) MergeBudgets(r *wire.Reader) { h.fetch.MergeBudgets(r) }
+func (h *networkHandler) MergeBudgets(l *network.Link, r *wire.Reader) { h.fetch.MergeBudgets(l, r) }
 
 func (h *networkHandler) IsRouteInUse(l *network.Link) bool { return h.fetch.IsRouteInUse(l) }
 

@@ -39,6 +39,10 @@ func (p *Peer) dispatchMessage(from *network.Link, kind wire.MessageType, body [
 		p.delivery.HandleChildUpdate(from, r)
 	case wire.MsgCall:
 		p.fetch.HandleCall(from, r)
+	case wire.MsgUsage:
+		p.fetch.HandleUsage(from, r)
+	case wire.MsgThreshold:
+		p.fetch.HandleThreshold(from, r)
 	case wire.MsgStore:
 		p.replication.HandleStore(from, r)
 	case wire.MsgStoreAck:

@@ -138,6 +138,7 @@ func (p *Peer) Close(now Time) {
 func (p *Peer) GetStats() driver.Stats {
 	stats := p.env.Stats
 	p.network.AddNetworkStats(&stats)
+	stats.RequestsPerMinuteEstimate = p.fetch.EstimateRequestsPerMinute()
 	for _, entry := range p.feeds.Entries {
 		f := fetch.FeedOf(entry.Feed)
 		if f.IsWatched {
@@ -224,6 +225,7 @@ func (p *Peer) runTick() {
 	p.delivery.BypassStaleParents()
 	p.fetch.MaintainFirstHopLinks()
 	p.fetch.ExpireFetches()
+	p.fetch.TickPriority()
 	p.fetch.HoldUnstoredItems()
 	p.fetch.DropRevokedRecords()
 	p.replication.RecordCutOff()

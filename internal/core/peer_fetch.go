@@ -37,6 +37,17 @@ func (p *Peer) SetRequestCap(now Time, perMinute float64) {
 	}
 }
 
+// SetRequestLimits replaces Config.MaxTotalRequestsPerMinute and Config.OptionalRequestBudget. After an error the previous values stay.
+func (p *Peer) SetRequestLimits(maxTotalPerMinute, optionalBudget float64) error {
+	config := p.env.Options.Config
+	config.MaxTotalRequestsPerMinute, config.OptionalRequestBudget = maxTotalPerMinute, optionalBudget
+	err := config.Validate()
+	if err == nil {
+		p.env.Options.Config = config
+	}
+	return err
+}
+
 // ChargeRequest counts a request that the driver sent by itself against the cap of
 // the SubscribeOptions.CapKey source and, if isTabWide, against that of SetRequestCap.
 func (p *Peer) ChargeRequest(now Time, source string, isTabWide bool) {

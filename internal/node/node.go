@@ -251,6 +251,13 @@ func (n *Node) GetStats() driver.Stats {
 	return stats
 }
 
+// SetRequestLimits is core.Peer.SetRequestLimits.
+func (n *Node) SetRequestLimits(maxTotalPerMinute, optionalBudget float64) error {
+	err := ErrClosed
+	n.call(func(core.Time) { err = n.peer.SetRequestLimits(maxTotalPerMinute, optionalBudget) })
+	return err
+}
+
 // SetFaults replaces the injected faults.
 func (n *Node) SetFaults(faults driver.Faults) {
 	n.call(func(core.Time) { n.peer.SetFaults(faults) })

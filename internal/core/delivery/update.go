@@ -222,7 +222,7 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 	isLater := f.Announcement == nil || record.AsOf > f.Announcement.AsOf || (record.AsOf == 0 && n.CheckedAt > f.Notice.CheckedAt+feed.ConfirmationSpacing)
 	previousDueAt := f.Notice.DueAt
 	switch {
-	case order < 0 || (order > 0 && !record.HasContent):
+	case order < 0 || (order > 0 && !record.HasContent) || (order == 0 && f.isSimultaneousAnswer(&n, p.Now)):
 		return
 	case order > 0:
 		f.SetRecord(record, n)

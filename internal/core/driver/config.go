@@ -38,11 +38,13 @@ type Config struct {
 	Retention time.Duration
 	// RequestBudget is the mean of requests per update, over a provider's feeds,
 	// up to which feeds with unknown publish times may poll. A higher value
-	// lowers their stale time. Values above schedule.MaxBudget have its effect.
+	// lowers their stale time. Values above ledger.MaxBudget have its effect.
 	RequestBudget float64
 	// OptionalRequestBudget is the mean of requests per update, over a provider's feeds, up to which
 	// the most watched feeds get a second simultaneous fetcher. That lowers their tail latency. 1 means none.
 	OptionalRequestBudget float64
+	// MaxTotalRequestsPerMinute caps the requests of the whole deployment for public feeds. The least watched feeds slow down first. Zero means no cap.
+	MaxTotalRequestsPerMinute float64
 }
 
 // DefaultConfig returns the parameters with which the promises are tested.
@@ -69,6 +71,8 @@ func (c Config) Validate() error {
 		return errors.New("RequestBudget is " + strconv.FormatFloat(c.RequestBudget, 'g', -1, 64) + ", expected 1 to 8")
 	case !(c.OptionalRequestBudget >= 1 && c.OptionalRequestBudget <= 1.5):
 		return errors.New("OptionalRequestBudget is " + strconv.FormatFloat(c.OptionalRequestBudget, 'g', -1, 64) + ", expected 1 to 1.5")
+	case c.MaxTotalRequestsPerMinute != 0 && !(c.MaxTotalRequestsPerMinute >= 1 && c.MaxTotalRequestsPerMinute <= 1e9):
+		return errors.New("MaxTotalRequestsPerMinute is " + strconv.FormatFloat(c.MaxTotalRequestsPerMinute, 'g', -1, 64) + ", expected 1 to 1e9, or 0 for no cap")
 	}
 	return nil
 }

@@ -142,7 +142,7 @@ func getTags(r *wire.Reader) (tags []batch.Tag) {
 
 // startBatch counts q in the peer's own ledger, and returns it as the driver gets it.
 func (p *Protocol) startBatch(q *request) driver.FetchRequest {
-	q.Feed.Election.Group.OwnLedger.AddRequest(q.ledgerID, p.Now, 1)
+	addRequest(&q.Feed.Election.Group.OwnLedger, q.ledgerID, p.Now, 1, q.isOptional)
 	p.endFirstRequests(q.Feed)
 	fetch := driver.FetchRequest{ID: q.ID, Feed: q.batch.source}
 	for _, item := range q.batch.items {
@@ -202,6 +202,7 @@ func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
 	e.Group.Table.RecordShare(p.Now, wire.Never, answer.Share)
 	e.Group.OwnLedger.SettleBatch(q.ledgerID, o.ServedAt, ownUpdateCount, group.Descriptor.Contract.MinInterval)
 	e.Group.resultAt, o.batch.digest = p.Now, e.Group.Table.ComputeDigest()|1
+	p.countOutcome(q, &o, nil)
 	p.updateCooldown(q, result, &o)
 	volunteerAt := group.VolunteerAt
 	// The result is one packet, which the other members wait for.
@@ -270,7 +271,9 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 	isRestored, hasEarlierRun := !item.HasKnownVersion() && observed.Version != 0 && observed.Version == view.computeKey(view.Displayed), item.IsRestored()
 	item.Ledger.AddRequest(q.ledgerID, q.SentAt, answer.Share)
 	item.Ledger.CopyBalance(&group.Election.Ledger)
+	before := item.Plan
 	applyResponse(&item.Contract, &item.Plan, &item.Ledger, q.ledgerID, &observed)
+	p.countStop(group, &item.Contract, &before, &item.Plan, observed.Verdict == record.VerdictNew)
 	if item.Evidence = o.evidence; current != previous.Record {
 		item.SetKnown(current)
 	}
@@ -285,6 +288,7 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 		// The earlier runs' searches for the phase are not paid yet.
 		item.Postpone(overdueAt)
 	}
+	p.followItemHalt(group, item)
 	if item.RecordOutcome(o.verdict, 0); item.Ledger.GetFoundTime() != foundAt && !isRestored {
 		item.RecordOutcome(o.verdict, max(updateCount, 1))
 		whole.batch.updateCount = min(whole.batch.updateCount+max(updateCount, 1), batch.MaxItemCount)

@@ -54,6 +54,8 @@ type claim struct {
 	// hasRound says that the sender could answer a read.
 	hasRound   bool
 	needsReply bool
+	// isOptional marks the request of a second fetcher.
+	isOptional bool
 	requestID  uint32
 	// duration is how long the others should wait for the request, or the member defers. elapsed is the request's age.
 	duration, elapsed time.Duration
@@ -68,7 +70,7 @@ type claim struct {
 func (c claim) encode() []byte {
 	w := network.NewWriter()
 	w.PutByte(byte(c.kind))
-	w.PutFlags(c.needsContent, c.hasRound, c.needsReply)
+	w.PutFlags(c.needsContent, c.hasRound, c.isOptional, c.needsReply)
 	w.PutUvarint(uint64(c.requestID))
 	w.PutDuration(c.duration)
 	w.PutDuration(c.elapsed)
@@ -80,7 +82,7 @@ func (c claim) encode() []byte {
 
 func decodeClaim(r *wire.Reader) claim {
 	c := claim{kind: claimKind(r.GetByte())}
-	r.GetFlags(&c.needsContent, &c.hasRound, &c.needsReply)
+	r.GetFlags(&c.needsContent, &c.hasRound, &c.isOptional, &c.needsReply)
 	c.requestID, c.duration, c.elapsed = uint32(r.GetUvarint()), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
 	c.share, c.listDigest = share.DecodeShare(r), uint16(r.GetUvarint())
 	if c.requestID != 0 {

@@ -106,7 +106,7 @@ func (p *Protocol) GetOwnFailure(f *Feed) driver.Status {
 	case p.isFirstValueCapped(f):
 		return driver.StatusRequestCapped
 	}
-	return driver.StatusLive
+	return p.getPacedStatus(f)
 }
 
 // isFirstValueCapped reports whether f has no value, and its ledgers allow no request within the freshness bound. On a small side the cause is the split.

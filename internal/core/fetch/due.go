@@ -80,13 +80,14 @@ func getVerdict(contract *record.Contract, previous, current *record.Record, o *
 // what the request adds to the provider's pool. current is the next round's record.
 func (p *Protocol) planRequest(f *Feed, l *ledger.Ledger, previous *Round, current *record.Record, o *Observation) (schedule.Plan, schedule.Pool) {
 	contract, next, observed := &f.Descriptor.Contract, previous.Plan, p.buildPlanObservation(f, l, previous, current, o)
-	l.AddRequest(o.RequestID, o.SentAt, observed.Share)
+	addRequest(l, o.RequestID, o.SentAt, observed.Share, o.isOptional)
 	if o.isHeartbeat && observed.Verdict == record.VerdictSame {
 		next.ObserveHeartbeat(observed.ServedAt)
 		return next, schedule.Pool{}
 	}
 	l.PaceExtraRequests(contract, o.RequestID, o.extraCount)
 	pooled := applyResponse(contract, &next, l, o.RequestID, &observed)
+	p.followHalt(f, &next, l, current)
 	return next, pooled
 }
 
@@ -153,7 +154,7 @@ func (p *Protocol) isFailureExempt(f *Feed, o *Observation) bool {
 
 // settleFailure enters a request of f that has failed or timed out in l.
 func (p *Protocol) settleFailure(f *Feed, l *ledger.Ledger, o *Observation) {
-	l.AddRequest(o.RequestID, o.SentAt, p.getElectionShare(f))
+	addRequest(l, o.RequestID, o.SentAt, p.getElectionShare(f), o.isOptional)
 	switch l.AddExtraRequests(o.RequestID, o.extraCount); {
 	case p.isFailureExempt(f, o):
 		l.Settle(o.RequestID, o.ServedAt, ledger.Answer{Kind: ledger.AnswerExempt})
@@ -168,11 +169,12 @@ func (p *Protocol) settleFailure(f *Feed, l *ledger.Ledger, o *Observation) {
 
 // settleRequest enters a result in the ledger. previous is the round before it.
 func (p *Protocol) settleRequest(f *Feed, previous *Round, current *record.Record, o *Observation) {
+	p.recordResult(f, o, current)
 	switch l := &f.Election.Ledger; {
 	case o.hasFailed():
 		p.settleFailure(f, l, o)
 	case f.IsGroup():
-		l.AddRequest(o.RequestID, o.SentAt, p.getElectionShare(f))
+		addRequest(l, o.RequestID, o.SentAt, p.getElectionShare(f), o.isOptional)
 		if o.extraCount > 0 {
 			l.AddGroupExtraRequests(f.listWatchedContracts(), o.RequestID, o.extraCount, o.batch.updateCount)
 		}

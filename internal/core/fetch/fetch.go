@@ -35,6 +35,10 @@ type request struct {
 	heartbeatAt wire.Time
 	isWarm      bool
 	isLongPoll  bool
+	// isOptional marks a request that the feed's balance does not pay for: that of a second fetcher, which has isSecond, or a probe in a halt.
+	isOptional, isSecond bool
+	// previous is the record of the round in which it was sent.
+	previous *record.Record
 	// isOvertaken means that another member's result ended the round first.
 	isOvertaken bool
 	hasTimedOut bool
@@ -53,6 +57,8 @@ type Connection struct {
 	// batchTime is the duration of the last batch that gave a sample, or zero.
 	batchTime    time.Duration
 	HasSucceeded bool
+	// wasServed means that the last request had an answer.
+	wasServed bool
 	// failedAt is when an update last showed a failure of one of the provider's feeds.
 	failedAt wire.Time
 	// missingSuccessCount further updates without a failure show that the provider has recovered.
@@ -118,19 +124,23 @@ func (p *Protocol) preconnect(f *Feed) {
 
 // startFetch announces a request and then sends it, so that it is counted even if this peer crashes.
 // rankedAt is the earliest time for it by the ranking. selected is nil unless f is a group.
-func (p *Protocol) startFetch(f *Feed, rankedAt wire.Time, selected *batchRequest) {
+func (p *Protocol) startFetch(f *Feed, rankedAt wire.Time, selected *batchRequest, isSecond bool) {
 	e, c := f.Election, p.GetConnection(f)
 	p.useConnection(c)
 	p.LastRequestID++
 	hasKnownVersion := f.Record != nil && f.Record.Compare(e.Record) == 0 && !e.evidence.History.IsKnownInDoubt() && !e.evidence.NeedsCurrentVersion(p.Now)
 	q := &request{
 		ID: p.LastRequestID, ledgerID: uint32(p.Random.Uint64()), Feed: f, SentAt: p.Now, isWarm: p.Now-c.openedAt >= connectionSetupTime,
-		isLongPoll: hasKnownVersion && f.Descriptor.Contract.Timing == record.TimingLongPoll, batch: selected,
+		isLongPoll: hasKnownVersion && f.Descriptor.Contract.Timing == record.TimingLongPoll, batch: selected, isSecond: isSecond,
+		isOptional: isSecond || p.isHaltProbe(f, selected),
 	}
-	if q.permittedAt = rankedAt - p.getLead(f); !selected.hasFirstRequest() {
+	if q.permittedAt = rankedAt - p.getLead(f); isSecond {
+		q.permittedAt = max(q.permittedAt, e.Ledger.Admit(p.buildOptionalQuery(f)).At)
+	} else if !selected.hasFirstRequest() {
 		q.permittedAt = max(q.permittedAt, e.Ledger.Admit(p.buildQuery(f)).At)
 	}
-	f.Membership.Request = q
+	f.Membership.Request, f.Membership.requestedAt, f.Membership.wasSecond = q, p.Now, isSecond
+	p.countRequest(q)
 	p.Fetcher.Requests = append(p.Fetcher.Requests, q)
 	p.Stats.PaidRequestCount++
 	p.announceRequest(f)
@@ -232,6 +242,7 @@ func (p *Protocol) completeFetch(q *request, result *driver.FetchResult) {
 			p.Host.CancelFetch(q.ID)
 		}
 	}
+	p.countOutcome(q, &o, current)
 	p.updateCooldown(q, result, &o)
 	if current.Compare(f.Record) > 0 && current.HasContent {
 		p.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: f.ID, Version: current.Version})

@@ -54,7 +54,10 @@ type membership struct {
 	// missingShare is the most that its share lacked while its version was polled or refused, since it last registered.
 	missingShare float64
 	Request      *request
-	progressAt   wire.Time
+	// requestedAt is when it last sent a request, and wasSecond means that it did as the second fetcher.
+	requestedAt wire.Time
+	wasSecond   bool
+	progressAt  wire.Time
 	// Outbox is its last result, until a holder has confirmed it.
 	Outbox *outgoingResult
 }
@@ -127,7 +130,11 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 		// The tree may have the requests of another side of a split.
 		e.Ledger.FollowSet(f.getTreeRequests(), f.Notice.CheckedAt, p.Now)
 	}
+	p.reconcileHalt(f)
 	timing := p.getTiming(f)
+	if secondAt := p.runSecondAttempt(f, timing); secondAt != wire.Never {
+		return secondAt
+	}
 	rankedAttemptAt := e.Shortlist.GetAttemptTime(p.ID, timing)
 	attemptAt := max(rankedAttemptAt, own.notBefore)
 	if !own.isFetchingLocally && !e.Shortlist.IsRanked(p.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
@@ -208,7 +215,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	if p.TakeRequestToken(f); selected != nil {
 		p.takeForeignRequestToken(f)
 	}
-	p.startFetch(f, rankedAt, selected)
+	p.startFetch(f, rankedAt, selected, false)
 	return own.progressAt
 }
 
@@ -278,7 +285,7 @@ func (p *Protocol) announceRequest(f *Feed) {
 	case elapsed+wait >= limit:
 		wait, own.progressAt = max(limit-elapsed, 0), wire.Never
 	}
-	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, share: p.getElectionShare(f), tags: q.batch.listTags()}
+	c := claim{kind: claimRequest, requestID: q.ledgerID, isOptional: q.isOptional, duration: wait, elapsed: elapsed, share: p.getElectionShare(f), tags: q.batch.listTags()}
 	p.recordClaimedRequest(f, p.ID, &c, p.Now)
 	p.broadcastClaim(f, c)
 }

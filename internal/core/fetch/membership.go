@@ -53,7 +53,7 @@ func (p *Protocol) Resign(f *Feed) {
 	if !f.Membership.isFetchingLocally && f.Election.askedAt != 0 {
 		c := claim{kind: claimResign}
 		if q := f.Membership.Request; q != nil {
-			c.requestID, c.elapsed, c.tags = q.ledgerID, p.Now-q.SentAt, q.batch.listTags()
+			c.isOptional, c.requestID, c.elapsed, c.tags = q.isOptional, q.ledgerID, p.Now-q.SentAt, q.batch.listTags()
 		}
 		p.broadcastClaim(f, c)
 	}

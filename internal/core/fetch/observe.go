@@ -21,6 +21,8 @@ type Observation struct {
 	ID, RequestID uint32
 	outcome       driver.Outcome
 	isHeartbeat   bool
+	// isOptional marks the request of a second fetcher, and needsSecondFetcher says that the next round has one.
+	isOptional, needsSecondFetcher bool
 	// verdict is set unless the request failed; a group's is VerdictHeld if some feed's is.
 	// evidence includes the response; it travels as part of the round.
 	verdict  record.Verdict
@@ -61,7 +63,7 @@ func (o *Observation) Encode(w *wire.Writer, stamp wire.Time) {
 	w.PutUint32(o.RequestID)
 	w.PutByte(byte(o.outcome))
 	w.PutByte(byte(o.verdict))
-	if w.PutFlags(o.isHeartbeat, o.hasTimedOut, o.extraCount > 0, o.otherVersion != 0); o.extraCount > 0 {
+	if w.PutFlags(o.isOptional, o.needsSecondFetcher, o.isHeartbeat, o.hasTimedOut, o.extraCount > 0, o.otherVersion != 0); o.extraCount > 0 {
 		w.PutUvarint(uint64(o.extraCount))
 	}
 	if o.otherVersion != 0 {
@@ -86,7 +88,7 @@ func DecodeObservation(r *wire.Reader, stamp wire.Time) Observation {
 	o := Observation{ID: r.GetUint32(), RequestID: r.GetUint32(), outcome: driver.Outcome(r.GetByte())}
 	o.verdict = min(record.Verdict(r.GetByte()), record.VerdictHeld)
 	var hasExtraRequests, hasOtherVersion bool
-	if r.GetFlags(&o.isHeartbeat, &o.hasTimedOut, &hasExtraRequests, &hasOtherVersion); hasExtraRequests {
+	if r.GetFlags(&o.isOptional, &o.needsSecondFetcher, &o.isHeartbeat, &o.hasTimedOut, &hasExtraRequests, &hasOtherVersion); hasExtraRequests {
 		o.extraCount = r.GetCount(maxExtraRequestCount)
 	}
 	if hasOtherVersion {
@@ -121,8 +123,9 @@ type Round struct {
 	lead     time.Duration
 	Failures election.FailureLog
 	// Failure is the status that the feed's last failure gives it, or StatusLive.
-	Failure   driver.Status
-	isPolling bool // A long poll is open.
+	Failure          driver.Status
+	isPolling        bool // A long poll is open.
+	hasSecondFetcher bool
 	// digest stands for the last versions of a group's feeds. It is zero for any other feed.
 	digest uint64
 }
@@ -147,7 +150,7 @@ func (r *Round) Encode(w *wire.Writer, stamp wire.Time) {
 	w.PutDuration(r.lead)
 	r.Failures.Encode(w)
 	w.PutByte(byte(r.Failure))
-	if w.PutFlags(r.isPolling, r.digest != 0); r.digest != 0 {
+	if w.PutFlags(r.hasSecondFetcher, r.isPolling, r.digest != 0); r.digest != 0 {
 		w.PutUint64(r.digest)
 	}
 }
@@ -163,7 +166,7 @@ func (r *Round) Decode(source *wire.Reader, stamp wire.Time, uncertainty time.Du
 	r.Failures.Decode(source)
 	r.Failure = feed.GetFailure(source)
 	var hasDigest bool
-	if source.GetFlags(&r.isPolling, &hasDigest); hasDigest {
+	if source.GetFlags(&r.hasSecondFetcher, &r.isPolling, &hasDigest); hasDigest {
 		r.digest = source.GetUint64()
 	}
 }
@@ -227,8 +230,11 @@ func (p *Protocol) observeResponse(q *request, result *driver.FetchResult) (o Ob
 	}
 	o.isHeartbeat = result.IsHeartbeat
 	o.input = p.buildPlanInput(f, result)
-	_, pooled := p.planAfterResponse(f, &f.Election.Round, current, &o)
-	p.addToPool(f, pooled)
+	o.needsSecondFetcher = p.isWithinOptionalBudget(f, 0)
+	if next, pooled := p.planAfterResponse(f, &f.Election.Round, current, &o); !q.isSecond {
+		p.addToPool(f, pooled)
+		p.countStop(f, &f.Descriptor.Contract, &f.Election.Plan, &next, o.verdict == record.VerdictNew)
+	}
 	return o, current
 }
 
@@ -248,7 +254,7 @@ func (p *Protocol) advanceRound(f *Feed, previous *Round, current *record.Record
 	} else {
 		next.Plan, _ = p.planAfterResponse(f, previous, current, o)
 	}
-	next.Failures, next.Failure = election.FailureLog{}, driver.StatusLive
+	next.Failures, next.Failure, next.hasSecondFetcher = election.FailureLog{}, driver.StatusLive, o.needsSecondFetcher
 	if o.responseTime != 0 {
 		next.responseTime = cmp.Or(next.responseTime, o.responseTime)
 		next.responseTime += (o.responseTime - next.responseTime) / 4
@@ -286,7 +292,7 @@ func (p *Protocol) buildObservation(q *request, result *driver.FetchResult) Obse
 	}
 	oneWay := min(elapsed/2, cmp.Or(p.getLead(q.Feed), defaultLead))
 	o := Observation{
-		ID: uint32(p.Random.Uint64()) | 1, RequestID: q.ledgerID, outcome: result.Outcome, hasTimedOut: q.hasTimedOut, SentAt: q.SentAt, ServedAt: p.Now - oneWay,
+		ID: uint32(p.Random.Uint64()) | 1, RequestID: q.ledgerID, isOptional: q.isOptional, outcome: result.Outcome, hasTimedOut: q.hasTimedOut, SentAt: q.SentAt, ServedAt: p.Now - oneWay,
 		retryAfter: min(max(result.RetryAfter, 0), schedule.MaxRetryAfter), lead: c.RoundTrip / 2, hasUnknownSigners: result.HasUnknownSigners,
 	}
 	if o.ReadAt = o.ServedAt; !result.IsHeartbeat {

@@ -22,8 +22,8 @@ type Protocol struct {
 
 	Fetcher       fetcherState
 	storedLedgers storedLedgers
-	budgets       []Budget
-	budgetIndex   int // The budget that was gossiped last.
+	localPools    map[feed.ProviderKey]*localPool
+	priority      priorityState
 	steps         election.StepEstimator
 	caps          requestCaps
 	rejections    []credentialRejection

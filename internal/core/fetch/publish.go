@@ -19,6 +19,7 @@ func (p *Protocol) buildRoundNotice(f *Feed) (feed.Notice, bool) {
 	if allowedAt := f.Election.Ledger.Admit(p.buildQuery(f)).At; allowedAt > p.Now && allowedAt < wire.Never {
 		n.DueAt = max(n.DueAt, allowedAt)
 	}
+	n.DueAt = max(n.DueAt, min(p.getPacedTime(f), p.Now+ElectionLifetime))
 	return n, isKnown
 }
 

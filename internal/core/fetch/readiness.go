@@ -13,7 +13,12 @@ import (
 // due at a known time, the members whose turn it is report ahead of that time, and the steps of the silent ones pass before it.
 
 // countFetchers returns the number of members that request f's next version at its due time.
-func (f *Feed) countFetchers() int { return 1 }
+func (f *Feed) countFetchers() int {
+	if f.HasSecondFetcher() {
+		return 2
+	}
+	return 1
+}
 
 // needsReadinessCheck reports whether f's watchers are worth one more message per round, and its round leaves time for it.
 func (p *Protocol) needsReadinessCheck(f *Feed) bool {

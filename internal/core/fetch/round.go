@@ -44,7 +44,8 @@ type ElectionState struct {
 	Shortlist election.Shortlist
 	Ledger    ledger.Ledger
 	HolderView
-	Group *groupState // Nil unless the feed is a group.
+	pacing pacing
+	Group  *groupState // Nil unless the feed is a group.
 	// Pending is a result whose content neither this peer nor a holder is known to have.
 	Pending      *network.Routed
 	pendingUntil wire.Time
@@ -181,7 +182,7 @@ func (p *Protocol) getTiming(f *Feed) election.Timing {
 		// The share can return at any time. The members must then still be a step apart.
 		e.blockedUntil, startAt = min(allowedAt, p.Now+driver.TickInterval), max(startAt, min(allowedAt, p.Now+ElectionLifetime))
 	}
-	return election.Timing{StartAt: max(startAt, e.blockedUntil), Step: p.getStep()}
+	return election.Timing{StartAt: max(startAt, e.blockedUntil, min(p.getPacedTime(f), p.Now+ElectionLifetime)), Step: p.getStep()}
 }
 
 // CountWatchers returns the best known number of f's watchers.

@@ -8,8 +8,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/priority"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
@@ -150,7 +150,8 @@ func TestForgedSavingsDoNotRaiseTheBillOfBlindFeeds(t *testing.T) {
 	var forge func()
 	forge = func() {
 		for _, tab := range n.Tabs {
-			tab.Peer.Fetch.GetBudget(tab.Peer.Feeds.Get(id).Provider).Pool = schedule.Pool{Offered: 1000, Demanded: 1}
+			forged := priority.ProviderThresholds{Provider: priority.Provider(tab.Peer.Feeds.Get(id).Provider), Offered: 1000, Demanded: 1}
+			tab.Peer.Fetch.ForgeThresholds(priority.Thresholds{Providers: []priority.ProviderThresholds{forged}})
 		}
 		n.After(time.Second, forge)
 	}

@@ -71,7 +71,7 @@ func (p *Protocol) countAnnouncedRequest(f *Feed, fetcher wire.PeerID, c *claim,
 	e := f.Election
 	isWithholding := fetcher != p.ID && e.Ledger.HasPendingRequest(func(id uint32) bool { return e.isAnnouncedBy(fetcher, id) && !e.observationIDs.contains(id) })
 	e.announcedIDs.add(c.requestID ^ uint32(fetcher))
-	switch e.Ledger.AddRequest(c.requestID, sentAt, c.share); {
+	switch addRequest(&e.Ledger, c.requestID, sentAt, c.share, c.isOptional); {
 	case isWithholding && e.Group == nil:
 		e.Ledger.Settle(c.requestID, sentAt, ledger.Answer{Kind: ledger.AnswerExempt})
 	case !isWithholding && e.Group != nil:

@@ -262,6 +262,9 @@ func (l *Ledger) replaceVersion(id uint32, at wire.Time, answer *Answer) {
 // It is for a peer that has seen other feeds of the provider resume, so that the request is expected to find a new version.
 func (l *Ledger) Resume() { l.isResumed = !l.hasResumedRequest }
 
+// ResumeAfterHalt is Resume for each of the requests that the version has kept for the end of a halt.
+func (l *Ledger) ResumeAfterHalt() { l.isResumed = true }
+
 // HasResumedRequest reports whether some member has made a request of the current version after Resume.
 func (l *Ledger) HasResumedRequest() bool { return l.hasResumedRequest }
 

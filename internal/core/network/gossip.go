@@ -12,7 +12,7 @@ import (
 
 const (
 	gossipInterval = 3 * time.Second
-	// leafGossipInterval applies to a leaf that has nothing to report. It alternates between its routers.
+	// leafGossipInterval applies to a leaf, which alternates between its routers.
 	leafGossipInterval = 12 * time.Second
 	// idleLinkInterval bounds how long a silent neighbor goes untested.
 	idleLinkInterval = 40 * time.Second
@@ -68,7 +68,7 @@ func (p *Protocol) runGossip() {
 			quietest = l
 		}
 	}
-	if quietest != nil && (p.Role != RoleLeaf || p.handler.HasUnsentBudget() || p.Now-g.sentAt > leafGossipInterval-driver.TickInterval/2) {
+	if quietest != nil && (p.Role != RoleLeaf || p.Now-g.sentAt > leafGossipInterval-driver.TickInterval/2) {
 		g.sentAt = p.Now
 		p.SendNow(quietest, p.buildGossip(quietest, true))
 	}
@@ -153,5 +153,5 @@ func (p *Protocol) mergeEstimates(l *Link, r *wire.Reader, isExchange bool) {
 		}
 	}
 	p.handler.MergeClocks(l, r)
-	p.handler.MergeBudgets(r)
+	p.handler.MergeBudgets(l, r)
 }

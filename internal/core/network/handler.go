@@ -46,12 +46,10 @@ type Handler interface {
 	// HandleRootProbe takes in the answer to a lookup of key that avoided this peer, and left over firstHop, which may be nil.
 	// closest is the router closest to key, among this peer and those of the answer.
 	HandleRootProbe(key uint64, closest wire.PeerID, isFromNeighbor bool, firstHop *Link)
-	// HasUnsentBudget reports whether this peer has made requests for a public provider that no neighbor has heard of.
-	HasUnsentBudget() bool
-	// EncodeBudgets writes the next budgets in rotation for the neighbor on l.
+	// EncodeBudgets writes what the neighbor on l needs to know of the deployment's requests.
 	EncodeBudgets(w *wire.Writer, l *Link)
-	// MergeBudgets adds the parts of the providers' pools that a neighbor has sent.
-	MergeBudgets(r *wire.Reader)
+	// MergeBudgets reads that from the neighbor on l.
+	MergeBudgets(l *Link, r *wire.Reader)
 	// IsRouteInUse reports whether other members may address this peer through l, or a subscription still has time to leave it.
 	IsRouteInUse(l *Link) bool
 	// SetMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.

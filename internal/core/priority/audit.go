@@ -1,6 +1,7 @@
 package priority
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,23 +15,23 @@ const (
 	// auditMemory is the time constant with which a router forgets its counts, and auditLifetime how long a neighbor's report counts.
 	auditMemory, auditLifetime = 2 * time.Minute, 2 * time.Minute
 	maxReportCount             = 32
+	// maxReportedCost is what a feed with a second fetcher and a few retries costs.
+	maxReportedCost = 2.5
 	// voterCount recent reports give the verdict.
 	voterCount = 15
 )
 
 // Report is what a router tells a neighbor for its Audit.
 type Report struct {
-	// requestCount and updateCount are of the router itself and its leaves.
-	requestCount, updateCount float64
-	// cost is the router's estimate of the requests per update.
-	cost float64
+	// RequestCount and UpdateCount are of the unbatched feeds that the router holds.
+	RequestCount, UpdateCount float64
+	// Cost is the router's estimate of the requests per update.
+	Cost float64
 }
-
-func (r Report) getSurplus() float64 { return maxAuditedCost*r.updateCount - r.requestCount }
 
 // Encode writes r.
 func (r Report) Encode(w *wire.Writer) {
-	for _, value := range [...]float64{r.requestCount, r.updateCount, r.cost} {
+	for _, value := range [...]float64{r.RequestCount, r.UpdateCount, r.Cost} {
 		putQuantity(w, value)
 	}
 }
@@ -47,7 +48,7 @@ type receivedReport struct {
 }
 
 // Audit estimates the cost per update without the Controller, whose sums and thresholds any peer on their way can forge.
-// A router adds the first-hand counts of its neighbors, which are a random sample of the mesh, but for the most favorable one.
+// A router adds the first-hand counts of its neighbors, whose feeds are a random sample of all.
 // The verdict is the median of the neighbors' estimates. The zero value is ready.
 type Audit struct {
 	own       Report
@@ -57,15 +58,16 @@ type Audit struct {
 
 func (a *Audit) advance(now wire.Time) {
 	factor := math.Exp(-float64(now-a.updatedAt) / float64(auditMemory))
-	a.own.requestCount, a.own.updateCount, a.updatedAt = a.own.requestCount*factor, a.own.updateCount*factor, now
+	a.own.RequestCount, a.own.UpdateCount, a.updatedAt = a.own.RequestCount*factor, a.own.UpdateCount*factor, now
 	a.reports = slices.DeleteFunc(a.reports, func(r receivedReport) bool { return now-r.at > auditLifetime })
 }
 
-// AddUsage takes in the counts of the peer itself, or of one of its leaves.
-func (a *Audit) AddUsage(usage *Usage, now wire.Time) {
+// AddResult takes in the result of a request for a feed that the peer holds.
+func (a *Audit) AddResult(isUpdate bool, now wire.Time) {
 	a.advance(now)
-	a.own.requestCount += usage.Sum(Requests)
-	a.own.updateCount += usage.Sum(Updates)
+	if a.own.RequestCount++; isUpdate {
+		a.own.UpdateCount++
+	}
 }
 
 // AddReport replaces the last report of the router sender.
@@ -74,26 +76,30 @@ func (a *Audit) AddReport(sender wire.PeerID, report Report, now wire.Time) {
 	a.reports = append(slices.Delete(a.reports, 0, max(len(a.reports)-maxReportCount+1, 0)), receivedReport{report, sender, now})
 }
 
-// estimateCost returns the requests per update of the sample, or 1 if it has no update.
+// estimateCost returns the requests per update of the sample, or 1 if it has no update. No report weighs more than the median one that has updates.
 func (a *Audit) estimateCost() float64 {
-	sum, best := a.own, a.own
+	reports := make([]Report, 0, maxReportCount+1)
 	for _, r := range a.reports {
-		sum.requestCount, sum.updateCount = sum.requestCount+r.requestCount, sum.updateCount+r.updateCount
-		if r.getSurplus() > best.getSurplus() {
-			best = r.Report
-		}
+		reports = append(reports, r.Report)
 	}
-	if sum.updateCount-best.updateCount < 1 {
+	reports = slices.DeleteFunc(append(reports, a.own), func(r Report) bool { return r.UpdateCount < 1 })
+	if len(reports) == 0 {
 		return 1
 	}
-	return (sum.requestCount - best.requestCount) / (sum.updateCount - best.updateCount)
+	slices.SortFunc(reports, func(a, b Report) int { return cmp.Compare(a.UpdateCount, b.UpdateCount) })
+	var costSum, weightSum float64
+	for _, r := range reports {
+		weight := min(r.UpdateCount, reports[(len(reports)-1)/2].UpdateCount)
+		costSum, weightSum = costSum+weight*min(max(r.RequestCount/r.UpdateCount, 1), maxReportedCost), weightSum+weight
+	}
+	return costSum / weightSum
 }
 
 // findMedianCost includes the peer's own estimate if isRouter. It takes the higher of two middle values, and is 1 without any.
 func (a *Audit) findMedianCost(isRouter bool) float64 {
 	costs := make([]float64, 0, voterCount+1)
 	for _, r := range a.reports[max(len(a.reports)-voterCount, 0):] {
-		costs = append(costs, r.cost)
+		costs = append(costs, r.Cost)
 	}
 	if isRouter || len(costs) == 0 {
 		costs = append(costs, a.estimateCost())
@@ -105,9 +111,9 @@ func (a *Audit) findMedianCost(isRouter bool) float64 {
 // BuildReport returns a router's report. A leaf has too few neighbors for a median, so it gets the router's.
 func (a *Audit) BuildReport(isForLeaf bool, now wire.Time) Report {
 	if a.advance(now); isForLeaf {
-		return Report{cost: a.findMedianCost(true)}
+		return Report{Cost: a.findMedianCost(true)}
 	}
-	return Report{a.own.requestCount, a.own.updateCount, a.estimateCost()}
+	return Report{a.own.RequestCount, a.own.UpdateCount, a.estimateCost()}
 }
 
 // AllowsOptional reports whether the cost is low enough for an optional request.

@@ -12,6 +12,7 @@ const (
 	// A halt starts when minHaltCount feeds have stopped within about burstMemory, and that is burstFactor times what is usual within backgroundMemory.
 	minHaltCount, burstFactor     = 5, 4
 	burstMemory, backgroundMemory = 12, 600
+	largeHaltCount                = 32
 	// confirmingCount feeds must resume within confirmationTime of the first to end it.
 	confirmingCount, confirmationTime = 3, 30
 	// An end is remembered for endLifetime, and a halt whose feeds make no request for haltLifetime is taken to have ended.
@@ -35,12 +36,15 @@ const (
 // Halt is a time in which many feeds of a provider publish nothing, as when trading is halted.
 type Halt struct {
 	Stage HaltStage
+	// IsLarge means that at least largeHaltCount feeds have stopped.
+	IsLarge bool
 	// Age is the time since it was noticed. From HaltEnding on, EndAge is that since the first feed has resumed.
 	Age, EndAge time.Duration
 }
 
 func (h Halt) encode(w *wire.Writer) {
 	if w.PutByte(byte(h.Stage)); h.Stage != HaltNone {
+		w.PutFlags(h.IsLarge)
 		w.PutDuration(h.Age)
 		w.PutDuration(h.EndAge)
 	}
@@ -48,6 +52,7 @@ func (h Halt) encode(w *wire.Writer) {
 
 func decodeHalt(r *wire.Reader) (h Halt) {
 	if h.Stage = HaltStage(r.GetCount(int(HaltEnded))); h.Stage != HaltNone {
+		r.GetFlags(&h.IsLarge)
 		h.Age, h.EndAge = max(r.GetDuration(), 0), max(r.GetDuration(), 0)
 	}
 	return h
@@ -57,7 +62,8 @@ func decodeHalt(r *wire.Reader) (h Halt) {
 type haltDetector struct {
 	// burstCount and backgroundCount are decaying counts of the feeds that have stopped, the second without those of halts.
 	burstCount, backgroundCount float64
-	resumedCount, idleTime      float64
+	// The other counts are those of the present halt.
+	stoppedCount, resumedCount, idleTime float64
 }
 
 // update advances h by elapsed, in which last was counted. age is that of the Controller.
@@ -67,6 +73,8 @@ func (d *haltDetector) update(h *Halt, last *[counterCount]float64, elapsed, age
 	if d.idleTime += elapsed; last[Probes] > 0 {
 		d.idleTime = 0
 	}
+	d.stoppedCount += last[Stopped]
+	h.IsLarge = h.IsLarge || d.stoppedCount >= largeHaltCount
 	switch {
 	case h.Stage == HaltNone || (h.Stage == HaltEnded && h.EndAge.Seconds() > endLifetime/2):
 		d.detectStart(h, last[Stopped], elapsed, age)
@@ -92,7 +100,7 @@ func (d *haltDetector) detectStart(h *Halt, stoppedCount, elapsed, age float64) 
 	d.backgroundCount = d.backgroundCount*math.Exp(-elapsed/backgroundMemory) + forgotten
 	usualCount := d.backgroundCount * burstMemory / min(max(age-burstMemory, 1), backgroundMemory)
 	if d.burstCount >= max(minHaltCount, burstFactor*usualCount) {
-		*h = Halt{Stage: HaltOngoing}
-		d.burstCount, d.resumedCount, d.idleTime = 0, 0, 0
+		*h = Halt{Stage: HaltOngoing, IsLarge: d.burstCount >= largeHaltCount}
+		d.stoppedCount, d.burstCount, d.resumedCount, d.idleTime = d.burstCount, 0, 0, 0
 	}
 }

@@ -218,22 +218,22 @@ func TestPacerReleasesNoBurstWhenTheGapShrinks(t *testing.T) {
 	}
 }
 
-func TestAuditIgnoresOneLiar(t *testing.T) {
+func TestOneLiarDoesNotChangeTheAuditsVerdict(t *testing.T) {
 	for _, test := range []struct {
 		honest, forged Report
 		isAllowed      bool
 	}{
 		{Report{200, 100, 2}, Report{1e5, 1e5, 1}, false},
-		{Report{120, 100, 1.2}, Report{0, 0, 8}, true},
+		{Report{120, 100, 1.2}, Report{1e9, 1e5, 8}, true},
 	} {
 		var audit Audit
-		for sender := range wire.PeerID(4) {
+		for sender := range wire.PeerID(8) {
 			audit.AddReport(sender, test.honest, time.Hour)
 		}
 		for range 100 {
 			audit.AddReport(9, test.forged, time.Hour)
 		}
-		if cost := audit.BuildReport(false, time.Hour).cost; audit.AllowsOptional(true, time.Hour) != test.isAllowed || cost != test.honest.cost {
+		if cost := audit.BuildReport(false, time.Hour).Cost; audit.AllowsOptional(true, time.Hour) != test.isAllowed || math.Abs(cost-test.honest.Cost) > 0.15 {
 			t.Errorf("%+v: the estimate is %v, and the verdict %v", test, cost, !test.isAllowed)
 		}
 	}

@@ -60,7 +60,7 @@ func (t *Thresholds) HasHalt() bool {
 func (t *Thresholds) DiffersFrom(other *Thresholds) bool {
 	isDifferent := func(a, b float64) bool { return max(a, b) > significantRatio*min(a, b) }
 	for _, p := range slices.Concat(t.Providers, other.Providers) {
-		if a, b := t.Get(p.Provider), other.Get(p.Provider); isDifferent(a.Throttle, b.Throttle) || a.Halt.Stage != b.Halt.Stage {
+		if a, b := t.Get(p.Provider), other.Get(p.Provider); isDifferent(a.Throttle, b.Throttle) || a.Halt.Stage != b.Halt.Stage || a.Halt.IsLarge != b.Halt.IsLarge {
 			return true
 		}
 	}

@@ -21,9 +21,7 @@ const (
 	// Their ratio is the probability of a refusal, to which a peer that is always refused adds nothing.
 	Served
 	Throttled
-	// Updates counts the versions that required requests found.
-	Updates
-	// UnbatchedRequests counts the required requests, and UnbatchedUpdates the updates, of the feeds that are fetched alone.
+	// UnbatchedRequests counts the required requests, and UnbatchedUpdates the versions that they found, of the feeds that are fetched alone.
 	UnbatchedRequests
 	UnbatchedUpdates
 	// Optional counts the optional requests.

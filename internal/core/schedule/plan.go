@@ -113,6 +113,11 @@ type Plan struct {
 // GetDueTime returns when the next request should reach the provider. It is zero for a new feed.
 func (p *Plan) GetDueTime() wire.Time { return p.dueAt }
 
+// IsFirstAttempt reports whether the next request is the first for a version that is due at a known time.
+func (p *Plan) IsFirstAttempt() bool {
+	return p.hasVersion && p.phase.isKnown && p.lateCount == 0 && p.confirmationCount == 0 && p.failureCount == 0
+}
+
 // SetDueTime replaces the due time, as after a failure that is only its fetcher's.
 func (p *Plan) SetDueTime(at wire.Time) { p.dueAt = at }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/priority"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -12,15 +13,13 @@ const (
 	poolMemory = 90 * time.Second
 	// maxGrantFactor lets a feed have more than its mean demand, so that a run of long intervals does not slow its polls.
 	maxGrantFactor = 2
-	// grantedFraction of the savings is passed on, because the mean of noisy ratios exceeds the ratio of the sums.
-	grantedFraction = 0.85
-	// maxPoolRequests bounds a decoded Pool, so that a forged one is forgotten within minutes.
-	maxPoolRequests = 1e4
+	// maxTransferRate bounds a decoded Terms.MaxTransferRate.
+	maxTransferRate = 1e4
 )
 
 // Pool sums, over a provider's feeds, the requests that some leave of their budget and that
-// others need beyond theirs. Only the ratio matters, so each peer may hold any part of the sums.
-type Pool struct{ Offered, Demanded float64 }
+// others need beyond theirs. Optional requests are paid from the savings too. Only the ratios matter.
+type Pool struct{ Offered, Demanded, Optional float64 }
 
 // Terms is how a Pool is divided.
 type Terms struct {
@@ -47,15 +46,15 @@ func (p *Pool) Decay(elapsed time.Duration) {
 // number of requests per second that the feeds which this peer watches itself leave of their budget.
 func (p Pool) GetTerms(ownSavingRate float64) Terms {
 	terms := Terms{MaxTransferRate: ownSavingRate}
-	if p.Offered > 0 && p.Demanded > 0 {
-		terms.GrantFactor = min(grantedFraction*p.Offered/p.Demanded, maxGrantFactor)
-		terms.TakenFraction = terms.GrantFactor * p.Demanded / p.Offered
+	if p.Offered <= 0 {
+		return terms
 	}
+	if p.Demanded > 0 {
+		terms.GrantFactor = min(max(priority.GrantedFraction*p.Offered-p.Optional, 0)/p.Demanded, maxGrantFactor)
+	}
+	terms.TakenFraction = min((terms.GrantFactor*p.Demanded+p.Optional)/p.Offered, 1)
 	return terms
 }
-
-// GetSize returns the number of requests that p counts.
-func (p Pool) GetSize() float64 { return math.Abs(p.Offered) + p.Demanded }
 
 // Encode writes t in thousandths.
 func (t Terms) Encode(w *wire.Writer) {
@@ -67,26 +66,5 @@ func (t Terms) Encode(w *wire.Writer) {
 // DecodeTerms reads what Terms.Encode wrote.
 func DecodeTerms(r *wire.Reader) Terms {
 	getValue := func(limit float64) float64 { return min(float64(r.GetUvarint())/1000, limit) }
-	return Terms{GrantFactor: getValue(maxGrantFactor), TakenFraction: getValue(1), MaxTransferRate: getValue(maxPoolRequests)}
-}
-
-// Encode writes p.
-func (p Pool) Encode(w *wire.Writer) {
-	w.PutFlags(p.Offered < 0)
-	w.PutFloat(math.Abs(p.Offered))
-	w.PutFloat(p.Demanded)
-}
-
-// DecodePool reads what Pool.Encode wrote.
-func DecodePool(r *wire.Reader) Pool {
-	var isOverdrawn bool
-	r.GetFlags(&isOverdrawn)
-	p := Pool{Offered: r.GetFloat(), Demanded: r.GetFloat()}
-	if isOverdrawn {
-		p.Offered = -p.Offered
-	}
-	if total := p.GetSize(); total > maxPoolRequests {
-		p.Add(p, maxPoolRequests/total-1)
-	}
-	return p
+	return Terms{GrantFactor: getValue(maxGrantFactor), TakenFraction: getValue(1), MaxTransferRate: getValue(maxTransferRate)}
 }

@@ -142,6 +142,8 @@ type Provider struct {
 	ColdConnectionRoundTrips int
 	// OptionalRequestBudget is the application's declaration of driver.Config.OptionalRequestBudget.
 	OptionalRequestBudget float64
+	// MaxTotalRequestsPerMinute is that of driver.Config.MaxTotalRequestsPerMinute.
+	MaxTotalRequestsPerMinute float64
 }
 
 // EventType is the value of an event's type key.

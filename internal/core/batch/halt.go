@@ -1,0 +1,34 @@
+package batch
+
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// minProbingCount feeds make a group so cheap per update that it can probe from the start of a halt without paying for it.
+const minProbingCount = 8
+
+// IsProbe reports whether a request for items is within what quiet feeds may cost, so that the group, which earns nothing meanwhile, need not pay for it.
+func (t *Table) IsProbe(items []*Item) bool {
+	isCheap := t.CountWatched() >= minProbingCount
+	return !slices.ContainsFunc(items, func(i *Item) bool {
+		return i.hasFailed || (!i.Plan.IsQuiet() && (!isCheap || i.Plan.GetOverdueTime() > i.answeredAt))
+	})
+}
+
+// FollowHalt times the next request of a feed that has stopped in h. It reports whether that request is for the end of h.
+func (i *Item) FollowHalt(h *schedule.Halt, now wire.Time) (isResumed bool) {
+	if i.hasFailed || !i.Plan.IsHalted(&i.Contract, h.NoticedAt) {
+		return false
+	}
+	before := i.Plan.GetDueTime()
+	if isResumed = i.Plan.FollowHalt(&i.Contract, &i.Ledger, h, now); isResumed {
+		i.Ledger.ResumeAfterHalt()
+	}
+	if dueAt := i.Plan.GetDueTime(); dueAt != before {
+		i.readyAt, i.dueAt = dueAt, dueAt
+	}
+	return isResumed
+}
