@@ -27,7 +27,7 @@ type Inspection struct {
 	Parent string `json:"parent,omitzero"`
 	// IsFetcher means that this peer is one of the few that may request the feed.
 	IsFetcher bool `json:"isFetcher"`
-	// LedgerReason names the rule of the cost limit that allows or delays the next request. Only fetchers and holders have it.
+	// LedgerReason names the rule of the cost limit that allows or delays the next request. Unless IsFetcher, it is empty or names a limit of the version.
 	LedgerReason string `json:"ledgerReason,omitzero"`
 	// VersionRequestCount counts the requests toward the limit of 8 for the current version.
 	VersionRequestCount int `json:"versionRequestCount"`

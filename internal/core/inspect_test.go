@@ -8,11 +8,12 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
-// listFetcherInspections also checks that each tab names another as its parent, or none, and that most have one.
-func listFetcherInspections(t *testing.T, n *coretest.Network, id core.FeedID) (inspections []driver.Inspection) {
+// listInspections also checks that each tab names another as its parent, or none, and that most have one.
+func listInspections(t *testing.T, n *coretest.Network, id core.FeedID) (inspections []driver.Inspection) {
 	t.Helper()
 	childCount := 0
 	for _, tab := range n.Tabs {
@@ -22,15 +23,26 @@ func listFetcherInspections(t *testing.T, n *coretest.Network, id core.FeedID) (
 				t.Errorf("tab %d: got the parent %x, expected another tab", tab.Index, inspection.Parent)
 			}
 		}
-		if inspection.IsFetcher {
-			inspection.NextRequestAt += tab.Origin
-			inspections = append(inspections, inspection)
-		}
+		inspection.NextRequestAt += tab.Origin
+		inspections = append(inspections, inspection)
 	}
-	if childCount < len(n.Tabs)/2 || len(inspections) == 0 {
-		t.Fatalf("got %d tabs with a parent and %d fetchers, expected at least %d and 1", childCount, len(inspections), len(n.Tabs)/2)
+	if childCount < len(n.Tabs)/2 {
+		t.Fatalf("got %d tabs with a parent, expected at least %d", childCount, len(n.Tabs)/2)
 	}
 	return inspections
+}
+
+func requireImminentRequest(t *testing.T, n *coretest.Network, id core.FeedID, period time.Duration) {
+	t.Helper()
+	inspections := listInspections(t, n, id)
+	if !slices.ContainsFunc(inspections, func(i driver.Inspection) bool { return i.IsFetcher }) {
+		t.Errorf("got %+v, expected a fetcher", inspections)
+	}
+	for _, inspection := range inspections {
+		if (inspection.NextRequestAt - n.Now).Abs() > 2*period {
+			t.Errorf("got %+v at %v, expected a request within %v", inspection, n.Now, 2*period)
+		}
+	}
 }
 
 func TestInspectionExplainsAStoppedFeed(t *testing.T) {
@@ -40,20 +52,19 @@ func TestInspectionExplainsAStoppedFeed(t *testing.T) {
 	source := coretest.NewStoppableSource(n, core.Contract{Timing: record.TimingDeclared, Period: period}, period)
 	id := n.SubscribeAll(source.Descriptor)
 	n.Run(30 * time.Second)
-	for _, inspection := range listFetcherInspections(t, n, id) {
-		if (inspection.NextRequestAt-n.Now).Abs() > 2*period || inspection.LedgerReason == "" {
-			t.Errorf("got %+v at %v, expected a reason and a request within %v", inspection, n.Now, 2*period)
-		}
-	}
+	requireImminentRequest(t, n, id, period)
 
 	source.StoppedAt = n.Now
 	n.Run(4 * time.Minute)
-	requestCount, inspections := len(source.RequestTimes[source.GetVersion()]), listFetcherInspections(t, n, id)
-	earliest := slices.MinFunc(inspections, func(a, b driver.Inspection) int { return int(a.NextRequestAt - b.NextRequestAt) })
-	if earliest.VersionRequestCount != requestCount || earliest.LedgerReason == "allowed" || earliest.NextRequestAt < n.Now+period {
-		t.Fatalf("got %+v at %v, expected %d requests and a rule that delays the next", earliest, n.Now, requestCount)
+	requestCount, inspections := len(source.RequestTimes[source.GetVersion()]), listInspections(t, n, id)
+	nextRequestAt := wire.Never
+	for index, inspection := range inspections {
+		if inspection.VersionRequestCount != requestCount || inspection.NextRequestAt < n.Now+period || !slices.Contains([]string{"reserved", "version_limit"}, inspection.LedgerReason) {
+			t.Fatalf("tab %d: got %+v at %v, expected %d requests and a limit that delays the next", index, inspection, n.Now, requestCount)
+		}
+		nextRequestAt = min(nextRequestAt, inspection.NextRequestAt)
 	}
-	n.Run(earliest.NextRequestAt - n.Now - time.Second)
+	n.Run(nextRequestAt - n.Now - time.Second)
 	if count := len(source.RequestTimes[source.GetVersion()]); count != requestCount {
 		t.Errorf("got %d requests before NextRequestAt, expected %d", count, requestCount)
 	}
@@ -70,9 +81,5 @@ func TestInspectionOfABatchedFeedIsThatOfItsGroup(t *testing.T) {
 		id = tab.SubscribeItem("coin1", false)
 	}
 	n.Run(30 * time.Second)
-	for _, inspection := range listFetcherInspections(t, n.Network, id) {
-		if (inspection.NextRequestAt-n.Now).Abs() > 2*coretest.BatchPeriod || inspection.LedgerReason == "" {
-			t.Errorf("got %+v at %v, expected a reason and a request within %v", inspection, n.Now, 2*coretest.BatchPeriod)
-		}
-	}
+	requireImminentRequest(t, n.Network, id, coretest.BatchPeriod)
 }

@@ -188,7 +188,7 @@ export interface FeedInspection extends FeedReference {
   parent: string | null;
   /** Set if this peer is one of the few that may request the feed. */
   isFetcher: boolean;
-  /** Why the cost limit allows or delays the next request. docs/integration.md lists the reasons. */
+  /** Why the cost limit allows or delays the next request. Unless `isFetcher`, it is null or names a limit of the version. */
   ledgerReason: string | null;
   /** The requests that count toward the limit of 8 for the current version. */
   versionRequestCount: number | null;

@@ -145,6 +145,21 @@ test('a leader that has lost the lock closes its peer, follows, and waits for th
   expect([states.slice(2), locks.grant]).toEqual([['live v2 102'], expect.any(Function)]);
 });
 
+test('a page that has taken and lost the lock waits four times as long, for a minute', async () => {
+  await openFollower();
+  await advance(1500);
+  locks.reject(new DOMException('stolen', 'AbortError'));
+  await runTasks();
+  for (let count = 0; count < 12; count++) {
+    sendBatch('b', [STATS]);
+    await advance(5000);
+  }
+  expect(locks.takeoverCount).toBe(1);
+  sendBatch('b', [STATS]);
+  await advance(1500);
+  expect(locks.takeoverCount).toBe(2);
+});
+
 test('a leader whose Worker cannot load releases the lock, and uses that of another tab', async () => {
   FakeWorker.canLoad = false;
   const states = await watchFeed(openMesh(), declarePrices());

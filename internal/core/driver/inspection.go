@@ -10,7 +10,7 @@ type Inspection struct {
 	IsFetcher bool
 	// NextRequestAt is when the next request is planned, or zero if that is unknown.
 	NextRequestAt wire.Time
-	// LedgerReason names the rule that allows or delays that request. It is empty if this peer has no ledger of the feed.
+	// LedgerReason names the rule that allows or delays that request. Unless IsFetcher, it is empty or names a limit of the version.
 	LedgerReason string
 	// VersionRequestCount counts the requests that may have returned the current version.
 	VersionRequestCount int

@@ -3,27 +3,31 @@ package fetch
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// InspectRequests describes the next request for the watched feed f: by the ledger if this peer has it, and otherwise by f's tree.
+// InspectRequests describes the next request for the watched feed f. Only a member's ledger is current, so any other peer uses what f's tree has.
 func (p *Protocol) InspectRequests(f *Feed) driver.Inspection {
 	inspection := driver.Inspection{NextRequestAt: f.Notice.DueAt, VersionRequestCount: f.Notice.Requests.Count()}
-	elected := p.findElectionFeed(f)
-	if elected == nil || elected.Election == nil {
-		return inspection
+	var decision ledger.Decision
+	if elected := p.findElectionFeed(f); elected != nil && elected.Membership != nil && elected.Election != nil {
+		decision = p.admit(elected)
+		inspection.IsFetcher, inspection.NextRequestAt = true, elected.Election.GetDueTime()
+		if elected == f {
+			inspection.VersionRequestCount = f.Election.Ledger.CountRequests(p.Now)
+		}
+	} else if inspection.VersionRequestCount > 1 {
+		var known ledger.Ledger
+		known.FollowSet(f.getTreeRequests(), f.Notice.CheckedAt, p.Now)
+		decision = known.Admit(ledger.Query{Now: p.Now, Contract: &f.Descriptor.Contract, Share: p.network.GetShare()})
 	}
-	decision := p.admit(elected)
-	inspection.IsFetcher, inspection.LedgerReason = elected.Membership != nil, decision.Reason.String()
-	if inspection.IsFetcher {
-		// A holder's round can be an earlier one than its tree's.
-		inspection.NextRequestAt = elected.Election.GetDueTime()
+	// The tree has no balance, so its requests cannot show that the next one is allowed.
+	if inspection.IsFetcher || decision.Reason != ledger.ReasonAllowed {
+		inspection.LedgerReason, inspection.NextRequestAt = decision.Reason.String(), max(inspection.NextRequestAt, decision.At)
 	}
-	if inspection.NextRequestAt = max(inspection.NextRequestAt, decision.At); inspection.NextRequestAt == wire.Never {
+	if inspection.NextRequestAt == wire.Never {
 		inspection.NextRequestAt = 0
-	}
-	if elected == f {
-		inspection.VersionRequestCount = f.Election.Ledger.CountRequests(p.Now)
 	}
 	return inspection
 }

@@ -10,6 +10,9 @@ type Timeouts = readonly [probeMs: number, takeoverMs: number];
 const RUNNING_LEADER_TIMEOUTS: Timeouts = [1000, 500];
 /** A page that is loading has long tasks. */
 const STARTING_LEADER_TIMEOUTS: Timeouts = [2000, 3000];
+/** Each takeover that a page makes or suffers doubles its timeouts for this long, because on an overloaded device the next leader is as slow. */
+const BACKOFF_DURATION_MS = 60_000;
+const MAX_BACKOFF_COUNT = 3;
 
 /** What a page needs of its own Worker, or of the leader's. */
 export interface WorkerPort {
@@ -65,6 +68,8 @@ export class LeaderElection {
   /** Unset while the page leads. */
   private port: FollowerPort | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
+  /** The `performance.now()` of each of those takeovers. */
+  private takeoverTimes: number[] = [];
   private readonly channel: BroadcastChannel;
   private readonly handlers: ElectionHandlers;
 
@@ -93,6 +98,7 @@ export class LeaderElection {
     const candidacy = (this.candidacy = new AbortController());
     const { signal } = candidacy;
     let isGranted = false;
+    if (isTakeover) this.takeoverTimes.push(performance.now());
     if (this.port) this.restartTimer(STARTING_LEADER_TIMEOUTS);
     const holdLock = (): Promise<unknown> | undefined => {
       if (signal.aborted) return undefined;
@@ -106,7 +112,10 @@ export class LeaderElection {
     navigator.locks.request(this.channel.name, isTakeover ? { steal: true } : { signal }, holdLock).catch((error: unknown) => {
       if (signal.aborted) return;
       // Another page has taken the lock, possibly before the grant was delivered.
-      if (isGranted || (error as Error).name === 'AbortError') return this.rejoin();
+      if (isGranted || (error as Error).name === 'AbortError') {
+        this.takeoverTimes.push(performance.now());
+        return this.rejoin();
+      }
       // Chromium denies locks if it blocks site data.
       this.stopFollowing();
       this.handlers.onLead(false);
@@ -160,8 +169,9 @@ export class LeaderElection {
   }
 
   private restartTimer([probeMs, takeoverMs]: Timeouts): void {
-    // A visible tab needs the values, and no browser freezes it.
-    const factor = document.visibilityState === 'hidden' ? 2 : 1;
+    this.takeoverTimes = this.takeoverTimes.filter((time) => performance.now() - time < BACKOFF_DURATION_MS);
+    // A visible tab goes first: it needs the values, and no browser freezes it.
+    const factor = 2 ** Math.min(this.takeoverTimes.length, MAX_BACKOFF_COUNT) * (document.visibilityState === 'hidden' ? 2 : 1);
     clearTimeout(this.timer);
     this.timer = setTimeout(() => {
       this.post({ type: 'probe' });
