@@ -1,6 +1,6 @@
-// Links through nftables masquerade, with coturn as the STUN server.
+// Links through nftables masquerade, with coturn or the tracker as the STUN server.
 import { execFile, spawnSync } from 'node:child_process';
-import { test } from 'node:test';
+import { describe, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
 import { turnserverPath } from './harness/coturn.ts';
 import { skipIfMissing } from './harness/process.ts';
@@ -11,8 +11,20 @@ const NAT_PROBE = 'add table ip t; add chain ip t c { type nat hook postrouting 
 const canCreateNat = spawnSync('unshare', [...UNSHARE_FLAGS, 'nft', NAT_PROBE]).status === 0;
 const skip = skipIfMissing('coturn', turnserverPath) || (!canCreateNat && !process.env.CI && 'nftables or namespaces are not available');
 
-test('tabs and native peers link across NATs and after a change of network', { skip }, (context, done) => {
-  const scenario = [process.execPath, '--import', 'tsx', '--test-reporter=spec', fileURLToPath(new URL('nat-scenario.ts', import.meta.url))];
-  const options = { env: { ...process.env, NODE_TEST_CONTEXT: undefined }, signal: context.signal, killSignal: 'SIGKILL' } as const;
-  execFile('unshare', [...UNSHARE_FLAGS, ...scenario], options, (error, output) => done(error && new Error(`${error.message}\n${output}`)));
+const SCENARIOS = {
+  'nat-scenario.ts': 'tabs and native peers link across NATs and after a change of network',
+  'firewall-scenario.ts': 'tabs get values without UDP and without WebRTC',
+};
+
+describe('real networks', { concurrency: true }, () => {
+  for (const [fileName, title] of Object.entries(SCENARIOS)) {
+    test(title, { skip }, (context, done) => {
+      const scenario = [process.execPath, '--import', 'tsx', '--test-reporter=spec', fileURLToPath(new URL(fileName, import.meta.url))];
+      const options = { env: { ...process.env, NODE_TEST_CONTEXT: undefined }, signal: context.signal, killSignal: 'SIGKILL' } as const;
+      execFile('unshare', [...UNSHARE_FLAGS, ...scenario], options, (error, output) => {
+        for (const line of output.match(/live after \d+ ms/g) ?? []) context.diagnostic(line);
+        done(error && new Error(`${error.message}\n${output}`));
+      });
+    });
+  }
 });

@@ -60,13 +60,16 @@ func (d *wasmDriver) Send(link driver.LinkID, packet []byte) {
 	hostSend(uint32(link), viewBytes(packet))
 }
 
+// allowTURN implements driver.Options.AllowTURN.
+func (d *wasmDriver) allowTURN(link driver.LinkID) { d.turnLink = link }
+
 // CreateOffer implements driver.Host.
-func (d *wasmDriver) CreateOffer(link driver.LinkID) { hostOpenLink(uint32(link), "") }
+func (d *wasmDriver) CreateOffer(link driver.LinkID) { hostOpenLink(uint32(link), link == d.turnLink, "") }
 
 // AcceptOffer implements driver.Host.
 func (d *wasmDriver) AcceptOffer(link driver.LinkID, offer []byte) {
 	if text, err := sdp.Expand(offer); err == nil {
-		hostOpenLink(uint32(link), text)
+		hostOpenLink(uint32(link), link == d.turnLink, text)
 	} else {
 		d.failLink(link)
 	}
@@ -90,7 +93,7 @@ func hostSend(link uint32, packet string)
 // hostOpenLink answers offer or, if it is empty, creates an offer.
 //
 //go:wasmimport fetchmesh openLink
-func hostOpenLink(link uint32, offer string)
+func hostOpenLink(link uint32, allowsTURN bool, offer string)
 
 //go:wasmimport fetchmesh acceptAnswer
 func hostAcceptAnswer(link uint32, answer string)

@@ -33,6 +33,8 @@ type wasmDriver struct {
 	// gets maps a pending Get to the page's id for it.
 	gets     map[driver.RequestID]uint32
 	trackers trackerSockets
+	// turnLink is the last link that may use TURN.
+	turnLink driver.LinkID
 	// failureCount counts the failed requests, and lastRequesterTab is the tab whose request has ended last.
 	failureCount     uint64
 	lastRequesterTab uint32
@@ -87,6 +89,7 @@ func Start(nowMs, wallMs float64, device, trackerCount uint32, isMobile, isRecei
 		Config:            driver.DefaultConfig(),
 		Storage:           d,
 		Proofs:            proofs,
+		AllowTURN:         d.allowTURN,
 		Namespace:         d.namespace,
 		Seed:              [32]byte(arguments[1]),
 		Device:            device,

@@ -20,8 +20,8 @@ export interface RunningCommand {
 }
 
 /** Starts `fetchmesh tracker`. */
-export async function startTracker(scope: Scope): Promise<RunningCommand> {
-  const started = startProcess(scope, CLI_PATH, ['tracker', '--listen', '127.0.0.1:0']);
+export async function startTracker(scope: Scope, flags: string[] = []): Promise<RunningCommand> {
+  const started = startProcess(scope, CLI_PATH, ['tracker', '--listen', '127.0.0.1:0', ...flags]);
   return { url: (await started.waitForOutput(/^ws:\S+/))[0], process: started };
 }
 

@@ -13,7 +13,7 @@ import { NativePeer, Tab, type Peer } from './peers.ts';
 import { createTemporaryDirectory, type Scope } from './scope.ts';
 
 export interface PeerOptions {
-  options?: Partial<MeshOptions>;
+  options?: Partial<PageConfig['options']>;
   /** Replaces the deployment's sources. */
   sources?: SourceDocument[];
 }

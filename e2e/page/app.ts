@@ -37,7 +37,9 @@ const recordPageText = (type: string): number => events.push({ time: Date.now(),
 document.addEventListener('resume', () => recordPageText('resume'));
 addEventListener('pageshow', ({ persisted }) => persisted && recordPageText('restored_from_cache'));
 
-const mesh = createMesh({ ...config.options, onEvent: recordEvent });
+const { iceServersUrl, ...options } = config.options;
+if (iceServersUrl) options.iceServers = async () => (await (await fetch(iceServersUrl)).json()) as RTCIceServer[];
+const mesh = createMesh({ ...options, onEvent: recordEvent });
 for (const source of config.sources) {
   const row = document.body.appendChild(document.createElement('p'));
   row.dataset.key = source.key;

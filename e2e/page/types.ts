@@ -8,7 +8,8 @@ export type SourceDocument =
 
 /** The value of the test page's query parameter `config`. */
 export interface PageConfig {
-  options: MeshOptions;
+  /** `iceServersUrl` makes `iceServers` a function that requests it. */
+  options: MeshOptions & { iceServersUrl?: string };
   sources: SourceDocument[];
 }
 

@@ -6,7 +6,8 @@ import type { Feed, MeshOptions } from './types.ts';
  * It has the sources' headers and secrets, and none of their functions. A relative URL is resolved against `origin`.
  */
 export function exportConfig(options: MeshOptions, feeds: readonly Feed<unknown>[], origin?: string): string {
-  const { namespace, trackers, iceServers, receiveOnly, directFallback, signers } = options;
+  const { namespace, trackers, receiveOnly, directFallback, signers } = options;
+  const iceServers = typeof options.iceServers === 'function' ? undefined : options.iceServers;
   // Only a page can resolve a path.
   const clockUrl = options.clockUrl?.startsWith('/') ? origin && new URL(origin).origin + options.clockUrl : options.clockUrl;
   const declarations = feeds.map((feed) => {

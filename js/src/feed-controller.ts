@@ -4,6 +4,7 @@ import { PollJudge, toSample, type ProviderStates } from './direct/poll-judge.ts
 import { Poller, type PollContext } from './direct/poller.ts';
 import type { ProviderError } from './direct/provider-error.ts';
 import { StreamReader } from './direct/stream-reader.ts';
+import { lacksWebRtc } from './engine/connection-pool.ts';
 import type { Engine, EngineSubscriber } from './engine/engine.ts';
 import type { CoreInspection, CoreStatus } from './engine/messages.ts';
 import { callListener } from './errors.ts';
@@ -193,7 +194,7 @@ export class FeedController<T> implements EngineSubscriber {
   /** Starts and stops transports to match the mode and the engine's state, and publishes the feed's state. */
   update(): void {
     const { feed, context } = this;
-    const mode = this.isSuspended ? undefined : this.mode;
+    const mode = this.isSuspended ? undefined : this.mode === 'mesh' && this.mayFallBack() && lacksWebRtc() ? 'direct' : this.mode;
     if (this.handoverTimer !== undefined && isLive(this.meshCandidate)) return this.endHandover();
 
     if (mode === 'direct' || mode === 'shadow' || (mode === 'mesh' && (this.handoverTimer !== undefined || this.isFallingBack()))) {
@@ -372,10 +373,14 @@ export class FeedController<T> implements EngineSubscriber {
     this.update();
   }
 
+  private mayFallBack(): boolean {
+    const { options } = this.context;
+    return Boolean(options.directFallback && !options.receiveOnly && this.feed.options.maxRequestsPerMinute);
+  }
+
   /** Reports whether the page polls in place of an engine that cannot load. A running engine has its own fallback. */
   private isFallingBack(): boolean {
-    const { options, engine } = this.context;
-    return Boolean(options.directFallback && !options.receiveOnly && this.feed.options.maxRequestsPerMinute && engine.loadError);
+    return this.mayFallBack() && this.context.engine.loadError !== undefined;
   }
 
   private publishState(): void {

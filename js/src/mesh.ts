@@ -261,6 +261,13 @@ class PageMesh implements Mesh {
     return feed.format.prepare !== undefined && this.rollout !== undefined && this.rollout.getMode() === undefined;
   }
 
+  private checkFallback({ key, options }: FeedDefinition): void {
+    if (!this.context.options.directFallback || options.maxRequestsPerMinute !== undefined) return;
+    const error = new Error(`directFallback does not apply to source "${key}", which has no maxRequestsPerMinute`);
+    // A listener must not run while the modes are being replaced.
+    queueMicrotask(() => this.context.emit({ type: 'error', error }));
+  }
+
   private getMode(feed: FeedDefinition): Mode | undefined {
     return feed.options.scope === 'private' && !this.lacksSigners(feed) ? 'direct' : this.rollout?.getMode(feed.key);
   }
@@ -282,6 +289,7 @@ class PageMesh implements Mesh {
     for (const { controller } of this.subscriptions.values()) {
       const mode = this.getMode(controller.feed);
       if (controller.feed.options.scope === 'public') publicModes.push(mode);
+      if (mode === 'mesh' && previousModes.get(controller.feed.key) !== mode && !this.modes.has(controller.feed.key)) this.checkFallback(controller.feed);
       if (mode) this.modes.set(controller.feed.key, mode);
     }
     for (const pending of this.pendingGets) {

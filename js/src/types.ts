@@ -217,8 +217,11 @@ export interface MeshOptions {
   namespace: string;
   /** WebSocket URLs of WebTorrent trackers, for first contact. */
   trackers: readonly string[];
-  /** STUN and TURN servers. Without STUN only peers on one network can link. */
-  iceServers?: readonly RTCIceServer[];
+  /**
+   * STUN and TURN servers. Without STUN only peers on one network can link. TURN is used only after direct links have failed, for two links.
+   * A function is called at the start, and again before TURN is used if its result is over 30 s old, so its credentials may expire.
+   */
+  iceServers?: readonly RTCIceServer[] | (() => readonly RTCIceServer[] | Promise<readonly RTCIceServer[]>);
   iceTransportPolicy?: RTCIceTransportPolicy;
   /** The mode while no remote configuration is known. Default `mesh`, or `direct` with `remoteConfigUrl`. */
   mode?: Mode;

@@ -1,5 +1,6 @@
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
 import type { ConnectionPool } from '../src/engine/connection-pool.ts';
+import { IceServers } from '../src/engine/ice-servers.ts';
 import type { LinkReport } from '../src/engine/messages.ts';
 
 class FakeConnection extends EventTarget {
@@ -23,8 +24,8 @@ let pool: ConnectionPool;
 let reports: LinkReport[];
 let errors: Error[];
 
-async function openLink(link: number): Promise<FakeConnection | undefined> {
-  pool.handleCommand({ type: 'open_link', link, offer: undefined });
+async function openLink(link: number, allowsTurn = false): Promise<FakeConnection | undefined> {
+  pool.handleCommand({ type: 'open_link', link, offer: undefined, allowsTurn });
   await vi.advanceTimersByTimeAsync(0);
   return FakeConnection.instances.at(-1);
 }
@@ -39,7 +40,7 @@ beforeEach(async () => {
     if (transfer) throw new DOMException('not transferable', 'DataCloneError');
     reports.push(report);
   };
-  pool = new (await import('../src/engine/connection-pool.ts')).ConnectionPool({}, post, (error) => errors.push(error));
+  pool = new (await import('../src/engine/connection-pool.ts')).ConnectionPool(new IceServers({}, vi.fn()), post, (error) => errors.push(error));
 });
 afterEach(() => vi.useRealTimers());
 
@@ -89,6 +90,11 @@ test('a late candidate of a second server lengthens the wait of later links', as
     await expectDescriptionAfter(delayMs, `a=candidate:2 typ ${type}`);
     await vi.advanceTimersByTimeAsync(500);
   }
+});
+
+test('a link that needs TURN has its description 200 ms after its first relayed candidate, whatever STUN does', async () => {
+  addCandidateAfter(400, await openLink(1, true), 'relay');
+  await expectDescriptionAfter(600, 'a=candidate:2 typ relay');
 });
 
 test('a constructor error fails links for a while, and then creation recovers', async () => {

@@ -2,6 +2,7 @@ import { toError } from '../errors.ts';
 import { RateLimiter } from '../rate-limiter.ts';
 import { sendPacket, watchChannel } from './data-channel.ts';
 import { Gatherer } from './gatherer.ts';
+import type { IceServers } from './ice-servers.ts';
 import type { LinkCommand, LinkReport } from './messages.ts';
 
 const CONSTRUCTOR_RETRY_DELAY_MS = 5000;
@@ -26,17 +27,22 @@ interface Connection {
 /** Sends a message to the Worker. Throws if an object in `transfer` is not transferable. */
 type Post = (report: LinkReport, transfer?: Transferable[]) => void;
 
+/** Reports whether a setting or an extension has removed WebRTC. */
+export function lacksWebRtc(): boolean {
+  return typeof RTCPeerConnection !== 'function';
+}
+
 /** Owns the RTCPeerConnections, which only the main thread can create. */
 export class ConnectionPool {
   private readonly connections = new Map<number, Connection>();
   private readonly gatherer = new Gatherer();
   private constructorRetryTime = 0;
-  private readonly configuration: RTCConfiguration;
+  private readonly iceServers: IceServers;
   private readonly post: Post;
   private readonly onError: (error: Error) => void;
 
-  constructor(configuration: RTCConfiguration, post: Post, onError: (error: Error) => void) {
-    this.configuration = configuration;
+  constructor(iceServers: IceServers, post: Post, onError: (error: Error) => void) {
+    this.iceServers = iceServers;
     this.post = post;
     this.onError = onError;
   }
@@ -46,7 +52,7 @@ export class ConnectionPool {
     const connection = this.connections.get(link);
     switch (command.type) {
       case 'open_link':
-        this.openLink(link, command.offer).catch(() => this.failLink(link));
+        this.openLink(link, command.offer, command.allowsTurn).catch(() => this.failLink(link));
         break;
       case 'accept_answer':
         connection?.peerConnection?.setRemoteDescription({ type: 'answer', sdp: command.answer }).catch(() => this.failLink(link));
@@ -67,14 +73,15 @@ export class ConnectionPool {
     for (const link of this.connections.keys()) this.closeLink(link);
   }
 
-  private async openLink(link: number, offer: string | undefined): Promise<void> {
+  private async openLink(link: number, offer: string | undefined, allowsTurn: boolean): Promise<void> {
     const connection: Connection = { abortController: new AbortController() };
     const { signal } = connection.abortController;
     this.connections.set(link, connection);
+    const configuration = await this.iceServers.getConfiguration(allowsTurn);
     await creationLimiter.acquire(signal);
     signal.throwIfAborted();
 
-    const peerConnection = this.createPeerConnection();
+    const peerConnection = this.createPeerConnection(configuration);
     connection.peerConnection = peerConnection;
     peerConnection.addEventListener(
       'connectionstatechange',
@@ -94,14 +101,14 @@ export class ConnectionPool {
 
     if (offer !== undefined) await peerConnection.setRemoteDescription({ type: 'offer', sdp: offer });
     await peerConnection.setLocalDescription();
-    const description = await this.gatherer.gather(peerConnection, signal);
+    const description = await this.gatherer.gather(peerConnection, signal, allowsTurn);
     this.post({ type: 'description', link, description });
   }
 
-  private createPeerConnection(): RTCPeerConnection {
+  private createPeerConnection(configuration: RTCConfiguration): RTCPeerConnection {
     if (performance.now() < this.constructorRetryTime) throw new Error('RTCPeerConnection failed recently');
     try {
-      return new RTCPeerConnection(this.configuration);
+      return new RTCPeerConnection(configuration);
     } catch (error) {
       this.constructorRetryTime = performance.now() + CONSTRUCTOR_RETRY_DELAY_MS;
       this.onError(new Error(`cannot create an RTCPeerConnection: ${toError(error).message}`, { cause: error }));

@@ -10,6 +10,7 @@ import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { MeshEvent, MeshOptions, MeshStats, Origin } from '../types.ts';
 import type { Entry } from '../value-store.ts';
 import { ConnectionPool } from './connection-pool.ts';
+import { IceServers } from './ice-servers.ts';
 import { LeaderElection, type WorkerPort } from './leader-election.ts';
 import type { CoreInspection, CoreStats, CoreStatus, PageMessage, Setting, SettingMessage, WorkerMessage } from './messages.ts';
 import { getGroupName } from './peer-group.ts';
@@ -275,11 +276,11 @@ export class Engine {
   /** Replaces the session. The previous one may have a Worker that has lost the lock. */
   private startSession(worker: WorkerPort, isLeader: boolean): Session {
     this.endSession(true);
-    const { iceServers = [], iceTransportPolicy } = this.options;
+    const reportError = (error: Error): void => this.emit({ type: 'error', error });
     const post = (message: PageMessage, transfer: Transferable[] = []): void => worker.postMessage(message, transfer);
     const session: Session = {
       worker,
-      connections: isLeader ? new ConnectionPool({ iceServers: [...iceServers], iceTransportPolicy }, post, (error) => this.emit({ type: 'error', error })) : undefined,
+      connections: isLeader ? new ConnectionPool(new IceServers(this.options, reportError), post, reportError) : undefined,
       requests: new RequestRunner(this.client, this.caps, post),
       isRunning: false,
       startedAt: performance.now(),

@@ -5,6 +5,8 @@ const MIN_TIMEOUT_MS = 1500;
 const MAX_TIMEOUT_MS = 6000;
 /** The age at which a much shorter delay replaces a long one. */
 const DELAY_LIFETIME_MS = 300_000;
+/** How long a connection that needs TURN waits for a better transport after its first relayed candidate. */
+const RELAY_GRACE_MS = 200;
 /** The time without any candidate after which a connection fails. */
 const CANDIDATE_TIMEOUT_MS = 10_000;
 
@@ -19,17 +21,18 @@ export class Gatherer {
   private observedAt = 0;
   private areServersDown = false;
 
-  /** Resolves to the local description with its candidates, and rejects if it gets none. */
-  gather(peerConnection: RTCPeerConnection, signal: AbortSignal): Promise<string> {
+  /** Resolves to the local description with its candidates, and rejects if it gets none. `needsRelay` means that direct connections have failed. */
+  gather(peerConnection: RTCPeerConnection, signal: AbortSignal, needsRelay = false): Promise<string> {
     const startedAt = performance.now();
     const timers: ReturnType<typeof setTimeout>[] = [];
     return new Promise<string>((resolve, reject) => {
       signal.throwIfAborted();
       let isOverdue = false;
       let hasServerCandidate = false;
+      let hasRelayWaitEnded = false;
       const check = (): void => {
         const isComplete = peerConnection.iceGatheringState === 'complete';
-        if (!isComplete && !(isOverdue && (hasServerCandidate || this.areServersDown))) return;
+        if (!isComplete && !(needsRelay ? hasRelayWaitEnded : isOverdue && (hasServerCandidate || this.areServersDown))) return;
         const description = peerConnection.localDescription?.sdp ?? '';
         if (description.includes('a=candidate:')) resolve(description);
         else if (isComplete) reject(new Error('no ICE candidate'));
@@ -38,8 +41,15 @@ export class Gatherer {
         isOverdue = true;
         check();
       };
+      const endRelayWait = (): void => {
+        hasRelayWaitEnded = true;
+        check();
+      };
       const handleCandidate = ({ candidate }: RTCPeerConnectionIceEvent): void => {
-        if (/ typ (srflx|relay)/.test(candidate?.candidate ?? '')) {
+        // A relay over TCP says nothing about the servers of the other connections.
+        if (needsRelay) {
+          if (candidate?.candidate.includes(' typ relay')) timers.push(setTimeout(endRelayWait, RELAY_GRACE_MS));
+        } else if (/ typ (srflx|relay)/.test(candidate?.candidate ?? '')) {
           [hasServerCandidate, this.areServersDown] = [true, false];
           this.observeDelay(performance.now() - startedAt);
         }
@@ -48,8 +58,8 @@ export class Gatherer {
       timers.push(
         setTimeout(handleTimeout, Math.min(Math.max(2 * this.serverDelayMs, MIN_TIMEOUT_MS), MAX_TIMEOUT_MS)),
         setTimeout(() => {
-          this.areServersDown = !hasServerCandidate;
-          check();
+          if (!needsRelay) this.areServersDown = !hasServerCandidate;
+          endRelayWait();
         }, MAX_TIMEOUT_MS),
         setTimeout(() => reject(new Error(`no ICE candidate after ${CANDIDATE_TIMEOUT_MS} ms`)), CANDIDATE_TIMEOUT_MS),
       );

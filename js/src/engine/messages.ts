@@ -45,7 +45,7 @@ export type LinkReport =
   | { type: 'description'; link: number; description: string };
 
 export type LinkCommand =
-  | { type: 'open_link'; link: number; offer: string | undefined }
+  | { type: 'open_link'; link: number; offer: string | undefined; allowsTurn: boolean }
   | { type: 'accept_answer'; link: number; answer: string }
   | { type: 'send'; link: number; packet: Bytes }
   | { type: 'close_channel' | 'close_link'; link: number };

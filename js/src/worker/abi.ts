@@ -47,7 +47,7 @@ type Slice = [address: number, size: number];
 
 export interface WasmImports {
   send(link: number, ...packet: Slice): void;
-  openLink(link: number, ...offer: Slice): void;
+  openLink(link: number, allowsTurn: number, ...offer: Slice): void;
   acceptAnswer(link: number, ...answer: Slice): void;
   closeLink(link: number): void;
   dialTracker(connection: number, index: number): void;

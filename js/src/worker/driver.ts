@@ -160,7 +160,7 @@ export class Driver {
     const itemChecks: ItemCheck[] = [];
     return {
       send: (link, address, size) => links.send(link, peer.viewBytes(address, size)),
-      openLink: (link, ...offer) => links.open(link, peer.readText(...offer) || undefined),
+      openLink: (link, allowsTurn, ...offer) => links.open(link, peer.readText(...offer) || undefined, allowsTurn !== 0),
       acceptAnswer: (link, ...answer) => outbox.post({ type: 'accept_answer', link, answer: peer.readText(...answer) }),
       closeLink: (link) => links.close(link),
 

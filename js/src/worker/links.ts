@@ -23,9 +23,9 @@ export class Links {
     this.post = post;
   }
 
-  open(link: number, offer: string | undefined): void {
+  open(link: number, offer: string | undefined, allowsTurn: boolean): void {
     this.links.set(link, { abortController: new AbortController(), isOpen: false });
-    this.post({ type: 'open_link', link, offer });
+    this.post({ type: 'open_link', link, offer, allowsTurn });
   }
 
   send(link: number, packet: Bytes): void {
