@@ -14,6 +14,11 @@ test('a connection has the TURN servers only if it may use them, or if the polic
   expect(await new IceServers({ iceServers, iceTransportPolicy: 'relay' }, vi.fn()).getConfiguration(false)).toEqual({ iceServers, iceTransportPolicy: 'relay' });
 });
 
+test('a TURN server on UDP stands for a missing STUN server', async () => {
+  const servers = new IceServers({ iceServers: [{ urls: ['turn:a.test:3478', 'turn:b.test?transport=udp', 'turn:c.test?transport=tcp', 'turns:d.test'] }] }, vi.fn());
+  expect((await servers.getConfiguration(false)).iceServers).toEqual([{ urls: ['stun:a.test:3478', 'stun:b.test'] }]);
+});
+
 test('a function is called at the start, and again only for TURN with a result that is over 30 s old', async () => {
   let callCount = 0;
   const servers = new IceServers({ iceServers: () => Promise.resolve(buildServers(String(++callCount))) }, vi.fn());

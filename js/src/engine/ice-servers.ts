@@ -6,8 +6,12 @@ const CREDENTIAL_LIFETIME_MS = 30_000;
 /** A function that takes longer delays no connection further. Its result is still taken. */
 const LOAD_TIMEOUT_MS = 3000;
 
+/** A TURN server on UDP also answers STUN, and a browser uses it so. Without a STUN URL it thus keeps that part. */
 function removeTurnUrls(servers: readonly RTCIceServer[]): RTCIceServer[] {
-  return servers.map(({ urls }) => ({ urls: [urls].flat().filter((url) => !/^turns?:/i.test(url)) })).filter(({ urls }) => urls.length > 0);
+  const declared = servers.flatMap(({ urls }) => urls);
+  const others = declared.filter((url) => !/^turns?:/i.test(url));
+  const urls = others.length > 0 ? others : declared.flatMap((url) => /^turn(:[^?]+)(\?transport=udp)?$/i.exec(url)?.[1] ?? []).map((address) => `stun${address}`);
+  return urls.length > 0 ? [{ urls }] : [];
 }
 
 /** The option `iceServers`, as the configuration of each connection. */
