@@ -64,7 +64,9 @@ func (d *wasmDriver) Send(link driver.LinkID, packet []byte) {
 func (d *wasmDriver) allowTURN(link driver.LinkID) { d.turnLink = link }
 
 // CreateOffer implements driver.Host.
-func (d *wasmDriver) CreateOffer(link driver.LinkID) { hostOpenLink(uint32(link), link == d.turnLink, "") }
+func (d *wasmDriver) CreateOffer(link driver.LinkID) {
+	hostOpenLink(uint32(link), link == d.turnLink, "")
+}
 
 // AcceptOffer implements driver.Host.
 func (d *wasmDriver) AcceptOffer(link driver.LinkID, offer []byte) {
