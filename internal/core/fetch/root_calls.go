@@ -115,7 +115,9 @@ func (p *Protocol) MayHaveCompetingRoot(f *Feed) bool {
 		return true
 	}
 	// The neighbors of a new router are new too, and lookups end at the gaps that they share.
-	return p.network.IsNeighborhoodGrowing() && (isDialingCloser || p.network.LacksRouteTo(key) || len(routers) < overlay.NearCount)
+	// The members of a feed that has been fetched may still send to a former root. A feed that has not starts at once.
+	mayHaveMembers := p.Now-p.network.Roles.ChangedAt < network.EstablishedAge && (f.Election.HasRound() || f.Announcement != nil || f.HasChildWithRecord())
+	return p.network.IsNeighborhoodGrowing() && (mayHaveMembers || isDialingCloser || p.network.LacksRouteTo(key) || len(routers) < overlay.NearCount)
 }
 
 // runRootTimer sends a root's due probes and calls for volunteers.

@@ -80,9 +80,13 @@ func (p *Protocol) runRootProbes(f *Feed) wire.Time {
 	if s.forgetBuckets(linked); s.confirmedAt < p.network.Roles.ChangedAt || p.Now-s.confirmedAt > 2*p.getRootProbeInterval() {
 		s.emptyOnce, s.emptyTwice, s.confirmedAt = 0, 0, p.Now
 	}
-	if !calls.isConfirmed && p.getDistance(f)&^s.emptyTwice == 0 {
+	switch isCovered := p.getDistance(f)&^s.emptyTwice == 0; {
+	case isCovered && !calls.isConfirmed:
 		calls.isConfirmed = true
 		p.readFromOtherHolders(f)
+	case !isCovered && p.network.IsNeighborhoodGrowing():
+		// The lookups that would have found a closer router may have been lost in full queues.
+		calls.isConfirmed = false
 	}
 	if !calls.isConfirmed {
 		// A feed that has been unconfirmed for long does not end the backoff.
