@@ -271,7 +271,8 @@ func (p *Protocol) SelectRoute(m *Routed) (next *Link, isDestination bool) {
 		if next = p.SelectRandomRouter(); next != nil && next.Peer != excluded {
 			return next, false
 		}
-		return nil, false
+		// The excluded router may be the only one in its bucket, and then only this one can answer for it.
+		return nil, next != nil && m.Mode == RouteToKey
 	}
 	return next, next == nil && m.Mode == RouteToKey && p.Role == RoleRouter
 }
