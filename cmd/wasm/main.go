@@ -88,6 +88,7 @@ func Start(nowMs, wallMs float64, device, trackerCount uint32, isMobile, isRecei
 	d.peer, err = core.NewPeer(d.now, driver.Options{
 		Config:            driver.DefaultConfig(),
 		Storage:           d,
+		Streams:           d,
 		Proofs:            proofs,
 		AllowTURN:         d.allowTURN,
 		Namespace:         d.namespace,
