@@ -77,7 +77,10 @@ export class NativePeer extends Peer {
   constructor(scope: Scope, name: string, { options, sources }: PageConfig, commandPrefix: string[] = []) {
     super(name);
     const { namespace, trackers, clockUrl, iceServers, receiveOnly, signers } = options;
-    const feeds = sources.map((source) => (source.kind === 'oracle' ? { source: { ...source, id: undefined }, parameters: { id: source.id } } : { source }));
+    const feeds = sources.map((source) => ({
+      source: { ...source, id: undefined, parameters: undefined },
+      parameters: source.kind === 'oracle' ? { id: source.id } : source.kind === 'http' ? source.parameters : undefined,
+    }));
     const configPath = join(createTemporaryDirectory(), 'peer.json');
     writeFileSync(configPath, JSON.stringify({ namespace, trackers, clockUrl, iceServers, receiveOnly, signers, feeds, stateDirectory: 'state' }));
     this.process = startProcess(scope, 'env', [...commandPrefix, CLI_PATH, 'peer', configPath, '--stats-interval', '500ms']);

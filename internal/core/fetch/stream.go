@@ -39,8 +39,8 @@ type streamState struct {
 	lastID uint32
 	// queriedExpiry is the expiry after which this member has asked whether there is a holder that does not list it.
 	queriedExpiry, preparedAt wire.Time
-	// refusedUntil is when the steps start after the ledger has refused a connection.
-	refusedUntil wire.Time
+	// refusedUntil is when the steps start after the ledger has refused a connection, and closedAt when this member's last one ended.
+	refusedUntil, closedAt wire.Time
 }
 
 type ownStream struct {
@@ -52,8 +52,6 @@ type ownStream struct {
 	gap time.Duration
 	// termEnd is when to hand over, and retryAt the earliest time for another attempt.
 	termEnd, retryAt wire.Time
-	// isReplacing means that the hand-over is for another list of feeds, so this member opens the next connection if no other does.
-	isReplacing bool
 	// addAt is when the feeds that the connection lacks are added, or zero.
 	addAt                                  wire.Time
 	heartbeatAt, shortHeartbeatAt, tableAt wire.Time
@@ -99,7 +97,7 @@ func (p *Protocol) runStream(group *Feed) wire.Time {
 		case streaming.StateOpening:
 			actAt = p.runOpening(group, s)
 		case streaming.StateHolding:
-			actAt = min(p.runHolding(group, s), p.runConnection(group, s))
+			actAt = min(p.runConnection(group, s), p.runHolding(group, s))
 		case streaming.StateHandingOver:
 			actAt = min(p.runHandingOver(group, s), p.runConnection(group, s))
 		}
@@ -192,10 +190,12 @@ func (p *Protocol) openStream(group *Feed, s *streamState, selected *batchReques
 	p.LastRequestID++
 	s.own = &ownStream{
 		Connection: streaming.NewConnection(p.Now), id: p.LastRequestID, ledgerID: uint32(p.Random.Uint64()) | 1,
-		gap: p.Now - s.deliveredAt, termEnd: p.Now + p.AddJitter(streaming.TermLength),
+		gap: p.Now - s.deliveredAt, termEnd: p.Now + p.AddJitter(streaming.TermLength), retryAt: p.Now + handOverRetryDelay,
 	}
 	s.Open(group.GetTable().ComputeDigest(), p.Now)
-	p.streamedGroups = append(p.streamedGroups, group)
+	if !slices.Contains(p.streamedGroups, group) {
+		p.streamedGroups = append(p.streamedGroups, group)
+	}
 	p.useConnection(p.GetConnection(group))
 	p.Options.Streams.OpenStream(driver.FetchRequest{ID: s.own.id, Feed: selected.source, Items: p.subscribeItems(group, s, selected)})
 }
@@ -238,10 +238,8 @@ func (p *Protocol) checkConnection(group *Feed, s *streamState) wire.Time {
 
 // runConnection publishes what a connection that delivers has for the watchers and the other members, unless the connection has to end.
 func (p *Protocol) runConnection(group *Feed, s *streamState) wire.Time {
-	if s.own != nil && !p.mayKeepStream(group, s) {
+	if !p.mayKeepStream(group, s) {
 		p.closeStream(group)
-	}
-	if s.own == nil {
 		return p.Now
 	}
 	actAt := p.publishStreamItems(group, s)
@@ -258,6 +256,9 @@ func (p *Protocol) runConnection(group *Feed, s *streamState) wire.Time {
 // runHolding keeps the connection's feeds those of the table, and ends the term.
 func (p *Protocol) runHolding(group *Feed, s *streamState) wire.Time {
 	own, table := s.own, group.GetTable()
+	if own == nil {
+		return p.Now
+	}
 	p.moveSurplusStreamItems(group, own.Connection)
 	for _, streamed := range own.Items {
 		item := table.Find(streamed.Feed)
@@ -278,20 +279,27 @@ func (p *Protocol) runHolding(group *Feed, s *streamState) wire.Time {
 		own.addAt = max(p.Now+streamGatherDelay, own.StartedAt+minReplacementGap)
 	}
 	// A new connection costs one request and one for each feed, so it is cheaper once the feeds that have left have cost as much.
-	needsOtherList := (added != nil && p.Now >= own.addAt) || own.WastedCount > len(own.Items)
+	isAdditionDue := added != nil && p.Now >= own.addAt
 	switch {
-	case needsOtherList && isExtensible && p.Now >= own.addAt:
+	case isAdditionDue && isExtensible:
 		if own.addAt = p.Now + admissionInterval; p.mayPayForStream(group, table.CountWatched(), len(added.items)+1) && p.HasRequestToken(group) {
 			p.Options.Streams.ExtendStream(own.id, p.subscribeItems(group, s, added))
 		}
-	case needsOtherList && p.mayReplaceStream(group, s, added):
-		own.isReplacing, own.heartbeatAt = true, p.Now
-		s.HandOver(p.Now)
-	case needsOtherList:
+	case (isAdditionDue || own.WastedCount > len(own.Items)) && p.mayReplaceStream(group):
+		// A hand-over would have no gap, but another member may list other feeds, and several may open.
+		p.Options.Streams.CloseStream(own.id)
+		s.lastID = own.ledgerID
+		p.openStream(group, s, p.selectStreamItems(group, nil))
+		return p.Now
+	case isAdditionDue && !group.IsLocalGroup() && group.Descriptor.Batch.GroupLevel < batch.MaxLevel:
+		for _, item := range added.items {
+			p.moveStreamItem(group, item)
+		}
+	case isAdditionDue:
 		own.addAt = p.Now + admissionInterval
-	case p.Now >= max(own.termEnd, own.retryAt):
+	case p.Now >= own.retryAt && (p.Now >= own.termEnd || p.shouldLeaveGroup(group)):
 		if own.retryAt = p.Now + handOverRetryDelay; len(p.listSuccessors(group)) > 0 && p.canAffordHandOver(group) {
-			own.isReplacing, own.heartbeatAt = false, p.Now
+			own.heartbeatAt = p.Now
 			s.HandOver(p.Now)
 		}
 	}
@@ -303,23 +311,16 @@ func (p *Protocol) runHolding(group *Feed, s *streamState) wire.Time {
 
 // runHandingOver goes on publishing until a successor delivers. HandleHeartbeat then closes the connection.
 func (p *Protocol) runHandingOver(group *Feed, s *streamState) wire.Time {
-	if s.ChangedAt == p.Now && !group.IsLocalGroup() {
+	if s.ChangedAt == p.Now {
 		// The successor continues from its versions.
 		s.own.tableAt = p.Now
 	}
-	deadline := s.ChangedAt
-	if len(p.listSuccessors(group)) > 0 {
-		deadline += min(time.Duration(len(p.listSuccessors(group))+2)*p.getStep(), streaming.HandOverTimeout)
-	}
-	switch {
-	case p.Now < deadline || s.IsSuccessorOpening(p.Now):
+	deadline := s.ChangedAt + streaming.HandOverTimeout
+	if p.Now < deadline || s.IsSuccessorOpening(p.Now) {
 		return max(deadline, p.Now+admissionInterval)
-	case s.own.isReplacing:
-		p.closeStream(group)
-	default:
-		s.own.heartbeatAt = p.Now
-		s.Hold(p.Now)
 	}
+	s.own.heartbeatAt = p.Now
+	s.Hold(p.Now)
 	return p.Now
 }
 
@@ -331,10 +332,16 @@ func (p *Protocol) moveSurplusStreamItems(group *Feed, connection *streaming.Con
 			if group.IsLocalGroup() || table.CountWatched() <= capacity.FeedCount {
 				return
 			}
-			if (connection.Find(item.Feed) != nil) == isOnConnection && table.Withdraw(item.Feed, p.Now) {
-				p.sendItemMessage(group, item.Feed, itemMessage{isMoved: true})
+			if (connection.Find(item.Feed) != nil) == isOnConnection {
+				p.moveStreamItem(group, item)
 			}
 		}
+	}
+}
+
+func (p *Protocol) moveStreamItem(group *Feed, item *batch.Item) {
+	if group.GetTable().Withdraw(item.Feed, p.Now) {
+		p.sendItemMessage(group, item.Feed, itemMessage{isMoved: true})
 	}
 }
 
@@ -363,7 +370,7 @@ func (p *Protocol) endStream(group *Feed, s *streamState, hasFailed bool, retryA
 	if !isReplaced && s.own.hasPublished && !group.IsLocalGroup() {
 		p.sendTable(group)
 	}
-	s.lastID, s.own = s.own.ledgerID, nil
+	s.lastID, s.own, s.closedAt = s.own.ledgerID, nil, p.Now
 	p.storeLedger(group)
 	p.ReconcileElection(group)
 }

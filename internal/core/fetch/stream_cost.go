@@ -49,7 +49,9 @@ func (p *Protocol) buildStreamQuery(group *Feed, feedCount, requestCount int) le
 func (p *Protocol) mayPayForStream(group *Feed, feedCount, requestCount int) bool {
 	p.mergeRestoredLedger(group)
 	e, query := group.Election, p.buildStreamQuery(group, feedCount, requestCount)
-	own := ledger.StreamQuery{Now: p.Now, Share: 1, FeedCount: feedCount, NewFeedCount: feedCount, RequestCount: requestCount, OverdueCount: requestCount}
+	own := ledger.StreamQuery{Now: p.Now, Share: 1, FeedCount: feedCount, NewFeedCount: feedCount, RequestCount: requestCount}
+	// The peer's own clock shows how many versions it can have missed since its last connection.
+	own.OverdueCount = min(query.OverdueCount, feedCount*int((p.Now-p.getStream(group).closedAt)/group.Descriptor.Contract.MinInterval))
 	return e.Ledger.AdmitStream(query).At <= p.Now && e.Group.OwnLedger.AdmitStream(own).At <= p.Now
 }
 
@@ -97,15 +99,15 @@ func (p *Protocol) canSpareRequest(group *Feed, item *batch.Item) bool {
 	return p.countRemainingItemRequests(group, item) > ledger.MaxRequestsPerVersion/2
 }
 
-// mayReplaceStream reports whether the ledgers allow a new connection for the watched feeds, which must gain more of them than it leaves out. added may be nil.
-func (p *Protocol) mayReplaceStream(group *Feed, s *streamState, added *batchRequest) bool {
-	table, lostCount := group.GetTable(), 0
+// mayReplaceStream reports whether a new connection for all watched feeds leaves each version enough requests for a few takeovers.
+func (p *Protocol) mayReplaceStream(group *Feed) bool {
+	table := group.GetTable()
 	for _, item := range table.ListItems() {
-		if item.IsWatched() && s.own.Find(item.Feed) != nil && !group.IsLocalGroup() && (!p.mayRequestStreamItem(group, item) || p.countRemainingItemRequests(group, item) <= 2) {
-			lostCount++
+		if item.IsWatched() && !group.IsLocalGroup() && p.getStream(group).own.Find(item.Feed) != nil && !(p.canSpareRequest(group, item) && p.mayRequestStreamItem(group, item)) {
+			return false
 		}
 	}
-	return (lostCount == 0 || (added != nil && lostCount < len(added.items))) && p.mayPayForStream(group, table.CountWatched(), table.CountWatched()+1)
+	return p.selectStreamItems(group, nil) != nil && p.HasRequestToken(group) && p.mayPayForStream(group, table.CountWatched(), 2*(table.CountWatched()+1))
 }
 
 // canAffordHandOver reports whether a hand-over, which only spreads the work, leaves the ledgers enough for a takeover.

@@ -30,7 +30,7 @@ func (l *Ledger) ChargeStream(at wire.Time, share float64, requestCount, updateC
 // AdmitStream is Admit for a streamed group. A refusal holds for a moment only, because overdue versions add to the allowance.
 //
 // With a share of about 0.7 or more each version pays for itself, and only new connections can overdraw: by 8 for a new feed, and for
-// any other by the credit of its overdue versions, up to 8. With a lower share each version is a loss, so the connection is open part of the time.
+// any other by the credit of its overdue versions. With a lower share each version is a loss, so the connection is open part of the time.
 func (l *Ledger) AdmitStream(q StreamQuery) Decision {
 	if ComputeVersionLimit(q.Share) < 1 {
 		return Decision{wire.Never, ReasonNoShare}
@@ -41,11 +41,11 @@ func (l *Ledger) AdmitStream(q StreamQuery) Decision {
 		allowance = limitCost(int64(q.NewFeedCount) * int64(MaxRequestsPerVersion*requestCost))
 	}
 	switch {
-	case IsPaidByUpdate(q.Share) && q.RequestCount == 0:
+	case IsPaidByUpdate(q.Share) && overdueCredit >= price:
+		// If the overdue versions do not exist, the limits of the current ones bound the loss.
 		return Decision{At: q.Now}
 	case IsPaidByUpdate(q.Share):
-		// The last connection that the limit allows waits for versions that pay for it.
-		allowance = min(allowance+overdueCredit, limit-price+min(overdueCredit, price))
+		allowance = min(allowance+overdueCredit, limit)
 	case q.RequestCount == 0:
 		allowance /= 2
 	case !l.IsEmpty():

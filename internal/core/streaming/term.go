@@ -14,7 +14,7 @@ const (
 	// TermLength is the mean time for which a member holds a connection. Each hand-over delivers every feed's
 	// version once more, so a version that lasts for 10 minutes uses at most four of its eight requests.
 	TermLength = 4 * time.Minute
-	// HandOverTimeout is how long a holder waits for a successor before it goes on, or replaces its connection itself.
+	// HandOverTimeout is how long a holder waits for a successor before it goes on.
 	HandOverTimeout = 5 * time.Second
 	// The first failure is often one member's, so the next follows at once. Later ones wait from minBackoff, doubling up to maxBackoff.
 	minBackoff, maxBackoff = 500 * time.Millisecond, 30 * time.Second
@@ -222,14 +222,16 @@ func (t *Term) enter(state State, now wire.Time) {
 	t.State, t.own.State, t.ChangedAt = state, state, now
 }
 
-// Open enters StateOpening. digest is that of the group's contents.
+// Open enters StateOpening, also to replace this member's connection. digest is that of the group's contents.
 func (t *Term) Open(digest uint64, now wire.Time) {
 	latest := t.getLatest()
-	number := latest.Number
-	if int32(t.holder.Number-number) > 0 {
+	number, failureCount := latest.Number, latest.FailureCount
+	if t.HasConnection() {
+		number, failureCount = t.own.Number, t.own.FailureCount
+	} else if int32(t.holder.Number-number) > 0 {
 		number = t.holder.Number
 	}
-	t.own, t.openedAt = Heartbeat{Number: number + 1, Digest: digest, FailureCount: latest.FailureCount}, now
+	t.own, t.openedAt = Heartbeat{Number: number + 1, Digest: digest, FailureCount: failureCount}, now
 	t.enter(StateOpening, now)
 }
 
