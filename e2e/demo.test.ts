@@ -75,6 +75,7 @@ test('the demo', async (context) => {
 
   await context.test('shows a balance that the proxy has paid for and signed', async () => {
     await page.waitForSelector('.feed[data-status=live] ::-p-text(signed by the proxy)');
+    await page.waitForSelector('.feed[data-status=live] ::-p-text(streamed by)');
     await page.waitForSelector('.peers ::-p-text(proxy-)');
   });
 

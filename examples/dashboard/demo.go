@@ -112,6 +112,15 @@ func (d *demo) buildSource(feed mockprovider.CatalogFeed, peerName string) objec
 	} else {
 		source["trust"], source["url"], source["endpointGroup"] = object{"publicKey": hex.EncodeToString(d.catalog.PublicKey)}, d.buildFeedURL(feed, peerName), "demo"
 	}
+	if feed.Timing == scenario.TimingStream {
+		source["url"], source["stream"] = d.providerURL+"/stream?ids="+feed.Name+"&tab="+peerName, object{}
+		timing["mode"] = scenario.TimingNone
+		fields := object{"encoding": "base64"}
+		for key, member := range map[string]string{"version": "version", "content": "content", "publishedAt": "published_at", "asOf": "as_of", "signature": "signature", "unchanged": "unchanged"} {
+			fields[key] = feed.Name + "." + member
+		}
+		source["response"] = fields
+	}
 	return source
 }
 

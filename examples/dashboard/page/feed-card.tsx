@@ -34,7 +34,7 @@ export function FeedCard({ mesh, watched: { feed, index, kind, label, source }, 
   const { data, origin, version, publishedAt } = cached ?? state;
   const fetcher = origin === 'provider' ? 'this tab' : purchases.find((bought) => bought.feed === index && bought.version === Number(version))?.peer;
   const explanation = staleReason ? (STALE_EXPLANATIONS[staleReason] ?? 'no update has arrived') : 'connecting';
-  const note = status === 'live' ? (source.proxy ? 'signed by the proxy' : `fetched by ${fetcher ?? 'a peer'}`) : (error?.message ?? explanation);
+  const note = status === 'live' ? (source.proxy ? 'signed by the proxy' : `${source.stream ? 'streamed' : 'fetched'} by ${fetcher ?? 'a peer'}`) : (error?.message ?? explanation);
   const age = status !== 'live' && publishedAt !== undefined && `${formatAge(Date.now() - publishedAt)} old`;
   return (
     <li className="feed" data-status={status} data-cached={cached && ''} data-version={state.version?.toString()}>

@@ -128,6 +128,9 @@ func (s *streamSession) send(reply Reply) {
 	for _, item := range reply.Items {
 		if isSent && item.Status == http.StatusOK {
 			s.counters.countArrival()
+			if s.options.ObserveArrival != nil {
+				s.options.ObserveArrival(s.tab)
+			}
 			s.counters.countRequest(item.Feed, s.tab)
 			s.record(RequestRecord{Feed: item.Feed, Status: item.Status, Version: item.Version})
 		}
