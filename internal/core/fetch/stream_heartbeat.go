@@ -75,17 +75,21 @@ func (p *Protocol) sendDueHeartbeats(group *Feed, s *streamState) wire.Time {
 	if p.Now >= own.shortHeartbeatAt {
 		interval := p.getShortHeartbeatInterval(group)
 		own.shortHeartbeatAt = p.Now + interval
-		short := s.BuildHeartbeat(s.ListAnnouncedMembers(), p.getHeartbeatTimeout(interval), p.Now)
-		short.IsShort = true
-		w := network.NewWriter()
-		short.Encode(&w)
 		for _, m := range group.Election.Shortlist.ListMembers() {
 			if m.Peer == s.FindSuccessor() {
-				p.network.SendToPeer(m.Address, wire.MsgHeartbeat, group.ID, p.BuildEnvelope(group, Envelope{}, w.Bytes), nil)
+				p.sendShortHeartbeat(group, s, m.Address, interval)
 			}
 		}
 	}
 	return min(own.heartbeatAt, own.shortHeartbeatAt, own.tableAt)
+}
+
+// sendShortHeartbeat promises the next within interval.
+func (p *Protocol) sendShortHeartbeat(group *Feed, s *streamState, to wire.Address, interval time.Duration) {
+	short, w := s.BuildHeartbeat(s.ListAnnouncedMembers(), p.getHeartbeatTimeout(interval), p.Now), network.NewWriter()
+	short.IsShort = true
+	short.Encode(&w)
+	p.network.SendToPeer(to, wire.MsgHeartbeat, group.ID, p.BuildEnvelope(group, Envelope{}, w.Bytes), nil)
 }
 
 // sendHeartbeat tells all members and holders of this member's connection. tags name the feeds that it is about to request.
@@ -147,7 +151,7 @@ func (p *Protocol) HandleHeartbeat(m *network.Routed, r *wire.Reader) {
 			e.Ledger.MergeBalance(&balance, p.Now)
 			e.Group.Table.AddRequest(id, tags, m.Stamp, senderShare)
 		}
-		p.applyHeartbeat(group, s, sender, &h, id, m.Stamp)
+		p.applyHeartbeat(group, s, m.Origin, &h, id, m.Stamp)
 	}
 	if m.Mode == network.RouteToKey && group.Root != nil && !h.IsShort {
 		// The sender may not know the newest members. A change of its state also takes this second route to the others.
@@ -162,7 +166,8 @@ func (p *Protocol) HandleHeartbeat(m *network.Routed, r *wire.Reader) {
 	}
 }
 
-func (p *Protocol) applyHeartbeat(group *Feed, s *streamState, sender wire.PeerID, h *streaming.Heartbeat, id uint32, sentAt wire.Time) {
+func (p *Protocol) applyHeartbeat(group *Feed, s *streamState, origin wire.Address, h *streaming.Heartbeat, id uint32, sentAt wire.Time) {
+	sender := origin.Peer
 	if h.State == streaming.StateOpening && s.own == nil {
 		p.removeOverdueMembers(group, s.ListOverdue(sender))
 	}
@@ -177,8 +182,10 @@ func (p *Protocol) applyHeartbeat(group *Feed, s *streamState, sender wire.PeerI
 	case mustClose:
 		p.closeStream(group)
 	case s.own != nil && h.State != streaming.StateStandby && s.State != streaming.StateHandingOver:
-		// The sender has missed this member's heartbeats.
-		s.own.heartbeatAt = min(s.own.heartbeatAt, p.Now+p.getStep()/4)
+		// The sender has missed this member's heartbeats, and a full shortlist has no room for it.
+		if s.own.heartbeatAt = min(s.own.heartbeatAt, p.Now+p.getStep()/4); !h.IsShort {
+			p.sendShortHeartbeat(group, s, origin, heartbeatInterval)
+		}
 	}
 }
 

@@ -257,6 +257,9 @@ func (t *Term) Close(members []wire.PeerID, hasFailed bool, retryAfter time.Dura
 			// The first Retry-After may be for one device.
 			closed.Timeout = min(max(min(minBackoff<<min(closed.FailureCount-2, 8), maxBackoff), retryAfter), maxHeartbeatTimeout)
 		}
+	} else if t.holder.State == StateHolding && t.GetHolder(now) != 0 {
+		// Some members may not have heard of the other connection yet.
+		closed.Timeout = maxLearnedTimeout
 	}
 	t.enter(StateStandby, now)
 	t.receiveClosed(&report{Heartbeat: closed, sender: t.Self, sentAt: now, receivedAt: now, expiresAt: now + closed.Timeout})
