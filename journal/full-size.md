@@ -76,3 +76,8 @@ The limit of 8 allows a blind feed one poll in 2 s, and a batch's response takes
 **`watchlists` then missed a target at 58ebaf6.** Seed 9333 is 99.84% on time, against 99.9%; seed 9325 had 99.96%. In both, about 36 of the 60 intervals of 10 s have a feed that is under 60% on time, and nearly all the loss is on blind feeds.
 Those have 21% of the deliveries in seed 9333 and 13% in 9325. It does not look like a regression: at 10,000 tabs for 2 minutes the two seeds give 99.99 and 99.87% at 8e327f7, and 99.99% twice at 58ebaf6.
 In all four of those runs the longest delay of a blind feed is 19 s, which suggests one cause. It is not traced.
+
+## Why the runs for 0.4.0 used another machine
+
+The question: do standbys, second fetchers and newcomers that serve each other keep their gains at 150,000 tabs, where trees are two levels deeper and a spike brings 2,250 joins a second?
+Runs of 20,000 tabs leave that open. `peak` and `spike` at full size take 250 core-minutes and 30 GB, which the development machine could not spare beside the work that needed the answer. One machine of 32 cores is the smallest that fits them.
