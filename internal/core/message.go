@@ -17,6 +17,8 @@ func (p *Peer) dispatchMessage(from *network.Link, kind wire.MessageType, body [
 		p.network.HandleGossip(from, r)
 	case wire.MsgShare:
 		p.network.HandleShare(from, r)
+	case wire.MsgRoster:
+		p.network.HandleRoster(from, r)
 	case wire.MsgSubscribe:
 		p.delivery.HandleSubscribe(from, r)
 	case wire.MsgUnsubscribe:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -62,6 +63,9 @@ func (p *Protocol) selectNewcomerRoute(f *Feed, route *network.Link) *network.Li
 	if l := f.Parent; l != nil && l.IsCrowdRoute(p.Now) && !l.IsMobile && !f.HasChild(l) && f.backupWinCount == 0 && !f.reportedFlags.isPlaced {
 		return l
 	}
+	if p.network.IsIndirectLeaf() && p.network.AwaitsMesh() {
+		return nil
+	}
 	if f.Parent == nil {
 		if l := p.selectListingNeighbor(f); l != nil {
 			return l
@@ -85,6 +89,11 @@ func (p *Protocol) selectCrowdBackup(f *Feed) *network.Link {
 		p.network.RequestRouter()
 	}
 	return backup
+}
+
+// awaitsRestart reports whether f's record is from before the mesh was founded, and would be replaced before anyone could display it.
+func (p *Protocol) awaitsRestart(f *Feed) bool {
+	return p.network.IsMeshStarting() && p.Now > max(f.Notice.LeaseAt, f.Notice.CheckedAt)+driver.FreshnessBound
 }
 
 // HasSubscription reports whether any feed has its parent, its backup or a child on l.

@@ -342,7 +342,7 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 		checkedAt = p.FromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
-	if r.HasFailed || (child.IsPlaced && !p.MayServeChildren()) || (!child.IsPlaced && !p.network.MayRelayFor(l)) || ((child.Weight == 0 || FeedOf(p.feeds.GetPublic(id)) == nil) && !child.IsDirect && p.network.IsCongested()) {
+	if r.HasFailed || (child.IsPlaced && !p.MayServeChildren()) || (!child.IsPlaced && !p.network.MayRelayFor(l)) || ((child.Weight == 0 || (FeedOf(p.feeds.GetPublic(id)) == nil && !p.network.IsMeshStarting())) && !child.IsDirect && p.network.IsCongested()) {
 		return
 	}
 	f := FeedOf(p.feeds.Open(id, descriptor, false))
@@ -358,7 +358,7 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 		// The two have chosen each other.
 		p.dropPlacement(f, true)
 	}
-	if f.Announcement != nil && !p.network.Transport.IsUpdatePending(&l.Link, id) {
+	if f.Announcement != nil && !p.network.Transport.IsUpdatePending(&l.Link, id) && !p.awaitsRestart(f) {
 		order := f.Record.GetPosition().Compare(known)
 		if !hasRecord || order > 0 {
 			m := p.buildCatchUp(f, true)

@@ -52,7 +52,7 @@ func (p *Protocol) pullFromChild(f *Feed) {
 	if f.ChildPull.at = 0; !f.needsChildPull() {
 		return
 	}
-	if l := p.network.Links.GetUsable(f.ChildPull.child); l != nil && !p.network.IsCongested() && p.network.TakeRepairToken() {
+	if l := p.network.Links.GetUsable(f.ChildPull.child); l != nil && !p.network.IsCongested() && !p.network.IsMeshStarting() && p.network.TakeRepairToken() {
 		p.sendPull(f, l, &record.Record{})
 	}
 	f.ChildPull.child = 0

@@ -17,11 +17,11 @@ import (
 
 const (
 	// noRouterDistance is the router distance of a peer without a route.
-	noRouterDistance = 10
+	noRouterDistance = 7
 	// holdDownRoundTripCount round trips let the withdrawal of a route reach the tabs that have used it.
 	holdDownRoundTripCount = 3
 	// phonePenalty hops are added to a route through a phone.
-	phonePenalty = 3
+	phonePenalty = 2
 	// maxDownstreamCount bounds a peer's crowd links to neighbors without a router.
 	maxDownstreamCount = 12
 	// reserveCrowd links stay free for the peer's own parents and routers.
@@ -37,6 +37,8 @@ type crowdLink struct {
 	isCrowdLink bool
 	// routerDistance is the neighbor's getAdvertisedDistance, and sentDistance this peer's in its last hello.
 	routerDistance, sentDistance uint8
+	// sentRosterCount is the size of the roster when it was last sent.
+	sentRosterCount int
 	// FeedList is what an upstream neighbor's Handler.EncodeFeedList wrote when the link opened.
 	FeedList []byte
 }
@@ -81,6 +83,10 @@ func (p *Protocol) GetRouterDistance() uint8 {
 // this peer has been. A peer without such a neighbor withdraws its route, and waits until those that depended on it have withdrawn theirs.
 func (p *Protocol) isFeasible(l *Link) bool {
 	t, distance := &p.Table, l.getRouterDistance()
+	// A founding ends the long routes, which would otherwise survive the last router by passing to each new arrival.
+	if p.isFounding() && distance >= maxTrustedDistance && p.estimatePeerCount() >= maxTinyRouterCount {
+		return l.HasRouter
+	}
 	return l.HasRouter || (distance < cmp.Or(t.feasibleDistance, noRouterDistance-1) && p.Now >= t.holdDownUntil)
 }
 
@@ -160,7 +166,8 @@ func (p *Protocol) isInCrowd() bool {
 
 // acceptCrowdOffer answers the offer of a tab that is no router at a peer that is none, and reports whether it did.
 func (p *Protocol) acceptCrowdOffer(offer trackerOffer) bool {
-	isCrowd := p.isInCrowd() || offer.isInCrowd
+	// Former routers need links to each other to found a mesh together, however few they are.
+	isCrowd := p.isInCrowd() || offer.isInCrowd || (offer.isFromFormerRouter && p.isFormerRouter() && p.Join.JoinedAt == 0)
 	if !isCrowd || p.Role == RoleRouter || offer.isFromRouter || !p.handler.MayServeChildren() || p.IsCongested() ||
 		!p.HasLinkCapacity(reserveCrowd) || p.Links.GetByPeer(offer.peer) != nil {
 		return false
@@ -219,9 +226,4 @@ func (p *Protocol) adoptEstimate(l *Link, spacing float64, report loadReport) {
 	if l.isCrowdLink && p.Role != RoleRouter && len(p.Table.ListRouters()) == 0 && spacing != 0 && l.getRouterDistance() <= p.GetRouterDistance()-1 {
 		p.gossip.spacing, p.Roles.TabsPerRouter = spacing, report.tabsPerRouter
 	}
-}
-
-// AwaitsMesh reports whether a newcomer in a crowd holds back its first subscriptions, because its mesh has no share and so fetches nothing.
-func (p *Protocol) AwaitsMesh() bool {
-	return !p.isJoined() && p.isNewcomer() && (p.isInCrowd() || p.IsIndirectLeaf())
 }

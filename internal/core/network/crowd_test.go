@@ -9,6 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
@@ -79,7 +80,12 @@ func TestIndirectLeafRetrievesAVersion(t *testing.T) {
 	farthest := slices.MaxFunc(leaves, func(a, b *coretest.Tab) int {
 		return int(a.Peer.Network.GetRouterDistance()) - int(b.Peer.Network.GetRouterDistance())
 	})
-	n.RequireGet(farthest, descriptor, n.GetVersion(descriptor)-2, 5*time.Second)
+	// A call without a hash would also wait for the root, which changes while the routers multiply.
+	version := n.GetVersion(descriptor) - 2
+	_, byHash := farthest.StartGets(descriptor, version, n.SignResponse(descriptor, version, n.Now).Content)
+	if n.Run(replication.GetTimeLimit); farthest.Gets[byHash] == nil {
+		t.Errorf("the Get of version %d found nothing in %v", version, replication.GetTimeLimit)
+	}
 }
 
 func TestCrowdRecoversFromFaultsOfItsUplinks(t *testing.T) {

@@ -61,7 +61,7 @@ func (p *Protocol) RunJoin() {
 	j := &p.Join
 	if len(p.Table.ListRouters()) > 0 || (p.Table.Uplink != nil && p.Role != RoleRouter) {
 		p.markJoined()
-	} else if j.JoinedAt != 0 && !p.hasRouterLink() && !p.mayStayAlone() {
+	} else if j.JoinedAt != 0 && !p.hasRouterLink() && !p.mayStayAlone() && !p.isFounder() {
 		p.restartJoin()
 	}
 	p.updateConnectivity()
@@ -273,6 +273,8 @@ func (p *Protocol) announce() {
 			offerCount = 1
 		}
 		offerCount = min(max(offerCount, int(float64(memberCount)/size)), bootstrap.MaxOfferCount)
+	case p.isFounding() && p.Role != RoleRouter:
+		offerCount = 0
 	case p.IsIndirectLeaf() && !p.Table.Uplink.IsSilent() && !p.handler.HasPendingGets():
 		return
 	case j.JoinedAt != 0 && (isAlone || p.hasLostMostRouters()):

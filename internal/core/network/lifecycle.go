@@ -58,6 +58,7 @@ func (p *Protocol) TickNetwork() {
 		p.Table.hasChanged = true
 	}
 	p.RunJoin()
+	p.tickFounding()
 	p.tickRole()
 	p.tickShare()
 	p.runGossip()
@@ -92,6 +93,7 @@ func (p *Protocol) RunTimers() {
 	p.runShare()
 	p.addCrowdOffers()
 	p.endHoldDown()
+	p.runFounding()
 	if p.Now >= p.Table.MaintainAt {
 		p.maintainTable()
 	}
@@ -99,5 +101,5 @@ func (p *Protocol) RunTimers() {
 
 // GetDeadline returns the earliest timer of the transport, the share and the routing table.
 func (p *Protocol) GetDeadline() wire.Time {
-	return min(p.Transport.GetDeadline(), p.Share.getDeadline(), cmp.Or(p.Join.crowdOffersAt, wire.Never), cmp.Or(p.Table.holdDownUntil, wire.Never), p.Table.MaintainAt)
+	return min(p.Transport.GetDeadline(), p.Share.getDeadline(), cmp.Or(p.Join.crowdOffersAt, wire.Never), cmp.Or(p.Table.holdDownUntil, wire.Never), p.founding.getDeadline(), p.Table.MaintainAt)
 }

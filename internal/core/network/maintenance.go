@@ -4,13 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 )
 
 // maintainTable releases spare links, seeks missing ones and updates the role.
 func (p *Protocol) maintainTable() {
 	p.Table.MaintainAt = p.Now + p.AddJitter(10*time.Second)
-	if p.Join.JoinedAt == 0 {
+	if p.Join.JoinedAt == 0 || (p.isFounder() && p.Role == RoleJoining) {
 		return
 	}
 	for _, r := range p.Table.ListRouters() {
@@ -43,7 +44,7 @@ func (p *Protocol) recordJoiningNeighbors() {
 			count++
 		}
 	}
-	if count >= growingJoiningCount {
+	if count >= growingJoiningCount && p.Now-p.founding.foundedAt > driver.TickInterval {
 		p.Table.growingUntil = p.Now + 2*p.getFindTimeout()
 	}
 }

@@ -21,6 +21,7 @@ type Protocol struct {
 	Roles           roleState
 	Join            joinState
 	uplinkMeter     uplinkMeter
+	founding        founding
 	gossip          gossipState
 	Share           shareState
 	getStalledUntil wire.Time // See recordRetry.

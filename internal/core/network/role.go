@@ -115,7 +115,7 @@ func (p *Protocol) encodeLoad(w *wire.Writer) {
 	}
 	load.Encode(w)
 	w.PutByte(byte(p.getTicket()))
-	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing())
+	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing() || p.IsMeshStarting())
 	w.PutByte(byte(min(4*p.Roles.TabsPerRouter, 255)))
 }
 
@@ -143,7 +143,7 @@ func (p *Protocol) mergeLoad(l *Link, report loadReport) {
 // tickRole runs once per tick.
 func (p *Protocol) tickRole() {
 	p.advertiseRouter()
-	if p.Role != RoleRouter {
+	if p.Role != RoleRouter || p.isFounding() || p.hasJustFounded() {
 		return
 	}
 	p.Roles.wasRouter = p.Roles.wasRouter && p.Now-p.Roles.ChangedAt < EstablishedAge
@@ -205,6 +205,9 @@ func (p *Protocol) getDemotionRate(sample overlay.Sample) float64 {
 
 // inviteNewcomers makes every arrival a router while the routers are few.
 func (p *Protocol) inviteNewcomers() {
+	if p.isFounding() || p.hasJustFounded() {
+		return
+	}
 	if count := p.estimateRouterCountForRoles(); count*growthLag < overlay.MinRouterCount || (count < overlay.MinRouterCount && !p.IsMeshGrowing()) {
 		for p.inviteLeaf(func(l *Link) bool {
 			return l.isNewcomer && l.ticket > overlay.TicketMobile

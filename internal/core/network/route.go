@@ -251,6 +251,9 @@ func (p *Protocol) SelectRoute(m *Routed) (next *Link, isDestination bool) {
 		if l := p.Links.GetUsable(m.target); l != nil {
 			return l, false
 		}
+		if l := p.selectRosterRoute(m); l != nil {
+			return l, false
+		}
 		if m.Key == uint64(p.ID) {
 			// The target has left this gateway, perhaps to become a router.
 			m.Key = uint64(m.target)

@@ -337,6 +337,8 @@ func (p *Protocol) mergeShare(l *Link, report shareReport) {
 	isRejoining := l.State != LinkReady && !p.hasWorkingRouterBesides(l) && other.GetLevel() > account.GetState().GetLevel()
 	// Just after a split, the other router may not have measured its own loss yet.
 	isRejoining = isRejoining && !account.HasRecentLoss(p.Now)
+	// Founders that have no grant yet have no shortlists either, so a fellow's grant needs no time to merge.
+	isRejoining = isRejoining || (account.GetState().Grant == 0 && other.Grant != 0 && p.isFellowFounder(l))
 	if p.Role != RoleRouter || isRejoining {
 		limit := account.GetLimit()
 		if p.Now+report.limitTime > limit.Until {
@@ -452,7 +454,7 @@ func (p *Protocol) reconcileClaim() {
 		// The waiting tabs send offers to every member, so a component that they can reach has grown as this one has.
 		census.MinContenderCount = bootstrap.PeerCount
 	}
-	if p.Share.Account.ReconcileClaim(p.Now, census, uint32(p.Random.Uint64())) {
+	if p.Share.Account.ReconcileClaim(p.Now, census, p.drawLabel()) {
 		p.spreadShare()
 	}
 }

@@ -54,6 +54,7 @@ func (p *Protocol) RebuildRouters() {
 			p.markJoined()
 		}
 		p.advertiseDistance()
+		p.scheduleFounding()
 		p.AnnounceShare()
 	}
 	t.hasChanged = true

@@ -14,8 +14,8 @@ import (
 // signalHeader precedes the description in the payload of a tracker signal.
 type signalHeader struct {
 	isFromRouter, isFromReceiveOnly bool
-	// isInCrowd is the sender's Protocol.isInCrowd, while it has not joined.
-	isInCrowd bool
+	// isInCrowd and isFromFormerRouter are the sender's Protocol.isInCrowd and Protocol.isFormerRouter, while it has not joined.
+	isInCrowd, isFromFormerRouter bool
 	// hasSeenOutage is the sender's bootstrap.Tracker.IsRecovering.
 	hasSeenOutage bool
 	// component is present in the signals of routers.
@@ -36,7 +36,7 @@ func (p *Protocol) encodeSignal(answerer wire.PeerID, description []byte) []byte
 	w := NewWriter()
 	w.PutUvarint(uint64(answerer))
 	isWaiting := p.Join.JoinedAt == 0
-	if w.PutFlags(p.Role == RoleRouter, p.Options.IsReceiveOnly, p.Join.Tracker.IsRecovering(p.Now), isWaiting && p.isInCrowd()); p.Role == RoleRouter {
+	if w.PutFlags(p.Role == RoleRouter, p.Options.IsReceiveOnly, p.Join.Tracker.IsRecovering(p.Now), isWaiting && p.isInCrowd(), isWaiting && p.isFormerRouter()); p.Role == RoleRouter {
 		p.Share.Account.Advertise(p.GetComponentSize()).Encode(&w)
 	}
 	w.PutRaw(description)
@@ -47,7 +47,7 @@ func (p *Protocol) encodeSignal(answerer wire.PeerID, description []byte) []byte
 func (p *Protocol) decodeSignal(signal driver.Signal) (header signalHeader, description []byte) {
 	r := &wire.Reader{Bytes: signal.Payload}
 	header.answerer = wire.PeerID(r.GetUvarint())
-	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly, &header.hasSeenOutage, &header.isInCrowd); header.isFromRouter {
+	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly, &header.hasSeenOutage, &header.isInCrowd, &header.isFromFormerRouter); header.isFromRouter {
 		header.component = share.DecodeAdvertisement(r)
 	}
 	if !p.Join.Tracker.IsConnected() || signal.Peer == 0 || signal.Peer == p.ID || header.answerer == p.ID || r.HasFailed || len(r.Bytes) > driver.MaxDescriptionBytes {
@@ -60,6 +60,7 @@ func (p *Protocol) observeComponent(header signalHeader) {
 	if header.isFromRouter && header.component.Share >= minFetchingShare && header.component.Size > driver.HolderCount-1 {
 		p.Join.RouterSeenAt = p.Now
 	}
+	p.founding.hasSeenFormerRouter = p.founding.hasSeenFormerRouter || header.isFromFormerRouter
 	if header.hasSeenOutage {
 		// A founder that opened after the outage cannot know by itself that an older mesh may return.
 		p.Share.Account.RecordDisruption(p.Now)

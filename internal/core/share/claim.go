@@ -17,6 +17,8 @@ const (
 	claimTime = 16 * time.Second
 	// newMeshClaimTime applies to Label.IsNewMesh, and covers one offer and its answer.
 	newMeshClaimTime = 2 * time.Second
+	// A new mesh of minLargeMeshSize routers gets no second short attempt after a contest.
+	minLargeMeshSize = 24
 	// RecountDelay separates the two counts that show a new mesh to be alone.
 	// The first tab at a tracker that has just restarted is not alone for long.
 	RecountDelay = 700 * time.Millisecond
@@ -114,6 +116,14 @@ func (a *Account) Advertise(size float64) Advertisement {
 // RecordDisruption records that other components may exist without being on the tracker yet.
 func (a *Account) RecordDisruption(now wire.Time) { a.claim.disruptedAt = now }
 
+// ForgetSightings lets a mesh that was founded from since on claim as a new one, although its members saw another's share before that.
+// If that mesh still exists, the attempt finds it as it would one that they had never seen.
+func (a *Account) ForgetSightings(since wire.Time) {
+	if c := &a.claim; c.shareSeenAt < since {
+		c.shareSeenAt, c.contenderSeenAt = 0, 0
+	}
+}
+
 // RecordOffers counts the offers of one announce. The tracker gives them to different ones of its members.
 // memberCount is from its reply to the previous announce, so it includes the members that arrived just before that one.
 func (a *Account) RecordOffers(offerCount, memberCount int) {
@@ -188,6 +198,10 @@ func (a *Account) ReconcileClaim(now wire.Time, census Census, entropy uint32) (
 		return false
 	}
 	isNewMesh := s.Grant == 0 && !isRecent(now, c.disruptedAt) && (census.MemberCount == 1 || !isRecent(now, c.shareSeenAt))
+	if census.Size >= minLargeMeshSize && (c.isContested || (!s.IsNewMesh && s.Component != 0)) {
+		// An abort needs about as long as a short attempt to cross such a mesh, so one of many attempts would outrun it.
+		isNewMesh = false
+	}
 	duration := claimTime
 	if s.IsNewMesh {
 		duration = newMeshClaimTime

@@ -25,6 +25,7 @@ const (
 const (
 	MsgGossip = MsgBundle + 1 + iota
 	MsgShare
+	MsgRoster
 	MsgSubscribe
 	MsgUnsubscribe
 	MsgReport
@@ -71,7 +72,7 @@ const (
 // ListMessageNames returns the name of each MessageType.
 func ListMessageNames() []string {
 	return []string{
-		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
+		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "roster", "subscribe", "unsubscribe",
 		"report", "slot_query", "slot_offer", "feed_list", "standby",
 		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "usage", "threshold", "find", "found", "offer", "answer", "claim",
 		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "missing_base", "heartbeat",
