@@ -30,6 +30,8 @@ const (
 	RetentionSlack = 75 * time.Second
 	// holderWatchInterval is the longest silence between the holders of a feed before a ping. It is doubled for a former holder.
 	holderWatchInterval = 1500 * time.Millisecond
+	// maxCopyDeferral bounds the time after a join in which a peer asks for no old versions.
+	maxCopyDeferral = 5 * time.Second
 	// CurrentHolderInterval is how long a peer that was sent a new version takes itself for one of the feed's three holders.
 	CurrentHolderInterval = 30 * time.Second
 )
@@ -187,8 +189,19 @@ func (p *Protocol) watchLink(l *network.Link, interval time.Duration) {
 	}
 }
 
+// awaitsFirstValues reports whether the peer has just joined, and its application still lacks the first value of a feed.
+func (p *Protocol) awaitsFirstValues() bool {
+	return p.Now-p.network.Join.JoinedAt < maxCopyDeferral && slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		return entry.Feed.IsWatched && FeedOf(entry.Feed).IsCatchingUp()
+	})
+}
+
 // mayRequestCopies reports whether the store has room for versions of f, which may be nil, from a history of which isIdle is store.History.IsIdle.
+// A newcomer first gets the values that its user waits for: thousands of copies would be ahead of them, on its links and on its processor.
 func (p *Protocol) mayRequestCopies(f *Feed, isIdle bool) bool {
+	if p.awaitsFirstValues() {
+		return false
+	}
 	var history *store.History
 	if f != nil && f.Holding != nil {
 		history = f.Holding.History
