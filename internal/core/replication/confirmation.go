@@ -7,6 +7,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
+// maxAddedRouterCount bounds the routers that a confirmation visits beside the replicas.
+const maxAddedRouterCount = 3
+
 // confirmation tells the caller of a Get which contents its version has. The root starts it, and each replica
 // adds its own: a content can be saved without the root during a pause or a cut that is too short for the root to notice.
 type confirmation struct {
@@ -14,10 +17,11 @@ type confirmation struct {
 	digests []uint64
 	// isWitnessed means that the root is caught up, or that a witness with the version has added its contents.
 	isWitnessed bool
-	// replicas are those that have yet to add theirs.
+	// replicas are those that have yet to add theirs, and the routers that one of them has added.
 	replicas []wire.PeerID
-	// closest has the root, and its neighbors that are no further from the feed than its replicas.
-	closest []wire.PeerID
+	// closest has the root, and its neighbors that are no further from the feed than its replicas, and those routers.
+	closest    []wire.PeerID
+	addedCount int
 }
 
 func (c *confirmation) encode(w *wire.Writer) {
@@ -25,12 +29,14 @@ func (c *confirmation) encode(w *wire.Writer) {
 	w.PutFlags(c.isWitnessed)
 	w.PutPeers(c.replicas)
 	w.PutPeers(c.closest)
+	w.PutUvarint(uint64(c.addedCount))
 }
 
 func decodeConfirmation(r *wire.Reader) *confirmation {
 	c := &confirmation{digests: readDigests(r)}
 	r.GetFlags(&c.isWitnessed)
-	c.replicas, c.closest = r.GetPeers(ReplicaCount), r.GetPeers(1+maxReplicaCandidates)
+	c.replicas, c.closest = r.GetPeers(ReplicaCount+maxAddedRouterCount), r.GetPeers(1+maxReplicaCandidates+maxAddedRouterCount)
+	c.addedCount = r.GetCount(maxAddedRouterCount)
 	return c
 }
 
@@ -64,11 +70,17 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 	return isCaughtUp
 }
 
-// updateConfirmation passes a confirmation on, unless this replica has refused a content, or knows a closer router that the root does not.
-// That router may be a second root, or a holder that reports to one.
+// updateConfirmation passes a confirmation on, unless this replica has refused a content. A closer router that the root does not know
+// may be a second root, or a holder that reports to one, so the confirmation visits it too. A second root starts its own instead.
 func (p *Protocol) updateConfirmation(m *network.Routed, q GetQuery) {
 	c := q.confirmation
 	if len(c.replicas) == 0 || c.replicas[0] != p.ID {
+		return
+	}
+	if p.network.SelectNextHop(uint64(m.Feed), 0) == nil {
+		q.confirmation, q.knownDigests = nil, c.digests
+		m.Payload = q.Encode()
+		p.HandleGet(m)
 		return
 	}
 	f := FeedOf(p.feeds.GetPublic(m.Feed))
@@ -82,15 +94,15 @@ func (p *Protocol) updateConfirmation(m *network.Routed, q GetQuery) {
 		return
 	}
 	c.digests, c.isWitnessed = mergeDigests(c.digests, own), c.isWitnessed || (len(own) > 0 && p.updateWitness(f))
+	c.replicas = c.replicas[1:]
 	for _, r := range p.network.Table.ListClosest(uint64(m.Feed), maxReplicaCandidates) {
 		if uint64(r.Peer)^uint64(m.Feed) < uint64(p.ID)^uint64(m.Feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
-			q.confirmation, q.knownDigests = nil, c.digests
-			m.Payload = q.Encode()
-			p.forwardGet(*m, wire.Address{Peer: r.Peer, Gateway: r.Peer})
-			return
+			if c.addedCount++; c.addedCount > maxAddedRouterCount {
+				return
+			}
+			c.replicas, c.closest = slices.Insert(c.replicas, 0, r.Peer), append(c.closest, r.Peer)
 		}
 	}
-	c.replicas = c.replicas[1:]
 	p.passConfirmation(m, q)
 }
 

@@ -73,6 +73,9 @@ func (p *Protocol) answerGet(m *network.Routed, q GetQuery) bool {
 
 // admitAnswer reports whether to send found, which is not the case while an earlier answer to the same call may be on its way.
 func (p *Protocol) admitAnswer(q GetQuery, found *record.Record) bool {
+	if q.isHedge && found.GetWholeBytes() > maxHedgedBytes {
+		return false
+	}
 	if found.GetWholeBytes() <= network.MaxBodyBytes && len(q.reached) == 0 {
 		return true
 	}
@@ -179,7 +182,7 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 			askedCount = maxAskedNeighbors
 		}
 		if q.Requester != p.ID {
-			p.sweepNeighbors(m, q)
+			asked = p.sweepNeighbors(m, q, asked)
 		}
 	}
 	// A new root has not heard from the holders yet. They are most likely its closest neighbors.

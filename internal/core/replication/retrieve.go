@@ -60,6 +60,9 @@ const (
 	MaxPendingGets = 256
 	// From minSpreadGets pending calls on, a leaf has the answers sent through all of its routers, because one lossy link carries about 50 KB/s.
 	minSpreadGets = 64
+	// A mesh of minHedgedTabCount has routes of about three hops each way. Several holders answer a hedge, with up to maxHedgedBytes each.
+	minHedgedTabCount = 2000
+	maxHedgedBytes    = 4 * network.MaxBodyBytes
 	// maxRecentAnswers bounds the answers that a holder remembers.
 	maxRecentAnswers = 32
 )
@@ -207,6 +210,7 @@ func (p *Protocol) sendGet(get *pendingGet) {
 			}
 		}
 		p.network.ForwardRouted(m)
+		p.sendHedge(get, q)
 		return
 	}
 	p.startFlood(m, q)
@@ -215,8 +219,21 @@ func (p *Protocol) sendGet(get *pendingGet) {
 	} else {
 		p.network.ForwardRouted(m)
 	}
-	p.sweepNeighbors(m, q)
+	p.sweepNeighbors(m, q, nil)
 	p.recordRetry(q)
+}
+
+// sendHedge repeats the first attempt q at once on the route of a retry, if routes are so long that about one in a hundred meets a crashed router.
+func (p *Protocol) sendHedge(get *pendingGet, q GetQuery) {
+	if p.network.EstimateTabCount() < minHedgedTabCount || p.network.IsCongested() || !p.network.Transport.TakeRepairTokens(1, transport.UrgencyIdle) {
+		return
+	}
+	if proxy := p.selectProxy(get); proxy != nil {
+		q.isHedge = true
+		m := p.network.NewRouted(wire.MsgGet, get.feed, q.Encode())
+		m.IsScattered = true
+		p.network.SendRoutedOver(proxy, m)
+	}
 }
 
 // askRemainingNeighbors passes an early attempt to every neighbor of a peer that has lost all but a few. Its routes
@@ -265,11 +282,12 @@ func (p *Protocol) recordRetry(q GetQuery) {
 }
 
 // sweepNeighbors passes an attempt to its part of the neighbors, those closest to the feed first. In a small mesh whose routes are broken, a holder is probably one of them.
-func (p *Protocol) sweepNeighbors(m *network.Routed, q GetQuery) {
+// It leaves out those in asked, and returns that list with the others.
+func (p *Protocol) sweepNeighbors(m *network.Routed, q GetQuery, asked []wire.Address) []wire.Address {
 	attemptCount := q.AttemptCount
 	isRepeated := attemptCount >= sweepAttempt+minSweepPeriod
 	if attemptCount < sweepAttempt || p.network.IsCongested() || (isRepeated && p.hasCompleteTable()) || p.awaitsOnlyConfirmation(q) {
-		return
+		return asked
 	}
 	links := slices.DeleteFunc(slices.Clone(p.network.Links.All), func(l *network.Link) bool { return !l.IsUsable() })
 	slices.SortStableFunc(links, func(a, b *network.Link) int {
@@ -277,8 +295,12 @@ func (p *Protocol) sweepNeighbors(m *network.Routed, q GetQuery) {
 	})
 	start := (attemptCount - sweepAttempt) % max((len(links)+sweepCount-1)/sweepCount, minSweepPeriod) * sweepCount
 	for _, l := range links[min(start, len(links)):min(start+sweepCount, len(links))] {
-		p.forwardGet(*m, wire.Address{Peer: l.Peer, Gateway: l.Peer})
+		if neighbor := (wire.Address{Peer: l.Peer, Gateway: l.Peer}); !slices.Contains(asked, neighbor) {
+			asked = append(asked, neighbor)
+			p.forwardGet(*m, neighbor)
+		}
 	}
+	return asked
 }
 
 // awaitsOnlyConfirmation reports whether q's requester has a record, and this peer has no reason to think that its routes miss a holder.
