@@ -38,7 +38,6 @@ func TestOnlyASmallContentInALargeMeshIsHedged(t *testing.T) {
 		var request driver.RequestID
 		caller.Peer.SetFaults(driver.Faults{EstimateFactor: test.estimateFactor})
 		caller.Call(func(now core.Time) { request, _ = caller.Peer.Get(now, n.descriptor, version) })
-		caller.Peer.SetFaults(driver.Faults{})
 		n.Run(replication.GetRetryInterval - time.Millisecond)
 		hasContent := caller.Gets[request] != nil || len(caller.Peer.Replication.Gets[0].Contents) > 0
 		if n.Run(replication.GetTimeLimit); hasContent != test.isHedged || caller.Gets[request] == nil {
@@ -51,7 +50,7 @@ func TestConfirmationVisitsARouterThatTheRootCannotLinkTo(t *testing.T) {
 	t.Parallel()
 	n := newSavedNetwork(t, 1, 8, false, 300)
 	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
-	root, hidden, caller := closest[0], closest[1], closest[7]
+	root, hidden, caller := closest[0], closest[2], closest[7]
 	n.Loss, n.IsCut = 0, func(from, to *coretest.Tab) bool {
 		return (from == root && to == hidden) || (from == hidden && to == root)
 	}
@@ -62,7 +61,7 @@ func TestConfirmationVisitsARouterThatTheRootCannotLinkTo(t *testing.T) {
 	}
 	n.Run(2 * time.Minute)
 	if root.Peer.Network.Links.GetUsable(hidden.Peer.Env.ID) != nil {
-		t.Fatal("the root has a link to the second closest router")
+		t.Fatal("the root has a link to the third closest router")
 	}
 	getContents := func() (contents []*core.Record, isConfirmed bool) {
 		var request driver.RequestID

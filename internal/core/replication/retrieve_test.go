@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"testing"
@@ -318,13 +319,18 @@ func checkLargeAnswerIsPassedOn(t *testing.T, isHolderSettled bool) {
 		// By then the holder is a root that is caught up, and its replicas leave the answer to it.
 		n.Run(2 * replication.CurrentHolderInterval)
 	}
-	// The answer to a neighbor of the holder needs no relay.
-	closest = slices.DeleteFunc(closest, func(tab *coretest.Tab) bool { return tab.Peer.Network.Links.GetByPeer(holder.Peer.Env.ID) != nil })
+	// The answer to a neighbor of a holder needs no relay.
+	holders := slices.Clone(closest[:driver.HolderCount])
+	closest = slices.DeleteFunc(closest, func(tab *coretest.Tab) bool {
+		return slices.ContainsFunc(holders, func(other *coretest.Tab) bool { return tab.Peer.Network.Links.GetByPeer(other.Peer.Env.ID) != nil })
+	})
 	requester := closest[len(closest)-1]
+	// The answer comes from the root, or from a replica on the route.
+	var source *coretest.Tab
 	var holderEndAt, relayStartAt core.Time
 	n.OnPacket = func(from, _ *coretest.Tab, packet []byte) {
 		if len(packet) > network.MaxBodyBytes/2 && wire.MessageType(packet[0]) == wire.MsgFragment {
-			if from == holder {
+			if source = cmp.Or(source, from); from == source {
 				holderEndAt = n.Now
 			} else if relayStartAt == 0 {
 				relayStartAt = n.Now

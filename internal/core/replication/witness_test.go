@@ -137,7 +137,8 @@ func TestSavedContentIsStillOnEveryHolderThatAcknowledgedIt(t *testing.T) {
 	closest := n.ListClosestTabs(n.id)
 	root, fast := closest[0], closest[1]
 	f, version := fetch.FeedOf(root.Peer.Feeds.Get(n.id)), n.waitUntilSaved()+1
-	coretest.GetDisk(closest[2]).WriteDelay = 800 * time.Millisecond
+	// A retransmission would delay the slow replica until the root has found the other one silent.
+	n.Loss, coretest.GetDisk(closest[2]).WriteDelay = 0, 300*time.Millisecond
 	n.RunUntil("a replica has acknowledged the next version", func() bool {
 		held := coretest.FindHeldVersion(f.Holding, version)
 		return held != nil && slices.Contains(f.Holding.History.Get(store.GetID(held)).Holders, fast.Peer.Env.ID)

@@ -66,8 +66,8 @@ func (d *Disk) Start(n *Network, options driver.Options) {
 
 // HasVersionOf reports whether the disk has an entry of a version of feed.
 func (d *Disk) HasVersionOf(feed core.FeedID) bool {
-	for key := range d.Entries {
-		if core.FeedID(binary.BigEndian.Uint64(key[:])) == feed {
+	for key, value := range d.Entries {
+		if core.FeedID(binary.BigEndian.Uint64(key[:])) == feed && (store.Entry{Key: key, Value: value}).IsOfNamespace("test") {
 			return true
 		}
 	}
