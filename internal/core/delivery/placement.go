@@ -74,8 +74,9 @@ func addPercent(value time.Duration, percent int) time.Duration {
 	return value * time.Duration(100+percent) / 100
 }
 
-// addSlack returns f's frontier with a slack of percent.
-func (p *Protocol) addSlack(f *Feed, percent int) time.Duration {
+// addSlack returns f's frontier with a slack of percent. A phone has twice that, because a link costs it more and it delays no subtree.
+func (p *Protocol) addSlack(f *Feed, percent int, isMobile bool) time.Duration {
+	percent <<= driver.CompareBools(isMobile, false)
 	return f.frontier + max(f.frontier, minSlackHopCount*p.network.Transport.GetTypicalRoundTrip()/2)*time.Duration(percent)/100
 }
 
@@ -104,7 +105,7 @@ func (p *Protocol) isLate(f *Feed) bool {
 	if f.HasChildren() {
 		mean = mean * 11 / 10
 	}
-	return f.frontier != 0 && mean < tree.NoSlot && mean > p.addSlack(f, lateSlack)
+	return f.frontier != 0 && mean < tree.NoSlot && mean > p.addSlack(f, lateSlack, p.Options.IsMobile)
 }
 
 // RunPlacement asks the neighbors for slots, and starts the searches that are due. Feeds with
@@ -318,7 +319,7 @@ func (p *Protocol) isBetterSlot(f *Feed, l *network.Link, slot time.Duration) bo
 		return false
 	}
 	savesLink := p.hasExclusiveLink(f) && (l.SubscriptionCount > 0 || l.IsKeptForOverlay())
-	return (savesLink && slot <= p.addSlack(f, reuseSlack)) || slot < f.Node.GetArrival()-f.frontier*minGain/100
+	return (savesLink && slot <= p.addSlack(f, reuseSlack, p.Options.IsMobile)) || slot < f.Node.GetArrival()-f.frontier*minGain/100
 }
 
 // querySlots asks l for slots in the unplaced feeds, and for better ones in the placed feeds.

@@ -186,7 +186,7 @@ func (p *Protocol) HandleSlotQuery(l *network.Link, r *wire.Reader) {
 		}
 		slot := p.computeSlot(f, 1, true)
 		switch {
-		case slot < tree.NoSlot && ((takesAnySlot && unplacedCount > 0) || slot <= p.addSlack(f, reuseSlack)):
+		case slot < tree.NoSlot && ((takesAnySlot && unplacedCount > 0) || slot <= p.addSlack(f, reuseSlack, l.IsMobile)):
 			slot, hasSlot = slot-p.getCosts(f).Penalty, true
 		case unplacedCount > 0 && f.IsPlaced() && p.MayServeChildren() && p.DrawFraction()*p.estimateWatchedFraction(f) < entryFraction:
 			slot = tree.NoSlot
