@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -81,18 +82,27 @@ func (p *Protocol) listLinkedFirstHopRelays(f *Feed) (linked []wire.PeerID) {
 	return linked
 }
 
-// sendToFirstHops sends toRoot to the root, and toRelay to each of relays. The root serves the longest routes, and the
-// relays that this fetcher has no link to, so one packet goes there first. Its second copy would delay every relay, and follows them.
+// sendToFirstHops sends toRoot to the root, and toRelay to each of relays. The root serves the longest routes, and the relays that
+// this fetcher has no link to, so one packet goes there first. Its second copy would delay every relay: it follows them, or is the other fetcher's.
 func (p *Protocol) sendToFirstHops(f *Feed, toRoot, toRelay *network.Routed, relays []wire.PeerID) {
 	last := *toRoot
-	if len(relays) > 0 && !toRoot.IsInBurst && toRoot.Encode().Size() <= network.MaxBodyBytes {
+	isRootFirst := len(relays) > 0 && !toRoot.IsInBurst && toRoot.Encode().Size() <= network.MaxBodyBytes
+	if isRootFirst {
 		toRoot.IsInBurst, last.IsInBurst = true, true
 		p.network.ForwardRouted(toRoot)
 	}
-	for _, peer := range relays {
-		// If the link fails, the route to the feed ends at the relay's parent.
-		copied := *toRelay
-		p.network.ForwardRouted(copied.AddressTo(wire.Address{Peer: peer, Gateway: wire.PeerID(f.ID)}))
+	// Each of two fetchers starts with its own half of the relays, and then covers for the other, whose response may be late.
+	passCount := 1 + driver.CompareBools(f.HasSecondFetcher(), false)
+	for pass := range passCount {
+		for index, t := range f.Election.knownFirstHopRelays {
+			if (index+pass+f.GetFetcherIndex())%passCount == 0 && slices.Contains(relays, t.Peer) {
+				// If the link fails, the route to the feed ends at the relay's parent.
+				copied := *toRelay
+				p.network.ForwardRouted(copied.AddressTo(wire.Address{Peer: t.Peer, Gateway: wire.PeerID(f.ID)}))
+			}
+		}
 	}
-	p.network.ForwardRouted(&last)
+	if !isRootFirst || passCount == 1 {
+		p.network.ForwardRouted(&last)
+	}
 }
