@@ -35,6 +35,12 @@ func (h *networkHandler) EncodeFeedList(w *wire.Writer, maxBytes int) {
 	h.delivery.EncodeFeedList(w, maxBytes)
 }
 
+func (h *networkHandler) EncodeWatchedFeeds(maxCount, maxBytes int) [][]byte {
+	return h.delivery.EncodeWatchedFeeds(maxCount, maxBytes)
+}
+
+func (h *networkHandler) PrefetchFeeds(r *wire.Reader) { h.delivery.PrefetchFeeds(r) }
+
 func (h *networkHandler) HasSubscription(l *network.Link) bool { return h.delivery.HasSubscription(l) }
 
 func (h *networkHandler) RemoveChild(l *network.Link) { h.delivery.RemoveChild(l) }

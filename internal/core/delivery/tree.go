@@ -51,7 +51,9 @@ type subscription struct {
 	probeAt         wire.Time // When the parent may be probed ahead of the next update, or zero.
 	parentStalledAt wire.Time // When the parent last failed to deliver.
 	AcceptedAt      wire.Time // When the last update was new.
-	ReviewAt        wire.Time
+	// prefetchUntil is how long the peer carries the feed for a newcomer that has not subscribed yet, or zero.
+	prefetchUntil wire.Time
+	ReviewAt      wire.Time
 	// directUntil is how long the peer expects its next update straight from a fetcher, and HoldingUntil how long as a holder.
 	directUntil, HoldingUntil wire.Time
 	// hasFirstHopRelayVacancy is what a parent that is the root last said.
@@ -74,7 +76,7 @@ type childFlags struct{ isPlaced, isDirect, isFirstHopRelay, needsRoute, hasStan
 func (f *Feed) HasChildren() bool { return len(f.Node.ListChildren()) > 0 }
 
 // IsCarried reports whether this peer needs f's updates, for itself or a child.
-func (f *Feed) IsCarried() bool { return f.IsWatched || f.HasChildren() }
+func (f *Feed) IsCarried() bool { return f.IsWatched || f.HasChildren() || f.prefetchUntil != 0 }
 
 // IsLarge reports whether f's update takes several packets.
 func (f *Feed) IsLarge() bool {
@@ -83,7 +85,7 @@ func (f *Feed) IsLarge() bool {
 
 // SumWeights returns the reported number of watchers in f's subtree.
 func (f *Feed) SumWeights() uint32 {
-	if f.IsWatched {
+	if f.IsWatched || f.prefetchUntil != 0 {
 		return f.Node.SumWeights() + 1
 	}
 	return f.Node.SumWeights()
@@ -96,6 +98,7 @@ func (p *Protocol) ReconcileFeed(f *Feed) {
 	if !p.feeds.IsFetchedLocally(f.AsFeed()) {
 		route = p.network.SelectNextHop(uint64(f.ID), 0)
 	}
+	p.expirePrefetch(f)
 	isCarried := f.IsCarried()
 	if p.Now < f.HoldingUntil && !isCarried && p.handler.CountWatchers(f) >= minReplicaWeight && p.computeFirstHopRelayCount(f) == 0 {
 		isCarried = true
@@ -353,6 +356,7 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 		f.SetGroupLevel(min(r.GetByte(), batch.MaxLevel))
 	}
 	f.Node.SetChild(child)
+	f.prefetchUntil = 0
 	f.removeStandbyChild(l)
 	if child.IsPlaced && f.Placed == l && p.ID > l.Peer {
 		// The two have chosen each other.

@@ -170,7 +170,7 @@ func (p *Protocol) SelectDisplacedChild(f *Feed, weight uint32) *network.Link {
 }
 
 func (p *Protocol) buildReport(f *Feed) tree.Report {
-	return f.Node.BuildReport(f.IsWatched, p.computeSlot(f, 1, false))
+	return f.Node.BuildReport(f.IsWatched || f.prefetchUntil != 0, p.computeSlot(f, 1, false))
 }
 
 // HandleSlotQuery offers a neighbor the slots that are early enough to spare it a new link. tree.NoSlot offers an entry.

@@ -33,6 +33,10 @@ type Handler interface {
 	HandleNewNeighbor(l *Link)
 	// EncodeFeedList writes up to maxBytes that tell a newcomer which feeds this peer receives.
 	EncodeFeedList(w *wire.Writer, maxBytes int)
+	// EncodeWatchedFeeds returns up to maxCount lists of up to maxBytes, which name the watched public feeds.
+	EncodeWatchedFeeds(maxCount, maxBytes int) [][]byte
+	// PrefetchFeeds subscribes to the feeds of such a list, ahead of the subscriptions of its sender.
+	PrefetchFeeds(r *wire.Reader)
 	// HasSubscription reports whether any feed has its parent, its backup or a child on l.
 	HasSubscription(l *Link) bool
 	// RemoveChild ends all subscriptions of a closed link.

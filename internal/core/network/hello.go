@@ -14,8 +14,32 @@ type Features uint64
 // supportedFeatures is the set that this release advertises. An addition takes the next bit, and is used only on links whose Features have it.
 const supportedFeatures Features = 0
 
+// A newcomer names its feeds in up to maxWatchedListCount hellos, with maxWatchedListBytes in each.
+const (
+	maxWatchedListCount = 3
+	maxWatchedListBytes = MaxBodyBytes - 120
+)
+
 // SendHello sends this peer's identity and role, at the start and whenever they change.
-func (p *Protocol) SendHello(l *Link) {
+func (p *Protocol) SendHello(l *Link) { p.sendHello(l, nil) }
+
+// sendFirstHellos opens l. On a newcomer's first link to a router the hellos name its feeds, which the router then obtains in the round trip
+// that the link needs to become ready.
+func (p *Protocol) sendFirstHellos(l *Link) {
+	var lists [][]byte
+	if l.Setup.isToLargeMesh && p.Join.JoinedAt == 0 && !slices.ContainsFunc(p.Links.All, func(other *Link) bool { return other != l && other.State >= LinkOpen }) {
+		lists = p.handler.EncodeWatchedFeeds(maxWatchedListCount, maxWatchedListBytes)
+	}
+	if len(lists) == 0 {
+		p.SendHello(l)
+	}
+	for _, list := range lists {
+		p.sendHello(l, list)
+	}
+}
+
+// sendHello leaves out watchedFeeds if the packet has no room for it.
+func (p *Protocol) sendHello(l *Link, watchedFeeds []byte) {
 	w := NewWriter()
 	w.PutByte(ProtocolVersion)
 	w.PutUint64(uint64(p.ID))
@@ -36,10 +60,13 @@ func (p *Protocol) SendHello(l *Link) {
 		p.encodeEstimates(&estimates)
 	}
 	if w.PutBytes(estimates.Bytes); l.State != LinkReady && l.isDownstream() {
-		// The length of the list takes up to two bytes.
-		p.handler.EncodeFeedList(&feedList, MaxBodyBytes-len(w.Bytes)-2)
+		// The length of each list takes up to two bytes.
+		p.handler.EncodeFeedList(&feedList, MaxBodyBytes-len(w.Bytes)-4)
 	}
-	w.PutBytes(feedList.Bytes)
+	if w.PutBytes(feedList.Bytes); len(w.Bytes)+len(watchedFeeds)+2 > MaxBodyBytes {
+		watchedFeeds = nil
+	}
+	w.PutBytes(watchedFeeds)
 	p.SendNow(l, Message{Kind: wire.MsgHello, Head: w.Bytes})
 }
 
@@ -54,7 +81,7 @@ func (p *Protocol) HandleHello(l *Link, r *wire.Reader) {
 		p.CloseLink(l)
 		return
 	}
-	shareReport, estimates, feedList := p.decodeShareReport(l, r), r.GetBytes(), r.GetBytes()
+	shareReport, estimates, feedList, watchedFeeds := p.decodeShareReport(l, r), r.GetBytes(), r.GetBytes(), r.GetBytes()
 	if len(estimates) > 0 && l.hasHello && l.Via != nil && count == 1 && l.remoteHelloCount > 0 && l.State == LinkReady {
 		// The other side of a relayed link started over and needs this side's hello again.
 		l.remoteHelloCount, l.linkShare = 0, linkShare{Loss: l.Loss}
@@ -89,6 +116,9 @@ func (p *Protocol) HandleHello(l *Link, r *wire.Reader) {
 	}
 	if len(estimates) > 0 {
 		l.helloEstimates = slices.Clone(estimates[:min(len(estimates), driver.MaxPacketBytes)])
+	}
+	if len(watchedFeeds) > 0 && l.State == LinkOpen && p.Role == RoleRouter && count <= maxWatchedListCount && !p.IsBusy() {
+		p.handler.PrefetchFeeds(&wire.Reader{Bytes: watchedFeeds})
 	}
 	p.completeLink(l)
 	p.acceptInvitation(l)

@@ -102,6 +102,8 @@ type linkSetup struct {
 	offerID   uint64
 	// isAttachment marks a leaf's offer that this router has accepted.
 	isAttachment bool
+	// isToLargeMesh marks a tracker offer that a router has answered whose routes take several hops.
+	isToLargeMesh bool
 	// signal is the routed message that will carry the local description.
 	signal *Routed
 	// firstHop is the neighbor through which an open dial leaves.
@@ -259,7 +261,7 @@ func (p *Protocol) openLink(l *Link) {
 	l.Setup.expiresAt = p.Now + p.getConnectTimeout()
 	// A leaf's link is spare until maintainAttachments chooses it.
 	l.IsSpare, l.SpareSince = p.Role == RoleLeaf && len(p.Table.ListRouters()) >= overlay.AttachmentCount, p.Now
-	p.SendHello(l)
+	p.sendFirstHellos(l)
 }
 
 // completeLink makes l ready once it has both the hello and a clock offset.

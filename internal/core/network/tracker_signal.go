@@ -211,7 +211,7 @@ func (p *Protocol) HandleTrackerAnswer(answer driver.Signal) {
 		} else {
 			p.Join.attempts.RecordAnswer(header.isFromRouter && header.component.Size == 1)
 		}
-		if p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
+		if l.Setup.isToLargeMesh = header.component.Size >= maxTinyRouterCount; p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
 			p.acceptAnswer(l, description)
 		}
 	case header.isFromRouter:
