@@ -111,9 +111,13 @@ type Stats struct {
 	IsRouter          bool    `json:"isRouter"`
 	LinkCount         int     `json:"linkCount"`
 	PeerCountEstimate float64 `json:"peerCountEstimate"`
-	WatchedFeedCount  int     `json:"watchedFeedCount"`
-	RelayedFeedCount  int     `json:"relayedFeedCount"`
-	HeldVersionCount  int     `json:"heldVersionCount"`
+	// TabCountEstimate and RequestsPerMinuteEstimate are the peers and the paid requests for public feeds in the whole deployment,
+	// or in this side of a split. Each is zero while it is unknown.
+	TabCountEstimate          float64 `json:"tabCountEstimate"`
+	RequestsPerMinuteEstimate float64 `json:"requestsPerMinuteEstimate"`
+	WatchedFeedCount          int     `json:"watchedFeedCount"`
+	RelayedFeedCount          int     `json:"relayedFeedCount"`
+	HeldVersionCount          int     `json:"heldVersionCount"`
 	// PaidRequestCount counts every request that this peer sent to a provider.
 	PaidRequestCount uint64 `json:"paidRequestCount"`
 	DisplayCount     uint64 `json:"displayCount"`
@@ -207,6 +211,7 @@ func (m *Mesh) Stats() Stats {
 	return Stats{
 		PeerID:   fmt.Sprintf("%016x", uint64(m.node.GetID())),
 		IsJoined: stats.IsJoined, IsRouter: stats.IsRouter, LinkCount: stats.LinkCount, PeerCountEstimate: stats.PeerCountEstimate,
+		TabCountEstimate: stats.TabCountEstimate, RequestsPerMinuteEstimate: stats.RequestsPerMinuteEstimate,
 		WatchedFeedCount: stats.WatchedFeedCount, RelayedFeedCount: stats.RelayedFeedCount, HeldVersionCount: stats.HeldVersionCount,
 		PaidRequestCount: stats.PaidRequestCount, DisplayCount: stats.DisplayCount, SharedDisplayCount: stats.SharedDisplayCount,
 		SentBytes: stats.SentBytes, ReceivedBytes: stats.ReceivedBytes, DroppedEventCount: m.droppedEventCount.Load(),

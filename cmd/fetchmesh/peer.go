@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os/signal"
 	"sync"
 	"syscall"
@@ -23,7 +24,7 @@ const outputDrainTimeout = 2 * time.Second
 func init() { commands = append(commands, newPeerCommand) }
 
 func newPeerCommand() *cobra.Command {
-	var stateDirectory string
+	var stateDirectory, metricsAddress string
 	var statsInterval time.Duration
 	command := &cobra.Command{
 		Use:   "peer CONFIG",
@@ -40,11 +41,19 @@ func newPeerCommand() *cobra.Command {
 			if stateDirectory != "" {
 				config.options.StateDirectory = stateDirectory
 			}
+			var metricsListener net.Listener
+			if metricsAddress != "" {
+				if metricsListener, err = net.Listen("tcp", metricsAddress); err != nil {
+					return newBadInputError(fmt.Errorf("--metrics-listen: %w", err))
+				}
+				defer metricsListener.Close()
+			}
 			signal.Ignore(syscall.SIGPIPE) // A closed output is then a write error, after which the peer leaves the mesh.
-			return runConfiguredPeer(command.Context(), config, json.NewEncoder(command.OutOrStdout()), statsInterval)
+			return runConfiguredPeer(command.Context(), config, json.NewEncoder(command.OutOrStdout()), statsInterval, metricsListener)
 		},
 	}
 	command.Flags().StringVar(&stateDirectory, "state-directory", "", "replaces stateDirectory of CONFIG")
+	command.Flags().StringVar(&metricsAddress, "metrics-listen", "", "address on which to serve GET /metrics for Prometheus")
 	command.Flags().DurationVar(&statsInterval, "stats-interval", 10*time.Second, "time between stats lines")
 	return command
 }
@@ -76,7 +85,8 @@ type valueFields struct {
 	ContentBase64 []byte           `json:"contentBase64,omitempty"`
 }
 
-func runConfiguredPeer(parent context.Context, config *peerConfig, encoder *json.Encoder, statsInterval time.Duration) error {
+// runConfiguredPeer serves no metrics if metricsListener is nil.
+func runConfiguredPeer(parent context.Context, config *peerConfig, encoder *json.Encoder, statsInterval time.Duration, metricsListener net.Listener) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	encoder.SetEscapeHTML(false)
@@ -108,6 +118,9 @@ func runConfiguredPeer(parent context.Context, config *peerConfig, encoder *json
 		return newBadInputError(err)
 	}
 	defer mesh.Close()
+	if metricsListener != nil {
+		defer servePeerMetrics(metricsListener, mesh).Close()
+	}
 	writeStats := func() { writeLine(func() peerLine { return peerLine{Event: "stats", Stats: new(mesh.Stats())} }) }
 	slog.Info("peer started", "peer_id", mesh.Stats().PeerID, "namespace", options.Namespace, "feed_count", len(config.feeds))
 

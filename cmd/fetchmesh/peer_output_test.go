@@ -25,7 +25,7 @@ func TestPeerStopsWhileItsOutputIsBlocked(t *testing.T) {
 	defer reader.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error, 1)
-	go func() { result <- runConfiguredPeer(ctx, config, json.NewEncoder(writer), time.Second) }()
+	go func() { result <- runConfiguredPeer(ctx, config, json.NewEncoder(writer), time.Second, nil) }()
 	if err := json.NewDecoder(reader).Decode(new(peerLine)); err != nil {
 		t.Fatal(err)
 	}

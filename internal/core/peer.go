@@ -138,7 +138,7 @@ func (p *Peer) Close(now Time) {
 func (p *Peer) GetStats() driver.Stats {
 	stats := p.env.Stats
 	p.network.AddNetworkStats(&stats)
-	stats.RequestsPerMinuteEstimate = p.fetch.EstimateRequestsPerMinute()
+	stats.TabCountEstimate, stats.RequestsPerMinuteEstimate = p.fetch.EstimateTabCount(), p.fetch.EstimateRequestsPerMinute()
 	for _, entry := range p.feeds.Entries {
 		f := fetch.FeedOf(entry.Feed)
 		if f.IsWatched {

@@ -58,6 +58,8 @@ type Stats struct {
 	LinkCount int
 	// PeerCountEstimate is the gossiped estimate of the number of routers.
 	PeerCountEstimate float64
+	// TabCountEstimate is the number of peers in the whole component, or zero while it is unknown.
+	TabCountEstimate float64
 	// RequestsPerMinuteEstimate is the rate of paid requests for public feeds in the whole component, or zero while it is unknown.
 	RequestsPerMinuteEstimate float64
 	WatchedFeedCount          int

@@ -27,6 +27,7 @@ const (
 type reporter struct {
 	peer                   wire.PeerID
 	limits                 priority.Limits
+	tabCount               priority.TabCount
 	reportedAt, answeredAt wire.Time
 }
 
@@ -47,6 +48,20 @@ type priorityState struct {
 // EstimateRequestsPerMinute returns the rate of the whole component, or zero if it is unknown.
 func (p *Protocol) EstimateRequestsPerMinute() float64 {
 	return p.priority.thresholds.RequestRate * time.Minute.Seconds()
+}
+
+// EstimateTabCount returns the size of the whole component, or zero if it is unknown.
+func (p *Protocol) EstimateTabCount() float64 { return float64(p.priority.thresholds.TabCount) }
+
+// countSubtreeTabs leaves out a reporter that has missed a refresh or is no longer linked, because its subtree has taken another route.
+func (p *Protocol) countSubtreeTabs() priority.TabCount {
+	count := priority.TabCount(p.network.CountOwnTabs())
+	for _, r := range p.priority.reporters {
+		if p.Now-r.reportedAt < refreshInterval+2*driver.TickInterval && p.network.Links.GetUsable(r.peer) != nil {
+			count += r.tabCount
+		}
+	}
+	return count
 }
 
 func (p *Protocol) getThresholds(f *Feed) priority.ProviderThresholds {
@@ -90,7 +105,7 @@ func (p *Protocol) TickPriority() {
 		limits := p.mergeLimits()
 		limits.RequestRate *= p.network.GetShare()
 		computed := s.controller.Update(&s.usage, p.Now-s.computedAt, limits)
-		s.usage = priority.Usage{}
+		s.usage, computed.TabCount = priority.Usage{}, s.thresholds.TabCount.Smooth(p.countSubtreeTabs(), p.Now-s.computedAt)
 		p.setThresholds(computed, p.Now)
 	}
 	if s.computedAt != 0 && p.Now-s.computedAt > thresholdLifetime {
@@ -129,6 +144,7 @@ func (p *Protocol) hasPublicMembership() bool {
 func (p *Protocol) sendUsage(parent *network.Link) {
 	s, w := &p.priority, network.NewWriter()
 	p.mergeLimits().Encode(&w)
+	p.countSubtreeTabs().Encode(&w)
 	s.usage.Encode(&w)
 	s.usage, s.parent, s.reportedAt = priority.Usage{}, parent.Peer, p.Now
 	p.network.Send(parent, network.Message{Kind: wire.MsgUsage, Head: w.Bytes})
@@ -136,7 +152,7 @@ func (p *Protocol) sendUsage(parent *network.Link) {
 
 // HandleUsage adds a neighbor's counts to this peer's, and answers with the thresholds unless it has lately.
 func (p *Protocol) HandleUsage(l *network.Link, r *wire.Reader) {
-	s, limits, usage := &p.priority, priority.DecodeLimits(r), priority.DecodeUsage(r)
+	s, limits, tabCount, usage := &p.priority, priority.DecodeLimits(r), priority.DecodeTabCount(r), priority.DecodeUsage(r)
 	if r.HasFailed || p.network.Role != network.RoleRouter {
 		return
 	}
@@ -147,7 +163,7 @@ func (p *Protocol) HandleUsage(l *network.Link, r *wire.Reader) {
 		index = len(s.reporters) - 1
 	}
 	sender := &s.reporters[index]
-	if sender.limits, sender.reportedAt = limits, p.Now; p.Now-sender.answeredAt >= refreshInterval-driver.TickInterval {
+	if sender.limits, sender.tabCount, sender.reportedAt = limits, tabCount, p.Now; p.Now-sender.answeredAt >= refreshInterval-driver.TickInterval {
 		p.sendThresholds(l, sender)
 	}
 	p.passUsageOn()

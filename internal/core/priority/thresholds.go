@@ -31,6 +31,8 @@ type ProviderThresholds struct {
 type Thresholds struct {
 	// RequestRate is the number of requests per second to all providers.
 	RequestRate float64
+	// TabCount is the size of the component.
+	TabCount TabCount
 	// Cap is the value that a request needs under the deployment's cap, or zero.
 	Cap       float64
 	Providers []ProviderThresholds
@@ -82,6 +84,7 @@ func getQuantity(r *wire.Reader) float64 {
 // Encode writes t.
 func (t *Thresholds) Encode(w *wire.Writer) {
 	putQuantity(w, t.RequestRate)
+	t.TabCount.Encode(w)
 	putQuantity(w, t.Cap)
 	w.PutByte(byte(len(t.Providers)))
 	for _, p := range t.Providers {
@@ -96,7 +99,7 @@ func (t *Thresholds) Encode(w *wire.Writer) {
 
 // DecodeThresholds reads what Thresholds.Encode wrote.
 func DecodeThresholds(r *wire.Reader) Thresholds {
-	t := Thresholds{RequestRate: getQuantity(r), Cap: min(getQuantity(r), maxThreshold)}
+	t := Thresholds{RequestRate: getQuantity(r), TabCount: DecodeTabCount(r), Cap: min(getQuantity(r), maxThreshold)}
 	t.Providers = make([]ProviderThresholds, r.GetCount(MaxProviderCount))
 	for index := range t.Providers {
 		t.Providers[index] = ProviderThresholds{
