@@ -103,6 +103,13 @@ for (const [name, launchBrowser, skip] of browsers) {
       });
     });
 
+    await context.test("a follower's statistics have the deployment's peers and requests", async () => {
+      await waitUntil('the estimates are of three peers, and of at least one request for every second update', async () => {
+        const { tabCountEstimate = 0, requestsPerMinuteEstimate = 0 } = (await tabs[2]?.getStats()) ?? {};
+        return Math.round(tabCountEstimate) === 3 && requestsPerMinuteEstimate > (FEED_COUNT * 60_000) / PERIOD_MS / 2;
+      });
+    });
+
     await context.test("a feed of followers alone is requested with a current watcher's credentials, and by that tab", async () => {
       const openWatcher = (apiKey: string): Promise<Tab> => openTab({ sources: [provider.buildSource('own', apiKey)] });
       const listKeysSince = (index: number): Set<string | undefined> => new Set(provider.requests.slice(index).filter(({ key }) => key === 'own').map(({ apiKey }) => apiKey));

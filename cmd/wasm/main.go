@@ -165,7 +165,7 @@ func ReadStats(nowMs float64) {
 	stats := d.peer.GetStats()
 	hostReportStats(uint64(d.peer.ID()), stats.IsJoined, stats.IsRouter, int32(stats.LinkCount), stats.PeerCountEstimate,
 		int32(stats.WatchedFeedCount), int32(stats.RelayedFeedCount), int32(stats.HeldVersionCount),
-		float64(stats.SentBytes), float64(stats.ReceivedBytes))
+		float64(stats.SentBytes), float64(stats.ReceivedBytes), stats.TabCountEstimate, stats.RequestsPerMinuteEstimate)
 }
 
 // ReportEvent implements driver.Host.
@@ -183,7 +183,7 @@ func (d *wasmDriver) ReportEvent(event driver.Event) {
 
 //go:wasmimport fetchmesh reportStats
 func hostReportStats(peer uint64, isJoined, isRouter bool, linkCount int32, peerCountEstimate float64,
-	watchedFeedCount, relayedFeedCount, heldVersionCount int32, sentBytes, receivedBytes float64)
+	watchedFeedCount, relayedFeedCount, heldVersionCount int32, sentBytes, receivedBytes, tabCountEstimate, requestsPerMinuteEstimate float64)
 
 //go:wasmimport fetchmesh reportEvent
 func hostReportEvent(kind string, handle uint32, feed, version uint64, hash string)

@@ -1,6 +1,5 @@
 // Hosts in network namespaces of their own, 80 ms (one way) from each other. It needs Linux, root and /dev/net/tun.
 import { execFileSync, spawn } from 'node:child_process';
-import { createSocket } from 'node:dgram';
 import { once } from 'node:events';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
@@ -8,8 +7,10 @@ import { REPOSITORY_ROOT } from '../../e2e/harness/commands.ts';
 import { startProcess } from '../../e2e/harness/process.ts';
 import { createTemporaryDirectory, type Scope } from '../../e2e/harness/scope.ts';
 
+/** A range for documentation, because the tracker's relay refuses private addresses. */
+const SUBNET = '198.51.100';
 /** The address of this process's namespace. */
-export const SERVER_ADDRESS = '10.214.0.1';
+export const SERVER_ADDRESS = `${SUBNET}.1`;
 
 export interface AccessLink {
   uploadBitRate: number;
@@ -21,7 +22,7 @@ export async function startNetwork(scope: Scope, links: AccessLink[]): Promise<s
   if (!process.env.FETCHMESH_ISOLATED) throw new Error('FETCHMESH_ISOLATED is not set: run this command with e2e/isolate.sh, as root');
   const emulatorPath = join(createTemporaryDirectory(), 'network-emulator');
   execFileSync('go', ['build', '-buildvcs=false', '-o', emulatorPath, './js/bench/network-emulator'], { cwd: REPOSITORY_ROOT, stdio: 'inherit' });
-  const hosts = [{ uploadBitRate: 1e9, downloadBitRate: 1e9 }, ...links].map((link, index) => ({ ...link, device: `tun${index}`, address: `10.214.0.${index + 1}` }));
+  const hosts = [{ uploadBitRate: 1e9, downloadBitRate: 1e9 }, ...links].map((link, index) => ({ ...link, device: `tun${index}`, address: `${SUBNET}.${index + 1}` }));
   const emulator = spawn(emulatorPath, [JSON.stringify(hosts)], { stdio: ['pipe', 'pipe', 'inherit'] });
   scope.after(() => emulator.stdin.end());
   await once(emulator.stdout, 'data');
@@ -43,17 +44,4 @@ export async function startNetwork(scope: Scope, links: AccessLink[]): Promise<s
   writeFileSync('/proc/sys/net/ipv4/tcp_no_metrics_save', '1');
   emulator.stdin.write('\n');
   return prefixes;
-}
-
-/** Answers STUN binding requests with XOR-MAPPED-ADDRESS (RFC 8489), and returns the server's URL. */
-export function startStunServer(scope: Scope): string {
-  const socket = createSocket('udp4').bind(3478, SERVER_ADDRESS);
-  scope.after(() => socket.close());
-  socket.on('message', (request, { address, port }) => {
-    if (request.length < 20 || request.readUInt16BE(0) !== 1) return;
-    const mapped = [port >> 8, port & 255].map((byte, index) => byte ^ request.readUInt8(4 + index));
-    const octets = address.split('.').map((octet, index) => Number(octet) ^ request.readUInt8(4 + index));
-    socket.send(Buffer.from([1, 1, 0, 12, ...request.subarray(4, 20), 0, 0x20, 0, 8, 0, 1, ...mapped, ...octets]), port, address);
-  });
-  return `stun:${SERVER_ADDRESS}:3478`;
 }

@@ -1,4 +1,4 @@
-// A deployment on the emulated network: a site and a provider with TLS and HTTP/2, a tracker, STUN, and native peers.
+// A deployment on the emulated network: a site and a provider with TLS and HTTP/2, a tracker with STUN and TURN, and native peers.
 import { execFileSync } from 'node:child_process';
 import { createHash, X509Certificate } from 'node:crypto';
 import { copyFileSync, readFileSync, writeFileSync } from 'node:fs';
@@ -13,7 +13,7 @@ import { CONTENT_TYPES } from '../../e2e/harness/http.ts';
 import { startProcess, type ManagedProcess } from '../../e2e/harness/process.ts';
 import { createTemporaryDirectory, type Scope } from '../../e2e/harness/scope.ts';
 import type { MeshOptions } from '../src/index.ts';
-import { SERVER_ADDRESS, startNetwork, startStunServer } from './emulated-network.ts';
+import { SERVER_ADDRESS, startNetwork } from './emulated-network.ts';
 import { buildRouterProgram, startPriceProvider, type PriceSource } from './native-mesh.ts';
 
 const ROUTER_COUNT = 12;
@@ -25,10 +25,15 @@ const FEED_COUNT = 40;
 /** Each feed has about 9 native watchers. */
 const PEER_FEED_COUNT = 12;
 const PROVIDER_URL = `https://${SERVER_ADDRESS}:8443`;
+const UDP_FIREWALL = 'add table ip firewall; add chain ip firewall outbound { type filter hook postrouting priority filter; }; add rule ip firewall outbound oifname eth0 meta l4proto udp drop';
 
 export interface Testbed {
   options: MeshOptions;
   sources: PriceSource[];
+  /** Returns the tracker's STUN and TURN servers, with a credential. */
+  iceServersUrl: string;
+  /** Makes a host for browsers drop its UDP packets. */
+  blockUdp(hostIndex: number): void;
   /** Serves `content` with brotli, and returns its URL. Only HTML is not cached. */
   publishFile(path: string, content: string | Uint8Array): string;
   /** Starts Chromium on one of the hosts for browsers, which have 10 Mbit/s down and 1 Mbit/s up. */
@@ -82,8 +87,8 @@ export async function startTestbed(scope: Scope, browserHostCount: number): Prom
 
   const provider = await startPriceProvider(scope, FEED_COUNT, PROVIDER_URL);
   serveProvider(scope, tls, provider.url);
-  const tracker = startProcess(scope, CLI_PATH, ['tracker', '--listen', `${SERVER_ADDRESS}:9443`, '--tls-cert', certificatePath, '--tls-key', keyPath]);
-  const options = { namespace: 'visitor-cost', trackers: [(await tracker.waitForOutput(/^wss:\S+/))[0]], iceServers: [{ urls: startStunServer(scope) }] };
+  const tracker = startProcess(scope, CLI_PATH, ['tracker', '--listen', `${SERVER_ADDRESS}:9443`, '--tls-cert', certificatePath, '--tls-key', keyPath, '--stun-listen', ':3478', '--turn-address', SERVER_ADDRESS]);
+  const options = { namespace: 'visitor-cost', trackers: [(await tracker.waitForOutput(/^wss:\S+/))[0]], iceServers: [{ urls: `stun:${SERVER_ADDRESS}:3478` }] };
   const publishFile = serveSite(scope, tls);
 
   const startPeer = (index: number): ManagedProcess => {
@@ -113,6 +118,8 @@ export async function startTestbed(scope: Scope, browserHostCount: number): Prom
   return {
     options,
     sources: provider.sources,
+    iceServersUrl: `https://${SERVER_ADDRESS}:9443/ice-servers`,
+    blockUdp: (hostIndex) => void execFileSync('env', [...(hostPrefixes[peerCount + hostIndex] ?? []), 'nft', UDP_FIREWALL]),
     publishFile,
     launchBrowser: (hostIndex, profileDirectory) => launchChromium(scope, { profileDirectory, extraArguments, commandPrefix: hostPrefixes[peerCount + hostIndex], isNetworkInspected: false }),
   };

@@ -1,5 +1,5 @@
 // Measures what a visitor waits for and pays, in Chromium with 20 feeds, beside a page that polls them. Every host is 80 ms (one way) from every other.
-// Usage: npm run bench -- [--runs 5] [--minutes 30] [--dist DIRECTORY]...   It needs Linux, root, `make build` and `npm ci` in e2e/.
+// Usage: npm run bench -- [--runs 5] [--minutes 30] [--dist DIRECTORY]...   It needs Linux, root, nftables, `make build` and `npm ci` in e2e/.
 // --runs 0 omits the waiting times, and --minutes 0 the steady state. Several builds are compared in one run if they have the protocol of bin/fetchmesh.
 import { basename, join, resolve } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -27,7 +27,10 @@ const { values: flags } = parseArgs({
   },
 });
 const releases: (() => unknown)[] = [];
-const testbed = await startTestbed({ after: (release) => releases.push(release) }, 3 * flags.dist.length + 2);
+// The hosts before this one serve the series of the steady state.
+const firewallHostIndex = 3 * flags.dist.length + 2;
+const testbed = await startTestbed({ after: (release) => releases.push(release) }, firewallHostIndex + 1);
+testbed.blockUdp(firewallHostIndex);
 const builds = flags.dist.map((directory) => ({ name: basename(directory), directory: resolve(directory) }));
 const applications = [{ name: 'polling', directory: undefined }, ...builds].map((build) => ({ ...build, url: publishApplication(testbed, build.name, build.directory) }));
 
@@ -85,6 +88,10 @@ async function measureWaitingTimes({ name, url, directory }: (typeof application
 
   browser = await testbed.launchBrowser(0);
   addMarks('first visit with one failed dial', (await openPage(browser, `${url}?failed-dial`)).marks);
+  await browser.close();
+
+  browser = await testbed.launchBrowser(firewallHostIndex);
+  addMarks('first visit with UDP blocked', (await openPage(browser, `${url}?turn`)).marks);
   await browser.close();
 
   browser = await testbed.launchBrowser(0, profileDirectory);

@@ -60,6 +60,7 @@ const MESH_APPLICATION = `
       return isLost ? Promise.resolve() : super.setRemoteDescription(description);
     }
   };
+  if (location.search === '?turn') options.iceServers = async () => (await fetch(iceServersUrl)).json();
   visit.mesh = createMesh({ ...options, onEvent: ({ type }) => type === 'joined' && recordMark('joined') });
   for (const declared of sources) {
     const feed = httpSource({ ...declared.source, decode: (content) => content }).withParameters(declared.parameters);
@@ -68,7 +69,7 @@ const MESH_APPLICATION = `
 
 /** Publishes an application as one minified bundle, and returns its page's URL. It polls unless `distDirectory` is set. `empty.html` is beside it. */
 export function publishApplication(testbed: Testbed, name: string, distDirectory?: string, options: Partial<MeshOptions> = {}): string {
-  const declarations = `const sources = ${JSON.stringify(testbed.sources.slice(0, TAB_FEED_COUNT))}, options = ${JSON.stringify({ ...testbed.options, ...options })};`;
+  const declarations = `const sources = ${JSON.stringify(testbed.sources.slice(0, TAB_FEED_COUNT))}, options = ${JSON.stringify({ ...testbed.options, ...options })}, iceServersUrl = '${testbed.iceServersUrl}';`;
   const contents = declarations + OBSERVER + (distDirectory ? `import { createMesh, httpSource } from './index.js';${MESH_APPLICATION}` : POLLING_APPLICATION);
   const { outputFiles } = buildSync({ stdin: { contents, resolveDir: distDirectory }, bundle: true, minify: true, format: 'esm', write: false });
   testbed.publishFile(`/${name}/app.js`, outputFiles[0]?.contents ?? '');

@@ -130,6 +130,8 @@ export function createTestMesh(): TestMesh {
       isRouter: false,
       linkCount: isClosed ? 0 : 1,
       peerCountEstimate: 1,
+      tabCountEstimate: 1,
+      requestsPerMinuteEstimate: 0,
       watchedFeedCount: [...feeds.values()].filter(({ listeners }) => listeners.size > 0).length,
       relayedFeedCount: 0,
       heldVersionCount: 0,

@@ -146,6 +146,10 @@ export interface MeshStats {
   linkCount: number;
   /** The estimated number of routers. */
   peerCountEstimate: number;
+  /** The peers in the whole deployment, or in this side of a split; 0 while that is unknown. Tabs that share a peer count once. */
+  tabCountEstimate: number;
+  /** Their paid requests for public feeds in `mesh` and `shadow` mode, without polls; 0 while that is unknown. */
+  requestsPerMinuteEstimate: number;
   watchedFeedCount: number;
   relayedFeedCount: number;
   heldVersionCount: number;

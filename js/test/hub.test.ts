@@ -61,10 +61,10 @@ function openChannel(name: string): BroadcastChannel {
 
 async function startLeader(): Promise<FakeTab & { driver: Driver }> {
   const tab = new FakeTab();
-  const hub = new Hub((messages) => tab.receive(messages));
   const driver = new Driver({ namespace: 'test', trackers: ['ws://tracker.test'], device: 1, isMobile: false, isReceiveOnly: false, hasDirectFallback: false, curveUrl: '', signers: '{}' }, (batch) => hub.routeMessages(batch));
+  const hub: Hub = new Hub(driver, (messages) => tab.receive(messages));
   await driver.start(module);
-  hub.start(driver, groupName);
+  hub.openGroup(groupName);
   tab.post = (message) => queueMicrotask(() => hub.handleLeaderMessage(message));
   leaders.push(tab);
   return Object.assign(tab, { driver });

@@ -35,6 +35,8 @@ const EMPTY_STATS: CoreStats = {
   isRouter: false,
   linkCount: 0,
   peerCountEstimate: 0,
+  tabCountEstimate: 0,
+  requestsPerMinuteEstimate: 0,
   watchedFeedCount: 0,
   relayedFeedCount: 0,
   heldVersionCount: 0,

@@ -92,6 +92,8 @@ export interface WasmImports {
     heldVersionCount: number,
     sentBytes: number,
     receivedBytes: number,
+    tabCountEstimate: number,
+    requestsPerMinuteEstimate: number,
   ): void;
   reportEvent(...kindHandleFeedVersionHash: [...Slice, number, bigint, bigint, ...Slice]): void;
   reportError(...message: Slice): void;

@@ -3,12 +3,11 @@ import type { CoreEventKind, CoreStatus, EngineOptions, ItemCheck, PageMessage, 
 import { toError } from '../errors.ts';
 import type { WasmImports } from './abi.ts';
 import { CurveLoader } from './curve-loader.ts';
+import { EarlyJoin } from './early-join.ts';
 import { HeldStore } from './held-store.ts';
-import { Links } from './links.ts';
 import { Outbox } from './outbox.ts';
 import { Requests } from './requests.ts';
 import { SiblingWatch } from './sibling-watch.ts';
-import { TrackerSockets } from './tracker-sockets.ts';
 import { WasmPeer } from './wasm-peer.ts';
 
 /** The statistics are also the Worker's heartbeat. */
@@ -33,9 +32,8 @@ export class Driver {
   private readonly deferredMessages = new Map<number, PageMessage>();
   private readonly curve: CurveLoader;
   private readonly peer: WasmPeer;
-  private readonly links: Links;
+  private readonly earlyJoin: EarlyJoin;
   private readonly requests: Requests;
-  private readonly trackers: TrackerSockets;
   private readonly heldStore: HeldStore;
   private readonly options: EngineOptions;
   private readonly outbox: Outbox;
@@ -52,10 +50,14 @@ export class Driver {
       onCrash: (error) => outbox.post({ type: 'crashed', message: toError(error).message }),
     });
     this.curve = new CurveLoader(options.curveUrl, (error) => (error ? outbox.post({ type: 'error', message: error.message }) : this.repeatDeferredMessages()));
-    this.links = new Links(this.peer, (command) => outbox.post(command));
+    this.earlyJoin = new EarlyJoin(options, this.peer, (command) => outbox.post(command));
     this.requests = new Requests(outbox, (report) => this.handleMessage(report));
     this.heldStore = new HeldStore(options.namespace, (message) => outbox.post({ type: 'error', message }));
-    this.trackers = new TrackerSockets(options.trackers, this.peer);
+  }
+
+  /** May precede `start`, while the module loads. */
+  startEarlyJoin(): void {
+    this.earlyJoin.start();
   }
 
   async start(module: WebAssembly.Module): Promise<void> {
@@ -63,10 +65,10 @@ export class Driver {
     // The page's device id is in localStorage, which an application may clear while the held versions stay.
     const reading = isReceiveOnly ? this.options.device : this.heldStore.readDevice(this.options.device);
     const [device] = await Promise.all([reading, this.peer.instantiate(module, this.createImports())]);
-    const seed = crypto.getRandomValues(new Uint8Array(32));
-    this.peer.call('start', [Date.now(), device, trackers.length, isMobile, isReceiveOnly, hasDirectFallback], namespace, seed);
+    this.peer.call('start', [Date.now(), device, trackers.length, isMobile, isReceiveOnly, hasDirectFallback], namespace, this.earlyJoin.seed);
     this.peer.call('setSigners', [], this.options.signers);
     this.peer.call('readStats', []);
+    this.earlyJoin.replayEvents();
     this.statsTimer = setInterval(() => {
       this.peer.call('readStats', []);
       this.repeatDeferredMessages(); // This retries a load that failed.
@@ -80,7 +82,7 @@ export class Driver {
 
   handleMessage(message: PageMessage): void {
     const { peer } = this;
-    if ('link' in message) return this.links.handleReport(message);
+    if ('link' in message) return this.earlyJoin.links.handleReport(message);
     this.currentMessage = message;
     switch (message.type) {
       case 'subscribe':
@@ -156,17 +158,18 @@ export class Driver {
   }
 
   private createImports(): WasmImports {
-    const { peer, links, requests, trackers, heldStore, outbox } = this;
+    const { peer, earlyJoin, requests, heldStore, outbox } = this;
+    const { links } = earlyJoin;
     const itemChecks: ItemCheck[] = [];
     return {
       send: (link, address, size) => links.send(link, peer.viewBytes(address, size)),
-      openLink: (link, allowsTurn, ...offer) => links.open(link, peer.readText(...offer) || undefined, allowsTurn !== 0),
-      acceptAnswer: (link, ...answer) => outbox.post({ type: 'accept_answer', link, answer: peer.readText(...answer) }),
+      openLink: (link, allowsTurn, ...offer) => earlyJoin.openLink(link, peer.readText(...offer) || undefined, allowsTurn !== 0),
+      acceptAnswer: (link, ...answer) => earlyJoin.acceptAnswer(link, peer.readText(...answer)),
       closeLink: (link) => links.close(link),
 
-      dialTracker: (connection, index) => trackers.dial(connection, index),
-      disconnectTrackers: () => trackers.disconnect(),
-      sendToTracker: (index, ...message) => trackers.send(index, peer.readText(...message)),
+      dialTracker: (connection, index) => earlyJoin.dialTracker(connection, index),
+      disconnectTrackers: () => earlyJoin.disconnectTrackers(),
+      sendToTracker: (index, ...message) => earlyJoin.sendToTracker(index, peer.readText(...message)),
 
       deliverRecord: (handle, epoch, version, revision, publishedAt, asOf, origin, contentAddress, contentSize, ...record) => {
         const entry = {
@@ -219,9 +222,9 @@ export class Driver {
         const inspection = { parent: parent ? formatId(parent) : null, isFetcher: isFetcher !== 0, nextRequestAt, versionRequestCount, ledgerReason: peer.readText(...reason) || null };
         outbox.postTelemetry({ type: 'inspection', handle, inspection });
       },
-      reportStats: (peerId, isJoined, isRouter, linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount, ...counters) => {
-        const [sentBytes, receivedBytes] = counters;
-        const gauges = { linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount };
+      reportStats: (peerId, isJoined, isRouter, linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount, ...figures) => {
+        const [sentBytes, receivedBytes, tabCountEstimate, requestsPerMinuteEstimate] = figures;
+        const gauges = { linkCount, peerCountEstimate, tabCountEstimate, requestsPerMinuteEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount };
         const identity = { peerId: formatId(peerId), isJoined: isJoined !== 0, isRouter: isRouter !== 0 };
         this.linkCount = linkCount;
         const stats = { ...identity, ...gauges, sentBytes, receivedBytes };

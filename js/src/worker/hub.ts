@@ -52,19 +52,18 @@ export class Hub {
   private readonly greeting = new Map<string, WorkerMessage>();
   private nextHandle = 1;
   private nextTabId = 1;
-  private driver: HubDriver | undefined;
+  private readonly driver: HubDriver;
   private groupChannel: BroadcastChannel | undefined;
   private heartbeatTimer: ReturnType<typeof setInterval> | undefined;
   private readonly postToLeader: (messages: WorkerMessage[]) => void;
 
-  constructor(postToLeader: (messages: WorkerMessage[]) => void) {
+  constructor(driver: HubDriver, postToLeader: (messages: WorkerMessage[]) => void) {
+    this.driver = driver;
     this.postToLeader = postToLeader;
   }
 
-  /** Starts to serve the leader and, with `groupName`, the followers. */
-  start(driver: HubDriver, groupName: string | undefined): void {
-    this.driver = driver;
-    if (groupName === undefined) return;
+  /** Starts to serve followers. The driver must have started. */
+  openGroup(groupName: string): void {
     this.groupChannel = new BroadcastChannel(groupName);
     this.groupChannel.onmessage = ({ data }: MessageEvent<GroupMessage>) => {
       if (data.type === 'join') this.addFollower(data.channelName);
@@ -143,16 +142,16 @@ export class Hub {
       this.applySettings();
     } else if ('handle' in message) {
       const handle = tab.handles.get(message.handle) ?? this.addCall(tab, message.handle, message.type === 'get');
-      driver?.handleMessage(message.type === 'subscribe' ? { ...message, handle, tab: tab.id } : { ...message, handle });
+      driver.handleMessage(message.type === 'subscribe' ? { ...message, handle, tab: tab.id } : { ...message, handle });
       if (message.type === 'unsubscribe') this.removeCall(tab, message.handle);
     } else if (message.type === 'visibility') {
       tab.isHidden = message.isHidden;
       if (tab.queue.length > 0) this.flushQueue(tab);
-      if (!tab.channel) driver?.handleMessage(message);
+      if (!tab.channel) driver.handleMessage(message);
     } else if (tab.channel && message.type === 'close') {
       this.removeFollower(tab);
     } else {
-      driver?.handleMessage(message);
+      driver.handleMessage(message);
     }
   }
 
@@ -175,7 +174,7 @@ export class Hub {
       for (const [type, setting] of settings) if (setting.changedAt > (latest.get(type)?.changedAt ?? -Infinity)) latest.set(type, setting);
     }
     for (const [type, setting] of latest) {
-      if (this.appliedSettings.get(type) !== setting) this.driver?.handleMessage(setting);
+      if (this.appliedSettings.get(type) !== setting) this.driver.handleMessage(setting);
       this.appliedSettings.set(type, setting);
     }
   }
@@ -203,7 +202,7 @@ export class Hub {
     for (const [request, requester] of this.requesters) {
       if (requester !== tab) continue;
       this.requesters.delete(request);
-      this.driver?.handleMessage({ type: 'request_failed', request, message: 'the tab that sent the request has stopped' });
+      this.driver.handleMessage({ type: 'request_failed', request, message: 'the tab that sent the request has stopped' });
     }
     this.applySettings();
   }

@@ -1,6 +1,6 @@
 import { sendPacket, watchChannel } from '../engine/data-channel.ts';
 import type { Bytes, LinkCommand, LinkReport } from '../engine/messages.ts';
-import type { WasmPeer } from './wasm-peer.ts';
+import type { PeerEvents } from './wasm-peer.ts';
 
 /** The time that a closing channel gets to transmit what is queued, before its connection closes. */
 const FLUSH_DELAY_MS = 300;
@@ -15,10 +15,10 @@ interface Link {
 /** The Worker's side of the connections. The page's side is ConnectionPool. */
 export class Links {
   private readonly links = new Map<number, Link>();
-  private readonly peer: WasmPeer;
+  private readonly peer: PeerEvents;
   private readonly post: (command: LinkCommand) => void;
 
-  constructor(peer: WasmPeer, post: (command: LinkCommand) => void) {
+  constructor(peer: PeerEvents, post: (command: LinkCommand) => void) {
     this.peer = peer;
     this.post = post;
   }
@@ -42,6 +42,13 @@ export class Links {
     if (state.channel) state.channel.close();
     else this.post({ type: 'close_channel', link });
     setTimeout(() => this.post({ type: 'close_link', link }), state.isOpen ? FLUSH_DELAY_MS : 0);
+  }
+
+  /** Closes a link at once, so that its id can be used again. */
+  discard(link: number): void {
+    this.links.get(link)?.abortController.abort();
+    this.links.delete(link);
+    this.post({ type: 'close_link', link });
   }
 
   handleReport(report: LinkReport): void {

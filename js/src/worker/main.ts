@@ -10,14 +10,17 @@ function postMessages(messages: WorkerMessage[]): void {
   self.postMessage(messages);
 }
 
-// The page sends nothing after `start` until it has received the first statistics.
-const hub = new Hub(postMessages);
+// After `start` the page sends only the reports on links, until it has received the first statistics.
+let hub: Hub | undefined;
 self.onmessage = async ({ data: message }: MessageEvent<PageMessage>) => {
-  if (message.type !== 'start') return hub.handleLeaderMessage(message);
+  if (message.type !== 'start') return hub?.handleLeaderMessage(message);
   try {
-    const driver = new Driver(message.options, (messages) => hub.routeMessages(messages));
-    await driver.start(await compileModule(message.wasmUrl));
-    hub.start(driver, message.groupName);
+    const compiling = compileModule(message.wasmUrl);
+    const driver = new Driver(message.options, (messages) => hub?.routeMessages(messages));
+    hub = new Hub(driver, postMessages);
+    driver.startEarlyJoin();
+    await driver.start(await compiling);
+    if (message.groupName !== undefined) hub.openGroup(message.groupName);
     scheduleGarbageCollection();
   } catch (error) {
     postMessages([{ type: 'crashed', message: `cannot load ${message.wasmUrl}: ${toError(error).message}` }]);

@@ -1,4 +1,4 @@
-import type { WasmPeer } from './wasm-peer.ts';
+import type { PeerEvents } from './wasm-peer.ts';
 
 const DIAL_TIMEOUT_MS = 10_000;
 
@@ -7,9 +7,9 @@ export class TrackerSockets {
   private sockets: WebSocket[] = [];
   private readonly dialTimers: ReturnType<typeof setTimeout>[] = [];
   private readonly urls: readonly string[];
-  private readonly peer: WasmPeer;
+  private readonly peer: PeerEvents;
 
-  constructor(urls: readonly string[], peer: WasmPeer) {
+  constructor(urls: readonly string[], peer: PeerEvents) {
     this.urls = urls;
     this.peer = peer;
   }

@@ -18,6 +18,9 @@ export interface WasmPeerHandlers {
   onCrash(error: unknown): void;
 }
 
+/** What the links and the trackers report to. */
+export type PeerEvents = Pick<WasmPeer, 'call' | 'receivePacket'>;
+
 /** The WebAssembly module, with its clock and its timer. */
 export class WasmPeer {
   private exports!: WasmExports & { [Name in keyof WasmCalls]: (nowMs: number, ...parameters: WasmCalls[Name]) => void };
