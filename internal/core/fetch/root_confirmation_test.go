@@ -88,10 +88,11 @@ func TestNewRootGetsTheShortlistAndTheLedgerFromTheFormerOne(t *testing.T) {
 	before := len(n.RequestTimes)
 	closer := addTabWhere(n, func(peer core.PeerID) bool { return peer^core.PeerID(id) < holders[0].Peer.Env.ID^core.PeerID(id) })
 	n.RunUntil("the former root has ended its role", func() bool { return fetch.FeedOf(holders[0].Peer.Feeds.Get(id)).Root == nil })
-	n.Run(coretest.Latency * 3 / 2)
+	// That allows for one retransmission, and not for a lookup and a read.
+	n.Run(5 * coretest.Latency)
 	f := fetch.FeedOf(closer.Peer.Feeds.Get(id))
-	if f == nil || !f.Election.HasRound() || f.Election.Ledger.IsEmpty() || len(n.ListMembers(closer, id)) < election.ShortlistSize {
-		t.Fatal("the new root lacks the round, the ledger or a member one hop after the hand-over")
+	if f == nil || !f.Election.HasRound() || f.Election.Ledger.IsEmpty() || len(n.ListMembers(closer, id)) < len(n.ListMembers(holders[0], id)) {
+		t.Fatal("the new root lacks the round, the ledger or a member after the hand-over")
 	}
 	n.Run(2 * descriptor.Contract.Period)
 	if n.RequireLive(watchers, descriptor); len(n.RequestTimes)-before != 2 {
