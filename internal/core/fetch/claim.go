@@ -164,7 +164,7 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 		}
 		return
 	case claimHandOver:
-		if isFirstHolder {
+		if m.Mode == network.RouteToKey && header.IsForHolder {
 			p.acceptHandOver(f, m, r)
 		}
 		return

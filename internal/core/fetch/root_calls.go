@@ -68,7 +68,12 @@ func (p *Protocol) sendHandOver(f *Feed) {
 
 // acceptHandOver takes in a former root's state like a holder's reply. Only a root that is new, or has no round, accepts one unasked.
 func (p *Protocol) acceptHandOver(f *Feed, m *network.Routed, r *wire.Reader) {
-	if e := f.Election; !e.HasRound() || p.Now-f.Root.StartedAt < 3*maxTransitSteps*p.getStep() {
+	if f.Root == nil {
+		// The former root's subscription follows this message.
+		p.replication.OpenHolding(f.AsReplication())
+		p.delivery.ReconcileFeed(f.AsDelivery())
+	}
+	if e := f.Election; f.Root != nil && (!e.HasRound() || p.Now-f.Root.StartedAt < 3*maxTransitSteps*p.getStep()) {
 		e.askedAt = p.Now
 		p.HandleRound(m, r)
 	}

@@ -106,6 +106,12 @@ func (p *Protocol) runRootProbes(f *Feed) wire.Time {
 		} else if s.attemptCount = min(s.attemptCount+1, 100); buckets&^s.emptyOnce != 0 {
 			p.sendRootProbe(buckets)
 		}
+		if s.attemptCount > rootProbeCount && !p.network.IsUnderLoad() {
+			// The routes from all distant neighbors can end at one router whose only link toward the key is to this peer.
+			for _, r := range p.network.Table.ListClosest(uint64(p.ID)^buckets, rootProbeCount) {
+				p.network.SendFind(r.Link, uint64(p.ID)^buckets, network.PrefixExact, wire.FeedID(uint64(p.ID)^buckets))
+			}
+		}
 		return p.runRootProbes(f)
 	}
 	return s.probeAt
