@@ -10,7 +10,15 @@ const (
 	maxStepRoundTrips = 10
 	// A message crosses a few links, and one of them may have to send it again.
 	stepRoundTrips = 2.5
+	// Between linked members, the root's copy replaces a lost message within directStepRoundTrips.
+	minDirectStep        = 200 * time.Millisecond
+	directStepRoundTrips = 1.25
 )
+
+// ComputeDirectStep returns the step of a member that has links to those ahead, given the typical round trip of its links.
+func ComputeDirectStep(linkRoundTrip time.Duration) time.Duration {
+	return max(minDirectStep, time.Duration(directStepRoundTrips*float64(linkRoundTrip)))
+}
 
 // StepEstimator derives the time between attempts from the delays that this peer
 // has measured, so that no other peer can shorten it. The zero value is ready.

@@ -106,7 +106,7 @@ func (p *Protocol) openEnvelope(m *network.Routed, r *wire.Reader) (*Feed, Envel
 		p.delivery.ReconcileFeed(f.AsDelivery())
 	}
 	if m.Origin.Peer != p.ID {
-		p.recordRelayFailure(f, &header)
+		p.recordRelayFailure(f, m.Origin.Peer, &header)
 	}
 	if header.IsRelayed {
 		p.setHolderView(f, header.HolderView)

@@ -237,12 +237,7 @@ func (p *Protocol) linkToGroup(group *Feed) {
 	if !group.IsGroup() || !group.IsConfirmedMember() || group.Membership.isFetchingLocally {
 		return
 	}
-	for _, m := range group.Election.Shortlist.ListMembers() {
-		// Only one of the two dials.
-		if m.Peer < p.ID || p.network.Links.GetByPeer(m.Peer) != nil {
-			p.pinLink(group, m.Address, true)
-		}
-	}
+	p.linkToMembers(group)
 	items := slices.Clone(group.GetTable().ListItems())
 	slices.SortStableFunc(items, func(a, b *batch.Item) int { return int(b.Tree.Popularity) - int(a.Tree.Popularity) })
 	for _, item := range items {

@@ -6,6 +6,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -14,6 +15,8 @@ import (
 const (
 	maxPinnedLinks = 36
 	pinInterval    = 30 * time.Second
+	// minFastFailoverRequests must be left of a version's limit for the short step.
+	minFastFailoverRequests = 3
 )
 
 // prepareToFetch opens the provider connection and, within the link budget, direct links to the holders.
@@ -28,7 +31,48 @@ func (p *Protocol) prepareToFetch(f *Feed) {
 		p.pinLink(f, wire.Address{Peer: holder, Gateway: holder}, false)
 	}
 	p.linkToFirstHopRelays(f)
-	p.linkToGroup(f)
+	if p.linkToGroup(f); f.needsFastFailover() {
+		p.linkToMembers(f)
+	}
+}
+
+// needsFastFailover reports whether f has so many watchers that a shorter wait for a crashed fetcher is worth links between its members.
+func (f *Feed) needsFastFailover() bool {
+	return f.isDueAtKnownTimes() && f.CountWatchers() >= delivery.PopularWeight
+}
+
+// linkToMembers keeps a member's links to the others.
+func (p *Protocol) linkToMembers(f *Feed) {
+	for _, m := range f.Election.Shortlist.ListMembers() {
+		// Only one of the two dials.
+		if m.Peer < p.ID || p.network.Links.GetByPeer(m.Peer) != nil {
+			p.pinLink(f, m.Address, true)
+		}
+	}
+}
+
+// isLinkedDirectly reports whether this peer has a link to peer without a relay. It may have fallen silent.
+func (p *Protocol) isLinkedDirectly(peer wire.PeerID) bool {
+	l := p.network.Links.GetByPeer(peer)
+	return l != nil && l.State == network.LinkReady && l.Via == nil
+}
+
+// getAttemptStep returns the time between the attempts of f's members. It is shorter for one that gets the messages of all
+// those ahead twice: over a direct link, and from the root. A version's last requests are too scarce to risk a duplicate.
+func (p *Protocol) getAttemptStep(f *Feed) time.Duration {
+	step := p.getStep()
+	if f.Membership == nil || !f.needsFastFailover() || !f.Election.Plan.IsFirstAttempt() || p.countRemainingRequests(f) < minFastFailoverRequests {
+		return step
+	}
+	for _, m := range f.Election.Shortlist.ListMembers() {
+		if m.Peer == p.ID {
+			return min(step, election.ComputeDirectStep(p.network.Transport.GetTypicalRoundTrip()))
+		}
+		if !p.isLinkedDirectly(m.Peer) {
+			break
+		}
+	}
+	return step
 }
 
 // pinLink opens or keeps a link until after f's next request.

@@ -20,10 +20,16 @@ func (f *Feed) countFetchers() int {
 	return 1
 }
 
+// isDueAtKnownTimes reports whether f's first request is expected to find each version.
+func (f *Feed) isDueAtKnownTimes() bool {
+	timing := f.Descriptor.Contract.Timing
+	return (timing == record.TimingDeclared || timing == record.TimingHint) && !f.IsGroup()
+}
+
 // needsReadinessCheck reports whether f's watchers are worth one more message per round, and its round leaves time for it.
 func (p *Protocol) needsReadinessCheck(f *Feed) bool {
-	e, timing := f.Election, f.Descriptor.Contract.Timing
-	return (timing == record.TimingDeclared || timing == record.TimingHint) && !f.IsGroup() && f.CountWatchers() >= delivery.PopularWeight &&
+	e := f.Election
+	return f.isDueAtKnownTimes() && f.CountWatchers() >= delivery.PopularWeight &&
 		e.HasRound() && e.Failure == driver.StatusLive && e.GetDueTime()-e.AnsweredAt > election.ReadinessLead+p.getStep() && p.Now < e.GetDueTime()
 }
 
@@ -35,7 +41,11 @@ func (p *Protocol) runReadinessCheck(f *Feed) wire.Time {
 		return wire.Never
 	}
 	availableCount := e.Shortlist.CountAvailable(p.Now)
-	nextAt := e.Shortlist.SkipUnready(p.ID, f.countFetchers(), step, p.Now)
+	nextAt := wire.Never
+	// After a failure of the root's copies this peer may be the one that hears nothing. A step lets the tree show that.
+	if p.Now >= e.relay.directUntil {
+		nextAt = e.Shortlist.SkipUnready(p.ID, f.countFetchers(), step, p.Now)
+	}
 	if own := f.Membership; own != nil && e.Shortlist.CountAvailable(p.Now) != availableCount {
 		own.actAt = p.Now
 	}

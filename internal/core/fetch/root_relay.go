@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
@@ -40,8 +41,11 @@ func (p *Protocol) mayRelyOnRoot(f *Feed) bool {
 	return !f.IsGroup() && e.Failure == driver.StatusLive && !f.Membership.isFetchingLocally && p.Now >= e.relay.directUntil && len(e.holders) > 1 && next != nil && !next.IsAvoided(p.Now)
 }
 
-// GetAnnouncementLink returns the link over which this member expects the others' messages, or nil.
+// GetAnnouncementLink returns the one link over which this member expects the others' messages, or nil.
 func (p *Protocol) GetAnnouncementLink(f *Feed) *network.Link {
+	if p.getAttemptStep(f) < p.getStep() {
+		return nil
+	}
 	if e := f.Election; len(e.holders) > 0 && p.Now >= e.relay.directUntil && !f.IsGroup() {
 		if l := p.network.Links.GetByPeer(e.holders[0]); l != nil && l.State == network.LinkReady {
 			return l
@@ -64,9 +68,6 @@ func (p *Protocol) broadcastTurn(f *Feed, body []byte, isTakeover bool) {
 		return
 	}
 	p.sendThroughRoot(f, wire.MsgClaim, body, nil)
-	if _, members := p.listRecipients(f); len(members) > 0 {
-		p.network.SendToPeer(members[0], wire.MsgClaim, f.ID, p.BuildEnvelope(f, Envelope{}, body), nil)
-	}
 }
 
 // broadcastResult sends a result the way of its request's announcement. The root copies a result only once it has the content,
@@ -79,6 +80,7 @@ func (p *Protocol) broadcastResult(f *Feed, sent *Result, body, announcement []b
 	}
 }
 
+// sendThroughRoot also sends a copy to each member that may take a short step and, of a claim, to the next member.
 func (p *Protocol) sendThroughRoot(f *Feed, kind wire.MessageType, body, announcement []byte) {
 	f.Election.relay.relayedAt = p.Now
 	p.recordBroadcast(f)
@@ -86,15 +88,26 @@ func (p *Protocol) sendThroughRoot(f *Feed, kind wire.MessageType, body, announc
 	// One lost packet would keep an open request out of most ledgers if its fetcher crashed.
 	m.Record, m.IsSentTwice = announcement, f.Membership.Request != nil && kind == wire.MsgClaim
 	p.network.ForwardRouted(m)
+	for index, member := range slices.DeleteFunc(slices.Clone(f.Election.Shortlist.ListMembers()), func(other election.Member) bool { return other.Peer == p.ID }) {
+		if (index == 0 && kind == wire.MsgClaim) || (f.needsFastFailover() && p.isLinkedDirectly(member.Peer)) {
+			p.network.SendToPeer(member.Address, kind, f.ID, p.BuildEnvelope(f, Envelope{}, body), announcement)
+		}
+	}
 }
 
 // recordRelayFailure takes in what another member's message shows of the root's copies.
-func (p *Protocol) recordRelayFailure(f *Feed, header *Envelope) {
-	relay := &f.Election.relay
-	if header.isTakeover && relay.relayedAt != 0 && p.Now-relay.relayedAt < takeoverSteps*p.getStep() {
+func (p *Protocol) recordRelayFailure(f *Feed, sender wire.PeerID, header *Envelope) {
+	e := f.Election
+	if header.hasRelayFailed {
+		e.relay.directUntil = p.Now + directRouteInterval
+	}
+	if !header.isTakeover || !f.IsConfirmedMember() || e.relay.relayedAt == 0 || p.Now-e.relay.relayedAt >= takeoverSteps*p.getStep() {
+		return
+	}
+	// A later takeover is from the first member of the next round.
+	isOwnTurn := f.Membership.Request != nil || e.readyUntil >= e.GetDueTime() || p.Now < e.GetDueTime()-election.ReadinessLead
+	if isOwnTurn && !(f.needsFastFailover() && p.isLinkedDirectly(sender)) {
 		p.reportRelayFailure(f)
-	} else if header.hasRelayFailed {
-		relay.directUntil = p.Now + directRouteInterval
 	}
 }
 
@@ -108,7 +121,7 @@ func (p *Protocol) reportRelayFailure(f *Feed) {
 
 // checkRelayedResult reports a result that the root has not copied to this member, although the tree has delivered its version.
 func (p *Protocol) checkRelayedResult(f *Feed) {
-	if f.Record.Compare(f.Election.Record) > 0 && p.Now >= f.AcceptedAt+p.getStep()/2 && f.Election.Shortlist.IsRanked(p.ID) {
+	if f.Record.Compare(f.Election.Record) > 0 && p.Now >= f.AcceptedAt+p.getStep()/2 && f.AcceptedAt > f.Membership.confirmedAt+2*p.getStep() && f.Election.Pending == nil {
 		p.reportRelayFailure(f)
 	}
 }
