@@ -53,6 +53,7 @@ type membership struct {
 	intentAt wire.Time
 	// missingShare is the most that its share lacked while its version was polled or refused, since it last registered.
 	missingShare float64
+	anchor       anchor
 	Request      *request
 	// requestedAt is when it last sent a request, and wasSecond means that it did as the second fetcher.
 	requestedAt wire.Time
@@ -96,6 +97,7 @@ func (p *Protocol) runMember(f *Feed) {
 		}
 		own.actAt = min(own.actAt, own.renewAt, p.runAttempt(f))
 		p.recordMissingShare(f)
+		p.updateAnchor(f)
 	}
 }
 

@@ -161,7 +161,7 @@ func (p *Protocol) getElectionShare(f *Feed) float64 {
 	if p.feeds.IsFetchedLocally(f.AsFeed()) {
 		return 1
 	}
-	return p.network.GetShare()
+	return p.adjustSmallShare(f, p.network.GetShare())
 }
 
 // getVersionLimit returns the number of requests for one version of f that this peer's component may make.

@@ -58,6 +58,8 @@ type shareState struct {
 	// unreducedAt is when the share was last batch.SplitShare or more, and ReducedAt when it had last been less for over FreshnessBound, or zero.
 	// One router's dip ends sooner, and before any feed is overdue enough to enroll in a second group.
 	unreducedAt, ReducedAt wire.Time
+	// announcedSmallUntil is the share.State.SmallSidesUntil that was sent with announced.
+	announcedSmallUntil wire.Time
 	// sendCount orders the states that this peer sends.
 	sendCount uint64
 	// IsJoined is the last result of Peer.isJoined, and wasJoined whether it has ever been true.
@@ -77,6 +79,9 @@ func (p *Protocol) GetShare() float64 {
 	}
 	return share.Round(p.getShareLevel() * p.Share.sample.getSurvivingFraction(p.Now))
 }
+
+// AreAllSidesSmall reports whether the mesh is split so that no side has share.SmallShare.
+func (p *Protocol) AreAllSidesSmall() bool { return p.Now < p.Share.Account.GetState().SmallSidesUntil }
 
 // getShareLevel returns a router's recorded level, or zero while routers that it has lost may claim its share unseen.
 func (p *Protocol) getShareLevel() float64 {
@@ -197,10 +202,12 @@ func (p *Protocol) AnnounceShare() {
 	current := p.GetShare()
 	// Each multiple of share.Min allows another request per version.
 	hasShareChanged := int(current/share.Min) != int(s.announced/share.Min) || math.Abs(current-s.announced) >= shareStep
+	smallUntil := s.Account.GetState().SmallSidesUntil
+	hasShareChanged = hasShareChanged || smallUntil > s.announcedSmallUntil+driver.FreshnessBound
 	if !hasStatusChanged && (!hasShareChanged || p.Role != RoleRouter) {
 		return
 	}
-	s.announced = current
+	s.announced, s.announcedSmallUntil = current, smallUntil
 	for _, l := range p.Links.All {
 		if p.isShareSourceOf(l) {
 			p.sendShareNotice(l)

@@ -144,6 +144,7 @@ func (a *Account) Observe(now wire.Time, other Advertisement, size float64) {
 	if other.Component == 0 || other.Component == own.Component {
 		return
 	}
+	a.observeSides(now, other)
 	if a.total.add(other); other.Share > 0 {
 		c.shareSeenAt = now
 	}

@@ -79,6 +79,8 @@ type State struct {
 	RecentDeficit float64
 	DrawnAt       wire.Time
 	Churn         Churn
+	// SmallSidesUntil is in the future while the tracker has lately shown that no component has SmallShare.
+	SmallSidesUntil wire.Time
 }
 
 // GetLevel returns the estimated fraction, in [0, 1], of the granted mesh that is in this component.
@@ -113,6 +115,7 @@ func (s State) Encode(w *wire.Writer, now wire.Time) {
 	encodeDeficit(w, s.RecentDeficit)
 	w.PutDuration(min(now-s.DrawnAt, lossLifetime))
 	s.Churn.encode(w)
+	w.PutDuration(max(s.SmallSidesUntil-now, 0))
 }
 
 // DecodeState reads what State.Encode wrote at sentAt, on the reader's clock.
@@ -122,6 +125,9 @@ func DecodeState(r *wire.Reader, sentAt wire.Time) (s State) {
 	s.Grant, s.Deficit, s.RecentDeficit = r.GetUint32(), decodeDeficit(r), decodeDeficit(r)
 	s.DrawnAt = sentAt - min(max(r.GetDuration(), 0), lossLifetime)
 	s.Churn = decodeChurn(r)
+	if remaining := min(r.GetDuration(), smallSidesTime); remaining > 0 {
+		s.SmallSidesUntil = sentAt + remaining
+	}
 	return s
 }
 
@@ -197,9 +203,9 @@ func (a *Account) Merge(now wire.Time, other State, size float64) (isDifferent b
 		a.limit = Limit{a.GetLevel(now), now + minMergeTime + time.Duration(math.Log2(size)*float64(mergeTimePerDoubling))}
 		a.adoptGrant(now, other)
 	}
-	a.state.Churn.Usual = (own.Churn.Usual + other.Churn.Usual) / 2
+	a.state.Churn.Usual, a.state.SmallSidesUntil = (own.Churn.Usual+other.Churn.Usual)/2, max(own.SmallSidesUntil, other.SmallSidesUntil)
 	isDeficitDifferent := max(math.Abs(own.Deficit-other.Deficit), math.Abs(own.RecentDeficit-other.RecentDeficit)) > Tolerance
-	return own.Label != other.Label || own.Grant != other.Grant || isDeficitDifferent
+	return own.Label != other.Label || own.Grant != other.Grant || isDeficitDifferent || (own.SmallSidesUntil-other.SmallSidesUntil).Abs() > smallSidesTime/4
 }
 
 // isPreferredTo orders states of different grants: by the number of requests per version, then arbitrarily.

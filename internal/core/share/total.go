@@ -15,15 +15,48 @@ const (
 	totalCount = 3
 	// totalMargin is taken in addition to the excess, so that routers that correct their levels in turn get under 1.
 	totalMargin = 1.04
+	// SmallShare is the share under which a side has a single request per version.
+	SmallShare = 2 * Min
+	// smallSidesTime is how long State.SmallSidesUntil lasts. Sides that merge wait about as long before their share rises.
+	smallSidesTime = 12 * time.Second
 )
 
 // total adds up the partial shares that the tracker shows. Each side estimates its own from a few links, and the errors can have the same sign.
 type total struct {
 	startedAt wire.Time
+	// small has the other components that have lately shown a share under SmallShare, and largeSeenAt when any showed more.
+	small       []seenShare
+	largeSeenAt wire.Time
 	// others has the last advertisement of each other component since startedAt.
 	others []Advertisement
 	// sums are those of the last intervals, latest first.
 	sums [totalCount]float64
+}
+
+type seenShare struct {
+	Advertisement
+	at wire.Time
+}
+
+// observeSides takes in another component's advertisement, and renews State.SmallSidesUntil once half of it has passed.
+// The small sides must add up to over a half, because a component with more keeps paying without the tracker.
+func (a *Account) observeSides(now wire.Time, other Advertisement) {
+	t, sum := &a.total, a.state.GetShare()
+	t.small = slices.DeleteFunc(t.small, func(s seenShare) bool {
+		return s.Component == other.Component || s.Component == a.state.Component || now-s.at > totalInterval
+	})
+	switch {
+	case other.Share >= SmallShare || sum >= SmallShare:
+		t.largeSeenAt = now
+	case other.Share > 0 && float64(len(t.small))*Min < 2:
+		t.small = append(t.small, seenShare{other, now})
+	}
+	for _, s := range t.small {
+		sum += s.Share
+	}
+	if sum > 0.5 && (t.largeSeenAt == 0 || now-t.largeSeenAt > smallSidesTime) && a.state.SmallSidesUntil < now+smallSidesTime/2 {
+		a.state.SmallSidesUntil = now + smallSidesTime
+	}
 }
 
 // add leaves out a whole share, which is no estimate: considerYielding settles that conflict.

@@ -1,0 +1,57 @@
+package fetch
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// Following a feed takes two requests per version, because the second can return it again. A side with under a quarter of the share has one.
+// If all sides are that small, the budget of each feed goes to those that have one of its anchors, which are known to all from before the split.
+
+// anchorCount members of a feed each take two requests per version into a split.
+const anchorCount = ledger.MaxRequestsPerVersion / 2
+
+// anchorDelay exceeds the time in which a member notices a split, during which its list can already have shrunk.
+const anchorDelay = 6 * time.Second
+
+// anchor says whether a member may follow its feed on a side with under a quarter of the share.
+type anchor struct {
+	isSet bool
+	// eligibleAt is since when it has had one of the lowest ids on a shortlist with the whole share, or zero.
+	eligibleAt wire.Time
+}
+
+func (p *Protocol) updateAnchor(f *Feed) {
+	own, lowerCount := &f.Membership.anchor, 0
+	if p.network.GetShare() < 1 {
+		own.eligibleAt = 0
+		return
+	}
+	for _, m := range f.Election.Shortlist.ListMembers() {
+		if m.Peer < p.ID {
+			lowerCount++
+		}
+	}
+	switch {
+	case lowerCount >= anchorCount:
+		*own = anchor{}
+	case own.eligibleAt == 0:
+		own.eligibleAt = p.Now
+	case p.Now-own.eligibleAt >= anchorDelay:
+		own.isSet = true
+	}
+}
+
+// adjustSmallShare returns the share with which a member pays for f on a side with share.
+func (p *Protocol) adjustSmallShare(f *Feed, share float64) float64 {
+	switch {
+	case ledger.ComputeVersionLimit(share) > 1 || f.IsGroup() || f.Record == nil:
+		return share
+	case f.Membership != nil && f.Membership.anchor.isSet && p.network.AreAllSidesSmall():
+		return 1.0 / anchorCount
+	}
+	// Its one request would not make the feed live, and could be one too many beside those of the anchors.
+	return 0
+}

@@ -1,0 +1,56 @@
+package fetch_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+)
+
+// splitFeed runs a feed that all of 120 tabs watch for 25 s into a split, in which the tab with index has the side sides[index%len(sides)].
+func splitFeed(t *testing.T, seed uint64, sides []int) *coretest.StoppableSource {
+	n := coretest.NewSeededNetwork(t, seed, 120)
+	s := coretest.NewStoppableSource(n, countedContracts["declared"], 4*time.Second)
+	n.SubscribeAll(s.Descriptor)
+	n.Run(time.Minute)
+	n.IsCut = func(from, to *coretest.Tab) bool { return sides[from.Index%len(sides)] != sides[to.Index%len(sides)] }
+	n.Run(25 * time.Second)
+	return s
+}
+
+func TestSomeOfFiveSmallSidesFollowAFeed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		s, isLive := splitFeed(t, seed, []int{0, 1, 2, 3, 4}), map[int]bool{}
+		for _, tab := range s.Network.Tabs {
+			if tab.Values[s.Descriptor.ComputeID("test")].Status == driver.StatusLive {
+				isLive[tab.Index%5] = true
+			}
+		}
+		if len(isLive) < 1 || len(isLive) > 4 {
+			t.Errorf("seed %d: the feed is live on %d sides, expected 1 to 4", seed, len(isLive))
+		}
+	}
+}
+
+func TestFeedThatStopsAmongSmallSidesKeepsItsLimit(t *testing.T) {
+	t.Parallel()
+	// Beside a half, three small sides with anchors would make 10 requests.
+	for _, sides := range [][]int{{0, 1, 2, 3, 4}, {0, 1, 2, 3, 4, 5}, {0, 0, 0, 1, 2, 3}} {
+		t.Run(fmt.Sprint(sides), func(t *testing.T) {
+			s := splitFeed(t, uint64(len(sides)), sides)
+			n := s.Network
+			if sides[1] == 0 && slices.ContainsFunc(n.Tabs, func(tab *coretest.Tab) bool { return tab.Peer.Network.AreAllSidesSmall() }) {
+				t.Error("a tab takes all sides for small, expected none beside a half")
+			}
+			s.StoppedAt = n.Now
+			n.Run(30 * time.Second)
+			n.IsCut = nil
+			n.Run(time.Minute)
+			checkVersionLimit(s, t)
+		})
+	}
+}
