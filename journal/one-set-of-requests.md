@@ -38,11 +38,25 @@ The price is recovery from an outage with few feeds: a lone feed resumed within 
 `internal/core/ledger/model_test.go` has members without a plan, which make every request that `Admit` allows, under splits into up to six sides, outages, hangs, crashes, lost results and restarts from disks and updates.
 It found one error that no other test did: a ledger built from an update had a later bound for the version's publication than the ledger that it merged with, and dropped that one's unanswered request. Of two bounds the earlier now holds.
 
+## Six sides
+
+A side that follows a feed makes two requests for the version at which the feed stops: one finds it, and only the next can show that it is the last. So at most four sides can follow one feed, and sides that cannot talk must agree on which from what they knew before.
+Four members are such an agreement. A side of six has one of them with a probability of 52%, so popular feeds are at least 48% stale, and blind ones more.
+
+| `six-sides`, 1,500 tabs, 10 to 60 s into the split | stale per 10 s |
+| --- | --- |
+| no anchors | 0.92 to 1 |
+| anchors that pay 6 per request, by their side's share | 0.55 to 0.87: the surplus ends after 40 s |
+| anchors that pay 4, since at most four sides do | 0.55 to 0.60 |
+| the same at a later commit, where one side's estimate of its share is under an eighth | 0.62 to 0.67 |
+
+Beside a large side, anchors would break the limit: a half has 4 requests, and three sixths with an anchor each have 6. So they apply only while the tracker shows small sides alone. The alternative, in which a large side leaves two requests for each absent anchor, would halve the limit of 31% of the feeds in an even split into two.
+
 ## What failed
 
 - **Retries with a random factor** came in waves: 12 feeds all retried 28 to 40 s into an outage, and none from 41 to 67 s. A fixed phase per feed in a geometric series has no gap.
 - **A member that had failed yielded its retry** to devices that had not. The others took it for absent, the lists diverged, and three members then went at once, which used up the version.
 - **Two hedges in a stall in place of three, with a request kept for the version that ends it,** took a hang of 20 s to 55 s.
-- **Charging the other sides' whole allowance for any split** stopped healthy feeds for 9 minutes in 3 of 40 random split schedules: the charge met throttled requests after the split, or a side that had made none. It now needs an overdue answer, or failures within the split.
+- **Charging the other sides' whole allowance for any split** stopped healthy feeds for 9 minutes in 3 of 40 random split schedules: the charge met throttled requests after the split, or a side that had made none. Charging it after three failures within the split did the same to 12% of the watched time in one schedule. It now needs an overdue answer.
 - **No forgiveness for a duplicate where the limit is 2** stopped a side of 35 to 40% for the rest of a split. It stays, and is the one case in which the model's bound can be exceeded by members that do not hear each other.
 - **The previous version's requests as entries** would have added 1.2 KB to a table of 32 blind feeds. They remain one number, which only the rule for lagging replicas reads.

@@ -71,15 +71,13 @@ func (l *Ledger) countLagging(now wire.Time) tally {
 }
 
 // countUnseen returns what the other sides of a split may have made for the current version, because they can leave with their ledgers.
-// That is all that their shares allow, if the version is overdue or its requests have failed in the split. A healthy one takes
-// about one request on each side. A share under 1 stands for a split that still lasts.
+// That is all that their shares allow, if the version is overdue. A healthy one takes about one request on each side.
+// A share under 1 stands for a split that still lasts.
 func (l *Ledger) countUnseen(now wire.Time, share float64, isOverdue bool) int {
-	splitAt, splitCost, failedCount := wire.Never, computeCost(share), 0
+	splitAt, splitCost := wire.Never, computeCost(share)
 	for _, r := range l.listRequests() {
 		if r.isFromSplit() && l.isCountedToward(l.version, &r) && now-r.at < requestLifetime && !l.hasMergedSides {
-			if splitAt, splitCost = min(splitAt, r.at), max(splitCost, r.cost); r.state == stateFailed || r.state == stateSlow {
-				failedCount++
-			}
+			splitAt, splitCost = min(splitAt, r.at), max(splitCost, r.cost)
 		}
 	}
 	restCount := MaxRequestsPerVersion
@@ -96,8 +94,6 @@ func (l *Ledger) countUnseen(now wire.Time, share float64, isOverdue bool) int {
 	case isOverdue && (splitCost > requestCost || (l.splitAt != 0 && now-l.splitAt < requestLifetime && !l.hasMergedSides)):
 		// However small another side is, it can make a request before it has noticed the split.
 		return max(allowedCount, 1)
-	case failedCount >= hedgedCount:
-		return allowedCount
 	}
 	return 0
 }
