@@ -15,6 +15,8 @@ type PacketInfo struct {
 	// IsRelayed marks a packet on its way from the relay to the receiver.
 	IsRelayed        bool
 	IsRetransmission bool
+	// IsUnacknowledged marks a duplicate, or a packet that is sent only once.
+	IsUnacknowledged bool
 	// Sequence is the same in all attempts and duplicates of a packet.
 	Sequence uint16
 
@@ -33,6 +35,7 @@ func InspectPacket(packet []byte) (info PacketInfo, isValid bool) {
 	}
 	attempt := packet[1] & attemptMask
 	info.Type, info.IsRetransmission = wire.MessageType(packet[0]), attempt > 0 && attempt <= maxAttempt
+	info.IsUnacknowledged = attempt == attemptUnreliable
 	info.Sequence, info.body = binary.BigEndian.Uint16(packet[2:]), packet[headerBytes:]
 	return info, true
 }

@@ -82,9 +82,9 @@ func isRoutedRecord(kind wire.MessageType) bool {
 	return kind == wire.MsgPublish || kind == wire.MsgRound || kind == wire.MsgCopy
 }
 
-// getRequestedFeed returns the feed of a subscription or a pull, or zero.
+// getRequestedFeed returns the feed of a subscription, a standby request or a pull, or zero.
 func getRequestedFeed(kind wire.MessageType, body []byte) wire.FeedID {
-	if kind != wire.MsgSubscribe && kind != wire.MsgPull {
+	if kind != wire.MsgSubscribe && kind != wire.MsgPull && kind != wire.MsgStandby {
 		return 0
 	}
 	return wire.FeedID((&wire.Reader{Bytes: body}).GetUint64())
@@ -108,7 +108,7 @@ func (t *Tab) Send(now time.Duration, link uint32, payload []byte) *Packet {
 	}
 	p.firstAttempt = firstAttempt{
 		firstSentAt: now, link: link, sequence: info.Sequence,
-		wasQueued: t.isHandlingAck || info.Type == wire.MsgBundle || info.Type == wire.MsgFragment,
+		wasQueued: t.isHandlingAck || (info.IsUnacknowledged && info.Type == wire.MsgUpdate) || info.Type == wire.MsgBundle || info.Type == wire.MsgFragment,
 	}
 	if info.IsRelayed {
 		p.addUpstream(t.received)

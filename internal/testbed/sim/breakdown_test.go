@@ -109,7 +109,8 @@ func TestBreakdownPutsEachDelayInItsPhase(t *testing.T) {
 	t.Parallel()
 	ideal := listPhases(&idealConditions.run(t).Groups[0])
 	for name, test := range map[string]struct {
-		change func(*breakdownConditions)
+		// prepare, which may be nil, changes both runs, and change only the second.
+		prepare, change func(*breakdownConditions)
 		// minIncreases has the least increase of a phase's mean. The other means change by under 5 ms, except those in sideEffects.
 		minIncreases map[string]float64
 		sideEffects  []string
@@ -130,6 +131,8 @@ func TestBreakdownPutsEachDelayInItsPhase(t *testing.T) {
 			sideEffects:  []string{"wait.due_time", "further_hops.send_window", "further_hops.propagation"},
 		},
 		"loss": {
+			// A blind feed has no standbys, which would hide the retransmissions.
+			prepare:      func(c *breakdownConditions) { c.timing = "none, cadence: irregular" },
 			change:       func(c *breakdownConditions) { c.loss = 0.1 },
 			minIncreases: map[string]float64{"request.request_loss": 10, "request.response_loss": 10, "first_hop.retransmission": 0.1, "further_hops.retransmission": 5},
 			sideEffects:  []string{"wait.due_time", "wait.retry", "wait.fallback", "further_hops.propagation"},
@@ -142,7 +145,11 @@ func TestBreakdownPutsEachDelayInItsPhase(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			conditions := idealConditions
+			conditions, ideal := idealConditions, ideal
+			if test.prepare != nil {
+				test.prepare(&conditions)
+				ideal = listPhases(&conditions.run(t).Groups[0])
+			}
 			test.change(&conditions)
 			for phase, duration := range listPhases(&conditions.run(t).Groups[0]) {
 				increase := duration.Mean - ideal[phase].Mean
