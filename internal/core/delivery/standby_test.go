@@ -153,6 +153,23 @@ func TestFalseFeedListCostsOneRequest(t *testing.T) {
 	}
 }
 
+func TestStandbyCannotChangeTheNoticeOfAKnownVersion(t *testing.T) {
+	t.Parallel()
+	m := newStandbyMesh(t)
+	m.Run(m.descriptor.Contract.Period*3/2 - m.Now%m.descriptor.Contract.Period)
+	f, source := getFeed(m.child, m.id), getFeed(m.standby, m.id)
+	// A later announcement with a valid signature would otherwise bring its notice along.
+	later := m.ForgeCurrentRecord(m.standby, m.descriptor, func(*record.Record) {})
+	dueAt, forged := f.Notice.DueAt, source.Notice
+	forged.DueAt += time.Minute
+	var w wire.Writer
+	m.standby.Peer.Delivery.PutUpdateHead(&w, source, &forged, m.standby.Peer.Env.Now)
+	coretest.FloodTab(m.standby, m.child, 1, func(int) network.Message { return network.Message{Kind: wire.MsgUpdate, Head: w.Bytes, Record: later} })
+	if f.Notice.DueAt != dueAt {
+		t.Errorf("the standby has moved the due time by %v, expected no change", f.Notice.DueAt-dueAt)
+	}
+}
+
 func TestPhonesListNoFeedsAndAreNoStandbys(t *testing.T) {
 	t.Parallel()
 	m := newStandbyMesh(t)

@@ -145,7 +145,10 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 		return
 	}
 	order := record.Compare(f.Record)
-	p.recordCopy(f, l, record, order)
+	if p.recordCopy(f, l, record, order); l == f.Standby && (order <= 0 || !record.HasContent) {
+		// Any neighbor can list itself as the earliest, so a standby is taken at its word for nothing but a new version.
+		return
+	}
 	isOutdated := f.isOutdatedUpdate(record, &n)
 	if l == f.Parent && isOutdated {
 		p.bypassOutdatedParent(f)
