@@ -9,7 +9,7 @@ import (
 
 // maxStreamRate is the number of versions a second for which a streamed group of the mesh has room. A further group costs only a connection,
 // and a smaller one loads its holder's uplink less, and delays fewer versions when that fails. journal/streams.md has the effect of other values.
-const maxStreamRate = 20
+const maxStreamRate = 10
 
 // getStreamCapacity returns the capacity of a streamed group of the mesh.
 func getStreamCapacity(group *record.Descriptor) Capacity {

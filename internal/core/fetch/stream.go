@@ -298,7 +298,7 @@ func (p *Protocol) runHolding(group *Feed, s *streamState) wire.Time {
 	case isAdditionDue:
 		own.addAt = p.Now + admissionInterval
 	case p.Now >= own.retryAt && (p.Now >= own.termEnd || p.shouldLeaveGroup(group)):
-		if own.retryAt = p.Now + handOverRetryDelay; len(p.listSuccessors(group)) > 0 && p.canAffordHandOver(group) {
+		if own.retryAt = p.Now + handOverRetryDelay; len(p.listOtherMembers(group)) > 0 && p.canAffordHandOver(group) {
 			own.heartbeatAt = p.Now
 			s.HandOver(p.Now)
 		}
@@ -365,7 +365,7 @@ func (p *Protocol) closeStreams() {
 func (p *Protocol) endStream(group *Feed, s *streamState, hasFailed bool, retryAfter time.Duration) {
 	p.streamedGroups = slices.DeleteFunc(p.streamedGroups, func(other *Feed) bool { return other == group })
 	isReplaced := s.GetHolder(p.Now) != 0 && s.State != streaming.StateHolding
-	closed := s.Close(p.listSuccessors(group), hasFailed, retryAfter, p.Now)
+	closed := s.Close(p.listOtherMembers(group), hasFailed, retryAfter, p.Now)
 	p.broadcastHeartbeat(group, s, &closed, nil)
 	if !isReplaced && s.own.hasPublished && !group.IsLocalGroup() {
 		p.sendTable(group)
@@ -385,7 +385,7 @@ func (p *Protocol) failStream(group *Feed, s *streamState, result *driver.FetchR
 	// Other members may have valid credentials, or newer signers.
 	isShared := !o.failure.IsUnauthorized && !o.failure.MayLackSigners
 	p.endStream(group, s, isShared, o.retryAfter)
-	if group.IsLocalGroup() || (isShared && s.GetHolder(p.Now) == 0 && (s.GetFailureCount() > 1 || len(p.listSuccessors(group)) == 0)) {
+	if group.IsLocalGroup() || (isShared && s.GetHolder(p.Now) == 0 && (s.GetFailureCount() > 1 || len(p.listOtherMembers(group)) == 0)) {
 		for _, streamed := range own.Items {
 			if streamed.IsWatched {
 				p.sendItemMessage(group, streamed.Feed, itemMessage{failure: o.getFailureStatus(), retryDelay: max(s.GetExpiry()-p.Now, 0) + driver.TickInterval})

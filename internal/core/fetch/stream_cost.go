@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
+	"github.com/fetchmesh/fetchmesh/internal/core/priority"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -123,7 +124,9 @@ func (p *Protocol) canAffordHandOver(group *Feed) bool {
 
 func (p *Protocol) chargeStream(group *Feed, s *streamState, updateCount int) {
 	e := group.Election
-	p.Stats.PaidRequestCount++
+	if p.Stats.PaidRequestCount++; !group.IsLocalGroup() {
+		p.priority.usage.Add(priority.Provider(group.Provider), priority.Requests, 1)
+	}
 	e.Ledger.ChargeStream(p.Now, p.getElectionShare(group), 1, updateCount)
 	e.Group.OwnLedger.ChargeStream(p.Now, 1, 1, updateCount)
 	if !p.TakeRequestToken(group) {

@@ -17,8 +17,10 @@ import (
 const (
 	// heartbeatInterval is that of the heartbeats to all members and holders, which carry the group's balance.
 	heartbeatInterval = time.Second
-	// The first successor also gets short heartbeats, at popularHeartbeatInterval if many tabs wait for a takeover. journal/streams.md has the effect of other values.
-	shortHeartbeatInterval, popularHeartbeatInterval = 500 * time.Millisecond, 200 * time.Millisecond
+	// The first shortHeartbeatCount successors also get short heartbeats, at urgentHeartbeatInterval if a takeover delays many tabs or versions.
+	// journal/streams.md has the effect of other values.
+	shortHeartbeatCount                             = 2
+	shortHeartbeatInterval, urgentHeartbeatInterval = 500 * time.Millisecond, 200 * time.Millisecond
 	// The table follows a connection's first versions by firstTableDelay, and is then repeated for the members that have joined.
 	firstTableDelay, tableInterval = time.Second, 20 * time.Second
 	// openingSteps is how long the members wait for a connection that is announced as opening, which is repeated after one step.
@@ -33,8 +35,8 @@ func (p *Protocol) listShortlist(group *Feed) (peers []wire.PeerID) {
 	return peers
 }
 
-// listSuccessors returns the other members of group, without those whose link has failed.
-func (p *Protocol) listSuccessors(group *Feed) []wire.PeerID {
+// listOtherMembers returns the other members of group, without those whose link has failed.
+func (p *Protocol) listOtherMembers(group *Feed) []wire.PeerID {
 	return slices.DeleteFunc(p.listShortlist(group), func(peer wire.PeerID) bool {
 		l := p.network.Links.GetByPeer(peer)
 		return peer == p.ID || (l != nil && l.State == network.LinkReady && !l.IsUsable())
@@ -50,8 +52,8 @@ func (p *Protocol) getHeartbeatTimeout(interval time.Duration) time.Duration {
 }
 
 func (p *Protocol) getShortHeartbeatInterval(group *Feed) time.Duration {
-	if slices.ContainsFunc(group.GetTable().ListItems(), func(item *batch.Item) bool { return item.IsWatched() && item.Tree.Popularity >= batch.PopularBits }) {
-		return popularHeartbeatInterval
+	if group.countBeneficiaries() >= 1<<(batch.PopularBits-1) || group.Descriptor.Contract.MinInterval < time.Second {
+		return urgentHeartbeatInterval
 	}
 	return shortHeartbeatInterval
 }
@@ -62,7 +64,7 @@ func (p *Protocol) sendDueHeartbeats(group *Feed, s *streamState) wire.Time {
 	if group.IsLocalGroup() {
 		return wire.Never
 	}
-	if p.Now >= own.heartbeatAt || !slices.Equal(p.listSuccessors(group), s.ListAnnouncedMembers()) {
+	if p.Now >= own.heartbeatAt || !slices.Equal(p.listOtherMembers(group), s.ListAnnouncedMembers()) {
 		p.sendHeartbeat(group, s, nil)
 	}
 	if s.State == streaming.StateOpening {
@@ -75,8 +77,9 @@ func (p *Protocol) sendDueHeartbeats(group *Feed, s *streamState) wire.Time {
 	if p.Now >= own.shortHeartbeatAt {
 		interval := p.getShortHeartbeatInterval(group)
 		own.shortHeartbeatAt = p.Now + interval
+		successors := s.ListSuccessors()
 		for _, m := range group.Election.Shortlist.ListMembers() {
-			if m.Peer == s.FindSuccessor() {
+			if slices.Contains(successors[:min(len(successors), shortHeartbeatCount)], m.Peer) {
 				p.sendShortHeartbeat(group, s, m.Address, interval)
 			}
 		}
@@ -98,14 +101,14 @@ func (p *Protocol) sendHeartbeat(group *Feed, s *streamState, tags []batch.Tag) 
 	if s.State == streaming.StateOpening {
 		interval, timeout = p.getStep(), openingSteps*p.getStep()
 	}
-	// The first successor gets its shorter timeout right after this one.
+	// The first successors get their shorter timeout right after this one.
 	s.own.heartbeatAt, s.own.shortHeartbeatAt = p.Now+interval, p.Now
 	for _, peer := range p.listShortlist(group) {
 		if l := p.network.Links.GetByPeer(peer); l != nil && l.State == network.LinkReady && l.GetHealth() >= transport.HealthUnresponsive {
 			group.Election.Shortlist.Remove(peer, p.Now, p.Now)
 		}
 	}
-	h := s.BuildHeartbeat(p.listSuccessors(group), timeout, p.Now)
+	h := s.BuildHeartbeat(p.listOtherMembers(group), timeout, p.Now)
 	p.broadcastHeartbeat(group, s, &h, tags)
 }
 

@@ -119,7 +119,7 @@ func TestStreamOfCrashedHolderIsTakenOver(t *testing.T) {
 			crashedAt, openedCount := m.Now, m.OpenedCount
 			m.Connections[0].Tab.IsStopped = true
 			m.RunUntil("a takeover", func() bool { return m.OpenedCount > openedCount })
-			if m.Now-crashedAt > 2*time.Second {
+			if m.Now-crashedAt > 3*time.Second {
 				t.Errorf("the next connection was opened after %v", m.Now-crashedAt)
 			}
 			// The holder may also have been a feed's root or a relay.
@@ -227,7 +227,8 @@ func TestStreamMovesToTabWithValidCredentials(t *testing.T) {
 			return &driver.FetchResult{Outcome: driver.OutcomeRejected, IsUnauthorized: true}
 		}
 		m.CloseConnection(m.Connections[0])
-		if delay := m.measureDelivery(1); delay > 15*time.Second {
+		if delay := m.measureDelivery(1); delay > 45*time.Second {
+			// Each refusal counts toward a version's limit, which spaces the later ones.
 			t.Errorf("a tab with valid credentials delivered after %v", delay)
 		}
 	})

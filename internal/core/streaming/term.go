@@ -275,13 +275,8 @@ func (t *Term) BuildHeartbeat(members []wire.PeerID, timeout time.Duration, now 
 	return t.own
 }
 
-// FindSuccessor returns the member with the lowest ticket in the last heartbeat of this member, or zero.
-func (t *Term) FindSuccessor() wire.PeerID {
-	if ranked := t.rankMembers(&t.own); len(ranked) > 0 {
-		return ranked[0]
-	}
-	return 0
-}
+// ListSuccessors returns the members in the last heartbeat of this member, the lowest ticket first.
+func (t *Term) ListSuccessors() []wire.PeerID { return t.rankMembers(&t.own) }
 
 // ListAnnouncedMembers returns the members in the last heartbeat of this member.
 func (t *Term) ListAnnouncedMembers() []wire.PeerID { return t.own.Members }

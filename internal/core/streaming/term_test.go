@@ -30,7 +30,7 @@ func TestMembersAgreeOnRanks(t *testing.T) {
 	var ranks []int
 	for _, term := range terms[1:] {
 		rank, isListed := term.GetRank(nil)
-		if ranks = append(ranks, rank); !isListed || term.GetExpiry() != startTime+time.Second || (rank == 0) != (term.Self == terms[0].FindSuccessor()) {
+		if ranks = append(ranks, rank); !isListed || term.GetExpiry() != startTime+time.Second || (rank == 0) != (term.Self == terms[0].ListSuccessors()[0]) {
 			t.Errorf("peer %d has rank %d, listed %t, and expiry %v", term.Self, rank, isListed, term.GetExpiry())
 		}
 		if overdue := term.ListOverdue(term.Self); len(overdue) != rank+1 || overdue[0] != 1 {
@@ -44,7 +44,7 @@ func TestMembersAgreeOnRanks(t *testing.T) {
 
 func TestHandOverClosesOnlyAfterSuccessorDelivers(t *testing.T) {
 	terms, _ := startTerms()
-	holder, successor, now := terms[0], terms[terms[0].FindSuccessor()-1], startTime+100*time.Millisecond
+	holder, successor, now := terms[0], terms[terms[0].ListSuccessors()[0]-1], startTime+100*time.Millisecond
 	holder.HandOver(now)
 	for _, at := range []wire.Time{now, now + time.Second} {
 		if successor.Receive(1, holder.BuildHeartbeat(holder.ListAnnouncedMembers(), time.Second, at), at, at); successor.GetExpiry() != now {
