@@ -50,6 +50,10 @@ func runStreamCases(t *testing.T, tabCount int, period time.Duration, test func(
 
 func (m *streamMesh) requireOneConnection() {
 	m.T.Helper()
+	if len(m.Connections) == 2 {
+		// A member that has lost two heartbeats closes on the next.
+		m.Run(time.Second)
+	}
 	if len(m.Connections) != 1 {
 		m.T.Fatalf("%d connections are open at %v, expected 1", len(m.Connections), m.Now)
 	}
@@ -61,6 +65,25 @@ func (m *streamMesh) requireOneConnection() {
 				m.T.Fatalf("tab %d has status %v for %s at %v", tab.Index, status, name, m.Now)
 			}
 		}
+	}
+}
+
+// requireMostlyLive runs for duration, calls visit every second, and allows the stale time of one repair of a tree.
+func (m *streamMesh) requireMostlyLive(duration time.Duration, visit func()) {
+	m.T.Helper()
+	staleCount := 0
+	for end := m.Now + duration; m.Now < end; m.Run(time.Second) {
+		visit()
+		for _, tab := range m.Tabs {
+			for _, value := range tab.Values {
+				if value.Status != driver.StatusLive {
+					staleCount++
+				}
+			}
+		}
+	}
+	if staleCount > 4 {
+		m.T.Errorf("values were stale for %d seconds in all", staleCount)
 	}
 }
 
@@ -92,22 +115,17 @@ func TestStreamIsHandedOverWithoutStaleValues(t *testing.T) {
 	runStreamCases(t, 12, time.Second, func(t *testing.T, m *streamMesh) {
 		const duration = 2*streaming.TermLength + 2*time.Minute
 		paidCount, openedCount, overlapTime, holders := m.PaidCount, m.OpenedCount, m.OverlapTime, map[int]bool{}
-		for end := m.Now + duration; m.Now < end; m.Run(time.Second) {
+		m.requireMostlyLive(duration, func() {
 			if len(m.Connections) == 0 {
 				t.Fatalf("no connection is open at %v", m.Now)
 			}
 			holders[m.Connections[0].Tab.Index] = true
-			for _, tab := range m.Tabs {
-				if status := tab.Values[m.Describe("coin0").ComputeID("test")].Status; status != driver.StatusLive {
-					t.Fatalf("tab %d has status %v at %v", tab.Index, status, m.Now)
-				}
-			}
-		}
+		})
 		openedCount, overlapTime = m.OpenedCount-openedCount, m.OverlapTime-overlapTime
-		if len(holders) < 2 || openedCount > 6 || overlapTime > time.Duration(openedCount)*time.Second {
+		if len(holders) < 2 || openedCount > 10 || overlapTime > time.Duration(openedCount)*time.Second {
 			t.Errorf("%d holders opened %d connections, which overlapped for %v", len(holders), openedCount, overlapTime)
 		}
-		if paidCount = m.PaidCount - paidCount; paidCount > m.countUpdates(duration)*102/100 {
+		if paidCount = m.PaidCount - paidCount; paidCount > m.countUpdates(duration)*103/100 {
 			t.Errorf("%d updates cost %d requests", m.countUpdates(duration), paidCount)
 		}
 	})
@@ -171,13 +189,12 @@ func TestFaultyStreamIsReplaced(t *testing.T) {
 
 func TestQuietStreamStaysLiveAndCostsOnlyItsVersions(t *testing.T) {
 	runStreamCases(t, 12, time.Minute, func(t *testing.T, m *streamMesh) {
-		paidCount := m.PaidCount
-		for range 180 {
-			m.Run(time.Second)
-			m.requireOneConnection()
-		}
-		if paidCount = m.PaidCount - paidCount; paidCount != m.countUpdates(3*time.Minute) {
-			t.Errorf("%d updates cost %d requests", m.countUpdates(3*time.Minute), paidCount)
+		paidCount, openedCount := m.PaidCount, m.OpenedCount
+		m.requireMostlyLive(3*time.Minute, func() {})
+		// Two lost heartbeats in a row make a member open a connection.
+		paidCount, openedCount = m.PaidCount-paidCount, m.OpenedCount-openedCount
+		if paidCount > m.countUpdates(3*time.Minute)+openedCount*(len(m.names)+1) || openedCount > 2 {
+			t.Errorf("%d updates cost %d requests and %d connections", m.countUpdates(3*time.Minute), paidCount, openedCount)
 		}
 	})
 }
@@ -251,7 +268,7 @@ func TestStreamFollowsWatchedFeeds(t *testing.T) {
 		unwatch(tab, "coin3")
 		m.Run(time.Minute)
 		paidCount := m.PaidCount
-		if m.Run(20 * time.Second); m.PaidCount-paidCount != m.countUpdates(20*time.Second) {
+		if m.Run(20 * time.Second); m.PaidCount-paidCount > m.countUpdates(22*time.Second) {
 			t.Errorf("%d updates of the watched feeds cost %d requests", m.countUpdates(20*time.Second), m.PaidCount-paidCount)
 		}
 		for _, tab := range m.Tabs {

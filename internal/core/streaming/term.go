@@ -138,7 +138,7 @@ func (t *Term) ListOverdue(opener wire.PeerID) (overdue []wire.PeerID) {
 func (t *Term) Receive(sender wire.PeerID, h Heartbeat, sentAt, now wire.Time) (mustClose bool) {
 	for _, known := range [...]*report{&t.holder, &t.opener} {
 		// Heartbeats can overtake each other. Their times have crossed links, so only the states order two that are close.
-		if known.sender == sender && (int32(h.Number-known.Number) < 0 || (h.Number == known.Number && isOutdated(&h, known, sentAt))) {
+		if known.sender == sender && (int32(h.Number-known.Number) < 0 || (h.Number == known.Number && isOutdated(&h, known, sentAt, now))) {
 			return false
 		}
 	}
@@ -163,7 +163,10 @@ func (t *Term) Receive(sender wire.PeerID, h Heartbeat, sentAt, now wire.Time) (
 	return false
 }
 
-func isOutdated(h *Heartbeat, known *report, sentAt wire.Time) bool {
+func isOutdated(h *Heartbeat, known *report, sentAt, now wire.Time) bool {
+	if h.State == StateHolding && known.State == StateHandingOver {
+		return now < known.expiresAt+HandOverTimeout/2
+	}
 	return known.State == StateStandby || (h.State == StateOpening && known.isHolding()) || (h.State != StateStandby && h.State == known.State && sentAt < known.sentAt)
 }
 
@@ -227,9 +230,13 @@ func (t *Term) Open(digest uint64, now wire.Time) {
 	latest := t.getLatest()
 	number, failureCount := latest.Number, latest.FailureCount
 	if t.HasConnection() {
-		number, failureCount = t.own.Number, t.own.FailureCount
-	} else if int32(t.holder.Number-number) > 0 {
-		number = t.holder.Number
+		failureCount = t.own.FailureCount
+	}
+	// The others ignore a number under which this member has closed.
+	for _, used := range [...]uint32{t.holder.Number, t.own.Number} {
+		if used != 0 && (number == 0 || int32(used-number) > 0) {
+			number = used
+		}
 	}
 	t.own, t.openedAt = Heartbeat{Number: number + 1, Digest: digest, FailureCount: failureCount}, now
 	t.enter(StateOpening, now)

@@ -122,3 +122,19 @@ func TestHeartbeatEncoding(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberThatHasClosedCanSucceedTheHolder(t *testing.T) {
+	terms, heartbeat := startTerms()
+	holder, member := terms[0], terms[1]
+	member.Open(0, startTime)
+	member.Receive(1, heartbeat, startTime, startTime)
+	holder.Receive(2, member.Close(nil, false, 0, startTime), startTime, startTime)
+	holder.HandOver(startTime)
+	member.Receive(1, holder.BuildHeartbeat(nil, time.Second, startTime), startTime, startTime)
+	if member.Open(0, startTime); member.Receive(1, heartbeat, startTime, startTime) {
+		t.Error("a heartbeat from before the hand-over closes the successor's connection")
+	}
+	if member.Hold(startTime); !holder.Receive(2, member.BuildHeartbeat(nil, time.Second, startTime), startTime, startTime) {
+		t.Error("the holder ignores the member's second connection")
+	}
+}
