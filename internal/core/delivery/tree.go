@@ -201,22 +201,21 @@ func (p *Protocol) changeParent(f *Feed, parent *network.Link) {
 		if p.SendSubscribe(f, parent); f.IsPlaced() && !f.HasChildren() {
 			p.sendEntry(f)
 		}
-		if f.Standby == nil && !f.IsPlaced() {
-			// A neighbor that has the feed is closer than the first carrier on the route.
-			p.reviewStandby(f)
-		}
 		if f.RepairAt == 0 {
 			f.RepairAt = p.Now + 2*p.GetBackupDelay() + p.getTransferTime(f)
 		}
 	}
-	if former == nil || former.State == network.LinkClosed {
-		return
-	}
-	if parent != nil && f.Backup == nil && (!f.IsLarge() || !f.IsPlaced()) {
+	switch {
+	case former == nil || former.State == network.LinkClosed:
+	case parent != nil && f.Backup == nil && (!f.IsLarge() || !f.IsPlaced()):
 		// The former parent stays while the new one starts to deliver.
 		f.Backup, f.backupUntil = former, p.Now+2*p.GetBackupDelay()
-	} else {
+	default:
 		p.sendUnsubscribe(f.ID, former)
+	}
+	if parent != nil && f.Standby == nil && !f.IsPlaced() {
+		// A neighbor that has the feed is closer than the first carrier on the route.
+		p.reviewStandby(f)
 	}
 }
 
