@@ -8,8 +8,9 @@ const DEFAULT_ROLLBACK_WINDOW_MS = 60_000;
 const MAX_ROLLBACK_WINDOW_MS = 3_600_000;
 /** Replaces an invalid cap if the previous file had none: its author did not mean unlimited polling. */
 const FALLBACK_REQUESTS_PER_MINUTE = 1;
+const MAX_TOTAL_REQUESTS_PER_MINUTE = 1e9;
 
-export type ResolvedConfig = RemoteConfig & Required<Omit<RemoteConfig, 'signers' | 'minRelease'>>;
+export type ResolvedConfig = RemoteConfig & Required<Omit<RemoteConfig, 'signers' | 'minRelease' | 'maxTotalRequestsPerMinute'>>;
 
 export function checkMode(name: string, mode: unknown): asserts mode is Mode {
   if (!MODES.includes(mode as Mode)) throw new TypeError(`${name} is ${JSON.stringify(mode)}, expected "off", "direct", "shadow" or "mesh"`);
@@ -41,9 +42,9 @@ function getRestriction(fields: Record<string, unknown>, name: string): unknown 
   return fields[key] ?? undefined;
 }
 
-function parseNumber(name: string, value: unknown, maximum: number): number {
+function parseNumber(name: string, value: unknown, maximum: number, minimum = 0): number {
   const number = typeof value === 'string' && /\d/.test(value) && !Number.isNaN(Number(value)) ? Number(value) : value;
-  checkRange(name, number, 0, maximum);
+  checkRange(name, number, minimum, maximum);
   return number;
 }
 
@@ -70,7 +71,7 @@ function parseRollout(name: string, value: unknown): Rollout {
  * replaced, an invalid mode by `direct`. Unknown fields are ignored, because tabs of an earlier release must
  * obey a file for a later one. Throws only if `text` is not a JSON object.
  */
-export function parseRemoteConfig(text: string, previousCap = Infinity, previousSigners?: Signers): { config: ResolvedConfig; problems: string[] } {
+export function parseRemoteConfig(text: string, previousCap = Infinity, previousSigners?: Signers, previousTotalCap?: number): { config: ResolvedConfig; problems: string[] } {
   const fields = toLowerCaseKeys('the document', JSON.parse(text));
   const problems: string[] = [];
   const parseField = <T>(parse: () => T, fallback: T): T => {
@@ -98,6 +99,10 @@ export function parseRemoteConfig(text: string, previousCap = Infinity, previous
       () => parseNumber('maxRequestsPerMinute', getRestriction(fields, 'maxRequestsPerMinute') ?? Infinity, Infinity),
       previousCap < Infinity ? previousCap : FALLBACK_REQUESTS_PER_MINUTE,
     ),
+    maxTotalRequestsPerMinute: parseField(() => {
+      const value = getRestriction(fields, 'maxTotalRequestsPerMinute');
+      return value === undefined ? undefined : parseNumber('maxTotalRequestsPerMinute', value, MAX_TOTAL_REQUESTS_PER_MINUTE, 1);
+    }, previousTotalCap),
     minRelease: parseField(() => parseMinRelease(getRestriction(fields, 'minRelease')), undefined),
     signers: parseField(() => (getRestriction(fields, 'signers') === undefined ? undefined : parseSigners(fields.signers)), previousSigners),
   };

@@ -76,6 +76,10 @@ export class RolloutController {
     return this.config?.maxRequestsPerMinute ?? Infinity;
   }
 
+  getMaxTotalRequestsPerMinute(): number | undefined {
+    return this.config?.maxTotalRequestsPerMinute;
+  }
+
   getSigners(): Signers | undefined {
     return this.config?.signers;
   }
@@ -92,7 +96,7 @@ export class RolloutController {
       if (this.isClosed) return;
       if (text !== this.configText) {
         const previous = this.readStoredConfig();
-        const { config, problems } = parseRemoteConfig(text, previous?.maxRequestsPerMinute, previous?.signers);
+        const { config, problems } = parseRemoteConfig(text, previous?.maxRequestsPerMinute, previous?.signers, previous?.maxTotalRequestsPerMinute);
         this.configText = text;
         this.storeConfig(config);
         this.applyConfig(config);
@@ -120,7 +124,7 @@ export class RolloutController {
   private readStoredConfig(): ResolvedConfig | undefined {
     const text = readSetting(this.options.namespace, 'remote-config');
     try {
-      if (text !== undefined && text !== this.storedText) this.lastConfig = parseRemoteConfig(text, this.lastConfig?.maxRequestsPerMinute, this.lastConfig?.signers).config;
+      if (text !== undefined && text !== this.storedText) this.lastConfig = parseRemoteConfig(text, this.lastConfig?.maxRequestsPerMinute, this.lastConfig?.signers, this.lastConfig?.maxTotalRequestsPerMinute).config;
     } catch {
       // The item is no JSON object.
     }

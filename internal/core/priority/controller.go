@@ -12,6 +12,8 @@ const (
 	// The recent meter covers about recentRequestCount requests, within these bounds.
 	minRecentMemory, maxRecentMemory, recentRequestCount = 2, 30, 150
 	longMemory                                           = 60
+	// The long meter of a young Controller covers a part of its age, so that the first requests of a new mesh are soon forgotten.
+	youngMemoryDivisor = 5
 	// A new Controller keeps its predecessor's thresholds for these times, in which the routers turn to it.
 	pacingStartTime, optionalStartTime = 3, 15
 	// maxFallRate bounds how fast the cap's threshold falls, as a factor per second. The feeds that it has slowed most have sent no count for long.
@@ -101,7 +103,7 @@ func (c *Controller) Update(usage *Usage, sinceLast time.Duration, limits Limits
 		c.openAccount(counted.provider)
 	}
 	for _, a := range c.accounts {
-		last := a.addUsage(usage, elapsed)
+		last := a.addUsage(usage, elapsed, c.age)
 		a.halts.update(&a.Halt, &last, elapsed, c.age)
 	}
 	c.accounts = slices.DeleteFunc(c.accounts, func(a *account) bool {
@@ -137,13 +139,13 @@ func (c *Controller) sumRates(getRate func(*account) float64) (sum float64) {
 }
 
 // addUsage returns the counts of a in usage.
-func (a *account) addUsage(usage *Usage, elapsed float64) (last [counterCount]float64) {
+func (a *account) addUsage(usage *Usage, elapsed, age float64) (last [counterCount]float64) {
 	memory := float64(maxRecentMemory)
 	if a.recent.sums[Requests] > 0 {
 		memory = min(max(recentRequestCount/a.recent.getRate(Requests), minRecentMemory), maxRecentMemory)
 	}
 	a.recent.advance(elapsed, memory)
-	a.long.advance(elapsed, longMemory)
+	a.long.advance(elapsed, min(max(age/youngMemoryDivisor, optionalStartTime), longMemory))
 	for _, counted := range usage.counts {
 		if counted.provider == a.Provider {
 			last[counted.counter] = counted.amount
