@@ -19,8 +19,12 @@ import (
 // A lost TCP segment delays about 4% of the provider's responses by over 300 ms, and with them every watcher. For the most watched feeds
 // the two lowest tickets therefore request each version at the same time. The second request is optional: the provider's other feeds pay for it.
 
-// levelTolerance covers the difference between two members' thresholds and watcher counts.
-const levelTolerance = 1.5
+const (
+	// levelTolerance covers the difference between two members' thresholds and watcher counts.
+	levelTolerance = 1.5
+	// maxDoubledBytes is the size of an update up to which the provider's delay matters beside that of the uplinks.
+	maxDoubledBytes = 4 * network.MaxBodyBytes
+)
 
 // HasSecondFetcher reports whether two members request f's next version. The last fetcher has decided that, so members and holders agree.
 func (f *Feed) HasSecondFetcher() bool { return f.Election != nil && f.Election.hasSecondFetcher }
@@ -33,7 +37,8 @@ func (f *Feed) GetFetcherIndex() int {
 // canUseSecondFetcher reports whether f's versions are due at known times, and its members can send them twice.
 func (f *Feed) canUseSecondFetcher() bool {
 	timing := f.Descriptor.Contract.Timing
-	return (timing == record.TimingDeclared || timing == record.TimingHint) && !f.IsGroup() && !f.IsLarge() && f.CountWatchers() >= delivery.PopularWeight
+	return (timing == record.TimingDeclared || timing == record.TimingHint) && !f.IsGroup() && f.CountWatchers() >= delivery.PopularWeight &&
+		(f.Record == nil || f.Record.GetUpdateBytes() <= maxDoubledBytes)
 }
 
 // isWithinOptionalBudget reports whether the level of f is at most tolerance under its provider's threshold, and this peer's audit agrees.

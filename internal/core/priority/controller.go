@@ -14,7 +14,7 @@ const (
 	longMemory                                           = 60
 	// The long meter of a young Controller covers a part of its age, so that the first requests of a new mesh are soon forgotten.
 	youngMemoryDivisor = 5
-	// A new Controller keeps its predecessor's thresholds for these times, in which the routers turn to it.
+	// A new Controller keeps its predecessor's thresholds while the routers turn to it, and its levels until it has recentRequestCount requests or optionalStartTime has passed.
 	pacingStartTime, optionalStartTime = 3, 15
 	// maxFallRate bounds how fast the cap's threshold falls, as a factor per second. The feeds that it has slowed most have sent no count for long.
 	maxFallRate = 0.7
@@ -44,6 +44,8 @@ const (
 	GrantedFraction = 0.85
 	// demandReserve times their mean demand is kept for blind feeds, before any optional request.
 	demandReserve = 1.25
+	// recentTolerance times the rate of optional requests is what chance explains in the recent meter.
+	recentTolerance = 2
 	// optionalLimitFraction of a rate limit or of the cap may be reached with optional requests.
 	optionalLimitFraction = 0.9
 )
@@ -52,7 +54,9 @@ const (
 type account struct {
 	ProviderThresholds
 	recent, long meter
-	halts        haltDetector
+	// isInherited means that the sums in ProviderThresholds are still the predecessor's.
+	isInherited bool
+	halts       haltDetector
 	// lastServedCount and lastThrottledCount are those of the last call. A refusal raises the threshold only while it is new.
 	lastServedCount, lastThrottledCount float64
 	// calmTime is how long nearly no request has been refused, without the time in which the threshold kept them under rateLimit.
@@ -76,7 +80,7 @@ type Controller struct {
 func NewController(previous *Thresholds) *Controller {
 	c := &Controller{cap: previous.Cap, inheritedRate: previous.RequestRate}
 	for _, p := range previous.Providers {
-		c.accounts = append(c.accounts, &account{ProviderThresholds: p})
+		c.accounts = append(c.accounts, &account{ProviderThresholds: p, isInherited: true})
 	}
 	return c
 }
@@ -120,11 +124,12 @@ func (c *Controller) Update(usage *Usage, sinceLast time.Duration, limits Limits
 		t.RequestRate = c.inheritedRate
 	}
 	for _, a := range c.accounts {
-		if c.age >= optionalStartTime || a.Offered+a.Demanded == 0 {
+		isYoung := c.age < pacingStartTime || (c.age < optionalStartTime && a.long.sums[Requests] < recentRequestCount)
+		if a.isInherited = a.isInherited && isYoung; !a.isInherited {
 			a.Offered, a.Demanded, a.Optional = max(a.long.getRate(Offered)-a.long.getRate(Overdrawn), 0), a.long.getRate(Demanded), a.long.getRate(Optional)
 		}
-		if c.age >= optionalStartTime {
-			a.updateOptionalLevel(c.getOptionalRate(a, limits), elapsed)
+		if c.age >= pacingStartTime {
+			a.updateOptionalLevel(c.getOptionalRate(a, limits), elapsed, isYoung)
 		}
 		t.Providers = append(t.Providers, a.ProviderThresholds)
 	}
@@ -218,7 +223,15 @@ func (a *account) getRequiredRate() float64 {
 	return a.long.getRate(Requests) - a.long.getRate(Optional)
 }
 
-func (a *account) updateOptionalLevel(rate, elapsed float64) {
+// updateOptionalLevel follows a rise of the watcher counts by the recent meter. isYoung means that the long one is too short to lower the level.
+func (a *account) updateOptionalLevel(rate, elapsed float64, isYoung bool) {
 	a.optionalExcess = min(max(a.optionalExcess-rate*elapsed, 0), rate*longMemory)
-	a.OptionalLevel = a.long.findLevel(rate - a.optionalExcess/longMemory)
+	level := a.long.findLevel(rate - a.optionalExcess/longMemory)
+	if isYoung {
+		level = a.OptionalLevel
+	}
+	if recentLevel := a.recent.findLevel(recentTolerance * rate); recentLevel != noLevel || rate == 0 {
+		level = max(level, recentLevel)
+	}
+	a.OptionalLevel = level
 }

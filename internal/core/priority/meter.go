@@ -2,6 +2,9 @@ package priority
 
 import "math"
 
+// minCandidateCount is the weight under which a level counts as empty.
+const minCandidateCount = 0.25
+
 // meter averages the counters of one provider over a time, with exponential weights.
 type meter struct {
 	sums [counterCount]float64
@@ -32,19 +35,19 @@ func (m *meter) predictRate(threshold float64) float64 {
 }
 
 // findLevel returns the lowest level from which the candidates have at most rate updates per second.
+// It is not under the lowest candidate's, because a growing mesh can soon have many more.
 func (m *meter) findLevel(rate float64) Level {
-	remaining := rate * m.seconds
-	if remaining <= 0 {
-		return noLevel
-	}
-	for bin := levelCount - 1; bin >= 0; bin-- {
+	remaining, lowest := rate*m.seconds, noLevel
+	for bin := levelCount - 1; bin >= 0 && remaining > 0; bin-- {
 		amount := m.sums[firstLevelBin+Counter(bin)]
 		if amount > remaining {
 			return Level(float64(bin+1) - remaining/amount)
 		}
-		remaining -= amount
+		if remaining -= amount; amount >= minCandidateCount {
+			lowest = Level(bin)
+		}
 	}
-	return 0
+	return lowest
 }
 
 // solveThreshold returns the threshold, from lowest on, at which predictRate gives rate. It is zero if even minValue gives less.
