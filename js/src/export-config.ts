@@ -6,7 +6,7 @@ import type { Feed, MeshOptions } from './types.ts';
  * It has the sources' headers and secrets, and none of their functions. A relative URL is resolved against `origin`.
  */
 export function exportConfig(options: MeshOptions, feeds: readonly Feed<unknown>[], origin?: string): string {
-  const { namespace, trackers, receiveOnly, directFallback, signers } = options;
+  const { namespace, trackers, receiveOnly, directFallback, optionalRequestBudget, signers } = options;
   const iceServers = typeof options.iceServers === 'function' ? undefined : options.iceServers;
   // Only a page can resolve a path.
   const clockUrl = options.clockUrl?.startsWith('/') ? origin && new URL(origin).origin + options.clockUrl : options.clockUrl;
@@ -27,5 +27,5 @@ export function exportConfig(options: MeshOptions, feeds: readonly Feed<unknown>
   });
   const documents = sources.size > 0 ? [...sources.values()].map((text) => JSON.parse(text) as object) : undefined;
   // The commands would replace ${NAME} with an environment variable.
-  return JSON.stringify({ namespace, trackers, clockUrl, iceServers, receiveOnly, directFallback, signers, sources: documents, feeds: entries }, undefined, 2).replaceAll('${', '\\u0024{');
+  return JSON.stringify({ namespace, trackers, clockUrl, iceServers, receiveOnly, directFallback, optionalRequestBudget, signers, sources: documents, feeds: entries }, undefined, 2).replaceAll('${', '\\u0024{');
 }

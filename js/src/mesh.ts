@@ -29,9 +29,10 @@ import { ValueStore } from './value-store.ts';
 const UNSUBSCRIBE_DELAY_MS = 1000;
 /** The longest time for which a page that resumes from sleep can still show a feed as live. */
 const CLOCK_CHECK_INTERVAL_MS = 250;
+const DEFAULT_OPTIONAL_REQUEST_BUDGET = 1.25;
 
 const OPTION_KEYS =
-  'namespace trackers iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs clockUrl receiveOnly directFallback isMobile sharePeer release workerUrl wasmUrl secp256k1Url signers onEvent';
+  'namespace trackers iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs clockUrl receiveOnly directFallback optionalRequestBudget isMobile sharePeer release workerUrl wasmUrl secp256k1Url signers onEvent';
 
 function checkOptions(options: MeshOptions): void {
   checkKeys('the argument of createMesh', options, OPTION_KEYS.split(' '));
@@ -52,6 +53,7 @@ function checkOptions(options: MeshOptions): void {
   }
   if (options.release !== undefined) parseRelease('release', options.release);
   checkMode('mode', mode);
+  checkRange('optionalRequestBudget', options.optionalRequestBudget ?? DEFAULT_OPTIONAL_REQUEST_BUDGET, 1, 1.5);
   checkRange('remoteConfigIntervalMs', remoteConfigIntervalMs, 100, 86_400_000);
 }
 
@@ -278,6 +280,8 @@ class PageMesh implements Mesh {
     if (!rollout || this.abortController.signal.aborted) return;
     context.caps.setTabWideLimit(rollout.getMaxRequestsPerMinute());
     context.engine.applySetting({ type: 'set_request_cap', perMinute: context.caps.tabWide.perMinute });
+    const optionalBudget = context.options.optionalRequestBudget ?? DEFAULT_OPTIONAL_REQUEST_BUDGET;
+    context.engine.applySetting({ type: 'set_request_limits', maxTotalPerMinute: rollout.getMaxTotalRequestsPerMinute() ?? 0, optionalBudget });
     context.client.signers = JSON.stringify({ ...context.options.signers, ...rollout.getSigners() });
     context.engine.applySetting({ type: 'set_signers', signers: context.client.signers });
     if (rollout.getMode()) for (const resolve of this.configWaiters.splice(0)) resolve();

@@ -212,6 +212,8 @@ export interface RemoteConfig {
   rollbackWindowMs?: number;
   /** Caps each tab's requests for all public sources together, in every mode, except those of `fetchDirect`. It may be a fraction or zero. */
   maxRequestsPerMinute?: number;
+  /** Caps the requests of all tabs in `mesh` mode together, to within about 10% of a minute's. The least watched feeds slow down first. At least 1. */
+  maxTotalRequestsPerMinute?: number;
   /** Replaces the `signers` of {@link MeshOptions} for the sources with these keys, also in tabs that are open. */
   signers?: Signers;
 }
@@ -235,6 +237,8 @@ export interface MeshOptions {
   remoteConfigIntervalMs?: number;
   /** A URL whose `Date` header is the reference clock. Default: the page's own path. Another origin must expose that header. */
   clockUrl?: string;
+  /** The mean of requests per update, from 1 to 1.5, up to which the most watched feeds get a second fetcher. That lowers their p99 latency. 1 means none. Default 1.25. */
+  optionalRequestBudget?: number;
   /** Makes the tab a leaf that never pays for a public feed in `mesh` mode. */
   receiveOnly?: boolean;
   /**

@@ -85,6 +85,15 @@ test('a zero cap stops polling and says so, until it is raised', async () => {
   expect(states.at(-1)).toBe('live v1 100');
 });
 
+test('the total cap and the optional budget reach the engine, and so does the removal of the cap', async () => {
+  server.remoteConfig = { mode: 'mesh', maxTotalRequestsPerMinute: 900 };
+  await watchFeed(openMesh({ ...REMOTE, optionalRequestBudget: 1.1 }), prices);
+  await advance(4000);
+  server.remoteConfig = { mode: 'mesh' };
+  await advance(60_000);
+  expect(getWorker().findMessages('set_request_limits')).toMatchObject([{ maxTotalPerMinute: 900, optionalBudget: 1.1 }, { maxTotalPerMinute: 0 }]);
+});
+
 test('the cap reaches the engine, which is told of polls, and the page refuses requests beyond it', async () => {
   server.remoteConfig = { mode: 'shadow', maxRequestsPerMinute: 3 };
   await watchFeed(openMesh(REMOTE), prices);

@@ -76,7 +76,10 @@ export type RequestCommand =
 
 /** A value from the remote configuration, which the page has had since the Unix millisecond `changedAt`. */
 export type SettingMessage = Setting & { changedAt: number };
-export type Setting = { type: 'set_request_cap'; perMinute: number } | { type: 'set_signers'; signers: string };
+export type Setting =
+  | { type: 'set_request_cap'; perMinute: number }
+  | { type: 'set_request_limits'; maxTotalPerMinute: number; optionalBudget: number }
+  | { type: 'set_signers'; signers: string };
 
 export type PageMessage =
   | SettingMessage

@@ -11,6 +11,6 @@ export function getGroupName(options: MeshOptions): string {
   const buildId = typeof FETCHMESH_BUILD_ID === 'undefined' ? '' : FETCHMESH_BUILD_ID;
   // Each tab may have its own TURN credentials.
   const iceUrls = Array.isArray(options.iceServers) && options.iceServers.map(({ urls }: RTCIceServer) => urls);
-  const settings = [buildId, release, trackers, iceUrls, iceTransportPolicy, isMobile, Boolean(receiveOnly), Boolean(directFallback), signers, clockUrl, remoteConfigUrl];
+  const settings = [buildId, release, trackers, iceUrls, iceTransportPolicy, isMobile, Boolean(receiveOnly), Boolean(directFallback), options.optionalRequestBudget, signers, clockUrl, remoteConfigUrl];
   return `fetchmesh-peer/${namespace}/${hashStorageKey(JSON.stringify(settings))}`;
 }

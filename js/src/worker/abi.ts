@@ -17,6 +17,7 @@ export interface WasmCalls {
   setReferenceClock: [earliestMs: number, latestMs: number];
   setTimersThrottled: [isThrottled: boolean];
   setRequestCap: [perMinute: number];
+  setRequestLimits: [maxTotalPerMinute: number, optionalBudget: number];
   chargeRequest: [isTabWide: boolean];
   closePeer: [];
   readStats: [];

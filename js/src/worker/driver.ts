@@ -118,6 +118,8 @@ export class Driver {
       case 'service_worker_found':
         this.requests.hasServiceWorker = true;
         return;
+      case 'set_request_limits':
+        return peer.call('setRequestLimits', [message.maxTotalPerMinute, message.optionalBudget]);
       case 'set_signers':
         return peer.call('setSigners', [], message.signers);
       case 'charge_request':
