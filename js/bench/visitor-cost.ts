@@ -16,6 +16,8 @@ const WARMUP_MS = 30_000;
 const SAMPLE_INTERVAL_MS = 15_000;
 /** Memory is the mean of this many last samples, because garbage collection makes it vary. */
 const MEMORY_SAMPLE_COUNT = 8;
+/** Chromium runs a hidden page's timers only once a minute after 5 minutes, and a page that polls then misses most updates. */
+const UNTHROTTLED_SAMPLE_COUNT = 12;
 /** Longer than any lease, and than the join of a new peer. */
 const OUTAGE_MS = 10_000;
 
@@ -133,6 +135,12 @@ async function measureSteadyState(row: string, name: string, url: string, tabCou
   const [cpuMs, startedAt, costs] = [new Map<string, number>(), performance.now(), [readProcessGroup(group)]];
   const readPage = (): Promise<{ linkCount?: number; staleMs: number } | undefined> | undefined => pages.at(-1)?.evaluate(() => ({ linkCount: visit.mesh?.getStats().linkCount, staleMs: visit.getStaleMs() }));
   const initialStaleMs = (await readPage())?.staleMs ?? 0;
+  const getAddedMegabytes = (read: (megabytes: Map<string, number>) => number): number =>
+    costs.slice(-MEMORY_SAMPLE_COUNT).reduce((sum, { megabytes }, _, { length }) => sum + read(megabytes) / length, 0) - read(empty.megabytes);
+  const addTotals = (label: string): void => {
+    addSample(results, `${label}: CPU, % of a core`, name, (100 * sumValues(cpuMs)) / (performance.now() - startedAt));
+    addSample(results, `${label}: added memory, MB`, name, getAddedMegabytes(sumValues));
+  };
   while (performance.now() - startedAt < Number(flags.minutes) * 60_000) {
     await sleep(SAMPLE_INTERVAL_MS);
     const [previous = empty, current] = [costs.at(-1), readProcessGroup(group)];
@@ -140,12 +148,10 @@ async function measureSteadyState(row: string, name: string, url: string, tabCou
     costs.push(current);
     const linkCount = (await readPage())?.linkCount;
     if (linkCount !== undefined) addSample(breakdown, `${row}: links`, name, linkCount);
+    if (costs.length === UNTHROTTLED_SAMPLE_COUNT + 1) addTotals(`${row}, first 3 minutes`);
   }
   const durationMs = performance.now() - startedAt;
-  const lastCosts = costs.slice(-MEMORY_SAMPLE_COUNT);
-  const getAddedMegabytes = (read: (megabytes: Map<string, number>) => number): number => lastCosts.reduce((sum, { megabytes }) => sum + read(megabytes), 0) / lastCosts.length - read(empty.megabytes);
-  addSample(results, `${row}: CPU, % of a core`, name, (100 * sumValues(cpuMs)) / durationMs);
-  addSample(results, `${row}: added memory, MB`, name, getAddedMegabytes(sumValues));
+  addTotals(`${row}, ${flags.minutes} minutes`);
   addSample(breakdown, `${row}: stale time, %`, name, (100 * (((await readPage())?.staleMs ?? 0) - initialStaleMs)) / TAB_FEED_COUNT / durationMs);
   for (const [thread, timeMs] of cpuMs) if (timeMs / durationMs >= 0.0005) addSample(breakdown, `${row}: ${thread}, %`, name, (100 * timeMs) / durationMs);
   for (const type of ['renderer', 'browser', 'network', 'storage']) addSample(breakdown, `${row}: ${type}, MB`, name, getAddedMegabytes((megabytes) => megabytes.get(type) ?? 0));

@@ -1,6 +1,7 @@
 import { createWorker, getCurveUrl, getModuleUrl } from '../asset-urls.ts';
 import { Deadline } from '../deadline.ts';
 import { toError } from '../errors.ts';
+import { scheduleGarbageCollection } from '../garbage-collection.ts';
 import { getDeviceId } from '../local-settings.ts';
 import { detectMobile } from '../page-lifecycle.ts';
 import type { ProviderClient } from '../provider-client.ts';
@@ -94,6 +95,7 @@ export class Engine {
   /** Set while the engine is enabled and shares its peer. */
   private election: LeaderElection | undefined;
   private isEnabled = false;
+  private stopCollecting: (() => void) | undefined;
   private restartTimer: ReturnType<typeof setTimeout> | undefined;
   private failureCount = 0;
   private nextHandle = 1;
@@ -142,6 +144,7 @@ export class Engine {
   enable(): void {
     if (this.isEnabled) return;
     this.isEnabled = true;
+    this.stopCollecting = scheduleGarbageCollection();
     const groupName = getGroupName(this.options);
     const handlers = { onLead: (isShared: boolean) => this.startWorker(isShared ? groupName : undefined), onFollow: (port: WorkerPort) => this.startSession(port, false) };
     this.election = this.options.sharePeer === false ? undefined : LeaderElection.open(groupName, handlers);
@@ -152,6 +155,7 @@ export class Engine {
   /** Leaves the mesh. Unless `isGraceful`, every connection is closed before this returns. */
   disable(isGraceful: boolean): void {
     this.isEnabled = false;
+    this.stopCollecting?.();
     this.failureCount = 0;
     clearTimeout(this.restartTimer);
     this.endSession(isGraceful);

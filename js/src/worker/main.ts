@@ -1,9 +1,9 @@
 // The Worker's entry point.
 import type { PageMessage, WorkerMessage } from '../engine/messages.ts';
 import { toError } from '../errors.ts';
+import { scheduleGarbageCollection } from '../garbage-collection.ts';
 import { compileModule } from './compile-module.ts';
 import { Driver } from './driver.ts';
-import { scheduleGarbageCollection } from './garbage-collection.ts';
 import { Hub } from './hub.ts';
 
 function postMessages(messages: WorkerMessage[]): void {
