@@ -62,7 +62,7 @@ func (p *Protocol) startStream(f *Feed, from *network.Link, a *transport.Assembl
 	w.PutRaw(start)
 	var recipients []*transport.Link
 	for _, c := range f.Node.ListChildren() {
-		if c.Link != from && c.Link.IsUsable() && !f.hasOwnCopy(&c) {
+		if c.Link != from && c.Link.IsUsable() && !p.hasOwnCopy(f, &c, a.GetSizeLimit()) {
 			recipients = append(recipients, &c.Link.Link)
 		}
 	}

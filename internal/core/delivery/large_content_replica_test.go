@@ -8,7 +8,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // checkLargeFeedIsLive starts four watchers of 120 KB on a network without loss, and requires them to be live for duration after warmup.
@@ -45,5 +44,5 @@ func TestReplicasThatFetchLargeContentStayLive(t *testing.T) {
 
 func TestReplicasOfANewLargeFeedAreLiveAtOnce(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "earlier-2", "samples are not live", func(t *testing.T) { checkLargeFeedIsLive(t, 5*time.Second, 5*time.Second) })
+	checkLargeFeedIsLive(t, 5*time.Second, 5*time.Second)
 }

@@ -167,7 +167,7 @@ func (p *Protocol) HandleStandby(l *network.Link, r *wire.Reader) {
 		known = record.DecodePosition(r)
 	}
 	switch f := FeedOf(p.feeds.GetPublic(id)); {
-	case r.HasFailed:
+	case r.HasFailed || l.State != network.LinkReady:
 	case isRefusal:
 		if f != nil && f.Standby == l {
 			f.Standby = nil

@@ -84,9 +84,13 @@ func (p *Protocol) sendUpdate(f *Feed, l *network.Link, m network.Message) (sequ
 	return p.network.Transport.SendUpdate(&l.Link, m.ToTransport(), f.ID)
 }
 
-// hasOwnCopy reports whether the fetcher has sent the latest version to c too.
-func (f *Feed) hasOwnCopy(c *tree.Child[*network.Link]) bool {
-	return (c.IsDirect && !c.IsFirstHopRelay) || (c.IsFirstHopRelay && f.Root != nil && slices.Contains(f.Root.ReachedFirstHopRelays, c.Peer))
+// hasOwnCopy reports whether the fetcher has sent the latest version, whose update has size bytes, to c too.
+// A replica reports only what it got last time. The root knows what this fetcher did.
+func (p *Protocol) hasOwnCopy(f *Feed, c *tree.Child[*network.Link], size int) bool {
+	if c.IsFirstHopRelay {
+		return f.Root != nil && slices.Contains(f.Root.ReachedFirstHopRelays, c.Peer)
+	}
+	return c.IsDirect && (size <= network.MaxBodyBytes || f.Root == nil || p.IsCopiedToReplicas(f, size, f.Root.ReachedFirstHopRelays))
 }
 
 // forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.
@@ -105,7 +109,7 @@ func (p *Protocol) forwardUpdate(f *Feed, source *network.Link, isNewVersion boo
 	for _, c := range children {
 		var sequence uint16
 		switch {
-		case c.Link == source || !c.Link.IsUsable() || slices.Contains(streamed, &c.Link.Link) || f.hasOwnCopy(&c):
+		case c.Link == source || !c.Link.IsUsable() || slices.Contains(streamed, &c.Link.Link) || p.hasOwnCopy(f, &c, m.Size()):
 		case isNewVersion && p.needsNoAck(&c, m):
 			p.network.Transport.SendOnce(&c.Link.Link, m.ToTransport())
 		default:
@@ -116,10 +120,10 @@ func (p *Protocol) forwardUpdate(f *Feed, source *network.Link, isNewVersion boo
 	isSmall, isFirstValue := m.Size() <= network.MaxBodyBytes, f.AcceptedAt == 0
 	for index, c := range children {
 		switch {
-		case f.hasOwnCopy(&c) && c.Link != source && c.Link.IsUsable() && isSmall:
+		case p.hasOwnCopy(f, &c, m.Size()) && c.Link != source && c.Link.IsUsable() && isSmall:
 			// This replaces the direct copy if that was lost.
 			p.sendUpdate(f, c.Link, m)
-		case f.hasOwnCopy(&c) && c.Link != source && c.Link.IsUsable():
+		case p.hasOwnCopy(f, &c, m.Size()) && c.Link != source && c.Link.IsUsable():
 			p.sendUpdate(f, c.Link, p.buildUpdate(f, false, originAt))
 		case isSmall && !p.IsLiteral() && (c.Weight >= uint32(duplicateWeight) || (isFirstValue && p.network.MayDuplicate(m))) && sequences[index] != 0 && p.network.Transport.HasRoom():
 			p.network.Transport.SendDuplicate(&c.Link.Link, m.ToTransport(), sequences[index])
