@@ -238,6 +238,15 @@ func TestFirstHopRelaysReportTheDelayOfTheirFirstHop(t *testing.T) {
 	n, descriptor, _ := newLeafNetwork(t, 100, 300)
 	id := descriptor.ComputeID("test")
 	n.Run(40 * time.Second)
+	for _, tab := range n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsFirstHopRelay }) {
+		// A member would get some versions from its own requests.
+		tab.RunAction(func(p *core.Internals) {
+			f := fetch.FeedOf(p.Feeds.Get(id))
+			p.Fetch.Resign(f)
+			f.VolunteerAt = wire.Never
+		})
+	}
+	n.Run(10 * time.Second)
 	firstHopRelays := n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.IsFirstHopRelay && f.Membership == nil })
 	if len(firstHopRelays) < 2 {
 		t.Fatalf("%d first-hop relays are not members, expected at least 2", len(firstHopRelays))
