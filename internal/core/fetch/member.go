@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	memberTerm = 4 * time.Minute
+	// memberTerm is long, because a new member of a popular feed dials the root, the other members and up to 20 first-hop relays.
+	memberTerm = 20 * time.Minute
 	// minMemberTerm is that of a slow fetcher.
 	minMemberTerm = 10 * time.Second
 	// firstResponseTime is assumed for a feed that has had no response.

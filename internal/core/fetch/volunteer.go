@@ -223,6 +223,10 @@ func (p *Protocol) removeFailedMembers(f *Feed) (overdueAt wire.Time) {
 		// Members that wait for the ledger still renew. These names and the ledger may be from a former holder.
 		timing.StartAt = min(timing.StartAt, f.Election.GetDueTime())
 	}
+	if f.Record.Compare(f.Election.Record) > 0 && f.Election.HasRound() {
+		// This holder has missed a result, and the members are in the round of the tree's version.
+		timing.StartAt = max(timing.StartAt, min(f.Notice.DueAt, max(f.Notice.LeaseAt, f.AcceptedAt)+driver.FreshnessBound))
+	}
 	if overdueAt = list.GetAttemptTime(0, timing); p.Now < overdueAt {
 		return overdueAt
 	}
