@@ -68,6 +68,7 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options driver.Subscr
 	case f.IsWatched:
 		return id, nil
 	}
+	p.network.Transport.AddWatchedFeeds(1)
 	f.Watch(descriptor, options.MaxRequestsPerMinute)
 	f.SetRequestOptions(&options)
 	p.display.StartDisplay(f.AsDisplay(), &options)
@@ -85,6 +86,7 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 		p.display.RecordUnsubscribedItem(f.AsDisplay())
 		p.fetch.Resign(f)
 		f.Unwatch()
+		p.network.Transport.AddWatchedFeeds(-1)
 		f.Reset()
 		f.SetRequestOptions(nil)
 		p.delivery.ReconcileFeed(f.AsDelivery())

@@ -62,7 +62,7 @@ func (h host) fetchBatch(ctx context.Context, feed Feed, request driver.FetchReq
 		if err != nil && ctx.Err() == nil {
 			h.options.Logger.Warn("provider request failed", "source", feed.Source.Key, "feedCount", len(request.Items), "error", err)
 		}
-		h.call(func(now core.Time) {
+		h.callInTurn(&h.requestQueue, func(now core.Time) {
 			if ctx.Err() != nil {
 				return
 			}

@@ -72,6 +72,6 @@ func (n *Node) checkPending(w *watch) {
 				break
 			}
 		}
-		n.call(finish)
+		n.callInTurn(&n.subscriberQueue, finish)
 	}()
 }

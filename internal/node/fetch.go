@@ -328,7 +328,7 @@ func (h host) Fetch(request driver.FetchRequest) {
 		return
 	}
 	deliver := func(result driver.FetchResult, err error) {
-		h.call(func(now core.Time) {
+		h.callInTurn(&h.requestQueue, func(now core.Time) {
 			if ctx.Err() != nil {
 				return
 			}

@@ -91,6 +91,8 @@ type Node struct {
 	// subscriptionMutex orders subscribing and unsubscribing, which read the store without mutex.
 	subscriptionMutex sync.Mutex
 	hasPendingWrite   chan struct{}
+	// The queues of callInTurn.
+	requestQueue, subscriberQueue sync.Mutex
 
 	mutex    sync.Mutex
 	peer     *core.Peer
@@ -233,6 +235,14 @@ func (n *Node) call(action func(now core.Time)) bool {
 	n.refreshChangedWatches()
 	n.timer.Reset(n.peer.NextDeadline() - now)
 	return true
+}
+
+// callInTurn is call for the goroutines of which there is one per feed or request. The mutex serves its waiters in order, so thousands of
+// them would delay each packet until its link counts as failed. Only one goroutine of each queue waits for the mutex.
+func (n *Node) callInTurn(queue *sync.Mutex, action func(now core.Time)) bool {
+	queue.Lock()
+	defer queue.Unlock()
+	return n.call(action)
 }
 
 // GetID returns the peer's id.

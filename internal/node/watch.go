@@ -300,7 +300,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 				id: id, feed: feed, credentialsID: n.selectCredentialsID(&feed), storageKey: floor.key, isFloorInherited: floor.isInherited, cached: floor.decodeCachedRecord(),
 				status: driver.StatusUnconfirmed, state: State{Status: driver.StatusUnconfirmed}, hasChanged: make(chan struct{}),
 			}
-			w.leaseTimer = time.AfterFunc(time.Hour, func() { n.call(func(core.Time) { n.markChanged(w) }) })
+			w.leaseTimer = time.AfterFunc(time.Hour, func() { n.callInTurn(&n.subscriberQueue, func(core.Time) { n.markChanged(w) }) })
 			n.watches[id] = w
 			n.markChanged(w)
 			options := floor.buildSubscribeOptions(&feed)
@@ -328,15 +328,24 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 }
 
 // GetState returns the current state. After Close that is the last value, stale, with ErrClosed.
-func (s *Subscription) GetState() State {
-	s.refreshState()
-	s.node.mutex.Lock()
-	defer s.node.mutex.Unlock()
-	return s.getStateLocked()
+func (s *Subscription) GetState() (state State) {
+	s.readLocked(func() { state = s.getStateLocked() })
+	return state
 }
 
-// refreshState runs the due timers, and takes over the end of the lease, which the core changes without a call.
-func (s *Subscription) refreshState() { s.node.call(func(core.Time) { s.node.markChanged(s.watch) }) }
+// readLocked runs read with the node locked, also after Close. It first runs the due timers, and takes over the end of the lease, which the core changes without a call.
+func (s *Subscription) readLocked(read func()) {
+	n := s.node
+	if !n.callInTurn(&n.subscriberQueue, func(core.Time) {
+		n.markChanged(s.watch)
+		n.refreshChangedWatches()
+		read()
+	}) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		read()
+	}
+}
 
 func (s *Subscription) getStateLocked() State {
 	state := s.watch.state
@@ -354,12 +363,13 @@ func (s *Subscription) Next(ctx context.Context) (State, error) {
 		return s.GetState(), err
 	}
 	for {
-		s.refreshState()
-		s.node.mutex.Lock()
-		state, hasChanged := s.getStateLocked(), s.watch.hasChanged
-		isNew := state.sequence >= s.nextSequence
-		s.nextSequence = state.sequence + 1
-		s.node.mutex.Unlock()
+		var state State
+		var hasChanged chan struct{}
+		var isNew bool
+		s.readLocked(func() {
+			state, hasChanged = s.getStateLocked(), s.watch.hasChanged
+			isNew, s.nextSequence = state.sequence >= s.nextSequence, state.sequence+1
+		})
 		if errors.Is(state.Err, ErrClosed) {
 			return state, ErrClosed
 		} else if isNew {

@@ -314,10 +314,10 @@ func (p *Protocol) SendRoutedOver(l *Link, m *Routed) {
 		}
 	}
 	switch encoded := hop.Encode(); {
-	case m.Kind == wire.MsgPublish && m.Mode == RouteToKey && !m.IsInBurst && encoded.Size() <= MaxBodyBytes && p.Transport.HasRoom():
+	case m.Kind == wire.MsgPublish && m.Mode == RouteToKey && !m.IsInBurst && encoded.Size() <= MaxBodyBytes && p.Transport.HasRoom() && !p.Transport.IsGathering():
 		// Every watcher waits for this packet, so it is sent twice.
 		p.Transport.SendDuplicate(&l.Link, encoded.ToTransport(), p.SendNow(l, encoded))
-	case m.IsSentTwice && encoded.Size() <= MaxBodyBytes && p.Transport.HasRoom():
+	case m.IsSentTwice && encoded.Size() <= MaxBodyBytes && p.Transport.HasRoom() && !p.Transport.IsGathering():
 		p.Transport.SendDuplicate(&l.Link, encoded.ToTransport(), p.SendNow(l, encoded))
 	case m.Kind == wire.MsgGot && encoded.Size() <= MaxBodyBytes && !p.Transport.IsUplinkFull():
 		// Long round trips fill the window although the uplink is idle, and a dropped answer costs another attempt.

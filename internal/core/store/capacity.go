@@ -102,12 +102,16 @@ func (s *Store) admitSize(h *History, size int, age time.Duration, hasChanged bo
 func (s *Store) makeRoom(h *History, size, maxBytes int, now wire.Time) {
 	for {
 		lacksBytes, lacksEntry := s.size+size > maxBytes, len(h.versions) == 0 && s.feedCount >= MaxIdleFeedCount
-		if !lacksBytes && !lacksEntry {
+		if (!lacksBytes && !lacksEntry) || now < s.firstIdleAt {
 			return
 		}
 		var idle *History
+		s.firstIdleAt = wire.Never
 		for _, other := range s.histories {
-			if other != h && len(other.versions) > 0 && other.IsIdle(now) {
+			if len(other.versions) == 0 {
+				continue
+			}
+			if s.firstIdleAt = min(s.firstIdleAt, other.newestAt+s.retention); other != h && other.IsIdle(now) {
 				idle = selectLeastUsed(idle, other)
 			}
 		}

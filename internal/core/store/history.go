@@ -207,6 +207,7 @@ func (h *History) insert(v Version) bool {
 	if h.recordVersion(&v); v.state == statePending {
 		h.markDirty()
 	}
+	s.firstIdleAt = min(s.firstIdleAt, h.newestAt+s.retention)
 	if v.SupersededAt == 0 {
 		h.unsupersededCount++
 		h.findSuccessor(index)
@@ -261,6 +262,8 @@ type Store struct {
 	size      int
 	// feedCount is the number of histories that are not empty.
 	feedCount int
+	// firstIdleAt is a time before which none of those is idle, so that a full store does not search them for each version.
+	firstIdleAt wire.Time
 	// resumedAt is the time of the last RecordSleep, or zero.
 	resumedAt wire.Time
 	runAges

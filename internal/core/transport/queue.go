@@ -36,7 +36,9 @@ const (
 
 	partHeaderBytes   = 3
 	maxQueuedMessages = 1024
-	queueTimeout      = 4 * time.Second
+	// maxBundleLookahead is the number of later messages among which a packet is filled.
+	maxBundleLookahead = 256
+	queueTimeout       = 4 * time.Second
 	// congestionDelay is the wait in the queue from which a peer declines optional work.
 	congestionDelay = 300 * time.Millisecond
 )
@@ -107,7 +109,7 @@ func (t *Transport) SendUpdate(l *Link, m Message, feed wire.FeedID) uint16 {
 	case m.Size() > MaxBodyBytes:
 		t.queueTransfer(&bulkTransfer{link: l, feed: feed, byteCount: m.Size(), Message: m})
 		return 0
-	case t.HasRoom() && !l.isBacklogged():
+	case t.HasRoom() && !l.isBacklogged() && !t.IsGathering():
 		return t.SendNow(l, m)
 	}
 	// A confirmation is smaller than the content that it confirms, and must not replace it.
@@ -122,7 +124,7 @@ func (t *Transport) SendUpdate(l *Link, m Message, feed wire.FeedID) uint16 {
 }
 
 func (t *Transport) enqueue(queue *[]queuedMessage, l *Link, m Message, feed wire.FeedID) {
-	if len(*queue) < maxQueuedMessages {
+	if len(*queue) < max(maxQueuedMessages, 2*feedsPerBudget*t.getBudgetFactor()) {
 		*queue = append(*queue, queuedMessage{l, feed, t.now, m})
 	}
 }
@@ -131,6 +133,9 @@ func (t *Transport) enqueue(queue *[]queuedMessage, l *Link, m Message, feed wir
 // because new links relieve an overload. Other control messages, updates and interactive
 // fragments alternate, so that none starves; other fragments get what is left.
 func (t *Transport) Flush() {
+	if t.deferFlush() {
+		return
+	}
 	for hasSent := true; hasSent && t.HasRoom(); {
 		hasSent = t.sendBundle(&t.overlay)
 	}
@@ -158,8 +163,8 @@ func (t *Transport) sendBundle(queue *[]queuedMessage) bool {
 		t.congestedAt = t.now
 	}
 	var bundle wire.Writer
-	keptCount := index
-	for _, q := range (*queue)[index+1:] {
+	keptCount, end := index, min(index+1+maxBundleLookahead, len(*queue))
+	for _, q := range (*queue)[index+1 : end] {
 		if q.link == first.link && len(bundle.Bytes)+first.Size()+q.Size()+2*partHeaderBytes <= MaxBodyBytes && !first.hasProof() && !q.hasProof() {
 			putPart(&bundle, q.Message)
 		} else {
@@ -167,9 +172,16 @@ func (t *Transport) sendBundle(queue *[]queuedMessage) bool {
 			keptCount++
 		}
 	}
-	clear((*queue)[keptCount:])
-	if *queue = (*queue)[:keptCount]; keptCount == 0 && cap(*queue) > 8 {
-		*queue = nil
+	if end < len(*queue) {
+		// Moving the kept messages toward the rest takes a time that does not depend on the queue's length.
+		copy((*queue)[end-keptCount:], (*queue)[:keptCount])
+		clear((*queue)[:end-keptCount])
+		*queue = (*queue)[end-keptCount:]
+	} else {
+		clear((*queue)[keptCount:])
+		if *queue = (*queue)[:keptCount]; keptCount == 0 && cap(*queue) > 8 {
+			*queue = nil
+		}
 	}
 	if first.link.state == stateClosed || t.now-first.queuedAt > queueTimeout {
 		return true

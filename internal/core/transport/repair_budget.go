@@ -28,7 +28,7 @@ const (
 
 // TakeRepairTokens takes count tokens or none, and reports which. A token pays for about one packet and its answer.
 func (t *Transport) TakeRepairTokens(count int, urgency Urgency) bool {
-	deficitUntil := max(t.repairDeficitUntil, t.now) + time.Duration(count)*RepairTokenInterval
+	deficitUntil := max(t.repairDeficitUntil, t.now) + time.Duration(count)*RepairTokenInterval/time.Duration(t.getBudgetFactor())
 	if deficitUntil-t.now > time.Duration(MaxRepairTokens-urgency)*RepairTokenInterval {
 		return false
 	}

@@ -86,6 +86,8 @@ type Transport struct {
 	completed                 *Assembly // The message being handled, if it came in fragments.
 	assemblyBytes             int
 	repairDeficitUntil        wire.Time
+	gatherUntil               wire.Time
+	watchedFeedCount          int
 }
 
 // Init prepares t. All times passed to it are later than a minute, so that zero means "unset".
