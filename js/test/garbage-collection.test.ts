@@ -1,7 +1,7 @@
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
 import { scheduleGarbageCollection } from '../src/garbage-collection.ts';
 
-const allocateBuffer = vi.fn(class {});
+const allocateBuffer = vi.fn();
 
 beforeEach(() => {
   vi.useFakeTimers();
