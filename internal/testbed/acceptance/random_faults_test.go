@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -21,11 +22,11 @@ const (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults and TestRandomSplits")
-	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestRandomFaults and TestRandomSplits")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults, TestRandomSplits and TestRandomDays")
+	seedCount = flag.Uint64("seed-count", 0, "if set, the number of seeds of those tests")
 )
 
-func TestRandomFaults(t *testing.T) { runSeeds(t, drawScenario) }
+func TestRandomFaults(t *testing.T) { runSeeds(t, drawScenario, defaultSeedCount) }
 
 // These schedules have left a mesh stale, or a Get late, after their faults had ended.
 func TestRandomFaultsOfRegressionSeeds(t *testing.T) {
@@ -40,13 +41,13 @@ func TestRandomFaultsOfRegressionSeeds(t *testing.T) {
 	}
 }
 
-func TestRandomSplits(t *testing.T) { runSeeds(t, drawSplitScenario) }
+func TestRandomSplits(t *testing.T) { runSeeds(t, drawSplitScenario, defaultSeedCount) }
 
 // runSeeds checks that the scenario of each seed holds every promise over the whole run, and converges after its faults.
-func runSeeds(t *testing.T, draw func(seed uint64) string) {
+func runSeeds(t *testing.T, draw func(seed uint64) string, defaultCount uint64) {
 	t.Parallel()
 	testName := t.Name()
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+cmp.Or(*seedCount, defaultCount); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			t.Cleanup(func() {
