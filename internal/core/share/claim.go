@@ -199,7 +199,7 @@ func (a *Account) ReconcileClaim(now wire.Time, census Census, entropy uint32) (
 		return false
 	}
 	isNewMesh := s.Grant == 0 && !isRecent(now, c.disruptedAt) && (census.MemberCount == 1 || !isRecent(now, c.shareSeenAt))
-	if census.Size >= minLargeMeshSize && (c.isContested || (!s.IsNewMesh && s.Component != 0)) {
+	if census.Size >= minLargeMeshSize && s.Component != 0 && (c.isContested || !s.IsNewMesh) {
 		// An abort needs about as long as a short attempt to cross such a mesh, so one of many attempts would outrun it.
 		isNewMesh = false
 	}
