@@ -221,15 +221,14 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 	}
 }
 
-// mergeReaderLedger takes in the ledger that may follow a read, if it is for the round's version.
+// mergeReaderLedger takes in the ledger that may follow a read. A new holder has no other source for the requests of crashed members.
 func (p *Protocol) mergeReaderLedger(f *Feed, m *network.Routed, r *wire.Reader) {
-	e := f.Election
-	if len(r.Bytes) == 0 || e.Record == nil || m.Origin.Peer == p.ID {
+	if len(r.Bytes) == 0 || m.Origin.Peer == p.ID {
 		return
 	}
 	var received ledger.Ledger
 	if received.Decode(r, m.GetUnbiasedStamp()); !r.HasFailed {
-		e.Ledger.Merge(&received, p.Now)
+		p.mergeLedger(f, &received)
 	}
 }
 
