@@ -85,7 +85,7 @@ func (l *Ledger) DecodeItem(r *wire.Reader, stamp wire.Time) {
 
 func (l *Ledger) encodeRequests(w *wire.Writer, stamp wire.Time) {
 	w.PutFlags(l.hasResumedRequest, l.hasMergedSides, l.lacksHistory, l.extraRequestsPaidAt != 0, l.splitAt != 0)
-	w.PutRaw([]byte{byte(l.recentCount), byte(l.previousCount), byte(l.sampleCount), byte(l.requestCount)})
+	w.PutRaw([]byte{l.previousTag, byte(l.recentCount), byte(l.previousCount), byte(l.sampleCount), byte(l.requestCount)})
 	for _, duration := range [...]time.Duration{stamp - l.foundAt, l.foundAt - l.publishedAfter, stamp - l.removedAt, l.meanInterval} {
 		w.PutDuration(duration)
 	}
@@ -104,7 +104,7 @@ func (l *Ledger) encodeRequests(w *wire.Writer, stamp wire.Time) {
 func (l *Ledger) decodeRequests(r *wire.Reader, stamp wire.Time) {
 	var hasExtraRequests, hasSplit bool
 	r.GetFlags(&l.hasResumedRequest, &l.hasMergedSides, &l.lacksHistory, &hasExtraRequests, &hasSplit)
-	l.recentCount, l.previousCount = r.GetCount(maxRecentCount), r.GetCount(maxRequestCount)
+	l.previousTag, l.recentCount, l.previousCount = r.GetByte(), r.GetCount(maxRecentCount), r.GetCount(maxRequestCount)
 	l.sampleCount, l.requestCount = r.GetCount(maxIntervalSamples), r.GetCount(maxRequestCount)
 	l.foundAt = getPastTime(r, stamp)
 	l.publishedAfter, l.removedAt = getPastTime(r, l.foundAt), getPastTime(r, stamp)

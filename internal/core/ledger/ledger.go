@@ -47,6 +47,8 @@ type Ledger struct {
 	lacksHistory bool
 	// previousCount is the number of requests that may have returned the previous version.
 	previousCount int
+	// previousTag is the low byte of that version's key, or zero if it is unknown.
+	previousTag uint8
 	// isResumed means that Resume applies to the next request, and hasResumedRequest that it has to one of the current version.
 	isResumed, hasResumedRequest bool
 
@@ -228,7 +230,7 @@ func (l *Ledger) advance(id uint32, at wire.Time, answer *Answer) {
 // replaceVersion keeps only the requests that may have returned the version of answer, which request id has found at at.
 func (l *Ledger) replaceVersion(id uint32, at wire.Time, answer *Answer) {
 	answeredAt := at - requestLifetime
-	l.previousCount = 0
+	l.previousCount, l.previousTag = 0, uint8(l.version)
 	for _, r := range l.listRequests() {
 		if r.id != id && l.isAnswerOf(l.version, &r) {
 			answeredAt = max(answeredAt, r.at)

@@ -56,15 +56,16 @@ func (l *Ledger) countVersion(version Key, now wire.Time) tally {
 	return t
 }
 
-// countLagging returns the requests for the version of a replica that is stuck. It had some of them while it was current.
-func (l *Ledger) countLagging(now wire.Time) tally {
-	t := tally{firstAt: wire.Never}
+// countLagging returns the requests for the version of a replica that is stuck. It had some of them while it was current,
+// unless it is the new head after a reorg.
+func (l *Ledger) countLagging(now wire.Time, contract *record.Contract) tally {
+	t, wasCurrent := tally{firstAt: wire.Never}, !contract.HasReorgs || l.previousTag == 0
 	for _, r := range l.listRequests() {
 		if l.isLagging(&r) && now-r.at < requestLifetime {
-			t.count, t.firstAt = t.count+1, min(t.firstAt, r.at)
+			t.count, t.firstAt, wasCurrent = t.count+1, min(t.firstAt, r.at), wasCurrent || uint8(r.version) == l.previousTag
 		}
 	}
-	if t.count > 1 && now-l.foundAt < requestLifetime {
+	if t.count > 1 && wasCurrent && now-l.foundAt < requestLifetime {
 		t.count, t.firstAt = t.count+min(l.previousCount, MaxRequestsPerVersion/2), l.foundAt
 	}
 	return t
@@ -149,7 +150,7 @@ func (l *Ledger) countScarcest(now wire.Time, contract *record.Contract, share f
 		case r.state == stateHeld && r.version != l.version:
 			other = l.countVersion(r.version, now)
 		case l.isLagging(&r):
-			other = l.countLagging(now)
+			other = l.countLagging(now, contract)
 		default:
 			continue
 		}

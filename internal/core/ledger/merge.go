@@ -107,7 +107,7 @@ func (l *Ledger) mergeRequest(r request) bool {
 
 func (l *Ledger) hasSplitRequestBesides(other *Ledger) bool {
 	return slices.ContainsFunc(l.listRequests(), func(r request) bool {
-		return r.isFromSplit() && l.isAnswerOf(l.version, &r) && !other.HasRequest(r.id)
+		return r.isFromSplit() && (l.isAnswerOf(l.version, &r) || l.isLagging(&r)) && !other.HasRequest(r.id)
 	})
 }
 
