@@ -139,7 +139,7 @@ func (p *Protocol) runStandby(group *Feed, s *streamState) wire.Time {
 	if openAt := max(expiry, s.refusedUntil) + time.Duration(rank)*step; p.Now < openAt {
 		return min(openAt, p.Now+driver.TickInterval)
 	}
-	if p.Now > s.deliveredAt+step && !group.IsLocalGroup() {
+	if s.GetHolder(p.Now) == 0 && !group.IsLocalGroup() {
 		p.reduceToProbe(selected)
 	}
 	p.openStream(group, s, selected)
@@ -173,7 +173,7 @@ func (p *Protocol) selectStreamItems(group *Feed, connection *streaming.Connecti
 			}
 		}
 		descriptor := p.resolveItem(source, item)
-		if item.IsRefused = descriptor == nil; !item.IsRefused && len(selected.items) < batch.GetRequestLimit(group.Descriptor) {
+		if item.IsRefused = descriptor == nil; !item.IsRefused && len(selected.items) < batch.GetCapacity(group.Descriptor).FeedCount {
 			selected.source, selected.items, selected.descriptors = source.ID, append(selected.items, item), append(selected.descriptors, descriptor)
 		} else if item.IsRefused && !item.HasKnownVersion() {
 			table.Withdraw(item.Feed, p.Now)

@@ -18,6 +18,8 @@ import (
 
 const (
 	maxStreamRetryAfter = 10 * time.Minute
+	// shortVersionWait is how long a feed may wait for its next version with half of the current one's requests unused.
+	shortVersionWait = 15 * time.Second
 	// streamCapCooldown follows a connection that has used up this peer's request cap.
 	streamCapCooldown = time.Minute
 )
@@ -72,8 +74,13 @@ func (p *Protocol) mayRequestStreamItem(group *Feed, item *batch.Item) bool {
 		item.Ledger.MergeLatest(&stored.Ledger, p.Now)
 	}
 	query := ledger.Query{Now: p.Now, Contract: &item.Contract, Share: p.getElectionShare(group), Kind: ledger.KindItem}
-	// A version that has had all its requests stops its feed for 10 minutes, so the last two wait until it should have been replaced.
-	isReserved := item.HasKnownVersion() && p.countRemainingItemRequests(group, item) <= 2 && p.Now < item.Ledger.GetReplacedTime(&item.Contract)
+	// A version that has had all its requests stops its feed for 10 minutes, so the last ones wait until it should have been replaced.
+	// They also cover the connections that this member has not heard of, as in a mesh that grows fast.
+	reservedCount, replacedAt := ledger.ComputeVersionLimit(query.Share)/4, item.Ledger.GetReplacedTime(&item.Contract)
+	if replacedAt < p.Now+shortVersionWait {
+		reservedCount *= 2
+	}
+	isReserved := item.HasKnownVersion() && p.countRemainingItemRequests(group, item) <= reservedCount && p.Now < replacedAt
 	return group.IsLocalGroup() || (!isReserved && item.Ledger.Admit(query).At <= p.Now)
 }
 
@@ -163,6 +170,12 @@ func (p *Protocol) chargeVersion(group *Feed, s *streamState, receipt streaming.
 		// The last holder has had the credit of the versions before the gap, and may have received this one after its last table.
 		answer.UpdateCount = 0
 		if isNew && item.HasKnownVersion() {
+			for _, other := range group.GetTable().ListItems() {
+				if own.Find(other.Feed) == nil {
+					// This connection may be the probe that has ended an outage.
+					other.Ledger.Resume()
+				}
+			}
 			age := time.Duration(p.GetUTC()-result.PublishedAt) * time.Millisecond
 			if answer.UpdateCount = int(own.gap / getExpectedInterval(item)); result.PublishedAt != 0 && p.GetUTC() != 0 && age < own.gap {
 				answer.UpdateCount = max(answer.UpdateCount, 1)

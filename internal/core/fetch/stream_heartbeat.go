@@ -89,6 +89,10 @@ func (p *Protocol) sendDueHeartbeats(group *Feed, s *streamState) wire.Time {
 
 // sendShortHeartbeat promises the next within interval.
 func (p *Protocol) sendShortHeartbeat(group *Feed, s *streamState, to wire.Address, interval time.Duration) {
+	if l := p.network.Links.GetByPeer(to.Peer); l == nil || !l.IsUsable() || p.network.IsBusy() || p.network.IsMeshGrowing() {
+		// The next may be late, and a needless takeover costs a request of every feed's version.
+		interval = heartbeatInterval
+	}
 	short, w := s.BuildHeartbeat(s.ListAnnouncedMembers(), p.getHeartbeatTimeout(interval), p.Now), network.NewWriter()
 	short.IsShort = true
 	short.Encode(&w)
@@ -184,6 +188,9 @@ func (p *Protocol) applyHeartbeat(group *Feed, s *streamState, origin wire.Addre
 	switch {
 	case mustClose:
 		p.closeStream(group)
+	case s.own == nil && h.State == streaming.StateStandby && h.Timeout > 0 && h.FailureCount < 2 && s.GetHolder(p.Now) == 0:
+		// The sender has closed for a connection whose holder does not know this member.
+		p.SuspendMembership(group)
 	case s.own != nil && h.State != streaming.StateStandby && s.State != streaming.StateHandingOver:
 		// The sender has missed this member's heartbeats, and a full shortlist has no room for it.
 		if s.own.heartbeatAt = min(s.own.heartbeatAt, p.Now+p.getStep()/4); !h.IsShort {

@@ -266,7 +266,7 @@ func (t *Term) Close(members []wire.PeerID, hasFailed bool, retryAfter time.Dura
 		}
 	} else if t.holder.State == StateHolding && t.GetHolder(now) != 0 {
 		// Some members may not have heard of the other connection yet.
-		closed.Timeout = maxLearnedTimeout
+		closed.Timeout, closed.Members = maxLearnedTimeout, nil
 	}
 	t.enter(StateStandby, now)
 	t.receiveClosed(&report{Heartbeat: closed, sender: t.Self, sentAt: now, receivedAt: now, expiresAt: now + closed.Timeout})
