@@ -36,6 +36,7 @@ func requireAscendingRanks(s *coretest.OrderedSource, shown []int, duration time
 }
 
 func TestLateResponseNeverReplacesLaterContent(t *testing.T) {
+	const copyTimeout = 5 * time.Second // for a new holder to copy a version
 	for name, contract := range map[string]core.Contract{"unversioned": {IsUnversioned: true}, "reorgs": {HasReorgs: true}} {
 		for _, isOffline := range []bool{false, true} {
 			coretest.RunWithAndWithoutBatches(t, fmt.Sprint(name, "/offline ", isOffline), func(t *testing.T, batchLimit int) {
@@ -54,8 +55,14 @@ func TestLateResponseNeverReplacesLaterContent(t *testing.T) {
 							n.After(delay, func() { n.IsCut = nil })
 						}
 					})
-					requireAscendingRanks(s, shown, delay+12*time.Second)
+					requireAscendingRanks(s, shown, delay+12*time.Second-copyTimeout)
+					holders := s.ListHolders()
+					requireAscendingRanks(s, shown, copyTimeout)
 					if contract.HasReorgs {
+						// A tab that was cut off becomes a router again later, at any point of a trial.
+						if !slices.Equal(holders, s.ListHolders()) {
+							requireAscendingRanks(s, shown, copyTimeout)
+						}
 						s.RequireStoredContent(s.Version, replacement)
 					}
 				}

@@ -262,12 +262,17 @@ func (n *Network) DelayNextResponse(delay time.Duration, onRequest func(tab *Tab
 func (s *OrderedSource) RequireStoredContent(version uint64, expected string) {
 	n := s.Network
 	n.T.Helper()
-	routers := slices.DeleteFunc(n.ListClosestTabs(s.ID), func(tab *Tab) bool { return !tab.Peer.GetStats().IsRouter })
-	for _, tab := range routers[:driver.HolderCount] {
+	for _, tab := range s.ListHolders() {
 		if held, _ := fetch.FeedOf(tab.Peer.Feeds.Get(s.ID)).Holding.History.ListRecords(version); !slices.Contains(ListContentTexts(held), expected) {
 			n.T.Errorf("tab %d holds %q, expected %q among them", tab.Index, ListContentTexts(held), expected)
 		}
 	}
+}
+
+// ListHolders returns the driver.HolderCount routers that are closest to the feed.
+func (s *OrderedSource) ListHolders() []*Tab {
+	routers := slices.DeleteFunc(s.Network.ListClosestTabs(s.ID), func(tab *Tab) bool { return !tab.Peer.GetStats().IsRouter })
+	return routers[:driver.HolderCount]
 }
 
 // RunWithAndWithoutBatches runs test in two parallel subtests, of which one has a batch limit.
