@@ -87,7 +87,10 @@ func (p *Protocol) scheduleRepair(f *Feed, previousDueAt wire.Time) {
 	dueAt = min(dueAt, min(max(f.Notice.LeaseAt, p.Now), p.getMaxLeaseTime(f))+2*MaxRepairInterval)
 	f.RepairAt = max(dueAt+f.deliveryDelay, p.Now) + p.getOverdueMargin()
 	if probeAt := dueAt + f.deliveryDelay - p.GetBackupDelay(); probeAt > p.Now {
-		f.probeAt = probeAt
+		if f.probeAt = probeAt; f.HasChildren() {
+			// The subtree adds its hops to those of the route, so its top starts earlier if the period allows.
+			f.probeAt = min(max(probeAt-p.GetBackupDelay()/2, p.Now+p.GetBackupDelay()*5/4), probeAt)
+		}
 	}
 }
 
