@@ -40,6 +40,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [contents-and-retention](contents-and-retention.md): holders keep every content, and `get` is exact by hash.
 - [replica-with-an-earlier-state](replica-with-an-earlier-state.md): a later request is not always a later publication.
 - [durability](durability.md): retrieval from any surviving holder, and holders that write to storage. Its first half is **replaced** by its second.
+- [gets-in-small-and-large-meshes](gets-in-small-and-large-meshes.md): detours that congest five tabs, and a hedge for thousands.
 - [capacity](capacity.md): what gives way on a full peer.
 - [storage-is-a-floor-native](storage-is-a-floor-native.md): every start catches up, and no code detects a restore.
 - [storage-is-a-floor-in-the-page](storage-is-a-floor-in-the-page.md): the same in a page, with `cached` and `owner`.
@@ -72,6 +73,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [trees](trees.md): a watcher takes the earliest free slot.
 - [standby-parents](standby-parents.md): a second source among the neighbors, more first-hop relays, and fewer acknowledgements.
 - [large-content](large-content.md): fan-out in proportion to a measured uplink.
+- [compressed-content](compressed-content.md): deflate, zstd, dictionaries and edits.
 
 ## Structure and drivers
 
@@ -80,6 +82,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [hidden-tab-timers](hidden-tab-timers.md): why the peer runs in a Worker.
 - [rollback](rollback.md): `direct` mode as the way out of the mesh, without WebAssembly.
 - [native-driver](native-driver.md): a status is read, not queued.
+- [many-feeds](many-feeds.md): 8,192 feeds on a native peer, with a write-ahead log.
 - [pion-latency-tail](pion-latency-tail.md): delays on pion's unreliable channels.
 
 ## Tests and measurements

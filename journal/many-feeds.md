@@ -1,0 +1,39 @@
+# 8,192 feeds on a native peer
+
+## Problem
+
+A native peer may watch 8,192 feeds, but stopped being live between 400 and 1,000, and wrote 50 to 90 KB to disk for each update of 350 bytes.
+
+## Roofline
+
+With a version every 5 s, 8,192 feeds are 1,638 updates a second, so two cores have 1.2 ms for each.
+
+| per update | cost | at 1,638 a second |
+| --- | --- | --- |
+| one signature check | 75 µs | 12% of a core |
+| the floor, the value and the held copy | about 1.2 KB | 2 MB/s, plus a page of 4 KB per sync |
+
+Neither is the limit. Everything else is overhead.
+
+## Causes
+
+Measured with `BenchmarkManyFeeds` and profiles of real peers, on a machine that other work kept fully loaded.
+
+| cause | change | gain |
+| --- | --- | --- |
+| Every packet refreshed every watch. | Only changed watches and due deadlines are visited (f583c6c0). | 2,000 feeds: from 9% to 100% live |
+| Each commit rewrote the B-tree pages of scattered keys. | Writes go to a log, which checkpoints apply to the database (60dafecc). | 2,000 feeds: from 19 to 1.6 MB/s, or from 48 to 4 KB per update; 2.2 KB at 3,000 feeds |
+| A record was verified 3.5 times. | A cache of checked signatures (482b7801). | one check |
+| The terms of a slot and the test for overload scanned all feeds. | Both are bounded (482b7801). | 40% of the core's time |
+| Filling a packet scanned the whole queue. | The lookahead is bounded (bcf90928). | 25% of the core's time |
+| The send queues dropped most first subscriptions, and ten repairs a second never restored them. | Queues and repair budget grow with the watched feeds (bcf90928). | 8,192 feeds, simulated: from 26% stale to none, p99 151 ms |
+
+A value is still written before it is displayed, and a held version is synced before it is acknowledged. The databases keep their formats.
+
+## What stands in the way
+
+- **8,192 feeds are 99% live only in the simulator.** Real peers were fully live at 3,000 feeds, with 0.89 cores each. At 8,192 they got 0.8 to 1.4 cores on the loaded machine, and were 15 to 77% live.
+- **Overload feeds itself.** A peer that falls behind finds its links silent, and answers with claims, subscriptions and inventories for every feed.
+- **Packets.** A peer handled about 12,000 a second before messages waited for each other, and each costs a pass through SCTP and DTLS. Copies to a standby are not bundled.
+- **Room.** Five peers with 8,192 feeds of 850 bytes stay live once their stores are full, but save only 26% of the versions (simulated).
+- Damage to the last write of a log after a crash cannot be told from a torn write.
