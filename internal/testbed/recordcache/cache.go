@@ -42,22 +42,18 @@ func (c *Cache) VerifyRecord(feed core.FeedID, descriptor *core.Descriptor, enco
 			return e.record, e.err
 		}
 	}
-	added := &entry{hash: hash, feed: feed}
-	if added.record, added.err = c.verifyOnce(feed, descriptor, encoded); added.err == nil {
-		added.encoded = added.record.Encoded
-	} else {
-		added.encoded = bytes.Clone(encoded)
-	}
+	added := &entry{hash: hash, feed: feed, encoded: bytes.Clone(encoded)}
+	added.record, added.err = c.verifyOnce(feed, descriptor, encoded)
 	if previous := set[0].Swap(added); previous != nil && previous.hash != hash {
 		set[1].Store(previous)
 	}
 	return added.record, added.err
 }
 
-// verifyOnce is record.Verify, but checks one signature for a record with content and for its announcement.
+// verifyOnce is record.Verify, but checks one signature for all encodings of a record, with or without its content.
 func (c *Cache) verifyOnce(feed core.FeedID, descriptor *core.Descriptor, encoded []byte) (*core.Record, error) {
 	decoded, err := record.Decode(encoded)
-	if err != nil || !decoded.HasContent || sha256.Sum256(decoded.Content) != decoded.Hash {
+	if err != nil || bytes.Equal(encoded, decoded.Announcement) || (decoded.HasContent && sha256.Sum256(decoded.Content) != decoded.Hash) {
 		return record.Verify(feed, descriptor, encoded)
 	}
 	if _, err := c.VerifyRecord(feed, descriptor, decoded.Announcement); err != nil {

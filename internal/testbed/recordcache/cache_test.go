@@ -21,6 +21,10 @@ func TestCacheSharesOnlyIdenticalChecks(t *testing.T) {
 	if second, _ := cache.VerifyRecord(1, descriptor, signed.Encode()); err != nil || second != first {
 		t.Errorf("identical checks returned %p and %p with error %v, expected one record", first, second, err)
 	}
+	packed, err := cache.VerifyRecord(1, descriptor, first.Pack(first))
+	if second, _ := cache.VerifyRecord(1, descriptor, first.Pack(first)); err != nil || second != packed {
+		t.Errorf("identical checks of a packed record returned %p and %p with error %v, expected one record", packed, second, err)
+	}
 	if _, err := cache.VerifyRecord(2, &core.Descriptor{Name: "b", PublicKey: descriptor.PublicKey}, encoded); !errors.Is(err, record.ErrInvalidSignature) {
 		t.Errorf("another feed: error is %v, expected ErrInvalidSignature", err)
 	}
