@@ -221,3 +221,34 @@ func TestWatchersStayLiveUnderARootThatRepeatsAnOldRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestChildThatAcknowledgesNothingRecoversTheLossOfBothCopies(t *testing.T) {
+	t.Parallel()
+	n, descriptor, watchers := newLeafNetwork(t, 100, 300)
+	for _, name := range []string{"btc", "sol"} {
+		for _, index := range n.Random.Perm(len(watchers)) {
+			watchers[index].Subscribe(coretest.NewDescriptor(name), driver.SubscribeOptions{})
+		}
+	}
+	n.Loss = 0
+	id, period := descriptor.ComputeID("test"), descriptor.Contract.Period
+	n.Run(30*period - n.Now%period - period/4)
+	covered := slices.DeleteFunc(slices.Clone(watchers), func(tab *coretest.Tab) bool {
+		parent := n.FindTab(getFeed(tab, id).Parent.Peer)
+		child := getFeed(parent, id).Node.FindChild(parent.Peer.Network.Links.GetByPeer(tab.Peer.ID()))
+		// After 20 s the parent asks for an acknowledgement again.
+		return child == nil || !child.HasStandby || parent.Peer.Env.Now-child.Link.GetAckTime() > 18*time.Second
+	})
+	if len(covered) < 5 {
+		t.Fatalf("%d watchers have told their parent of a timely standby, expected at least 5", len(covered))
+	}
+	n.IsCut = func(_, to *coretest.Tab) bool { return slices.Contains(covered, to) }
+	n.Run(period/4 + 450*time.Millisecond)
+	n.IsCut = nil
+	n.Run(600 * time.Millisecond)
+	for _, tab := range covered {
+		if version := tab.Values[id].Record.Version; version != n.GetVersion(descriptor) {
+			t.Errorf("tab %d shows version %d 1,050 ms after a publication, expected %d", tab.Index, version, n.GetVersion(descriptor))
+		}
+	}
+}
