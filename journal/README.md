@@ -9,6 +9,8 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [baseline](baseline.md): the required mechanism as stated, at 4.9 requests per update. **Replaced** by the shortlist and the standing pull.
 - [election](election.md): open sortition, a shortlist or claims. **Replaced** by the next.
 - [leader-free-election](leader-free-election.md): each member of the shortlist decides for itself.
+- [late-fetchers](late-fetchers.md): a report before the due time, messages through the root, and links between members.
+- [roots-in-growth](roots-in-growth.md): calls with a quota, one lookup per router, and the hand-over.
 - [scheduling](scheduling.md): when to fetch, with and without a known period.
 - [ledger](ledger.md): one check of both cost limits before each request.
 - [one-set-of-requests](one-set-of-requests.md): one representation of a version's count, and why failed requests are in it.
@@ -67,6 +69,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [routers](routers.md): few routers, chosen by load.
 - [failure-detection](failure-detection.md): links that survive slowness.
 - [congestion](congestion.md): a window for a 1 Mbps uplink.
+- [congested-routers](congested-routers.md): what did not help with 150 feeds per tab.
 - [nat-traversal](nat-traversal.md): NATs, changes of network and slow STUN.
 - [delivery](delivery.md): the standing pull against announce, then pull.
 - [shortcuts](shortcuts.md): links past idle relays. **Replaced** by the next.
