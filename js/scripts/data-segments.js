@@ -1,51 +1,29 @@
 import { Buffer } from 'node:buffer';
+import { encodeInteger, openSection } from './module-reader.js';
 
-const HEADER_BYTES = 8;
 const DATA_SECTION = 11;
 const OPCODE_I32_CONST = 0x41;
 const OPCODE_END = 0x0b;
 const PAGE_BYTES = 4096;
 
-/** Returns `value` as five bytes of LEB128, which is valid as a signed and as an unsigned 32-bit integer. */
-function encodeInteger(value) {
-  return [0, 7, 14, 21, 28].map((shift) => ((value >>> shift) & 0x7f) | (shift < 28 ? 0x80 : 0));
-}
-
 /** Returns the data segments of `module`, and the function that builds a module with others. */
 function readDataSection(module) {
-  let position = HEADER_BYTES;
-  const readInteger = () => {
-    let value = 0;
-    for (let shift = 0, byte = 0x80; byte & 0x80; shift += 7) {
-      byte = module[position++];
-      value += (byte & 0x7f) * 2 ** shift;
-    }
-    return value;
-  };
+  const { reader, replaceSection } = openSection(module, DATA_SECTION);
   const expectByte = (expected) => {
-    if (module[position++] !== expected) throw new Error(`byte at offset ${position - 1} is ${module[position - 1]}, expected ${expected}`);
+    const byte = reader.readByte();
+    if (byte !== expected) throw new Error(`byte at offset ${reader.position - 1} of the data section is ${byte}, expected ${expected}`);
   };
-
-  let sectionStart = position;
-  while (module[position++] !== DATA_SECTION) {
-    if (position > module.length) throw new Error('module has no data section');
-    const size = readInteger();
-    sectionStart = position += size;
-  }
-  readInteger();
-  const segments = Array.from({ length: readInteger() }, () => {
+  const segments = reader.readVector(() => {
     expectByte(0); // An active segment of memory 0.
     expectByte(OPCODE_I32_CONST);
-    const address = readInteger();
+    const address = reader.readInteger();
     expectByte(OPCODE_END);
-    const size = readInteger();
-    return { address, bytes: module.subarray(position, (position += size)) };
+    return { address, bytes: reader.readBytes(reader.readInteger()) };
   });
 
   const replaceSegments = (replacements) => {
     const parts = replacements.flatMap(({ address, bytes }) => [Buffer.from([0, OPCODE_I32_CONST, ...encodeInteger(address), OPCODE_END, ...encodeInteger(bytes.length)]), bytes]);
-    const body = Buffer.concat([Buffer.from(encodeInteger(replacements.length)), ...parts]);
-    return Buffer.concat([module.subarray(0, sectionStart), Buffer.from([DATA_SECTION, ...encodeInteger(body.length)]), body, module.subarray(position)]);
+    return replaceSection([Buffer.from(encodeInteger(replacements.length)), ...parts]);
   };
   return { segments, replaceSegments };
 }

@@ -1,21 +1,40 @@
 import { execFileSync } from 'node:child_process';
-import { readFileSync, writeFileSync } from 'node:fs';
+import { existsSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 
-// compress/flate formats the error for an invalid level with fmt, which would link fmt and reflect into the module.
-const FILE = 'src/compress/flate/deflate.go';
-const ERROR_CALL = /fmt\.Errorf\("flate: invalid compression level.*/;
+/** Returns the edit that puts `statement` first in the function whose declaration starts with `declaration`. The compiler drops the rest of its body. */
+const prependStatement = (declaration, statement) => [new RegExp(`^func ${declaration.replace(/[()]/g, '\\$&')}.*{$`, 'm'), `$&\n\t${statement}`];
+
+// Each file's edits leave out a part of the standard library that the module cannot use, and that the linker would keep.
+// journal/browser-cost.md has the size of each.
+const EDITS = {
+  // The error for an invalid level would link fmt and reflect.
+  'compress/flate/deflate.go': [[/fmt\.Errorf\("flate: invalid compression level.*/, 'errors.New("flate: invalid compression level")'], [/\t"fmt"\n/, '']],
+  // Only runtime/trace starts the execution tracer.
+  'runtime/traceruntime.go': [[/return trace\.enabled\n/, 'return false\n'], [/return trace\.enabledWithAllocFree/, 'return false'], [/return tl\.gen != 0/, 'return false']],
+  // Only runtime/metrics reads them.
+  'runtime/metrics.go': [prependStatement('godebug_registerMetric(', 'return')],
+  // The self-tests run only with GODEBUG=fips140, and the module has no environment.
+  'crypto/internal/fips140/cast.go': [prependStatement('CAST(', 'return')],
+};
 
 /**
- * Writes an overlay for `go build` into `directory`, and returns its flags. It returns none for a Go release with
- * another source, or for a toolchain in the module cache, which no overlay may replace. The module is then larger, and correct.
+ * Writes an overlay for `go build` into `directory`, and returns its flags. It omits a file that another Go release has
+ * changed, and all files for a toolchain in the module cache, which no overlay may replace. The module is then larger, and correct.
  */
 export function writeLibraryOverlay(directory, moduleRoot) {
   const { GOROOT, GOMODCACHE } = JSON.parse(execFileSync('go', ['env', '-json', 'GOROOT', 'GOMODCACHE'], { cwd: moduleRoot, encoding: 'utf8' }));
-  const [sourcePath, modifiedPath, overlayPath] = [join(GOROOT, FILE), join(directory, 'deflate.go'), join(directory, 'overlay.json')];
-  const modified = readFileSync(sourcePath, 'utf8').replace(ERROR_CALL, 'errors.New("flate: invalid compression level")').replace('\t"fmt"\n', '');
-  if (GOROOT.startsWith(GOMODCACHE) || modified.includes('fmt.') || !modified.includes('\t"errors"\n')) return [];
-  writeFileSync(modifiedPath, modified);
-  writeFileSync(overlayPath, JSON.stringify({ Replace: { [sourcePath]: modifiedPath } }));
+  if (GOROOT.startsWith(GOMODCACHE)) return [];
+  const replacements = {};
+  for (const [file, edits] of Object.entries(EDITS)) {
+    const [sourcePath, modifiedPath] = [join(GOROOT, 'src', file), join(directory, file.replaceAll('/', '-'))];
+    const source = existsSync(sourcePath) ? readFileSync(sourcePath, 'utf8') : '';
+    const modified = edits.reduce((text, [pattern, replacement]) => text.replace(pattern, replacement), source);
+    if (!edits.every(([pattern]) => pattern.test(source)) || /\bfmt\.\w+\(/.test(modified)) continue;
+    writeFileSync(modifiedPath, modified);
+    replacements[sourcePath] = modifiedPath;
+  }
+  const overlayPath = join(directory, 'overlay.json');
+  writeFileSync(overlayPath, JSON.stringify({ Replace: replacements }));
   return ['-overlay', overlayPath];
 }

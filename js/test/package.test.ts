@@ -2,6 +2,7 @@ import { execFileSync } from 'node:child_process';
 import { readFileSync } from 'node:fs';
 import { promisify } from 'node:util';
 import { brotliCompress } from 'node:zlib';
+import { transformSync } from 'esbuild';
 import { beforeAll, describe, expect, test } from 'vitest';
 
 const root = new URL('../../', import.meta.url);
@@ -9,10 +10,16 @@ const root = new URL('../../', import.meta.url);
 describe('the download', () => {
   let compressedBytes = 0;
   beforeAll(async () => {
-    const names = ['index.js', 'react.js', 'worker.js', 'fetchmesh.wasm'];
-    const compressed = await Promise.all(names.map((name) => promisify(brotliCompress)(readFileSync(new URL(`dist/${name}`, root)))));
+    const readFile = (name: string): Buffer => readFileSync(new URL(`dist/${name}`, root));
+    // An application's bundler minifies the entry points.
+    const files = [...['index.js', 'react.js'].map((name) => transformSync(readFile(name), { minify: true }).code), ...['worker.js', 'fetchmesh.wasm'].map(readFile)];
+    const compressed = await Promise.all(files.map((file) => promisify(brotliCompress)(file)));
     compressedBytes = compressed.reduce((total, { length }) => total + length, 0);
   }, 120_000);
+
+  test('is at most 1,250 KB with brotli', () => {
+    expect(compressedBytes).toBeLessThanOrEqual(1_250_000);
+  });
 
   // The target is missed: docs/integration.md has the size.
   test.fails('is at most 1,000 KB with brotli', () => {
