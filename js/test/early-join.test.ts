@@ -132,12 +132,15 @@ test('an early answer gives the SDP that the module gives, or none, also if its 
   expect(acceptedCount).toBeLessThan(170);
 });
 
-test('the core takes over an open link, repeats no step, and sends its hello at once', async () => {
+test.for([true, false])('the core takes over an open link, repeats no step, and sends its hello after the subscriptions (%s) or 100 ms', async (hasSubscriptions) => {
   const { driver, socket, list } = await startOffers(true);
   socket.sendAnswer(2, [...ROUTER_HEADER, ...(compactDescription(buildSdp('active')) ?? [])]);
   driver.handleMessage({ type: 'link_open', link: 2 });
   await vi.advanceTimersByTimeAsync(3999);
   await driver.start(module);
+  expect(await list('send')).toEqual([]);
+  if (hasSubscriptions) driver.handleMessage({ type: 'subscriptions_sent' });
+  else await vi.advanceTimersByTimeAsync(100);
   socket.sendAnswer(3, [...ROUTER_HEADER, ...(compactDescription(buildSdp('active')) ?? [])]);
   const listLinks = async (type: 'open_link' | 'accept_answer' | 'send' | 'close_link'): Promise<number[]> => (await list(type)).map(({ link }) => link);
   expect([await listLinks('open_link'), await listLinks('accept_answer'), new Set(await listLinks('send')), await listLinks('close_link')]).toEqual([LINKS, [2, 3], new Set([2]), []]);

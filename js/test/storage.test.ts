@@ -72,7 +72,7 @@ test('tabs of one browser have one device id', () => {
 test('the content of a private source is not stored and does not reach the Worker', async () => {
   const secret = declarePrices({ key: 'secret', scope: 'private', trust: undefined });
   expect(await watchFeed(openMesh(), secret)).toEqual(['loading', 'live v1 100']);
-  expect(getWorker().received.map(({ type }) => type)).toEqual(['start', 'visibility', 'set_request_cap', 'set_signers', 'set_reference_clock']);
+  expect(getWorker().received.map(({ type }) => type)).toEqual(['start', 'visibility', 'set_request_cap', 'set_request_limits', 'set_signers', 'set_reference_clock']);
   server.status = 503;
   expect(await watchFeed(openMesh(), secret)).toEqual(['loading', 'loading provider_failed']);
 });

@@ -394,6 +394,7 @@ export class Engine {
       this.reportReferenceClock();
       if (session.hasServiceWorker) this.post({ type: 'service_worker_found' });
       this.subscribers.forEach((subscriber, handle) => this.sendSubscription(handle, subscriber));
+      if (session.connections && this.subscribers.size > 0) this.post({ type: 'subscriptions_sent' });
       this.gets.forEach((pending, handle) => this.sendGet(handle, pending));
     }
     if (hasStateChanged) this.onStateChange();

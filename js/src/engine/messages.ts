@@ -95,6 +95,8 @@ export type PageMessage =
   | { type: 'set_reference_clock'; earliestMs: number; latestMs: number; sentAtWallMs: number }
   | { type: 'charge_request'; key: string; isTabWide: boolean }
   | { type: 'visibility'; isHidden: boolean }
+  /** Follows the subscriptions that the leader had when its Worker started. */
+  | { type: 'subscriptions_sent' }
   | { type: 'pong' | 'online' | 'service_worker_found' | 'close' };
 
 export type WorkerMessage =

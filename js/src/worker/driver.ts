@@ -68,7 +68,7 @@ export class Driver {
     this.peer.call('start', [Date.now(), device, trackers.length, isMobile, isReceiveOnly, hasDirectFallback], namespace, this.earlyJoin.seed);
     this.peer.call('setSigners', [], this.options.signers);
     this.peer.call('readStats', []);
-    this.earlyJoin.replayEvents();
+    this.earlyJoin.handleCoreStart();
     this.statsTimer = setInterval(() => {
       this.peer.call('readStats', []);
       this.repeatDeferredMessages(); // This retries a load that failed.
@@ -115,6 +115,8 @@ export class Driver {
       case 'set_request_cap':
         this.requests.isCapped = message.perMinute < Infinity;
         return peer.call('setRequestCap', [message.perMinute]);
+      case 'subscriptions_sent':
+        return this.earlyJoin.replayEvents();
       case 'service_worker_found':
         this.requests.hasServiceWorker = true;
         return;

@@ -11,6 +11,7 @@ const FIRST_LINKS = [1, 2, 3];
 const FIRST_CONNECTION = 1;
 /** A neighbor closes a link that has been open for 5 s without a hello. */
 const TIMEOUT_MS = 4000;
+const SUBSCRIPTION_TIMEOUT_MS = 100;
 const MAX_EVENT_COUNT = 256;
 
 const createSeed = (): Uint8Array => crypto.getRandomValues(new Uint8Array(32));
@@ -27,6 +28,7 @@ export class EarlyJoin implements PeerEvents {
   private readonly trackers: TrackerSockets;
   /** Unset once the core gets events directly. */
   private events: { isFromTracker: boolean; deliver(): void }[] | undefined;
+  private hasCoreStarted = false;
   private isReplaying = false;
   private timer: ReturnType<typeof setTimeout> | undefined;
   /** The tracker and the links that are open, and that the core has yet to ask for. */
@@ -62,9 +64,17 @@ export class EarlyJoin implements PeerEvents {
     this.restartTimer();
   }
 
-  /** Follows the core's start, in which it has asked for its tracker and its links. */
-  replayEvents(): void {
+  /** Follows the core's start, in which it has asked for its tracker and its links. The hello on an open link should name the page's feeds. */
+  handleCoreStart(): void {
     this.discardUnclaimed();
+    this.hasCoreStarted = true;
+    if (this.hasOpenLink) this.timer = setTimeout(() => this.replayEvents(), SUBSCRIPTION_TIMEOUT_MS);
+    else this.replayEvents();
+  }
+
+  /** Gives the recorded events to the core, which must have started. */
+  replayEvents(): void {
+    clearTimeout(this.timer);
     const { events = [] } = this;
     [this.events, this.isReplaying] = [undefined, true];
     for (const event of events) event.deliver();
@@ -115,7 +125,9 @@ export class EarlyJoin implements PeerEvents {
   }
 
   private recordEvent(isFromTracker: boolean, deliver: () => void): void {
-    if ((this.events?.push({ isFromTracker, deliver }) ?? 0) > MAX_EVENT_COUNT) this.abandon();
+    if ((this.events?.push({ isFromTracker, deliver }) ?? 0) <= MAX_EVENT_COUNT) return;
+    if (this.hasCoreStarted) this.replayEvents();
+    else this.abandon();
   }
 
   private advanceAttempt(name: keyof WasmCalls, [first = 0, second, third]: readonly unknown[], text: string): void {
