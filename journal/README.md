@@ -71,6 +71,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [congestion](congestion.md): a window for a 1 Mbps uplink.
 - [congested-routers](congested-routers.md): what did not help with 150 feeds per tab.
 - [nat-traversal](nat-traversal.md): NATs, changes of network and slow STUN.
+- [turn-as-a-last-resort](turn-as-a-last-resort.md): a relay in the tracker, for tabs whose direct links fail.
 - [delivery](delivery.md): the standing pull against announce, then pull.
 - [shortcuts](shortcuts.md): links past idle relays. **Replaced** by the next.
 - [trees](trees.md): a watcher takes the earliest free slot.
@@ -82,6 +83,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 
 - [packages](packages.md): one package for each protocol of the core.
 - [browser-driver](browser-driver.md): download size, CPU and memory of a tab.
+- [shared-peer](shared-peer.md): one peer for the tabs of a browser, with no promise that rests on the lock.
 - [hidden-tab-timers](hidden-tab-timers.md): why the peer runs in a Worker.
 - [rollback](rollback.md): `direct` mode as the way out of the mesh, without WebAssembly.
 - [native-driver](native-driver.md): a status is read, not queued.

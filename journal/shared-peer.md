@@ -24,6 +24,6 @@ A leader is replaced after 1.5 s of silence, and tabs keep their leases while th
 On an overloaded machine tabs took the lock from each other in a loop, so each takeover now doubles the timeouts for a minute.
 
 **What cost CPU.** Most of a follower's cost was its number of tasks, and its write of each version. A hidden tab now gets its messages twice a second, if its lease outlasts that,
-and then finds that another tab has stored the version. [browser-cost](browser-cost.md) has the results.
+and then finds that another tab has stored the version.
 
 **Rejected: a total of tabs from the gossiped density of routers.** It was off by up to 30% in a tab (simulated). The count now adds up along the routes of the request counts, and is within 20% at 1, 12 and 400 tabs.
