@@ -38,6 +38,9 @@ of seed 1. Upload, links and dials cover the whole run of 60 to 80 s, so they in
 - **Standby copies of up to three packets** took the spread of `chain_state` from 615 / 1,203 to 614 / 967 (C), for 1 to 2 kbps. An earlier attempt with parity had failed because it delayed the later children. A standby is usually a leaf with an idle uplink.
 - **As many relays for batched feeds** took their spread from 365 / 889 to 343 / 689 (12,000 tabs, 300 feeds). Most of that p99 is a few late publications, which vary from run to run.
 - **Grants that return along the search.** In a tenfold surge half the grants were lost, because a leaf without a router has no address. The spread of that surge went from 360 / 968 to 326 / 903 (1,200 to 12,000 tabs).
+- **Each of two fetchers starts with half of the relays:** 312 to 309 at the median, and nothing at p99 (8,000 tabs, 60 feeds, 1.3 requests per update). We had expected 15. Half of 20 copies take only 45.
+- **Twice the slack for phones** took those on a cellular link from 14.5 to 12.6 kbps and from 9.7 to 8.5 links, with the same spread (`field.yaml` with 270 feeds, 12,000 tabs).
+- Volunteers with room for the links to the relays are preferred. That was not measured alone.
 
 ## Options
 
@@ -63,3 +66,27 @@ of seed 1. Upload, links and dials cover the whole run of 60 to 80 s, so they in
 - **No ping ahead of an update under a standby** failed when both had crashed during a long period. Such a subtree now pings like a single watcher.
 - **Members lacked 5% of their links to the relays and the root**, although they had room: they dialed only when a round ended, with the view of the round before. They now check on each tick.
 - **A root that repeats an old record** made a sampled oracle stale in 14 of 300 small meshes, because its children pinged it before they took a backup. Treating the notice as proof of the failure left 2. One was a stagger of 6 ms that disabled the rule, and one a former root that no fetcher sent to.
+- **Two unacknowledged copies are both lost once in 2,500 times,** and the staggered repair then took over 2 s. Such a watcher now subscribes again as soon as the update is overdue.
+- **The root's two copies shared one packet,** because the transport bundles what waits for one link. A test of the fetcher's recipients showed it; no figure had. The rows above were measured with that fault.
+- **Probing the parent earlier** (1,350 before the update in place of 900) made a departure of 30% worse, 0.99% over 700 against 0.78%: more parents crash after the ping. A second ping at 450 only won that back (0.84 and 0.72 against 0.78 and 0.67, on two seeds).
+  Only subtrees, which need the time, now probe earlier.
+- **A replica of large content waited 2 s for it** when the root trusted its report that fetchers send to it directly. The root knows what each fetcher did, and now decides by that.
+
+## What remains
+
+The limit is the greedy postal tree for each version's own size and watcher count, from one source with unlimited links and no loss (*computed*). At 8,000 tabs and 60 feeds:
+
+| watchers | spread p50 / p99 | limit |
+| --- | --- | --- |
+| 64 to 255 | 271 / 553 | 212 / 272 |
+| 256 to 1,023 | 291 / 521 | 244 / 355 |
+| 1,024 to 4,095 | 331 / 526 | 294 / 393 |
+| more | 339 / 465 | 313 / 337 |
+| all | 313 / 518 | 277 / 386 |
+
+- **The median** is 25 to 60 above the limit, most in small trees. An ideal fetcher serves 30 to 40 watchers itself, and each would need a link to every member.
+- **The p99 belongs to trees of middle size,** whose watchers seldom have a neighbor with the same feed, and so wait for a retransmission. The same watchers are the tail of a mass departure, in which 0.7 to 0.9% of the deliveries take over 700.
+  A dialed standby would cost them a link each. An offer that travels with the search would shorten an orphan's time on the route by a third; it is not built.
+- **Upload** in C is 50 kbps, of which keepalives are 14 and acknowledgements with their transport's about 7. The standbys' copies and the lists cost about 7.
+  An update's head could lose some 8 bytes, which is 2 of the median (*computed*).
+- **A batch** has no second fetcher, and its response loses a segment in about a quarter of the rounds. That sets the p99 of `watchlists.yaml`.

@@ -90,6 +90,8 @@ func (p *Protocol) sendToFirstHops(f *Feed, toRoot, toRelay *network.Routed, rel
 	if isRootFirst {
 		toRoot.IsInBurst, last.IsInBurst = true, true
 		p.network.ForwardRouted(toRoot)
+		// Both copies would otherwise share one packet.
+		p.network.Transport.Flush()
 	}
 	// Each of two fetchers starts with its own half of the relays, and then covers for the other, whose response may be late.
 	passCount := 1 + driver.CompareBools(f.HasSecondFetcher(), false)
