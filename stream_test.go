@@ -30,10 +30,10 @@ func TestPeersShareOneStreamAndTakeItOver(t *testing.T) {
 		}
 		waitForOneConnection := func() {
 			for _, subscription := range subscriptions {
-				version := waitForStatus(t, subscription, StatusLive).Value.Version
+				version := waitForStatus(t, subscription, StatusLive).Version
 				meshtest.WaitUntil(t, "a later version is live", func() bool {
 					state := subscription.State()
-					return state.Status == StatusLive && state.Value.Version > version
+					return state.Status == StatusLive && state.Version > version
 				})
 			}
 			meshtest.WaitUntil(t, "one connection is open", func() bool { return len(provider.GetStats().Streams.Open) == 1 })

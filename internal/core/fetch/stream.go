@@ -99,7 +99,7 @@ func (p *Protocol) runStream(group *Feed) wire.Time {
 		case streaming.StateHolding:
 			actAt = min(p.runConnection(group, s), p.runHolding(group, s))
 		case streaming.StateHandingOver:
-			actAt = min(p.runHandingOver(group, s), p.runConnection(group, s))
+			actAt = min(p.runHandingOver(s), p.runConnection(group, s))
 		}
 		if s.State == streaming.StateStandby && state != streaming.StateStandby {
 			return p.Now + time.Millisecond
@@ -310,7 +310,7 @@ func (p *Protocol) runHolding(group *Feed, s *streamState) wire.Time {
 }
 
 // runHandingOver goes on publishing until a successor delivers. HandleHeartbeat then closes the connection.
-func (p *Protocol) runHandingOver(group *Feed, s *streamState) wire.Time {
+func (p *Protocol) runHandingOver(s *streamState) wire.Time {
 	if s.ChangedAt == p.Now {
 		// The successor continues from its versions.
 		s.own.tableAt = p.Now

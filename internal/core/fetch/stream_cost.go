@@ -111,7 +111,7 @@ func (p *Protocol) canSpareRequest(group *Feed, item *batch.Item) bool {
 func (p *Protocol) mayReplaceStream(group *Feed) bool {
 	table := group.GetTable()
 	for _, item := range table.ListItems() {
-		if item.IsWatched() && !group.IsLocalGroup() && p.getStream(group).own.Find(item.Feed) != nil && !(p.canSpareRequest(group, item) && p.mayRequestStreamItem(group, item)) {
+		if item.IsWatched() && !group.IsLocalGroup() && p.getStream(group).own.Find(item.Feed) != nil && (!p.canSpareRequest(group, item) || !p.mayRequestStreamItem(group, item)) {
 			return false
 		}
 	}

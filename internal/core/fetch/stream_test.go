@@ -200,7 +200,7 @@ func TestQuietStreamStaysLiveAndCostsOnlyItsVersions(t *testing.T) {
 }
 
 func TestStreamThatKeepsFailingStaysWithinVersionLimit(t *testing.T) {
-	runStreamCases(t, 12, 2*time.Minute, func(t *testing.T, m *streamMesh) {
+	runStreamCases(t, 12, 2*time.Minute, func(_ *testing.T, m *streamMesh) {
 		for range 180 {
 			for m.Run(time.Second); len(m.Connections) > 0; {
 				m.CloseConnection(m.Connections[0])
@@ -311,6 +311,36 @@ func TestLoneTabReadsStream(t *testing.T) {
 			t.Errorf("the tab recovered after %v", delay)
 		}
 	})
+}
+
+func TestRestartsStayWithinVersionLimitOfStream(t *testing.T) {
+	for _, tabCount := range []int{1, 5} {
+		n := coretest.NewStreamNetwork(t, 1, 0, coretest.StreamSource{Period: time.Hour, Stream: record.StreamFixed})
+		disks := coretest.NewDisks(tabCount)
+		for range 15 {
+			n.RestartStreamTabs(disks)
+			n.Watch(n.ListRunning(), "coin0", "coin1")
+			n.Run(20 * time.Second)
+		}
+		if n.MaxVersionCost < 2 || n.MaxVersionCost > ledger.MaxRequestsPerVersion {
+			t.Errorf("%d tabs: one version cost %d requests", tabCount, n.MaxVersionCost)
+		}
+	}
+}
+
+func TestStreamStaysWithinEachTabsCap(t *testing.T) {
+	for _, perMinute := range []float64{2, 30} {
+		n := coretest.NewStreamNetwork(t, 1, 3, coretest.StreamSource{Period: time.Second, Stream: record.StreamFixed})
+		for _, tab := range n.Tabs {
+			for _, name := range []string{"coin0", "coin1", "coin2"} {
+				tab.Subscribe(n.Describe(name), driver.SubscribeOptions{ResolveItem: n.Describe, MaxRequestsPerMinute: perMinute})
+			}
+		}
+		// Each tab starts with a minute's tokens.
+		if n.Run(10 * time.Minute); float64(n.PaidCount) > 11*perMinute*3+3*4 || (perMinute > 2 && float64(n.PaidCount) < 5*perMinute*3) {
+			t.Errorf("three tabs with a cap of %v a minute paid %d requests in 10 minutes", perMinute, n.PaidCount)
+		}
+	}
 }
 
 func TestPrivateStreamIsNotShared(t *testing.T) {

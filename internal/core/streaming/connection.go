@@ -53,9 +53,8 @@ type Item struct {
 type itemState uint8
 
 const (
-	itemEmpty itemState = iota
-	// itemPending has a version that is not published yet.
-	itemPending
+	// itemPending has a version that is not published yet. The zero state has had no message.
+	itemPending itemState = iota + 1
 	itemPublished
 	// itemFailed may have missed a version, so no heartbeat confirms it.
 	itemFailed

@@ -78,6 +78,21 @@ func (n *StreamNetwork) AddStreamTab(options driver.Options) *Tab {
 	return host.tab
 }
 
+// RestartStreamTabs closes the tabs of disks, and starts a new one for each.
+func (n *StreamNetwork) RestartStreamTabs(disks []*Disk) {
+	for _, disk := range disks {
+		if disk.Tab != nil {
+			disk.closeTab()
+		}
+	}
+	for _, disk := range disks {
+		host := &streamHost{network: n}
+		disk.Start(n.Network, driver.Options{Streams: host})
+		host.tab = disk.Tab
+		n.Run(200 * time.Millisecond)
+	}
+}
+
 // Describe returns the feed called name, or nil if the source does not allow it.
 func (n *StreamNetwork) Describe(name string) *core.Descriptor {
 	if !strings.HasPrefix(name, "coin") {

@@ -106,6 +106,7 @@ func runFirstHost(t *testing.T, source *scenario.Scenario, options Options) (*ch
 func TestTwoProcessesShareFetchesAndMergeResults(t *testing.T) {
 	t.Parallel()
 	source, options, child := startChild(t, baseScenario+`
+    - {name: streamed, count: 3, timing: stream, batch_limit: 4, interval: {min: 2s, max: 3s}}
 events:
   - {at: 1s, type: crash_holders, feed_fraction: 0.1, survivors: 2}
   - {at: 2s, type: pause, fraction: 0.1, for: 3s}
@@ -124,6 +125,9 @@ events:
 	}
 	if report.PaidRequests == 0 || report.Pairs < 2*report.PaidRequests || report.SavedFraction == 0 || report.RetrievalProbes == 0 {
 		t.Error("expected over 2 pairs per request, saved versions and probes")
+	}
+	if report.Groups["streamed"].FetchesPerUpdate == 0 {
+		t.Error("no stream has delivered a version")
 	}
 	if counts := report.EventCounts; counts["pause"] != 4 || counts["leave"] != 4 || counts["crash_holders"] == 0 {
 		t.Errorf("got event counts %v, expected 4 paused tabs, 4 that left and a crashed holder", counts)

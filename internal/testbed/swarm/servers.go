@@ -36,6 +36,7 @@ func (h *host) startServers(listener net.Listener, results *collector) {
 		mockprovider.ServerOptions{ObserveRequest: results.addRequest})
 	routes.Handle("GET /feeds/", provider)
 	routes.Handle("GET /batch", provider)
+	routes.Handle("GET /stream", provider)
 	routes.HandleFunc("POST "+resultsPath, results.receiveCheckpoint)
 	routes.HandleFunc("GET "+trackerPath, func(writer http.ResponseWriter, request *http.Request) {
 		if current := signaling.Load(); current != nil {
