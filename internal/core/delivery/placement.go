@@ -166,7 +166,8 @@ func (p *Protocol) RunPlacement() {
 	for _, f := range due[:max(0, min(len(due), max(minConcurrentSearches, (len(due)+openCount)/2)-openCount))] {
 		// A subtree needs its parent more than the peer needs its reserve.
 		reserve := (p.getParentReserve() + openCount) * driver.CompareBools(f.Node.SumWeights() < tree.HeavyWeight, false)
-		if p.network.HasLinkCapacity(reserve) && !p.network.IsCongested() && p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
+		// No grant reaches an indirect leaf through the routers.
+		if (f.entry != nil || !p.network.IsIndirectLeaf()) && p.network.HasLinkCapacity(reserve) && !p.network.IsCongested() && p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
 			p.searchParent(f)
 			openCount++
 		}

@@ -344,7 +344,7 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 		checkedAt = p.FromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
-	if r.HasFailed || (child.IsPlaced && !p.MayServeChildren()) || (!child.IsPlaced && !p.network.MayRelayFor(l)) || ((child.Weight == 0 || (FeedOf(p.feeds.GetPublic(id)) == nil && !p.network.IsMeshStarting())) && !child.IsDirect && p.network.IsCongested()) {
+	if r.HasFailed || (child.IsPlaced && !p.MayServeChildren()) || (!child.IsPlaced && !p.network.MayRelayFor(l)) || (child.Weight == 0 && !child.IsDirect && p.network.IsCongested()) {
 		return
 	}
 	f := FeedOf(p.feeds.Open(id, descriptor, false))

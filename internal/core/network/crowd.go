@@ -28,8 +28,8 @@ const (
 	reserveCrowd = 14
 	// crowdLinkInterval keeps a new crowd link open for the subscriptions that are on their way.
 	crowdLinkInterval = 2 * time.Second
-	// An indirect leaf dials a router at intervals of at most maxIndirectAttachInterval.
-	maxIndirectAttachInterval = 8 * time.Second
+	// crowdAttachInterval is the time between the dials of a leaf that can wait for a router.
+	crowdAttachInterval = 5 * time.Second
 )
 
 // crowdLink is what a link holds for the distance vector.

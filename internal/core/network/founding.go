@@ -334,7 +334,7 @@ func (p *Protocol) drawLabel() uint32 {
 // or because its mesh is tiny and has no share, and may be replaced.
 func (p *Protocol) AwaitsMesh() bool {
 	if p.isFounding() {
-		return !p.hasLargeMesh(maxTrustedDistance) || (p.isFounder() && !p.isJoined())
+		return p.GetRouterDistance() > maxTrustedDistance || (!p.isJoined() && (p.isFounder() || !p.hasLargeMesh(maxTrustedDistance)))
 	}
 	return !p.isJoined() && p.isNewcomer() && (p.isInCrowd() || p.IsIndirectLeaf()) && !p.hasLargeMesh(noRouterDistance-1)
 }

@@ -50,6 +50,16 @@ func TestCrowdWithoutAMeshFoundsOneTogether(t *testing.T) {
 	}
 }
 
+func TestCrowdFoundsWithATinyMeshAndKeepsItsShare(t *testing.T) {
+	t.Parallel()
+	n, crowd, requireLive := startCrowd(t, 8)
+	if n.Run(9 * time.Second); countRouters(crowd) < len(crowd)/3 {
+		t.Errorf("%d of %d tabs are routers after 10 s, expected at least a third", countRouters(crowd), len(crowd))
+	}
+	n.Run(5 * time.Second)
+	requireLive(crowd)
+}
+
 func TestFoundingRecoversFromFaultsOfItsMembers(t *testing.T) {
 	t.Parallel()
 	for name, applyFault := range map[string]func(n *coretest.Network){
@@ -66,7 +76,9 @@ func TestFoundingRecoversFromFaultsOfItsMembers(t *testing.T) {
 			runUntilFoundersDial(n)
 			applyFault(n)
 			n.Run(time.Minute)
-			n.RequireLive(n.ListRunning(), descriptor)
+			for _, tab := range n.ListRunning() {
+				requireLiveAfterRepair(n, tab, descriptor)
+			}
 		})
 	}
 }

@@ -147,6 +147,10 @@ func (p *Protocol) maintainAttachments() {
 		t.attachAttempts, t.attachAt = 0, min(t.attachAt, p.Now)
 		return
 	}
+	if attachedCount > 0 && p.HasJoinedInCrowd() && p.Now >= p.getStalledUntil {
+		// Others in the crowd have no router yet, and a crowd link is the fallback meanwhile.
+		t.attachAt = max(t.attachAt, p.Join.firstJoinedAt+2*crowdAttachInterval)
+	}
 	if p.Now >= t.attachAt {
 		p.dialAttachment()
 	}
@@ -157,7 +161,7 @@ func (p *Protocol) maintainAttachments() {
 func (p *Protocol) dialAttachment() {
 	t := &p.Table
 	isUrgent := p.isCutOff()
-	canWait := p.IsIndirectLeaf() && p.Now >= t.urgentUntil && !p.handler.HasPendingGets()
+	canWait := (p.IsIndirectLeaf() || (!isUrgent && p.HasJoinedInCrowd())) && p.Now >= t.urgentUntil && !p.handler.HasPendingGets()
 	firstHop := p.SelectNextHop(p.Random.Uint64(), 0)
 	// No other repair helps a leaf without a router, so its dial does not compete with them for tokens.
 	if t.attachAt = p.Now + driver.TickInterval; firstHop == nil || !p.MakeRoom(ReserveEssential) || (!isUrgent && !p.TakeDialTokens(transport.UrgencyHigh)) {
@@ -165,8 +169,8 @@ func (p *Protocol) dialAttachment() {
 	}
 	p.Dial(0, p.newOpenOffer(), OfferTerms{Purpose: PurposeAttachment, isUrgent: isUrgent, canWait: canWait}).Setup.firstHop = firstHop
 	t.attachAt = p.Now + p.AddJitter(min(p.getFindTimeout()*3/2<<(t.attachAttempts/2), maxAttachInterval))
-	if p.IsIndirectLeaf() {
-		t.attachAt = min(t.attachAt, p.Now+p.AddJitter(maxIndirectAttachInterval))
+	if canWait || p.IsIndirectLeaf() {
+		t.attachAt = p.Now + p.AddJitter(crowdAttachInterval)
 	}
 	t.attachAttempts = min(t.attachAttempts+1, 16)
 }

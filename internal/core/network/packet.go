@@ -48,7 +48,7 @@ func getClass(kind wire.MessageType) transport.Class {
 
 // MayDuplicate reports whether m is one packet, and the uplink so idle that a second copy delays nothing.
 func (p *Protocol) MayDuplicate(m Message) bool {
-	return m.Size() <= MaxBodyBytes && p.Transport.GetUsage().InFlightBytes < 3*driver.MaxPacketBytes && !p.IsCongested()
+	return m.Size() <= MaxBodyBytes && p.Transport.GetUsage().InFlightBytes < 3*driver.MaxPacketBytes && !p.IsBusy()
 }
 
 // ProbeLink sends a packet that the neighbor must acknowledge.

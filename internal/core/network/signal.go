@@ -141,7 +141,7 @@ type OfferTerms struct {
 	prefixBits int
 	// isUrgent marks the attachment of a leaf that has no router.
 	isUrgent bool
-	// canWait marks that of an indirect leaf, which a busy router declines.
+	// canWait marks that of a leaf in a crowd that has a route already. A busy router declines it.
 	canWait bool
 	// newcomer made the offer, if its origin only passed it on from the tracker.
 	newcomer wire.PeerID
