@@ -56,7 +56,11 @@ func (p *Protocol) decodeSignal(signal driver.Signal) (header signalHeader, desc
 	return header, r.Bytes
 }
 
-func (p *Protocol) observeComponent(header signalHeader) {
+func (p *Protocol) observeComponent(sender wire.PeerID, header signalHeader) {
+	if header.component.Share == 0 && p.hasJustFounded() && p.founding.isListed(sender) {
+		// A fellow founder that has drawn another label is no contender, and gets the common one from its neighbors.
+		header.component = share.Advertisement{}
+	}
 	if header.isFromRouter && header.component.Share >= minFetchingShare && header.component.Size > driver.HolderCount-1 {
 		p.Join.RouterSeenAt = p.Now
 	}
@@ -105,7 +109,7 @@ func (p *Protocol) sendAnnounce(offers []driver.Signal) {
 // HandleTrackerOffer answers or forwards an offer from a tracker.
 func (p *Protocol) HandleTrackerOffer(offer driver.Signal) {
 	if header, description := p.decodeSignal(offer); len(description) > 0 {
-		p.observeComponent(header)
+		p.observeComponent(offer.Peer, header)
 		p.acceptTrackerOffer(trackerOffer{offer.Peer, offer.OfferID, header, description, p.Now})
 	}
 }
@@ -202,7 +206,7 @@ func (p *Protocol) answerHeldOffers() {
 func (p *Protocol) HandleTrackerAnswer(answer driver.Signal) {
 	l := p.Links.GetByID(driver.LinkID(answer.OfferID))
 	header, description := p.decodeSignal(answer)
-	p.observeComponent(header)
+	p.observeComponent(answer.Peer, header)
 	switch {
 	case l == nil || !l.isFromTracker || l.Peer != 0 || l.State != LinkAwaitingAnswer:
 	case len(description) > 0:
