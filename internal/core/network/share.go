@@ -457,7 +457,7 @@ func (p *Protocol) reconcileClaim() {
 		return
 	}
 	census := share.Census{ConnectedAt: j.Tracker.GetConnectTime(), MemberCount: j.Tracker.GetMemberCount(), CountedAt: j.Tracker.GetCountTime(), Size: p.GetComponentSize(), MinContenderCount: 1}
-	if census.Size >= bootstrap.PeerCount && p.countWaitingTabs() > minBacklogCount {
+	if census.Size >= bootstrap.PeerCount && (p.countWaitingTabs() > minBacklogCount || (p.hasJustFounded() && census.MemberCount > minBacklogCount)) {
 		// The waiting tabs send offers to every member, so a component that they can reach has grown as this one has.
 		census.MinContenderCount = bootstrap.PeerCount
 	}
