@@ -150,8 +150,8 @@ func (p *Protocol) repairFeed(f *Feed) {
 	case (p.network.IsCongested() && p.Now-max(f.AcceptedAt, f.parentStalledAt, f.parentSince) < congestedRepairInterval) || !p.network.TakeRepairToken():
 		f.RepairAt = p.Now + p.AddJitter(p.GetBackupDelay())
 		return
-	case (f.Record == nil || p.network.IsMeshStarting()) && f.repairCount < firstValueRepairCount && (l.IsMeshGrowing || p.network.IsMeshStarting()) && !l.IsAvoided(p.Now):
-		// In a fast-growing mesh such a feed is probably waiting for its first fetcher, which more subscriptions would only delay.
+	case (f.Record == nil || p.network.IsMeshStarting()) && f.repairCount < firstValueRepairCount && (l.IsMeshGrowing || p.network.IsMeshStarting() || p.network.IsBusy() || p.network.HasJoinedInCrowd()) && !l.IsAvoided(p.Now):
+		// Under load such a feed is probably waiting for its first fetcher or in a queue, which more subscriptions would only delay.
 	default:
 		p.SendSubscribe(f, l)
 		f.parentStalledAt = p.Now
