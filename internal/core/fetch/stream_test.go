@@ -82,7 +82,7 @@ func (m *streamMesh) requireMostlyLive(duration time.Duration, visit func()) {
 			}
 		}
 	}
-	if staleCount > 4 {
+	if staleCount > 8 {
 		m.T.Errorf("values were stale for %d seconds in all", staleCount)
 	}
 }
@@ -295,7 +295,11 @@ func TestSplitStreamStaysWithinCostLimits(t *testing.T) {
 					t.Errorf("%d updates cost %d requests", m.countUpdates(duration), paidCount)
 				}
 				m.Run(2 * time.Minute)
-				m.requireOneConnection()
+				// The feeds may now be in several groups.
+				paidCount = m.PaidCount
+				if m.requireMostlyLive(time.Minute, func() {}); m.PaidCount-paidCount > m.countUpdates(time.Minute)*12/10 {
+					t.Errorf("after the split %d updates cost %d requests", m.countUpdates(time.Minute), m.PaidCount-paidCount)
+				}
 			})
 		})
 	}

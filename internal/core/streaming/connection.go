@@ -330,10 +330,11 @@ func (c *Connection) GetDeadline() (wire.Time, Fault) {
 
 // PredictNextPublication returns the time by which item, which is being published at now, will be published again.
 func (c *Connection) PredictNextPublication(item *Item, now wire.Time) wire.Time {
-	period := item.Descriptor.Contract.Period
-	interval := cmp.Or(max(item.getLongestInterval(), period), maxSilenceTimeout)
-	if c.hasHeartbeats || now-c.openedAt < confirmationAge {
-		interval = min(interval, max(confirmationAge+minConfirmationGain, period))
+	contract := &item.Descriptor.Contract
+	interval := cmp.Or(max(item.getLongestInterval(), contract.Period), maxSilenceTimeout)
+	if (c.hasHeartbeats || now-c.openedAt < confirmationAge) && contract.Timing != record.TimingSampled {
+		// A watcher that misses a confirmation must repair its tree before its lease ends.
+		interval = min(interval, confirmationAge+minConfirmationGain)
 	}
 	return now + interval
 }
