@@ -49,8 +49,8 @@ type batchObservation struct {
 	hasRefusedItem bool
 }
 
-// selectBatch returns what this member would request for group now, or nil if nothing.
-func (p *Protocol) selectBatch(group *Feed) *batchRequest {
+// selectBatch returns what this member would request for group now, or nil if nothing. unseenCount is batch.Request.UnseenCount.
+func (p *Protocol) selectBatch(group *Feed, unseenCount int) *batchRequest {
 	e, source := group.Election, p.findSourceFeed(group)
 	if source == nil {
 		return nil
@@ -73,7 +73,7 @@ func (p *Protocol) selectBatch(group *Feed) *batchRequest {
 	selected := &batchRequest{source: source.ID, share: p.getElectionShare(group)}
 	selected.items = table.Select(&batch.Request{
 		SentAt: p.Now, ArrivesAt: p.Now + p.getLead(group), Share: selected.share, Limit: batch.GetRequestLimit(group.Descriptor),
-		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group), IsProbe: p.isProbing(group), IsInDeficit: p.isGroupInDeficit(group),
+		UnseenCount: unseenCount, IsIrregular: p.isRoundIrregular(group), IsProbe: p.isProbing(group), IsInDeficit: p.isGroupInDeficit(group),
 	})
 	for _, item := range selected.items {
 		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])

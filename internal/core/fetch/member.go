@@ -196,8 +196,9 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	}
 	var selected *batchRequest
 	if f.IsGroup() {
-		if selected = p.selectBatch(f); selected == nil {
-			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), true
+		if selected = p.selectBatch(f, p.countUnseenRequests(f)); selected == nil {
+			// The wait for unseen requests counts from the attempt time, which the end of an idle time restarts.
+			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), own.isIdle || p.selectBatch(f, 0) == nil
 			return p.Now + max(timing.Step/2, gatherDelay)
 		}
 		if own.isIdle && !own.isFetchingLocally && !e.Shortlist.IsFirst(p.ID) {

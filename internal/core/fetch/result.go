@@ -206,6 +206,8 @@ func (p *Protocol) completeRound(f *Feed, fetcher wire.PeerID, done *Result) {
 	if done.deferral > 0 {
 		e.Shortlist.Defer(fetcher, done.ServedAt+done.deferral, p.Now)
 	}
+	// The fetcher's intent has blocked all members but itself, and they must start the next round a step apart.
+	e.blockedUntil = min(e.blockedUntil, p.Now)
 	p.StartRound(f, done.Round)
 	if done.isHeartbeat {
 		e.Shortlist.Announce(fetcher, p.ID, e.GetDueTime()+e.responseTime, p.Now, p.getTiming(f))

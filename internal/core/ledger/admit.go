@@ -113,7 +113,8 @@ func (l *Ledger) applyVersionRules(q *Query, d *Decision) {
 	if !l.isResumed && (q.Kind != KindItem || t.countRemaining(1) < hedgedCount) {
 		d.Postpone(l.GetRetryTime(q.Contract), ReasonUnanswered)
 	}
-	if !l.isResumed {
+	if !l.isResumed || l.findRun().isProviderAtFault {
+		// The end of an outage does not show that a version which had paused before it has been replaced.
 		d.Postpone(l.GetReservedRequestTime(q.Now, q.Contract, share), ReasonReserved)
 	}
 	if q.HasNoPlan && l.sampleCount > 0 {
