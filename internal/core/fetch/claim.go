@@ -227,7 +227,10 @@ func (p *Protocol) mergeReaderLedger(f *Feed, m *network.Routed, r *wire.Reader)
 		return
 	}
 	var received ledger.Ledger
-	if received.Decode(r, m.GetUnbiasedStamp()); !r.HasFailed {
+	received.Decode(r, m.GetUnbiasedStamp())
+	// The requests for a version that the reader has withheld do not count toward the round's.
+	contract := &f.Descriptor.Contract
+	if isAhead := f.Election.Record != nil && !contract.IsUnversioned && !contract.HasReorgs && received.GetVersion() > f.Election.Ledger.GetVersion(); !r.HasFailed && !isAhead {
 		p.mergeLedger(f, &received)
 	}
 }

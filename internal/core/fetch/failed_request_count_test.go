@@ -10,7 +10,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // checkCountAfterOutage stops a feed, and fails every request until failureCount have failed.
@@ -52,14 +51,7 @@ func TestFeedResumesSoonAfterItsProviderRestarts(t *testing.T) {
 	for _, period := range []time.Duration{2 * time.Second, 5 * time.Second, 12 * time.Second} {
 		for _, outageDuration := range []time.Duration{8 * time.Second, 20 * time.Second} {
 			for _, contract := range []core.Contract{{Timing: record.TimingDeclared, Period: period}, countedContracts["blind"]} {
-				if contract.Timing == record.TimingNone && period == 12*time.Second && outageDuration == 20*time.Second {
-					// The version's answers and failures leave one of its 8 requests, which must last for 10 minutes.
-					t.Run("slow blind feed", func(t *testing.T) {
-						knownbug.ExpectFailure(t, "K15 (cost)", "expected at most 30s", func(t *testing.T) { checkResumeAfterRestart(t, contract, period, outageDuration) })
-					})
-				} else {
-					checkResumeAfterRestart(t, contract, period, outageDuration)
-				}
+				checkResumeAfterRestart(t, contract, period, outageDuration)
 			}
 		}
 	}

@@ -135,10 +135,9 @@ func TestFeedResumesSoonAfterAShortPauseThatFollowsAnOutage(t *testing.T) {
 	checkPauseAfterOutage(t, 25*time.Second)
 }
 
-// The failures leave two requests for 10 minutes: one for a short pause, and one after 5 minutes.
 func TestFeedResumesSoonAfterALongerPauseThatFollowsAnOutage(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "final-5", "does not show version", func(t *testing.T) { checkPauseAfterOutage(t, 45*time.Second) })
+	checkPauseAfterOutage(t, 45*time.Second)
 }
 
 func TestFeedThatStopsDuringALongHangIsRequestedEveryFiveMinutes(t *testing.T) {

@@ -61,23 +61,21 @@ func TestBatchContinuesAfterALongLagWithAPartialShare(t *testing.T) {
 	}
 }
 
-// These are the cases of TestBatchContinuesAfterLaggingAnswersWithAPartialShare that batch.Item.isOverdueOnlyByLag excludes.
-// Each stops at the first seed with an outdated feed.
-func TestBatchContinuesAfterAnyLaggingAnswersWithAPartialShare(t *testing.T) {
+func TestBatchContinuesAfterLaggingAnswersWithoutAsOfWithAPartialShare(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]partialShareCase{
-		"without as_of":       {9 * time.Second, 0.5, 31 * time.Second, 2, false},
-		"with half the share": {9 * time.Second, 0.5, 31 * time.Second, 4, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			knownbug.ExpectFailure(t, "queue-3", "are over 3 versions behind", func(t *testing.T) {
-				for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
-					test.run(t, seed)
-				}
-			})
-		})
+	for seed := range uint64(30) {
+		partialShareCase{9 * time.Second, 0.5, 31 * time.Second, 2, false}.run(t, seed)
 	}
+}
+
+// It stops at the first seed with an outdated feed.
+func TestBatchContinuesAfterLaggingAnswersWithHalfTheShare(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "queue-3", "are over 3 versions behind", func(t *testing.T) {
+		for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
+			partialShareCase{9 * time.Second, 0.5, 31 * time.Second, 4, true}.run(t, seed)
+		}
+	})
 }
 
 // The feed publishes for 13 s of every 183 s for 10 minutes, and then keeps its contract.

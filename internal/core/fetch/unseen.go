@@ -63,13 +63,24 @@ func (p *Protocol) mayFollowUnseenRequests(f *Feed, attemptAt wire.Time) bool {
 	return !f.IsGroup() && e.holderStateAt < attemptAt-p.getStep()/2 && e.Shortlist.CountSilentAhead(p.ID) >= max(p.countRemainingRequests(f), 1)
 }
 
+// fetcherMask selects the bits of a request's id that are those of its fetcher's id, so that a ledger shows whose results are missing.
+const fetcherMask = 1<<12 - 1
+
+func (p *Protocol) drawRequestID() uint32 {
+	return uint32(p.Random.Uint64())&^fetcherMask | uint32(p.ID)&fetcherMask
+}
+
+func isRequestOf(fetcher wire.PeerID, requestID uint32) bool {
+	return (requestID^uint32(fetcher))&fetcherMask == 0
+}
+
 // countAnnouncedRequest enters the first announcement of a request in f's ledger, and in those of the feeds that it names.
 //
 // An honest fetcher sends the result of one request before it announces the next. One that withholds
 // its results could use up a version's limit, so only the first of its requests counts until it sends one.
 func (p *Protocol) countAnnouncedRequest(f *Feed, fetcher wire.PeerID, c *claim, sentAt wire.Time) {
 	e := f.Election
-	isWithholding := fetcher != p.ID && e.Ledger.HasPendingRequest(func(id uint32) bool { return e.isAnnouncedBy(fetcher, id) && !e.observationIDs.contains(id) })
+	isWithholding := fetcher != p.ID && e.Ledger.HasPendingRequest(func(id uint32) bool { return isRequestOf(fetcher, id) && id != c.requestID && !e.observationIDs.contains(id) })
 	e.announcedIDs.add(c.requestID ^ uint32(fetcher))
 	switch addRequest(&e.Ledger, c.requestID, sentAt, c.share, c.isOptional); {
 	case isWithholding && e.Group == nil:

@@ -24,8 +24,6 @@ const (
 	KindItem
 	// KindProbe is KindItem for a request that is likely to fail, so that the spacing always applies.
 	KindProbe
-	// KindStream is a stream's connection, or a version that it is about to receive. Only the balance applies.
-	KindStream
 )
 
 // Query describes a request that a peer wants to make.
@@ -91,10 +89,7 @@ func (l *Ledger) Admit(q Query) Decision {
 		}
 		return d
 	}
-	if q.Kind != KindStream {
-		l.applyVersionRules(&q, &d)
-	}
-	if q.Kind == KindRequired || q.Kind == KindStream {
+	if l.applyVersionRules(&q, &d); q.Kind == KindRequired {
 		d.Postpone(l.getExcessEnd(q.Contract), ReasonExcess)
 		d.Postpone(l.getExtraRequestEnd(), ReasonExtraRequests)
 		d.Postpone(l.getBalanceEnd(d.At, q.Contract, q.Share), ReasonBalance)

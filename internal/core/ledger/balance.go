@@ -64,6 +64,10 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 		interval = min(l.GetMeanInterval(), Window)
 	}
 	firstAt := l.foundAt + interval
+	if l.version == 0 {
+		// foundAt follows the start of a request, so the gaps of a group would exceed its interval.
+		firstAt -= timeTolerance
+	}
 	// The plan knows when these are due, and the last version may have been found late.
 	switch contract.Timing {
 	case record.TimingDeclared:
