@@ -11,6 +11,8 @@ import (
 const (
 	// majorityShare is one that no two sides have, although shares are estimates.
 	majorityShare = 0.55
+	// After crashCount fetchers in a row have crashed, so many routes are broken that an announcement may have reached nobody.
+	crashCount = 6
 	// maxDuplicateDelay is how much later than the first a second member's request for one round can start.
 	maxDuplicateDelay = 2 * time.Second
 )
@@ -120,6 +122,11 @@ func (l *Ledger) countCurrent(now wire.Time, contract *record.Contract, share fl
 	t := l.countVersion(l.version, now)
 	if t.count > t.commonCount || (t.count > 0 && (share < 1 || l.splitAt != 0)) {
 		t.unseenCount = l.countUnseen(now, share, l.hasOverdueAnswer(contract))
+	}
+	if t.count > crashCount {
+		if found := l.findRun(); found.count >= crashCount && !found.isProviderAtFault {
+			t.unseenCount = max(t.unseenCount, 1)
+		}
 	}
 	if t.count == 2 && ComputeVersionLimit(share) == 2 && l.hasDuplicate(contract) {
 		// Two members that start together would stop the feed on this side until the split ends. If the feed stops
