@@ -80,7 +80,9 @@ func isRequestOf(fetcher wire.PeerID, requestID uint32) bool {
 // its results could use up a version's limit, so only the first of its requests counts until it sends one.
 func (p *Protocol) countAnnouncedRequest(f *Feed, fetcher wire.PeerID, c *claim, sentAt wire.Time) {
 	e := f.Election
-	isWithholding := fetcher != p.ID && e.Ledger.HasPendingRequest(func(id uint32) bool { return isRequestOf(fetcher, id) && id != c.requestID && !e.observationIDs.contains(id) })
+	isWithholding := fetcher != p.ID && e.Ledger.HasPendingRequest(func(id uint32) bool {
+		return isRequestOf(fetcher, id) && id != c.requestID && !e.observationIDs.contains(id)
+	})
 	e.announcedIDs.add(c.requestID ^ uint32(fetcher))
 	switch addRequest(&e.Ledger, c.requestID, sentAt, c.share, c.isOptional); {
 	case isWithholding && e.Group == nil:
