@@ -17,12 +17,19 @@ type RebaseState struct {
 	history record.History
 	// checkedAt is that of the last judged record, so that copies of one response count once.
 	checkedAt wire.Time
+	// fork has a replaced content that the fetchers have returned since forkReturnedAt, or is nil.
+	fork           *record.Record
+	forkReturnedAt wire.Time
 }
 
 // RebaseOnStorage returns published, which a fetcher has just sent with n, renumbered at or after the latest stored record.
 // It returns nil if that is not needed, or if published may be from a lagging replica.
 func (p *Protocol) RebaseOnStorage(f *Feed, s *RebaseState, published *record.Record, n *feed.Notice) *record.Record {
 	held, content := f.Holding.GetLatest(), f.FindContent(published)
+	if content == nil && s.fork != nil && s.fork.Hash == published.Hash {
+		// A fetcher confirms the deferred fork without its content.
+		content = s.fork
+	}
 	if f.Root == nil || f.Descriptor.IsSigned() || content == nil || held.Compare(published) <= 0 {
 		return nil
 	}
@@ -34,7 +41,10 @@ func (p *Protocol) RebaseOnStorage(f *Feed, s *RebaseState, published *record.Re
 		return nil
 	}
 	if s.checkedAt = n.CheckedAt; s.held != held.GetPosition() {
-		s.held, s.history = held.GetPosition(), record.History{}
+		s.held, s.history, s.fork = held.GetPosition(), record.History{}, nil
+	}
+	if s.deferReturningFork(f, held, published) {
+		return nil
 	}
 	response := record.Response{GeneratedAfter: n.CheckedAt, ReceivedAt: p.Now, WallClock: p.GetWallClock(), UTC: p.GetUTC(), MaxTime: record.MaxUnixMilliseconds}
 	rebased := s.history.Rebase(&f.Descriptor.Contract, held, published, &response)
@@ -42,6 +52,21 @@ func (p *Protocol) RebaseOnStorage(f *Feed, s *RebaseState, published *record.Re
 		n.RedateRebased(rebased, published, held)
 	}
 	return p.SignRebased(f, rebased, content)
+}
+
+// deferReturningFork reports whether published has a content that held has replaced, and has not lasted for record.ContradictionTime.
+// A rebase raises the epoch, which tells the watchers that it has.
+func (s *RebaseState) deferReturningFork(f *Feed, held, published *record.Record) bool {
+	history := f.Holding.History
+	replaced := history.FindContent(store.GetDigest(published.Hash))
+	if replaced == nil || replaced.Hash != published.Hash || replaced.Version != held.Version || !record.IsUntimedFork(&f.Descriptor.Contract, held, published) ||
+		history.Get(store.GetID(replaced)).StoredAt >= history.Get(store.GetID(held)).StoredAt {
+		return false
+	}
+	if s.fork == nil || s.fork.Hash != replaced.Hash {
+		s.fork, s.forkReturnedAt = replaced, s.checkedAt
+	}
+	return s.checkedAt-s.forkReturnedAt < record.ContradictionTime
 }
 
 // SignRebased returns rebased with the content of original, or nil if rebased is.

@@ -230,3 +230,26 @@ func TestContentWithTheSamePublishTimeReturnsAtOnce(t *testing.T) {
 		s.RequireRetrievedContent(100, expected)
 	})
 }
+
+// The new round's clock is behind the stored revision, so the fork shows only once the root has rebased it.
+func TestRootRebasesAReplacedForkOnlyIfItLasts(t *testing.T) {
+	s, successor, fetchers, watcher := startReorg(t, 0, 0)
+	n := s.Network
+	restartRound(s, fetchers)
+	for _, tab := range fetchers {
+		tab.Peer.Env.Options.WallClock = tab.Peer.Env.Options.WallClock.Add(-time.Hour)
+	}
+	s.Rank--
+	s.Subscribe(fetchers)
+	for requestCount := 0; requestCount == 0; {
+		requestCount = n.CountRequests(coretest.SampleInterval)
+	}
+	n.Run(4 * time.Second)
+	if shown := string(watcher.Values[s.ID].Record.Content); shown != successor {
+		t.Errorf("the watcher shows %q after 4 s, expected %q", shown, successor)
+	}
+	n.Run(12 * time.Second)
+	if shown, fork := string(watcher.Values[s.ID].Record.Content), string(s.BuildContent()); shown != fork {
+		t.Errorf("the watcher shows %q after 16 s, expected %q", shown, fork)
+	}
+}
