@@ -18,6 +18,11 @@ func (t *Table) IsProbe(items []*Item) bool {
 	})
 }
 
+// HasStopped reports whether t has enough feeds to probe without paying, and the last answer for each was an overdue version.
+func (t *Table) HasStopped() bool {
+	return t.CountWatched() >= minProbingCount && !slices.ContainsFunc(t.items, func(i *Item) bool { return i.IsWatched() && (i.hasFailed || i.IsPublishing()) })
+}
+
 // FollowHalt times the next request of a feed that has stopped in h. It reports whether that request is for the end of h.
 func (i *Item) FollowHalt(h *schedule.Halt, now wire.Time) (isResumed bool) {
 	if i.hasFailed || !i.Plan.IsHalted(&i.Contract, h.NoticedAt) {

@@ -20,6 +20,9 @@ func (p *Protocol) admit(f *Feed) ledger.Decision {
 		return decision
 	}
 	hasFirstRequest, hasOwnFirstRequest := p.findFirstRequests(f, query.Share)
+	if p.isGroupHalted(f) {
+		hasFirstRequest, hasOwnFirstRequest = true, true
+	}
 	if hasFirstRequest {
 		decision = ledger.Decision{At: p.Now}
 	}

@@ -62,6 +62,15 @@ func (p *Protocol) isHaltProbe(f *Feed, selected *batchRequest) bool {
 	return f.Election.Plan.IsQuiet()
 }
 
+// isGroupHalted reports whether f is a group whose feeds have all stopped in a large halt. Their own limits then bound its requests, in place of its balance.
+func (p *Protocol) isGroupHalted(f *Feed) bool {
+	if !f.IsGroup() {
+		return false
+	}
+	h, isFound := p.findHalt(f, f.ID, false)
+	return isFound && h.IsLarge && f.GetTable().HasStopped()
+}
+
 // reconcileHalt applies the present stage of a halt to f's election.
 func (p *Protocol) reconcileHalt(f *Feed) {
 	e := f.Election

@@ -129,6 +129,9 @@ func (p *Protocol) countOutcome(q *request, o *Observation, current *record.Reco
 	case o.outcome == driver.OutcomeThrottled && c.wasServed:
 		usage.Add(provider, priority.Throttled, 1)
 	}
+	if o.outcome == driver.OutcomeThrottled || o.outcome == driver.OutcomeFailed {
+		usage.Add(provider, priority.Failed, 1)
+	}
 	c.wasServed = !o.hasFailed()
 	if !f.IsGroup() {
 		usage.Add(provider, priority.UnbatchedRequests, float64(o.extraCount))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/priority"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -129,7 +130,7 @@ func (p *Protocol) isReportDue(parent *network.Link) bool {
 	case p.network.Role == network.RoleRouter:
 		return parent.Peer != s.parent || p.Now-s.reportedAt >= refreshInterval-driver.TickInterval/2
 	}
-	return (parent.Peer != s.parent || p.Now-s.reportedAt >= leafRefreshInterval) && (s.thresholds.IsPacing() || s.thresholds.HasHalt()) && p.hasPublicMembership()
+	return (parent.Peer != s.parent || p.Now-s.reportedAt >= leafRefreshInterval) && s.thresholds.NeedsUpdates() && p.hasPublicMembership()
 }
 
 func (p *Protocol) hasPublicMembership() bool {
@@ -199,7 +200,13 @@ func (p *Protocol) setThresholds(thresholds priority.Thresholds, computedAt wire
 	if s.thresholds, s.computedAt = thresholds, computedAt; !thresholds.DiffersFrom(&s.applied) {
 		return
 	}
+	previous := s.applied
 	s.applied, s.appliedAt = thresholds, computedAt
+	for _, known := range previous.Providers {
+		if known.IsFailing && !thresholds.Get(known.Provider).IsFailing {
+			p.ResumeFeeds(feed.ProviderKey(known.Provider), func(e *ElectionState) bool { return e.Plan.ResumeAfterFailure(p.Now) })
+		}
+	}
 	for index := range s.reporters {
 		if l := p.network.Links.GetUsable(s.reporters[index].peer); l != nil {
 			p.sendThresholds(l, &s.reporters[index])

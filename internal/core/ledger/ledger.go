@@ -210,7 +210,11 @@ func (l *Ledger) advance(id uint32, at wire.Time, answer *Answer) {
 	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
 	transfer := cost(math.Round(min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount) * float64(requestCost)))
 	l.addVersionToExcess(id, at, answer, cost(updateCount)*creditPerUpdate+transfer)
-	l.replaceVersion(id, at, answer)
+	if l.replaceVersion(id, at, answer); l.sampleCount > 0 && at-l.foundAt >= Window-bucketLength {
+		// The window has only the requests of a quiet feed, which no update has to pay for. The feed starts again like a new one.
+		l.window = window{}
+		l.window.add(at, bucket{spending: requestCost})
+	}
 	l.window.add(at, bucket{earnedCredit: transfer})
 	for index := range updateCount {
 		// An overtaken version leaves the window 10 minutes after it was published, not after it was counted.

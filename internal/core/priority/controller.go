@@ -33,6 +33,9 @@ const (
 	rateLimitMemory = 120
 )
 
+// An outage starts with minFailedCount failures that are over maxFailedFraction of the answers, and ends with recoveryCount answers that have fewer among them.
+const minFailedCount, maxFailedFraction, recoveryCount = 8, 0.25, 2
+
 const (
 	// Requests beyond the cap or the optional budget are made up for within about repaymentTime.
 	repaymentTime = 12
@@ -61,6 +64,8 @@ type account struct {
 	lastServedCount, lastThrottledCount float64
 	// calmTime is how long nearly no request has been refused, without the time in which the threshold kept them under rateLimit.
 	calmTime float64
+	// servedRunCount counts the answers since the last time of many failures.
+	servedRunCount float64
 	// optionalExcess counts the optional requests beyond the budget that are not yet made up for.
 	optionalExcess float64
 }
@@ -108,6 +113,7 @@ func (c *Controller) Update(usage *Usage, sinceLast time.Duration, limits Limits
 	}
 	for _, a := range c.accounts {
 		last := a.addUsage(usage, elapsed, c.age)
+		a.updateOutage(&last)
 		a.halts.update(&a.Halt, &last, elapsed, c.age)
 	}
 	c.accounts = slices.DeleteFunc(c.accounts, func(a *account) bool {
@@ -160,6 +166,15 @@ func (a *account) addUsage(usage *Usage, elapsed, age float64) (last [counterCou
 	}
 	a.lastServedCount, a.lastThrottledCount, a.optionalExcess = last[Served], last[Throttled], a.optionalExcess+last[Optional]
 	return last
+}
+
+// updateOutage takes in the counts of the last call.
+func (a *account) updateOutage(last *[counterCount]float64) {
+	if a.servedRunCount += last[Served]; last[Failed] > maxFailedFraction*last[Served] {
+		a.servedRunCount = 0
+		a.IsFailing = a.IsFailing || a.recent.sums[Failed] >= max(minFailedCount, maxFailedFraction*a.recent.sums[Served])
+	}
+	a.IsFailing = a.IsFailing && a.servedRunCount < recoveryCount
 }
 
 // updateThrottle follows the provider's rate limit, which only its refusals show.

@@ -22,7 +22,9 @@ type ProviderThresholds struct {
 	OptionalLevel Level
 	// Offered, Demanded and Optional are the rates of those counters, per second. Offered is less Overdrawn, and at least zero.
 	Offered, Demanded, Optional float64
-	Halt                        Halt
+	// IsFailing means that the provider has an outage, whose end the feeds that back off are waiting for.
+	IsFailing bool
+	Halt      Halt
 	// rateLimit is the number of answers per second at which the provider has lately refused more, or zero. It is for the next Controller.
 	rateLimit float64
 }
@@ -58,11 +60,16 @@ func (t *Thresholds) HasHalt() bool {
 	return slices.ContainsFunc(t.Providers, func(p ProviderThresholds) bool { return p.Halt.Stage != HaltNone })
 }
 
+// NeedsUpdates reports whether members must hear of each change at once.
+func (t *Thresholds) NeedsUpdates() bool {
+	return t.IsPacing() || t.HasHalt() || slices.ContainsFunc(t.Providers, func(p ProviderThresholds) bool { return p.IsFailing })
+}
+
 // DiffersFrom reports whether t changes the times of requests noticeably, compared with other.
 func (t *Thresholds) DiffersFrom(other *Thresholds) bool {
 	isDifferent := func(a, b float64) bool { return max(a, b) > significantRatio*min(a, b) }
 	for _, p := range slices.Concat(t.Providers, other.Providers) {
-		if a, b := t.Get(p.Provider), other.Get(p.Provider); isDifferent(a.Throttle, b.Throttle) || a.Halt.Stage != b.Halt.Stage || a.Halt.IsLarge != b.Halt.IsLarge {
+		if a, b := t.Get(p.Provider), other.Get(p.Provider); isDifferent(a.Throttle, b.Throttle) || a.IsFailing != b.IsFailing || a.Halt.Stage != b.Halt.Stage || a.Halt.IsLarge != b.Halt.IsLarge {
 			return true
 		}
 	}
@@ -93,6 +100,7 @@ func (t *Thresholds) Encode(w *wire.Writer) {
 		for _, value := range [...]float64{p.Throttle, p.Offered, p.Demanded, p.Optional, p.rateLimit} {
 			putQuantity(w, value)
 		}
+		w.PutFlags(p.IsFailing)
 		p.Halt.encode(w)
 	}
 }
@@ -104,8 +112,10 @@ func DecodeThresholds(r *wire.Reader) Thresholds {
 	for index := range t.Providers {
 		t.Providers[index] = ProviderThresholds{
 			Provider: Provider(r.GetUint32()), OptionalLevel: Level(r.GetCount(levelCount*256)) / 256, Throttle: min(getQuantity(r), maxThreshold),
-			Offered: getQuantity(r), Demanded: getQuantity(r), Optional: getQuantity(r), rateLimit: getQuantity(r), Halt: decodeHalt(r),
+			Offered: getQuantity(r), Demanded: getQuantity(r), Optional: getQuantity(r), rateLimit: getQuantity(r),
 		}
+		r.GetFlags(&t.Providers[index].IsFailing)
+		t.Providers[index].Halt = decodeHalt(r)
 	}
 	return t
 }

@@ -21,6 +21,8 @@ const (
 	// Their ratio is the probability of a refusal, to which a peer that is always refused adds nothing.
 	Served
 	Throttled
+	// Failed counts all errors and refusals.
+	Failed
 	// UnbatchedRequests counts the required requests, and UnbatchedUpdates the versions that they found, of the feeds that are fetched alone.
 	UnbatchedRequests
 	UnbatchedUpdates
