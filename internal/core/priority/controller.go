@@ -25,10 +25,12 @@ const (
 const (
 	// The threshold rises to fit the rate of answers while over maxThrottledFraction of the requests, and minThrottledCount, are refused.
 	maxThrottledFraction, minThrottledCount = 0.06, 4
-	// Otherwise the slowed feeds speed up by probeGrowth per second. That doubles with each growthDoublingTime in which the provider exceeds that rate.
-	probeGrowth, growthDoublingTime, calmThrottledFraction = 0.015, 1.5, 0.005
+	// Otherwise the slowed feeds speed up by probeGrowth per second. That doubles again and again while the provider exceeds that rate.
+	probeGrowth, calmThrottledFraction = 0.012, 0.005
+	// The time of a doubling grows with the age of the threshold, because a limit that has lasted is likely to stay.
+	minDoublingTime, maxDoublingTime, doublingAgeDivisor = 1, 6, 20
 	// catchUpTime is the time in which they make up for a threshold that has risen too far.
-	catchUpTime = 8
+	catchUpTime = 6
 	// rateLimitMemory is how long after the last refusal optional requests stay within the rate limit that it showed.
 	rateLimitMemory = 120
 )
@@ -64,6 +66,8 @@ type account struct {
 	lastServedCount, lastThrottledCount float64
 	// calmTime is how long nearly no request has been refused, without the time in which the threshold kept them under rateLimit.
 	calmTime float64
+	// throttledTime is how long Throttle has been over zero.
+	throttledTime float64
 	// servedRunCount counts the answers since the last time of many failures.
 	servedRunCount float64
 	// optionalExcess counts the optional requests beyond the budget that are not yet made up for.
@@ -179,10 +183,14 @@ func (a *account) updateOutage(last *[counterCount]float64) {
 
 // updateThrottle follows the provider's rate limit, which only its refusals show.
 func (a *account) updateThrottle(elapsed float64) {
-	servedRate := a.recent.getRate(Served)
+	// The meter lags behind a threshold that falls, and the prediction does not.
+	servedRate, expectedRate := a.recent.getRate(Served), a.recent.predictRate(max(a.Throttle, minValue))
+	if a.throttledTime += elapsed; a.Throttle == 0 {
+		a.throttledTime = 0
+	}
 	if a.lastThrottledCount > calmThrottledFraction*a.lastServedCount {
 		a.calmTime = 0
-	} else if a.Throttle == 0 || servedRate > a.rateLimit*(1+maxThrottledFraction) {
+	} else if a.Throttle == 0 || expectedRate > a.rateLimit {
 		a.calmTime += elapsed
 	}
 	// A provider that answers nothing has an outage, from which each feed backs off by itself.
@@ -191,9 +199,10 @@ func (a *account) updateThrottle(elapsed float64) {
 		a.rateLimit, a.Throttle = servedRate, solveThreshold(a.recent.predictRate, servedRate, a.Throttle)
 		return
 	}
-	growth := min(probeGrowth*math.Exp2(a.calmTime/growthDoublingTime), 1)
-	if servedRate < a.rateLimit {
-		growth = max(growth, (1-servedRate/a.rateLimit)/catchUpTime)
+	doublingTime := min(minDoublingTime+a.throttledTime/doublingAgeDivisor, maxDoublingTime)
+	growth := min(probeGrowth*math.Exp2(a.calmTime/doublingTime), 1)
+	if expectedRate < a.rateLimit {
+		growth = max(growth, (1-expectedRate/a.rateLimit)/catchUpTime)
 	}
 	if a.Throttle /= 1 + elapsed*growth; a.Throttle <= minValue {
 		a.Throttle = 0

@@ -129,9 +129,9 @@ func TestLeastWatchedFeedsSlowDownUntilTheProviderStopsRefusing(t *testing.T) {
 		t.Errorf("the popular feeds fetched %.3f of their versions, expected at least 0.97", fraction)
 	}
 	m.rateLimit = 1e6
-	m.run(25 * time.Second)
+	m.run(time.Minute)
 	if m.run(time.Minute); getFetchedFraction(wallets, time.Minute) < 0.97 || m.thresholds[0].IsPacing() {
-		t.Errorf("25 s after the limit ended, the other feeds fetched %.3f of their versions", getFetchedFraction(wallets, time.Minute))
+		t.Errorf("a minute after the limit ended, the other feeds fetched %.3f of their versions", getFetchedFraction(wallets, time.Minute))
 	}
 }
 
