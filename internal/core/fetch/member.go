@@ -133,7 +133,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 		// The tree may have the requests of another side of a split.
 		e.Ledger.FollowSet(f.getTreeRequests(), f.Notice.CheckedAt, p.Now)
 	}
-	p.reconcileHalt(f)
+	p.followThresholds(f)
 	timing := p.getTiming(f)
 	if secondAt := p.runSecondAttempt(f, timing); secondAt != wire.Never {
 		return secondAt

@@ -6,13 +6,17 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/priority"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// throttleMemory is how long a refusal of its own makes a popular feed obey the threshold of its provider's rate limit.
-const throttleMemory = 10 * time.Minute
+const (
+	// throttleMemory is how long a refusal of its own makes a popular feed obey the threshold of its provider's rate limit.
+	throttleMemory      = 10 * time.Minute
+	throttledRetryDelay = 2 * time.Second
+)
 
 // pacing is an election's part in the order of priority. Members and holders compute it alike.
 type pacing struct {
@@ -72,6 +76,23 @@ func (p *Protocol) getPacedTime(f *Feed) wire.Time {
 		return max(allowedAt, answeredAt+gap*3/2)
 	}
 	return allowedAt
+}
+
+// retryThrottled shortens the backoff of a feed that was refused, once the threshold keeps the provider from refusing many requests.
+// The order of priority then spaces its retries, or a popular feed would wait for minutes after the overload that started it.
+func (p *Protocol) retryThrottled(f *Feed) {
+	e, known := f.Election, p.priority.applied.Get(priority.Provider(f.Provider))
+	if known.Throttle == 0 || known.IsFailing || e.Failures == (election.FailureLog{}) || e.pacing.throttledAt < e.AnsweredAt || e.Shortlist.HasOpenRequest(0, p.Now) ||
+		e.Ledger.CountRemainingRequests(p.Now, &f.Descriptor.Contract, p.getElectionShare(f)) < 2 {
+		return
+	}
+	next := e.Round
+	if next.Plan.AdvanceRetry(max(e.AnsweredAt+throttledRetryDelay, p.priority.appliedAt)); p.Now >= e.AnsweredAt+throttledRetryDelay {
+		e.Ledger.ResumeAfterHalt()
+	}
+	if next.GetDueTime() != e.GetDueTime() {
+		p.StartRound(f, next)
+	}
 }
 
 // getPacedStatus returns the cause if f is stale because the order of priority delays its next request, and otherwise StatusLive.

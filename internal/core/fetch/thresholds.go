@@ -214,11 +214,17 @@ func (p *Protocol) setThresholds(thresholds priority.Thresholds, computedAt wire
 	}
 	for _, entry := range p.feeds.Entries {
 		if f := FeedOf(entry.Feed); f.Election != nil {
-			p.getPacedTime(f)
-			p.reconcileHalt(f)
+			p.followThresholds(f)
 			p.ReconcileElection(f)
 		}
 	}
+}
+
+// followThresholds brings the time of f's next request in line with the thresholds.
+func (p *Protocol) followThresholds(f *Feed) {
+	p.getPacedTime(f)
+	p.retryThrottled(f)
+	p.reconcileHalt(f)
 }
 
 // EncodeBudgets writes a router's part of the gossip with the neighbor on l: its report for the audit and, to a leaf, the thresholds.

@@ -46,6 +46,9 @@ type Halt struct {
 	DrawFraction func(salt uint64) float64
 }
 
+// AdvanceRetry makes the request after a failure due by at, or as soon after it as Retry-After allows.
+func (p *Plan) AdvanceRetry(at wire.Time) { p.dueAt = min(p.dueAt, max(at, p.retryAt)) }
+
 // IsStopped reports whether an answer has shown the current version to be well overdue.
 func (p *Plan) IsStopped() bool {
 	return p.hasVersion && p.overdueAt != wire.Never && p.checkedAt >= p.overdueAt+stopDelay
