@@ -94,9 +94,6 @@ func (l *Ledger) addVersionToExcess(id uint32, at wire.Time, answer *Answer, ear
 	balance, unchangedAge := earnedCredit-requestCost, time.Duration(0)
 	for _, r := range l.listRequests() {
 		switch {
-		case r.id == id && r.cost == 0:
-			// The required request of the same round counts in its place.
-			balance += requestCost
 		case r.id == id || r.cost == 0 || at-r.at >= requestLifetime:
 		case r.isPending() && r.at > l.foundAt:
 			balance -= requestCost
