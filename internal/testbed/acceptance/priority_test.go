@@ -7,12 +7,10 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 )
 
-// buildMixedFeeds returns 40 feeds in the proportions of peak.yaml, with keys added to the groups that can be batched.
-func buildMixedFeeds(keys string) string {
-	const small = "payload_bytes: {median: 350, p99: 900, max: 1000}"
-	return fmt.Sprintf(`feeds: {groups: [{name: prices, count: 24, %[1]s%[2]s}, {name: balances, count: 10, cadence: irregular, timing: hint, %[1]s%[2]s},
-		{name: blind, count: 6, cadence: irregular, timing: none, %[1]s%[2]s}]}`, small, keys)
-}
+// mixedFeeds has 40 feeds in the proportions of peak.yaml.
+const mixedFeeds = `feeds: {groups: [{name: prices, count: 24, payload_bytes: {median: 350, p99: 900, max: 1000}},
+	{name: balances, count: 10, cadence: irregular, timing: hint, payload_bytes: {median: 200, p99: 900, max: 1000}},
+	{name: blind, count: 6, cadence: irregular, timing: none, payload_bytes: {median: 350, p99: 900, max: 1000}}]}`
 
 // countRequests returns the paid requests in the intervals of 10 s from first up to end.
 func countRequests(report *check.Report, first, end int) (count float64) {
@@ -25,7 +23,7 @@ func countRequests(report *check.Report, first, end int) (count float64) {
 func TestSecondFetchersStayWithinTheOptionalBudget(t *testing.T) {
 	t.Parallel()
 	run := func(budget float64) *check.Report {
-		report := runScenarioText(t, fmt.Sprintf("{duration: 5m, tabs: {count: 100}, provider: {optional_request_budget: %v}, %s}", budget, buildMixedFeeds("")), nil)
+		report := runScenarioText(t, fmt.Sprintf("{duration: 5m, tabs: {count: 100}, provider: {optional_request_budget: %v}, %s}", budget, mixedFeeds), nil)
 		checkPromises(t, report)
 		checkAtMost(t, "blind stale_time_fraction", report.Groups["blind"].StaleTimeFraction, 0.01)
 		return report
@@ -60,10 +58,37 @@ func TestTotalCapHoldsThroughASplitAndDepartures(t *testing.T) {
 	t.Parallel()
 	const perMinute = 200
 	report := runScenarioText(t, fmt.Sprintf(`{duration: 6m, tabs: {count: 60}, provider: {max_total_requests_per_minute: %d}, %s,
-		events: [{at: 1m, type: partition, fractions: [0.5, 0.5], for: 2m}, {at: 4m, type: leave, fraction: 0.4, over: 30s}]}`, perMinute, buildMixedFeeds("")), nil)
+		events: [{at: 1m, type: partition, fractions: [0.5, 0.5], for: 2m}, {at: 4m, type: leave, fraction: 0.4, over: 30s}]}`, perMinute, mixedFeeds), nil)
 	checkPromises(t, report)
 	for minute := range 6 {
 		checkAtMost(t, fmt.Sprint("the requests of minute ", minute), countRequests(report, 6*minute, 6*minute+6), 1.1*perMinute)
 	}
 	checkAtLeast(t, "the requests before the split", countRequests(report, 0, 6), 0.9*perMinute)
+}
+
+func TestSecondFetchersDelayNoVersionOfAMeshOfPrices(t *testing.T) {
+	t.Parallel()
+	report := runScenarioText(t, `{duration: 4m, tabs: {count: 100}, feeds: {groups: [{name: prices, count: 12, interval: {min: 2s, max: 3s}, payload_bytes: {median: 350, p99: 900, max: 1000}}]}}`, nil)
+	checkPromises(t, report)
+	checkAtLeast(t, "fetches_per_update", report.FetchesPerUpdate, 1.1)
+	checkAtMost(t, "latency_ms.p99", float64(report.LatencyMilliseconds.P99), 1000)
+}
+
+func TestFeedsAreLiveSoonAfterAHalt(t *testing.T) {
+	t.Parallel()
+	for _, seconds := range []int{60, 600} {
+		for _, keys := range []string{"", ", batch_limit: 20"} {
+			t.Run(fmt.Sprint(seconds, " s", keys), func(t *testing.T) {
+				t.Parallel()
+				feeds := `feeds: {groups: [{name: prices, count: 120, interval: {min: 2s, max: 8s}, payload_bytes: {median: 350, p99: 900, max: 1000}` + keys + `}]}`
+				report := runScenarioText(t, fmt.Sprintf(`{warmup: 60s, duration: %ds, tabs: {count: 40, feeds_per_tab: {median: 20, p99: 60, max: 100}}, %s, events: [{at: 10s, type: feed_quiet, feed_fraction: 1, for: %ds}]}`,
+					seconds+40, feeds, seconds), nil)
+				// A window without updates has no mean cost.
+				checkAtMost(t, "max_fetches_per_version", float64(report.MaxFetchesPerVersion), 8)
+				for _, interval := range report.Timeline[seconds/10+2:] {
+					checkAtMost(t, fmt.Sprint("stale_time_fraction from ", interval.StartSeconds, " s"), interval.StaleTimeFraction, 0.05)
+				}
+			})
+		}
+	}
 }
