@@ -94,7 +94,7 @@ func (l *Ledger) addVersionToExcess(id uint32, at wire.Time, answer *Answer, ear
 	balance, unchangedAge := earnedCredit-requestCost, time.Duration(0)
 	for _, r := range l.listRequests() {
 		switch {
-		case r.id == id || r.cost == 0 || at-r.at >= requestLifetime:
+		case r.id == id || r.cost == 0 || l.isSentWithOptionalFinder(&r, id) || at-r.at >= requestLifetime:
 		case r.isPending() && r.at > l.foundAt:
 			balance -= requestCost
 		case r.state == stateAnswered && r.version == l.version:

@@ -209,7 +209,6 @@ func (l *Ledger) Follow(version Key, foundAt, publishedAfter wire.Time) {
 func (l *Ledger) advance(id uint32, at wire.Time, answer *Answer) {
 	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
 	transfer := cost(math.Round(min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount) * float64(requestCost)))
-	l.moveCostToFinder(id)
 	l.addVersionToExcess(id, at, answer, cost(updateCount)*creditPerUpdate+transfer)
 	if l.replaceVersion(id, at, answer); l.sampleCount > 0 && at-l.foundAt >= Window-bucketLength {
 		// The window has only the requests of a quiet feed, which no update has to pay for. The feed starts again like a new one.

@@ -1,12 +1,13 @@
 package ledger
 
-// moveCostToFinder follows the answer with a new version to request id. If that is optional, it takes the place of the
-// required request that was sent with it, which would otherwise count as a further request of this version and of the next.
-func (l *Ledger) moveCostToFinder(id uint32) {
-	finder := l.findRequest(id)
-	for index := range l.listRequests() {
-		if r := &l.requests[index]; finder != nil && finder.cost == 0 && r.isPending() && r.at > l.foundAt && (r.at-finder.at).Abs() < maxArrivalDelay {
-			finder.cost, r.cost = r.cost, 0
+// isSentWithOptionalFinder reports whether r is the required request of a round whose optional one was answered first: the round of
+// the current version, or that of request id, which has found the next. The excess counts each finder, so r would count twice.
+func (l *Ledger) isSentWithOptionalFinder(r *request, id uint32) bool {
+	for _, finder := range l.listRequests() {
+		isSameRound := (finder.id == id && r.isPending()) || (finder.state == stateFinding && finder.version == r.version)
+		if finder.cost == 0 && isSameRound && (r.at-finder.at).Abs() < maxArrivalDelay {
+			return true
 		}
 	}
+	return false
 }

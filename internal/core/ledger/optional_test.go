@@ -12,7 +12,10 @@ func TestOptionalRequestThatFindsEachVersionCausesNoExcess(t *testing.T) {
 	contract, now := &record.Contract{Timing: record.TimingDeclared, Period: 2 * time.Second}, time.Hour
 	for version := uint32(1); version <= 100; version++ {
 		now += contract.Period
-		l.AddRequest(2*version, now, 1)
+		if version%2 == 0 {
+			// Its announcement can precede or follow the other's result.
+			l.AddRequest(2*version, now, 1)
+		}
 		l.AddOptionalRequest(2*version+1, now)
 		l.Settle(2*version+1, now+80*time.Millisecond, Answer{Kind: AnswerNew, Version: Key(version), UpdateCount: 1, Spacing: contract.Period, PublishedAfter: now, Transfer: -0.4})
 		l.Settle(2*version, now+90*time.Millisecond, Answer{Kind: AnswerKnown, Version: Key(version)})
