@@ -64,10 +64,15 @@ func (p *Protocol) mayFollowUnseenRequests(f *Feed, attemptAt wire.Time) bool {
 }
 
 // fetcherMask selects the bits of a request's id that are those of its fetcher's id, so that a ledger shows whose results are missing.
-const fetcherMask = 1<<12 - 1
+const fetcherMask = 1<<16 - 1
 
-func (p *Protocol) drawRequestID() uint32 {
-	return uint32(p.Random.Uint64())&^fetcherMask | uint32(p.ID)&fetcherMask
+// drawRequestID returns an id that differs from those of the recent requests of e.
+func (p *Protocol) drawRequestID(e *ElectionState) uint32 {
+	id := uint32(p.Random.Uint64())&^fetcherMask | uint32(p.ID)&fetcherMask
+	for e.observationIDs.contains(id) || e.isAnnouncedBy(p.ID, id) || e.Ledger.HasRequest(id) {
+		id += fetcherMask + 1
+	}
+	return id
 }
 
 func isRequestOf(fetcher wire.PeerID, requestID uint32) bool {
