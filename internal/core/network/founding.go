@@ -291,6 +291,12 @@ func (p *Protocol) completeFounding() {
 	// The neighbors become routers in the next moments, and until then the table would lower the estimate.
 	f.foundedAt, p.gossip.spacing, p.gossip.idleCheckAt = p.Now, 1/float64(f.countPeers()), p.Now+gossipInterval
 	if p.Role == RoleJoining {
+		for _, l := range slices.Clone(p.Links.All) {
+			// Such a router of the former mesh would count as a loss of the new one, which would then need the long claim.
+			if l.State == LinkReady && l.DeclaredRole == RoleRouter && !f.isListed(l.Peer) && p.Now-l.GetHeardTime() > dialTime/2 {
+				p.CloseLink(l)
+			}
+		}
 		if p.Share.Account.ForgetSightings(p.Now - dialTime/2); p.Share.Account.GetState().Grant == 0 {
 			p.forgetShare()
 		}
