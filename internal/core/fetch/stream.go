@@ -48,6 +48,8 @@ type ownStream struct {
 	id driver.RequestID
 	// rivalID is the ledger's id of the last connection that another member has opened beside this one.
 	ledgerID, rivalID uint32
+	// unsent is the request that opens the connection at StartedAt, or nil after that.
+	unsent *driver.FetchRequest
 	// gap is the time without any connection that preceded this one.
 	gap time.Duration
 	// termEnd is when to hand over, and retryAt the earliest time for another attempt.
@@ -142,7 +144,12 @@ func (p *Protocol) runStandby(group *Feed, s *streamState) wire.Time {
 	if s.GetHolder(p.Now) == 0 && !group.IsLocalGroup() {
 		p.reduceToProbe(selected)
 	}
-	p.openStream(group, s, selected)
+	var delay time.Duration
+	if rank > 1 || (s.GetExpiry() != 0 && p.network.IsMeshGrowing()) {
+		// Members with different views may all be due, and the holder may only be late.
+		delay = step
+	}
+	p.openStream(group, s, selected, delay)
 	return p.Now
 }
 
@@ -185,19 +192,19 @@ func (p *Protocol) selectStreamItems(group *Feed, connection *streaming.Connecti
 	return selected
 }
 
-func (p *Protocol) openStream(group *Feed, s *streamState, selected *batchRequest) {
+// openStream announces a connection, which runOpening opens after delay unless another outranks it.
+func (p *Protocol) openStream(group *Feed, s *streamState, selected *batchRequest, delay time.Duration) {
 	p.removeOverdueMembers(group, s.ListOverdue(p.ID))
 	p.LastRequestID++
 	s.own = &ownStream{
-		Connection: streaming.NewConnection(p.Now), id: p.LastRequestID, ledgerID: uint32(p.Random.Uint64()) | 1,
+		Connection: streaming.NewConnection(p.Now + delay), id: p.LastRequestID, ledgerID: uint32(p.Random.Uint64()) | 1,
 		gap: p.Now - s.deliveredAt, termEnd: p.Now + p.AddJitter(streaming.TermLength), retryAt: p.Now + handOverRetryDelay,
 	}
 	s.Open(group.GetTable().ComputeDigest(), p.Now)
 	if !slices.Contains(p.streamedGroups, group) {
 		p.streamedGroups = append(p.streamedGroups, group)
 	}
-	p.useConnection(p.GetConnection(group))
-	p.Options.Streams.OpenStream(driver.FetchRequest{ID: s.own.id, Feed: selected.source, Items: p.subscribeItems(group, s, selected)})
+	s.own.unsent = &driver.FetchRequest{ID: s.own.id, Feed: selected.source, Items: p.subscribeItems(group, s, selected)}
 }
 
 // subscribeItems counts and announces a request for selected, and returns the items for the driver. The announcement leaves first, so that it counts even if this peer crashes.
@@ -213,6 +220,18 @@ func (p *Protocol) subscribeItems(group *Feed, s *streamState, selected *batchRe
 }
 
 func (p *Protocol) runOpening(group *Feed, s *streamState) wire.Time {
+	if request := s.own.unsent; request != nil {
+		if p.Now < s.own.StartedAt {
+			return min(s.own.StartedAt, p.sendDueHeartbeats(group, s))
+		}
+		if source := p.findSourceFeed(group); source == nil || source.ID != request.Feed {
+			p.closeStream(group)
+			return p.Now
+		}
+		s.own.unsent = nil
+		p.useConnection(p.GetConnection(group))
+		p.Options.Streams.OpenStream(*request)
+	}
 	deliveryAt := s.own.GetDeliveryTime()
 	if p.Now >= deliveryAt {
 		s.Hold(p.Now)
@@ -289,7 +308,7 @@ func (p *Protocol) runHolding(group *Feed, s *streamState) wire.Time {
 		// A hand-over would have no gap, but another member may list other feeds, and several may open.
 		p.Options.Streams.CloseStream(own.id)
 		s.lastID = own.ledgerID
-		p.openStream(group, s, p.selectStreamItems(group, nil))
+		p.openStream(group, s, p.selectStreamItems(group, nil), 0)
 		return p.Now
 	case isAdditionDue && !group.IsLocalGroup() && group.Descriptor.Batch.GroupLevel < batch.MaxLevel:
 		for _, item := range added.items {
@@ -349,7 +368,9 @@ func (p *Protocol) moveStreamItem(group *Feed, item *batch.Item) {
 func (p *Protocol) closeStream(f *Feed) {
 	if f.GetStreamState() != streaming.StateStandby {
 		s := p.getStream(f)
-		p.Options.Streams.CloseStream(s.own.id)
+		if s.own.unsent == nil {
+			p.Options.Streams.CloseStream(s.own.id)
+		}
 		p.endStream(f, s, false, 0)
 	}
 }

@@ -21,6 +21,8 @@ const (
 	// journal/streams.md has the effect of other values.
 	shortHeartbeatCount                             = 2
 	shortHeartbeatInterval, urgentHeartbeatInterval = 500 * time.Millisecond, 200 * time.Millisecond
+	// indirectHeartbeatInterval is the least that a heartbeat over the overlay promises.
+	indirectHeartbeatInterval = 300 * time.Millisecond
 	// The table follows a connection's first versions by firstTableDelay, and is then repeated for the members that have joined.
 	firstTableDelay, tableInterval = time.Second, 20 * time.Second
 	// openingSteps is how long the members wait for a connection that is announced as opening, which is repeated after one step.
@@ -89,9 +91,11 @@ func (p *Protocol) sendDueHeartbeats(group *Feed, s *streamState) wire.Time {
 
 // sendShortHeartbeat promises the next within interval.
 func (p *Protocol) sendShortHeartbeat(group *Feed, s *streamState, to wire.Address, interval time.Duration) {
-	if l := p.network.Links.GetByPeer(to.Peer); l == nil || !l.IsUsable() || p.network.IsBusy() || p.network.IsMeshGrowing() {
-		// The next may be late, and a needless takeover costs a request of every feed's version.
+	// The next may be late, and a needless takeover costs a request of every feed's version.
+	if l := p.network.Links.GetByPeer(to.Peer); p.network.IsMeshGrowing() || p.network.IsCongested() {
 		interval = heartbeatInterval
+	} else if l == nil || !l.IsUsable() {
+		interval = max(interval, indirectHeartbeatInterval)
 	}
 	short, w := s.BuildHeartbeat(s.ListAnnouncedMembers(), p.getHeartbeatTimeout(interval), p.Now), network.NewWriter()
 	short.IsShort = true
