@@ -121,6 +121,15 @@ func TestCorruptedDeltasAreRefusedAndRoutedAround(t *testing.T) {
 		}
 		return packed
 	}})
+	if !getFeed(liar, id).HasChildren() {
+		// Every tab is a child of the root. One takes the liar as its backup.
+		child := n.ListClosestTabs(id)[slices.IndexFunc(n.ListClosestTabs(id)[1:], func(tab *coretest.Tab) bool {
+			return tab.Peer.Network.Links.GetUsable(liar.Peer.ID()) != nil
+		})+1]
+		child.RunAction(func(p *core.Internals) {
+			p.Delivery.SetBackup(getFeed(child, id), p.Network.Links.GetUsable(liar.Peer.ID()), p.Env.Now+time.Minute)
+		})
+	}
 	// Network.Display fails the test for a content that does not match its hash.
 	n.Run(10 * descriptor.Contract.Period)
 	if n.RequireLive(n.Tabs, descriptor); corruptedCount == 0 {

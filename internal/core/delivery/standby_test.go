@@ -133,23 +133,27 @@ func TestFalseFeedListCostsOneRequest(t *testing.T) {
 	t.Parallel()
 	m := newStandbyMesh(t)
 	index := slices.IndexFunc(m.child.Peer.Network.Links.All, func(l *network.Link) bool {
-		return l.IsUsable() && l.Peer != m.parent.Peer.ID() && l.Peer != m.standby.Peer.ID()
+		return l.IsUsable() && l.Via == nil && l != getFeed(m.child, m.id).Backup && l.Peer != m.parent.Peer.ID() && l.Peer != m.standby.Peer.ID()
 	})
 	liar := m.FindTab(m.child.Peer.Network.Links.All[index].Peer)
 	// A receive-only tab refuses each request.
 	liar.Peer.Env.Options.IsReceiveOnly = true
 	var w wire.Writer
 	(&tree.Listing{Prefix: tree.GetPrefix(m.id), Branch: 7, OffersSlot: true, OffersStandby: true}).Encode(&w)
-	coretest.FloodTab(liar, m.child, 1, func(int) network.Message { return network.Message{Kind: wire.MsgFeedList, Head: w.Bytes} })
 	requestCount := 0
 	m.OnPacket = func(from, to *coretest.Tab, packet []byte) {
 		if from == m.child && to == liar && wire.MessageType(packet[0]) == wire.MsgStandby {
 			requestCount++
 		}
 	}
+	m.child.RunAction(func(p *core.Internals) {
+		// The review follows at once, because the liar's next true list would replace this one.
+		p.DispatchMessage(p.Network.Links.All[index], wire.MsgFeedList, w.Bytes)
+		p.Delivery.ReviewStandbys()
+	})
 	m.Run(10 * time.Second)
 	if l := getFeed(m.child, m.id).Standby; requestCount != 1 || l == nil || l.Peer == liar.Peer.ID() {
-		t.Errorf("the child sent %d requests to the false standby and has %v, expected 1 request and another standby", requestCount, l)
+		t.Errorf("the child sent %d requests to the false standby and has a standby: %t, expected 1 request and another standby", requestCount, l != nil)
 	}
 }
 
