@@ -99,6 +99,11 @@ func (p *Protocol) probeQuietParent(f *Feed) {
 	if f.probeAt = 0; f.Parent == nil || p.isDirect(f) {
 		return
 	}
+	if f.Parent.IsSilent() {
+		// A peer with several silent links suspects itself first, and would blame the parent only after the update.
+		p.takeBackup(f)
+		return
+	}
 	silence, silentCount := p.Now-f.Parent.GetHeardTime(), 0
 	for _, l := range p.network.Links.All {
 		silentCount += driver.CompareBools(l.IsSilent(), false)
@@ -111,6 +116,16 @@ func (p *Protocol) probeQuietParent(f *Feed) {
 	isWorthProbe := silence >= minProbedSilence/time.Duration(exposedCount) || silentCount >= departureSilentCount
 	if silence > p.GetBackupDelay() && isWorthProbe && p.network.Transport.TakeRepairTokens(0, transport.UrgencyLow) {
 		p.network.ProbeLink(f.Parent)
+		f.probeAt = p.Now + f.Parent.GetRetryTimeout()*9/4
+	}
+}
+
+// takeBackup subscribes at a second neighbor, unless f has one or the peer cannot afford it.
+func (p *Protocol) takeBackup(f *Feed) {
+	if f.Backup == nil && f.SumWeights() > 0 && !p.network.IsCongested() && p.network.TakeRepairToken() {
+		f.parentStalledAt = p.Now
+		p.SetBackup(f, p.selectBackup(f), p.Now+MaxRepairInterval)
+		p.feeds.Schedule(f.AsFeed())
 	}
 }
 
@@ -179,10 +194,8 @@ func (f *Feed) isOutdatedUpdate(received *record.Record, n *feed.Notice) bool {
 // bypassOutdatedParent takes a backup at once, because the parent answers pings. The provider may
 // be the cause, so the small subtrees of a large tree leave it to their standbys and the staggered repair.
 func (p *Protocol) bypassOutdatedParent(f *Feed) {
-	if f.Backup == nil && f.SumWeights() > 0 && f.getRepairStagger() < staggerPerBit && !p.network.IsCongested() && p.network.TakeRepairToken() {
-		f.parentStalledAt = p.Now
-		p.SetBackup(f, p.selectBackup(f), p.Now+MaxRepairInterval)
-		p.feeds.Schedule(f.AsFeed())
+	if f.getRepairStagger() < staggerPerBit {
+		p.takeBackup(f)
 	}
 }
 
