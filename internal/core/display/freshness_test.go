@@ -107,18 +107,26 @@ func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n := coretest.NewNetwork(t, 12)
-			descriptor := coretest.NewDescriptor("eth")
-			descriptor.PublicKey, descriptor.Contract.Period = nil, 12*time.Second
-			n.Respond = func(descriptor *core.Descriptor) driver.FetchResult { return buildResult(n, descriptor) }
-			id := n.SubscribeAll(descriptor)
-			n.Run(time.Minute)
-			expectedLive := 0.75
+			expectedLive, seedCount := 0.75, uint64(1)
+			if name == "node one version behind" {
+				// The live fraction follows the number of lagging responses, which differs widely between seeds.
+				seedCount = 10
+			}
 			if name == "cache with Age" {
 				// A miss is dated back by its Age and 1 s, so a lease ends before the next version has left the cache.
 				expectedLive = 0.6
 			}
-			if live := requireNoOutdatedLiveValue(n, id, 10*time.Minute, getPeriodEnd(descriptor)); !isLiveEnough(t, live, expectedLive) {
+			live := 1.0
+			for seed := range seedCount {
+				n := coretest.NewSeededNetwork(t, seed+1, 12)
+				descriptor := coretest.NewDescriptor("eth")
+				descriptor.PublicKey, descriptor.Contract.Period = nil, 12*time.Second
+				n.Respond = func(descriptor *core.Descriptor) driver.FetchResult { return buildResult(n, descriptor) }
+				id := n.SubscribeAll(descriptor)
+				n.Run(time.Minute)
+				live = min(live, requireNoOutdatedLiveValue(n, id, 10*time.Minute, getPeriodEnd(descriptor)))
+			}
+			if !isLiveEnough(t, live, expectedLive) {
 				t.Errorf("the feed was live for %.0f%% of the time, expected at least %.0f%%", 100*live, 100*expectedLive)
 			}
 		})

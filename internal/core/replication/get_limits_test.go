@@ -73,8 +73,8 @@ func TestJoinedCallerOfALargeMajorityRetrievesAfterAPartitionThatEndsWithoutTheT
 func TestGetIsOnTimeOverSlowLinks(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K12", "GetByHash returned <nil>", func(t *testing.T) {
-		// Some seeds have no late call.
-		for seed := range uint64(10) {
+		// Most seeds have no late call. The first that has one ends the loop.
+		for seed := uint64(0); seed < 40 && !t.Failed(); seed++ {
 			n := coretest.NewSeededNetwork(t, seed+1, 100)
 			descriptor := coretest.NewDescriptor("eth")
 			n.Tabs[0].Subscribe(descriptor, driver.SubscribeOptions{})
