@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Protocol is one peer's state of this protocol.
@@ -27,6 +28,8 @@ type Protocol struct {
 	steps         election.StepEstimator
 	caps          requestCaps
 	rejections    []credentialRejection
+	// acceptedAt is when a provider last answered this peer.
+	acceptedAt    wire.Time
 	unstoredItems unstoredItems
 	rootProbes    rootProbes
 	// streamedGroups are those for which this peer has a connection.

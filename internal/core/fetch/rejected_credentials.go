@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -17,6 +18,8 @@ import (
 const (
 	// unansweredCallTime is how long such a peer leaves a call for all watchers to the others.
 	unansweredCallTime = 2 * callInterval
+	// provenCredentialsTime is how long after an answer a peer's credentials count as valid.
+	provenCredentialsTime = 15 * time.Second
 	// The wait after a feed's last rejection is credentialsBackoffFactor times the age of the peer's first one, within these bounds.
 	minCredentialsBackoff, maxCredentialsBackoff = 5 * time.Second, 5 * time.Minute
 	credentialsBackoffFactor                     = 3
@@ -49,6 +52,7 @@ func (p *Protocol) recordRejectedCredentials(f *Feed) {
 }
 
 func (p *Protocol) recordAcceptedCredentials(f *Feed) {
+	p.acceptedAt = p.Now
 	if index := p.findRejection(f); index >= 0 {
 		p.rejections = slices.Delete(p.rejections, index, index+1)
 		p.reconcileMemberships()
@@ -72,12 +76,18 @@ func (p *Protocol) getRejectionTime(f *Feed) wire.Time {
 	return f.cooldown.unauthorizedAt
 }
 
-// getCredentialsRetryTime returns the time before which credentials that were rejected are not tried for f, or zero.
+// getCredentialsRetryTime returns the time before which this peer's credentials are not tried for f after a rejection, or zero.
 // It counts from the last rejection of any member, so the feed's rate does not grow with the number of such peers.
 func (p *Protocol) getCredentialsRetryTime(f *Feed) wire.Time {
 	e, rejectedAt := f.Election, p.getRejectionTime(f)
-	if rejectedAt == 0 || e == nil || !e.Failures.IsLastUnauthorized() {
+	switch {
+	case e == nil || !e.Failures.IsLastUnauthorized():
 		return 0
+	case rejectedAt == 0 && p.Now-p.acceptedAt < provenCredentialsTime:
+		return 0
+	case rejectedAt == 0:
+		// Each rejection counts toward the version's limit, so a member that has just been served goes before those that may have the same key.
+		return e.AnsweredAt + election.ShortlistSize*p.getStep()/2
 	}
 	return e.AnsweredAt + min(max(credentialsBackoffFactor*(e.AnsweredAt-rejectedAt), minCredentialsBackoff), maxCredentialsBackoff)
 }
