@@ -11,7 +11,7 @@ linters:
       # The layers of docs/architecture.md: a package may import only those before it.
       rules:
         data-structures:
-          files: ["**/internal/core/{transport,overlay,bootstrap,share,tree,store,election,lease,ledger,schedule,batch,wire,record,compression}/*.go", "!$test"]
+          files: ["**/internal/core/{transport,overlay,bootstrap,share,tree,store,election,lease,ledger,schedule,batch,priority,wire,record,compression}/*.go", "!$test"]
           deny:
             - { pkg: github.com/fetchmesh/fetchmesh/internal/core/driver$, desc: it is a later layer }
             - { pkg: github.com/fetchmesh/fetchmesh/internal/core/feed$, desc: it is a later layer }

@@ -15,6 +15,9 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [ledger](ledger.md): one check of both cost limits before each request.
 - [one-set-of-requests](one-set-of-requests.md): one representation of a version's count, and why failed requests are in it.
 - [excess](excess.md): a bound on what earlier updates pay for.
+- [priority](priority.md): one order of requests for rate limits, the total cap and halts.
+- [second-fetchers](second-fetchers.md): optional requests, their budget and audit, and request timing.
+- [rejected-keys](rejected-keys.md): tabs whose API key is revoked.
 - [shares](shares.md): one budget, however the mesh splits.
 - [churn-is-not-a-split](churn-is-not-a-split.md): which losses lower the share.
 - [trackers-share-the-joins](trackers-share-the-joins.md): one tracker per newcomer.
