@@ -47,7 +47,9 @@ func (p *Protocol) admitByOwnLedger(group *Feed) ledger.Decision {
 // isProbing is batch.Request.IsProbe for the next request of group.
 func (p *Protocol) isProbing(group *Feed) bool {
 	e := group.Election
-	return (e.Failure != driver.StatusLive || e.Failures.IsLastUnauthorized()) && !p.isExempt(group)
+	// Another peer's rejected key says nothing about one that the provider has just served.
+	mayBeRejected := e.Failures.IsLastUnauthorized() && (p.Now-p.acceptedAt >= provenCredentialsTime || p.getRejectionTime(group) != 0)
+	return (e.Failure != driver.StatusLive || mayBeRejected) && !p.isExempt(group)
 }
 
 // isExempt reports whether the requests without an answer of f, or of its feeds if it is a group, count toward no version.
