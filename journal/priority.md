@@ -1,1 +1,58 @@
-# priority
+# One order of priority
+
+Figures are simulated, from one run, unless they say otherwise.
+
+**The problem.** Each feed backed off alone. Above the rate limit, 40 popular prices were 70% stale because of 1,000 wallets with one watcher each, and the mesh sent 3.6 times the limit. No option capped the whole bill, and feeds that stopped together all asked at the same few times.
+
+## The sums
+
+| option | why not |
+| --- | --- |
+| Averaging gossip, as the pool had | It gives ratios, not totals, and the router count is off by up to 30%. A large mesh has fewer fetchers than routers, so one request is a quarter of a router's part (computed). Not built. |
+| A sample of the feeds, merged by minimum | 64 samples have an error of 12%, and take 400 B per message (computed). Not built. |
+| **Counts that add up toward the lowest id** | Exact, in a few seconds, with no state per child. One router computes the thresholds, but it elects nobody, and the next takes over. |
+
+The sums replaced the pool's gossip.
+
+## The pace
+
+A request needs a number of watcher-seconds. Switching feeds on and off by minute would be a strict order, but each request buys 5 s of live time beyond the next version, so spacing gains more, and starves no feed.
+
+The controller was tuned on the model in `internal/core/priority`, with 1,040 feeds, a limit of 40 a second and 4 s of delay.
+
+| attempt | refused |
+| --- | --- |
+| A limit that follows the answers while any recent refusal is remembered | 41%: it ratchets down, and then overshoots |
+| A random first wait, then whole gaps | 37%: the feeds form waves |
+| Tokens with a fixed phase | 22% |
+| The same, probing faster only above the last limit | 11.5% |
+| Lowering the threshold faster with the time since the last refusal | 71% |
+| **Tokens with jitter, a threshold that rises only on refusals, and probing that slows with the limit's age** | under 10% |
+
+| run | before | after |
+| --- | --- | --- |
+| `rate-limit`: stale prices | about 70% | 0.15% and 0.01% (seeds 505, 506) |
+| stale wallets | about 70% | 74% |
+| requests in 3 minutes, for a limit of 7,200 | 26,150 | 7,374 and 7,245 |
+| 20 s of throttling: stale in the three 10 s after it | 12, 0, 0% (0.3.0) | **24, 11, 1%** |
+| 20 s of outage: stale in the two 10 s after it, without and with the common resume | 28, 1.8% | 24, 0.3% |
+| a cap of 150 a minute, **measured** on 12 peer processes, split in half for minutes 2 and 3 | | 144, 138, 136, 145, 151 |
+
+The slower end of a throttle is the price of not asking above the limit. Before refused feeds were retried by the pace, one price waited 80 s for the ledger's spacing, and the prices were 2.05% stale.
+
+## Halts
+
+A stopped version has about three requests to spare. Feeds that spend them at random times probe together about once a second, for 200 feeds.
+
+| stale time from 10 to 20 s after the end, 200 feeds | before (400 tabs) | after (200 tabs) |
+| --- | --- | --- |
+| 1 minute | 4.6% | 0.3% |
+| 1 minute, batched | 26% | 6.9%, at an earlier commit |
+| 10 minutes | 33% | 1.0% |
+| 10 minutes, batched | 80% | 12.7%, and 8% for the next minute; 4.2% and then 0 without blind feeds |
+
+After ten minutes the feeds were found at once, and then slowed: their windows had only the halt's requests. Probes are now not charged after two minutes, and a feed that was quiet for nine starts like a new one. Each left about 9% stale without the other.
+Changing the probes of small halts made feeds wait over 5 minutes, so under 32 feeds only the resume applies.
+
+**What stands in the way.** Batched blind feeds stay partly stale after a long halt; the cause was not traced. A halt of 7 minutes left 20 to 50% stale in those 10 s before the last two changes, and was not run again.
+A side of a split has the cap times its share, but does not move its share to its most watched feeds: each feed's ledger still charges 1 / share.

@@ -1,1 +1,41 @@
-# second-fetchers
+# Second fetchers
+
+All figures are simulated.
+
+**The problem.** 4% of the provider's responses lose a TCP segment and come 360 ms late, for every watcher at once. With one fetcher even ideal trees have a p99 of 899 ms at 150,000 tabs; with two for the most watched sixth of the prices, 668 (both computed).
+
+**The design.** The two lowest tickets request together. The last fetcher decides that for the next round, from [the threshold](priority.md), and the second member checks it against its own copy.
+The request costs nothing in its feed's balance, and the provider's other feeds give up that much of their savings, so the sum of the ledgers still bounds the bill when a split spends every surplus.
+Charging the hot feed itself and granting it the savings is the same sum, but needs a bound on the grant that a tab can check, and a tab watches mostly hot feeds.
+
+| change, by itself | run | prices p50 / p99 | requests per update |
+| --- | --- | --- | --- |
+| none | 1,500 tabs, 200 feeds, 10 minutes, seed 507 | 416 / 851 | 1.125 |
+| budget 1.15 | | 410 / 805 | 1.140 |
+| **budget 1.25** | | 402 / 766 | 1.232 |
+| budget 1.35 | | 399 / 759 | 1.270 |
+| none | 3,000 tabs, 500 feeds, 100 s, seed 504 | 417 / 859 | 1.113 |
+| budget 1.25, at a later commit | | 406 / 758 | 1.227 |
+| before the clock samples below | 1,000 tabs, 500 feeds, one fetcher, seed 502 | 415 / 909 | 1.118 |
+| clock from the fastest samples, those of watched feeds too | | 419 / 951 | 1.115 |
+| that, a margin of 12 ms for all feeds and a faster decay of the shift | | 404 / 912 | 1.131 |
+
+The clock samples lowered the cost of hinted feeds from 1.013 to 1.008, and gain no latency beyond the noise. The shorter margin gains 11 ms of waiting, but 1 to 4% more requests come too early, so only feeds with two fetchers have it: 6 ms over all deliveries of a mesh of prices.
+
+**What failed.**
+
+- The excess counted a round twice when the optional request was answered first. Short mixed runs hid it. In a mesh of prices alone the hottest feeds were held back after two minutes, at a p99 of 2,447 ms; it is 754 now. Two fixes that assumed an order of the announcement and the result were incomplete.
+- A small mesh has so few candidates that all fit, and its level of zero doubled every feed after a surge. The level is now never under the lowest candidate's.
+- Sums over a minute kept a new mesh's first requests for so long that the budget was unused for 140 s.
+
+**Forged thresholds.** One router on the way can give every feed a second fetcher, at 2.0 per update. A bucket per tab would be a proof, but at full size a member has one feed, so its ratio is 1 or 2. The audit uses what holders see instead.
+
+| liars among 50 tabs that all watch 6 feeds | requests per update |
+| --- | --- |
+| 2% | 1.40 |
+| 4% | 1.46 |
+| 10%, a third of the routers that report | **1.68** |
+
+The first audit counted fetchers' own reports and dropped the best one: 1.81 at 10%, because a lying leaf spoils its router. With honest peers the audit stops 0 to 2.5% of the tabs (3,000 tabs, 40 feeds).
+
+**What stands in the way.** The slowest 1% are still mostly lost segments, of feeds under the threshold. Blind feeds take half of the budget. A request from the next member after a short silence would cost a twentieth as much, but arrives too late to gain much.
