@@ -106,7 +106,7 @@ func (p *Protocol) recordRelayFailure(f *Feed, sender wire.PeerID, header *Envel
 	}
 	// A later takeover is from the first member of the next round.
 	isOwnTurn := f.Membership.Request != nil || e.readyUntil >= e.GetDueTime() || p.Now < e.GetDueTime()-election.ReadinessLead
-	if isOwnTurn && !(f.needsFastFailover() && p.isLinkedDirectly(sender)) {
+	if isOwnTurn && (!f.needsFastFailover() || !p.isLinkedDirectly(sender)) {
 		p.reportRelayFailure(f)
 	}
 }
