@@ -43,7 +43,7 @@ func (p *Protocol) runLimitedCalls(f *Feed) wire.Time {
 		return p.Now + driver.TickInterval
 	}
 	interval := min(limitedCallSteps*p.getStep(), maxCallInterval)
-	if e.Shortlist.CountAvailable(p.Now) > 0 {
+	if e.Shortlist.CountAvailable(p.Now) > 0 && calls.limitedCallCount > 0 {
 		interval = maxCallInterval << min(calls.limitedCallCount, 3)
 	}
 	if p.Now >= calls.limitedCallAt+interval {
