@@ -135,8 +135,10 @@ func (s *Shortlist) Announce(peer, self wire.PeerID, deadline, now wire.Time, ti
 // that are absent, missed their attempt or let their own request time out.
 func (s *Shortlist) Complete(fetcher, self wire.PeerID, now wire.Time, timing Timing) {
 	s.Announce(fetcher, self, now, now, timing)
+	s.withholders = nil
 	for index := range s.members {
-		if m := &s.members[index]; m.Peer == fetcher {
+		m := &s.members[index]
+		if m.isWithholding = false; m.Peer == fetcher {
 			m.state, m.requestDeadline = attemptWaiting, 0
 		}
 	}

@@ -244,3 +244,20 @@ func TestUnlistedMemberStaysOnlyIfRecentOrHeardAndRanked(t *testing.T) {
 		}
 	}
 }
+
+func TestWithholderFillsNoVacancyUntilTheNextResult(t *testing.T) {
+	list, peers := newRankedList()
+	now := dueAt + 5*time.Second
+	list.Announce(peers[0], 0, dueAt+time.Second, dueAt, testTiming)
+	list.MarkWithholders(now)
+	list.RemoveAvailable(0, now)
+	list.Hear(toAddress(peers[0]), now, now)
+	list.Hear(toAddress(peers[1]), now, now)
+	if count := list.CountAvailable(now); count != 1 {
+		t.Errorf("CountAvailable is %d after a withholder has returned, expected 1", count)
+	}
+	list.Complete(peers[0], 0, now, testTiming)
+	if count := list.CountAvailable(now); count != 2 {
+		t.Errorf("CountAvailable is %d after a result, expected 2", count)
+	}
+}

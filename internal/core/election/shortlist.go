@@ -57,11 +57,13 @@ type Member struct {
 	isAbsent   bool
 	// isSelfRanked means that only its own report of readiness has ranked the member, which other members may not have got.
 	isSelfRanked bool
+	// isWithholding means that the member is among the list's withholders.
+	isWithholding bool
 }
 
 // isKnown reports whether this peer or a fetcher has heard from the member. Any other
 // name may be that of a volunteer that has withdrawn, so it fills no vacancy and is not passed on.
-func (m *Member) isKnown() bool { return m.isHeard || m.IsRanked }
+func (m *Member) isKnown() bool { return (m.isHeard || m.IsRanked) && !m.isWithholding }
 
 // removal keeps the lists of other peers from adding a member again.
 type removal struct {
@@ -77,8 +79,10 @@ type removal struct {
 type Shortlist struct {
 	members  []Member
 	removals []removal
-	seed     Seed
-	dueAt    wire.Time
+	// withholders have let a request time out since the last result. They fill no vacancy, also after a removal.
+	withholders []wire.PeerID
+	seed        Seed
+	dueAt       wire.Time
 	// changedAt is when this peer learned of the round, or of its first member.
 	changedAt wire.Time
 }
@@ -164,6 +168,7 @@ func (s *Shortlist) Hear(address wire.Address, sentAt, now wire.Time) bool {
 	}
 	m := &s.members[index]
 	m.Address, m.isHeard, m.isHearsay, m.isAbsent, m.heardAt = address, true, false, false, now
+	m.isWithholding = slices.Contains(s.withholders, m.Peer)
 	s.sortMembers()
 	return true
 }
@@ -290,6 +295,16 @@ func (s *Shortlist) RemoveUnlisted(listed []Member, addedBefore, now wire.Time) 
 // RemoveAvailable removes the members that could have paid, once all their attempts are overdue.
 func (s *Shortlist) RemoveAvailable(self wire.PeerID, now wire.Time) {
 	s.removeMembers(now, func(m Member) bool { return m.Peer != self && m.deferredUntil <= now })
+}
+
+// MarkWithholders adds the members whose result was due before dueBefore to the withholders.
+// Their limit of ShortlistSize bounds the volunteers that a hanging provider brings.
+func (s *Shortlist) MarkWithholders(dueBefore wire.Time) {
+	for index := range s.members {
+		if m := &s.members[index]; m.state == attemptAnnounced && m.requestDeadline < dueBefore && !m.isWithholding && len(s.withholders) < ShortlistSize {
+			s.withholders, m.isWithholding = append(s.withholders, m.Peer), true
+		}
+	}
 }
 
 // IsSurplus reports whether ShortlistSize members that peer has heard from rank before it.

@@ -227,6 +227,9 @@ func (p *Protocol) removeFailedMembers(f *Feed) (overdueAt wire.Time) {
 		// This holder has missed a result, and the members are in the round of the tree's version.
 		timing.StartAt = max(timing.StartAt, min(f.Notice.DueAt, max(f.Notice.LeaseAt, f.AcceptedAt)+driver.FreshnessBound))
 	}
+	if !f.IsGroup() && f.Membership == nil && f.Record.Compare(f.Election.Record) <= 0 && f.CountWatchers() > 2*election.ShortlistSize {
+		list.MarkWithholders(p.Now - timing.Step)
+	}
 	if overdueAt = list.GetAttemptTime(0, timing); p.Now < overdueAt {
 		return overdueAt
 	}
