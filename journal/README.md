@@ -26,6 +26,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [provider-recovery](provider-recovery.md): feeds resume together after an outage.
 - [resume](resume.md): what a peer may do after a pause.
 - [batches](batches.md): groups of feeds with one election and one ledger.
+- [streams](streams.md): one connection per group, its holder, and what its messages prove.
 
 ## Freshness
 
