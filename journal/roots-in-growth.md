@@ -24,6 +24,8 @@ A count of every message by type, sender and time showed otherwise. The traffic 
 | **Two members for a feed with under 32 watchers while its root is under load, and calls with a quota** | Chosen. The smaller lists alone took claims and replies from 196 to 88 kbps, and the stale time from 6.8 to 3.6%. With the quota, there are about 2,500 registrations in 5 s. |
 | **One lookup per router**, for a key that differs from its id in all its empty buckets | Chosen: 40 to 45 kbps. |
 | **Route only once the nearest routers are linked** | Chosen; measured only with the others. |
+| **The next call with a quota follows an answered one after four steps**, not 5 s | Chosen. Stale time 4.6 to 3.8% in the surge, and 0.8 to 0.2% in `redeploy.yaml` at 2,000 tabs, where every member leaves within 30 s. |
+| A router takes a unit of the quota only as often as any other watcher | No gain in that redeployment. |
 | Promote at most 3% more routers a second | No gain. |
 | No wait at all for a new root in a growing neighborhood | A version got 9 requests, because successive roots each started a shortlist. Now only a feed that has never been fetched starts at once. |
 
@@ -40,4 +42,4 @@ The shared lookup stalled small meshes twice before it was right: when the only 
 
 ## What stands in the way
 
-The p99 of a cold start. Its feeds wait for a share, and congested routers drop subscriptions, as with [many feeds per tab](congested-routers.md).
+A redeployment at 10,000 tabs left a quarter of the feeds without a member, before the faster calls. And the p99 of a cold start: its feeds wait for a share, and congested routers drop subscriptions, as with [many feeds per tab](congested-routers.md).
