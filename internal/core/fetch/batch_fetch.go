@@ -3,8 +3,6 @@ package fetch
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -151,26 +149,13 @@ func (p *Protocol) startBatch(q *request) driver.FetchRequest {
 	return fetch
 }
 
-// itemOutcome is what one response has to tell the watchers of one feed.
-type itemOutcome struct {
-	item *batch.Item
-	// view is set if the response had the feed's latest record, which is then view.election.record.
-	view           *Feed
-	isNew, isFirst bool
-	failure        driver.Status
-	itemError      driver.ItemError
-}
-
-// completeBatch is completeFetch for a group. It sends the next round to the holders and the other members, each feed's record to its root, and then the table.
-func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
+// observeBatch enters the response to q in its group's table, completes o, and returns what the feeds' watchers must be told.
+func (p *Protocol) observeBatch(q *request, result *driver.FetchResult, o *Observation) (outcomes []itemOutcome) {
 	group, e := q.Feed, q.Feed.Election
-	o := p.buildObservation(q, result)
-	p.endRequest(q)
 	answer := &batch.Answer{
 		RequestID: q.ledgerID, At: o.ReadAt, ServedAt: o.ServedAt, Share: max(q.batch.share, p.getElectionShare(group)), Spacing: batch.GetSpacing(group.Descriptor), WatchedCount: e.Group.Table.CountWatched(),
 	}
 	answer.IsExempt, answer.MayHaveDuplicates = group.IsLocalGroup(), !group.IsLocalGroup() && p.Now-p.network.Share.ReducedAt < mergeSettleTime
-	var outcomes []itemOutcome
 	ownUpdateCount := 0
 	switch {
 	case result.Outcome == driver.OutcomeRejected && result.ItemError != driver.ItemErrorNone:
@@ -182,8 +167,8 @@ func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
 		result.IsOutdated = e.Group.Table.ObserveVersions(q.batch.listReadings(result))
 		outage := e.Group.Table.FindOutage()
 		for index, item := range q.batch.items {
-			outcome := p.observeItem(q, index, result, &o, answer)
-			if outcome.view != nil && item.RecordOwnResponse(outcome.view.Election.Record, p.Now) {
+			outcome := p.observeItem(q, index, result, o, answer)
+			if outcome.hasRecord() && item.RecordOwnResponse(outcome.round.Record, p.Now) {
 				ownUpdateCount++
 			}
 			if outcome.itemError == driver.ItemErrorInvalid && item.Plan.GetFailureCount() <= election.ShortlistSize && !group.IsLocalGroup() {
@@ -202,16 +187,13 @@ func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
 	e.Group.Table.RecordShare(p.Now, wire.Never, answer.Share)
 	e.Group.OwnLedger.SettleBatch(q.ledgerID, o.ServedAt, ownUpdateCount, group.Descriptor.Contract.MinInterval)
 	e.Group.resultAt, o.batch.digest = p.Now, e.Group.Table.ComputeDigest()|1
-	p.countOutcome(q, &o, nil)
-	p.updateCooldown(q, result, &o)
-	volunteerAt := group.VolunteerAt
-	// The result is one packet, which the other members wait for.
-	if p.publishResult(group, &o, nil, q.isOvertaken); o.batch.hasRefusedItem {
-		// The member ranks last but stays, because the item may be invalid for every member.
-		group.VolunteerAt = volunteerAt
-	}
+	return outcomes
+}
+
+// publishBatch follows the result of q with each feed's record, which goes to its root, and then with the table.
+func (p *Protocol) publishBatch(q *request, o *Observation, outcomes []itemOutcome) {
+	group, e := q.Feed, q.Feed.Election
 	p.publishItems(group, outcomes)
-	p.storeLedger(group)
 	if !group.IsLocalGroup() {
 		p.moveSurplusItems(group, outcomes)
 		p.sendTable(group)
@@ -221,21 +203,6 @@ func (p *Protocol) completeBatch(q *request, result *driver.FetchResult) {
 			p.sendItemMessage(group, item.Feed, itemMessage{failure: o.getFailureStatus(), retryDelay: e.GetDueTime() - p.Now})
 		}
 	}
-}
-
-// buildItemView returns a feed that is in no Table, through which the functions for unbatched feeds read an item's state.
-func (p *Protocol) buildItemView(group *Feed, item *batch.Item, descriptor *record.Descriptor, content []byte) *Feed {
-	e := group.Election
-	view, watched := allocateFeed(), p.feeds.Find(item.Feed, group.IsPrivate)
-	view.InitItemView(item.Feed, descriptor, group.AsFeed(), watched)
-	view.Election = &ElectionState{Shortlist: e.Shortlist, Round: Round{
-		Record: item.GetKnown(content, descriptor.IsSigned()), Plan: item.Plan, evidence: item.Evidence, responseTime: e.responseTime,
-	}}
-	if own := FeedOf(watched); own != nil {
-		view.CopyAcceptTime(own.AsDelivery())
-		view.CopyDisplayed(own.AsDisplay())
-	}
-	return view
 }
 
 // observeItem applies the rules of unbatched feeds to one item of a response. whole is the observation of the request.
@@ -248,19 +215,17 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 	if q.batch.descriptors[index].IsSigned() {
 		item.DropUnconfirmed(part.Version, part.PublishedAt, cmp.Or(p.GetUTC(), p.GetWallClock()), p.Now)
 	}
-	view, o := p.buildItemView(group, item, q.batch.descriptors[index], part.Content), *whole
-	previous := view.Election.Round
-	current, isValid := p.judgeResult(&request{Feed: view, SentAt: q.SentAt}, &part, &o)
+	opened, o := p.openTableItem(group, item, q.batch.descriptors[index], part.Content), *whole
+	f, previous := opened.feed, *opened.round
+	current, isValid := p.judgeResult(q, opened, &part, &o)
 	if !isValid {
 		return p.failItem(group, item, &driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}, answer)
 	}
-	o.input = p.buildPlanInput(view, &part)
-	o.input.terms = schedule.Terms{}
-	if answer.WatchedCount > 2 {
+	if o.input = p.buildPlanInput(group, &part); answer.WatchedCount > 2 {
 		// The feed may have to wait for the others.
 		o.input.freshGap -= answer.Spacing / 2
 	}
-	observed := p.buildPlanObservation(view, &item.Ledger, &previous, current, &o)
+	observed := p.buildPlanObservation(f, &item.Ledger, &previous, current, &o)
 	if observed.Share = answer.Share; item.MayPollOften(answer, o.verdict) {
 		observed.Budget = min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
 	}
@@ -268,7 +233,7 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 	observed.HasSampledSibling = result.IsOutdated && item.HasLastingRegression(p.Now) && slices.ContainsFunc(q.batch.items, (*batch.Item).IsSampledWithoutRegression)
 	foundAt, updateCount := item.Ledger.GetFoundTime(), item.Plan.CountUpdates(&item.Contract, &observed)
 	// A version that an earlier run has displayed is no update.
-	isRestored, hasEarlierRun := !item.HasKnownVersion() && observed.Version != 0 && observed.Version == view.computeKey(view.Displayed), item.IsRestored()
+	isRestored, hasEarlierRun := !item.HasKnownVersion() && observed.Version != 0 && observed.Version == f.computeKey(f.Displayed), item.IsRestored()
 	item.Ledger.AddRequest(q.ledgerID, q.SentAt, answer.Share)
 	item.Ledger.CopyBalance(&group.Election.Ledger)
 	before := item.Plan
@@ -297,22 +262,18 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 		}
 	}
 	if current == previous.Record {
-		return itemOutcome{item: item}
+		return itemOutcome{entry: item}
 	}
-	outcome := itemOutcome{item: item, view: view, isNew: current.Compare(previous.Record) > 0, isFirst: item.NeedsContent}
+	outcome := itemOutcome{entry: item, electionItem: opened, isNew: current.Compare(previous.Record) > 0, isFirst: item.NeedsContent}
 	whole.batch.asOf = max(whole.batch.asOf, current.AsOf)
-	item.NeedsContent, view.Election.Record, view.Election.evidence = false, current, o.evidence
+	item.NeedsContent, opened.round.Record, opened.round.evidence = false, current, o.evidence
 	return outcome
 }
 
 func (p *Protocol) failItem(group *Feed, item *batch.Item, part *driver.FetchResult, answer *batch.Answer) itemOutcome {
-	outcome := itemOutcome{item: item, failure: driver.StatusProviderFailed, itemError: min(max(part.ItemError, driver.ItemErrorUnknown), driver.ItemErrorInvalid)}
-	if part.Outcome == driver.OutcomeRejected {
-		outcome.failure = driver.StatusProviderRejected
-	}
 	item.Ledger.CopyBalance(&group.Election.Ledger)
 	item.Fail(answer, part.Outcome == driver.OutcomeRejected, part.ItemError == driver.ItemErrorInvalid, p.DrawFraction())
-	return outcome
+	return buildFailedOutcome(item, part)
 }
 
 // publishItems sends each feed's outcome to its root: new versions first, and of those the ones with the most watchers per byte.
@@ -321,34 +282,7 @@ func (p *Protocol) publishItems(group *Feed, outcomes []itemOutcome) {
 	share, spacing := p.getElectionShare(group), batch.GetSpacing(group.Descriptor)
 	groupDueAt := max(p.getTableDueTime(group, share), p.Now)
 	for _, outcome := range outcomes {
-		dueAt := outcome.item.PredictRequestTime(groupDueAt, share, spacing)
-		if outcome.view != nil {
-			p.publishItem(group, &outcome, dueAt)
-		} else if outcome.failure != driver.StatusLive {
-			p.sendItemMessage(group, outcome.item.Feed, itemMessage{GroupNotice: feed.GroupNotice{ItemError: outcome.itemError}, failure: outcome.failure, retryDelay: dueAt - p.Now})
-		}
-	}
-}
-
-// publishItem sends a feed's record to its root and, if this peer is in its tree, down its own subtree.
-func (p *Protocol) publishItem(group *Feed, outcome *itemOutcome, dueAt wire.Time) {
-	view, current := outcome.view, outcome.view.Election.Record
-	if outcome.isNew {
-		p.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: view.ID, Version: current.Version})
-	}
-	n, _ := view.Election.buildNotice(&view.Descriptor.Contract)
-	if n.DueAt = dueAt; !group.IsLocalGroup() {
-		item := outcome.item
-		n.Requests = item.Ledger.BuildSet(p.Now, n.CheckedAt)
-		n.Group = feed.GroupNotice{Level: group.Descriptor.Batch.GroupLevel, RootTag: uint8(item.Tree.Root), Popularity: item.Tree.Popularity}
-		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
-		if outcome.isNew {
-			p.awaitStoredItem(view, current, n.CheckedAt)
-		}
-	}
-	// A private item that its table no longer lists was requested for an earlier subscription.
-	if f := FeedOf(p.feeds.Find(view.ID, group.IsPrivate)); f != nil && f.IsCarried() && (!f.IsPrivate || group.GetTable().Find(f.ID) == outcome.item) {
-		p.delivery.AcceptAnnouncement(f.AsDelivery(), current, n, driver.OriginProvider)
+		p.publishItem(group, &outcome, outcome.entry.PredictRequestTime(groupDueAt, share, spacing))
 	}
 }
 
@@ -361,8 +295,8 @@ func (p *Protocol) moveSurplusItems(group *Feed, outcomes []itemOutcome) {
 		return
 	}
 	for _, outcome := range slices.Backward(outcomes) {
-		if table.Exceeds(capacity, 0) && outcome.isNew && table.Withdraw(outcome.item.Feed, p.Now) {
-			p.sendItemMessage(group, outcome.item.Feed, itemMessage{isMoved: true})
+		if table.Exceeds(capacity, 0) && outcome.isNew && table.Withdraw(outcome.entry.Feed, p.Now) {
+			p.sendItemMessage(group, outcome.entry.Feed, itemMessage{isMoved: true})
 		}
 	}
 }
@@ -373,16 +307,4 @@ func (p *Protocol) isOwnItem(id wire.FeedID) bool {
 		group := FeedOf(entry.Feed)
 		return group.Membership != nil && !group.Membership.isFetchingLocally && group.GetTable() != nil && group.GetTable().Find(id) != nil
 	})
-}
-
-// sortOutcomes puts new versions first, by watchers per byte.
-func sortOutcomes(outcomes []itemOutcome) {
-	getRank := func(outcome *itemOutcome) int {
-		if outcome.isNew || outcome.isFirst {
-			// Twice the watchers make up for twice the bytes.
-			return bits.Len(uint(len(outcome.view.Election.Record.Encoded))) - int(outcome.item.Tree.Popularity)
-		}
-		return math.MaxUint8
-	}
-	slices.SortStableFunc(outcomes, func(a, b itemOutcome) int { return getRank(&a) - getRank(&b) })
 }

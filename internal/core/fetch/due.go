@@ -45,7 +45,7 @@ func (i *planInput) decode(r *wire.Reader) {
 }
 
 func (p *Protocol) buildPlanInput(f *Feed, result *driver.FetchResult) planInput {
-	return planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge, terms: p.getTerms(f)}
+	return planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge}
 }
 
 // getFreshGap returns how far into a lease a request can be made if its result is to reach all watchers before the end.

@@ -229,11 +229,14 @@ func (p *Protocol) HandleFetchResult(id driver.RequestID, result driver.FetchRes
 func (p *Protocol) completeFetch(q *request, result *driver.FetchResult) {
 	f := q.Feed
 	defer p.feeds.Schedule(f.AsFeed())
+	var current *record.Record
+	var outcomes []itemOutcome
+	o := p.buildObservation(q, result)
 	if q.batch != nil {
-		p.completeBatch(q, result)
-		return
+		outcomes = p.observeBatch(q, result, &o)
+	} else {
+		current = p.observeResponse(q, result, &o)
 	}
-	o, current := p.observeResponse(q, result)
 	if o.isHeartbeat {
 		q.heartbeatAt = p.Now
 	} else {
@@ -247,10 +250,15 @@ func (p *Protocol) completeFetch(q *request, result *driver.FetchResult) {
 	if current.Compare(f.Record) > 0 && current.HasContent {
 		p.Host.ReportEvent(driver.Event{Kind: driver.EventFetched, Feed: f.ID, Version: current.Version})
 	}
-	if p.publishResult(f, &o, current, q.isOvertaken); !o.isHeartbeat {
+	// A group's result is one packet, which the other members wait for, so it precedes the items.
+	if p.publishResult(f, &o, current, q.isOvertaken); q.batch != nil {
+		p.publishBatch(q, &o, outcomes)
+	} else {
+		p.display.UpdateStatus(f.AsDisplay())
+	}
+	if !o.isHeartbeat {
 		p.storeLedger(f)
 	}
-	p.display.UpdateStatus(f.AsDisplay())
 }
 
 // LimitConnections forgets the providers that this peer has never used, once there are over MaxConnectionCount.

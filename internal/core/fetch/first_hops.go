@@ -85,8 +85,12 @@ func (p *Protocol) listLinkedFirstHopRelays(f *Feed) (linked []wire.PeerID) {
 // sendToFirstHops sends toRoot to the root, and toRelay to each of relays. The root serves the longest routes, and the relays that
 // this fetcher has no link to, so one packet goes there first. Its second copy would delay every relay: it follows them, or is the other fetcher's.
 func (p *Protocol) sendToFirstHops(f *Feed, toRoot, toRelay *network.Routed, relays []wire.PeerID) {
+	if len(relays) == 0 {
+		p.network.ForwardRouted(toRoot)
+		return
+	}
 	last := *toRoot
-	isRootFirst := len(relays) > 0 && !toRoot.IsInBurst && toRoot.Encode().Size() <= network.MaxBodyBytes
+	isRootFirst := !toRoot.IsInBurst && toRoot.Encode().Size() <= network.MaxBodyBytes
 	if isRootFirst {
 		toRoot.IsInBurst, last.IsInBurst = true, true
 		p.network.ForwardRouted(toRoot)

@@ -264,7 +264,7 @@ func (p *Protocol) restartFromTree(f *Feed) {
 		e.Ledger.Settle(uint32(f.Record.Version), e.AnsweredAt, ledger.Answer{Kind: ledger.AnswerNew, UpdateCount: 1, PublishedAfter: e.AnsweredAt})
 	}
 	if !f.Membership.isFetchingLocally {
-		p.sendVersion(f, f.Notice, true, true)
+		p.sendVersion(f.getOwnItem(), f.Notice, true, true)
 	}
 }
 

@@ -217,25 +217,25 @@ func (p *Protocol) getEarliestUsefulTime(f *Feed) wire.Time {
 	return min(lease.GetContractStart(&f.Descriptor.Contract, current)-offset, max(f.Election.GetDueTime(), f.updateCredit.at)+driver.FreshnessBound)
 }
 
-// observeResponse turns a response into an observation and the record of the next round, which is nil before the first version.
-func (p *Protocol) observeResponse(q *request, result *driver.FetchResult) (o Observation, current *record.Record) {
+// observeResponse completes o for a feed that is its own item, and returns the record of the next round, which is nil before the first version.
+func (p *Protocol) observeResponse(q *request, result *driver.FetchResult, o *Observation) *record.Record {
 	f := q.Feed
-	o = p.buildObservation(q, result)
-	current, isValid := p.judgeResult(q, result, &o)
+	current, isValid := p.judgeResult(q, f.getOwnItem(), result, o)
 	if !isValid {
 		if o.outcome <= driver.OutcomeUnchanged || o.outcome > driver.OutcomeRejected {
 			o.outcome = driver.OutcomeFailed
 		}
-		return o, current
+		return current
 	}
 	o.isHeartbeat = result.IsHeartbeat
 	o.input = p.buildPlanInput(f, result)
+	o.input.terms = p.getTerms(f)
 	o.needsSecondFetcher = p.isWithinOptionalBudget(f, 0)
-	if next, pooled := p.planAfterResponse(f, &f.Election.Round, current, &o); !q.isSecond {
+	if next, pooled := p.planAfterResponse(f, &f.Election.Round, current, o); !q.isSecond {
 		p.addToPool(f, pooled)
 		p.countStop(f, &f.Descriptor.Contract, &f.Election.Plan, &next, o.verdict == record.VerdictNew)
 	}
-	return o, current
+	return current
 }
 
 // advanceRound returns the round that follows previous and one observation. It changes no state.

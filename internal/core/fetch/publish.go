@@ -23,45 +23,48 @@ func (p *Protocol) buildRoundNotice(f *Feed) (feed.Notice, bool) {
 	return n, isKnown
 }
 
-// sendVersion sends the round's record to each holder, which stores it and starts its own subtree without waiting for the others.
-func (p *Protocol) sendVersion(f *Feed, n feed.Notice, hasContent, isRetry bool) {
-	e := f.Election
+// sendVersion sends the record of item to each holder, which stores it and starts its own subtree without waiting for the others.
+func (p *Protocol) sendVersion(item electionItem, n feed.Notice, hasContent, isRetry bool) {
+	f, current := item.feed, item.round.Record
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	n.CallLevel, n.CheckedAt = p.computeCallLevel(f), p.LimitStampAge(n.CheckedAt)
 	w.PutUint32(driver.ToStamp(p.Now))
 	feed.PutNotice(&w, &n)
 	m := p.network.NewFeedMessage(wire.MsgPublish, f.AsFeed(), w.Bytes)
-	content, headBytes := f.FindContent(e.Record), len(w.Bytes)
+	content, headBytes := f.FindContent(current), len(w.Bytes)
 	isDelta := hasContent && !isRetry && content != nil && content.HasDelta()
 	if m.IsScattered = isRetry; isDelta {
-		m.Record = e.Record.PackDelta(content)
+		m.Record = current.PackDelta(content)
 	} else {
-		m.Record = f.EncodeRecord(e.Record, hasContent)
+		m.Record = f.EncodeRecord(current, hasContent)
 	}
 	size := len(m.Record)
 	if hasContent && content != nil {
 		size = content.GetUpdateBytes()
 	}
 	var reached []wire.PeerID
-	if !isRetry {
-		reached = p.listLinkedFirstHopRelays(f)
+	var replicas []wire.Address
+	// The fetcher of a table's entry knows neither its relays nor its holders, and reaches them through its root.
+	if f.Election != nil {
+		if replicas, _ = p.listRecipients(f); !isRetry {
+			reached = p.listLinkedFirstHopRelays(f)
+		}
 	}
 	toRelay := *m
 	w.Bytes = slices.Clip(w.Bytes)
 	w.PutPeers(reached)
 	feed.PutDescriptor(&w, f.Descriptor)
 	if m.Payload = w.Bytes; isDelta {
-		p.delivery.KeepPublication(m, headBytes, e.Record, content)
+		p.delivery.KeepPublication(m, headBytes, current, content)
 	}
 	isCopied := isRetry || p.delivery.IsCopiedToReplicas(f.AsDelivery(), size, reached)
-	replicas, _ := p.listRecipients(f)
 	first := *m
 	// A group has few hot feeds, whose new versions go twice and ahead of the queue.
 	first.IsInBurst = f.Descriptor.IsBatched() && (!hasContent || n.Group.Popularity < batch.HotBits)
 	p.sendToFirstHops(f, &first, &toRelay, reached)
 	for _, replica := range replicas {
 		if copied := *m; isCopied {
-			copied.Excluded = e.holders[0]
+			copied.Excluded = f.Election.holders[0]
 			p.network.ForwardRouted(copied.AddressTo(replica))
 		}
 	}

@@ -24,12 +24,12 @@ func (p *Protocol) isRevoked(f *Feed, r *record.Record) bool {
 	return err != nil
 }
 
-// dropUnprovenItem makes view forget the known record of a batched oracle feed if its time is in the future, and far after the response's
+// dropUnprovenItem makes item forget the known record of a batched oracle feed if its time is in the future, and far after the response's
 // publishedAt. A table has no proofs, so any member that still accepts a removed set brings that record back. Trees keep it while it verifies.
-func (p *Protocol) dropUnprovenItem(view *Feed, publishedAt int64) {
-	e := view.Election
-	if view.Descriptor.Proof != nil && p.isInFuture(e.Record) && e.Record.PublishedAt > publishedAt+record.WallClockTolerance.Milliseconds() && !p.isInFuture(view.Record) {
-		e.Record, e.evidence = nil, lease.Evidence{}
+func (p *Protocol) dropUnprovenItem(item electionItem, publishedAt int64) {
+	f, r := item.feed, item.round
+	if f.Descriptor.Proof != nil && p.isInFuture(r.Record) && r.Record.PublishedAt > publishedAt+record.WallClockTolerance.Milliseconds() && !p.isInFuture(f.Record) {
+		r.Record, r.evidence = nil, lease.Evidence{}
 	}
 }
 

@@ -93,7 +93,10 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 	isIneligible := (isOvertaken && o.responseTime > lease.GetStallTime(0)) || o.batch.hasRefusedItem
 	if isIneligible || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == driver.OutcomeRejected {
 		// The member gives up its place or, if no watcher can take it, ranks last.
-		f.VolunteerAt = max(p.Now+ReregistrationDelay, f.cooldown.until, f.VolunteerAt)
+		if !o.batch.hasRefusedItem {
+			// A refused item may be invalid for every member, so that one stays.
+			f.VolunteerAt = max(p.Now+ReregistrationDelay, f.cooldown.until, f.VolunteerAt)
+		}
 		if isIneligible {
 			// Each further time it ranks last for twice as long.
 			sent.deferral, own.ineligibleCount = ReregistrationDelay<<own.ineligibleCount, min(own.ineligibleCount+1, 3)
@@ -115,7 +118,7 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 		e.unconfirmed = ownRequest{o.RequestID, o.ID}
 	}
 	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.isFetchingLocally && !sent.isOvertaken {
-		if p.sendVersion(f, n, isNew, false); isNew && current.HasContent && !f.IsGroup() {
+		if p.sendVersion(f.getOwnItem(), n, isNew, false); isNew && current.HasContent && !f.IsGroup() {
 			p.awaitStoredItem(f, current, n.CheckedAt)
 		}
 		// All watchers wait for these copies, so they precede the result and the copies for this peer's own children.
@@ -160,7 +163,7 @@ func (p *Protocol) resendResult(f *Feed) wire.Time {
 		sent.resendCount++
 		sent.resendAt, e.askedAt = p.Now+p.getDeliveryTimeout(sent.contentBytes)*time.Duration(sent.resendCount)/2, p.Now
 		if n, isKnown := p.buildRoundNotice(f); isKnown {
-			p.sendVersion(f, n, true, true)
+			p.sendVersion(f.getOwnItem(), n, true, true)
 		}
 		m := p.network.NewRouted(wire.MsgResult, f.ID, p.BuildEnvelope(f, Envelope{IsForHolder: true}, EncodeResult(&sent.Result, &e.Shortlist, p.Now)))
 		m.Record, m.IsScattered = f.EncodeRecord(e.Record, false), true

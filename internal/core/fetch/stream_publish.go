@@ -7,7 +7,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
@@ -31,13 +30,13 @@ func (p *Protocol) publishStreamItems(group *Feed, s *streamState) wire.Time {
 		}
 		if p.Now >= streamed.GetDueTime(item.NeedsContent, gap) {
 			outcome := p.observeStreamItem(group, streamed, item)
-			if streamed.RecordPublication(p.Now); outcome.view != nil || outcome.failure != driver.StatusLive {
+			if streamed.RecordPublication(p.Now); outcome.hasRecord() || outcome.failure != driver.StatusLive {
 				outcomes = append(outcomes, outcome)
 			}
 		}
 		actAt = min(actAt, streamed.GetDueTime(item.NeedsContent, gap))
 	}
-	if !own.hasPublished && slices.ContainsFunc(outcomes, func(outcome itemOutcome) bool { return outcome.view != nil }) {
+	if !own.hasPublished && slices.ContainsFunc(outcomes, func(outcome itemOutcome) bool { return outcome.hasRecord() }) {
 		own.hasPublished = true
 		p.updateCooldown(&request{Feed: group}, nil, &Observation{})
 	} else if !own.hasPublished && own.hasInvalidSignature && len(outcomes) > 0 {
@@ -48,12 +47,7 @@ func (p *Protocol) publishStreamItems(group *Feed, s *streamState) wire.Time {
 	}
 	sortOutcomes(outcomes)
 	for _, outcome := range outcomes {
-		dueAt := own.PredictNextPublication(own.Find(outcome.item.Feed), p.Now)
-		if outcome.view != nil {
-			p.publishItem(group, &outcome, dueAt)
-		} else {
-			p.sendItemMessage(group, outcome.item.Feed, itemMessage{GroupNotice: feed.GroupNotice{ItemError: outcome.itemError}, failure: outcome.failure, retryDelay: dueAt - p.Now})
-		}
+		p.publishItem(group, &outcome, own.PredictNextPublication(own.Find(outcome.entry.Feed), p.Now))
 	}
 	return actAt
 }
@@ -61,23 +55,19 @@ func (p *Protocol) publishStreamItems(group *Feed, s *streamState) wire.Time {
 // observeStreamItem orders the result of streamed against the feed's last record. A result that is held back is judged again after the next heartbeat.
 func (p *Protocol) observeStreamItem(group *Feed, streamed *streaming.Item, item *batch.Item) itemOutcome {
 	contract := &streamed.Descriptor.Contract
-	view := p.buildItemView(group, item, streamed.Descriptor, streamed.Result.Content)
+	opened := p.openTableItem(group, item, streamed.Descriptor, streamed.Result.Content)
 	var fetched *record.Record
 	if !streamed.HasFailed() {
-		if fetched = p.ParseResult(view, &streamed.Result); fetched == nil {
+		if fetched = p.ParseResult(opened.feed, &streamed.Result); fetched == nil {
 			streamed.Fail(driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid})
 			p.getStream(group).own.hasInvalidSignature = streamed.Descriptor.IsSigned()
 		}
 	}
 	if fetched == nil {
-		outcome := itemOutcome{item: item, failure: driver.StatusProviderFailed, itemError: min(max(streamed.Result.ItemError, driver.ItemErrorUnknown), driver.ItemErrorInvalid)}
-		if streamed.Result.Outcome == driver.OutcomeRejected {
-			outcome.failure = driver.StatusProviderRejected
-		}
-		return outcome
+		return buildFailedOutcome(item, &streamed.Result)
 	}
 	// The connection orders the contents of a feed without versions, so their times of arrival number them.
-	known, checkedAt := view.Election.Record, cmp.Or(streamed.CurrentAt, p.Now)
+	known, checkedAt := opened.round.Record, cmp.Or(streamed.CurrentAt, p.Now)
 	if contract.IsUnversioned {
 		checkedAt = p.Now
 	}
@@ -86,19 +76,19 @@ func (p *Protocol) observeStreamItem(group *Feed, streamed *streaming.Item, item
 		WallClock: p.GetWallClock(), UTC: p.GetUTC(), MaxTime: cmp.Or(p.GetUTC(), p.GetWallClock()) + record.WallClockTolerance.Milliseconds(),
 	})
 	if !verdict.IsAccepted() {
-		return itemOutcome{item: item}
+		return itemOutcome{entry: item}
 	}
 	if !streamed.Descriptor.IsSigned() {
-		p.feeds.SignRecord(view.AsFeed(), fetched)
-		fetched = p.feeds.VerifyRecord(view.AsFeed(), fetched.Encode(), p.ID)
+		p.feeds.SignRecord(opened.feed.AsFeed(), fetched)
+		fetched = p.feeds.VerifyRecord(opened.feed.AsFeed(), fetched.Encode(), p.ID)
 	}
 	item.Evidence.CheckedAt, item.Evidence.LeaseAt, item.Evidence.Basis = checkedAt, cmp.Or(streamed.CurrentAt, p.Now-driver.FreshnessBound), lease.Basis{}
 	if fetched.AsOf != 0 {
 		// Each watcher dates it by its own reference clock.
 		item.Evidence.Basis = lease.Basis{IsTimed: true, Slack: min(p.Now-item.Evidence.LeaseAt, driver.FreshnessBound)}
 	}
-	outcome := itemOutcome{item: item, view: view, isNew: verdict != record.VerdictSame, isFirst: item.NeedsContent}
+	outcome := itemOutcome{entry: item, electionItem: opened, isNew: verdict != record.VerdictSame, isFirst: item.NeedsContent}
 	item.RecordStreamed(fetched, p.Now)
-	view.Election.Record, view.Election.evidence = fetched, item.Evidence
+	opened.round.Record, opened.round.evidence = fetched, item.Evidence
 	return outcome
 }

@@ -34,41 +34,41 @@ func (p *Protocol) ParseResult(f *Feed, result *driver.FetchResult) *record.Reco
 	return p.feeds.VerifyRecord(f.AsFeed(), fetched.Encode(), p.ID)
 }
 
-// judgeResult sets o's verdict and evidence from a response, and returns the record of the next round.
+// judgeResult sets o's verdict and evidence from the response to q for item, and returns the record of the next round.
 // It reports false if the response has no valid record.
-func (p *Protocol) judgeResult(q *request, result *driver.FetchResult, o *Observation) (current *record.Record, isValid bool) {
-	f, e := q.Feed, q.Feed.Election
+func (p *Protocol) judgeResult(q *request, item electionItem, result *driver.FetchResult, o *Observation) (current *record.Record, isValid bool) {
+	f, previous := item.feed, item.round
 	fetched := p.ParseResult(f, result)
 	if fetched != nil && f.Descriptor.IsBatched() {
-		p.dropUnprovenItem(f, fetched.PublishedAt)
+		p.dropUnprovenItem(item, fetched.PublishedAt)
 	}
-	o.evidence = e.evidence
+	o.evidence = previous.evidence
 	if fetched == nil {
 		// Without heartbeats, a provider that has restarted its numbering holds the request until one side gives up.
 		isSilent := q.heartbeatAt == 0 && p.Now-q.SentAt > 2*schedule.HeartbeatInterval
 		if q.isLongPoll && (result.Outcome == driver.OutcomeUnchanged || isSilent) {
 			o.evidence.History.RecordDoubt()
 		}
-		return e.Record, false
+		return previous.Record, false
 	}
 	if history := &o.evidence.History; f.Announcement != nil && !history.HasClock() {
 		// Another fetcher has had the feed's first response meanwhile.
 		history.SyncClock(&f.Descriptor.Contract, f.Announcement, f.Notice.CheckedAt, f.Notice.RecordAge)
 	}
 	context := p.buildLeaseObservation(q, result)
-	if e.Shortlist.CountAvailable(p.Now) > 1 {
+	if q.Feed.Election.Shortlist.CountAvailable(p.Now) > 1 {
 		context.Fetcher = p.ID
 	}
 	c := p.display.OpenClock(f.Clock)
 	context.Replicas, context.ExistedAt = c.Replicas, c.Arrivals.GetExistenceTime(fetched.PublishedAt, p.Now)
-	o.verdict = o.evidence.Observe(&f.Descriptor.Contract, e.Record, fetched, &context)
-	if o.verdict.IsAccepted() && o.verdict != record.VerdictSame && !f.Descriptor.IsSigned() && !p.reconcileResponse(f, fetched, &o.evidence) {
-		o.verdict, o.evidence = record.VerdictLagging, e.evidence
+	o.verdict = o.evidence.Observe(&f.Descriptor.Contract, previous.Record, fetched, &context)
+	if o.verdict.IsAccepted() && o.verdict != record.VerdictSame && !f.Descriptor.IsSigned() && !p.reconcileResponse(f, previous.Record, fetched, &o.evidence) {
+		o.verdict, o.evidence = record.VerdictLagging, previous.evidence
 	}
-	current = e.Record
+	current = previous.Record
 	if o.verdict.IsAccepted() && (o.verdict != record.VerdictSame || fetched.AsOf >= current.AsOf) {
 		if current = fetched; !f.Descriptor.IsSigned() {
-			if o.verdict == record.VerdictAmended && (!fetched.IsServedAfter(e.Record) || e.evidence.History.IsReturningFork(&f.Descriptor.Contract, e.Record, fetched, p.Now)) {
+			if o.verdict == record.VerdictAmended && (!fetched.IsServedAfter(previous.Record) || previous.evidence.History.IsReturningFork(&f.Descriptor.Contract, previous.Record, fetched, p.Now)) {
 				// The watchers would take it for a lagging replica's.
 				fetched.Epoch++
 			}
@@ -76,7 +76,7 @@ func (p *Protocol) judgeResult(q *request, result *driver.FetchResult, o *Observ
 			current = p.feeds.VerifyRecord(f.AsFeed(), fetched.Encode(), p.ID)
 		}
 		if current != nil && !p.feeds.IsFetchedLocally(f.AsFeed()) {
-			current = f.CompressFetched(current, e.Record)
+			current = f.CompressFetched(current, previous.Record)
 		}
 	}
 	if version := f.computeKey(fetched); version != f.computeKey(current) {
@@ -86,10 +86,10 @@ func (p *Protocol) judgeResult(q *request, result *driver.FetchResult, o *Observ
 	return current, true
 }
 
-// reconcileResponse orders fetched, which evidence has just accepted, against the records that the peer has beyond its round's.
+// reconcileResponse orders fetched, which evidence has just accepted, against the records that the peer has beyond known, its round's.
 // It reports false if fetched may be older than the tree's. Whether it may replace a restored value is left to the display.
-func (p *Protocol) reconcileResponse(f *Feed, fetched *record.Record, evidence *lease.Evidence) bool {
-	contract, known := &f.Descriptor.Contract, f.Election.Record
+func (p *Protocol) reconcileResponse(f *Feed, known, fetched *record.Record, evidence *lease.Evidence) bool {
+	contract := &f.Descriptor.Contract
 	response := record.Response{GeneratedAfter: evidence.CheckedAt, ReceivedAt: p.Now, MaxTime: record.MaxUnixMilliseconds}
 	// A batch's table has only the start of the known hash, so positions decide.
 	isBeyondRound := func(r *record.Record) bool {

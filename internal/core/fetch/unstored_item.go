@@ -38,9 +38,9 @@ type unstoredItems struct {
 	size  int
 }
 
-func (p *Protocol) awaitStoredItem(view *Feed, fetched *record.Record, checkedAt wire.Time) {
+func (p *Protocol) awaitStoredItem(f *Feed, fetched *record.Record, checkedAt wire.Time) {
 	if u := &p.unstoredItems; len(u.items) < maxUnstoredCount && u.size < maxUnstoredBytes {
-		u.items, u.size = append(u.items, unstoredItem{feed: view.ID, descriptor: view.Descriptor, record: fetched, checkedAt: checkedAt, sentAt: p.Now}), u.size+len(fetched.Encoded)
+		u.items, u.size = append(u.items, unstoredItem{feed: f.ID, descriptor: f.Descriptor, record: fetched, checkedAt: checkedAt, sentAt: p.Now}), u.size+len(fetched.Encoded)
 	}
 }
 
