@@ -51,7 +51,7 @@ A stopped version has about three requests to spare. Feeds that spend them at ra
 | 10 minutes | 33% | 1.0% |
 | 10 minutes, batched | 80% | 12.7%, and 8% for the next minute; 4.2% and then 0 without blind feeds |
 
-After ten minutes the feeds were found at once, and then slowed: their windows had only the halt's requests. Probes are now not charged after two minutes, and a feed that was quiet for nine starts like a new one. Each left about 9% stale without the other.
+After ten minutes the feeds were found at once, and then slowed: their windows had only the halt's requests. Probes are now not charged after two minutes, and a feed that was quiet for nine starts like a new one. The first change alone left 9% stale.
 Changing the probes of small halts made feeds wait over 5 minutes, so under 32 feeds only the resume applies.
 
 **What stands in the way.** Batched blind feeds stay partly stale after a long halt; the cause was not traced. A halt of 7 minutes left 20 to 50% stale in those 10 s before the last two changes, and was not run again.

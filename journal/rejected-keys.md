@@ -23,5 +23,6 @@ On real WebRTC, `TestPeersWithARevokedKeyGetValuesAndPassOnNoError` takes 6 s fr
 
 **What failed.** That figure predates the rule that a failed request counts toward its version's 8. With it, eight rejected tabs in a row stop a feed for minutes.
 One valid tab among 12 lost a batched feed in 1 of 8 random networks. Letting a tab that was just served name all feeds of the batch did not help alone (6 of 24), and letting it go first left 1 of 24. Both together left 0 of 32.
+In `revoked-key` one feed still stopped during the warmup (seed 508: 2.9% stale), so a tab that has not just been served now waits longer for a version's last requests: 0.02, 0 and 0% in the first minute of seeds 508 to 510, at a p99 of 1,217 to 1,355 ms.
 
 **What stands in the way.** If nearly all tabs are rejected and no valid one has fetched yet, nothing tells it from the others before it pays.

@@ -20,6 +20,8 @@ const (
 	unansweredCallTime = 2 * callInterval
 	// provenCredentialsTime is how long after an answer a peer's credentials count as valid.
 	provenCredentialsTime = 15 * time.Second
+	// Any other peer waits unprovenWait longer for each request under promptRemainingCount that the version has left.
+	unprovenWait, promptRemainingCount = 4 * time.Second, 5
 	// The wait after a feed's last rejection is credentialsBackoffFactor times the age of the peer's first one, within these bounds.
 	minCredentialsBackoff, maxCredentialsBackoff = 5 * time.Second, 5 * time.Minute
 	credentialsBackoffFactor                     = 3
@@ -87,7 +89,9 @@ func (p *Protocol) getCredentialsRetryTime(f *Feed) wire.Time {
 		return 0
 	case rejectedAt == 0:
 		// Each rejection counts toward the version's limit, so a member that has just been served goes before those that may have the same key.
-		return e.AnsweredAt + election.ShortlistSize*p.getStep()/2
+		// The last requests wait until the root has had time to call for such a member.
+		missingCount := max(promptRemainingCount-e.Ledger.CountRemainingRequests(p.Now, &f.Descriptor.Contract, 1), 0)
+		return e.AnsweredAt + election.ShortlistSize*p.getStep()/2 + time.Duration(missingCount)*unprovenWait
 	}
 	return e.AnsweredAt + min(max(credentialsBackoffFactor*(e.AnsweredAt-rejectedAt), minCredentialsBackoff), maxCredentialsBackoff)
 }
