@@ -46,7 +46,7 @@ Simulated `order-books`. Other changes landed between the rows, and the last two
 | edits | 500 | 1.1 / 2.8 s | | 318 kbit/s |
 | edits, a new seed | 1,000 | 1.5 / 5.9 s | 5.2% | 397 kbit/s |
 
-The targets, a p99 of 2 s and 260 kbit/s, are missed. The content of `large-content` is random, and is sent as before: its books had a p99 of 3.2 s at 2,000 tabs, and it misses its two upload targets.
+The targets, a p99 of 2 s and 260 kbit/s, are missed. In `field` at 3,000 tabs the order books have a p99 of 4,387 ms, against a target of 4,000. The content of `large-content` is random, and is sent as before: its books had a p99 of 3.2 s at 2,000 tabs, and it misses its two upload targets.
 
 `doctor` estimates a tab's upload as 1.35 times the size of the updates, with 360 bytes per packet for headers, acknowledgements and the record, plus 30 kbit/s. The factors are fitted to these runs.
 
