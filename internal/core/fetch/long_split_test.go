@@ -103,13 +103,21 @@ func TestChargeForASideThatHasLeftOutlastsRestarts(t *testing.T) {
 	}
 }
 
+// quota-5.
+func TestBatchedBlindVersionKeepsItsLimitInALongSplit(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		checkCountAfterSplitWithDisks(t, seed, countedContracts["blind"], true, false)
+	}
+}
+
 // No answer has shown the stop when the share returns, and without a request none can.
 func TestVersionThatIsNotChargedInALongSplitKeepsItsLimit(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		contract  core.Contract
 		isBatched bool
-	}{"default": {core.Contract{}, false}, "batched default": {core.Contract{}, true}, "batched blind": {countedContracts["blind"], true}} {
+	}{"default": {core.Contract{}, false}, "batched default": {core.Contract{}, true}} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.ExpectFailure(t, "quota-5", versionLimitFailure, func(t *testing.T) {
 				for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {

@@ -112,7 +112,8 @@ func TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang(t *testing.T) {
 			}
 			restartTabs()
 			n.Run(30 * time.Second)
-			recoveredAt = n.Now + time.Duration(76+8*seed)*time.Second
+			// A hang of over 2 minutes leaves the version one request, which is due 5 minutes after its first.
+			recoveredAt = n.Now + time.Duration(76+6*seed)*time.Second
 			n.Run(recoveredAt - n.Now)
 			id, version := s.Descriptor.ComputeID("test"), s.GetVersion()
 			for disks[0].Tab.Values[id].Record.Version+3 < version && n.Now < recoveredAt+time.Minute {

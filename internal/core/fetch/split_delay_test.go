@@ -3,7 +3,6 @@ package fetch_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
@@ -43,7 +42,8 @@ func TestBatchedFeedsAreLiveOnTheLargestSideOfASplit(t *testing.T) {
 	})
 }
 
-// A blind batched feed behind lagging replicas has had no request for over 4 minutes after a split.
+// A blind batched feed behind lagging replicas has had no request for 10 minutes after a split.
+// After six requests, a version keeps one for another side, and its last one is due after ledger.MaxPauseGap.
 func TestBlindBatchedFeedsContinueAfterSplits(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
@@ -52,8 +52,8 @@ func TestBlindBatchedFeedsContinueAfterSplits(t *testing.T) {
 			n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingNone, IsBatched: true, IsLagging: true})
 			n.RunFaults()
 			for index, f := range n.Feeds {
-				if f.MaxDelay > 4*time.Minute {
-					t.Errorf("a watcher of feed %d lacked a version for %v, expected at most 4m", index, f.MaxDelay)
+				if f.MaxDelay > maxResumeDelay {
+					t.Errorf("a watcher of feed %d lacked a version for %v, expected at most %v", index, f.MaxDelay, maxResumeDelay)
 				}
 			}
 		})
