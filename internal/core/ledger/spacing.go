@@ -54,8 +54,8 @@ func (l *Ledger) hasOverdueAnswer(contract *record.Contract) bool {
 // GetLastRequestTime returns the time from which a request that uses up the limit of an overdue version leaves at most MaxPauseGap until the next.
 func (l *Ledger) GetLastRequestTime(now wire.Time, contract *record.Contract, share float64) wire.Time {
 	t := l.countScarcest(now, contract, share)
-	// Without a longest interval, a caller can mistake a healthy version on a side of a split for an overdue one.
-	isOverdue := contract.GetLongestInterval() != 0 || l.hasOverdueAnswer(contract)
+	// A caller can mistake a healthy version for an overdue one. Only blind polls use up the limit before an answer can show which it is.
+	isOverdue := (contract.Timing == record.TimingNone && contract.GetLongestInterval() != 0) || l.hasOverdueAnswer(contract)
 	if t.unseenCount = l.countUnseen(now, share, isOverdue); t.count > 0 && t.countRemaining(1) <= 1 {
 		return t.firstAt + requestLifetime - MaxPauseGap
 	}
