@@ -52,6 +52,23 @@ Four members are such an agreement. A side of six has one of them with a probabi
 
 Beside a large side, anchors would break the limit: a half has 4 requests, and three sixths with an anchor each have 6. So they apply only while the tracker shows small sides alone. The alternative, in which a large side leaves two requests for each absent anchor, would halve the limit of 31% of the feeds in an even split into two.
 
+## Other draws
+
+Most fault tests have a few fixed seeds. With `FETCHMESH_TEST_SALT`, several had passed by chance.
+
+| test | cause | failures |
+| --- | --- | --- |
+| fetchers that crash in a row | a new holder ignored its readers' ledgers, and an announcement can reach nobody | 4 of 60 seeds, then 0 of 280 |
+| a reorg in a split | the new head counted as a stuck replica's version | 12 of 128, then about 1 of 200 |
+| five withholding members | a new member did not know whose results were missing | about half, then 3 of 24 |
+| a paused batch after a restart | a member's wait for unseen requests restarted whenever it ended; a term of 4 minutes had hidden that | 2 of 3, then 0 of 4 |
+
+## Items
+
+The second part of the redesign was that an election owns a list of items, and an unbatched feed is a list of one. Only the handling of a response does so far: `electionItem`, and one `completeFetch`.
+About 55 branches on a group remain, because the two differ on the wire. An unbatched result carries its record and plan, and each member computes the plan again; a group's result carries neither, and its table follows.
+To remove them, a result must carry the items that it has changed if they fit one packet, and members must check an item's plan as they check a feed's. A group's own plan and ledger then reduce to a due time and a balance.
+
 ## What failed
 
 - **Retries with a random factor** came in waves: 12 feeds all retried 28 to 40 s into an outage, and none from 41 to 67 s. A fixed phase per feed in a geometric series has no gap.
@@ -59,4 +76,5 @@ Beside a large side, anchors would break the limit: a half has 4 requests, and t
 - **Two hedges in a stall in place of three, with a request kept for the version that ends it,** took a hang of 20 s to 55 s.
 - **Charging the other sides' whole allowance for any split** stopped healthy feeds for 9 minutes in 3 of 40 random split schedules: the charge met throttled requests after the split, or a side that had made none. Charging it after three failures within the split did the same to 12% of the watched time in one schedule. It now needs an overdue answer.
 - **No forgiveness for a duplicate where the limit is 2** stopped a side of 35 to 40% for the rest of a split. It stays, and is the one case in which the model's bound can be exceeded by members that do not hear each other.
+- **Pacing a blind group's single redirect** lengthened the mean interval that the pace came from: 0.44 requests per update, where at least 1 is expected.
 - **The previous version's requests as entries** would have added 1.2 KB to a table of 32 blind feeds. They remain one number, which only the rule for lagging replicas reads.

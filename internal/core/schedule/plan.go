@@ -222,7 +222,7 @@ func (p *Plan) observeCache(contract *record.Contract, o *Observation) {
 
 // isSample reports whether o counts as an update although it has no newer content. Behind caches many samples are older than the last.
 func isSample(contract *record.Contract, o *Observation) bool {
-	return contract.Timing == record.TimingSampled && (o.Verdict == record.VerdictSame || (o.Verdict == record.VerdictLagging && (o.HasAge || o.HasSampledSibling)))
+	return contract.Timing == record.TimingSampled && (o.Verdict == record.VerdictSame || (o.Verdict == record.VerdictLagging && (o.HasAge || o.MaxAge > 0 || o.HasSampledSibling)))
 }
 
 // getPublishBound returns the earliest time at which o.Current can have been published.
