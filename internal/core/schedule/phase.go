@@ -137,6 +137,9 @@ func (p *phase) followHits(o *Observation, next prediction) {
 		p.probe = p.expectedAt - dueAt
 	case wasSearching && o.Phase.TimestampAt == 0:
 		p.expectedAt, p.probe, p.hitCount, p.isConfirmed = max(hitAt-window/4, o.Phase.TrustedMissAt+shift+max(window*7/16, minRetryDelay)), 0, 0, true
+	case agreesWithTimestamp && p.expectedAt < o.Phase.TimestampAt:
+		// The next version is not due before this one was published, so the publish times that carried the estimate have been set back.
+		p.expectedAt = max(slotAt+window, foundAt+window/4)
 	case agreesWithTimestamp:
 		p.expectedAt = min(p.expectedAt, max(slotAt+window, foundAt+window/4))
 	default:
