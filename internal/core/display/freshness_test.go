@@ -116,7 +116,7 @@ func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
 				// A miss is dated back by its Age and 1 s, so a lease ends before the next version has left the cache.
 				expectedLive = 0.6
 			}
-			live := 1.0
+			live, meanLive := 1.0, 0.0
 			for seed := range seedCount {
 				n := coretest.NewSeededNetwork(t, seed+1, 12)
 				descriptor := coretest.NewDescriptor("eth")
@@ -124,7 +124,11 @@ func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
 				n.Respond = func(descriptor *core.Descriptor) driver.FetchResult { return buildResult(n, descriptor) }
 				id := n.SubscribeAll(descriptor)
 				n.Run(time.Minute)
-				live = min(live, requireNoOutdatedLiveValue(n, id, 10*time.Minute, getPeriodEnd(descriptor)))
+				fraction := requireNoOutdatedLiveValue(n, id, 10*time.Minute, getPeriodEnd(descriptor))
+				live, meanLive = min(live, fraction), meanLive+fraction/float64(seedCount)
+			}
+			if t.Logf("the mean live fraction is %.3f", meanLive); meanLive < expectedLive {
+				t.Errorf("the mean live fraction of %d seeds is %.3f, expected at least %v", seedCount, meanLive, expectedLive)
 			}
 			if !isLiveEnough(t, live, expectedLive) {
 				t.Errorf("the feed was live for %.0f%% of the time, expected at least %.0f%%", 100*live, 100*expectedLive)
