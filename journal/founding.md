@@ -1,0 +1,50 @@
+# Founding together
+
+Figures are **simulated** single runs of `fast-reload` (3,000 tabs reload from 10 to 15 s), cut to 30 or 32 s, unless they say otherwise. Pairs are p50 / p99.
+
+## Problem
+
+When no router is left, or there never was one, a single tab founded the mesh, and its routers doubled every 4 s. The first live value took 51 s at p99 in `fast-reload` and 33 s in `cold-start`, against targets of 12 s.
+
+## Limit
+
+From the last router's close: 0.8 s to learn of it and to flood the ids, 1.8 s for one round of dials, 2 s for the claim, and about 1.5 s for a call, a registration, a fetch and its spread (*computed*). A tab that opened 3.5 s before that close and missed the old mesh is live after about 10 s.
+
+## Options
+
+| option | result |
+| --- | --- |
+| every candidate becomes a router with its random links, and the usual repair sorts them | After 12 s two thirds still had the wrong nearest router. Subscriptions made 20,000 roots for 200 feeds, and the low estimate made every tab a router. Tabs that only lacked a route for a moment also founded meshes inside a working one: `push-notification` took 8.0 s in place of 3.8. |
+| a roster of the lowest 512 ids, closed at a common time | Correct in a cold start. In a reload the crowd forms over seconds, so its parts never agreed on the time, by the earliest, the latest or the lowest id's. Founders became routers in waves over 3 s. |
+| **a roster that only grows, and ends when it is quiet** | chosen: 95% of the founders have the right nearest router a second after the switch. It needs no agreement, and founders route nothing until the end. |
+| signaling through the tracker, addressed by id | not built: it depends on trackers forwarding answers that had no offer |
+
+Only the last of the built options is in the history.
+
+## What each change gains
+
+| change | before | after |
+| --- | --- | --- |
+| the roster | 39 / 51 s at 6a2397b, on the whole run | 12 / 19 to 21 s; routers 4 s after the last close |
+| starting it once 30% of the tabs are on the tracker | routers at 20 s; 12 late `get` calls in a reload over 12 s | at 19 s; none |
+| one label for all founders, which outranks a tiny mesh's | six attempts contested each other in a cold start | one attempt |
+| no contest from a fellow founder, no loss from the former mesh's routers, and the crowd's offers as evidence | on three seeds, one founder in 350 forced the claim of 16 s, or it took over 4 s | the share 2 to 3 s after the switch |
+| ids sent every 70 ms, not 30 | headers and acknowledgements filled the uplinks | |
+| no old records and no repeated subscriptions in a mesh that is starting | 12.4 / 20.7 s | 12.0 / 19.6 s, with other changes to roots |
+| 560 founders, not 300 | 11.9 / 20.9 s | 12.0 / 19.6 s, but a second later, which more `get` calls miss |
+
+A test of a split found that both sides could claim: the lower ranked one restarted its short attempt six times, until one ended before its abort had crossed the mesh. A large new mesh now has one short attempt.
+
+## Where the time goes, and what stands in the way
+
+**The target of 12 s is missed.** The last router closes at 15 s, the founders are routers at 19 s, and have the share at 21 s. Half of the feeds are fetched by 24 s, and the last by 30 s.
+In those 9 s the 360 routers use 75 to 80% of their uplinks, for 3,000 attachments, 34,000 subscriptions and the holders' histories, which take about 300 kbps with their acknowledgements.
+
+**A `get` that starts in the last 3 s of the old mesh can take 13 to 17 s,** which breaks promise 2: 0 to 2 of about 400 calls in a run. It returns the right content.
+
+| attempt | result |
+| --- | --- |
+| no copies while a router of a starting mesh is busy | p99 18.3 s against 19.6, but more late and two failed `get` calls |
+| a root asks one holder for copies every 3 s | load 60% against 74% at 24 s; the same p99 |
+
+The next steps would be to claim during the dials, which saves 2 s, and to let founders serve the first values over the crowd's links before any leaf attaches.
