@@ -1,5 +1,7 @@
 # Few routers
 
+[Crowds](crowds.md) have since replaced the deferral, the forecast of waiting tabs and the passing on of offers by leaves, and [founding together](founding.md) the cold start.
+
 ## Problem
 
 In 0.1.0 every desktop tab was a router with 48 links, and 33 of its 75 kbps were keepalives. Trees of watchers need those links for themselves.
