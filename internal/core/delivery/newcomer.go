@@ -70,6 +70,9 @@ func (p *Protocol) selectNewcomerRoute(f *Feed, route *network.Link) *network.Li
 		if l := p.selectListingNeighbor(f); l != nil {
 			return l
 		}
+		if !f.HasChildren() && p.network.DeferSubscription() {
+			return nil
+		}
 		if waitUntil := p.network.Join.JoinedAt + feedListDelay; (p.network.Join.JoinedAt == 0 || p.Now < waitUntil) && p.network.IsIndirectLeaf() && p.network.HasOpeningCrowdLink() {
 			p.scheduleReview(f, max(waitUntil, p.Now+time.Millisecond))
 			return nil

@@ -96,6 +96,9 @@ func (p *Protocol) routeAttachment(m *Routed, terms OfferTerms) {
 		}
 		return
 	}
+	if terms.canWait && m.HopCount == 1 {
+		p.Roles.demand.AddOffer(terms.isUrgent)
+	}
 	isDeclined := terms.canWait && p.IsBusy()
 	next := p.selectLeastLoadedRouter(m.Path)
 	isLast := next == nil || m.HopCount >= maxWalkHopCount

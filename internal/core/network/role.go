@@ -53,6 +53,9 @@ type roleState struct {
 	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
 	missingLeafCount             int
 	setupCount, failedSetupCount int
+	demand                       overlay.Demand
+	// isOverloaded is the last result of isRouteOverloaded. isDeferring means that a subscription waits for its end.
+	isOverloaded, isDeferring bool
 	formerRole
 }
 
@@ -115,7 +118,7 @@ func (p *Protocol) encodeLoad(w *wire.Writer) {
 	}
 	load.Encode(w)
 	w.PutByte(byte(p.getTicket()))
-	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing() || p.IsMeshStarting())
+	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing() || p.IsMeshStarting(), p.isRouteOverloaded())
 	w.PutByte(byte(min(4*p.Roles.TabsPerRouter, 255)))
 }
 
@@ -123,12 +126,13 @@ type loadReport struct {
 	load                      overlay.Load
 	ticket                    overlay.Ticket
 	isNewcomer, IsMeshGrowing bool
+	isOverloaded              bool
 	tabsPerRouter             float64
 }
 
 func decodeLoadReport(r *wire.Reader) (report loadReport) {
 	report.load, report.ticket = overlay.DecodeLoad(r), overlay.Ticket(r.GetByte())
-	r.GetFlags(&report.isNewcomer, &report.IsMeshGrowing)
+	r.GetFlags(&report.isNewcomer, &report.IsMeshGrowing, &report.isOverloaded)
 	report.tabsPerRouter = float64(r.GetByte()) / 4
 	return report
 }
@@ -143,6 +147,8 @@ func (p *Protocol) mergeLoad(l *Link, report loadReport) {
 // tickRole runs once per tick.
 func (p *Protocol) tickRole() {
 	p.advertiseRouter()
+	demand := p.Roles.demand.TakeSample(crowdAttachInterval)
+	p.updateOverload(demand)
 	if p.Role != RoleRouter || p.isFounding() || p.hasJustFounded() {
 		return
 	}
@@ -152,6 +158,9 @@ func (p *Protocol) tickRole() {
 	if p.lacksWholeShare() {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
+	}
+	if routerCount >= overlay.MinDemandRouterCount {
+		sample.AddDemand(demand, p.Roles.isOverloaded)
 	}
 	sample.AddInvitations(p.countInvitations())
 	isTiny := len(p.Table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()

@@ -79,11 +79,19 @@ func (l Load) Supersedes(reported Load) bool {
 // Sample sums the loads of a router and its neighbors, which are a random sample of all routers.
 type Sample struct {
 	count, leafCount, freeLinkCount int
+	// isOutgrown means that the crowd grows faster than maxLoadGrowthRate.
+	isOutgrown bool
 }
 
 // Add takes in one router's load.
 func (s *Sample) Add(l Load) {
 	s.count, s.leafCount, s.freeLinkCount = s.count+1, s.leafCount+l.LeafCount, s.freeLinkCount+l.FreeLinkCount
+}
+
+// AddDemand adds the attachments that leaves wait for, countPerRouter for each router. Busy routers decline them, so their own leaves show no load.
+func (s *Sample) AddDemand(countPerRouter float64, isOverloaded bool) {
+	s.leafCount += int(min(demandWeight*countPerRouter, 4*LinkScale) * float64(s.count))
+	s.isOutgrown = isOverloaded || countPerRouter >= minFastGrowthDemand
 }
 
 // AddInvitations lets count future routers per router share the leaves. Without that, a table's building time makes growth overshoot twofold.
@@ -115,7 +123,11 @@ func (s Sample) GetPressure() float64 {
 // GetPromotionRate returns how many of its leaves a router invites per second, in a mesh of about routerCount routers.
 func (s Sample) GetPromotionRate(routerCount float64) float64 {
 	pressure := max(s.GetPressure(), 0)
-	return max(min(pressure*math.Sqrt(pressure)*maxGrowthRate, maxLoadGrowthRate), (1-routerCount/MinRouterCount)*driftRate)
+	limit := maxLoadGrowthRate
+	if s.isOutgrown {
+		limit = maxGrowthRate
+	}
+	return max(min(pressure*math.Sqrt(pressure)*maxGrowthRate, limit), (1-routerCount/MinRouterCount)*driftRate)
 }
 
 // GetReplacementRate is GetPromotionRate for routers that have lost many neighbors. A split or a departure

@@ -1,0 +1,70 @@
+package network
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+)
+
+// A crowd can outgrow the routers for so long that their uplinks fill. They then build tables slowly, and the feeds of the earlier tabs
+// stall too. Until such a neighborhood has stopped growing, newcomers subscribe only to what their upstream neighbors already receive.
+
+const (
+	// A router that grows is overloaded from overloadUplinkLoad on, if overloadDemand attachments wait for it.
+	overloadUplinkLoad = 0.7
+	overloadDemand     = 6
+	// maxDeferral bounds the time for which any neighbor can hold back a subscription.
+	maxDeferral = 20 * time.Second
+)
+
+// isRouteOverloaded reports whether this router is overloaded, or else at least half of the peer's routers, or its uplink.
+func (p *Protocol) isRouteOverloaded() bool {
+	switch {
+	case p.Role == RoleRouter:
+		return p.Roles.isOverloaded
+	case p.Table.Uplink != nil:
+		return p.Table.Uplink.isOverloaded
+	}
+	return p.areRoutersOverloaded()
+}
+
+func (p *Protocol) areRoutersOverloaded() bool {
+	count := 0
+	for _, r := range p.Table.ListRouters() {
+		count += driver.CompareBools(r.Link.isOverloaded, false)
+	}
+	return count > 0 && 2*count >= len(p.Table.ListRouters())
+}
+
+// updateOverload runs once per tick, and tells the newcomers behind this peer of a change. demand is the result of overlay.Demand.TakeSample.
+func (p *Protocol) updateOverload(demand float64) {
+	r := &p.Roles
+	isOverloaded := p.isRouteOverloaded()
+	if p.Role == RoleRouter {
+		isFull := demand >= overloadDemand && p.GetUplinkLoad() > overloadUplinkLoad && p.estimateRouterCountForRoles() >= overlay.MinDemandRouterCount
+		isOverloaded = p.IsNeighborhoodGrowing() && (isOverloaded || isFull || p.areRoutersOverloaded())
+	}
+	if isOverloaded != r.isOverloaded {
+		r.isOverloaded = isOverloaded
+		for _, l := range p.Links.All {
+			if l.State == LinkReady && l.DeclaredRole != RoleRouter && l.isNewcomer && (p.Role == RoleRouter || (l.isCrowdLink && !l.HasRouter)) {
+				p.SendHello(l)
+			}
+		}
+	}
+	if r.isDeferring && !p.mustDefer() {
+		r.isDeferring, p.Table.hasChanged = false, true
+	}
+}
+
+func (p *Protocol) mustDefer() bool {
+	return p.Role != RoleRouter && p.isRouteOverloaded() && (p.Join.firstJoinedAt == 0 || p.Now-p.Join.firstJoinedAt < maxDeferral)
+}
+
+// DeferSubscription reports whether a newcomer's first subscription along a route must wait. The end of the wait is a route change.
+func (p *Protocol) DeferSubscription() bool {
+	mustDefer := p.mustDefer()
+	p.Roles.isDeferring = p.Roles.isDeferring || mustDefer
+	return mustDefer
+}
