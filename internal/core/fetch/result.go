@@ -231,7 +231,7 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 	}
 	// An accepted response has a record, so a result that lacks it is invalid too.
 	if len(m.Record) > 0 || (!f.IsGroup() && !received.hasFailed() && received.verdict.IsAccepted()) {
-		if received.Round.Record = p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); received.Round.Record == nil {
+		if received.Round.Record = p.feeds.VerifyRecord(f.AsFeed(), m.Record, m.Origin.Peer); received.Round.Record == nil || f.hasSubstitutedRecord(received) {
 			if e := f.Election; e.isAnnouncedBy(m.Origin.Peer, received.RequestID) {
 				// Left open, the request would count as a lost one toward the version that its fetcher has probably passed.
 				e.Ledger.Settle(received.RequestID, p.Now, ledger.Answer{Kind: ledger.AnswerExempt})
@@ -276,6 +276,20 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 	if f.Root != nil && !p.Faults.IsOverspending {
 		p.relayResult(f, m, &header, received.members, body)
 	}
+}
+
+// hasSubstitutedRecord reports whether the fetcher or a relay has put an older record of the provider in place of the accepted response.
+// Taken for a lagging replica's answer, it would start the next member's request at once and widen the ledger's request gap.
+func (f *Feed) hasSubstitutedRecord(received *Result) bool {
+	e, current := f.Election, received.Round.Record
+	if !f.Descriptor.IsSigned() || received.hasFailed() || !received.verdict.IsAccepted() || current.Compare(e.Record) >= 0 {
+		return false
+	}
+	if version := f.computeKey(current); version != 0 {
+		return version != received.Ledger.GetVersion()
+	}
+	// A sample has no key. One that was requested after the round's is not older than that.
+	return received.SentAt > e.AnsweredAt
 }
 
 func isListed(members []election.Member, peer wire.PeerID) bool {
