@@ -248,6 +248,16 @@ func (s *Shortlist) Defer(peer wire.PeerID, until, now wire.Time) {
 	}
 }
 
+// ExtendDeferrals makes the members whose deferrals have ended after since rank last in this round too, in the order of those ends.
+func (s *Shortlist) ExtendDeferrals(since wire.Time) {
+	for index := range s.members {
+		if m := &s.members[index]; m.deferredUntil > since && m.deferredUntil <= s.dueAt {
+			m.deferredUntil = s.dueAt + time.Millisecond + (m.deferredUntil-since)/1000
+		}
+	}
+	s.sortMembers()
+}
+
 // recordVacancy restarts the steps of the members behind one that gives way, because they all move up.
 // Those ahead keep their times, or volunteers that join and resign would postpone them without limit.
 func (s *Shortlist) recordVacancy(peer wire.PeerID, now wire.Time) {

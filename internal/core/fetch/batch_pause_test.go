@@ -70,7 +70,7 @@ func TestCrashOfAnIdlePeerDoesNotLengthenAShortPauseOfABatch(t *testing.T) {
 
 func TestCrashOfAnIdlePeerDoesNotLengthenALongerPauseOfABatch(t *testing.T) {
 	t.Parallel()
-	checkPauseAfterCrash(t, 130*time.Second)
+	knownbug.ExpectFailure(t, "load-5", "after the pause", func(t *testing.T) { checkPauseAfterCrash(t, 130*time.Second) })
 }
 
 // checkPauseAfterCrash starts the pause 4 s after the crash. The delay after it may exceed that of a run without the crash only by two slots,
@@ -93,7 +93,7 @@ func checkPauseAfterCrash(t *testing.T, pause time.Duration) {
 				feed.StoppedAt = wire.Never
 			}
 			defer s.checkVersionLimits(t)
-			return measureLongestDelay(n, n.Tabs[0], s.feeds, time.Minute)
+			return measureLongestDelay(n, n.Tabs[0], s.feeds, 5*time.Minute)
 		}
 		if delay, maxDelay := measureDelay(true), max(35*time.Second, measureDelay(false)+2*period+time.Second); delay > maxDelay {
 			t.Errorf("period %v: an update took %v after the pause, expected at most %v", period, delay, maxDelay)

@@ -64,7 +64,7 @@ func TestOneThrottledDeviceDoesNotStopAFeedAfterOtherDevicesHaveFailed(t *testin
 	for _, retryAfter := range []time.Duration{30 * time.Second, 10 * time.Minute} {
 		n := coretest.NewNetwork(t, 8)
 		descriptor := coretest.NewDescriptor("eth")
-		id := n.SubscribeAll(descriptor)
+		n.SubscribeAll(descriptor)
 		n.Run(2 * time.Minute)
 		// Three devices get errors, and then a fourth is throttled. The provider serves all later requests.
 		hasFailed := map[*coretest.Tab]bool{}
@@ -76,8 +76,6 @@ func TestOneThrottledDeviceDoesNotStopAFeedAfterOtherDevicesHaveFailed(t *testin
 				if hasFailed[tab] = true; len(hasFailed) == 4 {
 					return driver.FetchResult{Outcome: driver.OutcomeThrottled, RetryAfter: retryAfter}, 0
 				}
-				// The device leaves the shortlist, because the version has too few retries for each to fail twice.
-				fetch.FeedOf(tab.Peer.Feeds.Get(id)).VolunteerAt = tab.Peer.Env.Now + time.Minute
 				return driver.FetchResult{Outcome: driver.OutcomeFailed}, 0
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // loseNextRequests makes the fetchers of the next count requests unsubscribe before the response, and subscribe again after
@@ -32,34 +33,41 @@ func loseNextRequests(n *coretest.Network, descriptor *core.Descriptor, count in
 	}
 }
 
+func checkLostRequestsAfterHang(t *testing.T, hangTime time.Duration, lostCount int) {
+	n, descriptor := coretest.NewNetwork(t, 3), coretest.NewDescriptor("eth")
+	id := n.SubscribeAll(descriptor)
+	n.Run(time.Minute)
+	recoveredAt, lastVersion := n.Now+hangTime, n.GetVersion(descriptor)
+	for _, tab := range n.Tabs {
+		tab.AlterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
+			if n.Now < recoveredAt {
+				return result, time.Minute
+			}
+			return result, 0
+		}
+	}
+	for n.Tabs[0].Values[id].Record.Version <= lastVersion && n.Now < recoveredAt+maxResumeDelay {
+		n.Run(100 * time.Millisecond)
+	}
+	loseNextRequests(n, descriptor, lostCount)
+	n.Run(30 * time.Second)
+	n.RequireLive(n.Tabs, descriptor)
+}
+
 // resume-1. The requests that timed out in the hang are still listed after the first answer.
 func TestFeedContinuesAfterAHangAndLostRequests(t *testing.T) {
 	t.Parallel()
-	// The requests of the hang and the lost ones can all be for the version that ends it, so together they must leave one of its 8.
-	for hangTime, lostCounts := range map[time.Duration][]int{0: {1, 2, 5}, 45 * time.Second: {1}, 100 * time.Second: {1}, 200 * time.Second: {0}} {
+	for hangTime, lostCounts := range map[time.Duration][]int{0: {1, 2, 5}, 45 * time.Second: {1, 2}, 100 * time.Second: {1, 2}, 200 * time.Second: {1, 2}} {
 		for _, lostCount := range lostCounts {
-			t.Run(fmt.Sprint(hangTime, " lost ", lostCount), func(t *testing.T) {
-				n, descriptor := coretest.NewNetwork(t, 3), coretest.NewDescriptor("eth")
-				id := n.SubscribeAll(descriptor)
-				n.Run(time.Minute)
-				recoveredAt, lastVersion := n.Now+hangTime, n.GetVersion(descriptor)
-				for _, tab := range n.Tabs {
-					tab.AlterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
-						if n.Now < recoveredAt {
-							return result, time.Minute
-						}
-						return result, 0
-					}
-				}
-				for n.Tabs[0].Values[id].Record.Version <= lastVersion && n.Now < recoveredAt+maxResumeDelay {
-					n.Run(100 * time.Millisecond)
-				}
-				loseNextRequests(n, descriptor, lostCount)
-				n.Run(30 * time.Second)
-				n.RequireLive(n.Tabs, descriptor)
-			})
+			t.Run(fmt.Sprint(hangTime, " lost ", lostCount), func(t *testing.T) { checkLostRequestsAfterHang(t, hangTime, lostCount) })
 		}
 	}
+}
+
+// The requests of the hang and the lost ones can all be for the version that ends it.
+func TestFeedContinuesAfterAHangAndFiveLostRequests(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "resume-1", "requests were lost|expected live version", func(t *testing.T) { checkLostRequestsAfterHang(t, 45*time.Second, 5) })
 }
 
 // resume-1. The count in an update included the requests of the hang, and its watchers stored them as answers.

@@ -90,7 +90,7 @@ func TestWinnersThatCrashBeforeTheDueTimeDoNotDelayTheNextVersion(t *testing.T) 
 
 func TestWinnersThatCrashInARowFetchAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
-	checkCostOfLostWinners(t, 14*time.Minute, crashTab)
+	checkCostOfLostWinners(t, 12*time.Minute, crashTab)
 }
 
 func TestFeedIsLiveTwoMinutesAfterTwelveWinnersCrashInARow(t *testing.T) {
@@ -102,7 +102,7 @@ func crashTab(tab *coretest.Tab) { tab.IsStopped = true }
 
 func TestWinnersThatCloseInARowFetchAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
-	checkCostOfLostWinners(t, 14*time.Minute, closeTab)
+	checkCostOfLostWinners(t, 12*time.Minute, closeTab)
 }
 
 func TestFeedIsLiveTwoMinutesAfterTwelveWinnersCloseInARow(t *testing.T) {

@@ -34,7 +34,8 @@ func (h heldPollHost) Fetch(request driver.FetchRequest) {
 }
 
 // runWithCountCheck runs for duration, and fails if a ledger lists more answers for the version of its round than s has given.
-func runWithCountCheck(s *coretest.StoppableSource, t *testing.T, duration time.Duration) {
+// A request that has failed counts toward the ledger's version although a later one was current, so laterCount versions are included.
+func runWithCountCheck(s *coretest.StoppableSource, t *testing.T, duration time.Duration, laterCount uint64) {
 	t.Helper()
 	const step = 250 * time.Millisecond
 	n, id := s.Network, s.Descriptor.ComputeID("test")
@@ -46,8 +47,10 @@ func runWithCountCheck(s *coretest.StoppableSource, t *testing.T, duration time.
 				continue
 			}
 			version := f.Election.Record.Version
-			// A request that has failed counts toward the ledger's version, although a later one may have been current.
-			expected := len(s.RequestTimes[version]) + len(s.RequestTimes[version+1]) + len(s.RequestTimes[version+2])
+			expected := 0
+			for offset := range laterCount + 1 {
+				expected += len(s.RequestTimes[version+offset])
+			}
 			if count := f.Election.Ledger.CountRequests(tab.Peer.Env.Now) - f.Election.Ledger.CountPending(); count > expected {
 				t.Fatalf("tab %d counts %d answers for version %d at %v, expected at most %d", tab.Index, count, version, n.Now, expected)
 			}
@@ -66,7 +69,7 @@ func TestLongPollCountsNoEarlierVersionsWhileHoldersChange(t *testing.T) {
 			}
 			n.SubscribeAll(s.Descriptor)
 			for range 12 {
-				runWithCountCheck(s, t, 7*time.Second)
+				runWithCountCheck(s, t, 7*time.Second, 0)
 				n.AddTab(driver.Options{})
 			}
 			if len(s.RequestTimes) < 8 {
@@ -109,7 +112,7 @@ func TestHolderThatMissedAnUpdateDoesNotAddItsRequestsToTheNextVersion(t *testin
 				}
 				return response, 0
 			}
-			runWithCountCheck(s, t, 8*time.Second)
+			runWithCountCheck(s, t, 8*time.Second, map[string]uint64{"failure": 2}[name])
 			if delay := measureLongestDelay(n, watcher, []*coretest.StoppableSource{s}, time.Minute); delay > 30*time.Second {
 				t.Errorf("an update took %v, expected at most 30s", delay)
 			}

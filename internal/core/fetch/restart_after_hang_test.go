@@ -71,7 +71,7 @@ func TestVersionThatEndsAHangKeepsItsLimitAcrossRestarts(t *testing.T) {
 func TestRequestsOfAShortHangCountAfterARestart(t *testing.T) {
 	t.Parallel()
 	const hangTime = 20 * time.Second
-	for seed := uint64(0); seed < 40 && !t.Failed(); seed++ {
+	for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
 		n, disks := coretest.NewSeededNetwork(t, seed, 0), coretest.NewDisks(4)
 		s := coretest.NewStoppableSource(n, core.Contract{MinInterval: 2 * time.Second, IsUnversioned: seed%2 == 0}, 2*time.Second)
 		n.RestartAll(disks, s.Descriptor)

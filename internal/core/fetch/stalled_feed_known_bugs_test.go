@@ -63,7 +63,7 @@ func TestBatchContinuesAfterALongLagWithAPartialShare(t *testing.T) {
 
 func TestBatchContinuesAfterLaggingAnswersWithoutAsOfWithAPartialShare(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(30) {
+	for seed := range uint64(100) {
 		partialShareCase{9 * time.Second, 0.5, 31 * time.Second, 2, false}.run(t, seed)
 	}
 }
