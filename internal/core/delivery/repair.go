@@ -165,6 +165,8 @@ func (p *Protocol) repairFeed(f *Feed) {
 	case (p.network.IsCongested() && p.Now-max(f.AcceptedAt, f.parentStalledAt, f.parentSince) < congestedRepairInterval) || !p.network.TakeRepairToken():
 		f.RepairAt = p.Now + p.AddJitter(p.GetBackupDelay())
 		return
+	case p.network.IsRouteOverloaded() && f.repairCount <= firstValueRepairCount && !l.IsAvoided(p.Now):
+		// The update is in a queue, to which a second subscription would add.
 	case (f.Record == nil || p.network.IsMeshStarting()) && f.repairCount < firstValueRepairCount && (l.IsMeshGrowing || p.network.IsMeshStarting() || p.network.IsBusy() || p.network.HasJoinedInCrowd()) && !l.IsAvoided(p.Now):
 		// Under load such a feed is probably waiting for its first fetcher or in a queue, which more subscriptions would only delay.
 	default:

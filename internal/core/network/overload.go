@@ -18,8 +18,8 @@ const (
 	maxDeferral = 20 * time.Second
 )
 
-// isRouteOverloaded reports whether this router is overloaded, or else at least half of the peer's routers, or its uplink.
-func (p *Protocol) isRouteOverloaded() bool {
+// IsRouteOverloaded reports whether this router is overloaded, or else at least half of the peer's routers, or its uplink.
+func (p *Protocol) IsRouteOverloaded() bool {
 	switch {
 	case p.Role == RoleRouter:
 		return p.Roles.isOverloaded
@@ -40,9 +40,9 @@ func (p *Protocol) areRoutersOverloaded() bool {
 // updateOverload runs once per tick, and tells the newcomers behind this peer of a change. demand is the result of overlay.Demand.TakeSample.
 func (p *Protocol) updateOverload(demand float64) {
 	r := &p.Roles
-	isOverloaded := p.isRouteOverloaded()
+	isOverloaded := p.IsRouteOverloaded()
 	if p.Role == RoleRouter {
-		isFull := demand >= overloadDemand && p.GetUplinkLoad() > overloadUplinkLoad && p.estimateRouterCountForRoles() >= overlay.MinDemandRouterCount
+		isFull := demand >= overloadDemand && p.GetUplinkLoad() > overloadUplinkLoad && p.estimateRouterCountForRoles() >= overlay.MinRouterCount && overlay.NeedsGrowth(demand, p.estimateRouterCountForRoles())
 		isOverloaded = p.IsNeighborhoodGrowing() && (isOverloaded || isFull || p.areRoutersOverloaded())
 	}
 	if isOverloaded != r.isOverloaded {
@@ -59,7 +59,7 @@ func (p *Protocol) updateOverload(demand float64) {
 }
 
 func (p *Protocol) mustDefer() bool {
-	return p.Role != RoleRouter && p.isRouteOverloaded() && (p.Join.firstJoinedAt == 0 || p.Now-p.Join.firstJoinedAt < maxDeferral)
+	return p.Role != RoleRouter && p.IsRouteOverloaded() && (p.Join.firstJoinedAt == 0 || p.Now-p.Join.firstJoinedAt < maxDeferral)
 }
 
 // DeferSubscription reports whether a newcomer's first subscription along a route must wait. The end of the wait is a route change.

@@ -54,7 +54,7 @@ type roleState struct {
 	missingLeafCount             int
 	setupCount, failedSetupCount int
 	demand                       overlay.Demand
-	// isOverloaded is the last result of isRouteOverloaded. isDeferring means that a subscription waits for its end.
+	// isOverloaded is the last result of IsRouteOverloaded. isDeferring means that a subscription waits for its end.
 	isOverloaded, isDeferring bool
 	formerRole
 }
@@ -118,7 +118,7 @@ func (p *Protocol) encodeLoad(w *wire.Writer) {
 	}
 	load.Encode(w)
 	w.PutByte(byte(p.getTicket()))
-	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing() || p.IsMeshStarting(), p.isRouteOverloaded())
+	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing() || p.IsMeshStarting(), p.IsRouteOverloaded())
 	w.PutByte(byte(min(4*p.Roles.TabsPerRouter, 255)))
 }
 
@@ -159,7 +159,7 @@ func (p *Protocol) tickRole() {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
 	}
-	if routerCount >= overlay.MinDemandRouterCount {
+	if overlay.NeedsGrowth(demand, routerCount) {
 		sample.AddDemand(demand, p.Roles.isOverloaded)
 	}
 	sample.AddInvitations(p.countInvitations())

@@ -3,8 +3,9 @@ package overlay
 import "time"
 
 const (
-	// MinDemandRouterCount routers grow by Demand. Fewer serve a crowd sooner if they keep their roots, and catch up within seconds afterwards.
-	MinDemandRouterCount = 400
+	// Under minDemandRouterCount routers, a crowd is live sooner if they keep their roots, unless hugeDemand attachments wait for each.
+	minDemandRouterCount = 800
+	hugeDemand           = 20
 	// demandWeight is about the factor by which a fast crowd grows while a table is built.
 	demandWeight = 3.0
 	// From minFastGrowthDemand missing attachments per router, the crowd outgrows maxLoadGrowthRate.
@@ -19,6 +20,11 @@ func (d *Demand) AddOffer(lacksRouter bool) {
 	if d.tickCount++; lacksRouter {
 		d.tickCount += AttachmentCount - 1
 	}
+}
+
+// NeedsGrowth reports whether routerCount routers must multiply, if each has the result demand of TakeSample.
+func NeedsGrowth(demand, routerCount float64) bool {
+	return routerCount >= minDemandRouterCount || demand >= hugeDemand
 }
 
 // TakeSample is called once a second, and returns the missing attachments if each leaf makes one offer per offerInterval.
