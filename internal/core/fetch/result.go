@@ -282,14 +282,16 @@ func (p *Protocol) HandleResult(m *network.Routed, r *wire.Reader) {
 // Taken for a lagging replica's answer, it would start the next member's request at once and widen the ledger's request gap.
 func (f *Feed) hasSubstitutedRecord(received *Result) bool {
 	e, current := f.Election, received.Round.Record
-	if !f.Descriptor.IsSigned() || received.hasFailed() || !received.verdict.IsAccepted() || current.Compare(e.Record) >= 0 {
+	if !f.Descriptor.IsSigned() || received.hasFailed() || !received.verdict.IsAccepted() {
 		return false
 	}
+	order := current.Compare(e.Record)
 	if version := f.computeKey(current); version != 0 {
-		return version != received.Ledger.GetVersion()
+		return order < 0 && version != received.Ledger.GetVersion()
 	}
-	// A sample has no key. One that was requested after the round's is not older than that.
-	return received.SentAt > e.AnsweredAt
+	// A sample has no key. One that was requested after the round's is not older than that, and a new one of the next period is later.
+	isOfNextPeriod := received.SentAt > e.AnsweredAt+f.Descriptor.Contract.Period/2
+	return (order < 0 && received.SentAt > e.AnsweredAt) || (order == 0 && received.verdict == record.VerdictNew && isOfNextPeriod)
 }
 
 func isListed(members []election.Member, peer wire.PeerID) bool {

@@ -14,17 +14,18 @@ import (
 
 // This is the modified peer of e2e/oracle.test.ts in virtual time. As the root it also rewrites the results that it copies to the members.
 func TestSampledFeedStaysLiveBesideAMemberThatSubstitutesRecords(t *testing.T) {
-	for name, rewriteRecord := range map[string]func(original, first record.Record) record.Record{
-		"forge": func(original, _ record.Record) record.Record {
+	for name, rewriteRecord := range map[string]func(original, first, displayed record.Record) record.Record{
+		"forge": func(original, _, _ record.Record) record.Record {
 			original.Hash[0]++
 			return original
 		},
-		"replay": func(original, first record.Record) record.Record {
+		"replay": func(original, first, _ record.Record) record.Record {
 			first.Version, first.PublishedAt, first.AsOf, first.Revision = original.Version, original.PublishedAt, original.AsOf, original.Revision
 			return first
 		},
-		"repeat": func(_, first record.Record) record.Record { return first },
-		"swap": func(original, _ record.Record) record.Record {
+		"repeat":                      func(_, first, _ record.Record) record.Record { return first },
+		"repeat the displayed record": func(_, _, displayed record.Record) record.Record { return displayed },
+		"swap": func(original, _, _ record.Record) record.Record {
 			const otherFeedID = 2
 			properties := []string{"price", "exponent", "confidence", "feedUpdateTimestamp"}
 			original.Signature, _ = mockoracle.Generation(0).BuildProUpdate("solana", []uint32{otherFeedID}, properties, time.UnixMilli(original.AsOf))
@@ -40,7 +41,7 @@ func TestSampledFeedStaysLiveBesideAMemberThatSubstitutesRecords(t *testing.T) {
 	}
 }
 
-func checkLiveBesideModifiedPeer(t *testing.T, seed uint64, rewriteRecord func(original, first record.Record) record.Record) {
+func checkLiveBesideModifiedPeer(t *testing.T, seed uint64, rewriteRecord func(original, first, displayed record.Record) record.Record) {
 	n := coretest.NewSeededNetwork(t, seed, 3)
 	n.ExtraDelay = 12*time.Millisecond - coretest.Latency
 	descriptor, honest := n.ServeOracle(0), n.Tabs[:3:3]
@@ -52,7 +53,7 @@ func checkLiveBesideModifiedPeer(t *testing.T, seed uint64, rewriteRecord func(o
 		if err != nil {
 			return encoded
 		}
-		rewritten := rewriteRecord(*original, first)
+		rewritten := rewriteRecord(*original, first, *honest[0].Values[id].Record)
 		rewritten.HasContent = original.HasContent
 		return rewritten.Encode()
 	}})
