@@ -53,9 +53,27 @@ With 2,000 feeds on 600 routers, `push-notification` saturates them. Over its fi
 
 We kept all but the last two rules and the limit on duplicates of later updates. Searches are what takes lasting load off a router.
 
+## A crowd that outgrows the routers
+
+We had tested up to 15,000 tabs. At 150,000, `peak` ended its warmup (22% more tabs each second) with 4,851 routers, 74% stale and prices at 30.6 s p99.
+Busy routers declined indirect leaves, so their leaf counts showed no load and they invited nobody. Full routers also build tables slowly, so a higher rate alone changed nothing.
+
+| `peak`, 150,000 tabs, first 20 s after the warmup | routers | prices, ms | stale |
+| --- | --- | --- | --- |
+| promotion at 0.45 a second, not 0.15 | 5,955 | | 70% |
+| waiting leaves count as load, and newcomers behind full routers defer the feeds that no upstream neighbor lists | 35,500 | 763 / 2,617 | 0.17% |
+| and no repeated subscriptions or backups on such a route, and no wait for near dials | 41,800 | 599 / 1,364 | 0.007% |
+| the same with a weight of 2, not 3, and only leaves without any router | 31,200 | 638 / 1,737 | |
+
+We took the third row, with growth by demand only from 800 routers or a far higher demand. From 400 on, `push-notification` took 5.4 s, against 4.2 s; with a trigger at half of the uplink, 10.7 s.
+At 40,000 tabs, demand without the deferral was still 1.3% stale after the warmup, against 0.13%.
+
+**So a deferral is back, as a backstop,** and a crowd that triggers it waits up to 20 s for its rarer feeds. The routers also overshoot: about 15,500 are needed, and the 41,800 raise the mean upload to 108 kbps in those 20 s. Demotion takes about 10 minutes.
+
 ## Wrong guesses
 
-- **We expected the tail of `redeploy` in the trees.** It is in the fetches: 2.7 s of 3.2 s at p99. Every feed's root changes several times in 30 s, its members close too, and a new root of a growing neighborhood waits 8 s before it calls for others. Four variants of the load rules gave 3.2 to 8.8 s on one seed, decided by one or two stalled feeds each.
+- **We expected the results at 15,000 tabs to hold at ten times that.** A growth rate that the routers cannot follow needs time to show.
+- **We expected the tail of `redeploy` in the trees.** It is in the fetches: 2.7 s of 3.2 s at p99. Every feed's root changes several times in 30 s, its members close too, and a new root of a growing neighborhood waits 8 s before it calls for others. Three variants of the load rules gave 3.2 to 8.8 s on one seed, decided by one or two stalled feeds each.
 - **A test with withholding uplinks failed because they became routers.** A leaf whose two routers both withhold has no way out but a standby. That is not particular to crowds.
 
 ## Random days
@@ -65,4 +83,5 @@ We kept all but the last two rules and the limit on duplicates of later updates.
 ## What stands in the way
 
 - In a surge a router's uplink carries about as many bytes of acknowledgements as of updates (140 against 130 kbps in `redeploy`), so combined acknowledgements are the largest saving left.
+- `redeploy` at its full size holds the promises at 2.0% stale, but misses both speed targets: 6.4 s for the first live value, and 4.5 s for prices.
 - When all tabs reload within about 12 s, tables are built through routers that are closing, some closes count as losses, and the share falls to 0.4 for a whole claim. The first live value takes 22 s at p99.

@@ -40,7 +40,7 @@ A test of a split found that both sides could claim: the lower ranked one restar
 **The target of 12 s is missed.** The last router closes at 15 s, the founders are routers at 19 s, and have the share at 21 s. Half of the feeds are fetched by 24 s, and the last by 30 s.
 In those 9 s the 360 routers use 75 to 80% of their uplinks, for 3,000 attachments, 34,000 subscriptions and the holders' histories, which take about 300 kbps with their acknowledgements.
 
-**A `get` that starts in the last 3 s of the old mesh can take 13 to 17 s,** which breaks promise 2: 0 to 2 of about 400 calls in a run. It returns the right content.
+**A `get` that starts in the last 3 s of the old mesh can take 13 to 17 s,** which breaks promise 2: 0 to 2 of about 400 calls in a run. It returns the right content. On about one seed in four, a second label or a loss among the founders still forces the claim of 16 s; we did not find that last cause.
 
 | attempt | result |
 | --- | --- |
