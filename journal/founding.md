@@ -16,7 +16,7 @@ From the last router's close: 0.8 s to learn of it and to flood the ids, 1.8 s f
 | --- | --- |
 | every candidate becomes a router with its random links, and the usual repair sorts them | After 12 s two thirds still had the wrong nearest router. Subscriptions made 20,000 roots for 200 feeds, and the low estimate made every tab a router. Tabs that only lacked a route for a moment also founded meshes inside a working one: `push-notification` took 8.0 s in place of 3.8. |
 | a roster of the lowest 512 ids, closed at a common time | Correct in a cold start. In a reload the crowd forms over seconds, so its parts never agreed on the time, by the earliest, the latest or the lowest id's. Founders became routers in waves over 3 s. |
-| **a roster that only grows, and ends when it is quiet** | chosen: 95% of the founders have the right nearest router a second after the switch. It needs no agreement, and founders route nothing until the end. |
+| **a roster that only grows, and ends when it is quiet** | chosen: over 90% of the founders have the right nearest router a second after the switch. It needs no agreement, and founders route nothing until the end. |
 | signaling through the tracker, addressed by id | not built: it depends on trackers forwarding answers that had no offer |
 
 Only the last of the built options is in the history.
@@ -40,7 +40,7 @@ A test of a split found that both sides could claim: the lower ranked one restar
 **The target of 12 s is missed.** The last router closes at 15 s, the founders are routers at 19 s, and have the share at 21 s. Half of the feeds are fetched by 24 s, and the last by 30 s.
 In those 9 s the 360 routers use 75 to 80% of their uplinks, for 3,000 attachments, 34,000 subscriptions and the holders' histories, which take about 300 kbps with their acknowledgements.
 
-**A `get` that starts in the last 3 s of the old mesh can take 13 to 17 s,** which breaks promise 2: 0 to 2 of about 400 calls in a run. It returns the right content. On about one seed in four, a second label or a loss among the founders still forces the claim of 16 s; we did not find that last cause.
+**A `get` that starts in the last 3 s of the old mesh can take 13 to 17 s,** which breaks promise 2: 0 to 2 of several hundred calls in a run. It returns the right content. On about one seed in four, a second label or a loss among the founders still forces the claim of 16 s; we did not find that last cause.
 
 | attempt | result |
 | --- | --- |

@@ -81,7 +81,7 @@ func (p *Protocol) recordClosingLink(l *Link) {
 			count++
 		}
 	}
-	if count <= overlay.NearCount && l.RouterCount > 2*float64(count+1) && !p.IsClosed && !(p.hasJustFounded() && !p.isJoined()) {
+	if count <= overlay.NearCount && l.RouterCount > 2*float64(count+1) && !p.IsClosed && (!p.hasJustFounded() || p.isJoined()) {
 		l.hasFailed = true
 		p.recordSilentLink(l)
 	}
