@@ -43,7 +43,7 @@ async function runBaseline(context: TestContext, baseline: Baseline): Promise<vo
 
   const browsers = await Promise.all(Array.from({ length: BROWSER_COUNT }, () => launchChromium(context)));
   deployment.startNativePeers(NATIVE_PEER_COUNT);
-  for (let index = 0; index < TABS_PER_BROWSER; index++) await Promise.all(browsers.map((browser) => deployment.openTab(browser)));
+  for (let index = 0; index < TABS_PER_BROWSER; index++) await Promise.all(browsers.map((browser) => deployment.openTab(browser, { options: { sharePeer: false } })));
 
   await context.test('all peers show the same values', async () => {
     await waitForAllFeeds(2);

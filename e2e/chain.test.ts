@@ -73,7 +73,7 @@ test('tabs and native peers follow a chain with late blocks, a skipped slot and 
   const deployment = await Deployment.start(context, (await startTracker(context)).url, buildSources(`${chain.url}/mesh`));
   const members: Peer[] = deployment.startNativePeers(3);
   const otherTab = await deployment.openTab(browsers[0], { sources: buildSources(`${otherChain.url}/mesh`) });
-  for (const browser of [...browsers, ...browsers]) members.push(await deployment.openTab(browser));
+  for (const browser of [...browsers, ...browsers]) members.push(await deployment.openTab(browser, { options: { sharePeer: false } }));
   const pollingTab = await deployment.openTab(browsers[1], { sources: buildSources(`${chain.url}/direct`), options: { mode: 'direct' } });
   for (const key of deployment.keys) await waitForAgreement(members, key);
 

@@ -37,7 +37,7 @@ test('Chromium and Firefox share one mesh', { skip: skipIfMissing('Firefox', fir
   // With two peers, each value from a peer has crossed between the browsers.
   await Promise.all(tabs.map((tab) => waitForSharedValue(tab, KEY)));
   deployment.startNativePeers(1);
-  await deployment.openTab(firefox);
+  await deployment.openTab(firefox, { options: { sharePeer: false } });
   await waitForUpdates(deployment.listRunningPeers(), KEY, 2);
   await assertSafety(deployment.listRunningPeers());
 });

@@ -60,7 +60,7 @@ test('a 429 without CORS headers makes the feed stale, and the tabs back off tog
   const { deployment, provider } = await startMockDeployment(context);
   const browsers = await Promise.all([launchChromium(context), launchChromium(context)]);
   const tabs = [];
-  for (const browser of [...browsers, ...browsers]) tabs.push(await deployment.openTab(browser));
+  for (const browser of [...browsers, ...browsers]) tabs.push(await deployment.openTab(browser, { options: { sharePeer: false } }));
   await waitForLinks(tabs);
   const { version } = await waitForUpdates(tabs, KEY, 1);
 

@@ -36,7 +36,7 @@ test('a tab with a fixture URL in the same namespace shares no value with the ot
   const deployment = await Deployment.start(context, (await startTracker(context)).url, [production.source]);
   const browsers = await Promise.all([launchChromium(context), launchChromium(context)]);
   const tabs = [];
-  for (const browser of [...browsers, ...browsers]) tabs.push(await deployment.openTab(browser));
+  for (const browser of [...browsers, ...browsers]) tabs.push(await deployment.openTab(browser, { options: { sharePeer: false } }));
   await waitForPrice(tabs, 60_000);
 
   const fixtureTab = await deployment.openTab(browsers[0], { sources: [fixture.source] });
@@ -105,8 +105,9 @@ test('the remote file caps the mesh, turns it off and rolls it back', async (con
   const provider = await startJsonProvider(context, KEY, PERIOD_MS, buildProductionBody);
   const deployment = await Deployment.start(context, (await startTracker(context)).url, [provider.source]);
   const browser = await launchChromium(context);
-  const options = { remoteConfigUrl: url, remoteConfigIntervalMs: 200 };
+  const options = { remoteConfigUrl: url, remoteConfigIntervalMs: 200, sharePeer: false };
   const tabs = [await deployment.openTab(browser, { options }), await deployment.openTab(browser, { options })];
+  await waitForLinks(tabs);
   await waitForPrice(tabs, 60_000);
   const waitForAll = (status: 'stale' | 'live', reason?: string): Promise<unknown> => Promise.all(tabs.map((tab) => waitForStatus(tab, KEY, status, reason)));
 
@@ -121,6 +122,6 @@ test('the remote file caps the mesh, turns it off and rolls it back', async (con
   assert.equal(provider.requestTimes.length, requestCount);
 
   remoteConfig = { mode: 'mesh', maxRequestsPerMinute: 100 };
-  await waitUntil('both tabs use the mesh engine', async () => (await Promise.all(tabs.map((tab) => tab.getStats()))).every(({ engine }) => engine === 'running'));
+  await waitForLinks(tabs);
   await waitForUpdates(tabs, KEY, 3);
 });
