@@ -71,6 +71,8 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [joining](joining.md): growth from one tab to 150,000.
 - [size-estimation](size-estimation.md): the gossiped number of peers.
 - [routers](routers.md): few routers, chosen by load.
+- [crowds](crowds.md): newcomers that serve each other, reloads, and the backstop for routers that fall behind.
+- [founding](founding.md): hundreds of routers found a mesh together.
 - [failure-detection](failure-detection.md): links that survive slowness.
 - [congestion](congestion.md): a window for a 1 Mbps uplink.
 - [congested-routers](congested-routers.md): what did not help with 150 feeds per tab.
