@@ -106,6 +106,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [audit](audit.md): a second checker that shares no code with it.
 - [acceptance-tests](acceptance-tests.md): small scenarios and random fault schedules.
 - [browser-tests](browser-tests.md): what only real browsers show.
+- [substituted-records](substituted-records.md): results in which a peer has put an old signed record.
 - [where-the-time-goes](where-the-time-goes.md): the phases of a delivery at full size, beside their limits.
 - [full-size](full-size.md): the trees at 150,000 tabs.
 - [speed-misses](speed-misses.md): the missed targets, and what was tried.
