@@ -120,7 +120,7 @@ func TestBlindBatchResumesWithinFiveMinutesAfterASplitInItsPause(t *testing.T) {
 func TestBlindBatchResumesWithinFiveMinutesAfterAPauseInASplit(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K19 (split)", "after the pause", func(t *testing.T) {
-		for seed := uint64(1); seed <= 30 && !t.Failed(); seed++ {
+		for seed := uint64(31); seed <= 130 && !t.Failed(); seed++ {
 			n := coretest.NewSeededNetwork(t, seed, 6)
 			pauseBlindBatch(n, func() {
 				n.IsCut = func(from, to *coretest.Tab) bool { return (from.Index < 4) != (to.Index < 4) }
