@@ -63,9 +63,10 @@ func joinSwarm(options tracker.ClientOptions, offerCount int, isRouter bool, exp
 	reportArrival := sync.OnceFunc(func() { close(arrived) })
 	options.Codec = wire.NewCodec("benchmark", core.PeerID(rand.Uint64()|1<<63))
 	options.HandleMessage = func(message wire.Message) {
-		if message.Kind == wire.KindOffer {
+		switch message.Kind {
+		case wire.KindOffer:
 			client.Load().Answer(message.Signal)
-		} else if message.Kind == expected {
+		case expected:
 			reportArrival()
 		}
 	}
