@@ -6,7 +6,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // checkDueTimeAfterBurst makes a request that is slightly too early for the next version, on one half of a split.
@@ -46,7 +45,7 @@ func TestRequestsForALowerVersionDoNotChargeTheKnownOneForASplit(t *testing.T) {
 }
 
 func TestSevenRequestsForALowerVersionLeaveOneToFindTheNext(t *testing.T) {
-	knownbug.ExpectFailure(t, "K21 (reorg)", "the next request is due in", func(t *testing.T) { checkDueTimeAfterBurst(t, observedVersion-1, 7) })
+	checkDueTimeAfterBurst(t, observedVersion-1, 7)
 }
 
 func TestMergedRequestsOfAnotherSideAreNotChargedAgain(t *testing.T) {

@@ -210,7 +210,9 @@ func (l *Ledger) advance(id uint32, at wire.Time, answer *Answer) {
 	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
 	transfer := cost(math.Round(min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount) * float64(requestCost)))
 	l.addVersionToExcess(id, at, answer, cost(updateCount)*creditPerUpdate+transfer)
-	if l.replaceVersion(id, at, answer); l.sampleCount > 0 && at-l.foundAt >= Window-bucketLength {
+	// A side of a split can go as long without a version while the feed publishes, and the other sides spend.
+	wasQuiet := l.GetLastAnswerTime() > l.foundAt && l.splitAt == 0 && !slices.ContainsFunc(l.listRequests(), func(r request) bool { return r.isFromSplit() })
+	if l.replaceVersion(id, at, answer); wasQuiet && l.sampleCount > 0 && at-l.foundAt >= Window-bucketLength {
 		// The window has only the requests of a quiet feed, which no update has to pay for. The feed starts again like a new one.
 		l.window = window{}
 		l.window.add(at, bucket{spending: requestCost})
