@@ -66,7 +66,7 @@ Most fault tests have a few fixed seeds. With `FETCHMESH_TEST_SALT`, several had
 ## Items
 
 The second part of the redesign was that an election owns a list of items, and an unbatched feed is a list of one. Only the handling of a response does so far: `electionItem`, and one `completeFetch`.
-About 55 branches on a group remain, because the two differ on the wire. An unbatched result carries its record and plan, and each member computes the plan again; a group's result carries neither, and its table follows.
+About 70 branches on a group remain, because the two differ on the wire. An unbatched result carries its record and plan, and each member computes the plan again; a group's result carries neither, and its table follows.
 To remove them, a result must carry the items that it has changed if they fit one packet, and members must check an item's plan as they check a feed's. A group's own plan and ledger then reduce to a due time and a balance.
 
 ## What failed
