@@ -166,6 +166,8 @@ for (const [name, launchBrowser, skip] of browsers) {
     });
 
     await context.test('a leader that closes is replaced', async () => {
+      // A mesh of three takes repeated silent losses for a split, and its lower budget then makes these fast feeds stale.
+      nativePeers.push(...deployment.startNativePeers(5));
       await assertSafety(tabs);
       const closed = await replaceLeader((page) => page.close());
       tabs = [...tabs.filter((tab) => tab !== closed), await openTab()];
@@ -196,8 +198,7 @@ for (const [name, launchBrowser, skip] of browsers) {
         const blockPage = (page: Page): Promise<unknown> =>
           page.evaluate(`setTimeout(() => { const request = new XMLHttpRequest(); request.open('GET', '${server.url}', false); request.send(); })`);
         await assertSafety(tabs);
-        const resumed = await replaceLeader(blockPage);
-        endHang();
+        const resumed = await replaceLeader(blockPage).finally(endHang);
         await waitForLeader(tabs);
         await waitForNewVersions(tabs, keys);
         // Its listeners could not run when its leases ended.
