@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
 // ErrDamaged means that a write which was reported as durable cannot be read.
@@ -20,6 +21,9 @@ var ErrDamaged = errors.New("the log is damaged")
 
 // maxSegmentFactor times Options.SegmentBytes bounds a segment while a checkpoint is slow or fails.
 const maxSegmentFactor = 4
+
+// maxSegmentAge bounds what a segment that has lost its end can have held. That damage looks like an interrupted write.
+const maxSegmentAge = time.Minute
 
 // Options configures a Log.
 type Options struct {
@@ -103,6 +107,9 @@ func (l *Log) appendToActive(payload []byte) error {
 			return err
 		}
 	}
+	if !l.active.hasFrames() {
+		l.active.firstFrameAt = time.Now()
+	}
 	return l.active.appendFrame(payload)
 }
 
@@ -116,7 +123,8 @@ func (l *Log) advanceCheckpoint() {
 			return
 		}
 	}
-	if !l.other.hasFrames() && !l.active.isApplied && l.active.end >= l.options.SegmentBytes && l.other.reset(l.active.generation+1) == nil {
+	isDue := l.active.end >= l.options.SegmentBytes || (l.active.hasFrames() && time.Since(l.active.firstFrameAt) >= maxSegmentAge)
+	if !l.other.hasFrames() && !l.active.isApplied && isDue && l.other.reset(l.active.generation+1) == nil {
 		l.active, l.other, l.checkpointErr = l.other, l.active, nil
 	}
 	if l.other.hasFrames() && (l.checkpointErr == nil || l.active.end >= l.retryEnd) {

@@ -154,3 +154,24 @@ func TestTruncationOfAnOpenLogIsAnError(t *testing.T) {
 		t.Errorf("Append gave %v and Close %v, expected %v", appendErr, closeErr, ErrDamaged)
 	}
 }
+
+func TestSegmentIsCheckpointedByAge(t *testing.T) {
+	applied := make(chan [][]byte, 2)
+	l, _, err := Open(Options{Path: filepath.Join(t.TempDir(), "db"), SegmentBytes: 1 << 20, Apply: func(payloads [][]byte) error {
+		applied <- payloads
+		return nil
+	}})
+	if err != nil || l.Append([]byte("old")) != nil {
+		t.Fatalf("open and append: %v", err)
+	}
+	l.active.firstFrameAt = l.active.firstFrameAt.Add(-maxSegmentAge)
+	if err := l.Append([]byte("new")); err != nil || l.checkpoint == nil {
+		t.Fatalf("got error %v, expected a checkpoint to start", err)
+	}
+	if payloads := <-applied; len(payloads) != 1 || string(payloads[0]) != "old" {
+		t.Errorf("the checkpoint has %q, expected only the old payload", payloads)
+	}
+	if err := l.Abandon(); err != nil {
+		t.Error(err)
+	}
+}

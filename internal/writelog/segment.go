@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"time"
 )
 
 // A segment file has a header and then frames, with big-endian integers:
@@ -39,6 +40,8 @@ type segment struct {
 	salt       [saltBytes]byte
 	// end is the offset after the last synced frame. It is zero while the file has no valid header.
 	end int64
+	// firstFrameAt is when the first frame was written, or when load has found it.
+	firstFrameAt time.Time
 	// isApplied means that the database has the frames, and that a failed reset has left the header in doubt. No frame may be added.
 	isApplied bool
 }
@@ -62,7 +65,7 @@ func (s *segment) load() (payloads [][]byte, isDamaged bool, err error) {
 	}
 	s.generation, s.salt = binary.BigEndian.Uint64(data[len(magic):]), [saltBytes]byte(data[len(magic)+8:])
 	payloads, end, isDamaged := s.parseFrames(data)
-	s.end = int64(end)
+	s.end, s.firstFrameAt = int64(end), time.Now()
 	return payloads, isDamaged, nil
 }
 
