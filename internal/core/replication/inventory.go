@@ -32,6 +32,8 @@ const (
 	maxCopyCount = 128
 	// inventoryCutoff leaves out versions that are about to expire.
 	inventoryCutoff = 15 * time.Second
+	// maxUnansweredCount is the number of a restored holding's inventories that take the shortest route although no root answers.
+	maxUnansweredCount = 2
 )
 
 // KnownHolder is a peer that has reported versions of a feed to this one.
@@ -52,6 +54,8 @@ type inventoryState struct {
 	InventoryAt   wire.Time
 	// lastRoot sent the last answer.
 	lastRoot wire.PeerID
+	// unansweredCount counts the inventories sent as a leaf before any answer, while activeAt is zero.
+	unansweredCount int
 	// inventoryDelay is the wait before the next inventory. It starts again when the root changes, because a root that has just changed often changes again.
 	inventoryDelay time.Duration
 	// token identifies this holding in its answers as the root. rootToken is that of the last answer
@@ -111,11 +115,33 @@ func (p *Protocol) sendDueInventory(f *Feed) {
 	w.PutUint64(h.rootToken)
 	w.PutFlags(h.History.IsSuperseded(), h.ConfirmedRoot == 0, h.confirmedSequence == 0, h.History.IsIdle(p.Now))
 	sent.Encode(&w, p.Now)
-	if m := p.network.NewRouted(wire.MsgInventory, f.ID, w.Bytes); next != nil {
-		p.network.ForwardRouted(m)
-	} else {
+	if m := p.network.NewRouted(wire.MsgInventory, f.ID, w.Bytes); next == nil {
 		p.routeAroundSelf(*m)
+	} else if gateway := p.rotateGateway(f); gateway != nil {
+		m.Origin.Gateway = gateway.Peer
+		p.network.SendRoutedOver(gateway, m)
+	} else {
+		p.network.ForwardRouted(m)
 	}
+}
+
+// rotateGateway returns the first hop for f's next inventory, or nil for the shortest route. After a reload no router knows
+// this holder, and a congested gateway acknowledges inventories that it then drops. So a leaf that gets no answer uses its routers in turn.
+func (p *Protocol) rotateGateway(f *Feed) *network.Link {
+	h := f.Holding
+	if h.lastRoot != 0 || h.activeAt != 0 || p.network.Role == network.RoleRouter {
+		return nil
+	}
+	if h.unansweredCount++; h.unansweredCount <= maxUnansweredCount {
+		return nil
+	}
+	routers := slices.DeleteFunc(p.network.Table.ListClosest(uint64(f.ID), len(p.network.Table.ListRouters())), func(r network.Router) bool {
+		return r.IsAvoided || r.Link.IsSilent()
+	})
+	if len(routers) < 2 {
+		return nil
+	}
+	return routers[(h.unansweredCount-maxUnansweredCount)%len(routers)].Link
 }
 
 // inventory is the payload of wire.MsgInventory.
