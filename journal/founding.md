@@ -48,3 +48,20 @@ In those 9 s the 360 routers use 75 to 80% of their uplinks, for 3,000 attachmen
 | a root asks one holder for copies every 3 s | load 60% against 74% at 24 s; the same p99 |
 
 The next steps would be to claim during the dials, which saves 2 s, and to let founders serve the first values over the crowd's links before any leaf attaches.
+
+## A reloaded holder behind a congested router
+
+Seed 2 of `TestRandomDays` failed a `get` after 18.5 s. Its 400 tabs reload over 30 s just after a tenfold surge, so no founding replaces the mesh, and the few established routers are congested.
+The version's only holder had reloaded, and was no router yet. From 83.5 to 92 s it sent five inventories through one congested router, and none reached a root: overlay messages go first there, and other control messages expire after 4 s.
+The call began at 85 s. The root first heard of the holder at 97 s, and had the copy at 102 s. The checker was right.
+
+Any change gives the run other calls, so we also applied each option to that holder and feed alone. The last column is the same schedule with 24 seeds, cut to 65 s.
+
+| option | content at the traced caller | runs and calls that break promise 2 |
+| --- | --- | --- |
+| before | not in time | 4 runs, 5 calls |
+| **from the third unanswered inventory, use the leaf's routers in turn** | after 7.9 s | 3 runs, 5 calls |
+| send unanswered inventories with the priority of a `get`, on random routes | after 6.7 s | 3 runs, 10 calls |
+
+We took the first, which adds no message and does not compete with calls. **It removes this cause, but does not measurably lower the rate.** In the other late calls that we looked at, the holder was itself a congested router, and the caller lost all its links for 1 to 3 s.
+The late calls of `fast-reload` were not traced again.
