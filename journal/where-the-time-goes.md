@@ -3,6 +3,47 @@
 The main job is to bring each price from its publication to every tab that watches it. Before choosing what to speed up, we ran it at full size
 with [`sim --breakdown`](../docs/simulator.md#breakdown), which defines the phases. Times are in ms, and **simulated** unless marked *computed* or *measured*.
 
+The first section is the latest measurement. The others are from before the work on speed, and define the limits.
+
+## After crowds, standbys and second fetchers
+
+At 04d20a60, once each, with `--workers 32` on an otherwise idle machine: `peak.yaml --duration 2m --seed 74111` (293 s) and `spike.yaml --seed 74112` (417 s, 60 GB resident). All promises held.
+
+| p50 / p99 | before | now | limit (*computed*) | ratio at p99 |
+| --- | --- | --- | --- | --- |
+| prices, `peak` | 580 / 1,390 | 536 / 1,126 | 435 / 615 to 670 | 1.7 to 1.8 |
+| the same from 60 s on, range of the 10 s intervals | 549 to 567 / 1,090 to 1,201 | 512 to 531 / 880 to 1,069 | the same | 1.3 to 1.7 |
+| prices, `spike` | 663 / 9,151 | 538 / 1,901 | the same | 2.8 to 3.1 |
+| first live value, `peak` | 2,439 / 3,509 | 2,256 / 3,605 | 1,850 / 2,700 | 1.3 |
+| first live value, `spike` | 3,213 / 24,591 | 2,556 / 10,157 | the same | 3.8 |
+
+| time from publication until | `peak`: half | 90% | last of the sample | `spike`: half | 90% | last of the sample |
+| --- | --- | --- | --- | --- | --- | --- |
+| the request is due at the provider | 45 | 85 | 9,396 | 39 | 74 | 15,332 |
+| the fetcher has the version | 152 | 218 | 9,497 | 143 | 191 | 15,457 |
+| the first hop has it | 263 | 351 | 9,582 | 240 | 313 | 15,559 |
+| the tab displays it | 536 | 751 | 12,713 | 538 | 913 | 17,654 |
+
+| up to the 90% | propagating | queueing | sending | due time | provider | retransmission |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 67% | 18% | 3% | 9% | 2% | 1% |
+| `spike` | 76% | 10% | 2% | 7% | 2% | 2% |
+
+| cause of the slowest 1% of the prices | long path | lost TCP segment | retry | fallback | new parent | full window | other |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 37% | 35% | 17% | 1% | 7% | 1% | 2% |
+| `spike` | 5% | | 15% | 12% | 43% | 11% | 14% |
+
+What stands in the way now:
+
+1. **Second fetchers hardly run in the first minutes of `peak`.** Prices cost 1.045 requests per update, and lost segments are 34 to 89% of the tail in each interval from 20 s on.
+   Our guess is that feeds without timing, which were 4.0% stale after the warmup, hold the optional budget back. It is not traced.
+2. **Routers overshoot.** The warmup leaves 41,000 where 15,500 suffice, and they step down over 10 minutes. That is the likely cause of 66 kbps against 55, and of 311 dials per tab-hour against 242.
+3. **In `spike`, 97% of the slowest first values wait for the deferral** that protects full routers. Without it `peak` [collapsed](crowds.md) at this size, although no run of 20,000 tabs had shown that.
+4. **The simulator has become dearer:** a run of 3,000 tabs takes 59 CPU seconds against 41, and 336 MB of live heap against 242. Links, feeds and the neighbors' feed lists have grown.
+
+## The first measurement
+
 | run, once each | commit | command: `fetchmesh sim ... --workers 12 --report R --breakdown B` | sample | cost |
 | --- | --- | --- | --- | --- |
 | `peak`: 150,000 tabs | f1d8e54 | `peak.yaml --duration 2m --seed 73101` | 518,076 of 18.6 million price deliveries | 101 core-minutes, 25 GB |
