@@ -70,3 +70,78 @@ All are as strict.
 | guards | The mock is ported to the new packages. Gossip has no clock reading left to forge. |
 
 operator-2 is not adapted and exits with a setup error: it concerns a rollback.
+
+## The redesign of 0.4.0
+
+This is the same check from 47c5c39c to a5c5e9cd. The verdicts are model-labelled, by a model that wrote none of the changes.
+
+**Method.** The diff of every test, helper, checker and scenario that existed at 47c5c39c was read. Where a limit, a wait or a seed count of a core test had changed, the original
+was run on the new code, and the delays below were measured on both. All figures but the download's size are simulated. Browser, native and simulator tests were read, and not run.
+No reproduction script changed. The scenarios and `targets.json` are the specification's files, unedited. No change hid a wrong value or a loss of saved data.
+
+### Weakened without warrant, and restored
+
+| test | commit | finding | now |
+| --- | --- | --- | --- |
+| `TestOneThrottledDeviceDoesNotStopAFeedAfterOtherDevicesHaveFailed` | f7128343 | The test took failed devices off the shortlist itself. That hid a regression: with 3 failing tabs of 8 and a healthy provider, the feed was stale for 114 to 302 s, against 21 to 28 s. | Retries go to untried devices: 16 s (2a73d199). The setup is the original, but its last wait is 35 s in place of 20. |
+| `TestCrashOfAnIdlePeerDoesNotLengthenALongerPauseOfABatch` | f7128343 | An expected failure became a test that could not fail, because both delays that it compared were cut off at 60 s. They are 173 and 90 s, as before. | An expected failure again (2a73d199). |
+| `TestFeedContinuesAfterAHangAndLostRequests` | 4113cdad | 7 of 12 cases were removed, of which 4 passed. | Those 4 are back (2a73d199). |
+| `TestRequestsOfAShortHangCountAfterARestart`; the two tests of winners that crash or close in a row; `runWithCountCheck`; `TestDuplicateRequestDoesNotStopAFeedOnASmallSide` | 4113cdad, f7128343 | 40 of 300 seeds; 14 minutes for 12; a wider count for all callers; deleted. The originals pass, but for one caller. | Restored (2a73d199). |
+| `baseline`, `chain`, `connectivity`, `outages` and `rollback` in `e2e` | 0c305048 | The tabs of one browser had become one peer, which halved these meshes. One test no longer waited for links. | Each tab has its own peer (cb0f5b46). |
+
+### Weaker, with a regression that the limit of 8 is not shown to force
+
+| test | commit | 47c5c39c | now |
+| --- | --- | --- | --- |
+| `TestBlindBatchedFeedsContinueAfterSplits`: 5 min 5 s for 4 min, which is now an expected failure | 512d2b1c, 04d20a60 | The worst of 100 seeds lacks a version for 100 s. | 4 seeds take 246 to 295 s. The median is unchanged. |
+| `TestCrashOfAnIdlePeerDoesNotLengthenAShortPauseOfABatch`: a limit relative to a run without the crash, for 35 s | 4113cdad | 19 s | 39 s. After a pause of 60 s it has improved, from 242 to 14 s. |
+
+### Weaker, because failed and lost requests now count toward the limit of 8
+
+Issue 35 asks for that rule. It turned most expected failures of the limit into ordinary tests, and `TestNoVersionIsFetchedOverEightTimes` now covers every random world and counts failures.
+Its price is the time from the end of an outage until all feeds are live (10 tabs, 4 seeds):
+
+| feeds | outage of 20 s | 45 s | 2 min |
+| --- | --- | --- | --- |
+| 1 | 1 s, now 23 | 1 to 3 s, now 69 to 71 | 5 to 10 s, now 181 to 183 |
+| 3 | 2 to 7 s, now 11 to 12 | 3 to 5 s, now 9 to 11 | 3 to 6 s, now 30 to 32 |
+| 12 | 1 to 2 s, now 3 to 4 | 1 to 3 s, now 6 to 7 | 3 s, now 15 to 16 |
+
+| test | commit | change |
+| --- | --- | --- |
+| `TestOutageOfAnyLengthEndsPromptly`, now `TestWaitAfterAnOutageIsInProportionToItsLength` | 4113cdad | 30 s for 7, and 125 s for 30 |
+| `TestProviderOutageCostsFewRequestsAndEndsForAllFeedsTogether` | 4113cdad | 15 s for 6 |
+| `TestFeedContinuesAfterAHangAndLostRequests` | 4113cdad, 2a73d199 | It waits 5 minutes for the first version, in place of 1. Five lost requests after a hang stop the feed for 10 minutes, which is an expected failure; before, it was live within 6 s of the last. |
+| `TestFeedContinuesWhenItsWatchersRestartAfterAHang`, `TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang` | 4113cdad, 512d2b1c | 265 s for 120; the longest hang is 118 s for 132 |
+| `TestTimeoutsBetweenErrorsAreNotTakenForCrashedFetchers`, `TestWinnersThatAreDroppedAsUnresponsiveFetchAVersionAtMostEightTimes`, `TestRestoredVersionsAreServedButNeverDisplayed` | 4113cdad, 7ec8fcad, f7128343 | They wait 10 s, 2 minutes and 30 s longer. |
+| `TestHolderThatMissedAnUpdateDoesNotAddItsRequestsToTheNextVersion/failure` | 4113cdad, 2a73d199 | Its count includes two later versions. |
+| Unit tests of lost, replaced, restored and inherited counts | 4113cdad | Deleted with those representations. The ledger's model of crashes, hangs, restarts and splits (1,000 seeds) replaces them, but no test is an exact port. |
+| `TestMergeNeverAllowsMore` | 4113cdad | It compares the balance and the count, and no longer the time of the next request. A merge makes that earlier in 5 of 6,000 draws. |
+
+One new way to exceed the limit is a known issue without a test: the lost request of a fetcher whose previous one timed out is not counted (86d53af9).
+
+### The old test passed by its draw
+
+| test | commit | evidence | verdict |
+| --- | --- | --- | --- |
+| `TestRedirectedBatchWithQuietFeedsKeepsTheAverageCost`, the blind case with one hop | 13e5ac04 | Of 18 windows, 1 exceeds the average at 47c5c39c and 3 now, by up to 3 requests. | Weaker: an expected failure, for up to 129 requests against about 114. |
+| `TestCachesAndLaggingReplicasDoNotExtendLeases/node_one_version_behind` | f9e8cd87, 4753c4d5 | 10 seeds are 55 to 96% live at 47c5c39c, and 58 to 97% now. | As strict: the mean of 10 seeds must meet the 75%, and each checks the leases. |
+
+### As strict, or stricter
+
+| tests | commits | note |
+| --- | --- | --- |
+| Setups of replication and relay tests | 8455883c, 923b2269, c67425b0, a4924eba | They force or find the state that they had assumed. Assertions are unchanged. |
+| `TestLateResponseNeverReplacesLaterContent` | 693e2fb7 | It waits 5 s more only if the holders have just changed. |
+| Tests of damaged state databases | 60dafecc | They checkpoint the write-ahead log first. |
+| Tests that a private feed stores nothing | b657d9ee, 0ed4cb38 | They leave out only the router's stored role. |
+| Large contents in `coretest` | b3a77844 | They are random, so that compression does not shrink them. |
+| `TestBreakdownPutsEachDelayInItsPhase/loss` | 3ad01020 | It uses a blind feed, which has no standby. The limits are unchanged. |
+| The cost checker | 90e64533 | The opening of a stream counts toward the average, and toward no version. |
+| Redials of trackers; `Backlog` | b3b00a53, b53ffc9a | The logic moved to Go, or was replaced, with its tests. |
+| Wider searches in expected failures | b657d9ee, f9e8cd87, d6f08444 | |
+| Expected failures that became ordinary tests | 4113cdad, f7128343, 512d2b1c | Two keep 100 and 8 of the 300 seeds that they searched; all 300 of each passed. By its author's count, `TestBatchContinuesAfterLaggingAnswersDuringASplit` still fails on about 1 other seed in 200. |
+| The size of the download | 92c82f12 | The limit of 1,250 KB is now tested. The entry points are minified first, which takes off 27 KB. |
+
+Tests that are new since 47c5c39c were not reviewed as a whole. Those of crowds and reloads were loosened while their design changed (0ed4cb38, 4dec7c58).
+The test of a lost leader got five more peers (2d903ab1), because a mesh of three takes repeated losses for a split and its fast feeds go stale. That weakness remains.
