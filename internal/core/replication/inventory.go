@@ -54,7 +54,9 @@ type inventoryState struct {
 	InventoryAt   wire.Time
 	// lastRoot sent the last answer.
 	lastRoot wire.PeerID
-	// unansweredCount counts the inventories sent as a leaf before any answer, while activeAt is zero.
+	// isRestored means that the holding has versions from an earlier run's storage.
+	isRestored bool
+	// unansweredCount counts the inventories that a restored holding sent as a leaf before the first answer.
 	unansweredCount int
 	// inventoryDelay is the wait before the next inventory. It starts again when the root changes, because a root that has just changed often changes again.
 	inventoryDelay time.Duration
@@ -129,7 +131,7 @@ func (p *Protocol) sendDueInventory(f *Feed) {
 // this holder, and a congested gateway acknowledges inventories that it then drops. So a leaf that gets no answer uses its routers in turn.
 func (p *Protocol) rotateGateway(f *Feed) *network.Link {
 	h := f.Holding
-	if h.lastRoot != 0 || h.activeAt != 0 || p.network.Role == network.RoleRouter {
+	if !h.isRestored || h.lastRoot != 0 || h.activeAt != 0 || p.network.Role == network.RoleRouter {
 		return nil
 	}
 	if h.unansweredCount++; h.unansweredCount <= maxUnansweredCount {

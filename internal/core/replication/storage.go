@@ -23,7 +23,7 @@ func (p *Protocol) RestoreHeld(entries []store.Entry) {
 			return nil
 		}
 		h := p.OpenHolding(f)
-		h.hasUnreportedRestore, h.ConfirmedRoot = true, 0
+		h.isRestored, h.hasUnreportedRestore, h.ConfirmedRoot = true, true, 0
 		return h.History
 	})
 }
