@@ -60,8 +60,8 @@ Any change gives the run other calls, so we also applied each option to that hol
 | option | content at the traced caller | runs and calls that break promise 2 |
 | --- | --- | --- |
 | before | not in time | 4 runs, 5 calls |
-| **from the third unanswered inventory, use the leaf's routers in turn** | after 7.9 s | 3 runs, 5 calls |
+| **from the third unanswered inventory, use the leaf's routers in turn** | after 7.9 s | 1 run, 2 calls; 3 and 5 if holdings that were not restored do so too |
 | send unanswered inventories with the priority of a `get`, on random routes | after 6.7 s | 3 runs, 10 calls |
 
-We took the first, which adds no message and does not compete with calls. **It removes this cause, but does not measurably lower the rate.** In the other late calls that we looked at, the holder was itself a congested router, and the caller lost all its links for 1 to 3 s.
+We took the first, which adds no message and does not compete with calls. **It removes this cause, but 24 seeds are too few to show a lower rate.** In the other late calls that we looked at, the holder was itself a congested router, and the caller lost all its links for 1 to 3 s.
 The late calls of `fast-reload` were not traced again.
