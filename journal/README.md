@@ -13,6 +13,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [roots-in-growth](roots-in-growth.md): calls with a quota, one lookup per router, and the hand-over.
 - [scheduling](scheduling.md): when to fetch, with and without a known period.
 - [ledger](ledger.md): one check of both cost limits before each request.
+- [resuming after failures](resuming-after-failures.md): each recovery of the provider resumes a feed once.
 - [one-set-of-requests](one-set-of-requests.md): one representation of a version's count, and why failed requests are in it.
 - [excess](excess.md): a bound on what earlier updates pay for.
 - [priority](priority.md): one order of requests for rate limits, the total cap and halts.

@@ -77,14 +77,33 @@ func (p *Protocol) RecordProviderStatus(f *Feed) {
 	f.publications.checkedAt = f.Notice.CheckedAt
 	switch c := p.GetConnection(f); {
 	case f.Notice.Failure == driver.StatusProviderFailed:
-		c.failedAt, c.missingSuccessCount = p.Now, successCountAfterError
+		p.recordProviderFailure(c, successCountAfterError)
 	case f.Notice.Failure == driver.StatusProviderThrottled:
-		c.failedAt, c.missingSuccessCount = p.Now, successCountAfterThrottle
+		p.recordProviderFailure(c, successCountAfterThrottle)
 	case f.Notice.Failure == driver.StatusLive && c.missingSuccessCount > 0 && f.Notice.CheckedAt > c.failedAt-p.getStep():
 		if c.missingSuccessCount--; c.missingSuccessCount == 0 {
 			p.ResumeFeeds(f.Provider, func(e *ElectionState) bool { return e.Plan.ResumeAfterFailure(p.Now) })
 		}
 	}
+}
+
+// recordProviderFailure makes c wait for successCount successes. The last recovery no longer shows that a request will
+// succeed, so the feeds that it resumed and that still wait, as on a side of a split, keep their resume for the next one.
+func (p *Protocol) recordProviderFailure(c *Connection, successCount uint8) {
+	if c.missingSuccessCount == 0 {
+		for _, entry := range p.feeds.Entries {
+			if f := FeedOf(entry.Feed); f.Provider == c.provider && f.Membership != nil {
+				f.Election.Plan.CancelResume(&f.Election.Ledger)
+			}
+		}
+	}
+	c.failedAt, c.missingSuccessCount = p.Now, successCount
+}
+
+// renewsResume reports whether the failure of o is the provider's, and not only this feed's. A feed that
+// fails alone is resumed once per version, or each success of another feed would use up one of its requests.
+func (o *Observation) renewsResume() bool {
+	return o.failure.IsProviderWide || o.outcome == driver.OutcomeThrottled
 }
 
 // isProviderFailing reports whether f's provider has not recovered since another of its feeds failed with status.

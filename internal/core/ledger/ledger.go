@@ -270,6 +270,15 @@ func (l *Ledger) replaceVersion(id uint32, at wire.Time, answer *Answer) {
 // It is for a peer that has seen other feeds of the provider resume, so that the request is expected to find a new version.
 func (l *Ledger) Resume() { l.isResumed = !l.hasResumedRequest }
 
+// CancelResume undoes a Resume that no request has used, and reports whether there was one.
+func (l *Ledger) CancelResume() (wasPending bool) {
+	wasPending, l.isResumed = l.isResumed, false
+	return wasPending
+}
+
+// RenewResume allows another Resume for the current version. It follows a failure that the provider's other feeds have too.
+func (l *Ledger) RenewResume() { l.hasResumedRequest = false }
+
 // ResumeAfterHalt is Resume for each of the requests that the version has kept for the end of a halt.
 func (l *Ledger) ResumeAfterHalt() { l.isResumed = true }
 

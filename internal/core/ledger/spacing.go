@@ -45,7 +45,7 @@ func (l *Ledger) HasStopped(contract *record.Contract) bool {
 // If contract gives no such time, only the number of requests shows that.
 func (l *Ledger) hasOverdueAnswer(contract *record.Contract) bool {
 	answeredAt, longest := l.GetLastAnswerTime(), contract.GetLongestInterval()
-	if contract.Timing == record.TimingNone && longest == 0 && l.CountPending() == 0 && l.CountRequests(answeredAt) >= MaxRequestsPerVersion-1 {
+	if contract.Timing == record.TimingNone && longest == 0 && l.CountPending() == 0 && l.CountRequests(answeredAt)-l.findRun().count >= MaxRequestsPerVersion-1 {
 		return true
 	}
 	return l.HasStopped(contract) || (l.version != 0 && longest != 0 && answeredAt-l.foundAt > longest)

@@ -112,6 +112,8 @@ type Failure struct {
 	IsRejected bool
 	// IsProviderWide means that other feeds of the provider fail too, so ResumeAfterFailure can end the wait.
 	IsProviderWide bool
+	// RenewsResume means that the failure is not particular to the feed, so that the provider's next recovery is new evidence.
+	RenewsResume bool
 	// Random is a fraction in [0, 1), which keeps the provider's feeds from retrying together.
 	Random float64
 	// Phase is such a fraction that is constant for a feed.
@@ -142,6 +144,7 @@ func (p *Plan) ObserveFailure(l *ledger.Ledger, failure Failure) {
 	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, ledger.Window, max(affordableCount, 2*ledger.MaxRequestsPerVersion)))
 	delay = time.Duration(float64(delay) * (0.7 + 0.6*failure.Random))
 	p.retryAt, p.dueAt = failure.At, failure.At+delay
+	p.wasResumed = p.wasResumed && !failure.RenewsResume
 	if failure.RetryAfter > 0 {
 		p.ObserveRetryAfter(failure.At+time.Duration(failure.Random*float64(time.Second)), failure.RetryAfter)
 	}

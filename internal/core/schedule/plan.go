@@ -376,13 +376,20 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q ledg
 }
 
 // ResumeAfterFailure makes a feed that is backing off from failures due at recoveredAt, when its provider
-// has served other feeds again. It uses at most one request of each version, and reports whether it did.
+// has served other feeds again. It uses one request, until a new version or a Failure with RenewsResume, and reports whether it did.
 func (p *Plan) ResumeAfterFailure(recoveredAt wire.Time) bool {
 	if p.wasResumed || p.failureCount == 0 {
 		return false
 	}
 	p.dueAt, p.wasResumed = min(p.dueAt, max(recoveredAt, p.retryAt)), true
 	return true
+}
+
+// CancelResume undoes ResumeAfterFailure and the Resume of l, unless the request has been made. The spacing of l then applies again.
+func (p *Plan) CancelResume(l *ledger.Ledger) {
+	if p.failureCount > 0 && l.CancelResume() {
+		p.wasResumed = false
+	}
 }
 
 // WasResumed reports whether ResumeAfterPause or ResumeAfterFailure has made a request of the current version due.
