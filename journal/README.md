@@ -96,6 +96,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [rollback](rollback.md): `direct` mode as the way out of the mesh, without WebAssembly.
 - [native-driver](native-driver.md): a status is read, not queued.
 - [many-feeds](many-feeds.md): 8,192 feeds on a native peer, with a write-ahead log.
+- [log-damage](log-damage.md): how the write-ahead log tells damage from an interrupted write.
 - [pion-latency-tail](pion-latency-tail.md): delays on pion's unreliable channels.
 
 ## Tests and measurements

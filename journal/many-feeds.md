@@ -36,4 +36,3 @@ A value is still written before it is displayed, and a held version is synced be
 - **Overload feeds itself.** A peer that falls behind finds its links silent, and answers with claims, subscriptions and inventories for every feed.
 - **Packets.** A peer handled about 12,000 a second before messages waited for each other, and each costs a pass through SCTP and DTLS. Copies to a standby are not bundled.
 - **Room.** Five peers with 8,192 feeds of 850 bytes stay live once their stores are full, but save only 26% of the versions (simulated).
-- Damage to the last write of a log after a crash cannot be told from a torn write.

@@ -133,7 +133,7 @@ One new way to exceed the limit is a known issue without a test: the lost reques
 | --- | --- | --- |
 | Setups of replication and relay tests | 8455883c, 923b2269, c67425b0, a4924eba | They force or find the state that they had assumed. Assertions are unchanged. |
 | `TestLateResponseNeverReplacesLaterContent` | 693e2fb7 | It waits 5 s more only if the holders have just changed. |
-| Tests of damaged state databases | 60dafecc | They checkpoint the write-ahead log first. |
+| Tests of damaged state databases | 60dafecc | They checkpoint the write-ahead log first. `TestDamagedStateOfACrashedPeer…` and `TestDamagedHeldLog…` now make the same assertions without a checkpoint, for the database and both files of its log. |
 | Tests that a private feed stores nothing | b657d9ee, 0ed4cb38 | They leave out only the router's stored role. |
 | Large contents in `coretest` | b3a77844 | They are random, so that compression does not shrink them. |
 | `TestBreakdownPutsEachDelayInItsPhase/loss` | 3ad01020 | It uses a blind feed, which has no standby. The limits are unchanged. |

@@ -3,7 +3,10 @@ package node
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"iter"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -47,16 +50,98 @@ func TestLoggedValuesAreLoadedBeforeAndAfterACrash(t *testing.T) {
 	}
 }
 
-func TestDamagedValueLogIsAnErrorThatNamesIt(t *testing.T) {
-	directory, name := t.TempDir(), databaseName+".log0"
+// listDamagedDirectories yields copies of what a crash would leave of directory, each with one file of the database name damaged or one of its log's deleted.
+func listDamagedDirectories(t *testing.T, directory, name string) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for _, file := range []string{name, name + ".log0", name + ".log1"} {
+			intact := readDatabase(t, directory, file)
+			copies := map[string][]byte{"emptied": {}}
+			if file == name {
+				maps.Insert(copies, listDamagedCopies(nil, intact))
+			} else {
+				copies["deleted"] = nil
+				for index := 0; index < len(intact); index += 7 + index/2 {
+					for _, index := range []int{index, len(intact) - 1 - index} {
+						flipped := bytes.Clone(intact)
+						flipped[index] ^= 4
+						copies[fmt.Sprint("flipped bit at ", index)], copies[fmt.Sprint("truncated at ", index)] = flipped, intact[:index]
+					}
+				}
+			}
+			for damage, data := range copies {
+				copied := copyOpenDirectory(t, directory)
+				if requireSuccess(t, os.Remove(filepath.Join(copied, file))); data != nil {
+					requireSuccess(t, os.WriteFile(filepath.Join(copied, file), data, 0o600))
+				}
+				if !yield(file+" "+damage, copied) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func TestDamagedStateOfACrashedPeerGivesAnErrorOrEveryFloor(t *testing.T) {
+	directory := t.TempDir()
 	running, err := openStore(directory)
 	requireSuccess(t, err)
 	defer running.close()
-	requireSuccess(t, errors.Join(running.save(storeWrite{values: buildStoredValues(0)}), running.save(storeWrite{values: buildStoredValues(1)})))
-	copied := copyOpenDirectory(t, directory)
-	requireSuccess(t, os.WriteFile(filepath.Join(copied, name), bytes.Replace(readDatabase(t, copied, name), []byte("round 0"), []byte("round 9"), 1), 0o600))
-	if _, err := openStore(copied); err == nil || !strings.Contains(err.Error(), name) {
-		t.Errorf("error is %v, expected one that names %s", err, name)
+	for round := range 4 {
+		requireSuccess(t, running.save(storeWrite{values: buildStoredValues(round)}))
+	}
+	for damage, copied := range listDamagedDirectories(t, directory, databaseName) {
+		s, err := openStore(copied)
+		if err != nil {
+			if !strings.Contains(err.Error(), databaseName) {
+				t.Fatalf("%s: error %q does not name %s", damage, err, databaseName)
+			}
+			continue
+		}
+		requireStoredValues(t, damage, s, buildStoredValues(3))
+		requireSuccess(t, s.close())
+	}
+}
+
+func requireStoredValues(t *testing.T, label string, s store, values map[core.FeedID]storedValue) {
+	t.Helper()
+	for feed, expected := range values {
+		if value, err := s.load(feed, 0); err != nil || !bytes.Equal(value.record, expected.record) || value.epoch != expected.epoch {
+			t.Fatalf("%s: feed %d has epoch %d, %q and error %v, expected %d and %q", label, feed, value.epoch, value.record, err, expected.epoch, expected.record)
+		}
+	}
+}
+
+func TestDamagedHeldLogKeepsItsIntactWritesAndLogsAnError(t *testing.T) {
+	const versionCount = 8
+	directory, running := t.TempDir(), newHeldStore("test")
+	_, err := running.open(directory, slog.New(slog.DiscardHandler))
+	requireSuccess(t, err)
+	defer running.close()
+	for _, entry := range buildVersionBatch(t, "test", versionCount).Puts {
+		requireSuccess(t, running.apply(&held.Batch{Puts: []held.Entry{entry}}))
+	}
+	for damage, copied := range listDamagedDirectories(t, directory, heldDatabaseName) {
+		var output strings.Builder
+		restarted := newHeldStore("test")
+		entries, err := restarted.open(copied, slog.New(slog.NewTextHandler(&output, nil)))
+		requireSuccess(t, err)
+		if len(entries) < versionCount && !strings.Contains(output.String(), "level=ERROR") || len(entries) < versionCount-1 && strings.Contains(damage, "flipped") {
+			t.Fatalf("%s: %d of %d versions remain with the output %q, expected an error for any loss, and at most one lost to a flipped bit", damage, len(entries), versionCount, output.String())
+		}
+		requireSuccess(t, errors.Join(restarted.apply(buildHeldBatch(0)), restarted.close()))
+	}
+}
+
+// The stores of commit dab663c9 wrote testdata/crashed-log-1, and were not closed.
+func TestLogsOfFormat1AreApplied(t *testing.T) {
+	directory := copyOpenDirectory(t, "../../testdata/crashed-log-1")
+	s, err := openStore(directory)
+	requireSuccess(t, err)
+	defer s.close()
+	requireStoredValues(t, "format 1", s, buildStoredValues(1))
+	requireSuccess(t, s.save(storeWrite{values: buildStoredValues(2)}))
+	if count := updateHeldStore(t, directory, "test", nil); count != 6 || s.getStartEpoch() != 7 {
+		t.Errorf("%d versions are held and the start epoch is %d, expected 6 and 7", count, s.getStartEpoch())
 	}
 }
 

@@ -70,11 +70,20 @@ func writeHeldChanges(transaction *bbolt.Tx, bucketName string, changes map[held
 }
 
 // openLog opens the log in front of database, which may be nil if the caller only reads the log.
-func (s *heldStore) openLog(database *database) (*writelog.Log, writelog.Recovery, error) {
+func (s *heldStore) openLog(database *database) (log *writelog.Log, payloads [][]byte, err error) {
+	var marker uint64
+	if database != nil {
+		if marker, err = database.readLogMarker(); err != nil {
+			return nil, nil, err
+		}
+	}
 	return writelog.Open(writelog.Options{
-		Path: filepath.Join(s.directory, heldDatabaseName), SegmentBytes: heldSegmentBytes, SkipsDamage: true,
-		Apply: func(payloads [][]byte) error {
-			return database.Update(func(transaction *bbolt.Tx) (err error) {
+		Path: filepath.Join(s.directory, heldDatabaseName), SegmentBytes: heldSegmentBytes, Marker: marker,
+		ReportDamage: func(err error) {
+			s.logger.Error("held versions in damaged parts of the log are dropped", "file", heldDatabaseName, "error", err)
+		},
+		Apply: func(payloads [][]byte, marker uint64) error {
+			return database.commitCheckpoint(marker, func(transaction *bbolt.Tx) (err error) {
 				for name, changes := range decodeHeldBatches(payloads) {
 					err = cmp.Or(err, writeHeldChanges(transaction, name, changes))
 				}
@@ -86,12 +95,12 @@ func (s *heldStore) openLog(database *database) (*writelog.Log, writelog.Recover
 
 // addLoggedEntries returns entries with the changes in a log that could not be applied, as far as it can be read.
 func (s *heldStore) addLoggedEntries(entries []held.Entry) []held.Entry {
-	log, found, err := s.openLog(nil)
+	log, payloads, err := s.openLog(nil)
 	if err != nil {
 		return entries
 	}
 	_ = log.Abandon() // Nothing was written.
-	changes := decodeHeldBatches(found.Payloads)[string(s.bucket)]
+	changes := decodeHeldBatches(payloads)[string(s.bucket)]
 	entries = slices.DeleteFunc(entries, func(entry held.Entry) bool {
 		_, isChanged := changes[entry.Key]
 		return isChanged

@@ -121,7 +121,7 @@ func (s *heldStore) openFiles() error {
 	if err != nil {
 		return err
 	}
-	log, found, err := s.openLog(database)
+	log, _, err := s.openLog(database)
 	if err == nil {
 		if err = log.Checkpoint(); err != nil {
 			err = errors.Join(err, log.Abandon())
@@ -130,9 +130,7 @@ func (s *heldStore) openFiles() error {
 	if err != nil {
 		return errors.Join(errLogNotApplied, err, database.Close())
 	}
-	if s.database, s.log = database, log; found.IsDamaged {
-		s.logger.Error("held versions in damaged parts of the log are dropped", "file", heldDatabaseName)
-	}
+	s.database, s.log = database, log
 	return nil
 }
 

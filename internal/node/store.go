@@ -92,7 +92,7 @@ func openStore(directory string) (store, error) {
 	}
 	log, err := openValueLog(database)
 	if errors.Is(err, writelog.ErrDamaged) {
-		err = fmt.Errorf("%w; restore the directory from a backup, or delete that file to forget which versions were shown last", err)
+		err = fmt.Errorf("%w; restore the directory from a backup, or delete %s* to forget which versions were shown", err, databaseName)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())

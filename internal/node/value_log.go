@@ -74,6 +74,9 @@ func (l *loggedWrites) addPayloads(payloads ...[]byte) {
 
 // writeTo puts the values in their buckets.
 func (l *loggedWrites) writeTo(transaction *bbolt.Tx) error {
+	if len(l.values) == 0 && l.startEpoch == 0 {
+		return nil
+	}
 	err := transaction.Bucket(metaBucket).Put(startEpochKey, binary.BigEndian.AppendUint64(nil, l.startEpoch))
 	// bbolt splits a page only at the commit, so keys in random order would take quadratic time.
 	for _, key := range slices.Sorted(maps.Keys(l.values)) {
@@ -111,12 +114,16 @@ type valueLog struct {
 // openValueLog takes over what a crashed process has logged.
 func openValueLog(database *database) (*valueLog, error) {
 	l := &valueLog{database: database}
-	log, found, err := writelog.Open(writelog.Options{Path: database.bolt.Path(), SegmentBytes: valueSegmentBytes, Apply: l.applyPayloads})
+	marker, err := database.readLogMarker()
+	if err != nil {
+		return nil, err
+	}
+	log, payloads, err := writelog.Open(writelog.Options{Path: database.bolt.Path(), SegmentBytes: valueSegmentBytes, Marker: marker, Apply: l.applyPayloads})
 	if err != nil {
 		return nil, err
 	}
 	l.log = log
-	l.pending.addPayloads(found.Payloads...)
+	l.pending.addPayloads(payloads...)
 	for _, value := range l.pending.values {
 		l.sequence = max(l.sequence, value.sequence)
 	}
@@ -125,10 +132,10 @@ func openValueLog(database *database) (*valueLog, error) {
 	return l, nil
 }
 
-func (l *valueLog) applyPayloads(payloads [][]byte) error {
+func (l *valueLog) applyPayloads(payloads [][]byte, marker uint64) error {
 	var applied loggedWrites
 	applied.addPayloads(payloads...)
-	if err := l.database.Update(applied.writeTo); err != nil {
+	if err := l.database.commitCheckpoint(marker, applied.writeTo); err != nil {
 		return err
 	}
 	l.mutex.Lock()

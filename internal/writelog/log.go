@@ -1,14 +1,17 @@
 // Package writelog is a write-ahead log in front of a database whose commits are costly.
 //
-// A commit of bbolt writes ten or more pages and syncs twice. An append to this log writes one or two, and syncs once.
+// A commit of bbolt writes ten or more pages, and an append to this log two or three.
 // The log has two files. While one takes the appends, a checkpoint applies the other to the database in a single transaction.
 // A log that was closed has no files, so they exist only while the process runs and after a crash.
+//
+// The loss of a committed write is always detected: a file's header says where its writes end, and the database has a marker while the files exist.
 package writelog
 
 import (
 	"cmp"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,7 +25,7 @@ var ErrDamaged = errors.New("the log is damaged")
 // maxSegmentFactor times Options.SegmentBytes bounds a segment while a checkpoint is slow or fails.
 const maxSegmentFactor = 4
 
-// maxSegmentAge bounds what a segment that has lost its end can have held. That damage looks like an interrupted write.
+// maxSegmentAge bounds the writes that the loss of one file can take.
 const maxSegmentAge = time.Minute
 
 // Options configures a Log.
@@ -31,11 +34,13 @@ type Options struct {
 	Path string
 	// SegmentBytes is the size from which a segment is checkpointed.
 	SegmentBytes int64
-	// Apply writes payloads to the database in order, atomically and durably. It may get
-	// the same payloads again, before any later ones. It may run concurrently with Append.
-	Apply func(payloads [][]byte) error
-	// SkipsDamage makes the log go on without the writes that damage has taken, in place of ErrDamaged.
-	SkipsDamage bool
+	// Marker is the last one that Apply has stored, or zero. It is the generation of the last applied segment, and zero while the log needs no files.
+	Marker uint64
+	// Apply writes payloads, in order, and marker to the database, atomically and durably. It may
+	// get the same payloads again, before any later ones. It may run concurrently with Append.
+	Apply func(payloads [][]byte, marker uint64) error
+	// ReportDamage makes the log go on without the writes that damage has taken. If it is nil, damage is an error with ErrDamaged.
+	ReportDamage func(error)
 }
 
 // Log is not safe for concurrent use.
@@ -43,6 +48,11 @@ type Options struct {
 type Log struct {
 	options       Options
 	active, other *segment
+	// recovered has the payloads of an earlier process. While needsRecovery is set, they or the removal of its marker are not applied.
+	recovered     [][]byte
+	needsRecovery bool
+	// isStarted means that both files have a header, and that the database has their marker.
+	isStarted bool
 	// checkpoint has the result of the checkpoint of other. It is nil if none is running.
 	checkpoint chan error
 	// checkpointErr is the result of the last one. It is repeated once active has grown to retryEnd.
@@ -53,64 +63,94 @@ type Log struct {
 // listPaths returns the files that the log of the database at path may have.
 func listPaths(path string) []string { return []string{path + ".log0", path + ".log1"} }
 
-// Recovery is what Open has found of a process that did not close the log.
-type Recovery struct {
-	// Payloads may not have been applied.
-	Payloads [][]byte
-	// IsDamaged means that some are missing.
-	IsDamaged bool
-}
-
-// Open reads the log, and writes nothing. The caller holds the database's lock.
-func Open(options Options) (l *Log, found Recovery, err error) {
+// Open returns the payloads of a process that did not close the log, which may not have been applied.
+// It writes nothing. The caller holds the database's lock.
+func Open(options Options) (l *Log, payloads [][]byte, err error) {
 	// The files are created later, perhaps in another working directory.
 	if options.Path, err = filepath.Abs(options.Path); err != nil {
-		return nil, found, err
+		return nil, nil, err
 	}
 	paths := listPaths(options.Path)
 	l = &Log{options: options, active: &segment{path: paths[0]}, other: &segment{path: paths[1]}}
-	var payloads [2][][]byte
-	for index, s := range [...]*segment{l.other, l.active} {
-		var isDamaged bool
-		if payloads[index], isDamaged, err = s.load(); err == nil && isDamaged && !options.SkipsDamage {
-			err = fmt.Errorf("%s: %w", filepath.Base(s.path), ErrDamaged)
-		}
-		if found.IsDamaged = found.IsDamaged || isDamaged; err != nil {
-			return nil, found, errors.Join(err, l.Abandon())
-		}
+	newer, newerErr := recoverSegment(l.active.path, options.Marker)
+	older, olderErr := recoverSegment(l.other.path, options.Marker)
+	if err := errors.Join(newerErr, olderErr); err != nil {
+		return nil, nil, err
 	}
-	if l.other.hasFrames() && (!l.active.hasFrames() || l.other.generation > l.active.generation) {
-		l.active, l.other, payloads[0], payloads[1] = l.other, l.active, payloads[1], payloads[0]
+	if older.generation > newer.generation {
+		l.active, l.other, newer, older = l.other, l.active, older, newer
 	}
-	found.Payloads = slices.Concat(payloads[:]...)
-	return l, found, nil
+	damage := cmp.Or(newer.damage, older.damage)
+	if damage == nil && options.Marker != 0 && newer.generation-options.Marker > 2 {
+		damage = newDamageError(l.active.path, "it has generation %d, and its database expects %d to %d", newer.generation, options.Marker, options.Marker+2)
+	}
+	if err := l.handleDamage(damage); err != nil {
+		return nil, nil, err
+	}
+	l.recovered = slices.Concat(older.payloads, newer.payloads)
+	l.needsRecovery = len(l.recovered) > 0 || options.Marker != 0
+	return l, l.recovered, nil
+}
+
+// handleDamage returns err, unless Options.ReportDamage takes it.
+func (l *Log) handleDamage(err error) error {
+	if l.options.ReportDamage == nil || !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	l.options.ReportDamage(err)
+	return nil
+}
+
+// startFiles applies what an earlier process has left, and then empties or creates both files.
+func (l *Log) startFiles() error {
+	if err := l.removeMarker(); err != nil {
+		return err
+	}
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never returns an error.
+	marker := binary.BigEndian.Uint64(random[:])>>1 | 1
+	// The older file is emptied first, because it must not be replayed without the newer.
+	if err := l.other.reset(marker); err != nil {
+		return err
+	}
+	if err := cmp.Or(l.active.reset(marker+1), SyncDirectory(filepath.Dir(l.options.Path))); err != nil {
+		return err
+	}
+	err := l.options.Apply(nil, marker)
+	l.isStarted, l.needsRecovery = err == nil, err != nil
+	return err
+}
+
+// removeMarker applies the recovered payloads, and makes the database independent of the files.
+func (l *Log) removeMarker() error {
+	if !l.needsRecovery {
+		return nil
+	}
+	if err := l.options.Apply(l.recovered, 0); err != nil {
+		return err
+	}
+	l.recovered, l.needsRecovery = nil, false
+	return nil
 }
 
 // Append returns when payload is durable.
 func (l *Log) Append(payload []byte) error {
+	if !l.isStarted {
+		if err := l.startFiles(); err != nil {
+			return err
+		}
+	}
 	if l.advanceCheckpoint(); l.active.end >= maxSegmentFactor*l.options.SegmentBytes {
 		if err := l.Checkpoint(); err != nil {
 			return err
 		}
 	}
-	err := l.appendToActive(payload)
+	err := l.active.appendFrame(payload)
 	// On a full disk, an emptied segment still has its blocks.
-	if err != nil && !errors.Is(err, ErrDamaged) && l.active.hasFrames() && l.Checkpoint() == nil {
-		err = l.appendToActive(payload)
+	if err != nil && l.active.hasFrames() && l.Checkpoint() == nil {
+		err = l.active.appendFrame(payload)
 	}
 	return err
-}
-
-func (l *Log) appendToActive(payload []byte) error {
-	if l.active.end == 0 || l.active.isApplied {
-		if err := l.active.reset(l.active.generation); err != nil {
-			return err
-		}
-	}
-	if !l.active.hasFrames() {
-		l.active.firstFrameAt = time.Now()
-	}
-	return l.active.appendFrame(payload)
 }
 
 // advanceCheckpoint starts the next checkpoint if one is due.
@@ -123,30 +163,30 @@ func (l *Log) advanceCheckpoint() {
 			return
 		}
 	}
-	isDue := l.active.end >= l.options.SegmentBytes || (l.active.hasFrames() && time.Since(l.active.firstFrameAt) >= maxSegmentAge)
-	if !l.other.hasFrames() && !l.active.isApplied && isDue && l.other.reset(l.active.generation+1) == nil {
+	isDue := l.active.hasFrames() && (l.active.end >= l.options.SegmentBytes || time.Since(l.active.firstFrameAt) >= maxSegmentAge)
+	if isDue && !l.other.hasFrames() && l.other.reset(l.active.generation+1) == nil {
 		l.active, l.other, l.checkpointErr = l.other, l.active, nil
 	}
 	if l.other.hasFrames() && (l.checkpointErr == nil || l.active.end >= l.retryEnd) {
 		result, s := make(chan error, 1), l.other
 		l.checkpoint = result
-		go func() { result <- l.applySegment(s) }()
+		go func() { result <- l.applySegment(s, s.generation) }()
 	}
 }
 
-// applySegment empties s after the database has its frames.
-func (l *Log) applySegment(s *segment) error {
+// applySegment empties s after the database has its frames, and gives it nextGeneration.
+func (l *Log) applySegment(s *segment, nextGeneration uint64) error {
 	if !s.hasFrames() {
-		return nil
+		return s.repairHeader()
 	}
 	payloads, err := s.readFrames()
-	if err != nil && (!l.options.SkipsDamage || !errors.Is(err, ErrDamaged)) {
+	if err := l.handleDamage(err); err != nil {
 		return err
 	}
-	if err := l.options.Apply(payloads); err != nil {
+	if err := l.options.Apply(payloads, s.generation); err != nil {
 		return err
 	}
-	return s.reset(s.generation)
+	return s.reset(nextGeneration)
 }
 
 func (l *Log) waitForCheckpoint() {
@@ -157,12 +197,14 @@ func (l *Log) waitForCheckpoint() {
 
 // Checkpoint returns when the database has every payload.
 func (l *Log) Checkpoint() error {
-	if l.waitForCheckpoint(); l.other.hasFrames() {
-		if l.checkpointErr = l.applySegment(l.other); l.checkpointErr != nil {
-			return l.checkpointErr
-		}
+	if !l.isStarted {
+		return l.removeMarker()
 	}
-	return l.applySegment(l.active)
+	l.waitForCheckpoint()
+	if l.checkpointErr = l.applySegment(l.other, l.other.generation); l.checkpointErr != nil {
+		return l.checkpointErr
+	}
+	return l.applySegment(l.active, l.active.generation+1)
 }
 
 // GetFile returns the file of the last Append, or nil.
@@ -170,11 +212,24 @@ func (l *Log) GetFile() *os.File { return l.active.file }
 
 // Close checkpoints the log and removes its files. If that fails, they remain for the next Open.
 func (l *Log) Close() error {
-	checkpointErr := l.Checkpoint()
-	if err := errors.Join(checkpointErr, l.Abandon()); err != nil {
+	err := l.Checkpoint()
+	if err == nil && l.isStarted {
+		err = l.options.Apply(nil, 0)
+	}
+	if err := errors.Join(err, l.Abandon()); err != nil {
 		return err
 	}
-	return removeFiles(l.options.Path)
+	// As in startFiles, the older file must not outlast the newer.
+	for _, s := range [...]*segment{l.other, l.active} {
+		err := os.Remove(s.path)
+		if err == nil {
+			err = SyncDirectory(filepath.Dir(s.path))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Abandon closes the files, and leaves them as a crash would.
@@ -183,15 +238,6 @@ func (l *Log) Abandon() (err error) {
 	for _, s := range [...]*segment{l.active, l.other} {
 		if s.file != nil {
 			err = errors.Join(err, s.file.Close())
-		}
-	}
-	return err
-}
-
-func removeFiles(path string) (err error) {
-	for _, segmentPath := range listPaths(path) {
-		if removeErr := os.Remove(segmentPath); !errors.Is(removeErr, fs.ErrNotExist) {
-			err = cmp.Or(err, removeErr)
 		}
 	}
 	return err

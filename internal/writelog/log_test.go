@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -21,6 +22,7 @@ type counterDatabase struct {
 	mutex sync.Mutex
 	// last is the last applied number.
 	last      int
+	marker    uint64
 	isFailing bool
 }
 
@@ -38,14 +40,15 @@ func decodeNumbers(payloads [][]byte) (numbers []int) {
 	return numbers
 }
 
-func (d *counterDatabase) apply(payloads [][]byte) error {
+func (d *counterDatabase) apply(payloads [][]byte, marker uint64) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.isFailing {
 		return errors.New("no space left")
 	}
-	for _, number := range decodeNumbers(payloads) {
-		if number != d.last+1 {
+	d.marker = marker
+	for index, number := range decodeNumbers(payloads) {
+		if number > d.last+1 || index > 0 && number != d.last+1 {
 			d.t.Errorf("payload %d is applied after %d", number, d.last)
 		}
 		d.last = number
@@ -59,8 +62,8 @@ func (d *counterDatabase) setFailing(isFailing bool) {
 	d.isFailing = isFailing
 }
 
-func (d *counterDatabase) open(skipsDamage bool) (*Log, Recovery, error) {
-	return Open(Options{Path: d.path, SegmentBytes: 500, Apply: d.apply, SkipsDamage: skipsDamage})
+func (d *counterDatabase) open(reportDamage func(error)) (*Log, [][]byte, error) {
+	return Open(Options{Path: d.path, SegmentBytes: 500, Marker: d.marker, Apply: d.apply, ReportDamage: reportDamage})
 }
 
 func requireSuccess(t *testing.T, err error) {
@@ -73,9 +76,9 @@ func requireSuccess(t *testing.T, err error) {
 func TestEveryAcknowledgedWriteIsAppliedInOrderDespiteCrashesAndFailingCheckpoints(t *testing.T) {
 	d, random, number, refusedCount := newCounterDatabase(t), rand.New(rand.NewPCG(1, 2)), 0, 0
 	for range 30 {
-		l, found, err := d.open(false)
+		l, found, err := d.open(nil)
 		requireSuccess(t, err)
-		if numbers := decodeNumbers(found.Payloads); len(numbers) != number-d.last || !slices.IsSorted(numbers) {
+		if numbers := decodeNumbers(found); !slices.IsSorted(numbers) || len(numbers) < number-d.last || len(numbers) > 0 && numbers[len(numbers)-1] != number {
 			t.Fatalf("Open found %v, expected the numbers from %d to %d", numbers, d.last+1, number)
 		}
 		for range random.IntN(60) {
@@ -91,7 +94,7 @@ func TestEveryAcknowledgedWriteIsAppliedInOrderDespiteCrashesAndFailingCheckpoin
 		requireSuccess(t, l.Abandon())
 	}
 	d.setFailing(false)
-	l, _, err := d.open(false)
+	l, _, err := d.open(nil)
 	requireSuccess(t, err)
 	requireSuccess(t, l.Close())
 	if files, _ := os.ReadDir(filepath.Dir(d.path)); d.last != number || refusedCount == 0 || len(files) != 0 {
@@ -99,55 +102,124 @@ func TestEveryAcknowledgedWriteIsAppliedInOrderDespiteCrashesAndFailingCheckpoin
 	}
 }
 
-// writeCrashedLog returns the one file of a log with the numbers from 1 to count, and the offset of its last frame.
-func writeCrashedLog(t *testing.T, d *counterDatabase, count int) (data []byte, lastOffset int) {
-	l, _, err := d.open(false)
+// writeCrashedLog returns both files of a log that was used before, and has the numbers from 13 to 28 in two segments.
+func writeCrashedLog(t *testing.T, d *counterDatabase) (files [2][]byte, numbers []int) {
+	l, _, err := d.open(nil)
 	requireSuccess(t, err)
-	for number := range count {
-		requireSuccess(t, l.Append(encodeNumber(number+1)))
+	for number := 1; number <= 28; number++ {
+		if number == 13 {
+			requireSuccess(t, l.Checkpoint())
+			d.setFailing(true)
+		}
+		if requireSuccess(t, l.Append(encodeNumber(number))); number >= 13 {
+			numbers = append(numbers, number)
+		}
 	}
 	requireSuccess(t, l.Abandon())
-	data, err = os.ReadFile(listPaths(d.path)[0])
-	requireSuccess(t, err)
-	return data, len(data) - frameHeaderBytes - len(encodeNumber(count))
+	if d.setFailing(false); !l.active.hasFrames() || !l.other.hasFrames() {
+		t.Fatal("a segment has no frames, expected some in both")
+	}
+	for index, path := range listPaths(d.path) {
+		files[index], err = os.ReadFile(path)
+		requireSuccess(t, err)
+	}
+	return files, numbers
+}
+
+// listDamagedFiles yields data with every truncation, zeroed tail, zeroed head and flipped byte, and then nil for a deleted file.
+func listDamagedFiles(data []byte) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for index := range data {
+			flipped := bytes.Clone(data)
+			flipped[index] ^= 1 << (index % 8)
+			if !yield(fmt.Sprint("truncated at ", index), data[:index]) || !yield(fmt.Sprint("flipped at ", index), flipped) ||
+				!yield(fmt.Sprint("zeroed from ", index), slices.Concat(data[:index], make([]byte, len(data)-index))) ||
+				!yield(fmt.Sprint("zeroed up to ", index), slices.Concat(make([]byte, index+1), data[index+1:])) {
+				return
+			}
+		}
+		yield("deleted", nil)
+	}
+}
+
+func TestLossOfACommittedWriteIsDetectedAndIntactWritesAreRecovered(t *testing.T) {
+	d := newCounterDatabase(t)
+	files, numbers := writeCrashedLog(t, d)
+	for index, path := range listPaths(d.path) {
+		for damage, data := range listDamagedFiles(files[index]) {
+			if requireSuccess(t, os.Remove(path)); data != nil {
+				requireSuccess(t, os.WriteFile(path, data, 0o600))
+			}
+			expected := slices.DeleteFunc(slices.Clone(numbers), func(number int) bool {
+				start := bytes.Index(files[index], encodeNumber(number)) - frameHeaderBytes
+				end := start + frameHeaderBytes + len(encodeNumber(number))
+				return start >= 0 && (len(data) < end || !bytes.Equal(data[start:end], files[index][start:end]))
+			})
+			var reported error
+			_, found, err := d.open(func(err error) { reported = err })
+			if requireSuccess(t, err); !slices.Equal(decodeNumbers(found), expected) {
+				t.Fatalf("%s %s: Open found %v, expected %v", path, damage, decodeNumbers(found), expected)
+			}
+			_, _, err = d.open(nil)
+			if len(expected) < len(numbers) && (reported == nil || !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), filepath.Base(path))) {
+				t.Fatalf("%s %s: Open reported %v and returned %v, expected %v with the file's name", path, damage, reported, err, ErrDamaged)
+			}
+		}
+		requireSuccess(t, os.WriteFile(path, files[index], 0o600))
+	}
+}
+
+func TestLogOfAnotherStateOfTheDatabaseIsAnError(t *testing.T) {
+	d := newCounterDatabase(t)
+	files, _ := writeCrashedLog(t, d)
+	writeCrashedLog(t, d)
+	for index, path := range listPaths(d.path) {
+		requireSuccess(t, os.WriteFile(path, files[index], 0o600))
+	}
+	if _, _, err := d.open(nil); !errors.Is(err, ErrDamaged) {
+		t.Errorf("error is %v, expected %v", err, ErrDamaged)
+	}
 }
 
 func TestInterruptedWriteIsDroppedAndReplaced(t *testing.T) {
 	d := newCounterDatabase(t)
-	data, lastOffset := writeCrashedLog(t, d, 5)
-	for size := lastOffset; size < len(data); size++ {
-		d.last = 0
-		requireSuccess(t, os.WriteFile(listPaths(d.path)[0], data[:size], 0o600))
-		l, found, err := d.open(false)
+	l, _, err := d.open(nil)
+	requireSuccess(t, err)
+	var snapshots [][]byte
+	for number := range 5 {
+		requireSuccess(t, l.Append(encodeNumber(number+1)))
+		data, err := os.ReadFile(l.active.path)
 		requireSuccess(t, err)
-		requireSuccess(t, errors.Join(l.Append(encodeNumber(5)), l.Close()))
-		if len(found.Payloads) != 4 || d.last != 5 {
-			t.Fatalf("a file of %d bytes had %d payloads, and number %d is applied last, expected 4 and 5", size, len(found.Payloads), d.last)
+		snapshots = append(snapshots, data)
+	}
+	other, err := os.ReadFile(l.other.path)
+	requireSuccess(t, errors.Join(err, l.Abandon()))
+	marker, committed, interrupted := d.marker, snapshots[3], snapshots[4][len(snapshots[3]):]
+	for size := range len(interrupted) + 1 {
+		d.last, d.marker = 0, marker
+		requireSuccess(t, errors.Join(os.WriteFile(l.active.path, slices.Concat(committed, interrupted[:size]), 0o600), os.WriteFile(l.other.path, other, 0o600)))
+		restarted, found, err := d.open(nil)
+		requireSuccess(t, err)
+		requireSuccess(t, errors.Join(restarted.Append(encodeNumber(5)), restarted.Close()))
+		if len(found) != 4 || d.last != 5 {
+			t.Fatalf("after %d bytes of a write Open found %d payloads, and number %d is applied last, expected 4 and 5", size, len(found), d.last)
 		}
 	}
 }
 
-func TestFlippedBitBeforeTheLastWriteIsAnErrorOrLosesOneWrite(t *testing.T) {
+func TestCrashWhileTheFilesAreCreatedIsNoDamage(t *testing.T) {
 	d := newCounterDatabase(t)
-	data, lastOffset := writeCrashedLog(t, d, 5)
-	for index := range lastOffset {
-		flipped := bytes.Clone(data)
-		flipped[index] ^= 1 << (index % 8)
-		requireSuccess(t, os.WriteFile(listPaths(d.path)[0], flipped, 0o600))
-		if _, _, err := d.open(false); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "test.db.log0") {
-			t.Fatalf("byte %d: error is %v, expected %v with the file's name", index, err, ErrDamaged)
-		}
-		l, found, err := d.open(true)
+	for _, data := range [][]byte{nil, []byte(magic), make([]byte, 4096)} {
+		requireSuccess(t, os.WriteFile(listPaths(d.path)[1], data, 0o600))
+		l, _, err := d.open(nil)
 		requireSuccess(t, err)
-		if requireSuccess(t, l.Abandon()); !found.IsDamaged || (index >= headerBytes && len(found.Payloads) != 4) {
-			t.Fatalf("byte %d: Open found %v with IsDamaged %t, expected 4 numbers and true", index, decodeNumbers(found.Payloads), found.IsDamaged)
-		}
+		requireSuccess(t, errors.Join(l.Append(encodeNumber(d.last+1)), l.Close()))
 	}
 }
 
 func TestTruncationOfAnOpenLogIsAnError(t *testing.T) {
 	d := newCounterDatabase(t)
-	l, _, err := d.open(false)
+	l, _, err := d.open(nil)
 	requireSuccess(t, err)
 	requireSuccess(t, errors.Join(l.Append(encodeNumber(1)), os.Truncate(listPaths(d.path)[0], 0)))
 	if appendErr, closeErr := l.Append(encodeNumber(2)), l.Close(); !errors.Is(appendErr, ErrDamaged) || !errors.Is(closeErr, ErrDamaged) {
@@ -157,8 +229,10 @@ func TestTruncationOfAnOpenLogIsAnError(t *testing.T) {
 
 func TestSegmentIsCheckpointedByAge(t *testing.T) {
 	applied := make(chan [][]byte, 2)
-	l, _, err := Open(Options{Path: filepath.Join(t.TempDir(), "db"), SegmentBytes: 1 << 20, Apply: func(payloads [][]byte) error {
-		applied <- payloads
+	l, _, err := Open(Options{Path: filepath.Join(t.TempDir(), "db"), SegmentBytes: 1 << 20, Apply: func(payloads [][]byte, _ uint64) error {
+		if len(payloads) > 0 {
+			applied <- payloads
+		}
 		return nil
 	}})
 	if err != nil || l.Append([]byte("old")) != nil {

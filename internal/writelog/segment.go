@@ -2,13 +2,11 @@ package writelog
 
 import (
 	"bytes"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -17,16 +15,21 @@ import (
 
 // A segment file has a header and then frames, with big-endian integers:
 //
-//	header: magic, generation (8 bytes), salt (8), CRC-32C of the preceding (4)
-//	frame:  salt (8), size of the payload (4), CRC-32C of size and payload (4), payload
+//	header: magic, generation (8 bytes), offset after the last frame (8), CRC-32C of the preceding (4)
+//	frame:  generation (8), size of the payload (4), CRC-32C of size and payload (4), payload
 //
-// A file is reused without being truncated, so that a sync has no metadata to write. Each use
-// has a random salt, which neither the frames of an earlier use nor the bytes of a payload have.
+// A frame is synced before the header includes it. Invalid bytes before the header's offset are therefore
+// damage, and those after it are an interrupted write. The header is within one sector, whose write is atomic.
+//
+// A file is reused without being truncated, so that a sync has no metadata to write. Each use has the next generation,
+// and the first is random, so neither the frames of an earlier use nor the bytes of a payload pass for a frame.
+//
+// A header with format1Magic has no offset. In its position is the value with which the frames begin.
 const (
-	magic            = "fmlog-1\n"
-	saltBytes        = 8
-	headerBytes      = len(magic) + 8 + saltBytes + 4
-	frameHeaderBytes = saltBytes + 8
+	magic            = "fmlog-2\n"
+	format1Magic     = "fmlog-1\n"
+	headerBytes      = len(magic) + 8 + 8 + 4
+	frameHeaderBytes = 8 + 4 + 4
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -34,77 +37,64 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // segment is one of a log's two files.
 type segment struct {
 	path string
-	// file is nil until the segment is read or written.
+	// file is nil until the segment is written.
 	file       *os.File
 	generation uint64
-	salt       [saltBytes]byte
-	// end is the offset after the last synced frame. It is zero while the file has no valid header.
-	end int64
-	// firstFrameAt is when the first frame was written, or when load has found it.
+	// end is the offset after the last committed frame.
+	end          int64
 	firstFrameAt time.Time
-	// isApplied means that the database has the frames, and that a failed reset has left the header in doubt. No frame may be added.
-	isApplied bool
+	// isHeaderInDoubt means that a write of the header has failed. It must be repeated before a frame is written.
+	isHeaderInDoubt bool
 }
 
 func (s *segment) hasFrames() bool { return s.end > int64(headerBytes) }
 
-// load opens the file if it exists, and returns its intact frames. isDamaged means that others are lost.
-func (s *segment) load() (payloads [][]byte, isDamaged bool, err error) {
-	if s.file, err = os.OpenFile(s.path, os.O_RDWR, 0); errors.Is(err, fs.ErrNotExist) {
-		return nil, false, nil
-	} else if err != nil {
-		return nil, false, err
-	}
-	data, err := io.ReadAll(s.file)
-	if err != nil || len(bytes.TrimLeft(data, "\x00")) == 0 {
-		// A crash can leave a file that was never written.
-		return nil, false, err
-	}
-	if len(data) < headerBytes || string(data[:len(magic)]) != magic || crc32.Checksum(data[:headerBytes-4], checksumTable) != binary.BigEndian.Uint32(data[headerBytes-4:]) {
-		return nil, true, nil
-	}
-	s.generation, s.salt = binary.BigEndian.Uint64(data[len(magic):]), [saltBytes]byte(data[len(magic)+8:])
-	payloads, end, isDamaged := s.parseFrames(data)
-	s.end, s.firstFrameAt = int64(end), time.Now()
-	return payloads, isDamaged, nil
+func newDamageError(path, format string, arguments ...any) error {
+	return fmt.Errorf("%s: %w: %s", filepath.Base(path), ErrDamaged, fmt.Sprintf(format, arguments...))
 }
 
-// parseFrames returns the intact frames in data and the offset after the last. Each frame was synced before the
-// next was written, so invalid bytes are a write that a crash has interrupted if no frame follows, and otherwise damage.
-func (s *segment) parseFrames(data []byte) (payloads [][]byte, end int, isDamaged bool) {
+// parseFrames returns the intact frames in data that begin with prefix, the offset after the last, and whether invalid bytes precede one.
+func parseFrames(data []byte, prefix uint64) (payloads [][]byte, end int, hasGap bool) {
+	encodedPrefix := binary.BigEndian.AppendUint64(nil, prefix)
 	end = headerBytes
-	for offset := end; ; {
-		index := bytes.Index(data[offset:], s.salt[:])
+	for offset := min(end, len(data)); ; {
+		index := bytes.Index(data[offset:], encodedPrefix)
 		if offset += index; index < 0 || len(data)-offset < frameHeaderBytes {
-			return payloads, end, isDamaged
+			return payloads, end, hasGap
 		}
-		frame := data[offset+saltBytes:]
+		frame := data[offset+len(encodedPrefix):]
 		size := binary.BigEndian.Uint32(frame)
 		if uint64(size) > uint64(len(frame)-8) || computeFrameChecksum(frame[:4], frame[8:][:size]) != binary.BigEndian.Uint32(frame[4:]) {
 			offset++
 			continue
 		}
-		payloads, isDamaged = append(payloads, frame[8:][:size]), isDamaged || offset != end
+		payloads, hasGap = append(payloads, frame[8:][:size]), hasGap || offset != end
 		end = offset + frameHeaderBytes + int(size)
 		offset = end
 	}
+}
+
+// parseCommittedFrames returns the intact frames before offset end, and ErrDamaged unless they fill that range.
+func parseCommittedFrames(path string, data []byte, generation, end uint64) ([][]byte, error) {
+	payloads, parsedEnd, hasGap := parseFrames(data[:min(end, uint64(len(data)))], generation)
+	if hasGap || uint64(parsedEnd) != end {
+		return payloads, newDamageError(path, "some of its %d committed bytes are missing or changed", end)
+	}
+	return payloads, nil
 }
 
 func computeFrameChecksum(size, payload []byte) uint32 {
 	return crc32.Update(crc32.Checksum(size, checksumTable), checksumTable, payload)
 }
 
-// readFrames returns the frames of an open segment. It fails if one has changed since it was synced.
+// readFrames returns the intact frames of an open segment, and ErrDamaged if one has changed since it was synced.
 func (s *segment) readFrames() ([][]byte, error) {
 	data := make([]byte, s.end)
-	if _, err := s.file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
+	size, err := s.file.ReadAt(data, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	payloads, end, isDamaged := s.parseFrames(data)
-	if isDamaged || end != len(data) {
-		return payloads, fmt.Errorf("%s: %w", filepath.Base(s.path), ErrDamaged)
-	}
-	return payloads, nil
+	return parseCommittedFrames(s.path, data[:size], s.generation, uint64(s.end))
 }
 
 // reset makes the segment empty, durably, and creates its file if necessary. After an error the earlier frames may still be replayed.
@@ -114,39 +104,52 @@ func (s *segment) reset(generation uint64) (err error) {
 			return err
 		}
 	}
-	emptied := segment{path: s.path, file: s.file, generation: generation}
-	_, _ = rand.Read(emptied.salt[:]) // It never returns an error.
-	header := append(binary.BigEndian.AppendUint64([]byte(magic), generation), emptied.salt[:]...)
-	if err = emptied.writeSynced(binary.BigEndian.AppendUint32(header, crc32.Checksum(header, checksumTable))); err == nil && s.end == 0 {
-		err = SyncDirectory(filepath.Dir(s.path))
-	}
-	if s.isApplied = true; err == nil {
-		*s = emptied
+	s.generation, s.end = generation, int64(headerBytes)
+	return s.commitHeader(s.end)
+}
+
+// commitHeader advances s.end only on success, so the next frame replaces one that has failed.
+func (s *segment) commitHeader(end int64) error {
+	header := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(magic), s.generation), uint64(end))
+	err := s.writeSynced(binary.BigEndian.AppendUint32(header, crc32.Checksum(header, checksumTable)), 0)
+	if s.isHeaderInDoubt = err != nil; err == nil {
+		s.end = end
 	}
 	return err
 }
 
-func (s *segment) appendFrame(payload []byte) error {
-	// A write beyond the end of a truncated file would succeed.
-	if info, err := s.file.Stat(); err == nil && info.Size() < s.end {
-		return fmt.Errorf("%s: %w: it was truncated while it was open", filepath.Base(s.path), ErrDamaged)
+// repairHeader repeats a write of the header that has failed.
+func (s *segment) repairHeader() error {
+	if !s.isHeaderInDoubt {
+		return nil
 	}
-	frame := append(make([]byte, 0, frameHeaderBytes+len(payload)), s.salt[:]...)
-	frame = binary.BigEndian.AppendUint32(frame, uint32(len(payload)))
-	frame = binary.BigEndian.AppendUint32(frame, computeFrameChecksum(frame[saltBytes:], payload))
-	return s.writeSynced(append(frame, payload...))
+	return s.commitHeader(s.end)
 }
 
-// writeSynced advances end only on success, so the next write replaces a partial one.
-func (s *segment) writeSynced(data []byte) error {
-	if _, err := s.file.WriteAt(data, s.end); err != nil {
+func (s *segment) appendFrame(payload []byte) error {
+	if err := s.repairHeader(); err != nil {
 		return err
 	}
-	if err := syncData(s.file); err != nil {
+	if !s.hasFrames() {
+		s.firstFrameAt = time.Now()
+	} else if info, err := s.file.Stat(); err == nil && info.Size() < s.end {
+		// A write beyond the end of a truncated file would succeed.
+		return newDamageError(s.path, "it was truncated from %d to %d bytes while it was open", s.end, info.Size())
+	}
+	frame := binary.BigEndian.AppendUint64(make([]byte, 0, frameHeaderBytes+len(payload)), s.generation)
+	frame = binary.BigEndian.AppendUint32(frame, uint32(len(payload)))
+	frame = append(binary.BigEndian.AppendUint32(frame, computeFrameChecksum(frame[8:], payload)), payload...)
+	if err := s.writeSynced(frame, s.end); err != nil {
 		return err
 	}
-	s.end += int64(len(data))
-	return nil
+	return s.commitHeader(s.end + int64(len(frame)))
+}
+
+func (s *segment) writeSynced(data []byte, offset int64) error {
+	if _, err := s.file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return syncData(s.file)
 }
 
 // SyncDirectory makes the names in the directory at path durable.
