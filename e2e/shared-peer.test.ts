@@ -138,7 +138,7 @@ for (const [name, launchBrowser, skip] of browsers) {
       for (const tab of [revoked, valid]) await tab.page.close();
     });
 
-    await context.test('a private feed reaches no other tab', async () => {
+    await context.test("neither a private feed nor a public one's credential reaches another tab", async () => {
       const preparePage = (page: Page): Promise<unknown> =>
         page.evaluateOnNewDocument(`{
           const { postMessage } = BroadcastChannel.prototype;
@@ -148,10 +148,11 @@ for (const [name, launchBrowser, skip] of browsers) {
             postMessage.call(this, message);
           };
         }`);
-      const tab = await openTab({ preparePage, sources: [provider.buildSource('price-0'), { ...provider.buildSource('secret-account', 'secret-token'), scope: 'private' }] });
-      await waitForNewVersions([tab], ['price-0', 'secret-account']);
+      const tab = await openTab({ preparePage, sources: [provider.buildSource('keyed', 'secret-key'), { ...provider.buildSource('secret-account', 'secret-token'), scope: 'private' }] });
+      await waitForNewVersions([tab], ['keyed', 'secret-account']);
+      assert.deepEqual(new Set(provider.requests.filter(({ key }) => key === 'keyed').map(({ apiKey }) => apiKey)), new Set(['secret-key']));
       const broadcasts = (await tab.page.evaluate('broadcasts.join()')) as string;
-      assert.match(broadcasts, /price-0/);
+      assert.match(broadcasts, /keyed/);
       assert.doesNotMatch(broadcasts, /secret-/);
       await tab.page.close();
     });

@@ -3,7 +3,7 @@
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
 import type { CoreStats, FollowerMessage, GroupMessage, LeaderBatch, WorkerMessage } from '../src/engine/messages.ts';
 import type { Mesh } from '../src/index.ts';
-import { advance, declarePrices, FakeWorker, getWorker, openMesh, runTasks, watchFeed } from './page.ts';
+import { advance, declarePrices, events, FakeWorker, getWorker, openMesh, runTasks, watchFeed } from './page.ts';
 
 class FakeChannel {
   static instances = new Set<FakeChannel>();
@@ -89,6 +89,27 @@ test('a follower has no Worker while heartbeats arrive, and ends its lease by it
   expect(states.slice(2)).toEqual(['stale expired v1 101']);
   expect(FakeWorker.instances).toEqual([]);
   expect(mesh.getStats()).toMatchObject({ engine: 'running', isLeader: false, linkCount: 3, sentBytes: 0, displayCount: 1, sharedDisplayCount: 1 });
+});
+
+test.for([401, 200, 'a network error'])("a follower's credentials reach its provider and no other tab, also if %s repeats them", async (outcome) => {
+  const key = 'SECRET-0123456789';
+  const fetch = vi.fn<(url: string, init: RequestInit) => Promise<Response>>((url) => (typeof outcome === 'string' ? Promise.reject(new Error(`cannot load ${url}`)) : Promise.resolve(new Response(outcome === 200 ? '1' : `bad key ${key}`, { status: outcome }))));
+  vi.stubGlobal('fetch', fetch);
+  const mesh = openMesh();
+  const feed = declarePrices({ url: 'https://api.test/{key}', secrets: { key }, headers: { 'x-user': 'SECRET-user' } });
+  await watchFeed(mesh, feed);
+  sendBatch('a', [STATS]);
+  void mesh.get(feed, 1).catch(() => undefined);
+  const { secrets, headers } = JSON.parse((listSubscriptions()[0]?.message as { document: string }).document) as Record<string, Record<string, string>>;
+  const httpRequest = { method: 'GET', url: `https://api.test/${encodeURIComponent(secrets?.key ?? '')}`, headers: Object.entries(headers ?? {}), body: undefined };
+  sendBatch('a', [{ type: 'fetch', request: 1, handle: 1, httpRequest, isStream: false }]);
+  await runTasks();
+  sendBatch('a', [{ type: 'finish_fetch', request: 1, message: `provider returned the error "${key} is not ${key.slice(0, 9)}..."` }]);
+  expect([fetch.mock.lastCall?.[0], new Headers(fetch.mock.lastCall?.[1].headers).get('x-user')]).toEqual([`https://api.test/${key}`, 'SECRET-user']);
+  const posted = JSON.stringify(FakeChannel.posted, (_, value: unknown) => (value instanceof Uint8Array ? new TextDecoder().decode(value) : typeof value === 'bigint' ? 0 : value));
+  expect(posted).toMatch(/"type":"get".*"type":"(response|request_failed)"/);
+  expect(posted).not.toContain('SECRET');
+  expect(events.find(({ type }) => type === 'request')).toMatchObject({ error: { message: 'provider returned the error "[redacted] is not ..."' } });
 });
 
 test('a follower takes the lock after 1.5 s of silence, passes its floor to its Worker, and stays live meanwhile', async () => {

@@ -3,7 +3,7 @@ import { escapeComponent, expandTemplate } from '../sources/template.ts';
 
 const MIN_CREDENTIAL_LENGTH = 4;
 /** Separates a key in a URL's path or query from the words around it. */
-const MIN_URL_TOKEN_LENGTH = 16;
+export const MIN_URL_TOKEN_LENGTH = 16;
 
 interface Credentials {
   url: string;

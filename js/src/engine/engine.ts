@@ -61,6 +61,8 @@ export interface EngineSubscriber extends RequestOwner {
   handleOutdatedRequest(): void;
 }
 
+type FeedMessage<Type> = Omit<Extract<PageMessage, { type: Type }>, 'document' | 'parameters'>;
+
 interface PendingGet {
   feed: FeedDefinition;
   version: bigint;
@@ -177,7 +179,7 @@ export class Engine {
   /** Gives later requests the headers and secrets that the subscriber's feed has now. The core must have taken the subscription. */
   updateCredentials(changed: EngineSubscriber): void {
     for (const [handle, subscriber] of this.subscribers) {
-      if (subscriber === changed) this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), restored: undefined, workerBaseUrl: this.getWorkerBaseUrl(subscriber) });
+      if (subscriber === changed) this.postFeed(subscriber, { type: 'subscribe', handle, restored: undefined, workerBaseUrl: this.getWorkerBaseUrl(subscriber) });
     }
   }
 
@@ -257,6 +259,10 @@ export class Engine {
     if (this.session?.isRunning) this.session.worker.postMessage(message, []);
   }
 
+  private postFeed(owner: { feed: FeedDefinition }, message: FeedMessage<'subscribe'> | FeedMessage<'get'>): void {
+    if (this.session?.isRunning) this.post({ ...message, ...this.session.requests.describeFeed(owner) });
+  }
+
   /** A follower sends its own requests, so that they pass its caps, its `Retry-After` delays and its service worker. */
   private getWorkerBaseUrl({ feed }: EngineSubscriber): string | undefined {
     return this.session?.connections && canWorkerFetch(feed) && !this.client.retryDelays.get(feed) ? document.baseURI : undefined;
@@ -264,13 +270,13 @@ export class Engine {
 
   private sendSubscription(handle: number, subscriber: EngineSubscriber): void {
     const workerBaseUrl = this.getWorkerBaseUrl(subscriber);
-    this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), ...subscriber.startSubscription(), workerBaseUrl });
+    this.postFeed(subscriber, { type: 'subscribe', handle, ...subscriber.startSubscription(), workerBaseUrl });
     this.post({ type: 'set_storage_key', handle, storageKey: subscriber.getStorageKey() });
   }
 
   private sendGet(handle: number, pending: PendingGet): void {
     pending.unconfirmed = undefined;
-    this.post({ type: 'get', handle, ...describeFeed(pending.feed), version: pending.version, hash: pending.hash });
+    this.postFeed(pending, { type: 'get', handle, version: pending.version, hash: pending.hash });
   }
 
   private addGetEntry(handle: number, entry: Entry): void {
@@ -287,7 +293,7 @@ export class Engine {
     const session: Session = {
       worker,
       connections: isLeader ? new ConnectionPool(new IceServers(this.options, reportError), post, reportError) : undefined,
-      requests: new RequestRunner(this.client, this.caps, post),
+      requests: new RequestRunner(this.client, this.caps, post, isLeader),
       isRunning: false,
       startedAt: performance.now(),
       silenceMs: 0,
@@ -458,8 +464,4 @@ export class Engine {
         return this.handleFailure(message.message);
     }
   }
-}
-
-function describeFeed({ document, parameters }: FeedDefinition): { document: string; parameters: string } {
-  return { document, parameters: JSON.stringify(parameters) };
 }

@@ -4,7 +4,7 @@ import { toError } from '../errors.ts';
 import { readBody } from '../provider-client.ts';
 import type { RequestReport } from './messages.ts';
 
-export function describeFailure(request: number, error: unknown): RequestReport {
+export function describeFailure(request: number, error: unknown): Extract<RequestReport, { type: 'request_failed' }> {
   return { type: 'request_failed', request, message: toError(error).message || 'request failed', ...(error instanceof ProviderError && error.isDivisible && { isOversized: true }) };
 }
 

@@ -1,9 +1,11 @@
 import { ProviderError } from '../direct/provider-error.ts';
+import { redactCredentials } from '../direct/redact.ts';
 import { readRetryHint, type RetryHint } from '../direct/retry-after.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import { readStream } from '../stream-socket.ts';
+import { CredentialMask } from './credential-mask.ts';
 import type { ItemCheck, RequestCommand, RequestReport } from './messages.ts';
 import { describeFailure, reportResponse } from './request-reports.ts';
 
@@ -37,11 +39,21 @@ export class RequestRunner {
   private readonly client: ProviderClient;
   private readonly caps: RequestCaps;
   private readonly post: (report: RequestReport) => void;
+  /** Set if the Worker is another tab's, which must get no credential. */
+  private readonly masks: WeakMap<object, CredentialMask> | undefined;
 
-  constructor(client: ProviderClient, caps: RequestCaps, post: (report: RequestReport) => void) {
+  constructor(client: ProviderClient, caps: RequestCaps, post: (report: RequestReport) => void, isOwnWorker: boolean) {
     this.caps = caps;
     this.client = client;
     this.post = post;
+    this.masks = isOwnWorker ? undefined : new WeakMap();
+  }
+
+  /** Returns the source document and the parameters that the Worker gets for the feed of `owner`. */
+  describeFeed(owner: { feed: FeedDefinition }): { document: string; parameters: string } {
+    const mask = this.masks && (this.masks.get(owner) ?? new CredentialMask());
+    if (mask) this.masks?.set(owner, mask);
+    return { document: mask?.maskDocument(owner.feed) ?? owner.feed.document, parameters: JSON.stringify(owner.feed.parameters) };
   }
 
   start(command: Extract<RequestCommand, { type: 'fetch' }>, owner: RequestOwner | undefined): void {
@@ -56,7 +68,8 @@ export class RequestRunner {
   }
 
   sendStreamMessage(request: number, text: string): void {
-    this.requests.get(request)?.send?.(text);
+    const open = this.requests.get(request);
+    open?.send?.(this.masks?.get(open.owner)?.restoreText(text) ?? text);
   }
 
   checkContent(request: number, content: Uint8Array): void {
@@ -74,8 +87,10 @@ export class RequestRunner {
   }
 
   /** `durationMs` and `retryHint` are set if the Worker has sent the request. */
-  finish({ request, message, durationMs, retryHint }: Extract<RequestCommand, { type: 'finish_fetch' }>): void {
+  finish({ request, message: quotedMessage, durationMs, retryHint }: Extract<RequestCommand, { type: 'finish_fetch' }>): void {
     const open = this.requests.get(request);
+    // The core quotes the start of a provider's error, which may end within a credential that it does not know.
+    const message = this.masks ? this.redactText(request, quotedMessage).replace(/[^\s"]+\.\.\."/, '..."') : quotedMessage;
     this.requests.delete(request);
     open?.abortController?.abort();
     if (open && retryHint) this.client.onResponse?.(open.owner.feed, retryHint.status);
@@ -89,7 +104,8 @@ export class RequestRunner {
     this.requests.clear();
   }
 
-  private async run({ request, httpRequest, isStream }: Extract<RequestCommand, { type: 'fetch' }>, owner: RequestOwner): Promise<void> {
+  private async run({ request, httpRequest: maskedRequest, isStream }: Extract<RequestCommand, { type: 'fetch' }>, owner: RequestOwner): Promise<void> {
+    const httpRequest = this.masks?.get(owner)?.restoreRequest(maskedRequest) ?? maskedRequest;
     const abortController = new AbortController();
     const open: OpenRequest = { owner, abortController };
     this.requests.set(request, open);
@@ -113,7 +129,16 @@ export class RequestRunner {
     }
     const response = await this.client.send(owner.feed, httpRequest, abortController.signal, isStream, () => this.post({ type: 'extra_request', request }));
     open.retryHint = readRetryHint(response);
-    await reportResponse(request, response, isStream, this.post);
+    await reportResponse(request, response, isStream, (report) => {
+      // Providers repeat a key that they refuse.
+      const isRedacted = this.masks && !response.ok && report.type === 'response';
+      this.post(isRedacted ? { ...report, body: new TextEncoder().encode(this.redactText(request, new TextDecoder().decode(report.body))) } : report);
+    });
+  }
+
+  private redactText(request: number, text: string): string {
+    const options = this.requests.get(request)?.owner.feed.options;
+    return options ? redactCredentials(options, text) : '';
   }
 
   /** The page has just unsubscribed. That cancels the request unless it is a batch, which would wait for its timeout. */
@@ -122,7 +147,8 @@ export class RequestRunner {
   }
 
   private fail(request: number, error: unknown): void {
-    if (this.requests.has(request)) this.post(describeFailure(request, error));
+    const failure = describeFailure(request, error);
+    if (this.requests.has(request)) this.post(this.masks ? { ...failure, message: this.redactText(request, failure.message) } : failure);
   }
 }
 
