@@ -25,6 +25,7 @@ func (t *Table) SettleExcess(a *Answer) {
 		}
 		i.outcome = nil
 	}
+	t.updateSiblings()
 }
 
 // outcome is what a response had for one feed.

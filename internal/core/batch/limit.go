@@ -75,9 +75,9 @@ func (i *Item) reserveLastRequest(a *Answer) {
 	if a.Share < SplitShare || !hasBackedOff {
 		return
 	}
-	if q := i.Ledger.GetQuota(a.At, &i.Contract, 1); q.RemainingCount == 1 {
+	if q := i.Ledger.GetQuota(a.At, &i.Contract, 1); q.RemainingCount == 1 && i.Ledger.GetLastRequestTime(a.At, &i.Contract, 1) > a.At {
 		i.Plan.SetDueTime(max(dueAt, q.RenewedAt-ledger.MaxPauseGap))
-	} else if q.RemainingCount == spareCount && i.Contract.Timing == record.TimingNone {
+	} else if q.RemainingCount <= spareCount && i.Contract.Timing == record.TimingNone {
 		// The early polls have used the requests that would find a shorter pause.
 		i.Plan.SetDueTime(max(dueAt, overdueAt+shortPause))
 	}

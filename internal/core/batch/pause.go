@@ -22,5 +22,19 @@ func (i *Item) getPauseEnd(share float64) wire.Time {
 	return max(i.Ledger.GetLastRequestTime(i.answeredAt, &i.Contract, share), i.Ledger.GetRetryTime(&i.Contract))
 }
 
+// updateSiblings tells each feed's ledger whether most feeds of t are publishing.
+func (t *Table) updateSiblings() {
+	publishingCount := 0
+	for _, i := range t.items {
+		if i.known != nil && i.IsPublishing() {
+			publishingCount++
+		}
+	}
+	areLive := publishingCount > 1 && 2*publishingCount >= t.CountWatched()
+	for _, i := range t.items {
+		i.Ledger.SetLiveSiblings(areLive)
+	}
+}
+
 // IsPublishing reports whether the feed is watched, and its last answer was neither an error nor a paused version.
 func (i *Item) IsPublishing() bool { return i.IsWatched() && !i.hasFailed && !i.isPaused() }

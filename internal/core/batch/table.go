@@ -142,6 +142,7 @@ func (t *Table) Merge(other *Table, now wire.Time) {
 			t.items = slices.Insert(t.items, index, received)
 		}
 	}
+	t.updateSiblings()
 }
 
 func (i *Item) merge(other *Item, now wire.Time) {

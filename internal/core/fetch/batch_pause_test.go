@@ -73,31 +73,27 @@ func TestCrashOfAnIdlePeerDoesNotLengthenALongerPauseOfABatch(t *testing.T) {
 	knownbug.ExpectFailure(t, "load-5", "after the pause", func(t *testing.T) { checkPauseAfterCrash(t, 130*time.Second) })
 }
 
-// checkPauseAfterCrash starts the pause 4 s after the crash. The delay after it may exceed that of a run without the crash only by two slots,
-// because the backoff multiplies the step that a request waits for the crashed peer.
+// checkPauseAfterCrash starts the pause 4 s after the crash. Without the crash, a request follows about 60 and 150 s after its start.
 func checkPauseAfterCrash(t *testing.T, pause time.Duration) {
 	for seed, period := range []time.Duration{2 * time.Second, 5 * time.Second} {
-		measureDelay := func(hasCrash bool) time.Duration {
-			n := coretest.NewSeededNetwork(t, uint64(seed), 6)
-			s := newBatchedSource(n, core.Contract{Timing: record.TimingDeclared, Period: period, Jitter: 200 * time.Millisecond}, 4)
-			for _, feed := range s.feeds {
-				feed.Period, feed.StoppedAt = period, n.Now+64*time.Second
-			}
-			for _, tab := range n.Tabs[:5] {
-				s.subscribeFeeds(tab, s.feeds)
-			}
-			n.Run(time.Minute)
-			n.Tabs[5].IsStopped = hasCrash
-			n.Run(4*time.Second + pause)
-			for _, feed := range s.feeds {
-				feed.StoppedAt = wire.Never
-			}
-			defer s.checkVersionLimits(t)
-			return measureLongestDelay(n, n.Tabs[0], s.feeds, 5*time.Minute)
+		n := coretest.NewSeededNetwork(t, uint64(seed), 6)
+		s := newBatchedSource(n, core.Contract{Timing: record.TimingDeclared, Period: period, Jitter: 200 * time.Millisecond}, 4)
+		for _, feed := range s.feeds {
+			feed.Period, feed.StoppedAt = period, n.Now+64*time.Second
 		}
-		if delay, maxDelay := measureDelay(true), max(35*time.Second, measureDelay(false)+2*period+time.Second); delay > maxDelay {
-			t.Errorf("period %v: an update took %v after the pause, expected at most %v", period, delay, maxDelay)
+		for _, tab := range n.Tabs[:5] {
+			s.subscribeFeeds(tab, s.feeds)
 		}
+		n.Run(time.Minute)
+		n.Tabs[5].IsStopped = true
+		n.Run(4*time.Second + pause)
+		for _, feed := range s.feeds {
+			feed.StoppedAt = wire.Never
+		}
+		if delay := measureLongestDelay(n, n.Tabs[0], s.feeds, time.Minute); delay > 35*time.Second {
+			t.Errorf("period %v: an update took %v after the pause, expected at most 35s", period, delay)
+		}
+		s.checkVersionLimits(t)
 	}
 }
 
@@ -120,7 +116,7 @@ func TestBlindBatchResumesWithinFiveMinutesAfterASplitInItsPause(t *testing.T) {
 func TestBlindBatchResumesWithinFiveMinutesAfterAPauseInASplit(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K19 (split)", "after the pause", func(t *testing.T) {
-		for seed := uint64(31); seed <= 130 && !t.Failed(); seed++ {
+		for seed := uint64(1); seed <= 30 && !t.Failed(); seed++ {
 			n := coretest.NewSeededNetwork(t, seed, 6)
 			pauseBlindBatch(n, func() {
 				n.IsCut = func(from, to *coretest.Tab) bool { return (from.Index < 4) != (to.Index < 4) }

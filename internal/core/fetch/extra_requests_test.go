@@ -10,7 +10,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestRedirectedFeedKeepsTheAverageCost(t *testing.T) {
@@ -156,55 +155,42 @@ func checkCostOfRedirectedIrregularBatch(t *testing.T, hopCount int, minCost flo
 	}
 }
 
-func checkRedirectedBatchCost(t *testing.T, contract core.Contract, quietCount, hopCount, windowCount int) {
-	t.Helper()
-	s := newSiblingFeeds(t, contract, 1+quietCount, true)
-	n, active := s.network, s.feeds[0]
-	for _, feed := range s.feeds[1:] {
-		feed.StoppedAt = n.Now
-	}
-	if contract.Timing == record.TimingNone {
-		s.randomizeIntervals(active)
-	}
-	for _, tab := range n.Tabs {
-		tab.AlterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
-			for _, q := range tab.Peer.Fetch.Fetcher.Requests {
-				for range hopCount {
-					tab.Peer.CountExtraRequest(q.ID)
-				}
-			}
-			return result, 0
-		}
-	}
-	n.Run(time.Minute)
-	for index := range windowCount {
-		firstVersion := active.GetVersion()
-		n.RequestTimes = nil
-		n.Run(10 * time.Minute)
-		paidCount, updateCount := (1+hopCount)*len(n.RequestTimes), int(active.GetVersion()-firstVersion)
-		if maxCount := updateCount*3/2 + ledger.MaxRequestsPerVersion*max(quietCount, 1-index); paidCount > maxCount || paidCount < updateCount/2 {
-			t.Errorf("%d quiet feeds, %d hops: %d requests in window %d, expected %d to %d", quietCount, hopCount, paidCount, index, updateCount/2, maxCount)
-		}
-	}
-}
-
 // quota-1.
 func TestRedirectedBatchWithQuietFeedsKeepsTheAverageCost(t *testing.T) {
 	t.Parallel()
-	checkRedirectedBatchCost(t, countedContracts["declared"], 1, 1, 3)
 	for _, name := range []string{"declared", "blind"} {
-		for _, test := range []struct{ quietCount, hopCount int }{{0, 3}, {2, 2}, {5, 3}} {
-			checkRedirectedBatchCost(t, countedContracts[name], test.quietCount, test.hopCount, 3)
+		contract := countedContracts[name]
+		for _, test := range []struct{ quietCount, hopCount int }{{0, 3}, {1, 1}, {2, 2}, {5, 3}} {
+			s := newSiblingFeeds(t, contract, 1+test.quietCount, true)
+			n, active := s.network, s.feeds[0]
+			for _, feed := range s.feeds[1:] {
+				feed.StoppedAt = n.Now
+			}
+			if contract.Timing == record.TimingNone {
+				s.randomizeIntervals(active)
+			}
+			for _, tab := range n.Tabs {
+				tab.AlterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
+					for _, q := range tab.Peer.Fetch.Fetcher.Requests {
+						for range test.hopCount {
+							tab.Peer.CountExtraRequest(q.ID)
+						}
+					}
+					return result, 0
+				}
+			}
+			n.Run(time.Minute)
+			for index := range 3 {
+				firstVersion := active.GetVersion()
+				n.RequestTimes = nil
+				n.Run(10 * time.Minute)
+				paidCount, updateCount := (1+test.hopCount)*len(n.RequestTimes), int(active.GetVersion()-firstVersion)
+				if maxCount := updateCount*3/2 + ledger.MaxRequestsPerVersion*max(test.quietCount, 1-index); paidCount > maxCount || paidCount < updateCount/2 {
+					t.Errorf("%s, %+v: %d requests in window %d, expected %d to %d", name, test, paidCount, index, updateCount/2, maxCount)
+				}
+			}
 		}
 	}
-}
-
-// A group in deficit may make a request every 10 s, whose one or two updates do not pay for a second hop.
-func TestBlindBatchWithOneRedirectKeepsTheAverageCost(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "quota-1 (one hop)", `1[0-2]\d requests in window`, func(t *testing.T) {
-		checkRedirectedBatchCost(t, countedContracts["blind"], 1, 1, 18)
-	})
 }
 
 func TestExtraRequestForASkippedVersionDoesNotSlowItsFeed(t *testing.T) {

@@ -43,33 +43,19 @@ func TestBatchedFeedsAreLiveOnTheLargestSideOfASplit(t *testing.T) {
 	})
 }
 
-func checkBlindBatchDelay(t *testing.T, seed uint64, maxDelay time.Duration) {
-	n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingNone, IsBatched: true, IsLagging: true})
-	n.RunFaults()
-	for index, f := range n.Feeds {
-		if f.MaxDelay > maxDelay {
-			t.Errorf("a watcher of feed %d lacked a version for %v, expected at most %v", index, f.MaxDelay, maxDelay)
-		}
-	}
-}
-
+// A blind batched feed behind lagging replicas has had no request for over 4 minutes after a split.
 func TestBlindBatchedFeedsContinueAfterSplits(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			checkBlindBatchDelay(t, seed, maxResumeDelay)
+			n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingNone, IsBatched: true, IsLagging: true})
+			n.RunFaults()
+			for index, f := range n.Feeds {
+				if f.MaxDelay > 4*time.Minute {
+					t.Errorf("a watcher of feed %d lacked a version for %v, expected at most 4m", index, f.MaxDelay)
+				}
+			}
 		})
 	}
-}
-
-// A blind batched feed behind lagging replicas has had no request for over 4 minutes after a split, on about 1 seed in 25.
-// After six requests, its version keeps one for another side, and its last one waits for ledger.MaxPauseGap. It stops at the first seed that fails.
-func TestBlindBatchedFeedsContinueWithinFourMinutesAfterSplits(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "K21 (reserve)", "expected at most 4m", func(t *testing.T) {
-		for seed := uint64(0); seed < 200 && !t.Failed(); seed++ {
-			checkBlindBatchDelay(t, seed, 4*time.Minute)
-		}
-	})
 }

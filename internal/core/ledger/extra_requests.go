@@ -59,12 +59,14 @@ func (l *Ledger) AddGroupExtraRequests(contracts []*record.Contract, id uint32, 
 		l.AddExtraRequests(id, count)
 		return
 	}
-	if e := l.findRequest(id); count > 1 && e != nil && l.getBalance(e.at) < 0 {
+	e := l.findRequest(id)
+	if isInDeficit := e != nil && l.getBalance(e.at) < 0; isInDeficit && count > 1 {
 		l.PaceExtraRequests(combined, id, count)
-	} else {
-		l.AddExtraRequests(id, count)
+	} else if l.AddExtraRequests(id, count) && isInDeficit {
+		// A request that is covered by its expected update must then at least be certain to find one.
+		l.extraRequestsPaidAt = e.at + min(combined.MaxInterval, maxExtraRequestDelay)
 	}
-	if e := l.findRequest(id); e != nil && l.window.hasStart(e.at) && !isPaidBy(max(len(contracts), updateCount)) {
+	if e != nil && l.window.hasStart(e.at) && !isPaidBy(max(len(contracts), updateCount)) {
 		// The buckets before the group's start have the surplus of requests without extra ones. This cancels it for a group of few feeds.
 		l.AddExtraRequests(id, count)
 	}

@@ -51,6 +51,8 @@ type Ledger struct {
 	previousTag uint8
 	// isResumed means that Resume applies to the next request, and hasResumedRequest that it has to one of the current version.
 	isResumed, hasResumedRequest bool
+	// hasLiveSiblings is set by SetLiveSiblings. It does not travel.
+	hasLiveSiblings bool
 
 	// window has the cost of all requests, listed or not. removedAt is the time of the latest that is no longer listed.
 	window    window

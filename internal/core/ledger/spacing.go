@@ -51,11 +51,17 @@ func (l *Ledger) hasOverdueAnswer(contract *record.Contract) bool {
 	return l.HasStopped(contract) || (l.version != 0 && longest != 0 && answeredAt-l.foundAt > longest)
 }
 
+// SetLiveSiblings takes in whether most other feeds of this one's batch are publishing.
+// An answer that is only just overdue is then more likely from a lagging replica than the start of a pause.
+func (l *Ledger) SetLiveSiblings(areLive bool) { l.hasLiveSiblings = areLive }
+
 // GetLastRequestTime returns the time from which a request that uses up the limit of an overdue version leaves at most MaxPauseGap until the next.
 func (l *Ledger) GetLastRequestTime(now wire.Time, contract *record.Contract, share float64) wire.Time {
 	t := l.countScarcest(now, contract, share)
 	// A caller can mistake a healthy version for an overdue one. Only blind polls use up the limit before an answer can show which it is.
 	isOverdue := (contract.Timing == record.TimingNone && contract.GetLongestInterval() != 0) || l.hasOverdueAnswer(contract)
+	// The limit itself always counts the unseen requests. A version that is probably replaced need not wait minutes for them.
+	isOverdue = isOverdue && (!l.hasLiveSiblings || l.HasStopped(contract))
 	if t.unseenCount = l.countUnseen(now, share, isOverdue); t.count > 0 && t.countRemaining(1) <= 1 {
 		return t.firstAt + requestLifetime - MaxPauseGap
 	}

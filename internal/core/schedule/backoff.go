@@ -14,6 +14,8 @@ const (
 	maxSplitRetryDelay = 20 * time.Second
 	// backoffExponent spreads a version's requests over 10 minutes at about 4, 18, 57, 145 and 310 s after it was due.
 	backoffExponent = 4.5
+	// maxIgnoredLateness covers the steps of a whole shortlist. A request that is later has waited for the ledger.
+	maxIgnoredLateness = 3 * time.Second
 	// firstFailureDelay triples with each failure up to steadyFailureDelay, or maxRejectionDelay.
 	firstFailureDelay  = 400 * time.Millisecond
 	steadyFailureDelay = 5 * time.Second
@@ -73,7 +75,11 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q ledger.Quota
 		// Few requests are left, so their gaps are long. A new feed's probe is seconds ahead of its version, and must not lengthen them further.
 		startAt = p.phase.expectedAt
 	}
+	// Each gap is a multiple of the time that has elapsed, so it would multiply the steps that this request has waited for a crashed member.
 	elapsed, requestCount := max(o.ServedAt-startAt, 0), q.RemainingCount
+	if lateness := o.ServedAt - p.dueAt; lateness > minRetryDelay && lateness <= min(maxIgnoredLateness, elapsed/3) {
+		elapsed -= lateness
+	}
 	if isTimed && o.Share >= 1 && p.keepsRequestForResume(contract, elapsed, requestCount) {
 		requestCount--
 	}
