@@ -47,6 +47,7 @@ func (p *Protocol) updateCooldown(q *request, result *driver.FetchResult, o *Obs
 	// A long Retry-After may be this device's alone, and would stop the feed for all.
 	isProviderWide := o.outcome != driver.OutcomeRejected && o.retryAfter <= maxCooldown && p.isProviderFailing(q.Feed, o.getFailureStatus())
 	o.failure = election.Failure{Device: device, Kind: uint8(o.outcome), IsProven: c.HasSucceeded, IsProviderWide: isProviderWide}
+	o.retryPhase = p.computeRetryPhase(q.Feed)
 	delay := min(minCooldown<<min(own.failureCount, 8), maxCooldown)
 	if o.outcome == driver.OutcomeRejected {
 		delay = min(minRejectionCooldown<<min(own.failureCount, 8), maxRejectionCooldown)

@@ -136,7 +136,7 @@ func (p *Protocol) planAfterFailure(f *Feed, previous *Round, o *Observation) sc
 	failures.Add(o.failure)
 	failure := schedule.Failure{
 		At: o.ServedAt, RetryAfter: failures.LimitRetryAfter(o.retryAfter), IsRejected: o.outcome == driver.OutcomeRejected, IsProviderWide: o.failure.IsProviderWide,
-		RenewsResume: o.renewsResume(), Random: float64(o.ID%1024) / 1024, Phase: float64(f.ID>>54) / 1024, Share: p.getElectionShare(f),
+		RenewsResume: o.renewsResume(), Random: float64(o.ID%1024) / 1024, Phase: o.retryPhase, Share: p.getElectionShare(f),
 	}
 	if next.ObserveFailure(&f.Election.Ledger, failure); o.retryAfter == 0 && !o.failure.MayLackSigners {
 		next.DelayRetryOfOutage(o.ServedAt)

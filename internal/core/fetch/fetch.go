@@ -59,8 +59,8 @@ type Connection struct {
 	HasSucceeded bool
 	// wasServed means that the last request had an answer.
 	wasServed bool
-	// failedAt is when an update last showed a failure of one of the provider's feeds.
-	failedAt wire.Time
+	// failedAt is when an update last showed a failure of one of the provider's feeds, and servedAt is the time of the last success.
+	failedAt, servedAt wire.Time
 	// missingSuccessCount further updates without a failure show that the provider has recovered.
 	missingSuccessCount uint8
 }

@@ -11,16 +11,21 @@ import (
 func (p *Protocol) InspectRequests(f *Feed) driver.Inspection {
 	inspection := driver.Inspection{NextRequestAt: f.Notice.DueAt, VersionRequestCount: f.Notice.Requests.Count()}
 	var decision ledger.Decision
+	var known ledger.Ledger
 	if elected := p.findElectionFeed(f); elected != nil && elected.Membership != nil && elected.Election != nil {
 		decision = p.admit(elected)
 		inspection.IsFetcher, inspection.NextRequestAt = true, elected.Election.GetDueTime()
 		if elected == f {
-			inspection.VersionRequestCount = f.Election.Ledger.CountRequests(p.Now)
+			known = f.Election.Ledger
+			inspection.VersionRequestCount = known.CountRequests(p.Now)
 		}
 	} else if inspection.VersionRequestCount > 1 {
-		var known ledger.Ledger
 		known.FollowSet(f.getTreeRequests(), f.Notice.CheckedAt, p.Now)
 		decision = known.Admit(ledger.Query{Now: p.Now, Contract: &f.Descriptor.Contract, Share: p.network.GetShare()})
+	}
+	if known.HasStopped(&f.Descriptor.Contract) {
+		// The plan spreads the remaining requests of the version before the ledger has to refuse one.
+		decision.Postpone(inspection.NextRequestAt, ledger.ReasonReserved)
 	}
 	// The tree has no balance, so its requests cannot show that the next one is allowed.
 	if inspection.IsFetcher || decision.Reason != ledger.ReasonAllowed {

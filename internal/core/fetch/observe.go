@@ -47,7 +47,9 @@ type Observation struct {
 	input        planInput
 	// failure is set unless the request succeeded.
 	failure election.Failure
-	batch   batchObservation
+	// retryPhase is schedule.Failure.Phase, which only a watcher can compute.
+	retryPhase uint8
+	batch      batchObservation
 }
 
 func (o *Observation) hasFailed() bool { return o.outcome > driver.OutcomeUnchanged }
@@ -75,6 +77,7 @@ func (o *Observation) Encode(w *wire.Writer, stamp wire.Time) {
 	o.input.encode(w)
 	if o.hasFailed() {
 		o.failure.Encode(w)
+		w.PutByte(o.retryPhase)
 	}
 }
 
@@ -101,7 +104,7 @@ func DecodeObservation(r *wire.Reader, stamp wire.Time) Observation {
 	o.responseTime = min(max(r.GetDuration(), 0), driver.RequestTimeout)
 	o.input.decode(r)
 	if o.hasFailed() {
-		o.failure = election.DecodeFailure(r)
+		o.failure, o.retryPhase = election.DecodeFailure(r), r.GetByte()
 	}
 	if o.outcome > driver.OutcomeRejected {
 		r.Fail()

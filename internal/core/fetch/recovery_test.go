@@ -99,8 +99,7 @@ func TestProviderOutageCostsFewRequestsAndEndsForAllFeedsTogether(t *testing.T) 
 			t.Errorf("seed %d: an outage of %v cost %d requests, expected at most 8 for each of %d feeds", seed, outageLength, count, feedCount)
 		}
 		n.Respond = n.BuildResponse
-		// The feeds spread their retries, so the wait is in proportion to the outage over their number.
-		n.Run(4 * outageLength / feedCount)
+		n.Run(6 * time.Second)
 		for _, descriptor := range descriptors {
 			n.RequireLive(n.Tabs, descriptor)
 		}

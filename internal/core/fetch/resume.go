@@ -15,6 +15,9 @@ import (
 // These numbers of successes in a row show that a provider has recovered. One that throttles still serves many requests.
 const successCountAfterError, successCountAfterThrottle = 2, 8
 
+// minOutageTime without any success is an outage, whose end the first success shows.
+const minOutageTime = 30 * time.Second
+
 // publications is what a watcher has seen of a feed's intervals itself.
 type publications struct {
 	lastAt wire.Time
@@ -75,15 +78,23 @@ func (p *Protocol) resumeAfterPause(provider feed.ProviderKey, pause schedule.Pa
 // feeds that are backing off due, so they need no requests to detect it.
 func (p *Protocol) RecordProviderStatus(f *Feed) {
 	f.publications.checkedAt = f.Notice.CheckedAt
-	switch c := p.GetConnection(f); {
+	c := p.GetConnection(f)
+	switch {
 	case f.Notice.Failure == driver.StatusProviderFailed:
 		p.recordProviderFailure(c, successCountAfterError)
 	case f.Notice.Failure == driver.StatusProviderThrottled:
 		p.recordProviderFailure(c, successCountAfterThrottle)
 	case f.Notice.Failure == driver.StatusLive && c.missingSuccessCount > 0 && f.Notice.CheckedAt > c.failedAt-p.getStep():
-		if c.missingSuccessCount--; c.missingSuccessCount == 0 {
+		if c.missingSuccessCount--; c.missingSuccessCount == 1 && p.Now-c.servedAt > minOutageTime {
+			// A provider that fails at random would have served some feed meanwhile.
+			c.missingSuccessCount = 0
+		}
+		if c.missingSuccessCount == 0 {
 			p.ResumeFeeds(f.Provider, func(e *ElectionState) bool { return e.Plan.ResumeAfterFailure(p.Now) })
 		}
+	}
+	if f.Notice.Failure == driver.StatusLive {
+		c.servedAt = max(c.servedAt, f.Notice.CheckedAt)
 	}
 }
 
@@ -98,6 +109,21 @@ func (p *Protocol) recordProviderFailure(c *Connection, successCount uint8) {
 		}
 	}
 	c.failedAt, c.missingSuccessCount = p.Now, successCount
+}
+
+// computeRetryPhase spreads the retries of the provider's feeds that this peer watches evenly. The longest of the gaps between
+// independent phases would be about three times their mean. Tabs that watch other sets of feeds get independent offsets.
+func (p *Protocol) computeRetryPhase(f *Feed) uint8 {
+	var offset wire.FeedID
+	rank, feedCount := 0, 1
+	for _, entry := range p.feeds.Entries {
+		if other := FeedOf(entry.Feed); other != f && other.IsWatched && other.Provider == f.Provider && !other.Descriptor.IsBatched() {
+			if offset, feedCount = offset^other.ID, feedCount+1; other.ID < f.ID {
+				rank++
+			}
+		}
+	}
+	return uint8((offset^f.ID)>>56) + uint8(rank<<8/feedCount)
 }
 
 // renewsResume reports whether the failure of o is the provider's, and not only this feed's. A feed that

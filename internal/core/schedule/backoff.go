@@ -122,15 +122,15 @@ type Failure struct {
 	RenewsResume bool
 	// Random is a fraction in [0, 1), which keeps the provider's feeds from retrying together.
 	Random float64
-	// Phase is such a fraction that is constant for a feed.
-	Phase float64
+	// Phase is such a fraction in 256ths, which spreads them evenly. That of an outage's first failure applies to all its retries.
+	Phase uint8
 	Share float64
 }
 
 // ObserveFailure backs the feed off, so that the ledger's surplus lasts for an outage of any length.
 func (p *Plan) ObserveFailure(l *ledger.Ledger, failure Failure) {
 	if p.failureCount == 0 {
-		p.failedAt = failure.At
+		p.failedAt, p.retryPhase = failure.At, failure.Phase
 	}
 	limit := steadyFailureDelay
 	if failure.IsRejected {
@@ -166,11 +166,12 @@ func (p *Plan) DelayRetry(contract *record.Contract, l *ledger.Ledger, failure F
 	if !failure.IsProviderWide {
 		return
 	}
-	elapsed := time.Duration(float64(firstOutageDelay) * math.Pow(outageDelayRatio, failure.Phase)).Round(time.Millisecond)
+	phase := float64(p.retryPhase) / 256
+	elapsed := time.Duration(float64(firstOutageDelay) * math.Pow(outageDelayRatio, phase)).Round(time.Millisecond)
 	for elapsed < (failure.At-p.failedAt)*3/2 {
 		elapsed = time.Duration(float64(elapsed) * outageDelayRatio)
 	}
-	p.dueAt = max(p.dueAt, min(p.failedAt+elapsed, max(p.failedAt+ledger.MaxPauseGap, failure.At)+time.Duration(failure.Phase*float64(time.Minute))))
+	p.dueAt = max(p.dueAt, min(p.failedAt+elapsed, max(p.failedAt+ledger.MaxPauseGap, failure.At)+time.Duration(phase*float64(time.Minute))))
 }
 
 // DelayRetryOfOutage follows ObserveFailure for a request that has failed as a whole. Two devices have then had

@@ -97,6 +97,8 @@ type Plan struct {
 	// retryAt is the time before which the last failure allows no request, as by its Retry-After.
 	retryAt                         wire.Time
 	failureCount, confirmationCount uint8
+	// retryPhase is the Failure.Phase of the first of those failures.
+	retryPhase uint8
 	// cacheDelay is the longest time for which a cache is known to keep serving a replaced version of a declared feed.
 	cacheDelay time.Duration
 	// lateCount is the number of responses since overdueAt.
@@ -172,7 +174,7 @@ func (p *Plan) ObserveHeartbeat(at wire.Time) {
 
 func (p *Plan) endFailures() {
 	// A resume that ended a failure leaves the one for the end of a pause.
-	p.failureCount, p.retryAt, p.wasResumed = 0, 0, p.wasResumed && p.failureCount == 0
+	p.failureCount, p.retryPhase, p.retryAt, p.wasResumed = 0, 0, 0, p.wasResumed && p.failureCount == 0
 }
 
 // Schedule follows Observe, once l has the answer. It sets the time of the next request.
@@ -437,9 +439,9 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 }
 
-func (p *Plan) listFields() (times [6]*wire.Time, durations [9]*time.Duration, counts [9]*uint8) {
+func (p *Plan) listFields() (times [6]*wire.Time, durations [9]*time.Duration, counts [10]*uint8) {
 	c := &p.cadence
 	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.retryAt, &p.phase.expectedAt},
 		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.earliness, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap, &p.cacheDelay},
-		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.phase.timestampTestCount, &p.pace.sampleCount, &p.numbering.missingStepCount, &p.numbering.unseenAmount}
+		[...]*uint8{&p.failureCount, &p.retryPhase, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.phase.timestampTestCount, &p.pace.sampleCount, &p.numbering.missingStepCount, &p.numbering.unseenAmount}
 }
