@@ -13,6 +13,8 @@ type Match map[string]any
 type HTTPStream struct {
 	// Subscribe is sent once per feed, or once for all if HTTPBatch.Parameter is in an array.
 	Subscribe any `json:"subscribe,omitempty"`
+	// Unsubscribe is its opposite. Without it, the mesh replaces a connection to remove a feed.
+	Unsubscribe any `json:"unsubscribe,omitempty"`
 	// Match marks a data message.
 	Match Match `json:"match,omitempty"`
 	// OnOpen is sent first, for example to log in. Subscribe waits for a reply that matches Ready, if that is set.

@@ -50,6 +50,30 @@ func TestPeersShareOneStreamAndTakeItOver(t *testing.T) {
 	})
 }
 
+func TestStreamUnsubscribesFromFeedWithoutWatcher(t *testing.T) {
+	t.Parallel()
+	runConcurrently(t, map[string]string{"binance": "binance", "hyperliquid": "hyperliquid"}, func(t *testing.T, shape string) {
+		provider := meshtest.StartStreamProvider(t)
+		mesh := startMesh(t, Options{Trackers: []string{meshtest.StartTracker(t)}})
+		var subscriptions []*Subscription[[]byte]
+		for index := range 2 {
+			subscriptions = append(subscriptions, subscribeFeed(t, mesh, parseFeed(t, provider.BuildStreamSource(shape), FeedOptions[[]byte]{Parameters: meshtest.BuildStreamParameters(shape, index)})))
+			waitForStatus(t, subscriptions[index], StatusLive)
+		}
+		before := provider.GetStats()
+		subscriptions[1].Close()
+		// The first feed has a version every second, so it measures the time for which the second has had none.
+		removedCount, keptCount := before.Feeds[1].RequestCount, before.Feeds[0].RequestCount
+		meshtest.WaitUntil(t, "only the watched feed costs requests", func() bool {
+			feeds := provider.GetStats().Feeds
+			if feeds[1].RequestCount != removedCount {
+				removedCount, keptCount = feeds[1].RequestCount, feeds[0].RequestCount
+			}
+			return feeds[0].RequestCount >= keptCount+3
+		})
+	})
+}
+
 func TestStreamOfTheDocumentationEqualsItsGoValue(t *testing.T) {
 	documented, err := ParseSource([]byte(readCodeBlock(t, "sources.md", `"key": "book/v1"`)))
 	if err != nil {
@@ -60,8 +84,9 @@ func TestStreamOfTheDocumentationEqualsItsGoValue(t *testing.T) {
 		Batch:    &HTTPBatch{Parameter: "coin", Limit: 20, AllowedValues: []string{"BTC", "ETH"}},
 		Response: Response{Content: "data.levels", Version: Field{Path: "data.time", Format: "unixMs"}},
 		Stream: &HTTPStream{
-			Subscribe: map[string]any{"method": "subscribe", "subscription": map[string]string{"type": "l2Book", "coin": "{coin}"}},
-			Match:     Match{"channel": "l2Book", "data.coin": "{coin}"}, Ping: map[string]string{"method": "ping"}, Heartbeat: Match{"channel": "pong"},
+			Subscribe:   map[string]any{"method": "subscribe", "subscription": map[string]string{"type": "l2Book", "coin": "{coin}"}},
+			Unsubscribe: map[string]any{"method": "unsubscribe", "subscription": map[string]string{"type": "l2Book", "coin": "{coin}"}},
+			Match:       Match{"channel": "l2Book", "data.coin": "{coin}"}, Ping: map[string]string{"method": "ping"}, Heartbeat: Match{"channel": "pong"},
 		},
 	}
 	declared, err := NewHTTPSource(declaration)

@@ -61,6 +61,16 @@ func (d *wasmDriver) ExtendStream(id driver.RequestID, items []driver.FetchItem)
 	}
 }
 
+// ReduceStream implements driver.StreamHost.
+func (d *wasmDriver) ReduceStream(id driver.RequestID, feeds []wire.FeedID) bool {
+	s := d.findStream(id)
+	if s == nil || !s.Reduce(feeds) {
+		return false
+	}
+	s.sendOutgoing()
+	return true
+}
+
 // CloseStream implements driver.StreamHost.
 func (d *wasmDriver) CloseStream(id driver.RequestID) { d.removeStream(id, "") }
 

@@ -96,6 +96,8 @@ func (p *Peer) deliverRouted(m *network.Routed) {
 		p.fetch.HandleTable(m, r)
 	case wire.MsgHeartbeat:
 		p.fetch.HandleHeartbeat(m, r)
+	case wire.MsgPermit:
+		p.fetch.HandlePermit(m, r)
 	case wire.MsgItem:
 		p.fetch.HandleItem(m, r)
 	case wire.MsgInventory:

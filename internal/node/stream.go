@@ -13,6 +13,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
@@ -48,6 +49,12 @@ func (s *Stream) update(change func(connection *provider.Connection, now time.Du
 // Extend subscribes the stream to further items. It does not block.
 func (s *Stream) Extend(items []driver.FetchItem) {
 	s.update(func(connection *provider.Connection, _ time.Duration) { connection.Extend(items) })
+}
+
+// Reduce unsubscribes the stream from feeds, and reports whether its source can. It does not block.
+func (s *Stream) Reduce(feeds []wire.FeedID) (isReduced bool) {
+	s.update(func(connection *provider.Connection, _ time.Duration) { isReduced = connection.Reduce(feeds) })
+	return isReduced
 }
 
 // Run opens the connection and reads it until it fails or ctx ends. It calls handle with an empty message once the connection

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
@@ -72,6 +73,16 @@ func (h host) ExtendStream(id driver.RequestID, items []driver.FetchItem) {
 		open.items = slices.Concat(open.items, items)
 		open.Extend(items)
 	}
+}
+
+// ReduceStream implements driver.StreamHost.
+func (h host) ReduceStream(id driver.RequestID, feeds []wire.FeedID) bool {
+	open := h.streams[id]
+	if open == nil || !open.Reduce(feeds) {
+		return false
+	}
+	open.items = slices.DeleteFunc(slices.Clone(open.items), func(item driver.FetchItem) bool { return slices.Contains(feeds, item.Feed) })
+	return true
 }
 
 // CloseStream implements driver.StreamHost.

@@ -151,6 +151,24 @@ func (c *Connection) Extend(items []driver.FetchItem) {
 	c.subscribe()
 }
 
+// Reduce removes the items with ids, and reports whether the source can unsubscribe from them.
+func (c *Connection) Reduce(ids []wire.FeedID) bool {
+	if c.settings.unsubscribe == nil || !c.isReady {
+		return false
+	}
+	var removed []*Feed
+	c.items = slices.DeleteFunc(c.items, func(item connectionItem) bool {
+		if slices.Contains(ids, item.id) {
+			removed = append(removed, item.feed)
+		}
+		return slices.Contains(ids, item.id)
+	})
+	if c.subscribedCount = len(c.items); len(removed) > 0 {
+		c.queueMessage(c.settings.unsubscribe, removed)
+	}
+	return true
+}
+
 // subscribe names the feeds that the provider has not been told of.
 func (c *Connection) subscribe() {
 	if !c.isReady || c.subscribedCount == len(c.items) {

@@ -25,9 +25,9 @@ type streamSettings struct {
 	isWebSocket bool
 	protocols   []string
 	// onOpen is sent first, and subscribe once a message has matched ready. Both may be empty.
-	onOpen    []*node
-	subscribe *node
-	ready     matcher
+	onOpen                 []*node
+	subscribe, unsubscribe *node
+	ready                  matcher
 	// match marks the data messages, and heartbeat those that show that the connection is current.
 	match, heartbeat matcher
 	// At most one of these dates a heartbeat.
@@ -100,13 +100,14 @@ func (s *Source) readHTTPStream(root section) {
 		return
 	}
 	block := root.getSection("stream")
-	block.checkKeys("subscribe match onOpen ready protocols heartbeat heartbeatTime heartbeatIntervalMs ping")
+	block.checkKeys("subscribe unsubscribe match onOpen ready protocols heartbeat heartbeatTime heartbeatIntervalMs ping")
 	ping := block.getSection("ping")
 	ping.checkKeys("send intervalMs")
 	settings := &streamSettings{
 		isWebSocket: isWebSocketURL(root.getString("url", "")), kind: record.StreamFixed,
 		subscribe: s.readMessage(block, "subscribe", block.object.find("subscribe")), ping: s.readMessage(ping, "send", ping.object.find("send")),
-		ready: s.readMatcher(block, "ready"), match: s.readMatcher(block, "match"), heartbeat: s.readMatcher(block, "heartbeat"),
+		unsubscribe: s.readMessage(block, "unsubscribe", block.object.find("unsubscribe")),
+		ready:       s.readMatcher(block, "ready"), match: s.readMatcher(block, "match"), heartbeat: s.readMatcher(block, "heartbeat"),
 		heartbeatTime:     s.readField(block, "heartbeatTime", formatUnixMilliseconds),
 		heartbeatInterval: readHeartbeatInterval(block, "heartbeatIntervalMs", 0), pingInterval: readHeartbeatInterval(ping, "intervalMs", defaultPingInterval),
 	}
@@ -125,8 +126,8 @@ func (s *Source) readHTTPStream(root section) {
 		ping.fail("send", "is missing")
 	}
 	if block.object != nil {
-		// Like headers, the keys that hold credentials are no part of a feed's id.
-		settings.identity = block.object.replaceMembers("onOpen protocols").sortMembers().appendJSON(nil, nil)
+		// Like headers, the keys that hold credentials are no part of a feed's id. Nor is one that changes no message of the provider.
+		settings.identity = block.object.replaceMembers("onOpen protocols unsubscribe").sortMembers().appendJSON(nil, nil)
 	}
 	s.stream = settings
 }
@@ -155,7 +156,7 @@ func (t *streamSettings) addProtocol(parent section, key, protocol string) {
 // checkHTTPStream checks the rules of a stream that span keys, once the whole document is read.
 func (f *httpFormat) checkHTTPStream(root section, s *Source) {
 	t, block := s.stream, root.getSection("stream")
-	for _, key := range [...]string{"subscribe", "onOpen", "ready", "protocols", "ping"} {
+	for _, key := range [...]string{"subscribe", "unsubscribe", "onOpen", "ready", "protocols", "ping"} {
 		if block.has(key) && !t.isWebSocket {
 			block.fail(key, "needs a url that starts with ws:// or wss://: server-sent events flow only to the client")
 		}
@@ -163,7 +164,7 @@ func (f *httpFormat) checkHTTPStream(root section, s *Source) {
 	dateCount := len(slices.DeleteFunc([]string{"ping", "heartbeatTime", "heartbeatIntervalMs"}, func(key string) bool { return !block.has(key) }))
 	switch {
 	case t.isWebSocket && (len(s.headers) > 0 || f.method != "GET"):
-		root.fail("url", "is a WebSocket, to which a browser can send no headers, method or body: put credentials in url, stream.protocols or stream.onOpen")
+		root.fail("url", "is a WebSocket, to which a browser can send no headers, method or body: put credentials in stream.protocols, in stream.onOpen, or as secrets in url")
 	case t.isWebSocket && t.match == nil && !f.batch.hasItems && !f.content.hasPlaceholder(s.batch.parameter):
 		block.fail("match", "is missing: name paths and values that mark a data message, because a WebSocket also carries replies")
 	case len(s.ResponseHeaderNames) > 0:
@@ -179,6 +180,9 @@ func (f *httpFormat) checkHTTPStream(root section, s *Source) {
 	}
 	if t.subscribe != nil && t.subscribe.hasPlaceholder(s.batch.parameter, true) {
 		t.kind = record.StreamExtensible
+	}
+	if t.unsubscribe != nil && (t.kind != record.StreamExtensible || !t.unsubscribe.hasPlaceholder(s.batch.parameter, true)) {
+		block.fail("unsubscribe", "needs the placeholder of batch.parameter, in itself and in stream.subscribe")
 	}
 }
 

@@ -13,12 +13,7 @@ const maxStreamRate = 10
 
 // getStreamCapacity returns the capacity of a streamed group of the mesh.
 func getStreamCapacity(group *record.Descriptor) Capacity {
-	limit := GetRequestLimit(group)
-	if group.Batch.Stream == record.StreamExtensible {
-		// The feeds that have left stay on the connection, so a full one would be replaced for each new feed.
-		limit -= limit / 4
-	}
-	feedCount := min(limit, max(int(maxStreamRate*group.Contract.MinInterval/time.Second), 1))
+	feedCount := min(GetRequestLimit(group), max(int(maxStreamRate*group.Contract.MinInterval/time.Second), 1))
 	return Capacity{FeedCount: feedCount, Load: GroupSize}
 }
 

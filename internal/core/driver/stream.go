@@ -15,6 +15,8 @@ type StreamHost interface {
 	OpenStream(request FetchRequest)
 	// ExtendStream subscribes an open connection to further items. It is called only for record.StreamExtensible.
 	ExtendStream(request RequestID, items []FetchItem)
+	// ReduceStream unsubscribes an open connection from feeds, and reports whether the source can.
+	ReduceStream(request RequestID, feeds []wire.FeedID) bool
 	// CloseStream closes a connection in any state, with no HandleStreamClosed.
 	CloseStream(request RequestID)
 }

@@ -262,7 +262,7 @@ type itemMessage struct {
 	memberCount, unansweredCallCount int
 	// isMoved means that the group is too large, and has withdrawn the feed.
 	isMoved bool
-	// failure is set if the feed's request failed. The next is due after retryDelay.
+	// failure is set if the feed's request failed. The next is due after retryDelay, which a paused stream sets too.
 	failure    driver.Status
 	retryDelay time.Duration
 }
@@ -311,7 +311,7 @@ func (p *Protocol) HandleItem(m *network.Routed, r *wire.Reader) {
 			watcherCount = max(watcherCount, election.ShortlistSize+1)
 		}
 		p.SpreadCall(f, election.ComputeCallLevel(watcherCount, received.memberCount, received.unansweredCallCount), f.Notice.Failure)
-	case received.failure != driver.StatusLive:
+	case received.failure != driver.StatusLive || received.retryDelay > 0:
 		p.recordGroupAnswer(f, p.Now+received.retryDelay)
 		p.spreadItemFailure(f, &received)
 	}

@@ -119,6 +119,7 @@ func (p *Protocol) HandlePublish(m *network.Routed, r *wire.Reader) {
 	if p.recordItemPublication(f, received, n); rebased != nil && f.Descriptor.IsBatched() {
 		p.enroll(f, rebased, &n)
 	}
+	p.recordStreamPublication(f, m.Origin, received, &n)
 	p.AdoptPendingResult(f)
 }
 

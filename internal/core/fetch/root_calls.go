@@ -25,6 +25,8 @@ type rootCalls struct {
 	// vacancyCallAt is the same for a group that still has members.
 	vacancyCallAt wire.Time
 	enrollment
+	// registry is set once a streamed feed needs it.
+	registry *streamRegistry
 }
 
 // UpdateRoles starts or ends the peer's membership and root role for f. isClosest means that no neighbor is closer to f.

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,10 +19,14 @@ import (
 const (
 	// admissionInterval is how often a member that the ledger refuses asks again.
 	admissionInterval = 250 * time.Millisecond
-	// streamGatherDelay lets the enrollments of one tab's feeds share a subscription.
+	// streamGatherDelay lets the permits that were asked for together share a subscription.
 	streamGatherDelay = 100 * time.Millisecond
+	// permitSteps is how long a member that has announced a connection waits for its first permit.
+	permitSteps = 4
 	// minReplacementGap separates the connections that only change the list of feeds.
 	minReplacementGap = 1500 * time.Millisecond
+	// maxRemovedCount bounds the feeds that one connection of the mesh removes. It is then replaced.
+	maxRemovedCount = 256
 	// handOverRetryDelay follows a hand-over that no member has answered, or that the ledger could not afford.
 	handOverRetryDelay = 30 * time.Second
 	// preparationInterval is how often a member renews its links and its connection to the provider's host.
@@ -31,6 +36,8 @@ const (
 // streamState is the part of a groupState that only streamed groups have.
 type streamState struct {
 	streaming.Term
+	permits streaming.Permits
+	pace    streaming.Pace
 	// own is this member's connection. It is nil exactly in streaming.StateStandby.
 	own *ownStream
 	// deliveredAt is the last time at which some member was known to hold a connection, or else when this peer first waited for one.
@@ -46,19 +53,37 @@ type streamState struct {
 type ownStream struct {
 	*streaming.Connection
 	id driver.RequestID
-	// rivalID is the ledger's id of the last connection that another member has opened beside this one.
-	ledgerID, rivalID uint32
-	// unsent is the request that opens the connection at StartedAt, or nil after that.
-	unsent *driver.FetchRequest
+	// ledgerID is the connection's id in the ledgers, nextID that of the one with which this member would replace it, and
+	// rivalID that of the last one that another member has opened beside it.
+	ledgerID, nextID, rivalID uint32
+	// isSent is false while the connection waits for the pace and for permits, which it does until permitDeadline.
+	isSent                            bool
+	permitDeadline, announcedResumeAt wire.Time
+	// isPrepaid means that the balance has allowed the connection for feeds whose permits were late, so that one extension needs no further credit.
+	isPrepaid bool
+	// probe is the only feed with which the connection opens, or zero.
+	probe wire.FeedID
+	// removedFeeds are those from which the connection has unsubscribed.
+	removedFeeds []wire.FeedID
+	requestCount int
 	// gap is the time without any connection that preceded this one.
 	gap time.Duration
 	// termEnd is when to hand over, and retryAt the earliest time for another attempt.
-	termEnd, retryAt wire.Time
-	// addAt is when the feeds that the connection lacks are added, or zero.
-	addAt                                  wire.Time
+	termEnd, retryAt                       wire.Time
 	heartbeatAt, shortHeartbeatAt, tableAt wire.Time
 	// isCapped means that this peer's request cap had no token for one of the connection's requests.
 	hasPublished, hasInvalidSignature, isCapped bool
+}
+
+// getRequestID returns the id under which the connection with ledgerID counts for feed. One that subscribes again receives the current version again.
+func (own *ownStream) getRequestID(ledgerID uint32, feed wire.FeedID) uint32 {
+	requestID := ledgerID
+	for _, removed := range own.removedFeeds {
+		if removed == feed && ledgerID == own.ledgerID {
+			requestID += 2
+		}
+	}
+	return requestID
 }
 
 // IsStreamedGroup reports whether f is a group whose feeds arrive over a connection.
@@ -141,15 +166,11 @@ func (p *Protocol) runStandby(group *Feed, s *streamState) wire.Time {
 	if openAt := max(expiry, s.refusedUntil) + time.Duration(rank)*step; p.Now < openAt {
 		return min(openAt, p.Now+driver.TickInterval)
 	}
-	if s.GetHolder(p.Now) == 0 && !group.IsLocalGroup() {
-		p.reduceToProbe(selected)
+	ledgerID := p.drawLedgerID()
+	p.acceptDelegatedPermits(group, s, ledgerID)
+	if p.openStream(group, s, ledgerID); s.GetHolder(p.Now) == 0 && !group.IsLocalGroup() && needsProbe(selected) {
+		s.own.probe = p.selectProbe(selected)
 	}
-	var delay time.Duration
-	if rank > 1 || (s.GetExpiry() != 0 && p.network.IsMeshGrowing()) {
-		// Members with different views may all be due, and the holder may only be late.
-		delay = step
-	}
-	p.openStream(group, s, selected, delay)
 	return p.Now
 }
 
@@ -171,7 +192,10 @@ func (p *Protocol) selectStreamItems(group *Feed, connection *streaming.Connecti
 	selected, table := &batchRequest{share: p.getElectionShare(group)}, group.GetTable()
 	var source *Feed
 	for _, item := range table.ListItems() {
-		if !item.IsWatched() || (connection != nil && (item.IsRefused || connection.Find(item.Feed) != nil)) || !p.mayRequestStreamItem(group, item) {
+		if !item.IsWatched() || (connection != nil && (item.IsRefused || connection.Find(item.Feed) != nil)) {
+			continue
+		}
+		if !p.getStream(group).permits.Find(item.Feed).IsGranted(p.Now) && !p.mayRequestStreamItem(group, item) {
 			continue
 		}
 		if source == nil {
@@ -192,45 +216,76 @@ func (p *Protocol) selectStreamItems(group *Feed, connection *streaming.Connecti
 	return selected
 }
 
-// openStream announces a connection, which runOpening opens after delay unless another outranks it.
-func (p *Protocol) openStream(group *Feed, s *streamState, selected *batchRequest, delay time.Duration) {
-	p.removeOverdueMembers(group, s.ListOverdue(p.ID))
-	p.LastRequestID++
-	s.own = &ownStream{
-		Connection: streaming.NewConnection(p.Now + delay), id: p.LastRequestID, ledgerID: uint32(p.Random.Uint64()) | 1,
-		gap: p.Now - s.deliveredAt, termEnd: p.Now + p.AddJitter(streaming.TermLength), retryAt: p.Now + handOverRetryDelay,
-	}
-	s.Open(group.GetTable().ComputeDigest(), p.Now)
-	if !slices.Contains(p.streamedGroups, group) {
+func (p *Protocol) drawLedgerID() uint32 { return uint32(p.Random.Uint64()) | 1 }
+
+// openStream announces a connection, which runOpening opens unless another outranks it first. It replaces this member's own, if it has one.
+func (p *Protocol) openStream(group *Feed, s *streamState, ledgerID uint32) {
+	if s.own != nil {
+		p.Options.Streams.CloseStream(s.own.id)
+		s.lastID = s.own.ledgerID
+	} else {
 		p.streamedGroups = append(p.streamedGroups, group)
 	}
-	s.own.unsent = &driver.FetchRequest{ID: s.own.id, Feed: selected.source, Items: p.subscribeItems(group, s, selected)}
+	p.removeOverdueMembers(group, s.ListOverdue(p.ID))
+	p.LastRequestID++
+	s.own = &ownStream{Connection: &streaming.Connection{}, id: p.LastRequestID, ledgerID: ledgerID, nextID: p.drawLedgerID(), heartbeatAt: p.Now}
+	s.Open(group.GetTable().ComputeDigest(), p.Now)
 }
 
 // subscribeItems counts and announces a request for selected, and returns the items for the driver. The announcement leaves first, so that it counts even if this peer crashes.
 func (p *Protocol) subscribeItems(group *Feed, s *streamState, selected *batchRequest) (items []driver.FetchItem) {
 	for index, item := range selected.items {
-		s.own.Subscribe(item.Feed, selected.descriptors[index], p.Now)
+		s.own.Subscribe(item.Feed, selected.descriptors[index], p.Now).Permit = s.permits.Take(item.Feed)
 		items = append(items, driver.FetchItem{Feed: item.Feed, Parameter: item.Parameter})
 	}
 	p.chargeSubscription(group, s, selected)
 	p.sendHeartbeat(group, s, selected.listTags())
+	p.reportDelegatedItems(group, s)
 	p.network.Transport.Flush()
 	return items
 }
 
+// sendStream opens the announced connection once the pace and the roots allow it, or gives up. It returns when to look again.
+func (p *Protocol) sendStream(group *Feed, s *streamState) wire.Time {
+	own, selected := s.own, p.selectStreamItems(group, nil)
+	if resumeAt := p.awaitPace(group, s); resumeAt > p.Now && selected != nil {
+		own.permitDeadline = 0
+		return resumeAt
+	}
+	own.permitDeadline = cmp.Or(own.permitDeadline, p.Now+permitSteps*p.getStep())
+	if selected == nil || p.Now >= own.permitDeadline {
+		// Another member may have better routes.
+		group.Membership.notBefore = p.Now + 2*p.getStep()
+		p.closeStream(group)
+		return p.Now
+	}
+	if index := slices.IndexFunc(selected.items, func(item *batch.Item) bool { return item.Feed == own.probe }); index >= 0 {
+		selected.items, selected.descriptors = selected.items[index:index+1], selected.descriptors[index:index+1]
+	}
+	gatherDelay := p.getStep()
+	if group.Descriptor.Batch.Stream == record.StreamExtensible && s.permits.HasDelegated() {
+		gatherDelay = 0
+	}
+	granted, actAt := p.collectPermits(group, s, selected, own.ledgerID, gatherDelay)
+	if granted == nil {
+		return min(actAt, own.permitDeadline)
+	}
+	own.Connection, own.isSent, own.gap = streaming.NewConnection(p.Now), true, p.Now-s.deliveredAt
+	own.isPrepaid = len(granted.items) < len(selected.items)
+	own.termEnd, own.retryAt = p.Now+p.AddJitter(streaming.TermLength), p.Now+handOverRetryDelay
+	request := driver.FetchRequest{ID: own.id, Feed: granted.source, Items: p.subscribeItems(group, s, granted)}
+	p.useConnection(p.GetConnection(group))
+	p.Options.Streams.OpenStream(request)
+	return p.Now
+}
+
 func (p *Protocol) runOpening(group *Feed, s *streamState) wire.Time {
-	if request := s.own.unsent; request != nil {
-		if p.Now < s.own.StartedAt {
-			return min(s.own.StartedAt, p.sendDueHeartbeats(group, s))
-		}
-		if source := p.findSourceFeed(group); source == nil || source.ID != request.Feed {
-			p.closeStream(group)
+	if !s.own.isSent {
+		if actAt := p.sendStream(group, s); s.own == nil {
 			return p.Now
+		} else if !s.own.isSent {
+			return min(actAt, p.sendDueHeartbeats(group, s))
 		}
-		s.own.unsent = nil
-		p.useConnection(p.GetConnection(group))
-		p.Options.Streams.OpenStream(*request)
 	}
 	deliveryAt := s.own.GetDeliveryTime()
 	if p.Now >= deliveryAt {
@@ -269,7 +324,7 @@ func (p *Protocol) runConnection(group *Feed, s *streamState) wire.Time {
 		return p.Now
 	}
 	s.deliveredAt = p.Now
-	return min(actAt, p.sendDueHeartbeats(group, s))
+	return min(actAt, p.reportDelegatedItems(group, s), p.sendDueHeartbeats(group, s))
 }
 
 // runHolding keeps the connection's feeds those of the table, and ends the term.
@@ -287,45 +342,91 @@ func (p *Protocol) runHolding(group *Feed, s *streamState) wire.Time {
 		p.closeStream(group)
 		return p.Now
 	}
-	added := p.selectStreamItems(group, own.Connection)
-	isExtensible := added != nil && group.Descriptor.Batch.Stream == record.StreamExtensible && len(own.Items)+len(added.items) <= batch.GetRequestLimit(group.Descriptor)
-	switch {
-	case added == nil:
-		own.addAt = 0
-	case own.addAt == 0 && isExtensible:
-		own.addAt = p.Now + streamGatherDelay
-	case own.addAt == 0:
-		own.addAt = max(p.Now+streamGatherDelay, own.StartedAt+minReplacementGap)
-	}
-	// A new connection costs one request and one for each feed, so it is cheaper once the feeds that have left have cost as much.
-	isAdditionDue := added != nil && p.Now >= own.addAt
-	switch {
-	case isAdditionDue && isExtensible:
-		if own.addAt = p.Now + admissionInterval; p.mayPayForStream(group, table.CountWatched(), len(added.items)+1) && p.HasRequestToken(group) {
-			p.Options.Streams.ExtendStream(own.id, p.subscribeItems(group, s, added))
-		}
-	case (isAdditionDue || own.WastedCount > len(own.Items)) && p.mayReplaceStream(group):
-		// A hand-over would have no gap, but another member may list other feeds, and several may open.
-		p.Options.Streams.CloseStream(own.id)
-		s.lastID = own.ledgerID
-		p.openStream(group, s, p.selectStreamItems(group, nil), 0)
+	if p.advancePace(group, s); own.hasPublished && s.pace.IsExceeded(len(own.Items)) {
+		p.openStream(group, s, own.nextID)
 		return p.Now
-	case isAdditionDue && !group.IsLocalGroup() && group.Descriptor.Batch.GroupLevel < batch.MaxLevel:
-		for _, item := range added.items {
-			p.moveStreamItem(group, item)
-		}
-	case isAdditionDue:
-		own.addAt = p.Now + admissionInterval
-	case p.Now >= own.retryAt && (p.Now >= own.termEnd || p.shouldLeaveGroup(group)):
+	}
+	p.removeStreamItems(group, own)
+	if actAt, isChanging := p.updateStreamItems(group, s); isChanging {
+		return actAt
+	}
+	if p.Now >= own.retryAt && (p.Now >= own.termEnd || p.shouldLeaveGroup(group)) {
 		if own.retryAt = p.Now + handOverRetryDelay; len(p.listOtherMembers(group)) > 0 && p.canAffordHandOver(group) {
 			own.heartbeatAt = p.Now
 			s.HandOver(p.Now)
 		}
 	}
-	if own.addAt > p.Now {
-		return own.addAt
-	}
 	return p.Now + driver.TickInterval
+}
+
+// removeStreamItems unsubscribes the connection from the feeds that have left the group, if the source can.
+func (p *Protocol) removeStreamItems(group *Feed, own *ownStream) {
+	var feeds []wire.FeedID
+	for _, streamed := range own.Items {
+		if !streamed.IsWatched {
+			feeds = append(feeds, streamed.Feed)
+		}
+	}
+	if len(feeds) > 0 && len(own.removedFeeds) < maxRemovedCount && p.Options.Streams.ReduceStream(own.id, feeds) {
+		own.Items = slices.DeleteFunc(own.Items, func(streamed *streaming.Item) bool { return !streamed.IsWatched })
+		if !group.IsLocalGroup() {
+			own.removedFeeds = append(own.removedFeeds, feeds...)
+		}
+	}
+}
+
+// updateStreamItems adds the feeds that the connection lacks, by a message or else by a new connection. That also
+// follows the first version of a feed that has left and could not be removed. It returns when to look again if a change is due.
+func (p *Protocol) updateStreamItems(group *Feed, s *streamState) (actAt wire.Time, isChanging bool) {
+	own, added := s.own, p.selectStreamItems(group, s.own.Connection)
+	hasWaste := slices.ContainsFunc(own.Items, func(streamed *streaming.Item) bool { return !streamed.IsWatched && streamed.IsPending() })
+	isExtensible := added != nil && group.Descriptor.Batch.Stream == record.StreamExtensible && len(own.Items)+len(added.items) <= batch.GetRequestLimit(group.Descriptor)
+	switch replaceAt := own.StartedAt + minReplacementGap; {
+	case added == nil && !hasWaste:
+		return 0, false
+	case isExtensible:
+		return p.extendStream(group, s, added), true
+	case p.Now < replaceAt:
+		return replaceAt, true
+	case p.mayReplaceStream(group):
+		// A hand-over would have no gap, but another member may list other feeds, and several may open.
+		return p.replaceStream(group, s, added, hasWaste), true
+	case added != nil && !group.IsLocalGroup() && group.Descriptor.Batch.GroupLevel < batch.MaxLevel:
+		for _, item := range added.items {
+			p.moveStreamItem(group, item)
+		}
+	}
+	return p.Now + admissionInterval, true
+}
+
+func (p *Protocol) extendStream(group *Feed, s *streamState, added *batchRequest) wire.Time {
+	if !p.HasRequestToken(group) || (!s.own.isPrepaid && !p.mayPayForStream(group, group.GetTable().CountWatched(), len(added.items)+1)) {
+		return p.Now + admissionInterval
+	}
+	granted, actAt := p.collectPermits(group, s, added, s.own.ledgerID, streamGatherDelay)
+	if granted != nil {
+		s.own.isPrepaid = false
+		p.Options.Streams.ExtendStream(s.own.id, p.subscribeItems(group, s, granted))
+	}
+	return max(actAt, p.Now+time.Millisecond)
+}
+
+// replaceStream keeps the connection until the next has permits for all its feeds, and for one of added unless it hasWaste.
+func (p *Protocol) replaceStream(group *Feed, s *streamState, added *batchRequest, hasWaste bool) wire.Time {
+	own := s.own
+	if !hasWaste {
+		if granted, actAt := p.collectPermits(group, s, added, own.nextID, p.getStep()); granted == nil {
+			return actAt
+		}
+	}
+	granted, actAt := p.collectPermits(group, s, p.selectStreamItems(group, nil), own.nextID, p.getStep())
+	if granted == nil || slices.ContainsFunc(own.Items, func(streamed *streaming.Item) bool {
+		return streamed.IsWatched && !slices.Contains(granted.items, group.GetTable().Find(streamed.Feed))
+	}) {
+		return max(actAt, p.Now+time.Millisecond)
+	}
+	p.openStream(group, s, own.nextID)
+	return p.Now
 }
 
 // runHandingOver goes on publishing until a successor delivers. HandleHeartbeat then closes the connection.
@@ -368,7 +469,7 @@ func (p *Protocol) moveStreamItem(group *Feed, item *batch.Item) {
 func (p *Protocol) closeStream(f *Feed) {
 	if f.GetStreamState() != streaming.StateStandby {
 		s := p.getStream(f)
-		if s.own.unsent == nil {
+		if s.own.isSent {
 			p.Options.Streams.CloseStream(s.own.id)
 		}
 		p.endStream(f, s, false, 0)
@@ -386,12 +487,16 @@ func (p *Protocol) closeStreams() {
 func (p *Protocol) endStream(group *Feed, s *streamState, hasFailed bool, retryAfter time.Duration) {
 	p.streamedGroups = slices.DeleteFunc(p.streamedGroups, func(other *Feed) bool { return other == group })
 	isReplaced := s.GetHolder(p.Now) != 0 && s.State != streaming.StateHolding
+	s.Delegate(p.listDelegatedTags(group, s))
 	closed := s.Close(p.listOtherMembers(group), hasFailed, retryAfter, p.Now)
 	p.broadcastHeartbeat(group, s, &closed, nil)
 	if !isReplaced && s.own.hasPublished && !group.IsLocalGroup() {
 		p.sendTable(group)
 	}
-	s.lastID, s.own, s.closedAt = s.own.ledgerID, nil, p.Now
+	if s.own.isSent {
+		s.lastID, s.closedAt = s.own.ledgerID, p.Now
+	}
+	s.own, s.permits = nil, nil
 	p.storeLedger(group)
 	p.ReconcileElection(group)
 }

@@ -3,11 +3,11 @@ package fetch
 import (
 	"cmp"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
-	"github.com/fetchmesh/fetchmesh/internal/core/priority"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -18,8 +18,6 @@ import (
 
 const (
 	maxStreamRetryAfter = 10 * time.Minute
-	// shortVersionWait is how long a feed may wait for its next version with half of the current one's requests unused.
-	shortVersionWait = 15 * time.Second
 	// streamCapCooldown follows a connection that has used up this peer's request cap.
 	streamCapCooldown = time.Minute
 )
@@ -75,11 +73,7 @@ func (p *Protocol) mayRequestStreamItem(group *Feed, item *batch.Item) bool {
 	}
 	query := ledger.Query{Now: p.Now, Contract: &item.Contract, Share: p.getElectionShare(group), Kind: ledger.KindItem}
 	// A version that has had all its requests stops its feed for 10 minutes, so the last ones wait until it should have been replaced.
-	// They also cover the connections that this member has not heard of, as in a mesh that grows fast.
 	reservedCount, replacedAt := ledger.ComputeVersionLimit(query.Share)/4, item.Ledger.GetReplacedTime(&item.Contract)
-	if replacedAt < p.Now+shortVersionWait {
-		reservedCount *= 2
-	}
 	isReserved := item.HasKnownVersion() && p.countRemainingItemRequests(group, item) <= reservedCount && p.Now < replacedAt
 	return group.IsLocalGroup() || (!isReserved && item.Ledger.Admit(query).At <= p.Now)
 }
@@ -88,18 +82,14 @@ func (p *Protocol) countRemainingItemRequests(group *Feed, item *batch.Item) int
 	return item.Ledger.CountRemainingRequests(p.Now, &item.Contract, p.getElectionShare(group))
 }
 
-// reduceToProbe leaves in selected, after a few failed connections, only the feed whose version has had the fewest requests, because a failure counts for each feed.
-func (p *Protocol) reduceToProbe(selected *batchRequest) {
-	best, isFailing := 0, false
-	for index, item := range selected.items {
-		isFailing = isFailing || item.Ledger.GetRetryTime(&item.Contract) != -wire.Never
-		if item.Ledger.CountRequests(p.Now) < selected.items[best].Ledger.CountRequests(p.Now) {
-			best = index
-		}
-	}
-	if isFailing {
-		selected.items, selected.descriptors = selected.items[best:best+1], selected.descriptors[best:best+1]
-	}
+// needsProbe reports whether a few connections in a row have failed for one of selected.
+func needsProbe(selected *batchRequest) bool {
+	return slices.ContainsFunc(selected.items, func(item *batch.Item) bool { return item.Ledger.GetRetryTime(&item.Contract) != -wire.Never })
+}
+
+// selectProbe returns the feed of selected whose version has had the fewest requests. A connection that is likely to fail names only that, because a failure counts for each feed.
+func (p *Protocol) selectProbe(selected *batchRequest) wire.FeedID {
+	return slices.MinFunc(selected.items, func(a, b *batch.Item) int { return a.Ledger.CountRequests(p.Now) - b.Ledger.CountRequests(p.Now) }).Feed
 }
 
 // canSpareRequest reports whether a further connection would leave the version of item enough requests for a few takeovers.
@@ -109,9 +99,10 @@ func (p *Protocol) canSpareRequest(group *Feed, item *batch.Item) bool {
 
 // mayReplaceStream reports whether a new connection for all watched feeds leaves each version enough requests for a few takeovers.
 func (p *Protocol) mayReplaceStream(group *Feed) bool {
-	table := group.GetTable()
+	table, s := group.GetTable(), p.getStream(group)
 	for _, item := range table.ListItems() {
-		if item.IsWatched() && !group.IsLocalGroup() && p.getStream(group).own.Find(item.Feed) != nil && (!p.canSpareRequest(group, item) || !p.mayRequestStreamItem(group, item)) {
+		if item.IsWatched() && !group.IsLocalGroup() && s.own.Find(item.Feed) != nil && !s.permits.Find(item.Feed).IsGranted(p.Now) &&
+			(!p.canSpareRequest(group, item) || !p.mayRequestStreamItem(group, item)) {
 			return false
 		}
 	}
@@ -131,9 +122,8 @@ func (p *Protocol) canAffordHandOver(group *Feed) bool {
 
 func (p *Protocol) chargeStream(group *Feed, s *streamState, updateCount int) {
 	e := group.Election
-	if p.Stats.PaidRequestCount++; !group.IsLocalGroup() {
-		p.priority.usage.Add(priority.Provider(group.Provider), priority.Requests, 1)
-	}
+	p.Stats.PaidRequestCount++
+	p.countStreamRequest(group, s)
 	e.Ledger.ChargeStream(p.Now, p.getElectionShare(group), 1, updateCount)
 	e.Group.OwnLedger.ChargeStream(p.Now, 1, 1, updateCount)
 	if !p.TakeRequestToken(group) {
@@ -145,7 +135,7 @@ func (p *Protocol) chargeStream(group *Feed, s *streamState, updateCount int) {
 func (p *Protocol) chargeSubscription(group *Feed, s *streamState, selected *batchRequest) {
 	p.chargeStream(group, s, 0)
 	for _, item := range selected.items {
-		item.Ledger.AddRequest(s.own.ledgerID, p.Now, selected.share)
+		item.Ledger.AddRequest(s.own.getRequestID(s.own.ledgerID, item.Feed), p.Now, selected.share)
 	}
 	if p.storeLedger(group); p.canStoreLedger(group) {
 		p.storeItemRequests(selected.items)
@@ -156,8 +146,9 @@ func (p *Protocol) chargeSubscription(group *Feed, s *streamState, selected *bat
 func (p *Protocol) chargeVersion(group *Feed, s *streamState, receipt streaming.Receipt) {
 	own, item, result := s.own, group.GetTable().Find(receipt.Item.Feed), &receipt.Item.Result
 	if item == nil || !item.IsWatched() {
-		own.WastedCount++
-		p.chargeStream(group, s, 0)
+		if p.chargeStream(group, s, 0); !group.IsLocalGroup() {
+			p.sendPermitRequest(group, receipt.Item.Feed, own.getRequestID(own.ledgerID, receipt.Item.Feed), true)
+		}
 		return
 	}
 	key := ledger.ComputeKey(&item.Contract, &record.Record{Version: result.Version, Hash: sha256.Sum256(result.Content)})
@@ -169,13 +160,13 @@ func (p *Protocol) chargeVersion(group *Feed, s *streamState, receipt streaming.
 	if receipt.IsFirst {
 		// The last holder has had the credit of the versions before the gap, and may have received this one after its last table.
 		answer.UpdateCount = 0
-		if isNew && item.HasKnownVersion() {
-			for _, other := range group.GetTable().ListItems() {
-				if own.Find(other.Feed) == nil {
-					// This connection may be the probe that has ended an outage.
-					other.Ledger.Resume()
-				}
+		for _, other := range group.GetTable().ListItems() {
+			if own.Find(other.Feed) == nil {
+				// This connection may be the probe that has ended an outage.
+				other.Ledger.Resume()
 			}
+		}
+		if isNew && item.HasKnownVersion() {
 			age := time.Duration(p.GetUTC()-result.PublishedAt) * time.Millisecond
 			if answer.UpdateCount = int(own.gap / getExpectedInterval(item)); result.PublishedAt != 0 && p.GetUTC() != 0 && age < own.gap {
 				answer.UpdateCount = max(answer.UpdateCount, 1)
@@ -188,7 +179,7 @@ func (p *Protocol) chargeVersion(group *Feed, s *streamState, receipt streaming.
 	if key != 0 && key == item.Ledger.GetVersion() {
 		answer.Kind = ledger.AnswerKnown
 	}
-	item.Ledger.Settle(own.ledgerID, p.Now, answer)
+	item.Ledger.Settle(own.getRequestID(own.ledgerID, item.Feed), p.Now, answer)
 	p.chargeStream(group, s, answer.UpdateCount)
 }
 
@@ -200,7 +191,7 @@ func (p *Protocol) settleFailedStream(group *Feed, own *ownStream) {
 			if item.Contract.Timing == record.TimingSampled {
 				answer.Kind = ledger.AnswerExempt
 			}
-			item.Ledger.Settle(own.ledgerID, p.Now, answer)
+			item.Ledger.Settle(own.getRequestID(own.ledgerID, item.Feed), p.Now, answer)
 		}
 	}
 }

@@ -17,9 +17,8 @@ import (
 const (
 	// heartbeatInterval is that of the heartbeats to all members and holders, which carry the group's balance.
 	heartbeatInterval = time.Second
-	// The first shortHeartbeatCount successors also get short heartbeats, at urgentHeartbeatInterval if a takeover delays many tabs or versions.
+	// The successors that have delegated permits also get short heartbeats, at urgentHeartbeatInterval if a takeover delays many tabs or versions.
 	// journal/streams.md has the effect of other values.
-	shortHeartbeatCount                             = 2
 	shortHeartbeatInterval, urgentHeartbeatInterval = 500 * time.Millisecond, 200 * time.Millisecond
 	// indirectHeartbeatInterval is the least that a heartbeat over the overlay promises.
 	indirectHeartbeatInterval = 300 * time.Millisecond
@@ -81,7 +80,7 @@ func (p *Protocol) sendDueHeartbeats(group *Feed, s *streamState) wire.Time {
 		own.shortHeartbeatAt = p.Now + interval
 		successors := s.ListSuccessors()
 		for _, m := range group.Election.Shortlist.ListMembers() {
-			if slices.Contains(successors[:min(len(successors), shortHeartbeatCount)], m.Peer) {
+			if slices.Contains(successors[:min(len(successors), streaming.DelegateCount)], m.Peer) {
 				p.sendShortHeartbeat(group, s, m.Address, interval)
 			}
 		}
@@ -116,6 +115,7 @@ func (p *Protocol) sendHeartbeat(group *Feed, s *streamState, tags []batch.Tag) 
 			group.Election.Shortlist.Remove(peer, p.Now, p.Now)
 		}
 	}
+	s.Delegate(p.listDelegatedTags(group, s))
 	h := s.BuildHeartbeat(p.listOtherMembers(group), timeout, p.Now)
 	p.broadcastHeartbeat(group, s, &h, tags)
 }
@@ -127,6 +127,8 @@ func (p *Protocol) broadcastHeartbeat(group *Feed, s *streamState, h *streaming.
 	w := wire.Writer{Bytes: make([]byte, 0, 160)}
 	h.Encode(&w)
 	w.PutUint32(s.own.ledgerID)
+	p.advancePace(group, s)
+	w.PutUvarint(uint64(s.pace.Deficit))
 	share.EncodeShare(&w, p.getElectionShare(group))
 	group.Election.Ledger.EncodeBalance(&w, p.Now)
 	putTags(&w, tags)
@@ -139,10 +141,11 @@ func (p *Protocol) HandleHeartbeat(m *network.Routed, r *wire.Reader) {
 	body, sender := r.Bytes, m.Origin.Peer
 	h := streaming.DecodeHeartbeat(r)
 	var id uint32
+	var deficit int
 	var senderShare float64
 	var balance ledger.Ledger
 	if !h.IsShort {
-		id, senderShare = r.GetUint32(), share.DecodeShare(r)
+		id, deficit, senderShare = r.GetUint32(), int(min(r.GetUvarint(), 4*batch.MaxItemCount)), share.DecodeShare(r)
 		balance.DecodeBalance(r, m.GetUnbiasedStamp())
 	}
 	if group == nil || r.HasFailed || !group.IsStreamedGroup() {
@@ -158,6 +161,9 @@ func (p *Protocol) HandleHeartbeat(m *network.Routed, r *wire.Reader) {
 				// Balances merge by their maximum, which would drop the cost of one of two connections.
 				s.own.rivalID = id
 				e.Ledger.ChargeStream(p.Now, p.getElectionShare(group), len(tags)+1, 0)
+			}
+			if p.advancePace(group, s); s.own == nil {
+				s.pace.Deficit = float64(deficit)
 			}
 			e.Ledger.MergeBalance(&balance, p.Now)
 			e.Group.Table.AddRequest(id, tags, m.Stamp, senderShare)

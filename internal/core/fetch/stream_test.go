@@ -68,8 +68,8 @@ func (m *streamMesh) requireOneConnection() {
 	}
 }
 
-// requireMostlyLive runs for duration, calls visit every second, and allows the stale time of one repair of a tree.
-func (m *streamMesh) requireMostlyLive(duration time.Duration, visit func()) {
+// requireAlwaysLive runs for duration, and calls visit every second.
+func (m *streamMesh) requireAlwaysLive(duration time.Duration, visit func()) {
 	m.T.Helper()
 	staleCount := 0
 	for end := m.Now + duration; m.Now < end; m.Run(time.Second) {
@@ -82,7 +82,7 @@ func (m *streamMesh) requireMostlyLive(duration time.Duration, visit func()) {
 			}
 		}
 	}
-	if staleCount > 8 {
+	if staleCount > 0 {
 		m.T.Errorf("values were stale for %d seconds in all", staleCount)
 	}
 }
@@ -115,7 +115,7 @@ func TestStreamIsHandedOverWithoutStaleValues(t *testing.T) {
 	runStreamCases(t, 12, time.Second, func(t *testing.T, m *streamMesh) {
 		const duration = 2*streaming.TermLength + 2*time.Minute
 		paidCount, openedCount, overlapTime, holders := m.PaidCount, m.OpenedCount, m.OverlapTime, map[int]bool{}
-		m.requireMostlyLive(duration, func() {
+		m.requireAlwaysLive(duration, func() {
 			if len(m.Connections) == 0 {
 				t.Fatalf("no connection is open at %v", m.Now)
 			}
@@ -125,7 +125,7 @@ func TestStreamIsHandedOverWithoutStaleValues(t *testing.T) {
 		if len(holders) < 2 || openedCount > 10 || overlapTime > time.Duration(openedCount)*time.Second {
 			t.Errorf("%d holders opened %d connections, which overlapped for %v", len(holders), openedCount, overlapTime)
 		}
-		if paidCount = m.PaidCount - paidCount; paidCount > m.countUpdates(duration)*103/100 {
+		if paidCount = m.PaidCount - paidCount; paidCount > m.countUpdates(duration)*102/100 {
 			t.Errorf("%d updates cost %d requests", m.countUpdates(duration), paidCount)
 		}
 	})
@@ -137,7 +137,7 @@ func TestStreamOfCrashedHolderIsTakenOver(t *testing.T) {
 			crashedAt, openedCount := m.Now, m.OpenedCount
 			m.Connections[0].Tab.IsStopped = true
 			m.RunUntil("a takeover", func() bool { return m.OpenedCount > openedCount })
-			if m.Now-crashedAt > 3*time.Second {
+			if m.Now-crashedAt > 2*time.Second {
 				t.Errorf("the next connection was opened after %v", m.Now-crashedAt)
 			}
 			// The holder may also have been a feed's root or a relay.
@@ -190,7 +190,7 @@ func TestFaultyStreamIsReplaced(t *testing.T) {
 func TestQuietStreamStaysLiveAndCostsOnlyItsVersions(t *testing.T) {
 	runStreamCases(t, 12, time.Minute, func(t *testing.T, m *streamMesh) {
 		paidCount, openedCount := m.PaidCount, m.OpenedCount
-		m.requireMostlyLive(3*time.Minute, func() {})
+		m.requireAlwaysLive(3*time.Minute, func() {})
 		// Two lost heartbeats in a row make a member open a connection.
 		paidCount, openedCount = m.PaidCount-paidCount, m.OpenedCount-openedCount
 		if paidCount > m.countUpdates(3*time.Minute)+openedCount*(len(m.names)+1) || openedCount > 2 {
@@ -229,7 +229,7 @@ func TestRefusedStreamBacksOffAndRecovers(t *testing.T) {
 			t.Errorf("%d handshakes in an outage of a minute", m.OpenedCount-openedCount)
 		}
 		m.Refuse = nil
-		if delay := m.measureDelivery(1); delay > time.Minute*3/4 {
+		if delay := m.measureDelivery(1); delay > 35*time.Second {
 			t.Errorf("the feeds recovered %v after the provider", delay)
 		}
 	})
@@ -244,8 +244,7 @@ func TestStreamMovesToTabWithValidCredentials(t *testing.T) {
 			return &driver.FetchResult{Outcome: driver.OutcomeRejected, IsUnauthorized: true}
 		}
 		m.CloseConnection(m.Connections[0])
-		if delay := m.measureDelivery(1); delay > 45*time.Second {
-			// Each refusal counts toward a version's limit, which spaces the later ones.
+		if delay := m.measureDelivery(1); delay > 15*time.Second {
 			t.Errorf("a tab with valid credentials delivered after %v", delay)
 		}
 	})
@@ -266,7 +265,7 @@ func TestStreamFollowsWatchedFeeds(t *testing.T) {
 			delete(tab.Descriptors, id)
 		}
 		unwatch(tab, "coin3")
-		m.Run(time.Minute)
+		m.Run(fetch.WithdrawalDelay + 5*time.Second)
 		paidCount := m.PaidCount
 		if m.Run(20 * time.Second); m.PaidCount-paidCount > m.countUpdates(22*time.Second) {
 			t.Errorf("%d updates of the watched feeds cost %d requests", m.countUpdates(20*time.Second), m.PaidCount-paidCount)
@@ -297,7 +296,7 @@ func TestSplitStreamStaysWithinCostLimits(t *testing.T) {
 				m.Run(2 * time.Minute)
 				// The feeds may now be in several groups.
 				paidCount = m.PaidCount
-				if m.requireMostlyLive(time.Minute, func() {}); m.PaidCount-paidCount > m.countUpdates(time.Minute)*12/10 {
+				if m.requireAlwaysLive(time.Minute, func() {}); m.PaidCount-paidCount > m.countUpdates(time.Minute)*12/10 {
 					t.Errorf("after the split %d updates cost %d requests", m.countUpdates(time.Minute), m.PaidCount-paidCount)
 				}
 			})
@@ -361,12 +360,7 @@ func TestPrivateStreamIsNotShared(t *testing.T) {
 func TestForgedHeartbeatsDoNotStopStream(t *testing.T) {
 	runStreamCases(t, 12, time.Second, func(t *testing.T, m *streamMesh) {
 		holder, forger := m.Connections[0].Tab, m.AddVisitor()
-		var group *fetch.Feed
-		for _, entry := range holder.Peer.Feeds.Entries {
-			if f := fetch.FeedOf(entry.Feed); f.IsStreamedGroup() {
-				group = f
-			}
-		}
+		group := m.findGroup(holder)
 		w := network.NewWriter()
 		(&streaming.Heartbeat{State: streaming.StateHolding, Number: 1000, Timeout: time.Hour, IsShort: true}).Encode(&w)
 		body := holder.Peer.Fetch.BuildEnvelope(group, fetch.Envelope{}, w.Bytes)
@@ -384,4 +378,91 @@ func TestForgedHeartbeatsDoNotStopStream(t *testing.T) {
 			t.Errorf("a peer without a connection stopped the feeds for %v", delay)
 		}
 	})
+}
+
+func (m *streamMesh) findGroup(tab *coretest.Tab) *fetch.Feed {
+	for _, entry := range tab.Peer.Feeds.Entries {
+		if f := fetch.FeedOf(entry.Feed); f.IsStreamedGroup() && f.IsConfirmedMember() {
+			return f
+		}
+	}
+	return nil
+}
+
+func TestMembersThatKnowNothingOfEachOtherStayWithinVersionLimit(t *testing.T) {
+	runStreamCases(t, 24, 2*time.Minute, func(t *testing.T, m *streamMesh) {
+		openedCount := m.OpenedCount
+		for range 600 {
+			for _, tab := range m.Tabs {
+				if group := m.findGroup(tab); group != nil {
+					tab.RunAction(func(p *core.Internals) { p.Fetch.ForgetOtherMembers(group) })
+				}
+			}
+			m.Run(100 * time.Millisecond)
+		}
+		if m.OpenedCount == openedCount {
+			t.Error("no member has opened a second connection")
+		}
+	})
+}
+
+func TestStreamIsTakenOverWhenHolderAndRootCrashTogether(t *testing.T) {
+	runStreamCases(t, 24, time.Second, func(t *testing.T, m *streamMesh) {
+		m.Connections[0].Tab.IsStopped = true
+		for _, root := range m.ListRoots(m.Describe("coin0").ComputeID("test")) {
+			root.IsStopped = true
+		}
+		if delay := m.measureDelivery(1); delay > 8*time.Second {
+			t.Errorf("the next versions arrived after %v", delay)
+		}
+		m.Run(15 * time.Second)
+		m.requireOneConnection()
+	})
+}
+
+func TestStreamsStayWithinTotalCap(t *testing.T) {
+	const perMinute, feedCount = 600, 40
+	for name, hasCrashes := range map[string]bool{"no fault": false, "crashing holders": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := coretest.NewStreamNetwork(t, 1, 0, coretest.StreamSource{Period: time.Second, Stream: record.StreamExtensible})
+			n.Config.MaxTotalRequestsPerMinute = perMinute
+			for range 16 {
+				n.AddStreamTab(driver.Options{})
+				n.Run(time.Second)
+			}
+			for index := range feedCount {
+				n.Watch(n.Tabs[:2+index%14], fmt.Sprint("coin", index))
+			}
+			n.Run(time.Minute)
+			cappedCount := 0
+			for minute := range 4 {
+				if hasCrashes && len(n.Connections) > 0 {
+					n.Connections[0].Tab.IsStopped = true
+				}
+				paidCount := n.PaidCount
+				if n.Run(time.Minute); n.PaidCount-paidCount > perMinute*11/10 || n.PaidCount-paidCount < perMinute*8/10 {
+					t.Errorf("minute %d cost %d requests, expected about %d of %d versions", minute, n.PaidCount-paidCount, perMinute, 60*feedCount)
+				}
+				for _, value := range n.ListRunning()[0].Values {
+					cappedCount += driver.CompareBools(value.Status == driver.StatusRequestCapped, false)
+				}
+			}
+			if cappedCount == 0 {
+				t.Error("no feed has the status request_capped")
+			}
+			for _, tab := range n.ListRunning() {
+				if err := tab.Peer.SetRequestLimits(0, n.Config.OptionalRequestBudget); err != nil {
+					t.Fatal(err)
+				}
+			}
+			// The cap that a crashed tab has reported lasts for most of a minute.
+			n.Run(time.Minute)
+			for _, tab := range n.ListRunning() {
+				for _, descriptor := range tab.Descriptors {
+					n.RequireLive([]*coretest.Tab{tab}, descriptor)
+				}
+			}
+		})
+	}
 }

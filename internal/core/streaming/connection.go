@@ -37,8 +37,10 @@ type Item struct {
 	Result driver.FetchResult
 	// CurrentAt is a time at which Result was the provider's latest.
 	CurrentAt wire.Time
-	// IsWatched is false once the feed has left the group. The connection still pays for its versions.
+	// IsWatched is false once the feed has left the group. The connection pays for its versions until it is removed.
 	IsWatched bool
+	// Permit is the one with which the connection has named the feed, or nil in a tab's own group.
+	Permit *Permit
 
 	state        itemState
 	hash         [sha256.Size]byte
@@ -66,6 +68,11 @@ func (i *Item) HasFailed() bool { return i.state >= itemFailed }
 
 // IsPending reports whether Result is a version that was not published yet.
 func (i *Item) IsPending() bool { return i.state == itemPending }
+
+// MayDelegate reports whether the feed's root counts this connection, and has had a publication for which it still reserves requests.
+func (i *Item) MayDelegate(now wire.Time) bool {
+	return i.IsWatched && i.Permit != nil && i.Permit.IsAnswered && i.sentAt != 0 && now-i.sentAt <= maxDelegatedAge
+}
 
 // getLongestInterval returns the time within which the contract requires a version, or zero.
 func (i *Item) getLongestInterval() time.Duration {
@@ -121,8 +128,6 @@ func (i *Item) Fail(result driver.FetchResult) {
 type Connection struct {
 	Items     []*Item
 	StartedAt wire.Time
-	// WastedCount is the number of versions that have arrived for feeds that had left the group.
-	WastedCount int
 
 	// openedAt and heardAt are zero before the handshake and the first message.
 	openedAt, heardAt wire.Time
@@ -138,9 +143,10 @@ type Connection struct {
 // NewConnection returns a connection that starts at now.
 func NewConnection(now wire.Time) *Connection { return &Connection{StartedAt: now, currentAt: now} }
 
-// Subscribe adds a feed that is requested at now.
-func (c *Connection) Subscribe(feed wire.FeedID, descriptor *record.Descriptor, now wire.Time) {
+// Subscribe adds a feed that is requested at now, and returns its item.
+func (c *Connection) Subscribe(feed wire.FeedID, descriptor *record.Descriptor, now wire.Time) *Item {
 	c.Items = append(c.Items, &Item{Feed: feed, Descriptor: descriptor, IsWatched: true, subscribedAt: now})
+	return c.Items[len(c.Items)-1]
 }
 
 // Find returns the item of feed, or nil.

@@ -1,6 +1,7 @@
 package streaming
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
@@ -27,8 +28,12 @@ func (s State) String() string {
 	return [...]string{"standby", "opening", "holding", "handing_over"}[s]
 }
 
-// maxHeartbeatTimeout bounds how long one heartbeat can keep the other members waiting.
-const maxHeartbeatTimeout = 2 * time.Minute
+const (
+	// maxHeartbeatTimeout bounds how long one heartbeat can keep the other members waiting.
+	maxHeartbeatTimeout = 2 * time.Minute
+	// maxDelegatedCount exceeds the number of feeds on a connection of the mesh.
+	maxDelegatedCount = 1024
+)
 
 // Heartbeat is what a member with a connection tells the other members and the group's holders.
 type Heartbeat struct {
@@ -43,7 +48,9 @@ type Heartbeat struct {
 	FailureCount uint8
 	// Members are those that the sender expects to answer, without itself. A short heartbeat has none.
 	Members []wire.PeerID
-	IsShort bool
+	// Delegated has the tags of the feeds that the first DelegateCount successors may name at once. A short heartbeat has none.
+	Delegated []uint16
+	IsShort   bool
 }
 
 // Encode appends h to w.
@@ -55,6 +62,10 @@ func (h *Heartbeat) Encode(w *wire.Writer) {
 		w.PutUint64(h.Digest)
 		w.PutByte(h.FailureCount)
 		w.PutPeers(h.Members)
+		w.PutUvarint(uint64(len(h.Delegated)))
+		for _, tag := range h.Delegated {
+			w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, tag)
+		}
 	}
 }
 
@@ -63,6 +74,9 @@ func DecodeHeartbeat(r *wire.Reader) Heartbeat {
 	h := Heartbeat{State: State(r.GetCount(int(StateHandingOver))), Number: uint32(r.GetUvarint()), Timeout: min(max(r.GetDuration(), 0), maxHeartbeatTimeout)}
 	if r.GetFlags(&h.IsShort); !h.IsShort {
 		h.Digest, h.FailureCount, h.Members = r.GetUint64(), r.GetByte(), r.GetPeers(election.MaxMemberCount)
+		for tags := r.GetRaw(2 * r.GetCount(maxDelegatedCount)); len(tags) >= 2; tags = tags[2:] {
+			h.Delegated = append(h.Delegated, binary.BigEndian.Uint16(tags))
+		}
 	}
 	return h
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -34,6 +35,8 @@ type report struct {
 	sender wire.PeerID
 	// sentAt orders the sender's heartbeats, and the first successor acts at expiresAt.
 	sentAt, receivedAt, expiresAt wire.Time
+	// delegatedAt is when the heartbeat with Delegated was sent.
+	delegatedAt wire.Time
 }
 
 func (r *report) isHolding() bool { return r.State >= StateHolding }
@@ -50,6 +53,8 @@ type Term struct {
 	openedAt wire.Time
 	// holder is the peer that delivers or has last closed, and opener one that has announced the next connection.
 	holder, opener report
+	// heldSince is when the sender of holder was first heard holding.
+	heldSince wire.Time
 	// longestGap is the longest recent time between two heartbeats of one holder.
 	longestGap      time.Duration
 	distrusted      wire.PeerID
@@ -121,6 +126,18 @@ func (t *Term) GetRank(shortlist []wire.PeerID) (rank int, isListed bool) {
 	return rank, false
 }
 
+// ListDelegated returns the tags of the feeds that this member may name at now without a permit of their roots.
+func (t *Term) ListDelegated(now wire.Time) []uint16 {
+	latest := t.getLatest()
+	if rank, isListed := t.GetRank(nil); !isListed || rank >= DelegateCount || now >= latest.delegatedAt+delegationLifetime {
+		return nil
+	}
+	return latest.Delegated
+}
+
+// Delegate sets Heartbeat.Delegated of this member's next heartbeats.
+func (t *Term) Delegate(tags []uint16) { t.own.Delegated = tags }
+
 // ListOverdue returns the peers that have failed if opener is the first to act: a holder that has not closed, and the members ahead of opener.
 func (t *Term) ListOverdue(opener wire.PeerID) (overdue []wire.PeerID) {
 	latest := t.getLatest()
@@ -145,7 +162,7 @@ func (t *Term) Receive(sender wire.PeerID, h Heartbeat, sentAt, now wire.Time) (
 	if sender == t.Self || (sender == t.distrusted && now < t.distrustedUntil) {
 		return false
 	}
-	received := report{Heartbeat: h, sender: sender, sentAt: sentAt, receivedAt: now, expiresAt: now + h.Timeout}
+	received := report{Heartbeat: h, sender: sender, sentAt: sentAt, receivedAt: now, expiresAt: now + h.Timeout, delegatedAt: min(sentAt, now)}
 	switch h.State {
 	case StateStandby:
 		t.receiveClosed(&received)
@@ -183,7 +200,7 @@ func (t *Term) receiveHolding(received *report, now wire.Time) {
 	known := &t.holder
 	if received.sender == t.opener.sender || now >= t.opener.expiresAt {
 		if received.IsShort && received.sender == t.opener.sender {
-			*known = t.opener
+			*known, t.heldSince = t.opener, now
 		}
 		t.opener = report{}
 	}
@@ -195,6 +212,7 @@ func (t *Term) receiveHolding(received *report, now wire.Time) {
 		}
 		if received.IsShort {
 			received.Digest, received.FailureCount, received.Members = known.Digest, known.FailureCount, known.Members
+			received.Delegated, received.delegatedAt = known.Delegated, known.delegatedAt
 		}
 	case known.isHolding() && now < known.expiresAt && !t.outranks(&received.Heartbeat, received.sender, &known.Heartbeat, known.sender):
 		return
@@ -208,6 +226,9 @@ func (t *Term) receiveHolding(received *report, now wire.Time) {
 	default:
 		received.expiresAt = now
 	}
+	if known.sender != received.sender {
+		t.heldSince = now
+	}
 	*known = *received
 }
 
@@ -216,9 +237,16 @@ func (t *Term) Distrust(now wire.Time) {
 	t.distrusted, t.distrustedUntil, t.holder.expiresAt = t.holder.sender, now+distrustInterval, now
 }
 
-// MayDistrust reports whether there is a holder, and no other is being ignored.
+// Trust ends the distrust of peer, which is known to publish.
+func (t *Term) Trust(peer wire.PeerID) {
+	if peer == t.distrusted {
+		t.distrusted = 0
+	}
+}
+
+// MayDistrust reports whether a holder has had the freshness bound to deliver, and no other is being ignored.
 func (t *Term) MayDistrust(now wire.Time) bool {
-	return t.holder.State == StateHolding && now >= t.distrustedUntil
+	return t.holder.State == StateHolding && now >= t.heldSince+lease.FreshnessBound && now >= t.distrustedUntil
 }
 
 func (t *Term) enter(state State, now wire.Time) {

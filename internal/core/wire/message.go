@@ -66,6 +66,7 @@ const (
 	MsgUnverified
 	MsgMissingBase
 	MsgHeartbeat
+	MsgPermit
 	MessageTypeCount
 )
 
@@ -75,7 +76,7 @@ func ListMessageNames() []string {
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "roster", "subscribe", "unsubscribe",
 		"report", "slot_query", "slot_offer", "feed_list", "standby",
 		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "usage", "threshold", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "missing_base", "heartbeat",
+		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "missing_base", "heartbeat", "permit",
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -219,6 +220,23 @@ func (h *streamHost) ExtendStream(id driver.RequestID, items []driver.FetchItem)
 		h.network.PaidCount++
 		h.network.Connections[index].items = slices.Concat(h.network.Connections[index].items, items)
 	})
+}
+
+// ReduceStream succeeds for an extensible source.
+func (h *streamHost) ReduceStream(id driver.RequestID, feeds []wire.FeedID) bool {
+	if h.network.Source.Stream != record.StreamExtensible {
+		return false
+	}
+	h.update(id, func(index int) {
+		c := h.network.Connections[index]
+		c.items = slices.DeleteFunc(slices.Clone(c.items), func(item driver.FetchItem) bool {
+			if slices.Contains(feeds, item.Feed) {
+				delete(c.versions, item.Parameter)
+			}
+			return slices.Contains(feeds, item.Feed)
+		})
+	})
+	return true
 }
 
 func (h *streamHost) CloseStream(id driver.RequestID) {

@@ -44,12 +44,12 @@ func (p *Provider) BuildStreamSource(shape string) string {
 			`"publishedAt":"{id}.published_at","asOf":"{id}.as_of","signature":"{id}.signature","unchanged":"{id}.unchanged"}}`, common, p.Workload.Feeds[0].Descriptor.PublicKey, p.URL)
 	case "binance":
 		return fmt.Sprintf(`{%s},"trust":"trustPeers","url":"%s/binance/stream","response":{"content":"data","version":"data.lastUpdateId"},`+
-			`"stream":{"subscribe":{"method":"SUBSCRIBE","params":["{id}@depth20"],"id":1},"match":{"stream":"{id}@depth20"},`+
+			`"stream":{"subscribe":{"method":"SUBSCRIBE","params":["{id}@depth20"],"id":1},"unsubscribe":{"method":"UNSUBSCRIBE","params":["{id}@depth20"],"id":1},"match":{"stream":"{id}@depth20"},`+
 			`"ping":{"send":{"method":"LIST_SUBSCRIPTIONS","id":2}},"heartbeat":{"id":2}}}`, common, socketURL)
 	case "hyperliquid":
 		return fmt.Sprintf(`{%s},"trust":"trustPeers","url":"%s/hyperliquid/ws","response":{"content":"data.levels","version":{"path":"data.time","format":"unixMs"}},`+
 			`"stream":{"subscribe":{"method":"subscribe","subscription":{"type":"l2Book","coin":"{id}"}},"match":{"channel":"l2Book","data.coin":"{id}"},`+
-			`"ping":{"send":{"method":"ping"}},"heartbeat":{"channel":"pong"}}}`, common, socketURL)
+			`"unsubscribe":{"method":"unsubscribe","subscription":{"type":"l2Book","coin":"{id}"}},"ping":{"send":{"method":"ping"}},"heartbeat":{"channel":"pong"}}}`, common, socketURL)
 	case "pyth-hermes":
 		socketURL = p.URL
 	}

@@ -42,6 +42,11 @@ func (s *Stream) Subscribe(feeds []int, now time.Duration) {
 	}
 }
 
+// Unsubscribe removes feeds.
+func (s *Stream) Unsubscribe(feeds []int) {
+	s.feeds = slices.DeleteFunc(s.feeds, func(feed streamedFeed) bool { return slices.Contains(feeds, feed.index) })
+}
+
 // CountFeeds returns the number of subscribed feeds.
 func (s *Stream) CountFeeds() int { return len(s.feeds) }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,11 +17,16 @@ type object = map[string]any
 
 // dialect is the format of one provider's messages.
 type dialect interface {
-	// parseCommand returns the names that a client's message subscribes to, and the reply or nil.
-	parseCommand(data []byte, subscribed []string) (names []string, reply any)
+	parseCommand(data []byte, subscribed []string) command
 	describeError(err error) any
 	// buildMessages returns the form of a result of Stream.TakeNext.
 	buildMessages(model *Model, reply Reply, first *workload.Feed) []any
+}
+
+// command has the names that a client's message subscribes to and unsubscribes from, and the reply or nil.
+type command struct {
+	added, removed []string
+	reply          any
 }
 
 // streamSession serves one connection.
@@ -77,14 +83,15 @@ func (s *streamSession) run(outageStarted <-chan struct{}) {
 		case <-outageStarted:
 			return
 		case data := <-s.connection.Incoming:
-			names, reply := s.dialect.parseCommand(data, s.names)
+			received := s.dialect.parseCommand(data, s.names)
+			s.unsubscribe(received.removed)
 			// The subscriptions that follow the handshake belong to its request.
-			if isExtension := s.first != nil && s.getTime() > s.stream.openedAt+time.Second; s.subscribe(names) && isExtension {
+			if isExtension := s.first != nil && s.getTime() > s.stream.openedAt+time.Second; s.subscribe(received.added) && isExtension {
 				s.counters.countArrival()
 				s.record(RequestRecord{Feed: s.first.Index, Status: StatusOpened})
 			}
-			if reply != nil {
-				s.connection.Send(reply)
+			if received.reply != nil {
+				s.connection.Send(received.reply)
 			}
 		case <-time.After(s.stream.GetNextTime() - s.getTime()):
 			reply := s.stream.TakeNext()
@@ -115,6 +122,15 @@ func (s *streamSession) subscribe(names []string) (hasAdded bool) {
 		}
 	}
 	return hasAdded
+}
+
+func (s *streamSession) unsubscribe(names []string) {
+	s.names = slices.DeleteFunc(s.names, func(name string) bool { return slices.Contains(names, name) })
+	for _, name := range names {
+		if index, err := strconv.Atoi(name); err == nil {
+			s.stream.Unsubscribe([]int{index})
+		}
+	}
 }
 
 func (s *streamSession) send(reply Reply) {
@@ -150,12 +166,12 @@ func (s *streamSession) record(record RequestRecord) {
 // envelopeDialect has the items of a batched response, and heartbeats.
 type envelopeDialect struct{}
 
-func (envelopeDialect) parseCommand(data []byte, _ []string) ([]string, any) {
-	var command struct{ Subscribe []string }
-	if err := json.Unmarshal(data, &command); err != nil {
-		return nil, envelopeDialect{}.describeError(err)
+func (d envelopeDialect) parseCommand(data []byte, _ []string) command {
+	var message struct{ Subscribe, Unsubscribe []string }
+	if err := json.Unmarshal(data, &message); err != nil {
+		return command{reply: d.describeError(err)}
 	}
-	return command.Subscribe, nil
+	return command{added: message.Subscribe, removed: message.Unsubscribe}
 }
 
 func (envelopeDialect) describeError(err error) any { return object{"error": err.Error()} }
@@ -189,26 +205,30 @@ type binanceDialect struct{}
 
 const binanceSuffix = "@depth20"
 
-func (binanceDialect) parseCommand(data []byte, subscribed []string) (names []string, reply any) {
-	var command struct {
+func (binanceDialect) parseCommand(data []byte, subscribed []string) command {
+	var message struct {
 		Method string
 		Params []string
 		ID     any
 	}
-	switch err := json.Unmarshal(data, &command); {
-	case err == nil && command.Method == "SUBSCRIBE":
-		for _, stream := range command.Params {
-			names = append(names, strings.TrimSuffix(stream, binanceSuffix))
-		}
-		return names, object{"result": nil, "id": command.ID}
-	case err == nil && command.Method == "LIST_SUBSCRIPTIONS":
+	err := json.Unmarshal(data, &message)
+	var names []string
+	for _, stream := range message.Params {
+		names = append(names, strings.TrimSuffix(stream, binanceSuffix))
+	}
+	switch {
+	case err == nil && message.Method == "SUBSCRIBE":
+		return command{added: names, reply: object{"result": nil, "id": message.ID}}
+	case err == nil && message.Method == "UNSUBSCRIBE":
+		return command{removed: names, reply: object{"result": nil, "id": message.ID}}
+	case err == nil && message.Method == "LIST_SUBSCRIPTIONS":
 		streams := []string{}
 		for _, name := range subscribed {
 			streams = append(streams, name+binanceSuffix)
 		}
-		return nil, object{"result": streams, "id": command.ID}
+		return command{reply: object{"result": streams, "id": message.ID}}
 	}
-	return nil, object{"code": 2, "msg": "Invalid request: expected SUBSCRIBE or LIST_SUBSCRIPTIONS"}
+	return command{reply: object{"code": 2, "msg": "Invalid request: expected SUBSCRIBE, UNSUBSCRIBE or LIST_SUBSCRIPTIONS"}}
 }
 
 func (binanceDialect) describeError(err error) any {
@@ -224,18 +244,22 @@ func (binanceDialect) buildMessages(model *Model, reply Reply, _ *workload.Feed)
 // hyperliquidDialect is Hyperliquid's channel l2Book, whose coin is the feed's name.
 type hyperliquidDialect struct{}
 
-func (d hyperliquidDialect) parseCommand(data []byte, _ []string) ([]string, any) {
-	var command struct {
+func (d hyperliquidDialect) parseCommand(data []byte, _ []string) command {
+	var message struct {
 		Method       string
 		Subscription struct{ Type, Coin string }
 	}
-	switch err := json.Unmarshal(data, &command); {
-	case err == nil && command.Method == "ping":
-		return nil, object{"channel": "pong"}
-	case err == nil && command.Method == "subscribe" && command.Subscription.Type == "l2Book":
-		return []string{command.Subscription.Coin}, object{"channel": "subscriptionResponse", "data": json.RawMessage(data)}
+	err := json.Unmarshal(data, &message)
+	isBook, confirmation := err == nil && message.Subscription.Type == "l2Book", object{"channel": "subscriptionResponse", "data": json.RawMessage(data)}
+	switch {
+	case err == nil && message.Method == "ping":
+		return command{reply: object{"channel": "pong"}}
+	case isBook && message.Method == "subscribe":
+		return command{added: []string{message.Subscription.Coin}, reply: confirmation}
+	case isBook && message.Method == "unsubscribe":
+		return command{removed: []string{message.Subscription.Coin}, reply: confirmation}
 	}
-	return nil, d.describeError(fmt.Errorf("message is %.60q, expected ping or a subscription to l2Book", data))
+	return command{reply: d.describeError(fmt.Errorf("message is %.60q, expected ping, subscribe or unsubscribe of l2Book", data))}
 }
 
 func (hyperliquidDialect) describeError(err error) any {

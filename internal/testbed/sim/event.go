@@ -35,6 +35,7 @@ const (
 	eventSendReply
 	eventOpenStream
 	eventExtendStream
+	eventReduceStream
 	eventCloseStream
 	eventSendStream
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
@@ -42,6 +43,21 @@ func (t *tab) ExtendStream(id driver.RequestID, items []driver.FetchItem) {
 		t.worker.simulation.harness.ListFetchedFeeds(&t.provider.streams[index])
 		t.sendStreamRequest(eventExtendStream, driver.FetchRequest{ID: id, Feed: t.provider.streams[index].Feed, Items: items})
 	}
+}
+
+// ReduceStream implements driver.StreamHost.
+func (t *tab) ReduceStream(id driver.RequestID, feeds []wire.FeedID) bool {
+	if index := t.findStream(id); index >= 0 && t.IsAlive() {
+		open, removed := &t.provider.streams[index], driver.FetchRequest{ID: id, Feed: t.provider.streams[index].Feed}
+		open.Items = slices.DeleteFunc(slices.Clone(open.Items), func(item driver.FetchItem) bool {
+			if slices.Contains(feeds, item.Feed) {
+				removed.Items = append(removed.Items, item)
+			}
+			return slices.Contains(feeds, item.Feed)
+		})
+		t.sendStreamRequest(eventReduceStream, removed)
+	}
+	return true
 }
 
 // CloseStream implements driver.StreamHost.
@@ -128,9 +144,14 @@ func (p *provider) handleStreamEvent(e *event) {
 	case open == nil:
 	case e.kind == eventCloseStream:
 		delete(p.streams, key)
+	case e.kind == eventReduceStream:
+		open.Unsubscribe(e.detail.request.Batch)
 	case e.kind == eventExtendStream:
 		p.recordStreamRequest(key, mockprovider.Reply{Feed: e.detail.request.Feed, Status: mockprovider.StatusOpened}, false)
 		open.Subscribe(e.detail.request.Batch, p.now)
+		p.scheduleStream(open, e)
+	case open.wakeAt == p.now && open.GetNextTime() > p.now:
+		// The feed that was due has been removed.
 		p.scheduleStream(open, e)
 	case open.wakeAt == p.now:
 		reply := open.TakeNext()

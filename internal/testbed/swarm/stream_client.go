@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
@@ -65,6 +66,14 @@ func (t *tab) ExtendStream(id driver.RequestID, items []driver.FetchItem) {
 	if open := t.provider.streams[id]; open != nil && t.IsAlive() {
 		t.sendToServer(&t.provider.upstream, t.Now, len(items)*linkmodel.BatchNameBytes, func() { open.Extend(items) })
 	}
+}
+
+// ReduceStream implements driver.StreamHost.
+func (t *tab) ReduceStream(id driver.RequestID, feeds []wire.FeedID) bool {
+	if open := t.provider.streams[id]; open != nil && t.IsAlive() {
+		t.sendToServer(&t.provider.upstream, t.Now, len(feeds)*linkmodel.BatchNameBytes, func() { open.Reduce(feeds) })
+	}
+	return true
 }
 
 // CloseStream implements driver.StreamHost.

@@ -101,7 +101,7 @@ func DeclareBatch(group *scenario.Group, providerURL string, isSigned bool) map[
 		"response": response, "url": providerURL + "/batch?ids={name}",
 	}
 	if group.Timing == scenario.TimingStream {
-		stream := map[string]any{"subscribe": map[string]any{"subscribe": []string{"{name}"}}}
+		stream := map[string]any{"subscribe": map[string]any{"subscribe": []string{"{name}"}}, "unsubscribe": map[string]any{"unsubscribe": []string{"{name}"}}}
 		if response["unchanged"] = "{name}.unchanged"; !isSigned {
 			stream["heartbeat"], stream["heartbeatTime"] = map[string]bool{"heartbeat": true}, "time"
 		}

@@ -53,7 +53,7 @@ export function httpSource<T>(declared: HttpSourceOptions<T> | Proxied<HttpSourc
   const { key, pollIntervalMs, body, response, batch, stream, decode, parse, validate } = options;
   const timing = selectTiming(schedule, stream ? undefined : pollIntervalMs, isSample);
   const method = options.method?.toUpperCase() ?? (body ? 'POST' : 'GET');
-  const endpoint = hashEndpoint(options, [method, body, describeLayout(response), ...describeBatch(batch, { separator: ',', items: '', allowedValues: [] }), ...(stream ? [{ ...stream, onOpen: undefined, protocols: undefined }] : [])]);
+  const endpoint = hashEndpoint(options, [method, body, describeLayout(response), ...describeBatch(batch, { separator: ',', items: '', allowedValues: [] }), ...(stream ? [{ ...stream, onOpen: undefined, protocols: undefined, unsubscribe: undefined }] : [])]);
   const version = response === 'envelope' ? 'version' : response?.version;
   const isText = response !== 'envelope' && response?.encoding === 'text';
 

@@ -13,6 +13,8 @@ export type StreamMatch = Readonly<Record<string, string | number | boolean>>;
 export interface HttpStreamOptions {
   /** Subscribes to feeds. It is sent once per feed, or once for all if `batch.parameter` is in an array. */
   subscribe?: StreamMessage;
+  /** Its opposite. Without it, the mesh replaces a connection to remove a feed. */
+  unsubscribe?: StreamMessage;
   /** Marks a data message. */
   match?: StreamMatch;
   /** Sent first, for example to log in. */
@@ -40,6 +42,10 @@ function checkMessage(parent: Section, key: string, message: unknown): void {
   }
 }
 
+function listNames(value: unknown): string[] {
+  return listStrings(value).flatMap(listPlaceholders);
+}
+
 function checkInterval(parent: Section, key: string): void {
   const intervalMs = parent.getMilliseconds(key);
   if (parent.has(key) && (intervalMs < MIN_INTERVAL_MS || intervalMs > MAX_INTERVAL_MS)) parent.fail(key, `is ${intervalMs}, expected ${MIN_INTERVAL_MS} to ${MAX_INTERVAL_MS}`);
@@ -56,11 +62,12 @@ export interface StreamNames {
 /** Checks the members of the key `stream`. */
 export function checkStreamKeys(root: Section): StreamNames {
   const stream = root.getSection('stream');
-  stream.checkKeys('subscribe match onOpen ready protocols heartbeat heartbeatTime heartbeatIntervalMs ping');
+  stream.checkKeys('subscribe unsubscribe match onOpen ready protocols heartbeat heartbeatTime heartbeatIntervalMs ping');
   const ping = stream.getSection('ping');
   ping.checkKeys('send intervalMs');
-  const { subscribe, onOpen, match } = stream.members;
+  const { subscribe, unsubscribe, onOpen, match } = stream.members;
   checkMessage(stream, 'subscribe', subscribe);
+  checkMessage(stream, 'unsubscribe', unsubscribe);
   checkMessage(ping, 'send', ping.members.send);
   const matches = ['ready', 'match', 'heartbeat'].map((key) => {
     const conditions = stream.getSection(key);
@@ -78,8 +85,7 @@ export function checkStreamKeys(root: Section): StreamNames {
     stream.fail('protocols', 'is invalid as WebSocket subprotocols, expected distinct HTTP tokens');
   }
   if (stream.has('ping') && !ping.has('send')) ping.fail('send', 'is missing');
-  const listNames = (value: unknown): string[] => listStrings(value).flatMap(listPlaceholders);
-  return { sent: listNames([subscribe, onOpen, ping.members.send]), subscribed: listNames(subscribe), matched: listNames(matches), routing: listNames(match) };
+  return { sent: listNames([subscribe, unsubscribe, onOpen, ping.members.send]), subscribed: listNames(subscribe), matched: listNames(matches), routing: listNames(match) };
 }
 
 /** What the rules of a stream need to know of the other keys. */
@@ -95,10 +101,10 @@ interface StreamContext {
 export function checkStreamRules(root: Section, { isSigned, hasTimes, hasHeaderField, hasItemPath }: StreamContext): void {
   const stream = root.getSection('stream');
   const isWebSocket = isWebSocketUrl(root.getString('url'));
-  const clientKey = ['subscribe', 'onOpen', 'ready', 'protocols', 'ping'].find((key) => stream.has(key));
+  const clientKey = ['subscribe', 'unsubscribe', 'onOpen', 'ready', 'protocols', 'ping'].find((key) => stream.has(key));
   if (clientKey && !isWebSocket) stream.fail(clientKey, 'needs a url that starts with ws:// or wss://: server-sent events flow only to the client');
   if (isWebSocket && (root.getSection('headers').listKeys().length > 0 || root.has('body') || root.getString('method', 'GET').toUpperCase() !== 'GET')) {
-    root.fail('url', 'is a WebSocket, to which a browser can send no headers, method or body: put credentials in url, stream.protocols or stream.onOpen');
+    root.fail('url', 'is a WebSocket, to which a browser can send no headers, method or body: put credentials in stream.protocols, in stream.onOpen, or as secrets in url');
   }
   if (isWebSocket && !stream.has('match') && !hasItemPath) stream.fail('match', 'is missing: name paths and values that mark a data message, because a WebSocket also carries replies');
   if (hasHeaderField) root.fail('response', "names a header, and a stream's messages have none");
@@ -109,5 +115,9 @@ export function checkStreamRules(root: Section, { isSigned, hasTimes, hasHeaderF
   if (stream.has('heartbeat') && isSigned) stream.fail('heartbeat', 'is not signed, and only signed data extends the lease of a source with trust.publicKey: use response.unchanged');
   if (!stream.has('heartbeat') && !hasTimes) {
     root.fail('stream', 'needs response.publishedAt, response.asOf or stream.heartbeat, or a delayed message could not be told from a current one');
+  }
+  const parameter = root.getSection('batch').getString('parameter');
+  if (stream.has('unsubscribe') && ![stream.members.subscribe, stream.members.unsubscribe].every((message) => listNames(message).includes(parameter))) {
+    stream.fail('unsubscribe', 'needs the placeholder of batch.parameter, in itself and in stream.subscribe');
   }
 }
