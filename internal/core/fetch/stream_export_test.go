@@ -1,15 +1,16 @@
 package fetch
 
 import (
-	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 )
 
-// ForgetOtherMembers gives a member of group without a connection the state of one that another root has listed, and that has heard no heartbeat.
-// Its balances get credit, so that only the limit of a version can refuse a connection.
-func (p *Protocol) ForgetOtherMembers(group *Feed) {
-	if e := group.Election; p.getStream(group).own == nil {
-		e.Group.stream, e.Shortlist = nil, election.Shortlist{}
+// ForgetOtherConnections makes a member of group without a connection ignore the holder, and forget the requests of each version.
+// Its balances get credit, so that only the count at a feed's root can refuse a connection.
+func (p *Protocol) ForgetOtherConnections(group *Feed) {
+	if e, s := group.Election, p.getStream(group); s.own == nil {
+		if s.GetHolder(p.Now) != 0 && s.GetExpiry() > p.Now {
+			s.Distrust(p.Now)
+		}
 		e.Ledger.ChargeStream(p.Now, 1, 0, 10)
 		e.Group.OwnLedger.ChargeStream(p.Now, 1, 0, 10)
 		for _, item := range group.GetTable().ListItems() {

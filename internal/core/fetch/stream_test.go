@@ -389,13 +389,13 @@ func (m *streamMesh) findGroup(tab *coretest.Tab) *fetch.Feed {
 	return nil
 }
 
-func TestMembersThatKnowNothingOfEachOtherStayWithinVersionLimit(t *testing.T) {
+func TestStreamStaysWithinVersionLimitIfNoMemberCounts(t *testing.T) {
 	runStreamCases(t, 24, 2*time.Minute, func(t *testing.T, m *streamMesh) {
 		openedCount := m.OpenedCount
 		for range 600 {
 			for _, tab := range m.Tabs {
 				if group := m.findGroup(tab); group != nil {
-					tab.RunAction(func(p *core.Internals) { p.Fetch.ForgetOtherMembers(group) })
+					tab.RunAction(func(p *core.Internals) { p.Fetch.ForgetOtherConnections(group) })
 				}
 			}
 			m.Run(100 * time.Millisecond)
