@@ -163,6 +163,10 @@ func (p *Protocol) runStandby(group *Feed, s *streamState) wire.Time {
 		s.refusedUntil = p.Now + admissionInterval*time.Duration(1+min(rank, 1))
 		return p.Now + admissionInterval
 	}
+	if rank == 1 && len(s.ListDelegated(p.Now)) > 0 {
+		// The members have links to each other, and the roots reserve requests for both.
+		step = min(step, election.ComputeDirectStep(p.network.Transport.GetTypicalRoundTrip()))
+	}
 	if openAt := max(expiry, s.refusedUntil) + time.Duration(rank)*step; p.Now < openAt {
 		return min(openAt, p.Now+driver.TickInterval)
 	}
@@ -351,7 +355,7 @@ func (p *Protocol) runHolding(group *Feed, s *streamState) wire.Time {
 		return actAt
 	}
 	if p.Now >= own.retryAt && (p.Now >= own.termEnd || p.shouldLeaveGroup(group)) {
-		if own.retryAt = p.Now + handOverRetryDelay; len(p.listOtherMembers(group)) > 0 && p.canAffordHandOver(group) {
+		if own.retryAt = p.Now + handOverRetryDelay; p.hasOtherMembers(group) && p.canAffordHandOver(group) {
 			own.heartbeatAt = p.Now
 			s.HandOver(p.Now)
 		}
@@ -487,8 +491,8 @@ func (p *Protocol) closeStreams() {
 func (p *Protocol) endStream(group *Feed, s *streamState, hasFailed bool, retryAfter time.Duration) {
 	p.streamedGroups = slices.DeleteFunc(p.streamedGroups, func(other *Feed) bool { return other == group })
 	isReplaced := s.GetHolder(p.Now) != 0 && s.State != streaming.StateHolding
-	s.Delegate(p.listDelegatedTags(group, s))
-	closed := s.Close(p.listOtherMembers(group), hasFailed, retryAfter, p.Now)
+	p.updateSuccessors(group, s)
+	closed := s.Close(hasFailed, retryAfter, p.Now)
 	p.broadcastHeartbeat(group, s, &closed, nil)
 	if !isReplaced && s.own.hasPublished && !group.IsLocalGroup() {
 		p.sendTable(group)
@@ -511,7 +515,7 @@ func (p *Protocol) failStream(group *Feed, s *streamState, result *driver.FetchR
 	// Other members may have valid credentials, or newer signers.
 	isShared := !o.failure.IsUnauthorized && !o.failure.MayLackSigners
 	p.endStream(group, s, isShared, o.retryAfter)
-	if group.IsLocalGroup() || (isShared && s.GetHolder(p.Now) == 0 && (s.GetFailureCount() > 1 || len(p.listOtherMembers(group)) == 0)) {
+	if group.IsLocalGroup() || (isShared && s.GetHolder(p.Now) == 0 && (s.GetFailureCount() > 1 || !p.hasOtherMembers(group))) {
 		for _, streamed := range own.Items {
 			if streamed.IsWatched {
 				p.sendItemMessage(group, streamed.Feed, itemMessage{failure: o.getFailureStatus(), retryDelay: max(s.GetExpiry()-p.Now, 0) + driver.TickInterval})

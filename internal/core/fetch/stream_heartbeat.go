@@ -17,11 +17,13 @@ import (
 const (
 	// heartbeatInterval is that of the heartbeats to all members and holders, which carry the group's balance.
 	heartbeatInterval = time.Second
-	// The successors that have delegated permits also get short heartbeats, at urgentHeartbeatInterval if a takeover delays many tabs or versions.
-	// journal/streams.md has the effect of other values.
-	shortHeartbeatInterval, urgentHeartbeatInterval = 500 * time.Millisecond, 200 * time.Millisecond
+	// The successors that have delegated permits also get short heartbeats: at popularHeartbeatInterval if a takeover delays many tabs, and
+	// at fastHeartbeatInterval if it skips versions. journal/streams.md has the effect of other values.
+	shortHeartbeatInterval, popularHeartbeatInterval, fastHeartbeatInterval = 350 * time.Millisecond, 150 * time.Millisecond, 100 * time.Millisecond
 	// indirectHeartbeatInterval is the least that a heartbeat over the overlay promises.
 	indirectHeartbeatInterval = 300 * time.Millisecond
+	// maxHeartbeatWait leaves a successor time to open a connection before the leases end.
+	maxHeartbeatWait = 2 * time.Second
 	// The table follows a connection's first versions by firstTableDelay, and is then repeated for the members that have joined.
 	firstTableDelay, tableInterval = time.Second, 20 * time.Second
 	// openingSteps is how long the members wait for a connection that is announced as opening, which is repeated after one step.
@@ -36,25 +38,44 @@ func (p *Protocol) listShortlist(group *Feed) (peers []wire.PeerID) {
 	return peers
 }
 
-// listOtherMembers returns the other members of group, without those whose link has failed.
-func (p *Protocol) listOtherMembers(group *Feed) []wire.PeerID {
-	return slices.DeleteFunc(p.listShortlist(group), func(peer wire.PeerID) bool {
-		l := p.network.Links.GetByPeer(peer)
-		return peer == p.ID || (l != nil && l.State == network.LinkReady && !l.IsUsable())
-	})
+// listOtherMembers returns the other members of group, without those whose link has failed. The first linkedCount have a direct link.
+func (p *Protocol) listOtherMembers(group *Feed) (peers []wire.PeerID, linkedCount int) {
+	for _, peer := range p.listShortlist(group) {
+		switch l := p.network.Links.GetByPeer(peer); {
+		case peer == p.ID || (l != nil && l.State == network.LinkReady && !l.IsUsable()):
+		case p.isLinkedDirectly(peer) && !l.IsSilent():
+			peers, linkedCount = slices.Insert(peers, linkedCount, peer), linkedCount+1
+		default:
+			peers = append(peers, peer)
+		}
+	}
+	return peers, linkedCount
 }
 
-// getHeartbeatTimeout allows for the loss of one heartbeat, and for the queue of the next.
+func (p *Protocol) hasOtherMembers(group *Feed) bool {
+	peers, _ := p.listOtherMembers(group)
+	return len(peers) > 0
+}
+
+func (p *Protocol) updateSuccessors(group *Feed, s *streamState) {
+	peers, linkedCount := p.listOtherMembers(group)
+	s.SetSuccessors(peers, linkedCount, p.listDelegatedTags(group, s))
+}
+
+// getHeartbeatTimeout allows for the loss of two heartbeats, or one if they are far apart, and for the queue of the next.
 func (p *Protocol) getHeartbeatTimeout(interval time.Duration) time.Duration {
 	if p.AreTimersThrottled {
 		interval = max(interval, driver.TickInterval)
 	}
-	return 2*interval + p.getStep()/4
+	return min(3*interval, maxHeartbeatWait) + min(p.getStep()/4, interval/2)
 }
 
 func (p *Protocol) getShortHeartbeatInterval(group *Feed) time.Duration {
-	if group.countBeneficiaries() >= 1<<(batch.PopularBits-1) || group.Descriptor.Contract.MinInterval < time.Second {
-		return urgentHeartbeatInterval
+	switch {
+	case group.Descriptor.Contract.MinInterval < time.Second:
+		return fastHeartbeatInterval
+	case group.countBeneficiaries() >= 1<<(batch.PopularBits-1):
+		return popularHeartbeatInterval
 	}
 	return shortHeartbeatInterval
 }
@@ -65,7 +86,7 @@ func (p *Protocol) sendDueHeartbeats(group *Feed, s *streamState) wire.Time {
 	if group.IsLocalGroup() {
 		return wire.Never
 	}
-	if p.Now >= own.heartbeatAt || !slices.Equal(p.listOtherMembers(group), s.ListAnnouncedMembers()) {
+	if peers, _ := p.listOtherMembers(group); p.Now >= own.heartbeatAt || !slices.Equal(peers, s.ListAnnouncedMembers()) {
 		p.sendHeartbeat(group, s, nil)
 	}
 	if s.State == streaming.StateOpening {
@@ -96,7 +117,7 @@ func (p *Protocol) sendShortHeartbeat(group *Feed, s *streamState, to wire.Addre
 	} else if l == nil || !l.IsUsable() {
 		interval = max(interval, indirectHeartbeatInterval)
 	}
-	short, w := s.BuildHeartbeat(s.ListAnnouncedMembers(), p.getHeartbeatTimeout(interval), p.Now), network.NewWriter()
+	short, w := s.BuildHeartbeat(p.getHeartbeatTimeout(interval), p.Now), network.NewWriter()
 	short.IsShort = true
 	short.Encode(&w)
 	p.network.SendToPeer(to, wire.MsgHeartbeat, group.ID, p.BuildEnvelope(group, Envelope{}, w.Bytes), nil)
@@ -115,8 +136,8 @@ func (p *Protocol) sendHeartbeat(group *Feed, s *streamState, tags []batch.Tag) 
 			group.Election.Shortlist.Remove(peer, p.Now, p.Now)
 		}
 	}
-	s.Delegate(p.listDelegatedTags(group, s))
-	h := s.BuildHeartbeat(p.listOtherMembers(group), timeout, p.Now)
+	p.updateSuccessors(group, s)
+	h := s.BuildHeartbeat(timeout, p.Now)
 	p.broadcastHeartbeat(group, s, &h, tags)
 }
 

@@ -48,6 +48,8 @@ type Heartbeat struct {
 	FailureCount uint8
 	// Members are those that the sender expects to answer, without itself. A short heartbeat has none.
 	Members []wire.PeerID
+	// The first LinkedCount of Members have a working direct link to the sender, and rank ahead of the others.
+	LinkedCount int
 	// Delegated has the tags of the feeds that the first DelegateCount successors may name at once. A short heartbeat has none.
 	Delegated []uint16
 	IsShort   bool
@@ -62,6 +64,7 @@ func (h *Heartbeat) Encode(w *wire.Writer) {
 		w.PutUint64(h.Digest)
 		w.PutByte(h.FailureCount)
 		w.PutPeers(h.Members)
+		w.PutByte(byte(h.LinkedCount))
 		w.PutUvarint(uint64(len(h.Delegated)))
 		for _, tag := range h.Delegated {
 			w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, tag)
@@ -74,6 +77,7 @@ func DecodeHeartbeat(r *wire.Reader) Heartbeat {
 	h := Heartbeat{State: State(r.GetCount(int(StateHandingOver))), Number: uint32(r.GetUvarint()), Timeout: min(max(r.GetDuration(), 0), maxHeartbeatTimeout)}
 	if r.GetFlags(&h.IsShort); !h.IsShort {
 		h.Digest, h.FailureCount, h.Members = r.GetUint64(), r.GetByte(), r.GetPeers(election.MaxMemberCount)
+		h.LinkedCount = r.GetCount(len(h.Members))
 		for tags := r.GetRaw(2 * r.GetCount(maxDelegatedCount)); len(tags) >= 2; tags = tags[2:] {
 			h.Delegated = append(h.Delegated, binary.BigEndian.Uint16(tags))
 		}

@@ -89,9 +89,13 @@ func (t *Term) drawTicket(h *Heartbeat, peer wire.PeerID) float64 {
 	return seed.DrawTicket(peer)
 }
 
-// rankMembers returns the members of h, the lowest ticket first.
+// rankMembers returns the members of h: those with a link and then the others, each with the lowest ticket first.
 func (t *Term) rankMembers(h *Heartbeat) []wire.PeerID {
-	return slices.SortedFunc(slices.Values(h.Members), func(a, b wire.PeerID) int { return cmp.Compare(t.drawTicket(h, a), t.drawTicket(h, b)) })
+	ranked := slices.Clone(h.Members)
+	for _, part := range [...][]wire.PeerID{ranked[:h.LinkedCount], ranked[h.LinkedCount:]} {
+		slices.SortFunc(part, func(a, b wire.PeerID) int { return cmp.Compare(t.drawTicket(h, a), t.drawTicket(h, b)) })
+	}
+	return ranked
 }
 
 // outranks reports whether the connection a of peerA replaces b of peerB. The numbers can wrap, so that no peer can claim the last one.
@@ -135,8 +139,10 @@ func (t *Term) ListDelegated(now wire.Time) []uint16 {
 	return latest.Delegated
 }
 
-// Delegate sets Heartbeat.Delegated of this member's next heartbeats.
-func (t *Term) Delegate(tags []uint16) { t.own.Delegated = tags }
+// SetSuccessors sets those members of this member's next heartbeats that Heartbeat describes under the same names.
+func (t *Term) SetSuccessors(members []wire.PeerID, linkedCount int, delegated []uint16) {
+	t.own.Members, t.own.LinkedCount, t.own.Delegated = members, linkedCount, delegated
+}
 
 // ListOverdue returns the peers that have failed if opener is the first to act: a holder that has not closed, and the members ahead of opener.
 func (t *Term) ListOverdue(opener wire.PeerID) (overdue []wire.PeerID) {
@@ -212,7 +218,7 @@ func (t *Term) receiveHolding(received *report, now wire.Time) {
 		}
 		if received.IsShort {
 			received.Digest, received.FailureCount, received.Members = known.Digest, known.FailureCount, known.Members
-			received.Delegated, received.delegatedAt = known.Delegated, known.delegatedAt
+			received.LinkedCount, received.Delegated, received.delegatedAt = known.LinkedCount, known.Delegated, known.delegatedAt
 		}
 	case known.isHolding() && now < known.expiresAt && !t.outranks(&received.Heartbeat, received.sender, &known.Heartbeat, known.sender):
 		return
@@ -284,8 +290,8 @@ func (t *Term) IsSuccessorOpening(now wire.Time) bool { return now < t.opener.ex
 
 // Close enters StateStandby, and returns the heartbeat that says so. hasFailed means that the provider or its network has ended the
 // connection, which other members may meet too. The next connection then waits for the backoff or for retryAfter.
-func (t *Term) Close(members []wire.PeerID, hasFailed bool, retryAfter time.Duration, now wire.Time) Heartbeat {
-	closed := t.BuildHeartbeat(members, 0, now)
+func (t *Term) Close(hasFailed bool, retryAfter time.Duration, now wire.Time) Heartbeat {
+	closed := t.BuildHeartbeat(0, now)
 	if closed.State = StateStandby; hasFailed {
 		closed.FailureCount = min(closed.FailureCount, 100) + 1
 		if closed.FailureCount > 1 {
@@ -294,7 +300,7 @@ func (t *Term) Close(members []wire.PeerID, hasFailed bool, retryAfter time.Dura
 		}
 	} else if t.holder.State == StateHolding && t.GetHolder(now) != 0 {
 		// Some members may not have heard of the other connection yet.
-		closed.Timeout, closed.Members = maxLearnedTimeout, nil
+		closed.Timeout, closed.Members, closed.LinkedCount = maxLearnedTimeout, nil, 0
 	}
 	t.enter(StateStandby, now)
 	t.receiveClosed(&report{Heartbeat: closed, sender: t.Self, sentAt: now, receivedAt: now, expiresAt: now + closed.Timeout})
@@ -302,15 +308,15 @@ func (t *Term) Close(members []wire.PeerID, hasFailed bool, retryAfter time.Dura
 }
 
 // BuildHeartbeat returns the heartbeat of this member's connection.
-func (t *Term) BuildHeartbeat(members []wire.PeerID, timeout time.Duration, now wire.Time) Heartbeat {
+func (t *Term) BuildHeartbeat(timeout time.Duration, now wire.Time) Heartbeat {
 	if t.State != StateOpening && now-t.openedAt > stableTime {
 		t.own.FailureCount = 0
 	}
-	t.own.Members, t.own.Timeout = members, timeout
+	t.own.Timeout = timeout
 	return t.own
 }
 
-// ListSuccessors returns the members in the last heartbeat of this member, the lowest ticket first.
+// ListSuccessors returns the members in the last heartbeat of this member, in the order of their ranks.
 func (t *Term) ListSuccessors() []wire.PeerID { return t.rankMembers(&t.own) }
 
 // ListAnnouncedMembers returns the members in the last heartbeat of this member.

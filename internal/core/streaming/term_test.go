@@ -18,7 +18,8 @@ func startTerms() (terms []*Term, heartbeat Heartbeat) {
 	}
 	terms[0].Open(42, startTime)
 	terms[0].Hold(startTime)
-	heartbeat = terms[0].BuildHeartbeat([]wire.PeerID{2, 3, 4, 5}, time.Second, startTime)
+	terms[0].SetSuccessors([]wire.PeerID{2, 3, 4, 5}, 0, []uint16{9})
+	heartbeat = terms[0].BuildHeartbeat(time.Second, startTime)
 	for _, term := range terms[1:] {
 		term.Receive(1, heartbeat, startTime, startTime)
 	}
@@ -42,23 +43,42 @@ func TestMembersAgreeOnRanks(t *testing.T) {
 	}
 }
 
+func TestLinkedMembersRankFirstAndHaveTheDelegatedPermits(t *testing.T) {
+	terms, _ := startTerms()
+	ranked := terms[0].ListSuccessors()
+	slices.Reverse(ranked)
+	terms[0].SetSuccessors(ranked, 2, []uint16{9})
+	now := startTime + time.Millisecond
+	for index, peer := range ranked {
+		term := terms[peer-1]
+		term.Receive(1, terms[0].BuildHeartbeat(time.Second, now), now, now)
+		term.Receive(1, Heartbeat{State: StateHolding, Number: 1, IsShort: true}, now+time.Second, now+time.Second)
+		if rank, _ := term.GetRank(nil); (rank < 2) != (index < 2) || (len(term.ListDelegated(now+time.Second)) == 1) != (index < DelegateCount) {
+			t.Errorf("member %d has rank %d and the delegated tags %v", index, rank, term.ListDelegated(now+time.Second))
+		}
+		if tags := term.ListDelegated(now + delegationLifetime); tags != nil {
+			t.Errorf("member %d still has the delegated tags %v", index, tags)
+		}
+	}
+}
+
 func TestHandOverClosesOnlyAfterSuccessorDelivers(t *testing.T) {
 	terms, _ := startTerms()
 	holder, successor, now := terms[0], terms[terms[0].ListSuccessors()[0]-1], startTime+100*time.Millisecond
 	holder.HandOver(now)
 	for _, at := range []wire.Time{now, now + time.Second} {
-		if successor.Receive(1, holder.BuildHeartbeat(holder.ListAnnouncedMembers(), time.Second, at), at, at); successor.GetExpiry() != now {
+		if successor.Receive(1, holder.BuildHeartbeat(time.Second, at), at, at); successor.GetExpiry() != now {
 			t.Fatalf("the successor acts at %v, expected the time of the first request", successor.GetExpiry())
 		}
 	}
 	successor.Open(43, now)
-	if holder.Receive(successor.Self, successor.BuildHeartbeat(nil, time.Second, now), now, now) || !holder.IsSuccessorOpening(now) {
+	if holder.Receive(successor.Self, successor.BuildHeartbeat(time.Second, now), now, now) || !holder.IsSuccessorOpening(now) {
 		t.Error("the holder closes before its successor delivers")
 	}
-	if successor.Receive(1, holder.BuildHeartbeat(nil, time.Second, now), now+time.Second, now+time.Second) {
+	if successor.Receive(1, holder.BuildHeartbeat(time.Second, now), now+time.Second, now+time.Second) {
 		t.Error("the successor closes on the holder's heartbeat")
 	}
-	if successor.Hold(now); !holder.Receive(successor.Self, successor.BuildHeartbeat(nil, time.Second, now), now, now) {
+	if successor.Hold(now); !holder.Receive(successor.Self, successor.BuildHeartbeat(time.Second, now), now, now) {
 		t.Error("the holder keeps its connection")
 	}
 }
@@ -73,7 +93,7 @@ func TestOneOfTwoConnectionsRemains(t *testing.T) {
 					terms[index].Hold(startTime)
 				}
 			}
-			first, second := terms[0].BuildHeartbeat(nil, time.Second, startTime), terms[1].BuildHeartbeat(nil, time.Second, startTime)
+			first, second := terms[0].BuildHeartbeat(time.Second, startTime), terms[1].BuildHeartbeat(time.Second, startTime)
 			if terms[0].Receive(2, second, startTime, startTime) == terms[1].Receive(1, first, startTime, startTime) {
 				t.Errorf("states %v, numbers %v: both or neither must close", states, numbers)
 			}
@@ -84,7 +104,7 @@ func TestOneOfTwoConnectionsRemains(t *testing.T) {
 func TestOvertakenHeartbeatIsIgnored(t *testing.T) {
 	terms, heartbeat := startTerms()
 	now := startTime + 100*time.Millisecond
-	terms[1].Receive(1, terms[0].Close(heartbeat.Members, false, 0, now), now, now)
+	terms[1].Receive(1, terms[0].Close(false, 0, now), now, now)
 	if terms[1].Receive(1, heartbeat, now, now); terms[1].GetHolder(now) != 0 || terms[1].GetExpiry() != now {
 		t.Errorf("a closed connection has the holder %d and the expiry %v", terms[1].GetHolder(now), terms[1].GetExpiry())
 	}
@@ -94,7 +114,7 @@ func TestFailuresBackOffAcrossMembers(t *testing.T) {
 	terms, _ := startTerms()
 	now, opener := startTime, terms[0]
 	for index, expected := range []time.Duration{0, minBackoff, 2 * minBackoff, 4 * minBackoff, 8 * minBackoff, 16 * minBackoff, 32 * minBackoff, maxBackoff, maxBackoff} {
-		closed, next := opener.Close(nil, true, 0, now), terms[(index+1)%2]
+		closed, next := opener.Close(true, 0, now), terms[(index+1)%2]
 		if next.Receive(opener.Self, closed, now, now); next.GetExpiry()-now != expected {
 			t.Fatalf("failure %d is followed by %v, expected %v", index+1, next.GetExpiry()-now, expected)
 		}
@@ -102,7 +122,7 @@ func TestFailuresBackOffAcrossMembers(t *testing.T) {
 		opener.Open(0, now)
 	}
 	opener.Hold(now)
-	if closed := opener.Close(nil, true, 0, now+2*stableTime); closed.Timeout != 0 {
+	if closed := opener.Close(true, 0, now+2*stableTime); closed.Timeout != 0 {
 		t.Errorf("the failure of a stable connection is followed by %v", closed.Timeout)
 	}
 }
@@ -128,13 +148,13 @@ func TestMemberThatHasClosedCanSucceedTheHolder(t *testing.T) {
 	holder, member := terms[0], terms[1]
 	member.Open(0, startTime)
 	member.Receive(1, heartbeat, startTime, startTime)
-	holder.Receive(2, member.Close(nil, false, 0, startTime), startTime, startTime)
+	holder.Receive(2, member.Close(false, 0, startTime), startTime, startTime)
 	holder.HandOver(startTime)
-	member.Receive(1, holder.BuildHeartbeat(nil, time.Second, startTime), startTime, startTime)
+	member.Receive(1, holder.BuildHeartbeat(time.Second, startTime), startTime, startTime)
 	if member.Open(0, startTime); member.Receive(1, heartbeat, startTime, startTime) {
 		t.Error("a heartbeat from before the hand-over closes the successor's connection")
 	}
-	if member.Hold(startTime); !holder.Receive(2, member.BuildHeartbeat(nil, time.Second, startTime), startTime, startTime) {
+	if member.Hold(startTime); !holder.Receive(2, member.BuildHeartbeat(time.Second, startTime), startTime, startTime) {
 		t.Error("the holder ignores the member's second connection")
 	}
 }
