@@ -337,10 +337,14 @@ func (c *Connection) GetDeadline() (wire.Time, Fault) {
 // PredictNextPublication returns the time by which item, which is being published at now, will be published again.
 func (c *Connection) PredictNextPublication(item *Item, now wire.Time) wire.Time {
 	contract := &item.Descriptor.Contract
-	interval := cmp.Or(max(item.getLongestInterval(), contract.Period), maxSilenceTimeout)
+	interval, confirmationDelay := cmp.Or(max(item.getLongestInterval(), contract.Period), maxSilenceTimeout), confirmationAge
+	if item.contentSentAt == now {
+		// The heartbeat that follows a version may gain too little.
+		confirmationDelay += minConfirmationGain
+	}
 	if (c.hasHeartbeats || now-c.openedAt < confirmationAge) && contract.Timing != record.TimingSampled {
 		// A watcher that misses a confirmation must repair its tree before its lease ends.
-		interval = min(interval, confirmationAge+minConfirmationGain)
+		interval = min(interval, confirmationDelay)
 	}
 	return now + interval
 }
