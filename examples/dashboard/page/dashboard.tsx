@@ -2,7 +2,7 @@ import type { Mesh } from 'fetchmesh';
 import { useState, type ReactElement } from 'react';
 import type { DemoConfig } from './api.ts';
 import { FeedCard, type WatchedFeed } from './feed-card.tsx';
-import { useDemoState, useDisplays, useTabStats } from './hooks.ts';
+import { useOverview } from './hooks.ts';
 import { Inspector } from './inspector.tsx';
 import { MeshPanel } from './mesh-panel.tsx';
 
@@ -22,9 +22,7 @@ interface DashboardProps {
 }
 
 export function Dashboard({ mesh, feeds, config }: DashboardProps): ReactElement {
-  const { displayCount, latencies } = useDisplays(mesh, feeds);
-  const demo = useDemoState(config, displayCount);
-  const stats = useTabStats(mesh);
+  const { demo, stats, latencies } = useOverview(mesh, feeds, config);
   const [inspected, setInspected] = useState<WatchedFeed>();
   const isLinked = stats.linkCount > 0;
   return (

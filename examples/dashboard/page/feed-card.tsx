@@ -1,6 +1,6 @@
 import type { Feed, Mesh, StaleReason } from 'fetchmesh';
 import { useFeed } from 'fetchmesh/react';
-import { useEffect, useState, type ReactElement } from 'react';
+import { useState, type ReactElement } from 'react';
 import type { DemoState, FeedConfig, FeedData } from './api.ts';
 
 const HISTORY_LENGTH = 40;
@@ -71,9 +71,8 @@ function formatValue(data: FeedData): string {
 
 function Sparkline({ value }: { value: number | undefined }): ReactElement {
   const [history, setHistory] = useState<number[]>([]);
-  useEffect(() => {
-    if (value !== undefined) setHistory((earlier) => [...earlier, value].slice(-HISTORY_LENGTH));
-  }, [value]);
+  // An effect would draw a second frame for each value.
+  if (value !== undefined && !Object.is(value, history.at(-1))) setHistory([...history, value].slice(-HISTORY_LENGTH));
   const minimum = Math.min(...history);
   const range = Math.max(...history) - minimum || 1;
   const points = history.map((item, index) => `${(100 * index) / (history.length - 1)},${92 - (84 * (item - minimum)) / range}`).join(' ');

@@ -2,7 +2,7 @@ import type { ReactElement } from 'react';
 import type { DemoConfig, DemoState, Participant } from './api.ts';
 import type { TabStats } from './hooks.ts';
 
-const HIGHLIGHT_MS = 700;
+const HIGHLIGHT_MS = 1000;
 /** How long a peer that has stopped keeps its own entry. */
 const STOPPED_DISPLAY_MS = 12_000;
 
