@@ -99,9 +99,6 @@ func (p *Protocol) HandleHello(l *Link, r *wire.Reader) {
 		l.isFull, l.IsMobile, l.HasRouter, l.isAskedToMove, l.routerDistance = isFull, isMobile, hasRouter, isAskedToMove, distance
 		p.mergeLoad(l, loadReport)
 		p.adoptEstimate(l, spacing, loadReport)
-		if p.gossip.spacing == 0 && p.isJoinLink(l) {
-			p.gossip.spacing = spacing
-		}
 		p.mergeShare(l, shareReport)
 		if l.State == LinkReady {
 			p.InvalidateTable()

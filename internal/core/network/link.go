@@ -46,7 +46,7 @@ type Link struct {
 	State linkState
 	// Role is DeclaredRole, or RoleLeaf while the link is slow, so that nothing is routed through or stored on it.
 	Role, DeclaredRole role
-	// hasHello and Link.HasClock are the two conditions of LinkReady; see completeLink.
+	// hasHello and Link.HasClock are the two conditions of LinkReady.
 	hasHello bool
 	Peer     wire.PeerID // Zero until a tracker offer or an open dial is answered.
 	Via      *Link       // The common neighbor of a relayed link.
@@ -264,19 +264,9 @@ func (p *Protocol) openLink(l *Link) {
 	p.sendFirstHellos(l)
 }
 
-// isJoinLink reports whether l is a router's answer to an offer with which this peer joins.
-func (p *Protocol) isJoinLink(l *Link) bool {
-	return l.isFromTracker && l.IsOfferer && l.Role == RoleRouter && p.Role == RoleLeaf && l.isEstablished
-}
-
-// completeLink makes l ready once it has both the hello and a clock offset. A join link needs only the hello, so that the first
-// subscriptions leave a round trip earlier: the acknowledgement that gives the offset precedes their answers, which the transport drops until then.
+// completeLink makes l ready once it has both the hello and a clock offset.
 func (p *Protocol) completeLink(l *Link) {
-	if l.helloEstimates != nil && l.HasClock() {
-		p.mergeEstimates(l, &wire.Reader{Bytes: l.helloEstimates}, false)
-		l.helloEstimates = nil
-	}
-	if l.State != LinkOpen || !l.hasHello || (!l.HasClock() && !p.isJoinLink(l)) {
+	if l.State != LinkOpen || !l.hasHello || !l.HasClock() {
 		return
 	}
 	defer p.openRelayTargets(l, l.Setup.relayTargets)
@@ -284,6 +274,8 @@ func (p *Protocol) completeLink(l *Link) {
 	p.Roles.setupCount++
 	l.MarkReady()
 	p.Links.setupCount--
+	p.mergeEstimates(l, &wire.Reader{Bytes: l.helloEstimates}, false)
+	l.helloEstimates = nil
 	p.InvalidateTable()
 	if l.Role == RoleRouter {
 		p.RebuildRouters()
