@@ -361,7 +361,7 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 		// The two have chosen each other.
 		p.dropPlacement(f, true)
 	}
-	if f.Announcement != nil && !p.network.Transport.IsUpdatePending(&l.Link, id) && !p.awaitsRestart(f) {
+	if f.Announcement != nil && !p.network.Transport.IsUpdatePending(&l.Link, id) && !p.awaitsRestart(f) && !p.takeFirstValue(f, l) {
 		order := f.Record.GetPosition().Compare(known)
 		if !hasRecord || order > 0 {
 			m := p.buildCatchUp(f, true)

@@ -93,7 +93,17 @@ type Link struct {
 	DistrustedUntil wire.Time
 	// HasForged is false if that was an oracle's record, which the neighbor's signer sets may accept.
 	HasForged bool
-	Setup     *linkSetup // Nil once the link is ready.
+	// FeedsNamedAt is when this newcomer's hello named its feeds to the router, or zero.
+	FeedsNamedAt wire.Time
+	// FirstValues are the updates with which this router has answered a newcomer's hello.
+	FirstValues []FirstValue
+	Setup       *linkSetup // Nil once the link is ready.
+}
+
+// FirstValue identifies a feed's update by the times of its version and of its last confirmation.
+type FirstValue struct {
+	Feed                  wire.FeedID
+	AcceptedAt, CheckedAt wire.Time
 }
 
 // linkSetup is the state of a link that is not ready yet.
