@@ -119,7 +119,7 @@ func FailRequest(items []*Item, a *Answer, hasTimedOut, isUnauthorized bool) {
 	for _, i := range items {
 		switch {
 		case hasTimedOut && !a.IsExempt && i.Contract.Timing != record.TimingSampled:
-			i.Ledger.MarkSlow(a.RequestID)
+			i.Ledger.MarkTimedOut(a.RequestID)
 		case isUnauthorized:
 			i.settleFailure(a, ledger.AnswerDeviceFailed)
 		default:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
@@ -12,7 +13,7 @@ import (
 
 const (
 	// RequestTimeout is how long a request may stay without an answer or a heartbeat.
-	RequestTimeout = 15 * time.Second
+	RequestTimeout = ledger.RequestTimeout
 	// maxStampAge leaves a margin below 2^31 ms, at which the difference of two stamps changes its sign.
 	maxStampAge = 20 * 24 * time.Hour
 	// ClockBase is added to the driver's clock, so that zero means "unset" and

@@ -84,8 +84,8 @@ func TestOneThrottledDeviceDoesNotStopAFeedAfterOtherDevicesHaveFailed(t *testin
 				t.Fatalf("%d devices have failed, expected 4", len(hasFailed))
 			}
 		}
-		// The ledger spaces the fifth request by about 30 s.
-		n.Run(35 * time.Second)
+		// The fourth failure comes after 16 s, and the next request 2.75 times as late: see journal/what-the-limit-forces.md.
+		n.Run(29 * time.Second)
 		n.RequireLive(n.Tabs, descriptor)
 	}
 }

@@ -160,7 +160,7 @@ func (p *Protocol) settleFailure(f *Feed, l *ledger.Ledger, o *Observation) {
 	case p.isFailureExempt(f, o):
 		l.Settle(o.RequestID, o.ServedAt, ledger.Answer{Kind: ledger.AnswerExempt})
 	case o.hasTimedOut:
-		l.MarkSlow(o.RequestID)
+		l.MarkTimedOut(o.RequestID)
 	case o.failure.IsUnauthorized:
 		l.Settle(o.RequestID, o.ServedAt, ledger.Answer{Kind: ledger.AnswerDeviceFailed})
 	default:

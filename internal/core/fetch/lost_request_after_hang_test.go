@@ -8,7 +8,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // loseNextRequests makes the fetchers of the next count requests unsubscribe before the response, and subscribe again after
@@ -33,41 +32,42 @@ func loseNextRequests(n *coretest.Network, descriptor *core.Descriptor, count in
 	}
 }
 
-func checkLostRequestsAfterHang(t *testing.T, hangTime time.Duration, lostCount int) {
-	n, descriptor := coretest.NewNetwork(t, 3), coretest.NewDescriptor("eth")
-	id := n.SubscribeAll(descriptor)
-	n.Run(time.Minute)
-	recoveredAt, lastVersion := n.Now+hangTime, n.GetVersion(descriptor)
-	for _, tab := range n.Tabs {
-		tab.AlterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
-			if n.Now < recoveredAt {
-				return result, time.Minute
-			}
-			return result, 0
-		}
+// getHangResumeTimeout returns the time after a hang within which a lone feed has its next request.
+// A long hang leaves only the version's last one, which is due maxResumeDelay after its first: see journal/what-the-limit-forces.md.
+func getHangResumeTimeout(hangTime time.Duration) time.Duration {
+	if hangTime > 100*time.Second {
+		return maxResumeDelay - hangTime
 	}
-	for n.Tabs[0].Values[id].Record.Version <= lastVersion && n.Now < recoveredAt+maxResumeDelay {
-		n.Run(100 * time.Millisecond)
-	}
-	loseNextRequests(n, descriptor, lostCount)
-	n.Run(30 * time.Second)
-	n.RequireLive(n.Tabs, descriptor)
+	return time.Minute
 }
 
 // resume-1. The requests that timed out in the hang are still listed after the first answer.
 func TestFeedContinuesAfterAHangAndLostRequests(t *testing.T) {
 	t.Parallel()
-	for hangTime, lostCounts := range map[time.Duration][]int{0: {1, 2, 5}, 45 * time.Second: {1, 2}, 100 * time.Second: {1, 2}, 200 * time.Second: {1, 2}} {
-		for _, lostCount := range lostCounts {
-			t.Run(fmt.Sprint(hangTime, " lost ", lostCount), func(t *testing.T) { checkLostRequestsAfterHang(t, hangTime, lostCount) })
+	for _, hangTime := range []time.Duration{0, 45 * time.Second, 100 * time.Second, 200 * time.Second} {
+		for _, lostCount := range []int{1, 2, 5} {
+			t.Run(fmt.Sprint(hangTime, " lost ", lostCount), func(t *testing.T) {
+				n, descriptor := coretest.NewNetwork(t, 3), coretest.NewDescriptor("eth")
+				id := n.SubscribeAll(descriptor)
+				n.Run(time.Minute)
+				recoveredAt, lastVersion := n.Now+hangTime, n.GetVersion(descriptor)
+				for _, tab := range n.Tabs {
+					tab.AlterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
+						if n.Now < recoveredAt {
+							return result, time.Minute
+						}
+						return result, 0
+					}
+				}
+				for n.Tabs[0].Values[id].Record.Version <= lastVersion && n.Now < recoveredAt+getHangResumeTimeout(hangTime) {
+					n.Run(100 * time.Millisecond)
+				}
+				loseNextRequests(n, descriptor, lostCount)
+				n.Run(30 * time.Second)
+				n.RequireLive(n.Tabs, descriptor)
+			})
 		}
 	}
-}
-
-// The requests of the hang and the lost ones can all be for the version that ends it.
-func TestFeedContinuesAfterAHangAndFiveLostRequests(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "resume-1", "requests were lost|expected live version", func(t *testing.T) { checkLostRequestsAfterHang(t, 45*time.Second, 5) })
 }
 
 // resume-1. The count in an update included the requests of the hang, and its watchers stored them as answers.
@@ -92,7 +92,10 @@ func TestFeedContinuesWhenItsWatchersRestartAfterAHang(t *testing.T) {
 				n.Run(5 * time.Second)
 				restartTab(disks[index%len(disks)])
 			}
-			n.Run(maxResumeDelay - 40*time.Second)
+			if n.Run(2 * time.Minute); s.Descriptor.Contract.IsUnversioned {
+				// The polls before the hang have left only the version's last request: see journal/what-the-limit-forces.md.
+				n.Run(maxResumeDelay - 160*time.Second)
+			}
 			requireCurrentVersion(s, t)
 		}
 	})
@@ -120,11 +123,11 @@ func TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang(t *testing.T) {
 			}
 			restartTabs()
 			n.Run(30 * time.Second)
-			// A hang of over 2 minutes leaves the version one request, which is due 5 minutes after its first.
-			recoveredAt = n.Now + time.Duration(76+6*seed)*time.Second
-			n.Run(recoveredAt - n.Now)
+			hangTime := time.Duration(76+8*seed) * time.Second
+			recoveredAt = n.Now + hangTime
+			n.Run(hangTime)
 			id, version := s.Descriptor.ComputeID("test"), s.GetVersion()
-			for disks[0].Tab.Values[id].Record.Version+3 < version && n.Now < recoveredAt+time.Minute {
+			for disks[0].Tab.Values[id].Record.Version+3 < version && n.Now < recoveredAt+getHangResumeTimeout(hangTime) {
 				n.Run(100 * time.Millisecond)
 			}
 			for range 3 {
@@ -135,4 +138,28 @@ func TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang(t *testing.T) {
 			requireCurrentVersion(s, t)
 		}
 	})
+}
+
+// A request that has timed out has had its result, so its fetcher's next one is no withheld request.
+func TestLostRequestsCountAfterTheirFetchersHaveTimedOut(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		n := coretest.NewSeededNetwork(t, seed, 3)
+		s := coretest.NewStoppableSource(n, countedContracts["declared"], 4*time.Second)
+		id := n.SubscribeAll(s.Descriptor)
+		n.Run(time.Minute)
+		s.StoppedAt = n.Now
+		lostFrom := n.Now + time.Minute
+		for _, tab := range n.Tabs {
+			tab.AlterResponse = func(result driver.FetchResult) (driver.FetchResult, time.Duration) {
+				if n.Now >= lostFrom {
+					tab.Call(func(now core.Time) { tab.Peer.Unsubscribe(now, id) })
+					n.After(time.Second, func() { tab.Subscribe(s.Descriptor, driver.SubscribeOptions{}) })
+				}
+				return result, time.Minute
+			}
+		}
+		n.Run(10 * time.Minute)
+		checkVersionLimit(s, t)
+	}
 }

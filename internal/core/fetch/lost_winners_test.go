@@ -15,7 +15,8 @@ import (
 // The longer delay makes the root take the links of live winners for failed.
 func TestWinnersThatAreDroppedAsUnresponsiveFetchAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
-	checkCostOfUnresponsiveWinners(t, fetch.ElectionLifetime+2*time.Minute)
+	// One request may have reached nobody, so the eighth known one waits until the first of them has left the window.
+	checkCostOfUnresponsiveWinners(t, fetch.ElectionLifetime+time.Minute)
 }
 
 func TestEightUnresponsiveWinnersAreReplacedWithin150Seconds(t *testing.T) {
@@ -185,8 +186,8 @@ func TestTimeoutsBetweenErrorsAreNotTakenForCrashedFetchers(t *testing.T) {
 				return result, time.Minute
 			}
 		}
-		// The last of the version's requests follows 5 minutes after the first.
-		n.Run(maxResumeDelay + 5*time.Second)
+		// The last request is due maxResumeDelay after the first: see journal/what-the-limit-forces.md.
+		n.Run(maxResumeDelay)
 		n.RequireLive(n.Tabs, descriptor)
 	}
 }

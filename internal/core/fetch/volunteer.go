@@ -76,10 +76,8 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 	if p.network.IsIndirectLeaf() && watched.isBeingFetched(p.Now) {
 		return
 	}
-	if f.IsGroup() {
-		// It would otherwise resign at once beside any other member, also one that cannot pay.
-		f.VolunteerAt = min(f.VolunteerAt, p.Now)
-	}
+	// It would otherwise resign at once beside any other member, also one that cannot pay or that resigns for the same reason.
+	f.VolunteerAt = min(f.VolunteerAt, p.Now)
 	e := p.OpenElection(f)
 	if e.askedAt = 0; e.IsHolder && watched.isOverdue(p.Now) && !f.IsGroup() {
 		// A holder keeps its list when it volunteers, and would resign at once behind five members that have crashed.

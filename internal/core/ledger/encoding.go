@@ -8,6 +8,7 @@ import (
 )
 
 // A request's state, the flag of a version other than the current one, and its cost share one number: a byte at the usual cost.
+// In a request of stateSlow, that flag means hasTimedOut.
 const (
 	stateBits        = 3
 	otherVersionFlag = 1 << stateBits
@@ -20,7 +21,7 @@ func (r *request) encode(w *wire.Writer, stamp wire.Time, current Key) {
 	w.PutUint32(r.id)
 	w.PutDuration(stamp - r.at)
 	packed, hasOtherVersion := uint64(r.state), r.hasAnswer() && r.version != current
-	if hasOtherVersion {
+	if hasOtherVersion || (r.state == stateSlow && r.hasTimedOut) {
 		packed |= otherVersionFlag
 	}
 	if r.cost == 0 {
@@ -40,10 +41,10 @@ func decodeRequest(source *wire.Reader, stamp wire.Time, current Key) request {
 	if r.state = state(packed % otherVersionFlag); r.hasAnswer() {
 		r.version = current
 	}
-	if packed&otherVersionFlag != 0 {
-		if difference := source.GetVarint(); r.hasAnswer() {
-			r.version += Key(difference)
-		}
+	if hasFlag := packed&otherVersionFlag != 0; hasFlag && r.hasAnswer() {
+		r.version += Key(source.GetVarint())
+	} else {
+		r.hasTimedOut = hasFlag && r.state == stateSlow
 	}
 	if code := cost(packed >> costShift); code == 1 {
 		r.cost = 0

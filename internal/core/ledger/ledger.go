@@ -151,10 +151,17 @@ func (l *Ledger) RecordShare(now wire.Time, share float64) {
 	}
 }
 
-// MarkSlow takes in that request id has outlasted the usual response time, or has timed out.
+// MarkSlow takes in that request id has outlasted the usual response time.
 func (l *Ledger) MarkSlow(id uint32) {
 	if r := l.findRequest(id); r != nil && r.state == stateOpen {
 		r.state = stateSlow
+	}
+}
+
+// MarkTimedOut takes in that the fetcher of request id has aborted it without an answer.
+func (l *Ledger) MarkTimedOut(id uint32) {
+	if r := l.findRequest(id); r != nil && r.isPending() {
+		r.state, r.hasTimedOut = stateSlow, true
 	}
 }
 
@@ -173,11 +180,25 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	if !r.isPending() && !isNew && (r.state != stateExempt || l.version == 0) {
 		return
 	}
-	r.at, r.state, r.version = at, answer.getState(), answer.Version
+	// A prompt request that finds a fresh version shows a feed that publishes after its stall, so the aborted requests had earlier versions.
+	isPrompt := r.state != stateSlow
+	r.at, r.state, r.version, r.hasTimedOut = at, answer.getState(), answer.Version, false
+	if isNew && isPrompt && answer.IsFresh {
+		l.closeAbortedRequests(at)
+	}
 	if isNew || (answer.Kind == AnswerNew && answer.Version == 0) {
 		l.advance(id, at, &answer)
-	} else if r.hasAnswer() {
+	} else if r.hasAnswer() && (r.state != stateHeld || !isPrompt) {
 		l.endStall(id, at)
+	}
+}
+
+// closeAbortedRequests makes the requests that have timed out by now count only toward the versions that can have been current when they arrived.
+func (l *Ledger) closeAbortedRequests(now wire.Time) {
+	for index := range l.listRequests() {
+		if r := &l.requests[index]; r.state == stateSlow && (r.hasTimedOut || now-r.at > RequestTimeout) {
+			r.state, r.hasTimedOut = stateFailed, false
+		}
 	}
 }
 
@@ -203,6 +224,8 @@ func (l *Ledger) endStall(id uint32, at wire.Time) (firstAt wire.Time) {
 func (l *Ledger) Follow(version Key, foundAt, publishedAfter wire.Time) {
 	if version != 0 && version != l.version {
 		l.start(foundAt)
+		// The ledger or the set of its fetcher lists those that a stall may have answered with it.
+		l.closeAbortedRequests(foundAt)
 		l.advance(0, foundAt, &Answer{Version: version, UpdateCount: 1, PublishedAfter: publishedAfter})
 	}
 }

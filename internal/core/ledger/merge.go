@@ -89,6 +89,7 @@ func (l *Ledger) mergeRequest(r request) bool {
 		} else if own.state == stateSlow && r.state == stateSlow && r.at > own.at+time.Second {
 			own.at = r.at
 		}
+		own.hasTimedOut = own.state == stateSlow && (own.hasTimedOut || r.hasTimedOut)
 		return false
 	}
 	l.start(r.at)
@@ -118,5 +119,5 @@ func (l *Ledger) HasRequestBesides(other *Ledger) bool {
 
 // HasPendingRequest reports whether a request for which isSelected is true has no result.
 func (l *Ledger) HasPendingRequest(isSelected func(id uint32) bool) bool {
-	return slices.ContainsFunc(l.listRequests(), func(r request) bool { return r.isPending() && isSelected(r.id) })
+	return slices.ContainsFunc(l.listRequests(), func(r request) bool { return r.isPending() && !r.hasTimedOut && isSelected(r.id) })
 }

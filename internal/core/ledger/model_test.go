@@ -149,7 +149,9 @@ func (m *model) request(fetcher *modelMember) {
 		switch l := &member.ledger; {
 		case member != fetcher && m.random.Float64() < m.lossFraction:
 		case m.now < m.failedUntil && m.isHang:
-			l.MarkSlow(id)
+			if l.MarkSlow(id); id%2 == 0 {
+				l.MarkTimedOut(id)
+			}
 		case m.now < m.failedUntil:
 			l.Settle(id, m.now, Answer{Kind: AnswerFailed})
 		case version == l.version:
@@ -158,6 +160,7 @@ func (m *model) request(fetcher *modelMember) {
 			answer := Answer{Kind: AnswerNew, Version: version, UpdateCount: 1, PublishedAfter: m.now - Window}
 			if m.contract.Timing == record.TimingDeclared {
 				answer.PublishedAfter = m.publishTimes[count-1]
+				answer.IsFresh = m.now-answer.PublishedAfter < 2*m.contract.Period
 			}
 			l.Settle(id, m.now, answer)
 		}

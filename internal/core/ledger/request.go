@@ -12,6 +12,8 @@ import (
 const (
 	// requestLifetime is how long a request counts. It exceeds Window by the error of a request's time.
 	requestLifetime = Window + 3*time.Second
+	// RequestTimeout is when a fetcher aborts a request that is no long poll.
+	RequestTimeout = 15 * time.Second
 	// timeTolerance is how much two peers' times for one request may differ.
 	timeTolerance = 150 * time.Millisecond
 	// maxArrivalDelay is how long after it was sent a request that is not reported as slow can reach the provider.
@@ -64,6 +66,8 @@ type request struct {
 	// cost is zero for an optional request, which the provider's other feeds pay for.
 	cost  cost
 	state state
+	// hasTimedOut marks a request of stateSlow that its fetcher has aborted.
+	hasTimedOut bool
 }
 
 func (r *request) isPending() bool { return r.state <= stateSlow }
@@ -93,7 +97,7 @@ func IsPaidByUpdate(share float64) bool { return computeCost(share) <= creditPer
 // AnswerKind is what a request returned.
 type AnswerKind uint8
 
-// The kinds of answers. A request that has timed out has none: see MarkSlow.
+// The kinds of answers. A request that has timed out has none: see MarkTimedOut.
 const (
 	// AnswerNew is a newer version, or any sample of a record.TimingSampled feed.
 	AnswerNew AnswerKind = iota + 1
@@ -122,6 +126,8 @@ type Answer struct {
 	PreviousLifetime time.Duration
 	// PublishedAfter is the earliest time at which the version can have been published.
 	PublishedAfter wire.Time
+	// IsFresh means that the version was published within two intervals before it was found.
+	IsFresh bool
 	// HasStopped means that the version was long overdue when it was found, by its own times.
 	HasStopped bool
 	// Transfer is the number of requests that the provider's other feeds give to this one, or take if negative.

@@ -11,6 +11,8 @@ const (
 	Window       = 10 * time.Minute
 	bucketLength = time.Minute
 	bucketCount  = int(Window/bucketLength) + 1
+	// boundaryTolerance covers the conversions of one boundary between clocks.
+	boundaryTolerance = 3 * time.Second
 	// maxBucketCost bounds a bucket, so that sums of decoded ones cannot overflow.
 	maxBucketCost = 1 << 24
 )
@@ -96,12 +98,19 @@ func (w *window) getBucketBalance(index int, initial cost) cost {
 // lack every update that one of them has missed. For a bucket in which it has counted nothing it takes that of other, up to its own balance.
 func (w *window) merge(other window, now wire.Time, initial cost) {
 	w.advance(now)
-	other.advance(w.newestAt + bucketLength/2)
-	if other.newestAt > w.newestAt+bucketLength/2 {
+	// A bucket of other goes to the one in which it starts. With the nearest, three windows could pass spending around into ever later ones.
+	lastStartAt := w.newestAt + bucketLength - boundaryTolerance
+	if other.advance(lastStartAt); other.newestAt > lastStartAt {
 		// The newest bucket of other begins where that of w ends.
 		other.buckets[1].spending += other.buckets[0].spending
 		copy(other.buckets[:], other.buckets[1:])
 		other.buckets[bucketCount-1], other.usedCount = bucket{}, max(other.usedCount-1, 1)
+	}
+	if last := other.usedCount - 2; other.usedCount > w.usedCount && !other.isStartRemoved && other.newestAt > w.newestAt+boundaryTolerance {
+		// The feed's start would otherwise move back by one bucket in each exchange.
+		first := other.buckets[last+1]
+		other.buckets[last] = bucket{other.buckets[last].earnedCredit + first.earnedCredit, other.buckets[last].spending + first.spending}
+		other.buckets[last+1], other.usedCount = bucket{}, last+1
 	}
 	w.excess.merge(other.excess)
 	var ownSum, otherSum, mergedSum cost

@@ -155,7 +155,9 @@ func (w *world) runComponent(c *component, t *trace, random *rand.Rand, until ti
 		case request.index < 0:
 			failure := Failure{At: sentAt, Random: random.Float64(), Share: share}
 			c.ledger.Settle(id, sentAt, ledger.Answer{Kind: ledger.AnswerFailed})
-			c.plan.ObserveFailure(&c.ledger, failure)
+			if c.plan.ObserveFailure(&c.ledger, failure); c.plan.GetFailureCount() > 1 {
+				c.plan.DelayRetryOfOutage(sentAt)
+			}
 			c.plan.DelayRetry(&w.contract, &c.ledger, failure)
 		default:
 			request.isReported = true

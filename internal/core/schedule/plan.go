@@ -133,6 +133,7 @@ func (p *Plan) Observe(contract *record.Contract, l *ledger.Ledger, o *Observati
 	case o.isNew() || isSample(contract, o):
 		answer.Kind, answer.UpdateCount, answer.Spacing = ledger.AnswerNew, p.CountUpdates(contract, o), max(contract.Period, contract.MinInterval)
 		answer.PublishedAfter, answer.PreviousLifetime = p.getPublishBound(contract, o), p.getPreviousLifetime(contract, o)
+		answer.IsFresh = o.ServedAt-answer.PublishedAfter < 2*contract.GetLongestInterval()
 		answer.HasStopped = ledger.HasStopped(contract, o.getVersionAge(), 0)
 		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, l, o, answer.UpdateCount, o.ServedAt-p.dueAt)
 		p.observeVersionStep(contract, o, answer.UpdateCount)

@@ -154,12 +154,18 @@ func TestNewFeedIsCheapFromItsFourthVersion(t *testing.T) {
 }
 
 // Failed requests count toward the limit of a version, so a feed that no other one resumes can retry only 7 times in 10 minutes.
+// No rule has a smaller ratio for all lengths: see journal/what-the-limit-forces.md.
 func TestWaitAfterAnOutageIsInProportionToItsLength(t *testing.T) {
-	for _, test := range []struct{ length, maxDelay time.Duration }{{10 * second, 15 * second}, {20 * second, 30 * second}, {3 * minute, 125 * second}, {25 * minute, 3 * minute}} {
-		for seed := range uint64(20) {
-			w := newDeclaredWorld(5*second, 0).withClock().with(func(w *world) { w.outage = span{5 * minute, 5*minute + test.length} })
-			if delay := getRecoveryDelay(w.run(seed), w.outage); delay > test.maxDelay {
-				t.Errorf("outage of %v, seed %d: delay %v, expected at most %v", test.length, seed, delay, test.maxDelay)
+	const period = 5 * second
+	for length := 2 * second; length < 30*minute; length += length / 8 {
+		maxDelay := min(max(length*7/4, 2*period), ledger.MaxPauseGap)
+		if length > 15*minute {
+			maxDelay = 3 * minute
+		}
+		for seed := range uint64(4) {
+			w := newDeclaredWorld(period, 0).withClock().with(func(w *world) { w.outage, w.duration = span{5 * minute, 5*minute + length}, length+15*minute })
+			if delay := getRecoveryDelay(w.run(seed), w.outage); delay > maxDelay {
+				t.Errorf("outage of %v, seed %d: delay %v, expected at most %v", length, seed, delay, maxDelay)
 			}
 		}
 	}
