@@ -83,4 +83,4 @@ The question: do standbys, second fetchers and newcomers that serve each other k
 Runs of 20,000 tabs leave that open. `peak` and `spike` at full size take 250 core-minutes and 30 GB, which the development machine could not spare beside the work that needed the answer. One machine of 32 cores is the smallest that fits them.
 
 The last run there was all of `peak` at 25dcc962 (seed 74121): prices take 507 / 968 ms, of which the p99 to fetch is 512 and to spread 681. Version 9 of feed 1872 had 9 requests by second 61 of the warmup, so the cost promise failed; the 2-minute run on
-seed 74111 had reached 8. A blind feed was also 572 s late. Neither is traced. We expect the cause of the first failures on this page: a feed has several roots while the routers multiply. They number 40,800 after the warmup and still 22,000 ten minutes later.
+seed 74111 had reached 8. A blind feed was also 572 s late. We expected several roots, and were wrong: see [reservations.md](reservations.md). The routers number 40,800 after the warmup and still 22,000 ten minutes later.

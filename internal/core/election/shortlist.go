@@ -84,7 +84,8 @@ type Shortlist struct {
 	seed        Seed
 	dueAt       wire.Time
 	// changedAt is when this peer learned of the round, or of its first member.
-	changedAt wire.Time
+	changedAt   wire.Time
+	reservation reservation
 }
 
 // ListMembers returns the members in rank order. The caller must not change them.

@@ -19,10 +19,7 @@ import (
 // maxTransitSteps bounds the delay of a message that still gives its sender a place on the shortlist.
 const maxTransitSteps = 4
 
-// intentSteps is the time from a claimIntent to its request.
-const intentSteps = 2
-
-// claimKind is what a peer says about itself. No claim asks for or gives a permission.
+// claimKind is what a peer says about itself.
 type claimKind uint8
 
 const (
@@ -30,6 +27,10 @@ const (
 	claimRegister claimKind = iota
 	// claimRead asks a holder for its round.
 	claimRead
+	// claimReserve is a read that also asks for a reservation.
+	claimReserve
+	// claimUncounted precedes a ledger with requests that the root lacks.
+	claimUncounted
 	// claimJoin says that the holders have listed the member. It is repeated while the member sends nothing else.
 	claimJoin
 	// claimRequest announces a request, before it is sent and again while it is open.
@@ -37,8 +38,6 @@ const (
 	// claimDefer says that the member cannot pay for some time.
 	claimDefer
 	claimResign
-	// claimIntent precedes one of a version's last requests. Of two members that send it, the higher ticket waits.
-	claimIntent
 	// claimRestored precedes the ledger of an earlier run.
 	claimRestored
 	// claimReady says that the member will request the next version, which is due after duration.
@@ -100,14 +99,14 @@ func (p *Protocol) broadcastClaim(f *Feed, c claim) {
 	}
 }
 
-// askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
+// askHolders sends a claim that is only for the holders toward the feed's id, around excluded.
 func (p *Protocol) askHolders(f *Feed, kind claimKind, excluded wire.PeerID) {
 	e := f.Election
 	if e.askedAt = p.Now; kind == claimRegister {
 		p.ReportRestoredLedger(f, storedRequestCount)
 	}
 	w := wire.Writer{Bytes: claim{kind: kind, hasRound: e.HasRound()}.encode()}
-	if kind == claimRead && e.Record != nil {
+	if kind != claimRegister && e.Record != nil {
 		// The reader may come from the other side of a split, with requests that the holders have not heard of.
 		e.Ledger.Encode(&w, p.Now)
 	}
@@ -177,10 +176,18 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 			return
 		}
 	case claimRead:
-		p.mergeReaderLedger(f, m, r)
+		p.mergeReaderLedger(f, c.kind, m, r)
 		if !e.Ledger.IsEmpty() || e.Shortlist.CountAvailable(p.Now) > 0 {
 			p.sendRound(f, m.Origin, RoundReply{HasState: true, hasTable: true}, c.needsContent)
 		}
+	case claimReserve:
+		if p.mergeReaderLedger(f, c.kind, m, r); header.IsRelayed {
+			p.sendRound(f, m.Origin, RoundReply{HasState: true}, false)
+		} else if p.answerReservation(f, m, &c) {
+			return
+		}
+	case claimUncounted:
+		p.mergeReaderLedger(f, c.kind, m, r)
 	case claimJoin:
 		if header.IsForHolder && !isFirstHolder && e.Shortlist.IsOverfullWithout(sender, p.Now) && !p.Faults.IsOverspending {
 			// The holders that have listed the sender may list every volunteer.
@@ -194,11 +201,6 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 		if sender != p.ID {
 			p.hearMember(f, m)
 			p.recordClaimedRequest(f, sender, &c, m.Stamp)
-		}
-	case claimIntent:
-		if sender != p.ID {
-			p.hearMember(f, m)
-			p.recordIntent(f, sender)
 		}
 	case claimReady:
 		if sender != p.ID {
@@ -222,7 +224,7 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 }
 
 // mergeReaderLedger takes in the ledger that may follow a read. A new holder has no other source for the requests of crashed members.
-func (p *Protocol) mergeReaderLedger(f *Feed, m *network.Routed, r *wire.Reader) {
+func (p *Protocol) mergeReaderLedger(f *Feed, kind claimKind, m *network.Routed, r *wire.Reader) {
 	if len(r.Bytes) == 0 || m.Origin.Peer == p.ID {
 		return
 	}
@@ -230,7 +232,13 @@ func (p *Protocol) mergeReaderLedger(f *Feed, m *network.Routed, r *wire.Reader)
 	received.Decode(r, m.GetUnbiasedStamp())
 	// The requests for a version that the reader has withheld do not count toward the round's.
 	contract := &f.Descriptor.Contract
-	if isAhead := f.Election.Record != nil && !contract.IsUnversioned && !contract.HasReorgs && received.GetVersion() > f.Election.Ledger.GetVersion(); !r.HasFailed && !isAhead {
+	if isAhead := (f.Election.Record != nil || f.Election.Pending != nil) && !contract.IsUnversioned && !contract.HasReorgs && received.GetVersion() > f.Election.Ledger.GetVersion(); r.HasFailed || isAhead {
+		return
+	}
+	if kind != claimRead && f.Election.HasRound() {
+		// Each merge of two balances can move spending into a later bucket.
+		f.Election.Ledger.MergeRequests(&received, p.Now)
+	} else {
 		p.mergeLedger(f, &received)
 	}
 }
@@ -260,14 +268,6 @@ func (p *Protocol) recordClaimedRequest(f *Feed, fetcher wire.PeerID, c *claim, 
 	}
 }
 
-// recordIntent makes a member wait for another's request, unless it has declared its own with a lower ticket.
-func (p *Protocol) recordIntent(f *Feed, sender wire.PeerID) {
-	own, seed := f.Membership, election.NewSeed(f.ID, f.Election.Record)
-	if own != nil && own.Request == nil && (own.intentAt == 0 || seed.DrawTicket(sender) < seed.DrawTicket(p.ID)) {
-		own.intentAt, f.Election.blockedUntil = 0, p.Now+2*intentSteps*p.getStep()
-	}
-}
-
 // RoundReply is a holder's answer to a registration, a read or a result.
 type RoundReply struct {
 	// confirmedID is the observation whose version the holder has, or zero.
@@ -276,6 +276,8 @@ type RoundReply struct {
 	HasState, HasRound bool
 	// isOverfull means that the holder lists too many members, and not the recipient.
 	isOverfull bool
+	// isReserved or isRefused answers a claimReserve.
+	isReserved, isRefused bool
 	HolderView
 	members []election.Member
 	Round   Round
@@ -297,7 +299,7 @@ func (p *Protocol) encodeRound(f *Feed, to wire.Address, reply RoundReply, hasCo
 	state, list, sentLedger := p.GetSentState(f, to)
 	w := wire.Writer{Bytes: make([]byte, 0, 256)}
 	w.PutUvarint(uint64(reply.confirmedID))
-	w.PutFlags(reply.HasState, reply.HasRound, list.IsOverfullWithout(to.Peer, p.Now))
+	w.PutFlags(reply.HasState, reply.HasRound, list.IsOverfullWithout(to.Peer, p.Now), reply.isReserved, reply.isRefused)
 	p.getHolderView(f).Encode(&w)
 	if reply.HasState {
 		list.Encode(&w)
@@ -315,7 +317,7 @@ func (p *Protocol) encodeRound(f *Feed, to wire.Address, reply RoundReply, hasCo
 
 func decodeRoundReply(r *wire.Reader, stamp wire.Time, uncertainty time.Duration) RoundReply {
 	reply := RoundReply{confirmedID: uint32(r.GetUvarint())}
-	r.GetFlags(&reply.HasState, &reply.HasRound, &reply.isOverfull)
+	r.GetFlags(&reply.HasState, &reply.HasRound, &reply.isOverfull, &reply.isReserved, &reply.isRefused)
 	if reply.HolderView = decodeHolderView(r); reply.HasState {
 		reply.members = election.DecodeMembers(r)
 		reply.ledger.Decode(r, stamp)
@@ -349,13 +351,17 @@ func (p *Protocol) HandleRound(m *network.Routed, r *wire.Reader) {
 	defer p.ReconcileElection(f)
 	e, own := f.Election, f.Membership
 	e.repliedAt = p.Now
-	e.recordHolderReply(&reply, m.Stamp)
+	e.recordHolderReply(&reply)
 	if len(reply.holders) > 0 && reply.holders[0] == m.Origin.Peer {
 		p.setHolderView(f, reply.HolderView)
 	}
 	if !m.IsLocal && (own != nil || e.IsHolder) {
 		p.MergeReply(f, &reply)
 		p.mergeTable(f, reply.table)
+	}
+	if own != nil {
+		p.recordReservation(f, &reply)
+		p.reportUncountedRequests(f, m.Origin.Peer, &reply)
 	}
 	switch {
 	case own == nil || own.isFetchingLocally:

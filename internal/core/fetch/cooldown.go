@@ -115,5 +115,6 @@ func (p *Protocol) isFirstValueCapped(f *Feed) bool {
 	if !f.IsCatchingUp() || f.Election == nil || f.Election.Group != nil || p.network.Share.IsSmallSide {
 		return false
 	}
-	return p.admit(f).At > p.Now+driver.FreshnessBound
+	// A feed that is capped stays so until its request.
+	return p.admit(f).At > p.Now+driver.FreshnessBound*time.Duration(driver.CompareBools(f.Status != driver.StatusRequestCapped, false))
 }

@@ -50,8 +50,7 @@ type membership struct {
 	deferredUntil wire.Time
 	// ineligibleCount counts its results that were too slow, or that its own checks had refused.
 	ineligibleCount uint8
-	// intentAt is when it sent a claimIntent in this round, or zero.
-	intentAt wire.Time
+	reservation     reservation
 	// missingShare is the most that its share lacked while its version was polled or refused, since it last registered.
 	missingShare float64
 	anchor       anchor
@@ -138,8 +137,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	if secondAt := p.runSecondAttempt(f, timing); secondAt != wire.Never {
 		return secondAt
 	}
-	rankedAttemptAt := e.Shortlist.GetAttemptTime(p.ID, timing)
-	attemptAt := max(rankedAttemptAt, own.notBefore)
+	attemptAt := max(e.Shortlist.GetAttemptTime(p.ID, timing), own.notBefore)
 	if !own.isFetchingLocally && !e.Shortlist.IsRanked(p.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))
@@ -157,6 +155,13 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 		return min(attemptAt, e.blockedUntil)
 	case p.Now < probeAt && gateway != nil:
 		return probeAt
+	case p.Now < attemptAt && e.Shortlist.IsFirst(p.ID) && !e.isUnconfirmed() && cooldownEnd <= attemptAt && p.needsReservation(f):
+		// The reservation costs no time if it precedes the due time.
+		if reserveAt := attemptAt - reservationSteps*p.getStep()*3/4; p.Now < reserveAt {
+			return reserveAt
+		}
+		p.awaitReservation(f)
+		return attemptAt
 	case p.Now < attemptAt:
 		if gateway != nil {
 			p.network.ProbeLink(gateway)
@@ -172,10 +177,6 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 			f.VolunteerAt = cooldownEnd
 		}
 		return p.Now + time.Millisecond
-	case p.needsConfirmation(f):
-		// The wait is not a late timer.
-		own.attemptAt = 0
-		return p.awaitConfirmation(f)
 	case f.Descriptor.Contract.Timing == record.TimingLongPoll && f.Record.Compare(e.Record) < 0 && p.Now < attemptAt+timing.Step/2:
 		// The round's version is still on its way down the tree. A poll that does not name it would return it again.
 		return p.Now + gatherDelay
@@ -211,15 +212,14 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 			return p.Now + time.Millisecond
 		}
 	}
-	isNearLimit := e.Ledger.IsNearLimit(p.buildQuery(f)) || (selected != nil && batch.AreNearLimit(selected.items, p.Now, selected.share))
-	if !own.isFetchingLocally && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
-		// Members with different lists, as after a split, can each rank first.
-		own.intentAt, own.notBefore = p.Now, p.Now+intentSteps*timing.Step
-		p.broadcastClaim(f, claim{kind: claimIntent})
-		p.askHolders(f, claimRead, 0)
-		return own.notBefore
+	if p.needsReservation(f) || (selected != nil && !own.isFetchingLocally && batch.AreNearLimit(selected.items, p.Now, selected.share)) {
+		if askAt := p.awaitReservation(f); askAt != 0 {
+			// The wait is not a late timer.
+			own.wasLate = true
+			return askAt
+		}
 	}
-	own.intentAt = 0
+	own.reservation = reservation{}
 	if p.TakeRequestToken(f); selected != nil {
 		p.takeForeignRequestToken(f)
 	}
@@ -242,10 +242,6 @@ func (p *Protocol) isBehind(f *Feed) bool {
 	e, step := f.Election, p.getStep()
 	if e.Failure != driver.StatusLive && !e.Shortlist.IsFirst(p.ID) {
 		// A failure sends no version down the tree, so a missed Retry-After has no other sign.
-		return true
-	}
-	if !e.Shortlist.IsRanked(p.ID) && p.Now-e.repliedAt > 2*step {
-		// The fetchers may not know of this member.
 		return true
 	}
 	return e.Pending != nil || f.lacksTable() || p.isBehindTree(f) || (f.Notice.CheckedAt > e.AnsweredAt+step && f.Notice.DueAt > p.Now+step)

@@ -136,13 +136,13 @@ func (header *Envelope) listReachedReplicas() []wire.PeerID {
 
 // relayClaim passes a claim that has reached f's root on to the holders and members that may lack it. hasMoved means that its sender has a new address.
 func (p *Protocol) relayClaim(f *Feed, m *network.Routed, header *Envelope, c *claim, body []byte, hasMoved bool) {
-	if c.kind <= claimRead {
+	if c.kind <= claimUncounted {
 		p.relayToHolders(f, m, body, nil)
 		return
 	}
 	e := f.Election
 	// The sender may not know the newest members, or their gateways if its own has failed.
-	isListDifferent := (c.kind == claimRequest || c.kind == claimIntent) && c.listDigest != e.Shortlist.ComputeDigest()
+	isListDifferent := c.kind == claimRequest && c.listDigest != e.Shortlist.ComputeDigest()
 	// A tab that closes sends its resignation only once, and a leaf's own route to another leaf is twice as long as this one.
 	isUrgent := c.kind >= claimDefer || (c.kind == claimRequest && m.Origin.Gateway != m.Origin.Peer)
 	p.relayToMembers(f, m, body, func(peer wire.PeerID) bool {

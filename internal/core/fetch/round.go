@@ -66,10 +66,8 @@ type ElectionState struct {
 	// askedAt is when this peer last sent something that holders reply to, and repliedAt when one did.
 	askedAt, repliedAt wire.Time
 	ActiveAt, actAt    wire.Time
-	// holderStateAt is when a holder last sent its ledger.
-	holderStateAt wire.Time
-	unconfirmed   ownRequest
-	rebase        replication.RebaseState
+	unconfirmed        ownRequest
+	rebase             replication.RebaseState
 }
 
 // announcedPoll is a long poll whose fetcher the others wait for until deadline.
@@ -128,7 +126,7 @@ func (p *Protocol) StartRound(f *Feed, next Round) {
 	}
 	e.Shortlist.RemoveSilent(p.ID, p.Now)
 	if own := f.Membership; own != nil {
-		own.hasRead, own.wasLate, own.isIdle, own.intentAt = false, false, false, 0
+		own.hasRead, own.wasLate, own.isIdle, own.reservation = false, false, false, reservation{}
 	}
 }
 

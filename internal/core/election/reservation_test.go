@@ -1,0 +1,24 @@
+package election
+
+import (
+	"testing"
+	"time"
+)
+
+func TestReservationIsExclusiveUntilItsRequestOrItsEnd(t *testing.T) {
+	var list Shortlist
+	requireReserve := func(name string, isReserved, expected bool) {
+		t.Helper()
+		if isReserved != expected {
+			t.Errorf("Reserve %s returned %t, expected %t", name, isReserved, expected)
+		}
+	}
+	requireReserve("by the first peer", list.Reserve(1, time.Second, 3*time.Second), true)
+	requireReserve("by another", list.Reserve(2, 2*time.Second, 4*time.Second), false)
+	list.EndReservation(2, 2*time.Second)
+	list.EndReservation(1, time.Second/2)
+	requireReserve("after other requests", list.Reserve(2, 2*time.Second, 4*time.Second), false)
+	list.EndReservation(1, 2*time.Second)
+	requireReserve("after the reserved request", list.Reserve(2, 2*time.Second, 4*time.Second), true)
+	requireReserve("at the end", list.Reserve(3, 4*time.Second, 6*time.Second), true)
+}
