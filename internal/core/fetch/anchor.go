@@ -47,6 +47,9 @@ func (p *Protocol) updateAnchor(f *Feed) {
 // adjustSmallShare returns the share with which a member pays for f on a side with share.
 func (p *Protocol) adjustSmallShare(f *Feed, share float64) float64 {
 	switch {
+	case share < 1 && !f.IsGroup() && f.Election != nil && p.network.IsPresumedWhole() && f.Election.Ledger.CountRequests(p.Now) < ledger.ComputeVersionLimit(share):
+		// The measured share allows this request too, so the version keeps its limit if the mesh has split after all.
+		return 1
 	case ledger.ComputeVersionLimit(share) > 1 || f.IsGroup() || f.Record == nil:
 		return share
 	case f.Membership != nil && f.Membership.anchor.isSet && p.network.AreAllSidesSmall():

@@ -272,7 +272,7 @@ func (p *Protocol) announce() {
 		if size > bootstrap.PeerCount && !p.hasLostMostRouters() {
 			offerCount = 1
 		}
-		offerCount = min(max(offerCount, int(float64(memberCount)/size)), bootstrap.MaxOfferCount)
+		offerCount = min(max(offerCount, p.countClaimOffers(memberCount, size)), bootstrap.MaxOfferCount)
 	case p.isFounding() && p.Role != RoleRouter:
 		offerCount = 0
 	case p.IsIndirectLeaf() && !p.Table.Uplink.IsSilent() && !p.handler.HasPendingGets():

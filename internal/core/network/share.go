@@ -24,6 +24,8 @@ const (
 	shareStep = 1.0 / 16
 	// repairDecay is the factor per tick of shareState.tableShare. Routers need about 6 s to replace half of their links.
 	repairDecay = 0.89
+	// maxReportAge is the time in transit, beyond a round trip, after which a router's state is outdated.
+	maxReportAge = 2 * time.Second
 )
 
 // linkShare is what a link holds for the share.
@@ -60,6 +62,8 @@ type shareState struct {
 	unreducedAt, ReducedAt wire.Time
 	// announcedSmallUntil is the share.State.SmallSidesUntil that was sent with announced.
 	announcedSmallUntil wire.Time
+	// wasPresumedWhole is the result of IsPresumedWhole when announced was sent.
+	wasPresumedWhole bool
 	// sendCount orders the states that this peer sends.
 	sendCount uint64
 	// IsJoined is the last result of Peer.isJoined, and wasJoined whether it has ever been true.
@@ -78,6 +82,12 @@ func (p *Protocol) GetShare() float64 {
 		return p.getNeighborShare(func(l *Link) float64 { return l.share })
 	}
 	return share.Round(p.getShareLevel() * p.Share.sample.getSurvivingFraction(p.Now))
+}
+
+// IsPresumedWhole reports whether the peer's component has the whole share, or has lost a minority that the tracker does not show.
+func (p *Protocol) IsPresumedWhole() bool {
+	current := p.GetShare()
+	return current == 1 || (p.Share.Account.IsPresumedWhole(p.Now, current) && !p.mayLackTracker() && p.Now >= p.Share.Account.GetLimit().Until)
 }
 
 // AreAllSidesSmall reports whether the mesh is split so that no side has share.SmallShare.
@@ -202,12 +212,12 @@ func (p *Protocol) AnnounceShare() {
 	current := p.GetShare()
 	// Each multiple of share.Min allows another request per version.
 	hasShareChanged := int(current/share.Min) != int(s.announced/share.Min) || math.Abs(current-s.announced) >= shareStep
-	smallUntil := s.Account.GetState().SmallSidesUntil
-	hasShareChanged = hasShareChanged || smallUntil > s.announcedSmallUntil+driver.FreshnessBound
+	smallUntil, isPresumedWhole := s.Account.GetState().SmallSidesUntil, p.IsPresumedWhole()
+	hasShareChanged = hasShareChanged || smallUntil > s.announcedSmallUntil+driver.FreshnessBound || isPresumedWhole != s.wasPresumedWhole
 	if !hasStatusChanged && (!hasShareChanged || p.Role != RoleRouter) {
 		return
 	}
-	s.announced, s.announcedSmallUntil = current, smallUntil
+	s.announced, s.announcedSmallUntil, s.wasPresumedWhole = current, smallUntil, isPresumedWhole
 	for _, l := range p.Links.All {
 		if p.isShareSourceOf(l) {
 			p.sendShareNotice(l)
@@ -299,6 +309,7 @@ func (p *Protocol) HandleShare(l *Link, r *wire.Reader) {
 func (p *Protocol) encodeShare(w *wire.Writer) {
 	p.Share.sendCount++
 	w.PutUvarint(p.Share.sendCount)
+	w.PutUint32(wire.ToStamp(p.Now))
 	p.Share.Account.GetState().Encode(w, p.Now)
 	share.EncodeShare(w, p.GetShare())
 	share.EncodeShare(w, p.GetRecordedShare())
@@ -309,6 +320,7 @@ func (p *Protocol) encodeShare(w *wire.Writer) {
 // shareReport is what encodeShare wrote. It is zero if that was malformed.
 type shareReport struct {
 	sendCount uint64
+	sendStamp uint32
 	state     share.State
 	// share and recordedShare are the results of Peer.GetShare and Peer.GetRecordedShare.
 	share, recordedShare float64
@@ -318,10 +330,15 @@ type shareReport struct {
 }
 
 func (p *Protocol) decodeShareReport(l *Link, r *wire.Reader) shareReport {
-	if report := (shareReport{r.GetUvarint(), share.DecodeState(r, p.Now-l.GetRoundTrip()/2), share.DecodeShare(r), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime), share.DecodeOutageReport(r)}); !r.HasFailed {
+	if report := (shareReport{r.GetUvarint(), r.GetUint32(), share.DecodeState(r, p.Now-l.GetRoundTrip()/2), share.DecodeShare(r), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime), share.DecodeOutageReport(r)}); !r.HasFailed {
 		return report
 	}
 	return shareReport{}
+}
+
+// isOutdated reports whether the report was held up on l, as in a split. A whole share from before that would bring its label back, and abort the claim.
+func (p *Protocol) isOutdated(l *Link, report shareReport) bool {
+	return l.HasClock() && p.Now-p.FromStamp(report.sendStamp, l.GetClockOffset()) > maxReportAge+l.GetRoundTrip()
 }
 
 // mergeShare takes in a neighbor's report, unless a later one has overtaken it or it may have waited through a pause.
@@ -354,7 +371,7 @@ func (p *Protocol) mergeShare(l *Link, report shareReport) {
 		account.Inherit(p.Now, other, limit)
 		p.Share.outage.Inherit(report.outage)
 		p.Share.sample = linkSample{}
-	} else if account.Merge(p.Now, other, p.GetComponentSize()) {
+	} else if !p.isOutdated(l, report) && account.Merge(p.Now, other, p.GetComponentSize()) {
 		p.Share.exchangeCount = shareExchangeCount
 	}
 	p.updateOutage()
@@ -451,12 +468,24 @@ func (p *Protocol) hasRecentTrackerCount() bool {
 	return p.Join.Tracker.GetCountTime() >= p.Now-2*joinInterval
 }
 
+// countClaimOffers returns the offers per announce of a router that lacks the whole share, in a component of size tabs.
+// Together they reach each member of the tracker once, or so often that two announces complete the search of a claim after a loss.
+func (p *Protocol) countClaimOffers(memberCount int, size float64) int {
+	if p.Share.Account.GetState().Grant == 0 {
+		return int(float64(memberCount) / size)
+	}
+	return int(math.Ceil(share.MinEvidence / 2.0 * float64(memberCount) / size))
+}
+
 func (p *Protocol) reconcileClaim() {
 	j := &p.Join
-	if p.Role != RoleRouter || !j.Tracker.IsConnected() || j.Tracker.GetCountTime() < j.Tracker.GetConnectTime() || !p.hasRecentTrackerCount() || p.Share.sample.isComplete {
+	if p.Role != RoleRouter || !j.Tracker.IsConnected() || j.Tracker.GetCountTime() < j.Tracker.GetConnectTime() || !p.hasRecentTrackerCount() {
 		return
 	}
-	census := share.Census{ConnectedAt: j.Tracker.GetConnectTime(), MemberCount: j.Tracker.GetMemberCount(), CountedAt: j.Tracker.GetCountTime(), Size: p.GetComponentSize(), MinContenderCount: 1}
+	census := share.Census{
+		ConnectedAt: j.Tracker.GetConnectTime(), MemberCount: j.Tracker.GetMemberCount(), CountedAt: j.Tracker.GetCountTime(), Size: p.GetComponentSize(),
+		MinContenderCount: 1, RoundTrip: p.Transport.GetTypicalRoundTrip(), HasRecentOutage: p.Share.outage.IsRecent(p.Now), IsSampling: p.Share.sample.isComplete,
+	}
 	if census.Size >= bootstrap.PeerCount && (p.countWaitingTabs() > minBacklogCount || (p.hasJustFounded() && census.MemberCount > minBacklogCount)) {
 		// The waiting tabs send offers to every member, so a component that they can reach has grown as this one has.
 		census.MinContenderCount = bootstrap.PeerCount

@@ -24,6 +24,10 @@ func newComponent(level, size float64) testComponent {
 	return testComponent{a, size}
 }
 
+func newCensus(memberCount int, countedAt wire.Time, size float64, minContenderCount int) Census {
+	return Census{ConnectedAt: testStart, MemberCount: memberCount, CountedAt: countedAt, Size: size, MinContenderCount: minContenderCount}
+}
+
 // runTracker lets each component send four offers every 2.5 s to random members, of which sleeperCount ignore them.
 // It returns when the first share rose to 1, or zero.
 func runTracker(seed uint64, duration time.Duration, sleeperCount int, components ...testComponent) (claimedAfter time.Duration) {
@@ -36,7 +40,7 @@ func runTracker(seed uint64, duration time.Duration, sleeperCount int, component
 			countedAt = now
 		}
 		for index, c := range components {
-			if c.ReconcileClaim(now, Census{testStart, memberCount, countedAt, c.size, 1}, random.Uint32()) && c.GetState().GetShare() == 1 && claimedAfter == 0 {
+			if c.ReconcileClaim(now, newCensus(memberCount, countedAt, c.size, 1), random.Uint32()) && c.GetState().GetShare() == 1 && claimedAfter == 0 {
 				claimedAfter = elapsed
 			}
 			if !isAnnouncing {
@@ -69,7 +73,7 @@ func TestTimeToClaimFollowsTheEvidence(t *testing.T) {
 		{"among four sleepers", newComponent(0, 1), 4, newMeshClaimTime, 10 * time.Second},
 		{"among 100 sleepers", newComponent(0, 1), 100, 5 * time.Minute, 6 * time.Minute},
 		{"after a tracker outage", afterOutage, 0, claimTime, claimTime + time.Second},
-		{"after a mass departure", newComponent(0.1, 300), 30, claimTime, claimTime + 2*time.Second},
+		{"after a mass departure", newComponent(0.1, 300), 30, 9 * time.Second, 11 * time.Second},
 	} {
 		if elapsed := runTracker(1, 7*time.Minute, test.sleeperCount, test.component); elapsed < test.minTime || elapsed > test.maxTime {
 			t.Errorf("%s: claimed after %v, expected %v to %v", test.name, elapsed, test.minTime, test.maxTime)
@@ -126,11 +130,11 @@ func TestExactlyOneOfManyEqualComponentsClaims(t *testing.T) {
 
 func TestLossAbortsAnAttemptAndRenamesTheComponent(t *testing.T) {
 	c := newComponent(0.5, 10)
-	runTracker(1, claimTime-time.Second, 0, c)
-	previous, now := c.GetState().Label, testStart+claimTime+time.Second
+	runTracker(1, watchTime, 0, c)
+	previous, now := c.GetState().Label, testStart+watchTime
 	c.RecordLoss(now, &Loss{LinkCount: 9, LostCount: 5})
 	for _, at := range []wire.Time{now, now + averagingTime} {
-		c.ReconcileClaim(at, Census{testStart, 1, at, c.size, 1}, 77)
+		c.ReconcileClaim(at, newCensus(1, at, c.size, 1), 77)
 	}
 	if state := c.GetState(); state.GetShare() > 0.26 || state.Component == previous.Component || !state.isAfter(previous) {
 		t.Errorf("got %+v after %+v, expected a share of 0.25 and a later label with another component", state, previous)
@@ -139,11 +143,11 @@ func TestLossAbortsAnAttemptAndRenamesTheComponent(t *testing.T) {
 
 func TestLossThatIsRestoredDoesNotAbortAnAttempt(t *testing.T) {
 	c := newComponent(0.5, 10)
-	runTracker(1, claimTime, 0, c)
+	runTracker(1, watchTime, 0, c)
 	now, loss := testStart+claimTime, &Loss{LinkCount: 9, LostCount: 1}
 	c.RecordLoss(now, loss)
 	c.RestoreLink(loss)
-	if c.ReconcileClaim(now+averagingTime, Census{testStart, 1, now, c.size, 1}, 77); c.GetState().GetShare() != 1 {
+	if c.ReconcileClaim(now+averagingTime, newCensus(1, now, c.size, 1), 77); c.GetState().GetShare() != 1 {
 		t.Errorf("got %+v, expected a share of 1", c.GetState())
 	}
 }
@@ -156,14 +160,14 @@ func TestClaimCancelsOnlyTheLossesThatAreOlderThanTheID(t *testing.T) {
 	}{"older": {-time.Second, 1}, "later": {time.Second, 0.7}} {
 		// The claimant is on the tracker. The neighbor hears of the id only after it has recorded its own part of the loss.
 		claimant, neighbor, drawnAt := newComponent(0.5, 10), newComponent(0.5, 10), testStart+averagingTime
-		claimant.ReconcileClaim(drawnAt, Census{testStart, 1, drawnAt, 10, 1}, 77)
+		claimant.ReconcileClaim(drawnAt, newCensus(1, drawnAt, 10, 1), 77)
 		now := drawnAt + 2*time.Second
 		for _, c := range []testComponent{claimant, neighbor} {
 			c.RecordLoss(now, &Loss{LinkCount: 10, LostCount: 3, RouterCount: math.Inf(1), SampleTime: now - drawnAt - test.startTime})
 		}
 		neighbor.Merge(now, claimant.GetState(), 10)
 		now = drawnAt + claimTime
-		claimant.ReconcileClaim(now, Census{testStart, 1, now, 10, 1}, 78)
+		claimant.ReconcileClaim(now, newCensus(1, now, 10, 1), 78)
 		neighbor.Merge(now, claimant.GetState(), 10)
 		for _, c := range []testComponent{claimant, neighbor} {
 			if level := c.GetLevel(now); math.Abs(level-test.expected) > 1e-9 {
@@ -184,7 +188,7 @@ func TestSidesThatSplitDuringAnAttemptKeepSharesOfAtMostOne(t *testing.T) {
 				}
 				c.RecordOffers(1, 2)
 				c.Observe(now, sides[1-index].Advertise(c.size), c.size)
-				if c.ReconcileClaim(now, Census{testStart, 2, now, c.size, 1}, uint32(elapsed/time.Second)*2+uint32(index)+10); elapsed < splitTime {
+				if c.ReconcileClaim(now, newCensus(2, now, c.size, 1), uint32(elapsed/time.Second)*2+uint32(index)+10); elapsed < splitTime {
 					sides[1-index].Merge(now, c.GetState(), c.size)
 				}
 			}
@@ -203,7 +207,7 @@ func TestSteadyLossDoesNotKeepTheShareFromReturning(t *testing.T) {
 		if elapsed%(5*time.Second) == 0 {
 			c.RecordLoss(now, &Loss{LinkCount: 10, LostCount: 1, RouterCount: math.Inf(1), SampleTime: time.Second})
 		}
-		if c.ReconcileClaim(now, Census{testStart, 1, now, c.size, 1}, uint32(elapsed/time.Second)+10); c.GetLevel(now) < 0.4 {
+		if c.ReconcileClaim(now, newCensus(1, now, c.size, 1), uint32(elapsed/time.Second)+10); c.GetLevel(now) < 0.4 {
 			t.Fatalf("the level is %v after %v of losing 2%% a second, expected at least 0.4", c.GetLevel(now), elapsed)
 		}
 	}
@@ -214,7 +218,7 @@ func TestClaimAmongWaitingTabsNeedsOffersOnlyForTheSmallestContender(t *testing.
 	for minContenderCount, isExpected := range map[int]bool{1: false, 24: true} {
 		c := newComponent(0, size)
 		for now := testStart; now < testStart+10*time.Second; now += 5 * time.Second / 2 {
-			c.ReconcileClaim(now, Census{testStart, memberCount, now, size, minContenderCount}, 77)
+			c.ReconcileClaim(now, newCensus(memberCount, now, size, minContenderCount), 77)
 			c.RecordOffers(10, memberCount)
 		}
 		if hasClaimed := c.GetState().GetShare() == 1; hasClaimed != isExpected {

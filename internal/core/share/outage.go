@@ -71,6 +71,11 @@ func (o *Outage) HasRecentFailure(now wire.Time) bool {
 // IsSuspected reports whether a router has failed to reach the tracker, and none has reached it since.
 func (o *Outage) IsSuspected() bool { return o.report.Sequence%2 == 1 }
 
+// IsRecent reports whether a router has failed to reach the tracker so recently that another component may still be backing off.
+func (o *Outage) IsRecent(now wire.Time) bool {
+	return o.report.Sequence > 0 && now-o.changedAt < failureLifetime
+}
+
 // IsEstablished reports whether a router with a connection would have refuted the failure by now.
 func (o *Outage) IsEstablished(now wire.Time) bool {
 	return o.IsSuspected() && now-o.changedAt >= outageDelay

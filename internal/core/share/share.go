@@ -50,6 +50,8 @@ type Label struct {
 	Attempt   uint32
 	// IsNewMesh shortens the attempt: no member has seen a share, a loss or a tracker outage.
 	IsNewMesh bool
+	// IsContested means that a contender has aborted an attempt since the last one that succeeded.
+	IsContested bool
 }
 
 func (l Label) isAfter(other Label) bool {
@@ -61,6 +63,9 @@ func (l Label) isAfter(other Label) bool {
 	}
 	if l.IsNewMesh != other.IsNewMesh {
 		return other.IsNewMesh
+	}
+	if l.Component == other.Component {
+		return l.IsContested && !other.IsContested
 	}
 	return l.Component > other.Component
 }
@@ -109,7 +114,7 @@ func Round(level float64) float64 {
 func (s State) Encode(w *wire.Writer, now wire.Time) {
 	w.PutUint32(s.Component)
 	w.PutUvarint(uint64(s.Attempt))
-	w.PutFlags(s.IsNewMesh)
+	w.PutFlags(s.IsNewMesh, s.IsContested)
 	w.PutUint32(s.Grant)
 	encodeDeficit(w, s.Deficit)
 	encodeDeficit(w, s.RecentDeficit)
@@ -121,7 +126,7 @@ func (s State) Encode(w *wire.Writer, now wire.Time) {
 // DecodeState reads what State.Encode wrote at sentAt, on the reader's clock.
 func DecodeState(r *wire.Reader, sentAt wire.Time) (s State) {
 	s.Component, s.Attempt = r.GetUint32(), uint32(r.GetUvarint())
-	r.GetFlags(&s.IsNewMesh)
+	r.GetFlags(&s.IsNewMesh, &s.IsContested)
 	s.Grant, s.Deficit, s.RecentDeficit = r.GetUint32(), decodeDeficit(r), decodeDeficit(r)
 	s.DrawnAt = sentAt - min(max(r.GetDuration(), 0), lossLifetime)
 	s.Churn = decodeChurn(r)
