@@ -364,9 +364,10 @@ func TestLeafWithAnUplinkIsJoinedOnlyWhileItsComponentHasAShare(t *testing.T) {
 		p.Network.Dial(neighbor.Peer.Env.ID, offer, network.OfferTerms{Reserve: 1, Purpose: network.PurposeSlot}).PinnedUntil = wire.Never
 		p.FinishCall()
 	})
-	n.Run(3 * time.Second)
-	// A phone would become a router on a side that has few.
+	n.RunUntil("the neighbor's answer", func() bool { return neighbor.Peer.Network.Links.GetByPeer(leaf.Peer.Env.ID) != nil })
+	// A desktop tab can be invited to become a router at any time, and so would a phone on a side that has few.
 	neighbor.Peer.Env.Options.IsMobile, neighbor.Peer.Env.Options.IsReceiveOnly = true, true
+	n.Run(3 * time.Second)
 	n.StopTracker()
 	isLeafCut := func(from, to *coretest.Tab) bool {
 		return (from == leaf || to == leaf) && from != neighbor && to != neighbor
