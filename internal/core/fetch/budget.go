@@ -51,8 +51,7 @@ func (p *Protocol) addToPool(f *Feed, pooled schedule.Pool) {
 // getTerms returns what f may exchange with its provider's other feeds. Other peers'
 // sums cannot grant it more than the feeds that this peer watches itself are seen to save.
 func (p *Protocol) getTerms(f *Feed) schedule.Terms {
-	// A part of the feeds gives a lower bound, and keeps the cost of a request constant.
-	const maxCountedFeeds = 256
+	// A part of the feeds gives a lower bound.
 	savingRate, freshGap := 0.0, p.getFreshGap(f)
 	for _, entry := range p.feeds.Entries[:min(len(p.feeds.Entries), maxCountedFeeds)] {
 		if other, seen := FeedOf(entry.Feed), &FeedOf(entry.Feed).publications; other != f && other.IsWatched && other.Provider == f.Provider && seen.sampleCount >= minIntervalSamples {

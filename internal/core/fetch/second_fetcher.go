@@ -48,7 +48,8 @@ func (p *Protocol) isWithinOptionalBudget(f *Feed, tolerance priority.Level) boo
 	}
 	minute := cmp.Or(p.GetUTC(), p.GetWallClock()) / time.Minute.Milliseconds()
 	level := priority.ComputeLevel(float64(f.CountWatchers()), f.ID, minute)
-	return level+tolerance >= p.getThresholds(f).OptionalLevel && p.watchesSibling(f) && p.priority.audit.AllowsOptional(p.network.Role == network.RoleRouter, p.Now)
+	return level+tolerance >= p.getThresholds(f).OptionalLevel && p.watchesSibling(f) &&
+		p.priority.audit.AllowsOptional(priority.ComputeAuditedLevel(f.Popularity, f.ID, minute), p.network.Role == network.RoleRouter, p.Now)
 }
 
 // watchesSibling reports whether this peer knows at first hand that f's provider has another feed, which could pay for an optional request.

@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/priority"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -22,6 +23,8 @@ const (
 	reporterLifetime = 2*leafRefreshInterval + 5*time.Second
 	// thresholdLifetime covers the refreshes on the longest route.
 	thresholdLifetime = 90 * time.Second
+	// maxCountedFeeds keeps the cost of an estimate from a peer's own feeds constant.
+	maxCountedFeeds = 256
 )
 
 // reporter is a neighbor that sends this peer its counts.
@@ -233,9 +236,21 @@ func (p *Protocol) EncodeBudgets(w *wire.Writer, l *network.Link) {
 		return
 	}
 	isForLeaf := l.Role != network.RoleRouter
+	p.priority.audit.SetMinLevel(priority.FindMinLevel(p.listAuditedFeeds()))
 	if p.getSentReport(isForLeaf).Encode(w); isForLeaf && p.priority.computedAt != 0 {
 		p.encodeThresholds(w)
 	}
+}
+
+// listAuditedFeeds returns a sample of the watched feeds whose savings can pay for optional requests.
+func (p *Protocol) listAuditedFeeds() (feeds []priority.WatchedFeed) {
+	for _, entry := range p.feeds.Entries[:min(len(p.feeds.Entries), maxCountedFeeds)] {
+		f := FeedOf(entry.Feed)
+		if seen := &f.publications; f.IsWatched && seen.sampleCount > 0 && f.Popularity > 0 && !f.Descriptor.IsBatched() && f.Descriptor.Contract.Timing != record.TimingNone {
+			feeds = append(feeds, priority.WatchedFeed{Popularity: f.Popularity, UpdateRate: 1 / max(seen.meanInterval, (p.Now-seen.lastAt)/4, time.Millisecond).Seconds()})
+		}
+	}
+	return feeds
 }
 
 // MergeBudgets reads what EncodeBudgets has written on the other side of l.

@@ -12,6 +12,8 @@ import (
 const (
 	// maxAuditedCost is the mean of requests per update above which a peer makes no optional request. It leaves room below the promise for the audit's delay.
 	maxAuditedCost = 1.38
+	// maxOptionalFraction of the updates of feeds with known publish times can have an optional request, whatever the thresholds say.
+	maxOptionalFraction = 0.3
 	// auditMemory is the time constant with which a router forgets its counts, and auditLifetime how long a neighbor's report counts.
 	auditMemory, auditLifetime = 2 * time.Minute, 2 * time.Minute
 	maxReportCount             = 32
@@ -27,18 +29,20 @@ type Report struct {
 	RequestCount, UpdateCount float64
 	// Cost is the router's estimate of the requests per update.
 	Cost float64
+	// MinLevel is the router's result of FindMinLevel, or zero if it has none.
+	MinLevel Level
 }
 
 // Encode writes r.
 func (r Report) Encode(w *wire.Writer) {
-	for _, value := range [...]float64{r.RequestCount, r.UpdateCount, r.Cost} {
+	for _, value := range [...]float64{r.RequestCount, r.UpdateCount, r.Cost, float64(r.MinLevel)} {
 		putQuantity(w, value)
 	}
 }
 
 // DecodeReport reads what Report.Encode wrote.
 func DecodeReport(r *wire.Reader) Report {
-	return Report{getQuantity(r), getQuantity(r), getQuantity(r)}
+	return Report{getQuantity(r), getQuantity(r), getQuantity(r), Level(getQuantity(r))}
 }
 
 type receivedReport struct {
@@ -49,7 +53,8 @@ type receivedReport struct {
 
 // Audit estimates the cost per update without the Controller, whose sums and thresholds any peer on their way can forge.
 // A router adds the first-hand counts of its neighbors, whose feeds are a random sample of all.
-// The verdict is the median of the neighbors' estimates. The zero value is ready.
+// Few routers may hold a feed, so each also derives a lowest level from the feeds that it watches.
+// The verdict is from the medians of the neighbors' estimates. The zero value is ready.
 type Audit struct {
 	own       Report
 	updatedAt wire.Time
@@ -95,29 +100,65 @@ func (a *Audit) estimateCost() float64 {
 	return costSum / weightSum
 }
 
-// findMedianCost includes the peer's own estimate if isRouter. It takes the higher of two middle values, and is 1 without any.
-func (a *Audit) findMedianCost(isRouter bool) float64 {
-	costs := make([]float64, 0, voterCount+1)
+// WatchedFeed is a feed with known publish times, as one of its watchers sees it.
+type WatchedFeed struct {
+	// Popularity is the number of bits in its watcher count.
+	Popularity uint8
+	// UpdateRate is per second.
+	UpdateRate float64
+}
+
+// FindMinLevel returns the level above which the deployment's feeds have maxOptionalFraction of all updates, or zero for under two feeds.
+// A tab watches a feed with a probability in proportion to its watchers, so each of feeds stands for the inverse of that.
+func FindMinLevel(feeds []WatchedFeed) Level {
+	if len(feeds) < 2 {
+		return 0
+	}
+	sample, sum := meter{seconds: 1}, 0.0
+	for _, f := range feeds {
+		weight := f.UpdateRate / math.Exp2(float64(min(f.Popularity, levelCount)))
+		sample.sums[firstLevelBin+Counter(min(f.Popularity, levelCount-1))] += weight
+		sum += weight
+	}
+	return sample.findLevel(maxOptionalFraction * sum)
+}
+
+// ComputeAuditedLevel is ComputeLevel on the scale of FindMinLevel.
+func ComputeAuditedLevel(popularity uint8, feed wire.FeedID, minute int64) Level {
+	return Level(float64(popularity) + DrawFraction(feed, uint64(minute)))
+}
+
+// SetMinLevel takes in the result of FindMinLevel for the feeds that this peer watches.
+func (a *Audit) SetMinLevel(level Level) { a.own.MinLevel = level }
+
+// findMedians includes the peer's own estimates if isRouter. It takes the higher of two middle values.
+func (a *Audit) findMedians(isRouter bool) Report {
+	costs, levels := make([]float64, 0, voterCount+1), make([]Level, 0, voterCount+1)
 	for _, r := range a.reports[max(len(a.reports)-voterCount, 0):] {
-		costs = append(costs, r.Cost)
+		costs, levels = append(costs, r.Cost), append(levels, r.MinLevel)
 	}
 	if isRouter || len(costs) == 0 {
-		costs = append(costs, a.estimateCost())
+		costs, levels = append(costs, a.estimateCost()), append(levels, a.own.MinLevel)
+	}
+	if levels = slices.DeleteFunc(levels, func(level Level) bool { return level == 0 }); len(levels) == 0 {
+		levels = append(levels, a.own.MinLevel)
 	}
 	slices.Sort(costs)
-	return costs[len(costs)/2]
+	slices.Sort(levels)
+	return Report{Cost: costs[len(costs)/2], MinLevel: levels[len(levels)/2]}
 }
 
 // BuildReport returns a router's report. A leaf has too few neighbors for a median, so it gets the router's.
 func (a *Audit) BuildReport(isForLeaf bool, now wire.Time) Report {
 	if a.advance(now); isForLeaf {
-		return Report{Cost: a.findMedianCost(true)}
+		return a.findMedians(true)
 	}
-	return Report{a.own.RequestCount, a.own.UpdateCount, a.estimateCost()}
+	return Report{a.own.RequestCount, a.own.UpdateCount, a.estimateCost(), a.own.MinLevel}
 }
 
-// AllowsOptional reports whether the cost is low enough for an optional request.
-func (a *Audit) AllowsOptional(isRouter bool, now wire.Time) bool {
+// AllowsOptional reports whether the cost is low enough for an optional request, and level, from ComputeAuditedLevel, high enough.
+func (a *Audit) AllowsOptional(level Level, isRouter bool, now wire.Time) bool {
 	a.advance(now)
-	return a.findMedianCost(isRouter) <= maxAuditedCost
+	medians := a.findMedians(isRouter)
+	return medians.Cost <= maxAuditedCost && level >= medians.MinLevel
 }

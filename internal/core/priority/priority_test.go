@@ -223,8 +223,9 @@ func TestOneLiarDoesNotChangeTheAuditsVerdict(t *testing.T) {
 		honest, forged Report
 		isAllowed      bool
 	}{
-		{Report{200, 100, 2}, Report{1e5, 1e5, 1}, false},
-		{Report{120, 100, 1.2}, Report{1e9, 1e5, 8}, true},
+		{Report{200, 100, 2, 0}, Report{1e5, 1e5, 1, 1}, false},
+		{Report{120, 100, 1.2, 6.7}, Report{1e5, 1e5, 1, 1}, false},
+		{Report{120, 100, 1.2, 6.3}, Report{1e9, 1e5, 8, 40}, true},
 	} {
 		var audit Audit
 		for sender := range wire.PeerID(8) {
@@ -233,8 +234,24 @@ func TestOneLiarDoesNotChangeTheAuditsVerdict(t *testing.T) {
 		for range 100 {
 			audit.AddReport(9, test.forged, time.Hour)
 		}
-		if cost := audit.BuildReport(false, time.Hour).Cost; audit.AllowsOptional(true, time.Hour) != test.isAllowed || math.Abs(cost-test.honest.Cost) > 0.15 {
+		if cost := audit.BuildReport(false, time.Hour).Cost; audit.AllowsOptional(6.5, true, time.Hour) != test.isAllowed || math.Abs(cost-test.honest.Cost) > 0.15 {
 			t.Errorf("%+v: the estimate is %v, and the verdict %v", test, cost, !test.isAllowed)
+		}
+	}
+}
+
+func TestMinLevelLeavesOptionalRequestsToThreeTenthsOfTheUpdates(t *testing.T) {
+	for name, test := range map[string]struct {
+		feeds    []WatchedFeed
+		expected Level
+	}{
+		"one feed is no sample":             {[]WatchedFeed{{6, 1}}, 0},
+		"equal feeds take turns":            {[]WatchedFeed{{6, 1}, {6, 0.5}, {6, 2}}, 6.7},
+		"a rare feed stands for many":       {[]WatchedFeed{{16, 1}, {15, 1}, {14, 1}, {6, 1}}, 6.705},
+		"a slow feed pays for few requests": {[]WatchedFeed{{7, 1}, {6, 0.125}}, 7.625},
+	} {
+		if level := FindMinLevel(test.feeds); math.Abs(float64(level-test.expected)) > 0.001 {
+			t.Errorf("%s: the level is %v, expected %v", name, level, test.expected)
 		}
 	}
 }

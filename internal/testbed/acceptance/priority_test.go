@@ -39,7 +39,7 @@ func TestForgedThresholdsDoNotTakeTheBillPastThePromise(t *testing.T) {
 	// Every feed is popular, so all could have a second fetcher.
 	report := runScenarioText(t, `{duration: 10m, tabs: {count: 50, feeds_per_tab: {median: 6, p99: 6, max: 6}},
 		feeds: {groups: [{name: prices, count: 6, payload_bytes: {median: 350, p99: 900, max: 1000}}]},
-		events: [{at: 0s, type: misbehave, fraction: 0.04, behavior: overspend, for: 10m}]}`, nil)
+		events: [{at: 0s, type: misbehave, fraction: 0.1, behavior: overspend, for: 10m}]}`, nil)
 	checkPromises(t, report)
 }
 
