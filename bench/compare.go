@@ -41,7 +41,7 @@ func newCompareCommand() *cobra.Command {
 	var c comparison
 	command := &cobra.Command{
 		Use:   "compare",
-		Short: "Compare fetchmesh with its baseline, gossipsub and polling; run it in the bench directory",
+		Short: "Compare fetchmesh with its baseline, Centrifugo, gossipsub and polling; run it in the bench directory",
 		Args:  cobra.NoArgs,
 		RunE:  func(*cobra.Command, []string) error { return c.run() },
 	}
@@ -83,7 +83,7 @@ func (c *comparison) run() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	text := fmt.Sprintf("Simulated, %d tabs, %v, seed %d. Times are p50 / p99 in ms; a feed group's column is from fetched to display.\n", c.tabCount, c.duration, c.seed)
+	text := fmt.Sprintf("Modelled links, %d tabs, %v, seed %d. Times are p50 / p99 in ms; a feed group's column is from fetched to display.\n", c.tabCount, c.duration, c.seed)
 	var fetchmeshResults []result
 	for index, scenarioResults := range slices.Collect(slices.Chunk(results, len(jobs)/len(c.scenarioPaths))) {
 		text += fmt.Sprintf("\n### %s\n\n%s", filepath.Base(c.scenarioPaths[index]), formatComparison(scenarioResults))
@@ -122,6 +122,7 @@ func (c *comparison) planJobs() ([]job, error) {
 		if c.baselinePath != "" {
 			jobs = append(jobs, job{"fetchmesh baseline", path, []string{c.baselinePath, "sim", "--election", "open", "--delivery", "pull"}, true})
 		}
+		jobs = append(jobs, job{"Centrifugo", path, []string{self, "centrifugo"}, false})
 		for _, name := range c.tuningNames {
 			jobs = append(jobs, job{"gossipsub " + name, path, []string{self, "gossipsub", "--tuning", name}, false})
 		}
@@ -139,7 +140,7 @@ func (c *comparison) runJob(entry job) (result, error) {
 	scenarioName := strings.TrimSuffix(filepath.Base(entry.scenarioPath), filepath.Ext(entry.scenarioPath))
 	label := fmt.Sprintf("%s_%d-tabs_%v_seed-%d_%s", scenarioName, c.tabCount, c.duration, c.seed, strings.NewReplacer(",", "", " ", "-").Replace(entry.name))
 	reportPath := filepath.Join(c.outputDirectory, label+".json")
-	if report, err := readReport(reportPath); err == nil && c.shouldReuseGossipsub && !entry.isFetchmesh {
+	if report, err := readReport(reportPath); err == nil && c.shouldReuseGossipsub && entry.command[1] == "gossipsub" {
 		return result{entry.name, report}, nil
 	}
 	if err := os.Remove(reportPath); err != nil && !errors.Is(err, os.ErrNotExist) {

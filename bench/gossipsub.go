@@ -2,7 +2,6 @@ package main
 
 import (
 	"flag"
-	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -33,11 +32,7 @@ func newGossipsubCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				fmt.Print(formatComparison([]result{{name: "gossipsub " + tuningName, report: report}}))
-				if reportPath == "" {
-					return nil
-				}
-				return writeReport(reportPath, report)
+				return printResult(result{"gossipsub " + tuningName, report}, reportPath)
 			})
 			return nil
 		},

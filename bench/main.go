@@ -9,7 +9,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "bench", Short: "Compare fetchmesh with its alternatives, and plot sweeps", SilenceUsage: true}
-	root.AddCommand(newCompareCommand(), newGossipsubCommand(), newPlotCommand())
+	root.AddCommand(newCompareCommand(), newGossipsubCommand(), newCentrifugoCommand(), newPlotCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

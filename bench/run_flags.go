@@ -18,7 +18,7 @@ type runFlags struct {
 
 func (f *runFlags) register(command *cobra.Command) {
 	command.Flags().IntVar(&f.tabCount, "tabs", 1000, "number of tabs")
-	command.Flags().DurationVar(&f.duration, "duration", time.Minute, "measured virtual time")
+	command.Flags().DurationVar(&f.duration, "duration", time.Minute, "measured time")
 	command.Flags().Uint64Var(&f.seed, "seed", 1, "seed of the workload")
 }
 

@@ -45,6 +45,15 @@ func formatComparison(results []result) string {
 	return formatTable(rows)
 }
 
+// printResult prints the table of one run, and writes its report unless reportPath is empty.
+func printResult(entry result, reportPath string) error {
+	fmt.Print(formatComparison([]result{entry}))
+	if reportPath == "" {
+		return nil
+	}
+	return writeReport(reportPath, entry.report)
+}
+
 // formatPolling returns the cost of the fetchmesh runs in results, at tabCount tabs, and of polling.
 func formatPolling(results []result, tabCount int, polls []polling.Result) string {
 	rows := [][]string{{"system", "tabs", "requests per second", "requests per update", "throttled"}}
