@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -88,7 +89,8 @@ func getAuthority(url string) string {
 
 func hasValidPort(authority string) bool {
 	_, port, _ := strings.Cut(authority[strings.LastIndexAny(authority, "@]")+1:], ":")
-	return port == "" || isDigits(port)
+	_, err := strconv.ParseUint(port, 10, 16)
+	return port == "" || err == nil
 }
 
 func isAbsoluteURL(text string) bool {

@@ -116,7 +116,8 @@ function checkUrl(root: Section): string[] {
   if (!authority && !/^\/[^/\\{]/.test(url)) root.fail('url', 'must start with http://, https:// or, in a browser, /path');
   if (authority?.[2] === '' && remainder.length > 0) root.fail('url', 'has a placeholder in its host, expected placeholders only in the path and the query');
   if (authority?.[1] === '') root.fail('url', 'has no host');
-  if (/:.*\D/.test(authority?.[1]?.replace(/.*[@\]]/, '') ?? '')) root.fail('url', 'has an invalid port, or a password whose / or ? is not percent-encoded');
+  const port = /:(.*)/.exec(authority?.[1]?.replace(/.*[@\]]/, '') ?? '')?.[1] ?? '';
+  if (/\D/.test(port) || Number(port) > 65535) root.fail('url', 'has an invalid port, or a password whose / or ? is not percent-encoded');
   if (/[^!-\uffff]|#/.test(url)) root.fail('url', 'has white space, a control character or #, expected them percent-encoded');
   if (root.has('endpointGroup') && root.getString('endpointGroup') === '') root.fail('endpointGroup', 'is empty');
   return listPlaceholders(url);

@@ -22,7 +22,7 @@ function checkProxy(root: Section): string[] {
   proxy.checkKeys('url publicKey allowedParameters');
   const urls = proxy.hasString('url') ? [proxy.getString('url')] : proxy.getStrings('url');
   if (urls.length === 0 || urls.length > MAX_URL_COUNT) proxy.fail('url', `has ${urls.length} URLs, expected 1 to ${MAX_URL_COUNT}`);
-  if (urls.some((url) => !PROXY_URL.test(url) || /[^!-\uffff]|[#?{}]/.test(url))) proxy.fail('url', 'is invalid, expected http:// or https://, a host, and optionally a port and a path');
+  if (urls.some((url) => !PROXY_URL.test(url) || Number(PROXY_URL.exec(url)?.[2]?.slice(1)) > 65535 || /[^!-\uffff]|[#?{}]/.test(url))) proxy.fail('url', 'is invalid, expected http:// or https://, a host, and optionally a port and a path');
   if (root.has('trust')) root.fail('trust', 'is set together with proxy, whose signature replaces it: remove one of them');
   if (root.has('scheme')) return urls;
   if (!proxy.has('publicKey')) proxy.fail('publicKey', 'is missing: set the key that `fetchmesh proxy keygen` has printed');
