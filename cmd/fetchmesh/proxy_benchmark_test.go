@@ -33,7 +33,7 @@ var (
 )
 
 // warmUpSeconds lets the proxy open its connections and touch each page of its heap once.
-const warmUpSeconds = 5
+const warmUpSeconds = 20
 
 // measureLatencies sends count requests at benchmarkRate, whatever the responses take, and returns their sorted latencies.
 func measureLatencies(b *testing.B, count int, send func(index int) (*http.Response, error), expected string) []time.Duration {

@@ -138,6 +138,6 @@ func parseHTTPDate(text string) (uint64, bool) {
 	if len(parts) != 6 {
 		return 0, false
 	}
-	month := slices.Index(strings.Fields("Jan Feb Mar Apr May Jun Jul Aug Sep Oct Nov Dec"), parts[2]) + 1
+	month := slices.Index([]string{"Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec"}, parts[2]) + 1
 	return parseRFC3339(parts[3] + "-" + strconv.Itoa(100 + month)[1:] + "-" + parts[1] + "T" + parts[4] + "Z")
 }

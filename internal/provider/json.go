@@ -227,7 +227,7 @@ func (n *node) appendJSON(buffer []byte, rewrite func(string) string) []byte {
 
 // appendQuoted appends text as a JSON string.
 func appendQuoted(buffer []byte, text string) []byte {
-	buffer = append(buffer, '"')
+	buffer = append(slices.Grow(buffer, len(text)+len(`""`)), '"')
 	for _, character := range []byte(text) {
 		switch {
 		case character == '"' || character == '\\':

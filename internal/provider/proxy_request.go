@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -140,6 +141,8 @@ func (f *ethereumFormat) encodeQueryMembers() string {
 
 // AppendProxyItem appends the element of a response for a signed result.
 func AppendProxyItem(buffer []byte, result *driver.FetchResult) []byte {
+	const maxOtherBytes = 160
+	buffer = slices.Grow(buffer, maxOtherBytes+base64.StdEncoding.EncodedLen(len(result.Content)+len(result.Signature)))
 	buffer = append(strconv.AppendUint(append(buffer, `{"version":"`...), result.Version, 10), '"')
 	for index, milliseconds := range [...]int64{result.PublishedAt, result.AsOf, result.NextAt} {
 		buffer = strconv.AppendInt(append(appendQuoted(append(buffer, ','), timeKeys[index]), ':'), milliseconds, 10)
