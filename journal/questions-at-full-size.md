@@ -1,0 +1,7 @@
+# Questions that need a machine of their own
+
+A run of `peak` at full size did not end within 12 minutes on the busy development machine, and smaller runs do not answer these. Each batch of runs takes one machine of 32 cores, which is returned after it.
+
+- Why did one version get 9 requests while the mesh grew to 150,000 tabs, and does the new rule prevent it, for streams too?
+- What keeps second fetchers off in the first minutes, and why is the spread 170 ms slower at p99 than with 14,000 tabs?
+- Does each change to promotion keep a mesh of that size live, and do the scenarios that need the full size meet their targets?
