@@ -98,6 +98,13 @@ function findHolder(peers: Peer[], key: string): Promise<Peer> {
   });
 }
 
+async function killHolder(context: TestContext, deployment: Deployment, holder: Peer, key: string): Promise<void> {
+  await holder.killProcess();
+  const delaysMs = await waitForNewVersions(deployment.listRunningPeers(), [key]);
+  context.diagnostic(`after the end of ${holder.name}, the peers showed the next version of ${key} in ${delaysMs.join(', ')} ms`);
+  assert.ok((delaysMs[delaysMs.length >> 1] ?? Infinity) < MAX_TAKEOVER_MS, delaysMs.join());
+}
+
 test('tabs and native peers share one connection per group', async (context) => {
   const [provider, tracker] = await Promise.all([startStreamProvider(context), startTracker(context)]);
   const deployment = await Deployment.start(context, tracker.url, provider.sources);
@@ -122,11 +129,7 @@ test('tabs and native peers share one connection per group', async (context) => 
 
   await context.test('a killed holder costs under 3 s', async (subtest) => {
     for (const key of ['events', 'hyperliquid']) {
-      const holder = await findHolder(deployment.listRunningPeers(), key);
-      await holder.killProcess();
-      const delaysMs = await waitForNewVersions(deployment.listRunningPeers(), [key]);
-      subtest.diagnostic(`after the end of ${holder.name}, the peers showed the next version of ${key} in ${delaysMs.join(', ')} ms`);
-      assert.ok((delaysMs[delaysMs.length >> 1] ?? Infinity) < MAX_TAKEOVER_MS, delaysMs.join());
+      await killHolder(subtest, deployment, await findHolder(deployment.listRunningPeers(), key), key);
       await sleep(5000);
       await waitForOpenCount(provider, keys.length);
     }
@@ -144,6 +147,22 @@ test('tabs and native peers share one connection per group', async (context) => 
   });
 
   await context.test('no stale value was live', () => assertSafety(deployment.listRunningPeers(), MAX_INTERVAL_MS));
+});
+
+test('a killed native holder costs under 3 s', async (context) => {
+  const [provider, tracker, browser] = await Promise.all([startStreamProvider(context), startTracker(context), launchChromium(context)]);
+  const deployment = await Deployment.start(context, tracker.url, provider.sources.slice(0, 2));
+  const { keys } = deployment;
+  const natives = deployment.startNativePeers(4);
+  await waitForLinks(natives);
+  await waitForNewVersions(natives, keys);
+  await deployment.openTab(browser);
+  await waitForLinks(deployment.listRunningPeers());
+  await waitForNewVersions(deployment.listRunningPeers(), keys);
+  await waitForOpenCount(provider, keys.length);
+  await killHolder(context, deployment, await findHolder(natives, 'hyperliquid'), 'hyperliquid');
+  await waitForOpenCount(provider, keys.length);
+  await assertSafety(deployment.listRunningPeers(), MAX_INTERVAL_MS);
 });
 
 test('a tab reads every format in direct and shadow mode, and closes its connections', async (context) => {

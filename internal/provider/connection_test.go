@@ -37,6 +37,7 @@ type streamCases struct {
 		Name             string
 		Chunks, Expected []string
 	}
+	EqualStreams   [][]json.RawMessage
 	RefusedSources []struct {
 		Source  caseSource
 		Message string
@@ -80,6 +81,21 @@ func (cases *streamCases) newConnection(t testing.TB, c *connectionCase) *Connec
 		items = append(items, driver.FetchItem{Feed: wire.FeedID(index), Parameter: feed.Descriptor.GetParameter()})
 	}
 	return first.NewConnection(0, items)
+}
+
+func TestSpellingsOfOneStreamShareFeeds(t *testing.T) {
+	cases, indexes := loadStreamCases(t), map[[record.EndpointBytes]byte]int{}
+	for index, streams := range cases.EqualStreams {
+		for _, stream := range streams {
+			source, err := cases.parseSource(caseSource{"stream": stream})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if indexes[source.Endpoint] = index; len(indexes) != index+1 {
+				t.Fatalf("%s makes %d endpoints, expected %d", stream, len(indexes), index+1)
+			}
+		}
+	}
 }
 
 func takeOutgoing(c *Connection) (texts []string) {

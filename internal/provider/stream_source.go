@@ -126,10 +126,24 @@ func (s *Source) readHTTPStream(root section) {
 		ping.fail("send", "is missing")
 	}
 	if block.object != nil {
-		// Like headers, the keys that hold credentials are no part of a feed's id. Nor is one that changes no message of the provider.
-		settings.identity = block.object.replaceMembers("onOpen protocols unsubscribe").sortMembers().appendJSON(nil, nil)
+		settings.identity = describeStream(block.object, settings).sortMembers().appendJSON(nil, nil)
 	}
 	s.stream = settings
+}
+
+// describeStream returns the part of block that a feed's id covers, with one spelling for each meaning.
+// Like headers, the keys that hold credentials are no part of it, and nor is unsubscribe, which changes no version.
+func describeStream(block *node, settings *streamSettings) *node {
+	described := block.replaceMembers("onOpen protocols unsubscribe")
+	if path := block.find("heartbeatTime", "path"); path != nil && settings.heartbeatTime.format == formatUnixMilliseconds {
+		described = described.replaceMembers("heartbeatTime", "heartbeatTime", path.text)
+	}
+	for index, member := range described.children {
+		if member.key == "ping" && settings.pingInterval == defaultPingInterval {
+			described.children[index] = member.replaceMembers("intervalMs")
+		}
+	}
+	return described
 }
 
 func readHeartbeatInterval(parent section, key string, fallback time.Duration) time.Duration {

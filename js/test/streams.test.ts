@@ -24,6 +24,7 @@ const CASES = JSON.parse(readFileSync(join(import.meta.dirname, '../../testdata/
   defaults: object;
   connections: ConnectionCase[];
   events: { name: string; chunks: string[]; expected: string[] }[];
+  equalStreams: object[][];
   refusedSources: { source: object; message: string }[];
 };
 
@@ -34,6 +35,12 @@ const declareSource = (members: object): Source<number> => httpSource({ ...CASES
 test.for(CASES.refusedSources)('a stream is refused: $message', ({ source, message }) => {
   expect(() => declareSource(source)).toThrow(message);
   expect(() => declareSource(source)).not.toThrow('SECRET');
+});
+
+test('the spellings of one stream share feeds', () => {
+  const keys = CASES.equalStreams.map((streams) => new Set(streams.map((stream) => getDefinition(declareSource({ stream }).withParameters({})).id)));
+  expect(keys.map(({ size }) => size)).toEqual(keys.map(() => 1));
+  expect(new Set(keys.flatMap((set) => [...set])).size).toBe(keys.length);
 });
 
 test.for(CASES.events)('server-sent events with $name', ({ chunks, expected }) => {

@@ -155,7 +155,7 @@ func (p *Protocol) openRegistry(f *Feed) *streamRegistry {
 		f.Calls.registry = &streamRegistry{}
 		if f.Record != nil {
 			// The tree has what the last publisher had heard from the former root.
-			f.Calls.registry.RecordPublication(wire.Address{}, f.getTreeRequests(), f.Notice.CheckedAt, f.Notice.CheckedAt)
+			f.Calls.registry.RecordPublication(wire.Address{}, f.getTreeRequests(), p.getElectionShare(f), f.Notice.CheckedAt, f.Notice.CheckedAt)
 		}
 	}
 	return f.Calls.registry
@@ -190,7 +190,7 @@ func (p *Protocol) recordStreamPublication(f *Feed, publisher wire.Address, publ
 	registry, reply := p.openRegistry(f), permitMessage{level: n.Group.Level, isWithdrawn: n.Group.Level != f.Calls.level}
 	isLatest := published.Compare(f.Record) >= 0
 	if isLatest {
-		reply.rival = registry.RecordPublication(publisher, ledger.KeyedSet{Set: n.Requests, Version: f.computeKey(published)}, n.CheckedAt, p.Now)
+		reply.rival = registry.RecordPublication(publisher, ledger.KeyedSet{Set: n.Requests, Version: f.computeKey(published)}, p.getElectionShare(f), n.CheckedAt, p.Now)
 	}
 	lacksRequests := isLatest && f.computeKey(published) != 0 && registry.Ledger.CountRequests(p.Now) > n.Requests.Count()
 	if reply.isWithdrawn || ((reply.rival.Peer != 0 || lacksRequests) && p.Now >= registry.correctedAt+minCorrectionGap) {

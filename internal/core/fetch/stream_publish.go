@@ -30,7 +30,7 @@ func (p *Protocol) publishStreamItems(group *Feed, s *streamState) wire.Time {
 		}
 		if p.Now >= streamed.GetDueTime(item.NeedsContent, gap) {
 			outcome := p.observeStreamItem(group, streamed, item)
-			if streamed.RecordPublication(p.Now); outcome.hasRecord() || outcome.failure != driver.StatusLive {
+			if streamed.RecordPublication(gap, p.Now); outcome.hasRecord() || outcome.failure != driver.StatusLive {
 				outcomes = append(outcomes, outcome)
 			}
 		}

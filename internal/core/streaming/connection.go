@@ -50,6 +50,8 @@ type Item struct {
 	versionAt wire.Time
 	// sentAt is the time of the last publication, contentSentAt of the last with a new version, and sentCurrentAt is the CurrentAt that was published.
 	sentAt, contentSentAt, sentCurrentAt wire.Time
+	// pacedUntil is the end of the gaps of all published versions, each of which follows the one before.
+	pacedUntil wire.Time
 }
 
 type itemState uint8
@@ -85,15 +87,20 @@ func (i *Item) getLongestInterval() time.Duration {
 	return 0
 }
 
+// getVersionGap returns the mean time between published versions. A whole period would never make up for a delay.
+func (i *Item) getVersionGap(minGap time.Duration) time.Duration {
+	return max(i.Descriptor.Contract.Period*7/8, minGap)
+}
+
 // GetDueTime returns when the item must be published, or wire.Never. needsContent means that the feed's root lacks its version.
-// Versions are at least minGap apart. Samples are nearly a period apart: a whole one would never make up for a delay.
+// A version may be one gap early, so that one which follows a late one does not wait. A sample has no such time.
 func (i *Item) GetDueTime(needsContent bool, minGap time.Duration) wire.Time {
-	switch contract := &i.Descriptor.Contract; {
+	switch {
 	case !i.IsWatched:
-	case i.state == itemPending && contract.Timing == record.TimingSampled:
-		return i.contentSentAt + max(contract.Period*7/8, minGap)
+	case i.state == itemPending && i.Descriptor.Contract.Timing == record.TimingSampled:
+		return i.pacedUntil
 	case i.state == itemPending:
-		return i.contentSentAt + minGap
+		return i.pacedUntil - i.getVersionGap(minGap)
 	case i.state == itemFailed:
 		// A feed whose next version follows in time shows no failure.
 		return max(i.sentAt, i.sentCurrentAt) + retryInterval
@@ -107,10 +114,10 @@ func (i *Item) GetDueTime(needsContent bool, minGap time.Duration) wire.Time {
 }
 
 // RecordPublication takes in that Result was published at now, or was refused and waits for a later confirmation.
-func (i *Item) RecordPublication(now wire.Time) {
+func (i *Item) RecordPublication(minGap time.Duration, now wire.Time) {
 	switch i.sentAt, i.sentCurrentAt = now, i.CurrentAt; i.state {
 	case itemPending:
-		i.state, i.contentSentAt = itemPublished, now
+		i.state, i.contentSentAt, i.pacedUntil = itemPublished, now, max(i.pacedUntil, now)+i.getVersionGap(minGap)
 	case itemFailed:
 		i.state = itemFailurePublished
 	}

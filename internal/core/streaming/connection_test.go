@@ -99,14 +99,35 @@ func TestEachVersionHasOneReceipt(t *testing.T) {
 	}
 }
 
-func TestFastVersionsAreSkipped(t *testing.T) {
-	c := openTestConnection(record.Descriptor{})
-	c.receiveVersion(1, 1, 1)
-	c.Items[0].RecordPublication(toTime(1))
-	c.receiveVersion(1.01, 2, 1.01)
-	c.receiveVersion(1.02, 3, 1.02)
-	if dueAt := c.Items[0].GetDueTime(false, time.Second); dueAt != toTime(2) || c.Items[0].Result.Version != 3 {
-		t.Errorf("version %d is due at %v", c.Items[0].Result.Version, dueAt)
+func TestPublicationsKeepTheDeclaredPeriodAndTheLeastGap(t *testing.T) {
+	const minGap, tickCount = 100 * time.Millisecond, 1000
+	for name, test := range map[string]struct {
+		contract record.Contract
+		// A version arrives after every versionTicks ticks of 10 ms, and the first is the provider's current one.
+		versionTicks, minCount, maxCount int
+		mayWait                          bool
+	}{
+		"no period":          {record.Contract{}, 1, 99, 101, true},
+		"faster than period": {record.Contract{Timing: record.TimingDeclared, Period: time.Second}, 10, 10, 13, true},
+		"sampled":            {record.Contract{Timing: record.TimingSampled, Period: time.Second}, 10, 10, 12, true},
+		"on time":            {record.Contract{Timing: record.TimingDeclared, Period: time.Second}, 100, 11, 11, false},
+	} {
+		c, count := openTestConnection(record.Descriptor{Contract: test.contract}), 0
+		for tick := range tickCount {
+			second, item := 1+float64(tick)/100, c.Items[0]
+			if tick == 0 || tick%test.versionTicks == 1%test.versionTicks {
+				c.receiveVersion(second, uint64(tick+1), second)
+			}
+			if item.IsPending() && item.GetDueTime(false, minGap) <= toTime(second) {
+				item.RecordPublication(minGap, toTime(second))
+				count++
+			} else if item.IsPending() && !test.mayWait {
+				t.Fatalf("%s: a version waits at %v s", name, second)
+			}
+		}
+		if count < test.minCount || count > test.maxCount {
+			t.Errorf("%s: %d publications in 10 s, expected %d to %d", name, count, test.minCount, test.maxCount)
+		}
 	}
 }
 

@@ -100,7 +100,8 @@ func (r *Registry) Grant(requestID uint32, contract *record.Contract, share floa
 	}
 	reservedCount := 0
 	if now < r.reservedUntil {
-		reservedCount = delegatedCount
+		// A side of a split has its share of the limit, and of the successors.
+		reservedCount = delegatedCount * ledger.ComputeVersionLimit(share) / ledger.MaxRequestsPerVersion
 	}
 	if r.Ledger.CountRemainingRequests(now, contract, share) > reservedCount {
 		r.Ledger.AddRequest(requestID, now, share)
@@ -110,8 +111,8 @@ func (r *Registry) Grant(requestID uint32, contract *record.Contract, share floa
 
 // RecordPublication takes in that publisher has sent the latest version, for which it counts requests, and which was current at checkedAt.
 // It returns the other of two peers that take turns publishing, or zero.
-func (r *Registry) RecordPublication(publisher wire.Address, requests ledger.KeyedSet, checkedAt, now wire.Time) (rival wire.Address) {
-	if r.Ledger.FollowSet(requests, checkedAt, now); MayDelegate(ledger.MaxRequestsPerVersion - requests.Count()) {
+func (r *Registry) RecordPublication(publisher wire.Address, requests ledger.KeyedSet, share float64, checkedAt, now wire.Time) (rival wire.Address) {
+	if r.Ledger.FollowSet(requests, checkedAt, now); MayDelegate(ledger.ComputeVersionLimit(share) - requests.Count()) {
 		r.reservedUntil = now + reservationTime
 	}
 	if publisher.Peer == r.publishers[1].Peer {

@@ -2,15 +2,13 @@
 import { toError } from '../errors.ts';
 import type { DirectFormat, StreamEvent, StreamFormat, StreamItem, StreamReading } from '../sources/feed-definition.ts';
 import type { HttpSourceOptions, ResponseField } from '../sources/http-options.ts';
-import type { HttpStreamOptions, StreamMatch, StreamMessage } from '../sources/stream-options.ts';
+import { DEFAULT_PING_INTERVAL_MS, type HttpStreamOptions, type StreamMatch, type StreamMessage } from '../sources/stream-options.ts';
 import { expandTemplate, listPlaceholders, listStrings } from '../sources/template.ts';
 import { MAX_MESSAGE_BYTES } from '../stream-socket.ts';
 import type { FeedParameters } from '../types.ts';
 import { expandBatchBody, hasPlaceholder, normalizeItemKey } from './http-batch.ts';
 import { findNode, parseTree, type JsonNode } from './json.ts';
 import { ProviderError } from './provider-error.ts';
-
-const DEFAULT_PING_INTERVAL_MS = 1000;
 
 /** The part of one feed's format that reads a parsed message. */
 export interface MessageReader extends DirectFormat {

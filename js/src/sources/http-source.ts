@@ -10,7 +10,7 @@ import { hashEndpoint } from './endpoint.ts';
 import { defineFeed, readDocument } from './feed-definition.ts';
 import type { HttpSourceMembers, HttpSourceOptions, ResponseLayout } from './http-options.ts';
 import { checkProxiedTiming } from './proxy.ts';
-import type { HttpStreamOptions } from './stream-options.ts';
+import { describeStream, type HttpStreamOptions } from './stream-options.ts';
 import { escapeComponent, expandTemplate, type PlaceholderNames } from './template.ts';
 
 export type * from './http-options.ts';
@@ -53,7 +53,7 @@ export function httpSource<T>(declared: HttpSourceOptions<T> | Proxied<HttpSourc
   const { key, pollIntervalMs, body, response, batch, stream, decode, parse, validate } = options;
   const timing = selectTiming(schedule, stream ? undefined : pollIntervalMs, isSample);
   const method = options.method?.toUpperCase() ?? (body ? 'POST' : 'GET');
-  const endpoint = hashEndpoint(options, [method, body, describeLayout(response), ...describeBatch(batch, { separator: ',', items: '', allowedValues: [] }), ...(stream ? [{ ...stream, onOpen: undefined, protocols: undefined, unsubscribe: undefined }] : [])]);
+  const endpoint = hashEndpoint(options, [method, body, describeLayout(response), ...describeBatch(batch, { separator: ',', items: '', allowedValues: [] }), ...(stream ? [describeStream(stream)] : [])]);
   const version = response === 'envelope' ? 'version' : response?.version;
   const isText = response !== 'envelope' && response?.encoding === 'text';
 

@@ -33,8 +33,18 @@ export interface HttpStreamOptions {
   heartbeatIntervalMs?: number;
 }
 
+export const DEFAULT_PING_INTERVAL_MS = 1000;
 const MIN_INTERVAL_MS = 100;
 const MAX_INTERVAL_MS = 2000;
+
+/** Returns the part of `stream` that a feed's identity covers, with one spelling for each meaning. */
+export function describeStream({ heartbeatTime, ping, ...stream }: HttpStreamOptions): object {
+  return {
+    ...stream, onOpen: undefined, protocols: undefined, unsubscribe: undefined,
+    heartbeatTime: typeof heartbeatTime === 'object' && (heartbeatTime.format ?? 'unixMs') === 'unixMs' ? heartbeatTime.path : heartbeatTime,
+    ping: ping?.intervalMs === DEFAULT_PING_INTERVAL_MS ? { send: ping.send } : ping,
+  };
+}
 
 function checkMessage(parent: Section, key: string, message: unknown): void {
   if (message === null || (message !== undefined && typeof message !== 'object' && typeof message !== 'string')) {
