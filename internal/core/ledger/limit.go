@@ -150,7 +150,11 @@ func (l *Ledger) hasDuplicate(contract *record.Contract) bool {
 // countScarcest returns the tally with the fewest remaining requests among the versions that
 // the next request can return: the current one, each that is held back, and a lagging replica's.
 func (l *Ledger) countScarcest(now wire.Time, contract *record.Contract, share float64) tally {
-	scarcest := l.countCurrent(now, contract, share)
+	return l.findScarcest(l.countCurrent(now, contract, share), now, contract, share)
+}
+
+// findScarcest is countScarcest for the tally scarcest of the current version.
+func (l *Ledger) findScarcest(scarcest tally, now wire.Time, contract *record.Contract, share float64) tally {
 	for _, r := range l.listRequests() {
 		var other tally
 		switch {

@@ -58,8 +58,10 @@ func (l *Ledger) AdoptPublishBound(other *Ledger) {
 
 // MergeRequests is Merge without the balance of other. It reports whether other had a request that l lacked and counts.
 func (l *Ledger) MergeRequests(other *Ledger, now wire.Time) (hasAdded bool) {
+	// Another side that has had only lagging answers is still at an earlier version.
+	l.hasMergedSides = l.hasMergedSides || (l.hasSplitAnswer(l, other) && l.hasSplitAnswer(other, l))
 	if other.version == l.version {
-		l.hasMergedSides = l.hasMergedSides || other.hasMergedSides || (l.hasSplitRequestBesides(other) && other.hasSplitRequestBesides(l))
+		l.hasMergedSides = l.hasMergedSides || other.hasMergedSides
 		if other.splitAt != 0 && (l.splitAt == 0 || other.splitAt > l.splitAt) {
 			l.splitAt = min(other.splitAt, now)
 		}
@@ -106,8 +108,9 @@ func (l *Ledger) mergeRequest(r request) bool {
 	return l.isCountedToward(l.version, &r)
 }
 
-func (l *Ledger) hasSplitRequestBesides(other *Ledger) bool {
-	return slices.ContainsFunc(l.listRequests(), func(r request) bool {
+// hasSplitAnswer reports whether side lists an answer from a split that other lacks, and that came while the version of l was current.
+func (l *Ledger) hasSplitAnswer(side, other *Ledger) bool {
+	return slices.ContainsFunc(side.listRequests(), func(r request) bool {
 		return r.isFromSplit() && (l.isAnswerOf(l.version, &r) || l.isLagging(&r)) && !other.HasRequest(r.id)
 	})
 }

@@ -57,12 +57,13 @@ func (l *Ledger) SetLiveSiblings(areLive bool) { l.hasLiveSiblings = areLive }
 
 // GetLastRequestTime returns the time from which a request that uses up the limit of an overdue version leaves at most MaxPauseGap until the next.
 func (l *Ledger) GetLastRequestTime(now wire.Time, contract *record.Contract, share float64) wire.Time {
-	t := l.countScarcest(now, contract, share)
 	// A caller can mistake a healthy version for an overdue one. Only blind polls use up the limit before an answer can show which it is.
 	isOverdue := (contract.Timing == record.TimingNone && contract.GetLongestInterval() != 0) || l.hasOverdueAnswer(contract)
 	// The limit itself always counts the unseen requests. A version that is probably replaced need not wait minutes for them.
 	isOverdue = isOverdue && (!l.hasLiveSiblings || l.HasStopped(contract))
-	if t.unseenCount = l.countUnseen(now, share, isOverdue); t.count > 0 && t.countRemaining(1) <= 1 {
+	current := l.countVersion(l.version, now)
+	current.unseenCount = l.countUnseen(now, share, isOverdue)
+	if t := l.findScarcest(current, now, contract, share); t.count > 0 && t.countRemaining(1) <= 1 {
 		return t.firstAt + requestLifetime - MaxPauseGap
 	}
 	return -wire.Never
