@@ -139,7 +139,7 @@ func (p *Protocol) EstimateClockOffset(f *Feed) (offset time.Duration, isKnown b
 	var buffer [timingSampleCount]time.Duration
 	sorted, fastest := buffer[:0], slices.MinFunc(c.timingSamples, func(a, b timingSample) int { return cmp.Compare(a.span, b.span) })
 	for _, sample := range c.timingSamples {
-		if sample.span <= fastest.span*5/4+spanTolerance {
+		if sample.span-fastest.span <= max(fastest.span/4, 0)+spanTolerance {
 			sorted = append(sorted, sample.offset)
 		}
 	}
