@@ -27,9 +27,17 @@ func getExpectedInterval(item *batch.Item) time.Duration {
 	return cmp.Or(item.Contract.GetLongestInterval(), item.Contract.Period, item.Ledger.GetMeanInterval()*3/2)
 }
 
+// getBalanceShare returns the share by which group's balance counts requests. A mesh that has only lost peers keeps its connections open. The limit of a version always has the measured share.
+func (p *Protocol) getBalanceShare(group *Feed) float64 {
+	if p.network.IsPresumedWhole() {
+		return 1
+	}
+	return p.getElectionShare(group)
+}
+
 // buildStreamQuery describes requestCount requests for a connection that will have feedCount feeds.
 func (p *Protocol) buildStreamQuery(group *Feed, feedCount, requestCount int) ledger.StreamQuery {
-	query := ledger.StreamQuery{Now: p.Now, Share: p.getElectionShare(group), FeedCount: feedCount, RequestCount: requestCount}
+	query := ledger.StreamQuery{Now: p.Now, Share: p.getBalanceShare(group), FeedCount: feedCount, RequestCount: requestCount}
 	for _, item := range group.GetTable().ListItems() {
 		since := p.getStream(group).deliveredAt
 		switch {
@@ -62,7 +70,7 @@ func (p *Protocol) mayKeepStream(group *Feed, s *streamState) bool {
 		group.cooldown.until = p.Now + streamCapCooldown
 		return false
 	}
-	query := ledger.StreamQuery{Now: p.Now, Share: p.getElectionShare(group), FeedCount: len(s.own.Items)}
+	query := ledger.StreamQuery{Now: p.Now, Share: p.getBalanceShare(group), FeedCount: len(s.own.Items)}
 	return !s.own.hasPublished || group.Election.Ledger.AdmitStream(query).At <= p.Now
 }
 
@@ -117,14 +125,14 @@ func (p *Protocol) canAffordHandOver(group *Feed) bool {
 			return false
 		}
 	}
-	return group.Election.Ledger.HasStreamSurplus(p.Now, p.getElectionShare(group), 2*(table.CountWatched()+1))
+	return group.Election.Ledger.HasStreamSurplus(p.Now, p.getBalanceShare(group), 2*(table.CountWatched()+1))
 }
 
 func (p *Protocol) chargeStream(group *Feed, s *streamState, updateCount int) {
 	e := group.Election
 	p.Stats.PaidRequestCount++
 	p.countStreamRequest(group, s)
-	e.Ledger.ChargeStream(p.Now, p.getElectionShare(group), 1, updateCount)
+	e.Ledger.ChargeStream(p.Now, p.getBalanceShare(group), 1, updateCount)
 	e.Group.OwnLedger.ChargeStream(p.Now, 1, 1, updateCount)
 	if !p.TakeRequestToken(group) {
 		s.own.isCapped = true

@@ -181,7 +181,7 @@ func (p *Protocol) HandleHeartbeat(m *network.Routed, r *wire.Reader) {
 			if s.own != nil && len(tags) > 0 && id != s.own.rivalID {
 				// Balances merge by their maximum, which would drop the cost of one of two connections.
 				s.own.rivalID = id
-				e.Ledger.ChargeStream(p.Now, p.getElectionShare(group), len(tags)+1, 0)
+				e.Ledger.ChargeStream(p.Now, p.getBalanceShare(group), len(tags)+1, 0)
 			}
 			if p.advancePace(group, s); s.own == nil {
 				s.pace.Deficit = float64(deficit)

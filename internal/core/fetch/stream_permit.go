@@ -32,7 +32,7 @@ type permitMessage struct {
 	// isReport marks the request of a connection that has the feed already, and counts whatever the limit.
 	isReport bool
 	// isWithdrawn means that the feed has no watcher, or belongs to another group.
-	isGranted, isWithdrawn bool
+	isGranted, isDelegable, isWithdrawn bool
 	// rival is another peer that publishes the feed, or zero.
 	rival wire.Address
 	// requests are those that the sender counts toward the feed's version.
@@ -43,7 +43,7 @@ func (m *permitMessage) encode(now wire.Time) []byte {
 	w := network.NewWriter()
 	w.PutByte(m.level)
 	w.PutUint32(m.requestID)
-	w.PutFlags(m.isReport, m.isGranted, m.isWithdrawn)
+	w.PutFlags(m.isReport, m.isGranted, m.isDelegable, m.isWithdrawn)
 	w.PutUvarint(uint64(m.rival.Peer))
 	w.PutUvarint(uint64(m.rival.Gateway))
 	m.requests.Encode(&w, now)
@@ -52,7 +52,7 @@ func (m *permitMessage) encode(now wire.Time) []byte {
 
 func decodePermitMessage(r *wire.Reader, stamp wire.Time) permitMessage {
 	m := permitMessage{level: r.GetByte(), requestID: r.GetUint32()}
-	r.GetFlags(&m.isReport, &m.isGranted, &m.isWithdrawn)
+	r.GetFlags(&m.isReport, &m.isGranted, &m.isDelegable, &m.isWithdrawn)
 	m.rival, m.requests = wire.Address{Peer: wire.PeerID(r.GetUvarint()), Gateway: wire.PeerID(r.GetUvarint())}, ledger.DecodeKeyedSet(r, stamp)
 	if m.level < batch.TopLevel || m.level > batch.MaxLevel {
 		r.Fail()
@@ -104,11 +104,11 @@ func (p *Protocol) acceptDelegatedPermits(group *Feed, s *streamState, ledgerID 
 	}
 }
 
-// reportDelegatedItems tells the roots of the feeds that the connection has named by a delegated permit, until they answer. It returns when to look again.
+// reportDelegatedItems tells the roots of the feeds that the connection has named by a delegated permit, and asks again until they let it delegate its own. It returns when to look again.
 func (p *Protocol) reportDelegatedItems(group *Feed, s *streamState) wire.Time {
 	actAt := wire.Never
 	for _, streamed := range s.own.Items {
-		if permit := streamed.Permit; permit != nil && !permit.IsAnswered && streamed.IsWatched {
+		if permit := streamed.Permit; permit != nil && !permit.IsDelegable && streamed.IsWatched {
 			if p.Now >= permit.RequestAt {
 				permit.RecordRequest(p.getStep(), p.Now)
 				p.sendPermitRequest(group, streamed.Feed, permit.RequestID, true)
@@ -155,29 +155,29 @@ func (p *Protocol) openRegistry(f *Feed) *streamRegistry {
 		f.Calls.registry = &streamRegistry{}
 		if f.Record != nil {
 			// The tree has what the last publisher had heard from the former root.
-			f.Calls.registry.RecordPublication(wire.Address{}, f.getTreeRequests(), p.getElectionShare(f), f.Notice.CheckedAt, f.Notice.CheckedAt)
+			f.Calls.registry.RecordPublication(wire.Address{}, f.getTreeRequests(), &f.Descriptor.Contract, p.getElectionShare(f), f.Notice.CheckedAt, f.Notice.CheckedAt)
 		}
 	}
 	return f.Calls.registry
 }
 
 func (p *Protocol) answerPermitRequest(f *Feed, origin wire.Address, request *permitMessage) {
-	registry, reply := p.openRegistry(f), permitMessage{level: request.level, requestID: request.requestID}
+	registry, contract, reply := p.openRegistry(f), &f.Descriptor.Contract, permitMessage{level: request.level, requestID: request.requestID}
 	if version := registry.Ledger.GetVersion(); version == 0 || version == request.requests.Version {
 		registry.Ledger.AddKeyedSet(request.requests, p.Now)
 	}
 	switch reply.isWithdrawn = !p.recordGroup(f, request.level); {
 	case request.isReport:
-		registry.Ledger.AddRequest(request.requestID, p.Now, p.getElectionShare(f))
+		registry.Add(origin.Peer, request.requestID, contract, p.getElectionShare(f), p.Now)
 	case reply.isWithdrawn:
 	case !p.isConfirmedRoot(f):
 		// Another root may be counting too. The member asks again.
 		return
 	default:
-		reply.isGranted = registry.Grant(request.requestID, &f.Descriptor.Contract, p.getElectionShare(f), p.Now)
+		reply.isGranted = registry.Grant(origin.Peer, request.requestID, contract, p.getElectionShare(f), p.Now)
 		p.recordGroupAnswer(f, p.Now)
 	}
-	reply.requests = registry.Ledger.BuildKeyedSet(p.Now)
+	reply.requests, reply.isDelegable = registry.Ledger.BuildKeyedSet(p.Now), registry.IsDelegable(contract, p.Now)
 	p.network.SendToPeer(origin, wire.MsgPermit, f.ID, reply.encode(p.Now), nil)
 	p.feeds.Schedule(f.AsFeed())
 }
@@ -190,7 +190,7 @@ func (p *Protocol) recordStreamPublication(f *Feed, publisher wire.Address, publ
 	registry, reply := p.openRegistry(f), permitMessage{level: n.Group.Level, isWithdrawn: n.Group.Level != f.Calls.level}
 	isLatest := published.Compare(f.Record) >= 0
 	if isLatest {
-		reply.rival = registry.RecordPublication(publisher, ledger.KeyedSet{Set: n.Requests, Version: f.computeKey(published)}, p.getElectionShare(f), n.CheckedAt, p.Now)
+		reply.rival = registry.RecordPublication(publisher, ledger.KeyedSet{Set: n.Requests, Version: f.computeKey(published)}, &f.Descriptor.Contract, p.getElectionShare(f), n.CheckedAt, p.Now)
 	}
 	lacksRequests := isLatest && f.computeKey(published) != 0 && registry.Ledger.CountRequests(p.Now) > n.Requests.Count()
 	if reply.isWithdrawn || ((reply.rival.Peer != 0 || lacksRequests) && p.Now >= registry.correctedAt+minCorrectionGap) {
@@ -211,10 +211,10 @@ func (p *Protocol) applyPermitReply(group *Feed, item *batch.Item, reply *permit
 	}
 	if streamed := s.own.Find(item.Feed); streamed != nil && streamed.Permit != nil && streamed.Permit.RequestID == reply.requestID {
 		// The next heartbeat delegates it.
-		streamed.Permit.IsAnswered, s.own.heartbeatAt = true, min(s.own.heartbeatAt, p.Now+p.getStep()/2)
+		streamed.Permit.IsDelegable, s.own.heartbeatAt = reply.isDelegable, min(s.own.heartbeatAt, p.Now+p.getStep()/2)
 	} else if permit := s.permits.Find(item.Feed); permit != nil && permit.RequestID == reply.requestID {
 		if permit.IsAnswered = true; reply.isGranted && permit.GrantedAt == 0 {
-			permit.GrantedAt = p.Now
+			permit.GrantedAt, permit.IsDelegable = p.Now, reply.isDelegable
 		}
 	}
 	if reply.rival.Peer != 0 && reply.rival.Peer != p.ID && s.State == streaming.StateHolding {

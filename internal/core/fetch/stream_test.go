@@ -74,7 +74,7 @@ func (m *streamMesh) requireAlwaysLive(duration time.Duration, visit func()) {
 	staleCount := 0
 	for end := m.Now + duration; m.Now < end; m.Run(time.Second) {
 		visit()
-		for _, tab := range m.Tabs {
+		for _, tab := range m.ListRunning() {
 			for _, value := range tab.Values {
 				if value.Status != driver.StatusLive {
 					staleCount++
@@ -417,6 +417,18 @@ func TestStreamIsTakenOverWhenHolderAndRootCrashTogether(t *testing.T) {
 		}
 		m.Run(15 * time.Second)
 		m.requireOneConnection()
+	})
+}
+
+func TestStreamStaysOpenAfterTwoFifthsOfTheTabsCrash(t *testing.T) {
+	runStreamCases(t, 10, 500*time.Millisecond, func(_ *testing.T, m *streamMesh) {
+		for range 4 {
+			m.Connections[0].Tab.IsStopped = true
+			m.measureDelivery(1)
+			m.Run(2 * time.Second)
+		}
+		m.Run(5 * time.Second)
+		m.requireAlwaysLive(time.Minute, func() {})
 	})
 }
 

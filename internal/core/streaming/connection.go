@@ -73,7 +73,7 @@ func (i *Item) IsPending() bool { return i.state == itemPending }
 
 // MayDelegate reports whether the feed's root counts this connection, and has had a publication for which it still reserves requests.
 func (i *Item) MayDelegate(now wire.Time) bool {
-	return i.IsWatched && i.Permit != nil && i.Permit.IsAnswered && i.sentAt != 0 && now-i.sentAt <= maxDelegatedAge
+	return i.IsWatched && i.Permit != nil && i.Permit.IsDelegable && i.sentAt != 0 && now-i.sentAt <= maxDelegatedAge
 }
 
 // getLongestInterval returns the time within which the contract requires a version, or zero.

@@ -34,6 +34,8 @@ type Permit struct {
 	// GrantedAt is zero without a grant. IsAnswered means that the root has replied, which it has not if a heartbeat has delegated the permit.
 	GrantedAt  wire.Time
 	IsAnswered bool
+	// IsDelegable means that the root has counted the connection among few enough others.
+	IsDelegable bool
 	// RequestAt is when the request is sent, or sent again.
 	RequestAt    wire.Time
 	requestCount int
@@ -90,29 +92,68 @@ type Registry struct {
 	reservedUntil wire.Time
 	// publishers are the last two different ones, the latest first.
 	publishers [2]wire.Address
+	// samplers replace Ledger for a sampled feed, whose versions change too often to be listed. Each open connection receives each once.
+	samplers []sampler
 }
 
-// Grant counts the connection with requestID if the limit of the version allows that, and reports whether it is counted.
-func (r *Registry) Grant(requestID uint32, contract *record.Contract, share float64, now wire.Time) bool {
-	if contract.Timing == record.TimingSampled {
-		// Each sample is a version of its own.
-		return true
+// sampler is a peer that has lately had a permit for a sampled feed, or has published it.
+type sampler struct {
+	peer    wire.PeerID
+	heardAt wire.Time
+}
+
+// countRemaining returns how many more connections a side with share may open.
+func (r *Registry) countRemaining(contract *record.Contract, share float64, now wire.Time) int {
+	if contract.Timing != record.TimingSampled {
+		return r.Ledger.CountRemainingRequests(now, contract, share)
 	}
+	r.samplers = slices.DeleteFunc(r.samplers, func(s sampler) bool { return now-s.heardAt > contract.Period+permitLifetime })
+	return ledger.ComputeVersionLimit(share) - len(r.samplers)
+}
+
+func (r *Registry) findSampler(peer wire.PeerID) int {
+	return slices.IndexFunc(r.samplers, func(s sampler) bool { return s.peer == peer })
+}
+
+// Add counts peer's connection with requestID, whatever the limit.
+func (r *Registry) Add(peer wire.PeerID, requestID uint32, contract *record.Contract, share float64, now wire.Time) {
+	if contract.Timing != record.TimingSampled {
+		r.Ledger.AddRequest(requestID, now, share)
+	} else if index := r.findSampler(peer); index >= 0 {
+		r.samplers[index].heardAt = now
+	} else if r.countRemaining(contract, 1, now) > 0 {
+		r.samplers = append(r.samplers, sampler{peer, now})
+	}
+}
+
+// Grant is Add if the limit of the version allows that. It reports whether the connection is counted.
+func (r *Registry) Grant(peer wire.PeerID, requestID uint32, contract *record.Contract, share float64, now wire.Time) bool {
 	reservedCount := 0
 	if now < r.reservedUntil {
 		// A side of a split has its share of the limit, and of the successors.
 		reservedCount = delegatedCount * ledger.ComputeVersionLimit(share) / ledger.MaxRequestsPerVersion
 	}
-	if r.Ledger.CountRemainingRequests(now, contract, share) > reservedCount {
-		r.Ledger.AddRequest(requestID, now, share)
+	isGranted := r.countRemaining(contract, share, now) > reservedCount || r.Ledger.HasRequest(requestID) || r.findSampler(peer) >= 0
+	if isGranted {
+		r.Add(peer, requestID, contract, share, now)
 	}
-	return r.Ledger.HasRequest(requestID)
+	return isGranted
+}
+
+// IsDelegable reports whether a connection that is counted may delegate its permit. One of a feed with versions also has their counts to judge by.
+func (r *Registry) IsDelegable(contract *record.Contract, now wire.Time) bool {
+	return contract.Timing != record.TimingSampled || MayDelegate(r.countRemaining(contract, 1, now))
 }
 
 // RecordPublication takes in that publisher has sent the latest version, for which it counts requests, and which was current at checkedAt.
 // It returns the other of two peers that take turns publishing, or zero.
-func (r *Registry) RecordPublication(publisher wire.Address, requests ledger.KeyedSet, share float64, checkedAt, now wire.Time) (rival wire.Address) {
-	if r.Ledger.FollowSet(requests, checkedAt, now); MayDelegate(ledger.ComputeVersionLimit(share) - requests.Count()) {
+func (r *Registry) RecordPublication(publisher wire.Address, requests ledger.KeyedSet, contract *record.Contract, share float64, checkedAt, now wire.Time) (rival wire.Address) {
+	if contract.Timing == record.TimingSampled {
+		r.Add(publisher.Peer, 0, contract, share, now)
+	} else {
+		r.Ledger.FollowSet(requests, checkedAt, now)
+	}
+	if MayDelegate(ledger.ComputeVersionLimit(share) - requests.Count()) {
 		r.reservedUntil = now + reservationTime
 	}
 	if publisher.Peer == r.publishers[1].Peer {
