@@ -5,10 +5,9 @@ import { join } from 'node:path';
 import { test, type TestContext } from 'node:test';
 import { build } from 'esbuild';
 import type { Browser } from 'puppeteer-core';
-import { createPage, firefoxPath, launchChromium, launchFirefox } from './harness/browser.ts';
+import { BROWSERS, createPage } from './harness/browser.ts';
 import { REPOSITORY_ROOT, startMockProvider, startTracker } from './harness/commands.ts';
 import { serveDirectories } from './harness/http.ts';
-import { skipIfMissing } from './harness/process.ts';
 import { createTemporaryDirectory } from './harness/scope.ts';
 import { waitUntil } from './harness/wait.ts';
 
@@ -39,7 +38,7 @@ async function assertApplicationRuns(context: TestContext, browser: Browser, dir
   await page.close();
 }
 
-for (const [name, launchBrowser, skip] of [['Chromium', launchChromium, false], ['Firefox', launchFirefox, skipIfMissing('Firefox', firefoxPath)]] as const) {
+for (const [name, launchBrowser, skip] of BROWSERS) {
   test(`in ${name}, the package runs`, { skip }, async (context) => {
     const browser = await launchBrowser(context);
 

@@ -1,7 +1,7 @@
 // nat.test.ts runs this file in namespaces of its own.
 import assert from 'node:assert/strict';
-import { test } from 'node:test';
-import { launchChromium } from './harness/browser.ts';
+import { test, type TestContext } from 'node:test';
+import { BROWSERS, launchChromium, launchFirefox } from './harness/browser.ts';
 import { assertSafety, waitForSharedValue, waitForStatus, waitForUpdates } from './harness/checks.ts';
 import { startMockProvider, startTracker } from './harness/commands.ts';
 import { Deployment, type TabOptions } from './harness/deployment.ts';
@@ -12,9 +12,7 @@ import { waitUntil } from './harness/wait.ts';
 const KEY = 'mock/0';
 const toPublicUrl = (url: string): string => url.replace('127.0.0.1', PUBLIC_ADDRESS);
 
-test('one tracker process serves tabs on every network', { concurrency: true }, async (context) => {
-  assert.equal(process.pid, 1, 'this test changes the network: run nat.test.ts');
-  const internet = new Internet(context);
+async function testNetworks(context: TestContext, internet: Internet, browserName: string): Promise<void> {
   const provider = await startMockProvider(context);
   const tracker = await startTracker(context, ['--stun-listen', ':0', '--turn-address', PUBLIC_ADDRESS]);
   const trackerOrigin = tracker.url.replace('ws:', 'http:');
@@ -27,7 +25,9 @@ test('one tracker process serves tabs on every network', { concurrency: true }, 
     const host = await internet.moveBehindNat(await Host.create(context), 'cone');
     if (blocksUdp) host.run("nft 'add table ip firewall; add chain ip firewall outbound { type filter hook postrouting priority filter; }; add rule ip firewall outbound oifname uplink meta l4proto udp drop'");
     const extraArguments = ['--no-proxy-server', `--unsafely-treat-insecure-origin-as-secure=${siteUrl}`];
-    return deployment.openTab(await launchChromium(context, { commandPrefix: host.commandPrefix, extraArguments }), { ...tabOptions, siteUrl });
+    const preferences = { 'dom.securecontext.allowlist': PUBLIC_ADDRESS, 'network.proxy.type': 0 };
+    const launchBrowser = browserName === 'Firefox' ? launchFirefox : launchChromium;
+    return deployment.openTab(await launchBrowser(context, { commandPrefix: host.commandPrefix, extraArguments, preferences }), { ...tabOptions, siteUrl });
   };
   const measureFirstLiveMs = async (tab: Tab): Promise<number> => {
     await waitForStatus(tab, KEY, 'live');
@@ -42,7 +42,7 @@ test('one tracker process serves tabs on every network', { concurrency: true }, 
       await waitForSharedValue(await openTab(false, { options: { iceServersUrl } }), KEY);
       await waitUntil('no allocation is left', async () => (await countAllocations()) === 0);
       const blocked = await openTab(true, { options: { iceServersUrl } });
-      subtest.diagnostic(`live after ${await measureFirstLiveMs(blocked)} ms`);
+      subtest.diagnostic(`${browserName} is live after ${await measureFirstLiveMs(blocked)} ms`);
       await waitForSharedValue(blocked, KEY);
       await waitForUpdates([blocked], KEY, 4);
       assert.ok([1, 2].includes(await countAllocations()));
@@ -63,4 +63,10 @@ test('one tracker process serves tabs on every network', { concurrency: true }, 
     }),
   ]);
   await assertSafety(deployment.listRunningPeers());
+}
+
+test('one tracker process serves tabs on every network', { concurrency: true }, async (context) => {
+  assert.equal(process.pid, 1, 'this test changes the network: run nat.test.ts');
+  const internet = new Internet(context);
+  await Promise.all(BROWSERS.map(([name, , skip]) => context.test(`in ${name}`, { skip, concurrency: true }, (subtest) => testNetworks(subtest, internet, name))));
 });

@@ -22,7 +22,7 @@ describe('real networks', { concurrency: true }, () => {
       const scenario = [process.execPath, '--import', 'tsx', '--test-reporter=spec', fileURLToPath(new URL(fileName, import.meta.url))];
       const options = { env: { ...process.env, NODE_TEST_CONTEXT: undefined }, signal: context.signal, killSignal: 'SIGKILL' } as const;
       execFile('unshare', [...UNSHARE_FLAGS, ...scenario], options, (error, output) => {
-        for (const line of output.match(/live after \d+ ms/g) ?? []) context.diagnostic(line);
+        for (const line of output.match(/\w+ is live after \d+ ms/g) ?? []) context.diagnostic(line);
         done(error && new Error(`${error.message}\n${output}`));
       });
     });

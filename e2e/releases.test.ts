@@ -5,7 +5,7 @@ import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
 import { promisify } from 'node:util';
-import { launchChromium } from './harness/browser.ts';
+import { BROWSERS, launchChromium } from './harness/browser.ts';
 import { assertSafety, waitForSharedValue, waitForStatus, waitForUpdates } from './harness/checks.ts';
 import { REPOSITORY_ROOT } from './harness/commands.ts';
 import { copyDistDirectory, serveSite, startMockDeployment } from './harness/deployment.ts';
@@ -54,20 +54,22 @@ test('the first tabs of a release with another wire protocol are live beside the
   await assertSafety([...oldPeers, ...newTabs]);
 });
 
-test('minRelease ends the requests of an older tab, which gets an event and says why it is stale', async (context) => {
-  let remoteConfig: object = { mode: 'mesh', minRelease: '1.9' };
-  const { url } = await startHttpServer(context, (_, response) => response.writeHead(200, { 'access-control-allow-origin': '*' }).end(JSON.stringify(remoteConfig)));
-  const { deployment, provider, gateway } = await startMockDeployment(context);
-  const [browser, options] = [await launchChromium(context), { remoteConfigUrl: url, remoteConfigIntervalMs: 200 }];
-  const oldTab = await deployment.openTab(browser, { options: { ...options, release: '1.9' }, sources: [provider.buildSource(1, gateway.url)] });
-  const newTab = await deployment.openTab(browser, { options: { ...options, release: '1.10' } });
-  await waitForStatus(oldTab, 'mock/1', 'live');
+for (const [name, launchBrowser, skip] of BROWSERS) {
+  test(`in ${name}, minRelease ends the requests of an older tab, which gets an event and says why it is stale`, { skip }, async (context) => {
+    let remoteConfig: object = { mode: 'mesh', minRelease: '1.9' };
+    const { url } = await startHttpServer(context, (_, response) => response.writeHead(200, { 'access-control-allow-origin': '*' }).end(JSON.stringify(remoteConfig)));
+    const { deployment, provider, gateway } = await startMockDeployment(context);
+    const [browser, options] = [await launchBrowser(context), { remoteConfigUrl: url, remoteConfigIntervalMs: 200 }];
+    const oldTab = await deployment.openTab(browser, { options: { ...options, release: '1.9' }, sources: [provider.buildSource(1, gateway.url)] });
+    const newTab = await deployment.openTab(browser, { options: { ...options, release: '1.10' } });
+    await waitForStatus(oldTab, 'mock/1', 'live');
 
-  remoteConfig = { mode: 'mesh', minRelease: '1.10', rollbackWindowMs: 1000 };
-  await waitForStatus(oldTab, 'mock/1', 'stale', 'outdated');
-  await waitUntil('the old tab has no Worker', () => oldTab.page.workers().length === 0);
-  const requestCount = gateway.requests.length;
-  await waitForUpdates([newTab], 'mock/0', 2);
-  assert.deepEqual(new Set(gateway.requests.slice(requestCount).map(({ path }) => path)), new Set(['/feeds/0']));
-  assert.deepEqual([(await oldTab.listEventsOfType('outdated')).length, (await newTab.listEventsOfType('outdated')).length], [1, 0]);
-});
+    remoteConfig = { mode: 'mesh', minRelease: '1.10', rollbackWindowMs: 1000 };
+    await waitForStatus(oldTab, 'mock/1', 'stale', 'outdated');
+    await waitUntil('the old tab has no Worker', async () => (await oldTab.getStats()).engine === 'stopped' && (name !== 'Chromium' || oldTab.page.workers().length === 0));
+    const requestCount = gateway.requests.length;
+    await waitForUpdates([newTab], 'mock/0', 2);
+    assert.deepEqual(new Set(gateway.requests.slice(requestCount).map(({ path }) => path)), new Set(['/feeds/0']));
+    assert.deepEqual([(await oldTab.listEventsOfType('outdated')).length, (await newTab.listEventsOfType('outdated')).length], [1, 0]);
+  });
+}

@@ -3,14 +3,13 @@ import assert from 'node:assert/strict';
 import { appendFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test, type TestContext } from 'node:test';
-import type { Browser, Page } from 'puppeteer-core';
-import { firefoxPath, launchChromium, launchFirefox } from './harness/browser.ts';
+import type { Page } from 'puppeteer-core';
+import { BROWSERS } from './harness/browser.ts';
 import { assertSafety, waitForStatus } from './harness/checks.ts';
 import { startTracker } from './harness/commands.ts';
 import { copyDistDirectory, Deployment, serveSite, type TabOptions } from './harness/deployment.ts';
 import { startHttpServer } from './harness/http.ts';
 import type { Tab } from './harness/peers.ts';
-import { skipIfMissing } from './harness/process.ts';
 import { waitUntil } from './harness/wait.ts';
 import type { SourceDocument } from './page/types.ts';
 
@@ -58,12 +57,7 @@ async function waitForNewVersions(tabs: Tab[], keys: string[]): Promise<void> {
   }
 }
 
-const browsers: [string, (context: TestContext) => Promise<Browser>, string | false][] = [
-  ['Chromium', launchChromium, false],
-  ['Firefox', launchFirefox, skipIfMissing('Firefox', firefoxPath)],
-];
-
-for (const [name, launchBrowser, skip] of browsers) {
+for (const [name, launchBrowser, skip] of BROWSERS) {
   test(`in ${name}, tabs share one peer`, { skip }, async (context) => {
     const provider = await startProvider(context);
     const sources = Array.from({ length: FEED_COUNT }, (_, index) => provider.buildSource(`price-${index}`));

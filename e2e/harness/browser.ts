@@ -1,10 +1,12 @@
+import { spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { writeFileSync } from 'node:fs';
+import { createServer, type AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { getInstalledBrowsers } from '@puppeteer/browsers';
 import puppeteer, { type Browser, type BrowserContext, type Page } from 'puppeteer-core';
-import { findExecutable, signalProcessGroup } from './process.ts';
+import { findExecutable, signalProcessGroup, skipIfMissing } from './process.ts';
 import { createTemporaryDirectory, type Scope } from './scope.ts';
 
 // The benchmarks are outside the directory that has puppeteer-core.
@@ -41,19 +43,35 @@ export interface ChromiumOptions {
   isNetworkInspected?: boolean;
 }
 
+/** Returns the path of a program that runs `path` after `commandPrefix`. */
+function addCommandPrefix(path: string, commandPrefix: string[] | undefined): string {
+  if (!commandPrefix) return path;
+  const scriptPath = join(createTemporaryDirectory(), 'browser');
+  writeFileSync(scriptPath, `#!/bin/sh\nexec ${commandPrefix.join(' ')} '${path}' "$@"\n`, { mode: 0o755 });
+  return scriptPath;
+}
+
+/** Returns a port on the loopback address that leads to the same one in the network namespace of `commandPrefix`. */
+async function forwardPort(scope: Scope, commandPrefix: string[]): Promise<number> {
+  const server = createServer((socket) => {
+    const script = `process.stdin.pipe(require('net').connect(${socket.localPort}, '127.0.0.1')).on('close', () => process.exit()).on('error', () => {}).pipe(process.stdout)`;
+    const child = spawn('env', [...commandPrefix, process.execPath, '-e', script], { stdio: ['pipe', 'pipe', 'inherit'] });
+    socket.on('error', () => child.kill()).pipe(child.stdin.on('error', () => socket.destroy()));
+    child.stdout.pipe(socket);
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  scope.after(() => server.close());
+  return (server.address() as AddressInfo).port;
+}
+
 /**
  * Starts a headless Chromium process. Puppeteer's flags that disable background throttling are
  * removed, so every tab but the one in front is hidden and throttled as it is for a user.
  */
 export async function launchChromium(scope: Scope, options: ChromiumOptions = {}): Promise<Browser> {
   if (!chromiumPath) throw new Error('Chromium not found: install it, or set CHROMIUM_PATH');
-  let executablePath = chromiumPath;
-  if (options.commandPrefix) {
-    executablePath = join(createTemporaryDirectory(), 'chromium');
-    writeFileSync(executablePath, `#!/bin/sh\nexec ${options.commandPrefix.join(' ')} '${chromiumPath}' "$@"\n`, { mode: 0o755 });
-  }
   const browser = await puppeteer.launch({
-    executablePath,
+    executablePath: addCommandPrefix(chromiumPath, options.commandPrefix),
     pipe: options.commandPrefix !== undefined,
     networkEnabled: options.isNetworkInspected ?? true,
     userDataDir: options.profileDirectory ?? createTemporaryDirectory(),
@@ -78,17 +96,24 @@ export async function launchChromium(scope: Scope, options: ChromiumOptions = {}
 }
 
 /** Starts a headless Firefox process with default WebRTC preferences. */
-export async function launchFirefox(scope: Scope): Promise<Browser> {
+export async function launchFirefox(scope: Scope, { commandPrefix, preferences }: { commandPrefix?: string[]; preferences?: Record<string, unknown> } = {}): Promise<Browser> {
   if (!firefoxPath) throw new Error('Firefox not found: install it, or set FIREFOX_PATH');
   const browser = await puppeteer.launch({
     browser: 'firefox',
-    executablePath: firefoxPath,
+    executablePath: addCommandPrefix(firefoxPath, commandPrefix),
+    debuggingPort: commandPrefix && (await forwardPort(scope, commandPrefix)),
+    extraPrefsFirefox: preferences,
     userDataDir: createTemporaryDirectory(),
     timeout: 120_000,
   });
   scope.after(() => killBrowser(browser));
   return browser;
 }
+
+export const BROWSERS: readonly (readonly [name: string, launchBrowser: (scope: Scope) => Promise<Browser>, skip: string | false])[] = [
+  ['Chromium', launchChromium, false],
+  ['Firefox', launchFirefox, skipIfMissing('Firefox', firefoxPath)],
+];
 
 /** Ends all processes of a browser as a crash would: no page runs `pagehide`. */
 export async function killBrowser(browser: Browser): Promise<void> {

@@ -1,5 +1,5 @@
 // The test page: one row per source, and a record of every state and event in `probe`.
-import { createMesh, ethereum, httpSource, oracle, type Feed, type MeshEvent } from 'fetchmesh';
+import { createMesh, ethereum, httpSource, oracle, type Feed, type MeshEvent, type MeshOptions } from 'fetchmesh';
 import type { ObservedEvent, ObservedState, PageConfig, SourceDocument } from './types.ts';
 
 function createFeed(source: SourceDocument): Feed<unknown> {
@@ -39,7 +39,7 @@ addEventListener('pageshow', ({ persisted }) => persisted && recordPageText('res
 
 const { iceServersUrl, ...options } = config.options;
 if (iceServersUrl) options.iceServers = async () => (await (await fetch(iceServersUrl)).json()) as RTCIceServer[];
-const mesh = createMesh({ ...options, onEvent: recordEvent });
+const mesh = createMesh({ ...options, preconnection: (globalThis as Pick<MeshOptions, 'preconnection'>).preconnection, onEvent: recordEvent });
 for (const source of config.sources) {
   const row = document.body.appendChild(document.createElement('p'));
   row.dataset.key = source.key;

@@ -66,7 +66,7 @@ func (l *Link) Close() { l.cancel(errClosedLocally) }
 
 // run is the life of a link. It returns the cause of its end, after closing its sockets.
 func (l *Link) run(ctx context.Context, network *Network, offer []byte) error {
-	connection, err := network.api.NewPeerConnection(network.configuration)
+	connection, err := network.takeConnection()
 	if err != nil {
 		return err
 	}

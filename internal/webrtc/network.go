@@ -58,6 +58,7 @@ type Network struct {
 	configuration pion.Configuration
 	logger        *slog.Logger
 	gatherer      gatherer
+	spares        spareSupply
 	// linkGroup counts the links whose sockets are not yet closed.
 	linkGroup sync.WaitGroup
 }
@@ -102,6 +103,9 @@ func newNetwork(options Options, tune func(*pion.SettingEngine)) (*Network, erro
 	for _, server := range options.ICEServers {
 		n.configuration.ICEServers = append(n.configuration.ICEServers, pion.ICEServer{URLs: server.URLs, Username: server.Username, Credential: server.Credential})
 	}
+	if hasOnlySTUN(options.ICEServers) {
+		n.spares.connections = make(chan *pion.PeerConnection)
+	}
 	// A connection validates the servers, and contacts none before it has a description.
 	probe, err := n.api.NewPeerConnection(n.configuration)
 	if err != nil {
@@ -121,8 +125,10 @@ func (n *Network) Answer(offer []byte, handler Handler) *Link {
 func (n *Network) startLink(offer []byte, handler Handler) *Link {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	link := &Link{handler: handler, cancel: cancel, answers: make(chan []byte, 1)}
+	n.countLinks(1)
 	n.linkGroup.Go(func() {
 		n.logger.Debug("link ended", "cause", link.run(ctx, n, offer))
+		n.countLinks(-1)
 		handler.HandleClosed()
 	})
 	return link

@@ -88,6 +88,13 @@ async function measureWaitingTimes({ name, url, directory }: (typeof application
   addMarks('first visit', (await openPage(browser, url)).marks);
   await browser.close();
 
+  const snippetProfileDirectory = createTemporaryDirectory();
+  for (const row of ['first visit with the snippet', 'repeat visit with the snippet']) {
+    browser = await testbed.launchBrowser(0, snippetProfileDirectory);
+    addMarks(row, (await openPage(browser, new URL('snippet.html', url).href)).marks);
+    await browser.close();
+  }
+
   browser = await testbed.launchBrowser(0);
   addMarks('first visit with one failed dial', (await openPage(browser, `${url}?failed-dial`)).marks);
   await browser.close();

@@ -46,28 +46,41 @@ const POLLING_APPLICATION = `
   }`;
 
 const MESH_APPLICATION = `
+  const watchConnection = (connection) => {
+    connection.addEventListener('icegatheringstatechange', () => connection.iceGatheringState === 'complete' && recordMark('first_offer'));
+    connection.addEventListener('signalingstatechange', () => connection.remoteDescription?.type === 'answer' && recordMark('first_answer'));
+    connection.addEventListener('iceconnectionstatechange', () => connection.iceConnectionState === 'connected' && recordMark('ice_connected'));
+    connection.addEventListener('connectionstatechange', () => connection.connectionState === 'connected' && recordMark('dtls_connected'));
+  };
+  globalThis.preconnection?.peerConnections.forEach(watchConnection);
   globalThis.RTCPeerConnection = class extends RTCPeerConnection {
     static answerCount = 0;
     constructor(configuration) {
       super(configuration);
-      recordMark('first_offer');
-      this.addEventListener('iceconnectionstatechange', () => this.iceConnectionState === 'connected' && recordMark('ice_connected'));
-      this.addEventListener('connectionstatechange', () => this.connectionState === 'connected' && recordMark('dtls_connected'));
+      watchConnection(this);
     }
     setRemoteDescription(description) {
-      if (description.type === 'answer') recordMark('first_answer');
       const isLost = description.type === 'answer' && location.search === '?failed-dial' && ++RTCPeerConnection.answerCount === 1;
       return isLost ? Promise.resolve() : super.setRemoteDescription(description);
     }
   };
+  const watchSocket = (socket) => (socket.readyState ? recordMark('tracker_open') : socket.addEventListener('open', () => recordMark('tracker_open')));
+  if (globalThis.preconnection) watchSocket(preconnection.socket);
+  globalThis.WebSocket = class extends WebSocket {
+    constructor(url) {
+      super(url);
+      recordMark('tracker_dial');
+      watchSocket(this);
+    }
+  };
   if (location.search === '?turn') options.iceServers = async () => (await fetch(iceServersUrl)).json();
-  visit.mesh = createMesh({ ...options, onEvent: ({ type }) => type === 'joined' && recordMark('joined') });
+  visit.mesh = createMesh({ ...options, preconnection: globalThis.preconnection, onEvent: ({ type }) => type === 'joined' && recordMark('joined') });
   for (const declared of sources) {
     const feed = httpSource({ ...declared.source, decode: (content) => content }).withParameters(declared.parameters);
     visit.mesh.subscribe(feed, ({ status }) => recordStatus(declared, status === 'live'));
   }`;
 
-/** Publishes an application as one minified bundle, and returns its page's URL. It polls unless `distDirectory` is set. `empty.html` is beside it. */
+/** Publishes an application as one minified bundle, and returns its page's URL. It polls unless `distDirectory` is set. `empty.html` and `snippet.html` are beside it. */
 export function publishApplication(testbed: Testbed, name: string, distDirectory?: string, options: Partial<MeshOptions> = {}): string {
   const declarations = `const sources = ${JSON.stringify(testbed.sources.slice(0, TAB_FEED_COUNT))}, options = ${JSON.stringify({ ...testbed.options, ...options })}, iceServersUrl = '${testbed.iceServersUrl}';`;
   const contents = declarations + OBSERVER + (distDirectory ? `import { createMesh, httpSource } from './index.js';${MESH_APPLICATION}` : POLLING_APPLICATION);
@@ -76,7 +89,13 @@ export function publishApplication(testbed: Testbed, name: string, distDirectory
   if (distDirectory) for (const file of ['worker.js', 'fetchmesh.wasm']) testbed.publishFile(`/${name}/${file}`, readFileSync(join(distDirectory, file)));
   const head = '<!doctype html><link rel="icon" href="data:,">';
   testbed.publishFile(`/${name}/empty.html`, head);
-  return testbed.publishFile(`/${name}/index.html`, `${head}<script type="module" src="app.js"></script>`);
+  const script = '<script type="module" src="app.js"></script>';
+  const snippet = `<script>preconnection = {
+    socket: new WebSocket('${testbed.options.trackers[0]}'),
+    peerConnections: [1, 2, 3].map(() => new RTCPeerConnection({ iceServers: ${JSON.stringify(testbed.options.iceServers)}, iceCandidatePoolSize: 1 })),
+  };</script>${script}<link rel="modulepreload" href="worker.js">`;
+  testbed.publishFile(`/${name}/snippet.html`, head + (distDirectory ? snippet : script));
+  return testbed.publishFile(`/${name}/index.html`, head + script);
 }
 
 /** Waits until all feeds of `page` are live, and returns its marks. `all_live` is Infinity after a timeout. */

@@ -32,7 +32,7 @@ const CLOCK_CHECK_INTERVAL_MS = 250;
 const DEFAULT_OPTIONAL_REQUEST_BUDGET = 1.25;
 
 const OPTION_KEYS =
-  'namespace trackers iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs clockUrl receiveOnly directFallback optionalRequestBudget isMobile sharePeer release workerUrl wasmUrl secp256k1Url signers onEvent';
+  'namespace trackers preconnection iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs clockUrl receiveOnly directFallback optionalRequestBudget isMobile sharePeer release workerUrl wasmUrl secp256k1Url signers onEvent';
 
 function checkOptions(options: MeshOptions): void {
   checkKeys('the argument of createMesh', options, OPTION_KEYS.split(' '));
@@ -44,6 +44,7 @@ function checkOptions(options: MeshOptions): void {
   for (const url of options.trackers) {
     if (!/^wss?:\/\/[^\s/#]+[^\s#]*$/i.test(url)) throw new TypeError(`tracker URL is ${JSON.stringify(url)}, expected ws://HOST or wss://HOST`);
   }
+  if (options.preconnection !== undefined) checkKeys('preconnection', options.preconnection, ['socket', 'peerConnections']);
   if (options.clockUrl !== undefined && !/^(https?:\/\/[^\s/#]|\/(?!\/))\S*$/i.test(options.clockUrl)) {
     throw new TypeError(`clockUrl is ${JSON.stringify(options.clockUrl)}, expected http://HOST, https://HOST or /path`);
   }

@@ -253,6 +253,8 @@ export interface MeshOptions {
   sharePeer?: boolean;
   /** The application's release, such as `2.14.0` or a build number, for the `minRelease` of the {@link RemoteConfig}. */
   release?: string | number;
+  /** What a script in the HTML has started while the application loads: a socket to one of `trackers`, and unused connections that gather candidates. The mesh closes them. */
+  preconnection?: { socket?: WebSocket; peerConnections?: readonly RTCPeerConnection[] } | undefined;
   /** Replaces the URL of the package's `worker.js`. It may have another origin, or be a `TrustedScriptURL`. */
   workerUrl?: string | URL | { toString(): string };
   /** Replaces the URL of the package's `fetchmesh.wasm`. */

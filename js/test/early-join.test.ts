@@ -2,9 +2,11 @@
 import { readFileSync } from 'node:fs';
 import { setImmediate as waitForTask } from 'node:timers/promises';
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
+import { FirstSocket } from '../src/engine/first-socket.ts';
 import type { EngineOptions, WorkerMessage } from '../src/engine/messages.ts';
 import { compactDescription, expandDescription } from '../src/worker/compact-description.ts';
 import { Driver } from '../src/worker/driver.ts';
+import { computePeerId } from '../src/worker/first-signals.ts';
 
 const module = await WebAssembly.compile(readFileSync(new URL('../../dist/fetchmesh.wasm', import.meta.url)));
 const OPTIONS: EngineOptions = { namespace: 'tëst', trackers: ['ws://a.test', 'ws://b.test', 'ws://c.test'], device: 1, isMobile: false, isReceiveOnly: false, hasDirectFallback: false, curveUrl: '', signers: '{}' };
@@ -32,6 +34,8 @@ class FakeSocket {
   static instances: FakeSocket[] = [];
   readonly sent: Announce[] = [];
   readonly url: string;
+  readonly OPEN = 1;
+  readyState = 0;
   isClosed = false;
   onopen?: () => void;
   onclose?: () => void;
@@ -82,14 +86,24 @@ interface Run {
 /** Starts a driver, with its module unless `isEarly`, and completes the tracker's dial and the descriptions. */
 async function startOffers(isEarly: boolean, options: Partial<EngineOptions> = {}, candidates = CANDIDATES): Promise<Run> {
   const messages: WorkerMessage[] = [];
-  const driver = new Driver({ ...OPTIONS, ...options }, (batch) => messages.push(...batch));
-  drivers.push(driver);
+  const { trackers } = OPTIONS;
   FakeSocket.instances = [];
-  if (isEarly) driver.startEarlyJoin();
+  // The page's tracker is the one of the only seed that this test draws.
+  const opened = isEarly ? new WebSocket(trackers[Number(computePeerId(new Uint8Array(32).fill(seedByte)) % BigInt(trackers.length))] ?? '') : undefined;
+  const firstSocket = opened && new FirstSocket(trackers, opened, vi.fn());
+  const driver = new Driver({ ...OPTIONS, ...options }, (batch) => {
+    messages.push(...batch);
+    for (const message of batch) if (message.type === 'socket_command') firstSocket?.handleCommand(message);
+  });
+  drivers.push(driver);
+  if (firstSocket) driver.startEarlyJoin(firstSocket.trackerIndex);
   else await driver.start(module);
+  firstSocket?.relayEvents((report) => driver.handleMessage(report));
   const [socket] = FakeSocket.instances as [FakeSocket];
+  socket.readyState = socket.OPEN;
   socket.onopen?.();
   for (const link of LINKS) driver.handleMessage({ type: 'description', link, description: buildSdp('actpass', candidates) });
+  await waitForTask();
   return { driver, socket, list: async (type) => (await waitForTask(), messages.filter((message) => message.type === type) as never) };
 }
 
@@ -151,6 +165,7 @@ test('candidates that do not all fit are left to the module, on the same socket 
   const { driver, socket, list } = await startOffers(true, {}, Array.from({ length: 20 }, (_, index) => `1 1 udp 100 192.0.2.${index} 50000 typ host`));
   expect(socket.sent).toEqual([]);
   await driver.start(module);
+  await waitForTask();
   expect([socket.sent.map(({ offers }) => offers.length), (await list('open_link')).length]).toEqual([[3], 3]);
 });
 
@@ -165,6 +180,18 @@ test('a module that is over 4 s late finds nothing open, and joins under another
   for (const link of LINKS) driver.handleMessage({ type: 'description', link, description: buildSdp('actpass') });
   expect([(await list('open_link')).length, next?.sent[0]?.offers.length]).toEqual([6, 3]);
   expect(next?.sent[0]).not.toMatchObject({ peer_id: (socket.sent[0] as { peer_id?: string }).peer_id });
+});
+
+test.for([0, 1, 2])('the core keeps the socket that the page has dialed to tracker %i', async (index) => {
+  vi.mocked(crypto).getRandomValues.mockRestore();
+  const messages: WorkerMessage[] = [];
+  const driver = new Driver(OPTIONS, (batch) => messages.push(...batch));
+  drivers.push(driver);
+  FakeSocket.instances = [];
+  driver.startEarlyJoin(index);
+  await driver.start(module);
+  await waitForTask();
+  expect([FakeSocket.instances, messages.filter(({ type }) => type === 'socket_command')]).toEqual([[], []]);
 });
 
 test('if the early dial fails, the core tries the next tracker', async () => {

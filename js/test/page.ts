@@ -57,6 +57,23 @@ export class FakeWorker {
   }
 }
 
+/** The page's socket to a tracker, which never opens. */
+export class IdleSocket {
+  static instances: IdleSocket[] = [];
+  readonly OPEN = 1;
+  readonly url: string;
+  readyState = 0;
+
+  constructor(url: string) {
+    this.url = new URL(url).href;
+    IdleSocket.instances.push(this);
+  }
+
+  close(): void {
+    this.readyState = 3;
+  }
+}
+
 export function getWorker(): FakeWorker {
   const worker = FakeWorker.instances.at(-1);
   if (!worker) throw new Error('no Worker was created');
@@ -103,6 +120,8 @@ beforeEach(() => {
   );
   vi.stubGlobal('indexedDB', new IDBFactory());
   vi.stubGlobal('Worker', FakeWorker);
+  vi.stubGlobal('WebSocket', IdleSocket);
+  IdleSocket.instances = [];
   vi.stubGlobal('fetch', (url: string) => {
     if (url.endsWith('/mesh.json')) return Promise.resolve(new Response(JSON.stringify(server.remoteConfig), { status: server.remoteConfig ? 200 : 404 }));
     server.requestTimes.push(performance.now());

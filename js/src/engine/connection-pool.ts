@@ -6,6 +6,8 @@ import type { IceServers } from './ice-servers.ts';
 import type { LinkCommand, LinkReport } from './messages.ts';
 
 const CONSTRUCTOR_RETRY_DELAY_MS = 5000;
+/** A browser refreshes the mappings of a spare connection in a NAT. This bounds the effect of a change of the public address. */
+const SPARE_LIFETIME_MS = 60_000;
 
 // Chromium allows 500 connections per page and counts closed ones until garbage collection. The
 // limiter belongs to the page, like that limit, and still admits all links of a joining tab at once.
@@ -16,6 +18,12 @@ const creationLimiter = /* @__PURE__ */ new RateLimiter(80, 10_000);
 // no physical memory while it is not written, if it is large enough to be mapped by itself. See journal/browser-driver.md.
 const MEMORY_PRESSURE_BYTES = 1 << 20;
 const memoryPressure = /* @__PURE__ */ new WeakMap<RTCPeerConnection, ArrayBuffer>();
+
+function closeConnection(peerConnection: RTCPeerConnection | undefined): void {
+  if (!peerConnection) return;
+  peerConnection.close();
+  memoryPressure.set(peerConnection, new ArrayBuffer(MEMORY_PRESSURE_BYTES));
+}
 
 interface Connection {
   readonly abortController: AbortController;
@@ -37,6 +45,9 @@ export class ConnectionPool {
   private readonly connections = new Map<number, Connection>();
   private readonly gatherer = new Gatherer();
   private constructorRetryTime = 0;
+  /** Connections that gather their candidates ahead of a link, which saves it the round trip to the STUN server. Firefox gathers none. */
+  private readonly spares: { peerConnection: RTCPeerConnection; createdAt: number }[] = [];
+  private spareCount = 0;
   private readonly iceServers: IceServers;
   private readonly post: Post;
   private readonly onError: (error: Error) => void;
@@ -71,6 +82,28 @@ export class ConnectionPool {
   /** Closes all connections synchronously, so that it also works in `pagehide`. */
   close(): void {
     for (const link of this.connections.keys()) this.closeLink(link);
+    this.setSpareCount(0);
+  }
+
+  /** Takes over connections that have no description yet. A mesh that is created again finds them closed. */
+  addSpares(peerConnections: readonly RTCPeerConnection[]): void {
+    for (const peerConnection of peerConnections) {
+      if (peerConnection.signalingState === 'stable' && !peerConnection.localDescription) this.spares.push({ peerConnection, createdAt: performance.now() });
+    }
+  }
+
+  /** Closes the spare connections that are old or beyond `count`, and creates the missing ones. The caller limits their rate. */
+  setSpareCount(count: number): void {
+    const now = performance.now();
+    while (this.spares.length > count || now - (this.spares[0]?.createdAt ?? now) >= SPARE_LIFETIME_MS) closeConnection(this.spares.shift()?.peerConnection);
+    this.spareCount = count;
+    if (this.spares.length === count) return;
+    const createSpares = (configuration: RTCConfiguration): void => {
+      // With that policy a spare would hold a TURN allocation.
+      if (!configuration.iceServers?.length || configuration.iceTransportPolicy === 'relay') return;
+      while (this.spares.length < this.spareCount) this.spares.push({ peerConnection: new RTCPeerConnection({ ...configuration, iceCandidatePoolSize: 1 }), createdAt: now });
+    };
+    this.iceServers.getConfiguration(false).then(createSpares).catch(() => undefined); // The next link reports the same error.
   }
 
   private async openLink(link: number, offer: string | undefined, allowsTurn: boolean): Promise<void> {
@@ -81,7 +114,7 @@ export class ConnectionPool {
     await creationLimiter.acquire(signal);
     signal.throwIfAborted();
 
-    const peerConnection = this.createPeerConnection(configuration);
+    const peerConnection = (allowsTurn ? undefined : this.spares.shift()?.peerConnection) ?? this.createPeerConnection(configuration);
     connection.peerConnection = peerConnection;
     peerConnection.addEventListener(
       'connectionstatechange',
@@ -127,8 +160,6 @@ export class ConnectionPool {
     this.connections.delete(link);
     // Aborting removes every listener, so that the connection can be garbage collected.
     connection?.abortController.abort();
-    if (!connection?.peerConnection) return;
-    connection.peerConnection.close();
-    memoryPressure.set(connection.peerConnection, new ArrayBuffer(MEMORY_PRESSURE_BYTES));
+    closeConnection(connection?.peerConnection);
   }
 }

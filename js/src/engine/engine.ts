@@ -11,9 +11,10 @@ import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { MeshEvent, MeshOptions, MeshStats, Origin } from '../types.ts';
 import type { Entry } from '../value-store.ts';
 import { ConnectionPool } from './connection-pool.ts';
+import { FIRST_OFFER_COUNT, FirstSocket } from './first-socket.ts';
 import { IceServers } from './ice-servers.ts';
 import { LeaderElection, type WorkerPort } from './leader-election.ts';
-import type { CoreInspection, CoreStats, CoreStatus, PageMessage, Setting, SettingMessage, WorkerMessage } from './messages.ts';
+import type { CoreInspection, CoreStats, CoreStatus, PageMessage, Setting, SettingMessage, SocketCommand, WorkerMessage } from './messages.ts';
 import { getGroupName } from './peer-group.ts';
 import { canWorkerFetch, preconnect, RequestRunner, type RequestOwner } from './request-runner.ts';
 
@@ -29,6 +30,8 @@ const MAX_RELOAD_DELAY_MS = 4000;
 const CLOSE_DELAY_MS = 500;
 /** core.GetTimeout. It also covers the time before the Worker runs. */
 const GET_TIMEOUT_MS = 30_000;
+/** How long the option `preconnection` waits for a Worker, which may wait for the remote configuration. */
+const PRECONNECTION_TIMEOUT_MS = 3000;
 
 const EMPTY_STATS: CoreStats = {
   peerId: '',
@@ -77,6 +80,7 @@ interface Session {
   worker: WorkerPort;
   /** Set if the Worker is the page's own. */
   connections: ConnectionPool | undefined;
+  firstSocket?: FirstSocket;
   requests: RequestRunner;
   isRunning: boolean;
   startedAt: number;
@@ -100,6 +104,8 @@ export class Engine {
   private stopCollecting: (() => void) | undefined;
   private restartTimer: ReturnType<typeof setTimeout> | undefined;
   private failureCount = 0;
+  /** The option `preconnection`, until a Worker has it or it is closed. */
+  private preconnection: MeshOptions['preconnection'];
   private nextHandle = 1;
   private readonly subscribers = new Map<number, EngineSubscriber>();
   private readonly gets = new Map<number, PendingGet>();
@@ -124,6 +130,8 @@ export class Engine {
     this.emit = emit;
     this.onStateChange = onStateChange;
     this.onBatch = onBatch;
+    this.preconnection = options.preconnection;
+    if (this.preconnection) setTimeout(() => this.closePreconnection(), PRECONNECTION_TIMEOUT_MS);
   }
 
   getState(): MeshStats['engine'] {
@@ -163,7 +171,9 @@ export class Engine {
     this.endSession(isGraceful);
     this.election?.close();
     this.election = undefined;
-    if (!isGraceful) for (const finish of this.closingSessions) finish();
+    if (isGraceful) return;
+    this.closePreconnection();
+    for (const finish of this.closingSessions) finish();
   }
 
   subscribe(subscriber: EngineSubscriber): () => void {
@@ -255,6 +265,11 @@ export class Engine {
     else if (this.isUnresponsive() !== wasUnresponsive) this.onStateChange();
   }
 
+  private closePreconnection(): void {
+    for (const connection of [this.preconnection?.socket, ...(this.preconnection?.peerConnections ?? [])]) connection?.close();
+    this.preconnection = undefined;
+  }
+
   private post(message: PageMessage): void {
     if (this.session?.isRunning) this.session.worker.postMessage(message, []);
   }
@@ -303,6 +318,7 @@ export class Engine {
     worker.onmessage = ({ data: messages }) => {
       for (const message of messages) {
         if ('link' in message) session.connections?.handleCommand(message);
+        else if (message.type === 'socket_command') session.firstSocket?.handleCommand(message);
         else if (this.session === session) this.handleMessage(session, message);
       }
       this.onBatch();
@@ -321,6 +337,11 @@ export class Engine {
       return;
     }
     const session = this.startSession(worker, true);
+    const firstSocket = (session.firstSocket = new FirstSocket(trackers, this.preconnection?.socket, (error) => queueMicrotask(() => this.emit({ type: 'error', error }))));
+    // A connection from the HTML need not have the policy.
+    if (this.options.iceTransportPolicy !== 'relay') session.connections?.addSpares(this.preconnection?.peerConnections ?? []);
+    else for (const peerConnection of this.preconnection?.peerConnections ?? []) peerConnection.close();
+    this.preconnection = undefined;
     if (this.election) this.election.isWorkerStarting = true;
     session.stopWatching = watchServiceWorkers(() => {
       if (!session.hasServiceWorker) this.post({ type: 'service_worker_found' });
@@ -333,6 +354,7 @@ export class Engine {
     worker.postMessage({
       type: 'start',
       groupName,
+      firstTrackerIndex: firstSocket.trackerIndex,
       wasmUrl: getModuleUrl(this.options),
       options: {
         namespace,
@@ -345,6 +367,8 @@ export class Engine {
         signers: this.client.signers,
       },
     } satisfies PageMessage);
+    firstSocket.relayEvents((report) => worker.postMessage(report));
+    session.connections?.setSpareCount(FIRST_OFFER_COUNT);
   }
 
   private endSession(isGraceful: boolean): void {
@@ -361,6 +385,7 @@ export class Engine {
       this.closingSessions.delete(finish);
       session.worker.onmessage = null;
       session.connections?.close();
+      session.firstSocket?.close();
       session.worker.terminate();
     };
     if (isGraceful && session.isRunning && session.connections) {
@@ -391,6 +416,8 @@ export class Engine {
     const hasStateChanged = !session.isRunning || this.isUnresponsive();
     this.sessionStats = stats;
     session.silenceMs = 0;
+    // A router answers most offers.
+    session.connections?.setSpareCount(stats.isRouter ? 1 : 0);
     if (!session.isRunning) {
       session.isRunning = this.hasRun = true;
       this.loadError = undefined;
@@ -406,7 +433,7 @@ export class Engine {
     if (hasStateChanged) this.onStateChange();
   }
 
-  private handleMessage(session: Session, message: Exclude<WorkerMessage, { link: number }>): void {
+  private handleMessage(session: Session, message: Exclude<WorkerMessage, { link: number } | SocketCommand>): void {
     const subscriber = 'handle' in message ? this.subscribers.get(message.handle) : undefined;
     switch (message.type) {
       case 'record':

@@ -50,6 +50,11 @@ export type LinkCommand =
   | { type: 'send'; link: number; packet: Bytes }
   | { type: 'close_channel' | 'close_link'; link: number };
 
+/** An event of the first socket to a tracker, which is the page's. */
+export type SocketReport = { type: 'socket_event'; event: 'open' | 'close' | 'message'; text?: string };
+/** Sends `text` on that socket, or without one closes it. */
+export type SocketCommand = { type: 'socket_command'; text?: string };
+
 export type RequestReport =
   | { type: 'extra_request'; request: number }
   | { type: 'response'; request: number; status: number; headers: string; body: Bytes }
@@ -84,9 +89,10 @@ export type Setting =
 export type PageMessage =
   | SettingMessage
   | LinkReport
+  | SocketReport
   | RequestReport
-  /** With `groupName` the Worker also serves the followers of that group. */
-  | { type: 'start'; wasmUrl: string; options: EngineOptions; groupName: string | undefined }
+  /** With `groupName` the Worker also serves the followers of that group. The page has dialed the tracker at `firstTrackerIndex`. */
+  | { type: 'start'; wasmUrl: string; options: EngineOptions; groupName: string | undefined; firstTrackerIndex: number }
   | { type: 'subscribe'; handle: number; tab?: number; document: string; parameters: string; restored: Uint8Array | undefined; restoredEpoch?: number; restoredAgeMs?: number; workerBaseUrl?: string }
   | { type: 'set_storage_key'; handle: number; storageKey: string | undefined }
   | { type: 'unsubscribe'; handle: number }
@@ -101,6 +107,7 @@ export type PageMessage =
 
 export type WorkerMessage =
   | LinkCommand
+  | SocketCommand
   | RequestCommand
   | { type: 'record'; handle: number; entry: Entry; origin: Origin; isStored?: boolean }
   /** With `isCatchingUp` the core has delivered no record since it last subscribed, so the status is about none that the page has. */

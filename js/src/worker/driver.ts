@@ -56,8 +56,8 @@ export class Driver {
   }
 
   /** May precede `start`, while the module loads. */
-  startEarlyJoin(): void {
-    this.earlyJoin.start();
+  startEarlyJoin(trackerIndex: number): void {
+    this.earlyJoin.start(trackerIndex);
   }
 
   async start(module: WebAssembly.Module): Promise<void> {
@@ -83,6 +83,7 @@ export class Driver {
   handleMessage(message: PageMessage): void {
     const { peer } = this;
     if ('link' in message) return this.earlyJoin.links.handleReport(message);
+    if (message.type === 'socket_event') return this.earlyJoin.firstSocket.handleReport(message);
     this.currentMessage = message;
     switch (message.type) {
       case 'subscribe':

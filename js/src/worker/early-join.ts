@@ -1,9 +1,9 @@
-import type { EngineOptions, LinkCommand } from '../engine/messages.ts';
+import type { EngineOptions, LinkCommand, SocketCommand } from '../engine/messages.ts';
 import type { WasmCalls } from './abi.ts';
 import { compactDescription } from './compact-description.ts';
 import { buildAnnounce, computePeerId, parseAnswer, type TrackerMessage } from './first-signals.ts';
 import { Links } from './links.ts';
-import { TrackerSockets } from './tracker-sockets.ts';
+import { PageSocket, TrackerSockets } from './tracker-sockets.ts';
 import type { PeerEvents } from './wasm-peer.ts';
 
 /** The ids that the core gives its first bootstrap.FirstOfferCount links, and its first connection to the trackers. */
@@ -13,11 +13,12 @@ const FIRST_CONNECTION = 1;
 const TIMEOUT_MS = 4000;
 const SUBSCRIPTION_TIMEOUT_MS = 100;
 const MAX_EVENT_COUNT = 256;
+const MAX_SEED_COUNT = 256;
 
 const createSeed = (): Uint8Array => crypto.getRandomValues(new Uint8Array(32));
 
 /**
- * Makes the core's first attempt to join while the module loads: it dials the tracker, sends the offers and applies their answers.
+ * Makes the core's first attempt to join while the module loads: on the socket that the page has dialed, it sends the offers and applies their answers.
  * It decides nothing. The core then starts the same attempt, gets the recorded events, and judges each as if it had just arrived.
  * An effect that has already happened is skipped, and any other is carried out, so a core that starts differently loses only time.
  */
@@ -25,6 +26,7 @@ export class EarlyJoin implements PeerEvents {
   /** The core must start with it, because the peer's id follows from it. */
   seed = createSeed();
   readonly links: Links;
+  readonly firstSocket: PageSocket;
   private readonly trackers: TrackerSockets;
   /** Unset once the core gets events directly. */
   private events: { isFromTracker: boolean; deliver(): void }[] | undefined;
@@ -45,18 +47,21 @@ export class EarlyJoin implements PeerEvents {
   private readonly peer: PeerEvents;
   private readonly post: (command: LinkCommand) => void;
 
-  constructor(options: EngineOptions, peer: PeerEvents, post: (command: LinkCommand) => void) {
+  constructor(options: EngineOptions, peer: PeerEvents, post: (command: LinkCommand | SocketCommand) => void) {
     this.options = options;
     this.peer = peer;
     this.post = post;
     this.links = new Links(this, post);
+    this.firstSocket = new PageSocket(post);
     this.trackers = new TrackerSockets(options.trackers, this);
   }
 
-  start(): void {
+  start(trackerIndex: number): void {
     this.events = [];
-    this.unclaimedTracker = Number(computePeerId(this.seed) % BigInt(this.options.trackers.length));
-    this.trackers.dial(FIRST_CONNECTION, this.unclaimedTracker);
+    // The core's first tracker follows from its id.
+    for (let count = 0; count < MAX_SEED_COUNT && Number(computePeerId(this.seed) % BigInt(this.options.trackers.length)) !== trackerIndex; count++) this.seed = createSeed();
+    this.unclaimedTracker = trackerIndex;
+    this.trackers.dial(FIRST_CONNECTION, trackerIndex, this.firstSocket);
     for (const link of FIRST_LINKS) {
       this.unclaimedLinks.add(link);
       this.links.open(link, undefined, false);

@@ -104,7 +104,7 @@ export class Hub {
   }
 
   private listRecipients(message: WorkerMessage, call: Call | undefined): Tab[] {
-    if ('link' in message || message.type === 'crashed') return [this.leader];
+    if ('link' in message || message.type === 'socket_command' || message.type === 'crashed') return [this.leader];
     if ('request' in message) return [call?.tab ?? this.requesters.get(message.request) ?? this.leader];
     const isAboutPeer = message.type === 'event' && (message.kind === 'joined' || message.kind === 'isolated');
     if ('handle' in message && !isAboutPeer) return [call?.tab ?? this.leader];

@@ -10,7 +10,7 @@ function postMessages(messages: WorkerMessage[]): void {
   self.postMessage(messages);
 }
 
-// After `start` the page sends only the reports on links, until it has received the first statistics.
+// After `start` the page sends only the reports on links and on the first socket, until it has received the first statistics.
 let hub: Hub | undefined;
 self.onmessage = async ({ data: message }: MessageEvent<PageMessage>) => {
   if (message.type !== 'start') return hub?.handleLeaderMessage(message);
@@ -18,7 +18,7 @@ self.onmessage = async ({ data: message }: MessageEvent<PageMessage>) => {
     const compiling = compileModule(message.wasmUrl);
     const driver = new Driver(message.options, (messages) => hub?.routeMessages(messages));
     hub = new Hub(driver, postMessages);
-    driver.startEarlyJoin();
+    driver.startEarlyJoin(message.firstTrackerIndex);
     await driver.start(await compiling);
     if (message.groupName !== undefined) hub.openGroup(message.groupName);
     scheduleGarbageCollection();

@@ -1,10 +1,36 @@
+import type { SocketCommand, SocketReport } from '../engine/messages.ts';
 import type { PeerEvents } from './wasm-peer.ts';
 
 const DIAL_TIMEOUT_MS = 10_000;
 
+/** The Worker's side of the socket that the page has dialed, with the members of a WebSocket that TrackerSockets uses. */
+export class PageSocket {
+  onopen: (() => void) | null = null;
+  onclose: (() => void) | null = null;
+  onerror: unknown;
+  onmessage: ((event: { data: unknown }) => void) | null = null;
+  private readonly post: (command: SocketCommand) => void;
+
+  constructor(post: (command: SocketCommand) => void) {
+    this.post = post;
+  }
+
+  handleReport({ event, text }: SocketReport): void {
+    this[`on${event}`]?.({ data: text });
+  }
+
+  send(text: string): void {
+    this.post({ type: 'socket_command', text });
+  }
+
+  close(): void {
+    this.post({ type: 'socket_command' });
+  }
+}
+
 /** At most one WebSocket per tracker. The module decides which to dial. */
 export class TrackerSockets {
-  private sockets: WebSocket[] = [];
+  private sockets: (WebSocket | PageSocket)[] = [];
   private readonly dialTimers: ReturnType<typeof setTimeout>[] = [];
   private readonly urls: readonly string[];
   private readonly peer: PeerEvents;
@@ -15,7 +41,7 @@ export class TrackerSockets {
   }
 
   /** `connection` is returned to the module with each event of the socket. */
-  dial(connection: number, index: number): void {
+  dial(connection: number, index: number, dialed?: PageSocket): void {
     const { sockets } = this;
     let hasEnded = false;
     const reportState = (isOpen: boolean): void => {
@@ -25,12 +51,12 @@ export class TrackerSockets {
       this.peer.call('handleTrackerState', [connection, index, isOpen]);
     };
     try {
-      const socket = new WebSocket(this.urls[index] ?? '');
+      const socket = dialed ?? new WebSocket(this.urls[index] ?? '');
       sockets[index] = socket;
       socket.onopen = () => reportState(true);
       // A socket that the Content Security Policy blocks may fire only `error`.
       socket.onclose = socket.onerror = () => reportState(false);
-      socket.onmessage = ({ data }: MessageEvent<unknown>) => {
+      socket.onmessage = ({ data }: { data: unknown }) => {
         if (this.sockets === sockets && !hasEnded && typeof data === 'string') this.peer.call('handleTrackerMessage', [connection, index], data);
       };
       this.dialTimers[index] = setTimeout(() => socket.close(), DIAL_TIMEOUT_MS);
