@@ -39,7 +39,9 @@ func (h *networkHandler) EncodeWatchedFeeds(maxCount, maxBytes int) [][]byte {
 	return h.delivery.EncodeWatchedFeeds(maxCount, maxBytes)
 }
 
-func (h *networkHandler) PrefetchFeeds(r *wire.Reader) { h.delivery.PrefetchFeeds(r) }
+func (h *networkHandler) HandleWatchedFeeds(l *network.Link, r *wire.Reader) {
+	h.delivery.HandleWatchedFeeds(l, r)
+}
 
 func (h *networkHandler) HasSubscription(l *network.Link) bool { return h.delivery.HasSubscription(l) }
 

@@ -73,6 +73,9 @@ func (p *Protocol) selectNewcomerRoute(f *Feed, route *network.Link) *network.Li
 		if !f.HasChildren() && p.network.DeferSubscription() {
 			return nil
 		}
+		if l, isAwaited := p.selectNamedRouter(f, route); l != nil || isAwaited {
+			return l
+		}
 		if waitUntil := p.network.Join.JoinedAt + feedListDelay; (p.network.Join.JoinedAt == 0 || p.Now < waitUntil) && p.network.IsIndirectLeaf() && p.network.HasOpeningCrowdLink() {
 			p.scheduleReview(f, max(waitUntil, p.Now+time.Millisecond))
 			return nil
@@ -92,38 +95,6 @@ func (p *Protocol) selectCrowdBackup(f *Feed) *network.Link {
 		p.network.RequestRouter()
 	}
 	return backup
-}
-
-// EncodeWatchedFeeds returns up to maxCount lists of up to maxBytes, which have the descriptors of the watched public feeds.
-func (p *Protocol) EncodeWatchedFeeds(maxCount, maxBytes int) (lists [][]byte) {
-	for _, entry := range p.feeds.Entries {
-		// A batched feed's first subscription also names its group and its stored requests.
-		if f := entry.Feed; f.IsWatched && !p.feeds.IsFetchedLocally(f) && !f.Descriptor.IsBatched() {
-			var w wire.Writer
-			w.PutUint64(uint64(f.ID))
-			switch feed.PutDescriptor(&w, f.Descriptor); {
-			case len(lists) > 0 && len(lists[len(lists)-1])+len(w.Bytes) <= maxBytes:
-				lists[len(lists)-1] = append(lists[len(lists)-1], w.Bytes...)
-			case len(lists) < maxCount && len(w.Bytes) <= maxBytes:
-				lists = append(lists, w.Bytes)
-			}
-		}
-	}
-	return lists
-}
-
-// PrefetchFeeds subscribes to those feeds of a list from EncodeWatchedFeeds that this router lacks, and of which it is not the root.
-func (p *Protocol) PrefetchFeeds(r *wire.Reader) {
-	for len(r.Bytes) > 0 {
-		id, descriptor := wire.FeedID(r.GetUint64()), r.GetBytes()
-		if r.HasFailed || p.network.SelectNextHop(uint64(id), 0) == nil {
-			continue
-		}
-		if f := FeedOf(p.feeds.Open(id, descriptor, false)); f != nil && !f.IsGroup() && !f.IsCarried() {
-			f.prefetchUntil = p.Now + p.GetBackupDelay()
-			p.ReconcileFeed(f)
-		}
-	}
 }
 
 func (p *Protocol) expirePrefetch(f *Feed) {

@@ -35,8 +35,8 @@ type Handler interface {
 	EncodeFeedList(w *wire.Writer, maxBytes int)
 	// EncodeWatchedFeeds returns up to maxCount lists of up to maxBytes, which name the watched public feeds.
 	EncodeWatchedFeeds(maxCount, maxBytes int) [][]byte
-	// PrefetchFeeds subscribes to the feeds of such a list, ahead of the subscriptions of its sender.
-	PrefetchFeeds(r *wire.Reader)
+	// HandleWatchedFeeds sends or obtains the feeds of such a list, ahead of the subscriptions on l.
+	HandleWatchedFeeds(l *Link, r *wire.Reader)
 	// HasSubscription reports whether any feed has its parent, its backup or a child on l.
 	HasSubscription(l *Link) bool
 	// RemoveChild ends all subscriptions of a closed link.

@@ -23,17 +23,18 @@ const (
 // SendHello sends this peer's identity and role, at the start and whenever they change.
 func (p *Protocol) SendHello(l *Link) { p.sendHello(l, nil) }
 
-// sendFirstHellos opens l. On a newcomer's first link to a router the hellos name its feeds, which the router then obtains in the round trip
+// sendFirstHellos opens l. On a newcomer's first link to a router the hellos name its feeds, so that the router uses the round trip
 // that the link needs to become ready.
 func (p *Protocol) sendFirstHellos(l *Link) {
 	var lists [][]byte
-	if l.Setup.isToLargeMesh && p.Join.JoinedAt == 0 && !slices.ContainsFunc(p.Links.All, func(other *Link) bool { return other != l && other.State >= LinkOpen }) {
+	if l.Setup.namesFeeds && p.Join.JoinedAt == 0 && !slices.ContainsFunc(p.Links.All, func(other *Link) bool { return other != l && other.State >= LinkOpen }) {
 		lists = p.handler.EncodeWatchedFeeds(maxWatchedListCount, maxWatchedListBytes)
 	}
 	if len(lists) == 0 {
 		p.SendHello(l)
 	}
 	for _, list := range lists {
+		l.FeedsNamedAt = p.Now
 		p.sendHello(l, list)
 	}
 }
@@ -117,8 +118,8 @@ func (p *Protocol) HandleHello(l *Link, r *wire.Reader) {
 	if len(estimates) > 0 {
 		l.helloEstimates = slices.Clone(estimates[:min(len(estimates), driver.MaxPacketBytes)])
 	}
-	if len(watchedFeeds) > 0 && l.State == LinkOpen && p.Role == RoleRouter && count <= maxWatchedListCount && !p.IsBusy() {
-		p.handler.PrefetchFeeds(&wire.Reader{Bytes: watchedFeeds})
+	if len(watchedFeeds) > 0 && (l.State == LinkOpen || p.Now-l.ReadyAt < l.GetRetryTimeout()) && p.Role == RoleRouter && count <= maxWatchedListCount && !p.IsBusy() {
+		p.handler.HandleWatchedFeeds(l, &wire.Reader{Bytes: watchedFeeds})
 	}
 	p.completeLink(l)
 	p.acceptInvitation(l)

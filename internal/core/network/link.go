@@ -112,8 +112,8 @@ type linkSetup struct {
 	offerID   uint64
 	// isAttachment marks a leaf's offer that this router has accepted.
 	isAttachment bool
-	// isToLargeMesh marks a tracker offer that a router has answered whose routes take several hops.
-	isToLargeMesh bool
+	// namesFeeds marks a tracker offer that a router has answered whose mesh the newcomer will use at once.
+	namesFeeds bool
 	// signal is the routed message that will carry the local description.
 	signal *Routed
 	// firstHop is the neighbor through which an open dial leaves.

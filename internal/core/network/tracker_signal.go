@@ -215,7 +215,8 @@ func (p *Protocol) HandleTrackerAnswer(answer driver.Signal) {
 		} else {
 			p.Join.attempts.RecordAnswer(header.isFromRouter && header.component.Size == 1)
 		}
-		if l.Setup.isToLargeMesh = header.component.Size >= maxTinyRouterCount; p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
+		l.Setup.namesFeeds = header.component.Size >= maxTinyRouterCount || (!l.isCrowdLink && !p.isInCrowd() && !p.isFounding())
+		if p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
 			p.acceptAnswer(l, description)
 		}
 	case header.isFromRouter:
