@@ -161,8 +161,6 @@ for (const [name, launchBrowser, skip] of BROWSERS) {
     });
 
     await context.test('a leader that closes is replaced', async () => {
-      // A mesh of three takes repeated silent losses for a split, and its lower budget then makes these fast feeds stale.
-      nativePeers.push(...deployment.startNativePeers(5));
       await assertSafety(tabs);
       const closed = await replaceLeader((page) => page.close());
       tabs = [...tabs.filter((tab) => tab !== closed), await openTab()];
