@@ -31,6 +31,8 @@ func (i *Item) FollowHalt(h *schedule.Halt, now wire.Time) (isResumed bool) {
 	before := i.Plan.GetDueTime()
 	if isResumed = i.Plan.FollowHalt(&i.Contract, &i.Ledger, h, now); isResumed {
 		i.Ledger.ResumeAfterHalt()
+		// Like a new feed, it has no live value, and does not wait for the group's whole spacing.
+		i.answerCount = min(i.answerCount, settledAnswerCount-1)
 	}
 	if dueAt := i.Plan.GetDueTime(); dueAt != before {
 		i.readyAt, i.dueAt = dueAt, dueAt

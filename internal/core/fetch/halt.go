@@ -14,6 +14,7 @@ import (
 
 // findHalt returns the halt of f's provider for the feed with id, which is f or one of its items, and false if there is none.
 // A popular feed keeps two requests for its end, so that it need not wait for its next slot. On a side of a split, no feed has any to keep.
+// So does a blind one, whose next version has no known time, if enough others can probe.
 func (p *Protocol) findHalt(f *Feed, id wire.FeedID, isPopular bool) (schedule.Halt, bool) {
 	s := &p.priority
 	known := s.applied.Get(priority.Provider(f.Provider)).Halt
@@ -24,7 +25,7 @@ func (p *Protocol) findHalt(f *Feed, id wire.FeedID, isPopular bool) (schedule.H
 		NoticedAt: s.appliedAt - known.Age, IsConfirmed: known.Stage == priority.HaltEnded, IsLarge: known.IsLarge, ReservedCount: 1,
 		DrawFraction: func(salt uint64) float64 { return priority.DrawFraction(id, salt) },
 	}
-	if isPopular {
+	if isPopular || (known.HasTimedFeeds && f.Descriptor.Contract.Timing == record.TimingNone) {
 		h.ReservedCount = 2
 	}
 	if known.Stage != priority.HaltOngoing {
@@ -106,9 +107,11 @@ func (p *Protocol) countStop(f *Feed, contract *record.Contract, before, after *
 	}
 	usage, provider := &p.priority.usage, priority.Provider(f.Provider)
 	if !before.IsStopped() && after.IsStopped() {
-		usage.Add(provider, priority.Stopped, 1)
+		if usage.Add(provider, priority.Stopped, 1); contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint {
+			usage.Add(provider, priority.StoppedTimed, 1)
+		}
 	}
-	if h, isFound := p.findHalt(f, f.ID, false); isFound && before.IsStopped() && before.IsHalted(contract, h.NoticedAt) {
+	if h, isFound := p.findHalt(f, f.ID, false); isFound && before.IsStoppedAt(p.Now) && before.IsHalted(contract, h.NoticedAt) {
 		if usage.Add(provider, priority.Probes, 1); isNew {
 			usage.Add(provider, priority.Resumed, 1)
 			p.passUsageOn()

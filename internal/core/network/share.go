@@ -24,6 +24,8 @@ const (
 	shareStep = 1.0 / 16
 	// repairDecay is the factor per tick of shareState.tableShare. Routers need about 6 s to replace half of their links.
 	repairDecay = 0.89
+	// ledgerMergeTime is the time with the whole share in which the members of former sides have read each other's ledgers.
+	ledgerMergeTime = 20 * time.Second
 	// maxReportAge is the time in transit, beyond a round trip, after which a router's state is outdated.
 	maxReportAge = 2 * time.Second
 )
@@ -62,6 +64,8 @@ type shareState struct {
 	unreducedAt, ReducedAt wire.Time
 	// announcedSmallUntil is the share.State.SmallSidesUntil that was sent with announced.
 	announcedSmallUntil wire.Time
+	// splitAt is the last tick at which the component was not presumed to be whole.
+	splitAt wire.Time
 	// wasPresumedWhole is the result of IsPresumedWhole when announced was sent.
 	wasPresumedWhole bool
 	// sendCount orders the states that this peer sends.
@@ -88,6 +92,12 @@ func (p *Protocol) GetShare() float64 {
 func (p *Protocol) IsPresumedWhole() bool {
 	current := p.GetShare()
 	return current == 1 || (p.Share.Account.IsPresumedWhole(p.Now, current) && !p.mayLackTracker() && p.Now >= p.Share.Account.GetLimit().Until)
+}
+
+// HaveSidesReturned reports whether the sides of every split since the time since have been back for long enough to merge their ledgers.
+// It is false if some routers' share was claimed instead, because they can have left with theirs.
+func (p *Protocol) HaveSidesReturned(since wire.Time) bool {
+	return p.Share.Account.GetState().AbandonedAt < since && p.Now-max(p.Share.splitAt, since) >= ledgerMergeTime
 }
 
 // AreAllSidesSmall reports whether the mesh is split so that no side has share.SmallShare.
@@ -434,6 +444,9 @@ func (p *Protocol) tickShare() {
 	if p.lacksWholeShare() && p.Join.Tracker.IsConnected() {
 		// Routers on the tracker must learn of a new label first, or they would advertise a second component.
 		s.exchangeCount = max(s.exchangeCount, 1)
+	}
+	if !p.IsPresumedWhole() {
+		s.splitAt = p.Now
 	}
 	if p.GetShare() == 1 {
 		s.wholeRouterCount = p.estimatePeerCount()

@@ -61,7 +61,6 @@ type account struct {
 	recent, long meter
 	// isInherited means that the sums in ProviderThresholds are still the predecessor's.
 	isInherited bool
-	halts       haltDetector
 	// lastServedCount and lastThrottledCount are those of the last call. A refusal raises the threshold only while it is new.
 	lastServedCount, lastThrottledCount float64
 	// calmTime is how long nearly no request has been refused, without the time in which the threshold kept them under rateLimit.
@@ -118,7 +117,7 @@ func (c *Controller) Update(usage *Usage, sinceLast time.Duration, limits Limits
 	for _, a := range c.accounts {
 		last := a.addUsage(usage, elapsed, c.age)
 		a.updateOutage(&last)
-		a.halts.update(&a.Halt, &last, elapsed, c.age)
+		a.halts.update(&a.Halt, &last, elapsed)
 	}
 	c.accounts = slices.DeleteFunc(c.accounts, func(a *account) bool {
 		return c.age > longMemory && a.long.getRate(Requests) < idleRate && a.Halt.Stage == HaltNone

@@ -36,15 +36,15 @@ const (
 // Halt is a time in which many feeds of a provider publish nothing, as when trading is halted.
 type Halt struct {
 	Stage HaltStage
-	// IsLarge means that at least largeHaltCount feeds have stopped.
-	IsLarge bool
+	// IsLarge means that at least largeHaltCount feeds have stopped, and HasTimedFeeds that as many of them have known publish times.
+	IsLarge, HasTimedFeeds bool
 	// Age is the time since it was noticed. From HaltEnding on, EndAge is that since the first feed has resumed.
 	Age, EndAge time.Duration
 }
 
 func (h Halt) encode(w *wire.Writer) {
 	if w.PutByte(byte(h.Stage)); h.Stage != HaltNone {
-		w.PutFlags(h.IsLarge)
+		w.PutFlags(h.IsLarge, h.HasTimedFeeds)
 		w.PutDuration(h.Age)
 		w.PutDuration(h.EndAge)
 	}
@@ -52,32 +52,37 @@ func (h Halt) encode(w *wire.Writer) {
 
 func decodeHalt(r *wire.Reader) (h Halt) {
 	if h.Stage = HaltStage(r.GetCount(int(HaltEnded))); h.Stage != HaltNone {
-		r.GetFlags(&h.IsLarge)
+		r.GetFlags(&h.IsLarge, &h.HasTimedFeeds)
 		h.Age, h.EndAge = max(r.GetDuration(), 0), max(r.GetDuration(), 0)
 	}
 	return h
 }
 
-// haltDetector is a Controller's state for one provider's Halt.
+// haltDetector is the state behind one provider's Halt. It travels with the thresholds, because a Controller
+// that started without it would take a halt for the usual rate at which feeds stop.
 type haltDetector struct {
-	// burstCount and backgroundCount are decaying counts of the feeds that have stopped, the second without those of halts.
-	burstCount, backgroundCount float64
+	// burstCount and backgroundCount are decaying counts of the feeds that have stopped in observedTime, the second without those of halts.
+	burstCount, backgroundCount, observedTime float64
 	// The other counts are those of the present halt.
-	stoppedCount, resumedCount, idleTime float64
+	stoppedCount, timedCount, resumedCount, idleTime float64
 }
 
-// update advances h by elapsed, in which last was counted. age is that of the Controller.
-func (d *haltDetector) update(h *Halt, last *[counterCount]float64, elapsed, age float64) {
+func (d *haltDetector) listFields() [7]*float64 {
+	return [...]*float64{&d.burstCount, &d.backgroundCount, &d.observedTime, &d.stoppedCount, &d.timedCount, &d.resumedCount, &d.idleTime}
+}
+
+// update advances h by elapsed, in which last was counted.
+func (d *haltDetector) update(h *Halt, last *[counterCount]float64, elapsed float64) {
 	step := time.Duration(elapsed * float64(time.Second))
 	h.Age, h.EndAge, d.resumedCount = h.Age+step, h.EndAge+step, d.resumedCount+last[Resumed]
 	if d.idleTime += elapsed; last[Probes] > 0 {
 		d.idleTime = 0
 	}
-	d.stoppedCount += last[Stopped]
-	h.IsLarge = h.IsLarge || d.stoppedCount >= largeHaltCount
+	d.stoppedCount, d.timedCount = d.stoppedCount+last[Stopped], d.timedCount+last[StoppedTimed]
+	h.IsLarge, h.HasTimedFeeds = d.stoppedCount >= largeHaltCount, d.timedCount >= largeHaltCount
 	switch {
 	case h.Stage == HaltNone || (h.Stage == HaltEnded && h.EndAge.Seconds() > endLifetime/2):
-		d.detectStart(h, last[Stopped], elapsed, age)
+		d.detectStart(h, last[Stopped], elapsed)
 	case h.Stage == HaltOngoing && d.idleTime > haltLifetime:
 		h.Stage, h.EndAge = HaltEnded, 0
 	case h.Stage == HaltOngoing && d.resumedCount > 0:
@@ -89,18 +94,19 @@ func (d *haltDetector) update(h *Halt, last *[counterCount]float64, elapsed, age
 		h.Stage = HaltEnded
 	}
 	if h.Stage == HaltNone || (h.Stage == HaltEnded && h.EndAge.Seconds() > endLifetime) {
-		*h = Halt{}
+		*h, d.stoppedCount, d.timedCount, d.resumedCount, d.idleTime = Halt{}, 0, 0, 0, 0
 	}
 }
 
-func (d *haltDetector) detectStart(h *Halt, stoppedCount, elapsed, age float64) {
+func (d *haltDetector) detectStart(h *Halt, stoppedCount, elapsed float64) {
 	// The background gets each feed as the burst forgets it.
 	forgotten := -d.burstCount * math.Expm1(-elapsed/burstMemory)
 	d.burstCount += stoppedCount - forgotten
 	d.backgroundCount = d.backgroundCount*math.Exp(-elapsed/backgroundMemory) + forgotten
-	usualCount := d.backgroundCount * burstMemory / min(max(age-burstMemory, 1), backgroundMemory)
+	d.observedTime = min(d.observedTime+elapsed, backgroundMemory+burstMemory)
+	usualCount := d.backgroundCount * burstMemory / max(d.observedTime-burstMemory, 1)
 	if d.burstCount >= max(minHaltCount, burstFactor*usualCount) {
 		*h = Halt{Stage: HaltOngoing, IsLarge: d.burstCount >= largeHaltCount}
-		d.stoppedCount, d.burstCount, d.resumedCount, d.idleTime = d.burstCount, 0, 0, 0
+		*d = haltDetector{backgroundCount: d.backgroundCount, observedTime: d.observedTime, stoppedCount: d.burstCount}
 	}
 }

@@ -240,6 +240,28 @@ func TestOneLiarDoesNotChangeTheAuditsVerdict(t *testing.T) {
 	}
 }
 
+func TestNewControllerNoticesAHaltAtOnce(t *testing.T) {
+	var thresholds Thresholds
+	run := func(seconds int, stoppedCount float64) {
+		c := NewController(&thresholds)
+		for range seconds {
+			var usage Usage
+			usage.Add(testProvider, Requests, 40)
+			usage.Add(testProvider, Stopped, stoppedCount)
+			computed, w := c.Update(&usage, time.Second, Limits{OptionalBudget: 1}), wire.Writer{}
+			computed.Encode(&w)
+			thresholds = DecodeThresholds(&wire.Reader{Bytes: w.Bytes})
+		}
+	}
+	run(120, 0.5)
+	if run(30, 0.5); thresholds.HasHalt() {
+		t.Fatal("a new controller takes the usual rate for a halt")
+	}
+	if run(4, 10); thresholds.Get(testProvider).Halt.Stage != HaltOngoing {
+		t.Errorf("the halt is %+v, expected it to be ongoing", thresholds.Get(testProvider).Halt)
+	}
+}
+
 func TestMinLevelLeavesOptionalRequestsToThreeTenthsOfTheUpdates(t *testing.T) {
 	for name, test := range map[string]struct {
 		feeds    []WatchedFeed

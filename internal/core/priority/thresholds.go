@@ -25,6 +25,7 @@ type ProviderThresholds struct {
 	// IsFailing means that the provider has an outage, whose end the feeds that back off are waiting for.
 	IsFailing bool
 	Halt      Halt
+	halts     haltDetector
 	// rateLimit is the number of answers per second at which the provider has lately refused more, or zero. It is for the next Controller.
 	rateLimit float64
 }
@@ -69,7 +70,7 @@ func (t *Thresholds) NeedsUpdates() bool {
 func (t *Thresholds) DiffersFrom(other *Thresholds) bool {
 	isDifferent := func(a, b float64) bool { return max(a, b) > significantRatio*min(a, b) }
 	for _, p := range slices.Concat(t.Providers, other.Providers) {
-		if a, b := t.Get(p.Provider), other.Get(p.Provider); isDifferent(a.Throttle, b.Throttle) || a.IsFailing != b.IsFailing || a.Halt.Stage != b.Halt.Stage || a.Halt.IsLarge != b.Halt.IsLarge {
+		if a, b := t.Get(p.Provider), other.Get(p.Provider); isDifferent(a.Throttle, b.Throttle) || a.IsFailing != b.IsFailing || a.Halt.Stage != b.Halt.Stage || a.Halt.IsLarge != b.Halt.IsLarge || a.Halt.HasTimedFeeds != b.Halt.HasTimedFeeds {
 			return true
 		}
 	}
@@ -102,6 +103,9 @@ func (t *Thresholds) Encode(w *wire.Writer) {
 		}
 		w.PutFlags(p.IsFailing)
 		p.Halt.encode(w)
+		for _, field := range p.halts.listFields() {
+			putQuantity(w, *field)
+		}
 	}
 }
 
@@ -116,6 +120,9 @@ func DecodeThresholds(r *wire.Reader) Thresholds {
 		}
 		r.GetFlags(&t.Providers[index].IsFailing)
 		t.Providers[index].Halt = decodeHalt(r)
+		for _, field := range t.Providers[index].halts.listFields() {
+			*field = min(getQuantity(r), maxAmount)
+		}
 	}
 	return t
 }

@@ -32,8 +32,10 @@ const (
 	Offered
 	Overdrawn
 	Demanded
-	// Stopped counts the feeds whose version proves to be overdue. Probes counts the later answers to the feeds of a Halt, and Resumed those with a new version.
+	// Stopped counts the feeds whose version proves to be overdue, and StoppedTimed those of them with known publish times.
+	// Probes counts the later answers to the feeds of a Halt, and Resumed those with a new version.
 	Stopped
+	StoppedTimed
 	Probes
 	Resumed
 	// pacedValue sums the threshold over the requests that it has timed. Its rate is about the number of their feeds' watchers.

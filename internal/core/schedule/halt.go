@@ -50,8 +50,11 @@ type Halt struct {
 func (p *Plan) AdvanceRetry(at wire.Time) { p.dueAt = min(p.dueAt, max(at, p.retryAt)) }
 
 // IsStopped reports whether an answer has shown the current version to be well overdue.
-func (p *Plan) IsStopped() bool {
-	return p.hasVersion && p.overdueAt != wire.Never && p.checkedAt >= p.overdueAt+stopDelay
+func (p *Plan) IsStopped() bool { return p.IsStoppedAt(p.checkedAt) }
+
+// IsStoppedAt reports whether the current version would be well overdue at the time at.
+func (p *Plan) IsStoppedAt(at wire.Time) bool {
+	return p.hasVersion && p.overdueAt != wire.Never && at >= p.overdueAt+stopDelay
 }
 
 // IsQuiet reports whether the feed has stopped, and its next request is so late that it is within what a quiet feed may cost.
@@ -88,7 +91,9 @@ func (p *Plan) FollowHalt(contract *record.Contract, l *ledger.Ledger, h *Halt, 
 		// A request that is due stays so while the ledger takes in its announcement.
 		return true
 	}
-	p.dueAt, p.wasResumed = max(deadline-time.Duration(max(remainingCount-1, 0))*resumeGap, earliest), true
+	// Most feeds have a version well before the deadline, so all requests but the last are early, even if a lease then ends between them.
+	requestCount := time.Duration(max(remainingCount, 1))
+	p.dueAt, p.wasResumed = max(min(deadline-(requestCount-1)*resumeGap, earliest+(deadline-earliest)/(requestCount*requestCount)), earliest), true
 	return true
 }
 
@@ -111,12 +116,17 @@ func (p *Plan) chooseProbeTime(q ledger.Quota, h *Halt) wire.Time {
 // getResumeDeadline returns when a feed that has resumed by h.EndedAt must have a new version.
 func (p *Plan) getResumeDeadline(contract *record.Contract, l *ledger.Ledger, h *Halt) wire.Time {
 	latest := h.EndedAt + cmp.Or(contract.GetLongestInterval(), 2*l.GetMeanInterval())
+	expectedAt := latest
 	switch {
 	case contract.Timing == record.TimingDeclared && p.phase.isKnown:
 		slotAt := p.phase.expectedAt + contract.Jitter/4 + clockMargin
-		return slotAt + max(h.EndedAt-slotAt, 0).Truncate(contract.Period) + contract.Period
+		expectedAt = slotAt + max(h.EndedAt-slotAt, 0).Truncate(contract.Period) + contract.Period
 	case h.HintAt > h.EndedAt:
-		return min(h.HintAt+contract.Jitter+4*clockMargin, latest)
+		expectedAt = min(h.HintAt+contract.Jitter+4*clockMargin, latest)
 	}
-	return latest
+	if p.checkedAt > expectedAt-onTimeTolerance {
+		// The request for that time may have come just too early.
+		return max(latest, expectedAt+resumeGap)
+	}
+	return expectedAt
 }

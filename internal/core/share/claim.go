@@ -92,8 +92,8 @@ type claim struct {
 	// evidence is this peer's part of MinEvidence. It leaves out the lastOfferCount offers of the last announce, whose answers may be on their way.
 	evidence                        float64
 	lastOfferCount, lastMemberCount int
-	// These are the last times of a loss or tracker outage, of a foreign share, and of any contender.
-	disruptedAt, shareSeenAt, contenderSeenAt wire.Time
+	// These are the last times of a loss, of a tracker outage, of a foreign share, and of any contender.
+	lossAt, disruptedAt, shareSeenAt, contenderSeenAt wire.Time
 	// inferiorSeenAt is when a lone tab that must yield to this component last showed a share.
 	inferiorSeenAt wire.Time
 	// superior is a component to which this one must yield, unless they merge.
@@ -125,11 +125,15 @@ func (a *Account) Advertise(size float64) Advertisement {
 // RecordDisruption records that other components may exist without being on the tracker yet.
 func (a *Account) RecordDisruption(now wire.Time) { a.claim.disruptedAt = now }
 
-// ForgetSightings lets a mesh that was founded from since on claim as a new one, although its members saw another's share before that.
+// ForgetSightings lets a mesh that was founded from since on claim as a new one, although its members saw another's share, or lost its routers, before that.
 // If that mesh still exists, the attempt finds it as it would one that they had never seen.
 func (a *Account) ForgetSightings(since wire.Time) {
-	if c := &a.claim; c.shareSeenAt < since {
+	c := &a.claim
+	if c.shareSeenAt < since {
 		c.shareSeenAt, c.contenderSeenAt = 0, 0
+	}
+	if c.lossAt < since {
+		c.lossAt = 0
 	}
 }
 
@@ -249,7 +253,7 @@ func (a *Account) ReconcileClaim(now wire.Time, census Census, entropy uint32) (
 	if c.settleTime = min(2*census.getSpreadTime(), spreadTime); s.GetShare() == 1 {
 		return false
 	}
-	isNewMesh := s.Grant == 0 && !isRecent(now, c.disruptedAt) && (census.MemberCount == 1 || !isRecent(now, c.shareSeenAt))
+	isNewMesh := s.Grant == 0 && !isRecent(now, max(c.lossAt, c.disruptedAt)) && (census.MemberCount == 1 || !isRecent(now, c.shareSeenAt))
 	if census.Size >= minLargeMeshSize && s.Component != 0 && (c.isContested || !s.IsNewMesh) {
 		// An abort needs about as long as a short attempt to cross such a mesh, so one of many attempts would outrun it.
 		isNewMesh = false

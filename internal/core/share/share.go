@@ -39,6 +39,8 @@ const (
 	MaxLimitTime = minMergeTime + 20*mergeTimePerDoubling
 	// lossLifetime exceeds the time for which a lost link stays open, and that in which an id spreads.
 	lossLifetime = time.Minute
+	// HistoryTime covers the window of the limit per version.
+	HistoryTime = 11 * time.Minute
 	// Tolerance is the difference of deficits under which two routers agree.
 	Tolerance = 0.03
 )
@@ -86,6 +88,13 @@ type State struct {
 	Churn         Churn
 	// SmallSidesUntil is in the future while the tracker has lately shown that no component has SmallShare.
 	SmallSidesUntil wire.Time
+	// MergedAt is when two sides of a split last met, and AbandonedAt when a claim last took the share of routers that had not come back. Zero means not within HistoryTime.
+	MergedAt, AbandonedAt wire.Time
+}
+
+// isSide reports whether s is that of a side of a split which may have paid, and has had its id for too long to be part of another.
+func (s State) isSide(now wire.Time) bool {
+	return s.hasContender() && now-s.DrawnAt > spreadTime && s.GetLevel() > Min/2
 }
 
 // GetLevel returns the estimated fraction, in [0, 1], of the granted mesh that is in this component.
@@ -121,6 +130,24 @@ func (s State) Encode(w *wire.Writer, now wire.Time) {
 	w.PutDuration(min(now-s.DrawnAt, lossLifetime))
 	s.Churn.encode(w)
 	w.PutDuration(max(s.SmallSidesUntil-now, 0))
+	encodePastTime(w, s.MergedAt, now)
+	encodePastTime(w, s.AbandonedAt, now)
+}
+
+// encodePastTime rounds at down to whole seconds before now, so that passing it on never makes it later.
+func encodePastTime(w *wire.Writer, at, now wire.Time) {
+	if at == 0 || now-at >= HistoryTime {
+		w.PutUvarint(0)
+		return
+	}
+	w.PutUvarint(uint64(max(now-at, 0)/time.Second) + 1)
+}
+
+func decodePastTime(r *wire.Reader, sentAt wire.Time) wire.Time {
+	if seconds := r.GetCount(int(HistoryTime / time.Second)); seconds > 0 {
+		return sentAt - time.Duration(seconds)*time.Second
+	}
+	return 0
 }
 
 // DecodeState reads what State.Encode wrote at sentAt, on the reader's clock.
@@ -133,6 +160,7 @@ func DecodeState(r *wire.Reader, sentAt wire.Time) (s State) {
 	if remaining := min(r.GetDuration(), smallSidesTime); remaining > 0 {
 		s.SmallSidesUntil = sentAt + remaining
 	}
+	s.MergedAt, s.AbandonedAt = decodePastTime(r, sentAt), decodePastTime(r, sentAt)
 	return s
 }
 
@@ -195,6 +223,10 @@ func (a *Account) Inherit(now wire.Time, other State, limit Limit) {
 func (a *Account) Merge(now wire.Time, other State, size float64) (isDifferent bool) {
 	own := a.state
 	isFull, isOtherFull := own.GetShare() == 1, other.GetShare() == 1
+	a.state.MergedAt, a.state.AbandonedAt = max(own.MergedAt, other.MergedAt), max(own.AbandonedAt, other.AbandonedAt)
+	if own.Component != other.Component && own.isSide(now) && other.isSide(now) {
+		a.state.MergedAt = now
+	}
 	if other.Grant == own.getGrant() && other.Grant != own.Grant {
 		a.completeAttempt(now)
 	}
@@ -224,6 +256,9 @@ func (s State) isPreferredTo(other State) bool {
 // completeAttempt cancels the losses that are older than the component's id.
 func (a *Account) completeAttempt(now wire.Time) {
 	a.replacedGrant, a.replacedAt = a.state.Grant, now
+	if a.state.MergedAt == 0 || now-a.state.MergedAt > 2*claimTime {
+		a.state.AbandonedAt = now
+	}
 	a.removeLossesBefore(a.state.DrawnAt)
 	a.state.Grant, a.state.Deficit = a.state.getGrant(), a.state.RecentDeficit
 }
@@ -363,7 +398,7 @@ func (a *Account) RecordLoss(now wire.Time, loss *Loss) {
 	a.removeLossesBefore(now - lossLifetime)
 	loss.recordedAt, a.losses = now, append(a.losses, loss)
 	a.addLossDeficit(loss, loss.getDeficit())
-	a.RecordDisruption(now)
+	a.claim.lossAt = now
 }
 
 // RestoreLink undoes the loss of one link of a recorded loss, because it has answered.
