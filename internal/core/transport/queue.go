@@ -19,8 +19,8 @@ const (
 	// targetQueueDelay is the queueing under which a full window grows; over four times that, it shrinks.
 	targetQueueDelay = 25 * time.Millisecond
 	windowInterval   = 160 * time.Millisecond
-	// maxWindowDuration is the time in which the measured throughput must deliver a window that grows.
-	maxWindowDuration = 400 * time.Millisecond
+	// The measured throughput must deliver a window that grows within one interval and maxWindowQueueing.
+	maxWindowQueueing = 240 * time.Millisecond
 	// backloggedLinkWindow is about the congestion window of a lossy link.
 	backloggedLinkWindow = 5_000
 	// A relay's congestion shows as loss and not as delay. A link that loses over congestedLossRate of its round trips
@@ -29,9 +29,11 @@ const (
 	congestedLossRate = 0.27
 	// lossRateGain averages over several windows, because the first attempts of a burst are acknowledged before its retransmissions.
 	lossRateGain = 1.0 / 256
+	// delayedLinkShare is the part of the window with which a delayed link counts.
+	delayedLinkShare = 1.0 / 8
 	// bulkShare is the part of the window up to which fragments are sent.
 	bulkShare = 0.8
-	// interactiveWindowFactor lets interactive packets exceed the window, which one slow link can fill for seconds.
+	// interactiveWindowFactor lets interactive packets exceed the window.
 	interactiveWindowFactor = 1.5
 
 	partHeaderBytes   = 3
@@ -67,7 +69,18 @@ type queuedMessage struct {
 func (m Message) getWireBytes() int { return m.Size() + headerBytes + 2*packetOverheadBytes }
 
 // HasRoom reports whether the window admits another packet.
-func (t *Transport) HasRoom() bool { return float64(t.inFlightBytes) < t.window }
+func (t *Transport) HasRoom() bool { return t.isInFlightBelow(t.window) }
+
+// isInFlightBelow counts a link whose own path delays its packets with a part of the window at most, so that it cannot stop the other links.
+func (t *Transport) isInFlightBelow(limitBytes float64) bool {
+	countedBytes := float64(t.inFlightBytes)
+	for index := 0; countedBytes >= limitBytes && index < len(t.links); index++ {
+		if l := t.links[index]; l.isSlow || l.queueDelay > maxLinkQueueDelay {
+			countedBytes -= max(0, float64(l.inFlightBytes)-delayedLinkShare*t.window)
+		}
+	}
+	return countedBytes < limitBytes
+}
 
 // isBacklogged reports whether more packets would only wait in the send buffer of this one link, or be dropped on its path.
 func (l *Link) isBacklogged() bool {
@@ -93,7 +106,7 @@ func (t *Transport) Send(l *Link, m Message, class Class) {
 	switch {
 	case m.Size() > MaxBodyBytes || class == ClassBackground:
 		t.queueTransfer(&bulkTransfer{link: l, class: class, byteCount: m.Size(), Message: m})
-	case class == ClassInteractive && float64(t.inFlightBytes) < interactiveWindowFactor*t.window:
+	case class == ClassInteractive && t.isInFlightBelow(interactiveWindowFactor*t.window) && (l.isSilent || !l.isBacklogged()):
 		t.SendNow(l, m)
 	case class == ClassControl:
 		t.enqueue(&t.control, l, m, 0)
@@ -136,6 +149,7 @@ func (t *Transport) Flush() {
 	if t.deferFlush() {
 		return
 	}
+	t.sendShortReplies()
 	for hasSent := true; hasSent && t.HasRoom(); {
 		hasSent = t.sendBundle(&t.overlay)
 	}
@@ -226,14 +240,15 @@ func (t *Transport) adaptWindow(now wire.Time, packetBytes int, delay time.Durat
 		return
 	}
 	t.intervalBytes += packetBytes
-	switch elapsed := now - t.intervalStart; {
-	case elapsed > 2*windowInterval:
+	// A change of the window shows only after a round trip.
+	switch elapsed, interval := now-t.intervalStart, max(windowInterval, t.typicalBaseRoundTrip); {
+	case elapsed > 2*interval:
 		// The first packets of a burst found an empty queue.
 		t.intervalStart, t.lowestDelay, t.intervalBytes = now, -1, 0
-	case elapsed > windowInterval:
+	case elapsed > interval:
 		if t.lowestDelay >= 0 && t.lowestDelay < targetQueueDelay {
 			// A link that opened behind a queue shows no delay, so growth also needs the throughput to justify it.
-			deliverable := float64(t.intervalBytes) * float64(maxWindowDuration) / float64(elapsed)
+			deliverable := float64(t.intervalBytes) * float64(interval+maxWindowQueueing) / float64(elapsed)
 			t.window = min(maxWindow, t.window*1.4, max(t.window, deliverable))
 		} else if t.lowestDelay > 4*targetQueueDelay {
 			t.window = max(minWindow, t.window*0.85)

@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestShortReplyLeavesWhileRequestsAndOverlayMessagesFillTheWindow(t *testing.T) {
+	n, hub := newStar(2, 250*time.Millisecond)
+	hub.bytesPerSecond = AssumedUplinkRate
+	reply := n.drawBytes(3 * fragmentBytes)
+	for step := range 400 {
+		if step == 100 {
+			hub.ends[0].send(reply, ClassInteractive)
+		}
+		hub.ends[1].send(make([]byte, 600), ClassInteractive)
+		hub.ends[1].send(make([]byte, MaxBodyBytes), ClassOverlay)
+		n.run(5 * time.Millisecond)
+	}
+	if received := hub.ends[0].remote.received; len(received) != 1 || !slices.Equal(received[0], reply) {
+		t.Errorf("%d messages have arrived after 1.5 s, expected the reply", len(received))
+	}
+}
+
+func TestDelayedLinkDoesNotHoldTheWindowOfTheOthers(t *testing.T) {
+	n, hub := newStar(4, 40*time.Millisecond)
+	delayed, other := hub.ends[0], hub.ends[1]
+	delayed.latency = 2 * time.Second
+	n.runWithTraffic(8*time.Second, hub.ends...)
+	for range int(2 * initialWindow / 1000) {
+		hub.SendNow(&delayed.Link, Message{Type: testType, Body: make([]byte, 1000)})
+	}
+	other.remote.received = nil
+	other.send([]byte("control"), ClassControl)
+	if n.run(100 * time.Millisecond); len(other.remote.received) != 1 {
+		t.Errorf("%d messages have arrived on another link after 100 ms, expected 1", len(other.remote.received))
+	}
+}
+
+func TestWindowGrowsOverLongRoundTrips(t *testing.T) {
+	n, hub := newStar(4, 250*time.Millisecond)
+	hub.bytesPerSecond, hub.window = AssumedUplinkRate, minWindow
+	for step := range 1000 {
+		hub.ends[step%4].send(make([]byte, 1000), ClassControl)
+		n.run(10 * time.Millisecond)
+	}
+	if hub.window < initialWindow {
+		t.Errorf("the window is %.0f bytes after 10 s of backlog, expected at least %.0f", hub.window, initialWindow)
+	}
+}
