@@ -40,38 +40,59 @@ type awaitedRange struct {
 type catchUpState struct {
 	// unsettledAt is the last time at which the holding was opened, or the root may have been cut off.
 	unsettledAt wire.Time
-	awaited     []awaitedRange
+	// replicaLostAt is the last time at which one replica was silent.
+	replicaLostAt wire.Time
+	awaited       []awaitedRange
 	// witnessUntil is the time until which the peer is a witness, unless updateWitness ends that.
 	witnessUntil wire.Time
 }
 
+// mayBeOnSmallSide also counts the losses that the share may not show yet. Older silent links are those of departed tabs, or are in the share.
 func (p *Protocol) mayBeOnSmallSide() bool {
-	return p.network.GetRecordedShare() < batch.SplitShare || p.network.HasManySilentLinks()
-}
-
-// mayBeCutOff reports whether another router may be the root of f now. A side with under a quarter of the share fetches nothing.
-func (p *Protocol) mayBeCutOff(f *Feed) bool {
-	return p.mayBeOnSmallSide() || slices.ContainsFunc(f.Root.Replicas[:], func(r Replica) bool {
-		return r.Link != nil && (r.Link.IsSilent() || p.Now-r.Link.GetHeardTime() > maxReplicaSilence)
-	})
-}
-
-// updateSettlement runs on a root with a holding.
-func (p *Protocol) updateSettlement(f *Feed) {
-	if p.mayBeCutOff(f) {
-		f.Holding.unsettledAt = p.Now
+	excessCount := 0
+	for _, l := range p.network.Links.All {
+		if l.IsSilent() {
+			excessCount += 2 * driver.CompareBools(p.Now-l.GetWaitStart() < SettleTime, false)
+		} else if l.State == network.LinkReady {
+			excessCount--
+		}
 	}
+	return excessCount > 0 || p.network.GetRecordedShare() < batch.SplitShare
+}
+
+// countSilentReplicas counts those that may have become the root in this one's place.
+func (p *Protocol) countSilentReplicas(replicas [ReplicaCount]Replica) (count int) {
+	for _, r := range replicas {
+		count += driver.CompareBools(r.Link != nil && (r.Link.IsSilent() || p.Now-r.Link.GetHeardTime() > maxReplicaSilence), false)
+	}
+	return count
+}
+
+// updateSettlement runs on a root with a holding. A side with under a quarter of the share fetches nothing.
+func (p *Protocol) updateSettlement(f *Feed) {
+	h, silentCount := f.Holding, p.countSilentReplicas(f.Root.Replicas)
+	if p.mayBeOnSmallSide() || silentCount == ReplicaCount {
+		h.unsettledAt = p.Now
+	} else if silentCount > 0 {
+		h.replicaLostAt = p.Now
+	}
+}
+
+// isSettled reports whether every running holder has had time to report to this root, which has had an answering replica meanwhile.
+// A content that was saved without the root is then on that replica, or on a holder whose report the root has.
+func (p *Protocol) isSettled(f *Feed) bool {
+	if f.Root == nil || f.Holding == nil || p.network.SelectNextHop(uint64(f.ID), 0) != nil {
+		return false
+	}
+	p.updateSettlement(f)
+	return p.Now-max(f.Holding.unsettledAt, f.Root.StartedAt) >= SettleTime
 }
 
 // isCaughtUp reports whether the peer is a root that has every saved content of the version numbers from first to last.
 func (p *Protocol) isCaughtUp(f *Feed, first, last uint64) bool {
 	h := f.Holding
-	if f.Root == nil || h == nil || p.network.SelectNextHop(uint64(f.ID), 0) != nil {
-		return false
-	}
-	p.updateSettlement(f)
 	// A replica reports only to the router that it takes for the root.
-	return p.Now-max(h.unsettledAt, f.Root.StartedAt) >= SettleTime &&
+	return p.isSettled(f) && p.Now-h.replicaLostAt >= SettleTime &&
 		!slices.ContainsFunc(f.Root.Replicas[:], func(r Replica) bool { return r.Link != nil && !r.hasReported }) &&
 		!slices.ContainsFunc(h.awaited, func(a awaitedRange) bool { return a.overlaps(first, last, p.Now) })
 }

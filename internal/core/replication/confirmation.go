@@ -52,7 +52,7 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 	}
 	c := &confirmation{closest: []wire.PeerID{p.ID}}
 	if len(own) > 0 {
-		c.digests, c.isWitnessed = mergeDigests(nil, own), isCaughtUp || p.updateWitness(f)
+		c.digests, c.isWitnessed = mergeDigests(nil, own), isCaughtUp || p.isSettled(f) || p.updateWitness(f)
 	}
 	var maxDistance uint64
 	for _, r := range f.Root.Replicas {

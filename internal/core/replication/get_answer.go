@@ -127,7 +127,7 @@ func (p *Protocol) InterceptGet(m *network.Routed) bool {
 	}
 	switch contents := p.listRequested(m, q); {
 	case m.IsScattered:
-		if !p.answerGet(m, q) {
+		if !p.answerGet(m, q) && !q.skipsSearch {
 			p.askKnownHolders(*m, q)
 		}
 	case !q.needsConfirmation:
@@ -157,6 +157,9 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 	if q.needsConfirmation {
 		isAnswered = p.startConfirmation(m, q)
 	}
+	if q.skipsSearch {
+		return
+	}
 	if m.Mode != network.RouteToKey {
 		if !isAnswered && q.budget > 0 {
 			p.floodGet(*m, q)
@@ -177,7 +180,7 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
 	asked, askedCount := p.askKnownHolders(*m, q), 1
 	isSettled := p.hasCompleteTable() && p.Now-max(p.network.Table.NearChangedAt, p.network.Table.NearLostAt) >= GetTimeLimit
-	if !isAnswered && m.Excluded == 0 && !p.network.IsCongested() && (q.AttemptCount < sweepAttempt || !p.awaitsOnlyConfirmation(q)) {
+	if !isAnswered && m.Excluded == 0 && !p.network.IsCongested() {
 		if q.AttemptCount < sweepAttempt || !isSettled {
 			askedCount = maxAskedNeighbors
 		}
@@ -192,7 +195,7 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 		}
 	}
 	// A router that cannot link to the feed's holders takes itself for the root.
-	if !isAnswered && m.IsScattered && m.Excluded == 0 && (q.AttemptCount%2 == 1 || (!p.awaitsOnlyConfirmation(q) && (q.Requester == p.ID || !isSettled))) {
+	if !isAnswered && m.IsScattered && m.Excluded == 0 && (q.AttemptCount%2 == 1 || q.Requester == p.ID || !isSettled) {
 		p.routeAroundSelf(*m)
 	}
 }

@@ -26,6 +26,8 @@ type GetQuery struct {
 	isFlooded bool
 	// isHedge marks the copy of a first attempt that takes a retry's route. It gets no large answer.
 	isHedge bool
+	// skipsSearch marks the retry of a call that has a content. It only asks the root for a confirmation.
+	skipsSearch bool
 	// needsConfirmation is false if any one answer ends the call.
 	needsConfirmation bool
 	// budget is the number of messages that may follow from a flooded copy, and reached has the low bits of the ids of peers that have one.
@@ -39,7 +41,7 @@ func (q GetQuery) Encode() []byte {
 	w.PutUint64(uint64(q.Requester))
 	w.PutUvarint(q.Version)
 	w.PutByte(byte(q.AttemptCount))
-	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsConfirmation, q.isHedge)
+	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsConfirmation, q.isHedge, q.skipsSearch)
 	w.PutUvarint(uint64(q.firstCall))
 	w.PutUvarint(uint64(q.lastCall))
 	w.PutUvarint(q.digest)
@@ -59,7 +61,7 @@ func decodeGetQuery(m *network.Routed) (q GetQuery, isValid bool) {
 	r := wire.Reader{Bytes: m.Payload}
 	q = GetQuery{Requester: wire.PeerID(r.GetUint64()), Version: r.GetUvarint(), AttemptCount: int(r.GetByte())}
 	var hasConfirmation bool
-	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsConfirmation, &q.isHedge)
+	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsConfirmation, &q.isHedge, &q.skipsSearch)
 	q.firstCall, q.lastCall = driver.RequestID(r.GetUvarint()), driver.RequestID(r.GetUvarint())
 	q.digest, q.knownDigests = r.GetUvarint(), readDigests(&r)
 	q.budget = int(min(r.GetUvarint(), floodBudget))

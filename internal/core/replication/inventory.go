@@ -291,31 +291,38 @@ func (p *Protocol) sendCopies(f *Feed, to wire.Address, ids []store.ID) {
 	if len(ids) == 0 || !p.network.Transport.HasBackgroundRoom() {
 		return
 	}
-	size := 0
-	for _, id := range slices.Backward(ids[max(0, len(ids)-maxCopyCount):]) {
-		if v := f.Holding.History.Get(id); v != nil && size < maxCopyBytes {
-			w := wire.Writer{}
-			store.EncodeTimes(&w, v.Times, p.Now)
-			p.network.SendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, f.PackWhole(v.Record, v.Record))
-			size += len(v.Record.Encoded)
+	ids = ids[max(0, len(ids)-maxCopyCount):]
+	for size := 0; size < maxCopyBytes; {
+		var batch []*store.Version
+		if batch, ids = takeBatch(f.Holding, ids); len(batch) == 0 {
+			return
 		}
+		var w wire.Writer
+		p.putCopies(&w, f, batch)
+		p.network.SendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, f.PackWhole(batch[0].Record, batch[0].Record))
+		size += len(w.Bytes) + len(batch[0].Record.Encoded)
 	}
 }
 
-// HandleCopy stores a version that this peer has requested from another holder.
+// HandleCopy stores the versions that this peer has requested from another holder.
 func (p *Protocol) HandleCopy(m *network.Routed, r *wire.Reader) {
-	times := store.DecodeTimes(r, m.Stamp, m.GetUnbiasedStamp())
+	copies := readCopies(r, m.Stamp, m.GetUnbiasedStamp())
 	f := FeedOf(p.feeds.GetPublic(m.Feed))
 	if r.HasFailed || f == nil || f.Holding == nil {
 		return
 	}
-	received := p.feeds.VerifyCopy(f.AsFeed(), m.Record, m.Origin.Peer)
-	if received == nil {
+	copies[0].encoded = m.Record
+	var hasAdded, hasRefused bool
+	for _, c := range copies {
+		received := p.feeds.VerifyCopy(f.AsFeed(), c.encoded, m.Origin.Peer)
+		hasRefused = hasRefused || received == nil
+		hasAdded = received != nil && received.HasContent && p.StoreRecord(f, received, c.Times) || hasAdded
+	}
+	if hasRefused {
 		p.ReportUnverified(f, m)
 	}
-	if received == nil || !received.HasContent || !p.StoreRecord(f, received, times) {
-		return
+	if hasAdded {
+		p.Replicate(f)
+		p.feeds.Schedule(f.AsFeed())
 	}
-	p.Replicate(f)
-	p.feeds.Schedule(f.AsFeed())
 }

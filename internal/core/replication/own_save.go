@@ -105,7 +105,7 @@ func (p *Protocol) updateOwnSaves(f *Feed) {
 		}
 		if p.Now >= save.retryAt && !p.network.IsCongested() {
 			for _, l := range selectRoundRobin(h.sortByAcknowledgement(others), save.attemptCount, ReplicaCount) {
-				p.sendStore(f, &Replica{Link: l}, v, transport.ClassControl)
+				p.sendStore(f, &Replica{Link: l}, transport.ClassControl, v)
 			}
 			save.attemptCount, save.retryAt = save.attemptCount+1, p.Now+saveTimeout
 		}

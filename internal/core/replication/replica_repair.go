@@ -93,11 +93,12 @@ func (p *Protocol) sendQuery(f *Feed, r *Replica, ids []store.ID, needsInventory
 // sendMissing sends r.missing, newest first, while the background queue has room. A new version does not wait for that, if it cannot be saved without r.
 func (p *Protocol) sendMissing(f *Feed, r *Replica, isSpare bool) {
 	h := f.Holding
+	r.missing = slices.DeleteFunc(r.missing, func(id store.ID) bool { return h.History.Get(id) == nil || r.hasAcknowledged(h.History.Get(id)) })
 	for len(r.missing) > 0 {
-		last, class := len(r.missing)-1, transport.ClassBackground
-		v := h.History.Get(r.missing[last])
+		batch, rest := takeBatch(h, r.missing)
+		v, class := batch[0], transport.ClassBackground
 		// A version is new for as long as reportSaved can report it, because the updates may starve the background queue.
-		isNew := v != nil && !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && v.StoredAt > max(f.Root.StartedAt-SavedReportWindow, p.Now-RetentionSlack)
+		isNew := !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && v.StoredAt > max(f.Root.StartedAt-SavedReportWindow, p.Now-RetentionSlack)
 		isUrgent := isNew && !r.Link.IsVolatile && !r.hasFailedWrite && (!isSpare || p.LacksHolder(f)) && !p.network.Transport.HasTransfer(&r.Link.Link, 0)
 		switch {
 		case isUrgent && !p.isOverdue(v):
@@ -108,12 +109,9 @@ func (p *Protocol) sendMissing(f *Feed, r *Replica, isSpare bool) {
 		case !p.network.Transport.HasBackgroundRoom():
 			return
 		}
-		if v != nil && !r.hasAcknowledged(v) {
-			p.sendStore(f, r, v, class)
-			r.queryAt = max(r.queryAt, p.Now+minQueryDelay+EstimateTransferTime(v.Record))
-			h.MaintainAt = min(h.MaintainAt, p.Now+copyPollInterval)
-		}
-		r.missing = r.missing[:last]
+		p.sendStore(f, r, class, batch...)
+		r.missing, r.queryAt = rest, max(r.queryAt, p.Now+minQueryDelay+EstimateTransferTime(v.Record))
+		h.MaintainAt = min(h.MaintainAt, p.Now+copyPollInterval)
 	}
 }
 

@@ -158,8 +158,10 @@ func (p *Protocol) SelectReplicas(f *Feed) (hasChanged bool) {
 	if hasChanged && f.Holding != nil {
 		f.Holding.spares = nil
 		// A silent replica may have become the root in this one's place, and a first one may come from another mesh.
-		if slices.ContainsFunc(previous[:], func(r Replica) bool { return r.Link == nil || r.Link.IsSilent() }) {
+		if silentCount := p.countSilentReplicas(previous); silentCount == ReplicaCount || previous[ReplicaCount-1].Link == nil {
 			f.Holding.unsettledAt = p.Now
+		} else if silentCount > 0 {
+			f.Holding.replicaLostAt = p.Now
 		}
 	}
 	return hasChanged
@@ -228,7 +230,7 @@ func (p *Protocol) sendNewest(f *Feed, r *Replica) {
 	if p.isOverdue(v) {
 		r.queryAt = max(r.queryAt, p.Now+minQueryDelay)
 	}
-	p.sendStore(f, r, v, transport.ClassControl)
+	p.sendStore(f, r, transport.ClassControl, v)
 	r.sent = v.Record
 }
 
@@ -241,12 +243,12 @@ func (r *Replica) hasBase(h *Holding, v *store.Version) bool {
 	return base != nil && (r.sent == base || r.hasAcknowledged(h.History.Get(store.GetID(base))))
 }
 
-func (p *Protocol) sendStore(f *Feed, r *Replica, v *store.Version, class transport.Class) {
-	w := wire.Writer{Bytes: make([]byte, 0, 128)}
+func (p *Protocol) sendStore(f *Feed, r *Replica, class transport.Class, batch ...*store.Version) {
+	v, w := batch[0], wire.Writer{Bytes: make([]byte, 0, 128)}
 	w.PutUint64(uint64(f.ID))
 	feed.PutDescriptor(&w, f.Descriptor)
 	w.PutUint32(driver.ToStamp(p.Now))
-	store.EncodeTimes(&w, v.Times, p.Now)
+	p.putCopies(&w, f, batch)
 	pack := f.PackWhole
 	if r.hasBase(f.Holding, v) {
 		pack = f.PackUpdate
@@ -319,10 +321,7 @@ func (p *Protocol) countRefusingSpares(f *Feed) (count int) {
 func (p *Protocol) HandleStore(l *network.Link, r *wire.Reader) {
 	id, descriptor := wire.FeedID(r.GetUint64()), r.GetBytes()
 	sentAt := min(p.FromStamp(r.GetUint32(), l.GetClockOffset())-l.GetClockUncertainty(), p.Now)
-	times := store.DecodeTimes(r, sentAt, p.Now)
-	if !l.HasClock() {
-		times.CurrentAt = 0
-	}
+	copies := readCopies(r, sentAt, p.Now)
 	if r.HasFailed || p.network.Role != network.RoleRouter {
 		return
 	}
@@ -330,11 +329,25 @@ func (p *Protocol) HandleStore(l *network.Link, r *wire.Reader) {
 	if f == nil {
 		return
 	}
-	if received := p.feeds.VerifyCopy(f.AsFeed(), r.Bytes, l.Peer); received != nil && received.HasContent {
-		p.activateHolding(f).source = l
-		if !p.StoreRecord(f, received, times) {
-			p.AcknowledgeStored(f, received)
+	copies[0].encoded = r.Bytes
+	var known []*record.Record
+	verifiedCount := 0
+	for _, c := range copies {
+		received := p.feeds.VerifyCopy(f.AsFeed(), c.encoded, l.Peer)
+		if received == nil || !received.HasContent {
+			continue
 		}
+		if verifiedCount++; !l.HasClock() {
+			c.CurrentAt = 0
+		}
+		if p.activateHolding(f).source = l; !p.StoreRecord(f, received, c.Times) {
+			known = append(known, received)
+		}
+	}
+	if len(known) > 0 {
+		p.AcknowledgeStored(f, known...)
+	}
+	if verifiedCount > 0 {
 		// This replica's subtree waits for the content.
 		p.handler.AdoptPendingResult(f)
 		p.feeds.Schedule(f.AsFeed())

@@ -36,6 +36,8 @@ const (
 	// and after minSettleTime since the peer joined or its links began to work.
 	confirmationTimeout = SettleTime + 2*GetRetryInterval
 	minSettleTime       = 2500 * time.Millisecond
+	// A call that has a content looks for others once, within searchLeadTime of its end without a confirmation.
+	searchLeadTime = 3500 * time.Millisecond
 	// getPollInterval applies to an attempt that waits for a link or a repair token.
 	getPollInterval   = 200 * time.Millisecond
 	maxAskedHolders   = 6
@@ -82,6 +84,8 @@ type pendingGet struct {
 	startedAt    wire.Time
 	// proxies are the neighbors that attempts have left through, since the last time that all had been used.
 	proxies []wire.PeerID
+	// hasSearched means that a retry has looked for other contents than those that the call has.
+	hasSearched bool
 	// lookupAt is when the peer next looks for the version among its own.
 	lookupAt wire.Time
 	getCandidate
@@ -198,8 +202,12 @@ func (p *Protocol) sendGet(get *pendingGet) {
 			q.knownDigests = slices.DeleteFunc(q.knownDigests, func(digest uint64) bool { return !slices.Contains(otherDigests, digest) })
 		}
 	}
+	if len(q.knownDigests) > 0 && q.AttemptCount > 0 {
+		q.skipsSearch = get.hasSearched || p.Now < get.settleAt-searchLeadTime
+		get.hasSearched = get.hasSearched || !q.skipsSearch
+	}
 	m := p.network.NewRouted(wire.MsgGet, get.feed, q.Encode())
-	if q.AttemptCount < sweepAttempt {
+	if q.AttemptCount < sweepAttempt && !q.skipsSearch {
 		p.askRemainingNeighbors(*m)
 	}
 	if m.IsScattered = q.AttemptCount > 0; !m.IsScattered {
@@ -286,7 +294,7 @@ func (p *Protocol) recordRetry(q GetQuery) {
 func (p *Protocol) sweepNeighbors(m *network.Routed, q GetQuery, asked []wire.Address) []wire.Address {
 	attemptCount := q.AttemptCount
 	isRepeated := attemptCount >= sweepAttempt+minSweepPeriod
-	if attemptCount < sweepAttempt || p.network.IsCongested() || (isRepeated && p.hasCompleteTable()) || p.awaitsOnlyConfirmation(q) {
+	if attemptCount < sweepAttempt || p.network.IsCongested() || (isRepeated && p.hasCompleteTable()) || len(q.knownDigests) > 0 {
 		return asked
 	}
 	links := slices.DeleteFunc(slices.Clone(p.network.Links.All), func(l *network.Link) bool { return !l.IsUsable() })
@@ -303,11 +311,6 @@ func (p *Protocol) sweepNeighbors(m *network.Routed, q GetQuery, asked []wire.Ad
 	return asked
 }
 
-// awaitsOnlyConfirmation reports whether q's requester has a record, and this peer has no reason to think that its routes miss a holder.
-func (p *Protocol) awaitsOnlyConfirmation(q GetQuery) bool {
-	return len(q.knownDigests) > 0 && !p.hasLostLinks()
-}
-
 func (p *Protocol) hasLostLinks() bool {
 	return p.network.HasManySilentLinks() || p.Now-p.network.Table.LostAt[damagedLossCount-1] < tableRepairTime
 }
@@ -318,7 +321,11 @@ func (p *Protocol) hasCompleteTable() bool {
 
 // startFlood floods m if its attempt is due for that and this peer's routes may be broken, and marks m so that no later hop does.
 func (p *Protocol) startFlood(m *network.Routed, q GetQuery) {
-	if q.isFlooded || q.AttemptCount%floodPeriod != sweepAttempt || (!p.hasLostLinks() && (len(q.knownDigests) > 0 || p.network.Role != network.RoleRouter || p.hasCompleteTable())) {
+	isDue := q.AttemptCount%floodPeriod == sweepAttempt && (p.hasLostLinks() || p.network.Role == network.RoleRouter && !p.hasCompleteTable())
+	if len(q.knownDigests) > 0 {
+		isDue = q.AttemptCount > 0 && !q.skipsSearch && p.hasLostLinks()
+	}
+	if q.isFlooded || !isDue {
 		return
 	}
 	q.isFlooded = true

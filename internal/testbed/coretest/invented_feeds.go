@@ -60,6 +60,7 @@ func BuildStore(descriptor *core.Descriptor, encoded []byte) network.Message {
 	feed.PutDescriptor(&w, descriptor)
 	w.PutUint32(0)
 	store.EncodeTimes(&w, store.Times{StoredAt: 1}, 1)
+	w.PutUvarint(0)
 	return network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}
 }
 

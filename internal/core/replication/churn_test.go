@@ -1,0 +1,103 @@
+package replication_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+)
+
+func countSentPackets(tabs []*coretest.Tab, kinds ...wire.MessageType) (count int) {
+	for _, tab := range tabs {
+		for _, kind := range kinds {
+			count += int(tab.Peer.Env.Stats.SentPacketsByMessage[kind])
+		}
+	}
+	return count
+}
+
+func TestRootThatHasLostOneReplicaConfirms(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := newSavedNetwork(t, seed, 24, false, 300)
+			version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
+			// No witness outlasts these losses.
+			for _, replica := range closest[1:7] {
+				n.Run(5 * time.Second)
+				replica.IsStopped = true
+				n.addFartherTab(closest[8])
+			}
+			n.Run(2 * time.Second)
+			request, _ := closest[0].StartGets(n.descriptor, version, nil)
+			if n.Run(replication.SettleTime / 2); closest[0].Gets[request] == nil {
+				t.Errorf("Get has no confirmed content after %v", replication.SettleTime/2)
+			}
+		})
+	}
+}
+
+// addFartherTab starts a tab that is farther from the feed than other.
+func (n *savedNetwork) addFartherTab(other *coretest.Tab) {
+	for {
+		tab := n.AddTab(driver.Options{})
+		if tab.IsStopped = tab.Peer.Env.ID^core.PeerID(n.id) < other.Peer.Env.ID^core.PeerID(n.id); !tab.IsStopped {
+			return
+		}
+	}
+}
+
+func TestUnconfirmedCallSearchesADamagedMeshOnceAndLate(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 30, false, 300)
+	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
+	for _, tab := range closest[16:] {
+		tab.IsStopped = true
+	}
+	n.Run(4 * time.Second)
+	caller, startedAt := closest[15], n.Now
+	var request driver.RequestID
+	caller.Call(func(now core.Time) { request, _ = caller.Peer.Get(now, n.descriptor, version) })
+	searchCount := 0
+	for range replication.GetTimeLimit / time.Second {
+		before := countSentPackets(n.Tabs, wire.MsgGet)
+		if n.Run(time.Second); countSentPackets(n.Tabs, wire.MsgGet)-before > 16 {
+			searchCount++
+		}
+		// Most calls are confirmed within SettleTime, and need no search.
+		if searchCount > 0 && n.Now-startedAt < replication.SettleTime-time.Second {
+			t.Fatalf("the call has searched after %v", n.Now-startedAt)
+		}
+	}
+	if caller.Gets[request] != nil || len(caller.ListFound(request)) != 1 || searchCount != 1 {
+		t.Errorf("Get found %d contents with %d searches, expected one unconfirmed content and one search", len(caller.ListFound(request)), searchCount)
+	}
+}
+
+func TestNewHoldersGetSeveralSmallVersionsPerPacket(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 6, false, 100)
+	n.Run(4 * time.Minute)
+	n.isHalted = true
+	n.Run(10 * time.Second)
+	closest := n.ListClosestTabs(n.id)
+	before := countSentPackets(n.Tabs, wire.MsgFragment, wire.MsgStore, wire.MsgCopy)
+	closest[1].IsStopped = true
+	root := n.addCloserTab(closest[0])
+	n.disks = append(n.disks, coretest.GetDisk(root))
+	n.Run(30 * time.Second)
+	n.requireHolders()
+	if !slices.Contains(n.ListRoots(n.id), root) || !n.hasPublication(coretest.GetDisk(root), len(n.publications)/2) {
+		t.Fatal("the new tab is not a root with the old versions")
+	}
+	// The root can get each version from both survivors, and the first successor of the lost replica may get it too.
+	if count := countSentPackets(n.Tabs, wire.MsgFragment, wire.MsgStore, wire.MsgCopy) - before; count > len(n.isSaved) {
+		t.Errorf("%d versions were copied in %d packets, expected at most one packet per version", len(n.isSaved), count)
+	}
+}
