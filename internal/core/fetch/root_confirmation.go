@@ -80,7 +80,7 @@ func (p *Protocol) runRootProbes(f *Feed) wire.Time {
 	if s.forgetBuckets(linked); s.confirmedAt < p.network.Roles.ChangedAt || p.Now-s.confirmedAt > 2*p.getRootProbeInterval() {
 		s.emptyOnce, s.emptyTwice, s.confirmedAt = 0, 0, p.Now
 	}
-	switch isCovered := p.getDistance(f)&^s.emptyTwice == 0; {
+	switch isCovered := p.getDistance(f)&^s.emptyTwice == 0 || p.network.IsClosestFounder(uint64(f.ID)); {
 	case isCovered && !calls.isConfirmed:
 		calls.isConfirmed = true
 		p.readFromOtherHolders(f)

@@ -44,7 +44,8 @@ func (p *Protocol) countWaitingTabs() int {
 
 // IsNeighborhoodGrowing is IsMeshGrowing for a router that may be too new to have joining neighbors of its own.
 func (p *Protocol) IsNeighborhoodGrowing() bool {
-	return p.IsMeshGrowing() || (p.Now-p.Roles.ChangedAt < EstablishedAge && p.areNeighborsGrowing())
+	isNewMesh := p.hasJustFounded() && !p.founding.wasJoined
+	return p.IsMeshGrowing() || (p.Now-p.Roles.ChangedAt < EstablishedAge && !isNewMesh && p.areNeighborsGrowing())
 }
 
 // areNeighborsGrowing reports whether IsMeshGrowing holds on at least half of the neighboring routers.

@@ -9,7 +9,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
-	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
@@ -41,19 +40,10 @@ func startCrowd(t *testing.T, tabCount int) (n *coretest.Network, crowd []*coret
 		t.Helper()
 		for _, tab := range tabs {
 			for _, descriptor := range listFeeds(tab) {
-				requireLiveAfterRepair(n, tab, descriptor)
+				n.RequireLive([]*coretest.Tab{tab}, descriptor)
 			}
 		}
 	}
-}
-
-// requireLiveAfterRepair gives tab one period to replace a parent. Among hundreds of tabs, one often does at a given moment.
-func requireLiveAfterRepair(n *coretest.Network, tab *coretest.Tab, descriptor *core.Descriptor) {
-	n.T.Helper()
-	if shown := tab.Values[descriptor.ComputeID("test")].Record; shown != nil && shown.Version+1 < n.GetVersion(descriptor) {
-		n.Run(descriptor.Contract.Period)
-	}
-	n.RequireLive([]*coretest.Tab{tab}, descriptor)
 }
 
 func listIndirectLeaves(tabs []*coretest.Tab) []*coretest.Tab {
@@ -70,7 +60,7 @@ func TestCrowdIsLiveBeforeItHasRoutersAndAttachesLater(t *testing.T) {
 	t.Parallel()
 	n, crowd, requireLive := startCrowd(t, meshTabCount)
 	runUntilIndirect(n, crowd)
-	n.Run(5 * time.Second)
+	n.Run(3 * time.Second)
 	requireLive(crowd)
 	for _, tab := range crowd {
 		if tab.Peer.Env.Options.IsMobile && tab.Peer.Network.Role == network.RoleLeaf && tab.Peer.GetStats().RelayedFeedCount > 0 {
@@ -92,12 +82,7 @@ func TestIndirectLeafRetrievesAVersion(t *testing.T) {
 	farthest := slices.MaxFunc(leaves, func(a, b *coretest.Tab) int {
 		return int(a.Peer.Network.GetRouterDistance()) - int(b.Peer.Network.GetRouterDistance())
 	})
-	// A call without a hash would also wait for the root, which changes while the routers multiply.
-	version := n.GetVersion(descriptor) - 2
-	_, byHash := farthest.StartGets(descriptor, version, n.SignResponse(descriptor, version, n.Now).Content)
-	if n.Run(replication.GetTimeLimit); farthest.Gets[byHash] == nil {
-		t.Errorf("the Get of version %d found nothing in %v", version, replication.GetTimeLimit)
-	}
+	n.RequireGet(farthest, descriptor, n.GetVersion(descriptor)-2, 5*time.Second)
 }
 
 func TestCrowdRecoversFromFaultsOfItsUplinks(t *testing.T) {
@@ -152,7 +137,7 @@ func TestCrowdThatLosesAllRoutersReportsIsolation(t *testing.T) {
 			tab.IsStopped = true
 		}
 	}
-	n.Run(8 * time.Second)
+	n.Run(5 * time.Second)
 	for _, tab := range n.ListRunning() {
 		if tab.Peer.GetStats().IsJoined {
 			t.Fatalf("tab %d is joined, expected no share without a tracker", tab.Index)

@@ -39,7 +39,7 @@ func TestStoredRoleIsValidOnlyForAReload(t *testing.T) {
 func TestMeshIsLiveSoonAfterAllPeersReload(t *testing.T) {
 	t.Parallel()
 	for _, tabCount := range []int{5, 30, 150} {
-		for _, spread := range []time.Duration{0, 5 * time.Second} {
+		for _, spread := range []time.Duration{0, 5 * time.Second, 20 * time.Second} {
 			t.Run(fmt.Sprintf("tabs=%d/over=%v", tabCount, spread), func(t *testing.T) {
 				t.Parallel()
 				n, descriptor, disks := coretest.NewNetwork(t, 0), coretest.NewDescriptor("eth"), coretest.NewDisks(tabCount)
@@ -59,16 +59,15 @@ func TestMeshIsLiveSoonAfterAllPeersReload(t *testing.T) {
 					start(disk)
 					n.Run(spread / time.Duration(tabCount))
 				}
-				// A router that outlives its neighbors cannot tell their closes from a split, and waits for a whole claim.
-				n.Run(12*time.Second + 4*spread)
+				n.Run(12 * time.Second)
 				n.RequireLive(n.ListRunning(), descriptor)
 				n.RequireGet(disks[0].Tab, descriptor, savedVersion, 10*time.Second)
 				routerCount := 0
 				for _, tab := range n.ListRunning() {
 					routerCount += driver.CompareBools(tab.Peer.Network.Role == network.RoleRouter, false)
 				}
-				if routerCount < tabCount/2 {
-					t.Errorf("%d of %d tabs are routers, expected at least half", routerCount, tabCount)
+				if routerCount < tabCount*3/4 {
+					t.Errorf("%d of %d tabs are routers, expected at least three quarters", routerCount, tabCount)
 				}
 			})
 		}

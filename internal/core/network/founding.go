@@ -20,11 +20,12 @@ const (
 	// A mesh counts as none if it has under maxTinyRouterCount routers, and the tracker has over foundingRatio members for each.
 	maxTinyRouterCount = 32
 	foundingRatio      = 16
-	// A tab for which the tracker has counted n members stands with the probability candidateCount/n, and a former router with twice that.
-	candidateCount = 400
+	// A tab for which the tracker has counted n members stands with the probability candidateCount/n, and a former router with formerRouterFactor times that.
+	candidateCount     = 900
+	formerRouterFactor = 3
 	// A roster takes candidates for entryTime, and longer while it has under one for tabsPerFounder members of the tracker.
 	entryTime      = 800 * time.Millisecond
-	tabsPerFounder = 10
+	tabsPerFounder = 5
 	// floodTime is how long an id needs to reach the whole crowd.
 	floodTime = 800 * time.Millisecond
 	// dialTime covers an offer and its answer over several hops, and the handshake.
@@ -49,8 +50,9 @@ const (
 type founding struct {
 	// startedAt is when the peer entered the founding, or zero outside one. openedAt is when any member did first.
 	startedAt, openedAt wire.Time
-	// roster is kept while IsMeshStarting holds.
-	roster overlay.Roster[*Link]
+	// roster also takes ids before the peer enters, because no neighbor sends one twice. It is kept until rosterUntil, and while IsMeshStarting holds.
+	roster      overlay.Roster[*Link]
+	rosterUntil wire.Time
 	// The roster last grew by much at grownAt, to grownCount. dialedCount is its size at the last dials.
 	grownAt                 wire.Time
 	grownCount, dialedCount int
@@ -63,6 +65,8 @@ type founding struct {
 	hasSeenFormerRouter bool
 	// foundedAt is when the peer became a router as one of the founders, or zero.
 	foundedAt wire.Time
+	// wasJoined means that it had a share then, so that feeds may have members from before.
+	wasJoined bool
 }
 
 func (f *founding) getDeadline() wire.Time { return cmp.Or(f.reviewAt, wire.Never) }
@@ -111,7 +115,7 @@ func (p *Protocol) isCandidate() bool {
 	case p.getTicket() <= overlay.TicketMobile:
 		return false
 	case p.isFormerRouter():
-		return rank < 2*candidateCount
+		return rank < formerRouterFactor*candidateCount
 	}
 	return !p.founding.hasSeenFormerRouter && rank < candidateCount
 }
@@ -135,10 +139,7 @@ func (p *Protocol) scheduleFounding() {
 
 func (p *Protocol) enterFounding() {
 	f := &p.founding
-	f.startedAt, f.openedAt, f.grownAt, f.reviewAt, f.roster = p.Now, p.Now, p.Now, p.Now+rosterInterval, overlay.Roster[*Link]{}
-	for _, l := range p.Links.All {
-		l.sentRosterCount = 0
-	}
+	f.startedAt, f.openedAt, f.grownAt, f.reviewAt = p.Now, p.Now, p.Now, p.Now+rosterInterval
 }
 
 func (p *Protocol) leaveFounding() {
@@ -146,7 +147,7 @@ func (p *Protocol) leaveFounding() {
 	if p.isFounding() {
 		f.cooldownUntil = p.Now + foundingCooldown
 	}
-	f.startedAt, f.reviewAt, f.grownCount, f.dialedCount = 0, 0, 0, 0
+	f.startedAt, f.reviewAt, f.grownCount, f.dialedCount, f.rosterUntil = 0, 0, 0, 0, p.Now+dialTime
 	// The subscriptions have waited.
 	p.Table.hasChanged = true
 }
@@ -186,13 +187,9 @@ func (p *Protocol) HandleRoster(l *Link, r *wire.Reader) {
 	if p.mayEnterFounding() {
 		p.enterFounding()
 	}
-	if !f.isActive() {
-		return
-	}
-	f.openedAt = min(f.openedAt, openedAt)
+	f.openedAt, f.rosterUntil = min(f.openedAt, openedAt), p.Now+dialTime
 	for _, peer := range peers {
-		// A peer can get its own id after it has left and entered again.
-		if peer != 0 && (peer != p.ID || p.isCandidate()) {
+		if peer != 0 && peer != p.ID {
 			p.addToRoster(peer, l)
 		}
 	}
@@ -200,7 +197,7 @@ func (p *Protocol) HandleRoster(l *Link, r *wire.Reader) {
 
 // selectRosterRoute returns the next hop of a founder's offer or answer, or nil.
 func (p *Protocol) selectRosterRoute(m *Routed) *Link {
-	if l, _ := p.founding.roster.GetLink(m.target); l != nil && l.IsUsable() && (m.Kind == wire.MsgOffer || m.Kind == wire.MsgAnswer) {
+	if l, _ := p.founding.roster.GetLink(m.target); l != nil && l.IsUsable() && (p.founding.isActive() || p.IsMeshStarting()) && (m.Kind == wire.MsgOffer || m.Kind == wire.MsgAnswer) {
 		return l
 	}
 	return nil
@@ -209,7 +206,7 @@ func (p *Protocol) selectRosterRoute(m *Routed) *Link {
 // isRosterOpen reports whether the roster still takes candidates: it is new, or too small for the crowd.
 func (p *Protocol) isRosterOpen() bool {
 	f := &p.founding
-	isSmall := float64(f.countPeers()) < min(1.5*candidateCount, float64(p.Join.Tracker.GetMemberCount())/tabsPerFounder)
+	isSmall := float64(f.countPeers()) < min(candidateCount, float64(p.Join.Tracker.GetMemberCount())/tabsPerFounder)
 	return p.Now < f.openedAt+entryTime || (isSmall && p.Now < f.openedAt+maxFoundingTime/2)
 }
 
@@ -230,9 +227,16 @@ func (p *Protocol) runFounding() {
 		p.leaveFounding()
 		return
 	}
+	if routerCount := len(p.Table.ListRouters()); p.lacksWholeShare() && p.isFounding() && routerCount < overlay.NearCount && f.countPeers() > routerCount+1 {
+		// The label and the losses of a tiny mesh would force the long claim on the founders.
+		p.forgetShare()
+		p.setRole(RoleLeaf)
+	}
 	isOpen := p.isRosterOpen()
 	// The roster of a peer that has only just entered is small because it is still arriving.
-	if f.reviewAt = p.Now + rosterInterval; isOpen && !hasMesh && p.isCandidate() && (p.Now < f.openedAt+entryTime || p.Now >= f.startedAt+floodTime/2) {
+	// A former router that came too late would take its role seconds later, and move roots that have just started.
+	mayEnter := isOpen || (p.isFormerRouter() && f.countPeers() < overlay.MinRouterCount && p.Now < f.openedAt+maxFoundingTime*2/3)
+	if f.reviewAt = p.Now + rosterInterval; mayEnter && !hasMesh && p.isCandidate() && (p.Now < f.openedAt+entryTime || p.Now >= f.startedAt+floodTime/4) {
 		p.addToRoster(p.ID, nil)
 	}
 	for _, l := range p.Links.All {
@@ -297,7 +301,7 @@ func (p *Protocol) completeFounding() {
 				p.CloseLink(l)
 			}
 		}
-		if p.Share.Account.ForgetSightings(p.Now - dialTime/2); p.Share.Account.GetState().Grant == 0 {
+		if p.Share.Account.ForgetSightings(p.Now - dialTime/2); p.Share.Account.GetState().GetShare() < 1 {
 			p.forgetShare()
 		}
 		p.foundMesh()
@@ -306,24 +310,38 @@ func (p *Protocol) completeFounding() {
 		// A claim counts offers from the next announce on.
 		p.Join.announceAt = p.Now + share.RecountDelay
 	}
+	f.wasJoined = p.isJoined()
 }
 
 // isFellowFounder reports whether l is a working link to another peer of the roster with which this one founds, or has just founded, its mesh.
-func (p *Protocol) isFellowFounder(l *Link) bool { return p.founding.isListed(l.Peer) && l.IsUsable() }
+// A founder's roster may lack a late entry, whose dial has still come through the same crowd.
+func (p *Protocol) isFellowFounder(l *Link) bool {
+	return l.IsUsable() && (p.founding.isListed(l.Peer) || (p.hasJustFounded() && !l.isFromTracker))
+}
 
 // hasJustFounded reports whether the peer's table is that of a founding, so that its neighbors' new roles show no growth.
 func (p *Protocol) hasJustFounded() bool {
 	return p.founding.foundedAt != 0 && p.Now-p.founding.foundedAt < EstablishedAge
 }
 
+// IsClosestFounder reports whether the roster of a new mesh shows, without any lookup, that no router is closer to key than this one.
+func (p *Protocol) IsClosestFounder(key uint64) bool {
+	f := &p.founding
+	return p.hasJustFounded() && !f.wasJoined && f.countPeers() >= minCrowdRosterSize && !p.IsMeshGrowing() &&
+		!slices.ContainsFunc(f.roster.ListPeers(), func(peer wire.PeerID) bool { return uint64(peer)^key < uint64(p.ID)^key })
+}
+
 // tickFounding releases the roster once the mesh has had time for a share.
 func (p *Protocol) tickFounding() {
-	if state := p.Share.Account.GetState(); state.IsNewMesh && p.estimatePeerCount() >= maxTinyRouterCount {
+	if state := p.Share.Account.GetState(); state.IsNewMesh && (p.estimatePeerCount() >= maxTinyRouterCount || p.founding.hasSeenFormerRouter) {
 		// A tab that joins the founders must not veto their claim for a mesh that it saw before they began.
 		p.Share.Account.ForgetSightings(state.DrawnAt)
 	}
-	if f := &p.founding; !f.isActive() && !p.IsMeshStarting() {
+	if f := &p.founding; f.countPeers() > 0 && !f.isActive() && !p.IsMeshStarting() && p.Now >= f.rosterUntil {
 		f.roster = overlay.Roster[*Link]{}
+		for _, l := range p.Links.All {
+			l.sentRosterCount = 0
+		}
 	}
 }
 
@@ -332,8 +350,8 @@ func (p *Protocol) drawLabel() uint32 {
 	if entropy := uint32(p.Random.Uint64()); !p.hasJustFounded() || p.founding.countPeers() == 0 || p.Share.Account.GetState().Component != 0 {
 		return entropy
 	}
-	// The high bits make it replace the label of a tiny mesh.
-	return uint32(slices.Min(p.founding.roster.ListPeers())) | 0xff<<24
+	// The highest label spreads, so that of an incomplete roster gives way, and so does that of a tiny mesh.
+	return uint32(slices.Max(p.founding.roster.ListPeers())>>36) | 0xf<<28
 }
 
 // AwaitsMesh reports whether a newcomer holds back new subscriptions, because the tables that would carry them are being built,

@@ -76,9 +76,7 @@ func TestFoundingRecoversFromFaultsOfItsMembers(t *testing.T) {
 			runUntilFoundersDial(n)
 			applyFault(n)
 			n.Run(time.Minute)
-			for _, tab := range n.ListRunning() {
-				requireLiveAfterRepair(n, tab, descriptor)
-			}
+			n.RequireLive(n.ListRunning(), descriptor)
 		})
 	}
 }

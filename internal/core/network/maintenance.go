@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 )
 
@@ -40,11 +39,11 @@ func (p *Protocol) maintainTable() {
 func (p *Protocol) recordJoiningNeighbors() {
 	count := 0
 	for _, l := range p.Links.All {
-		if l.State == LinkReady && l.Role == RoleJoining {
+		if l.State == LinkReady && l.Role == RoleJoining && (!p.hasJustFounded() || !p.founding.isListed(l.Peer)) {
 			count++
 		}
 	}
-	if count >= growingJoiningCount && p.Now-p.founding.foundedAt > driver.TickInterval {
+	if count >= growingJoiningCount {
 		p.Table.growingUntil = p.Now + 2*p.getFindTimeout()
 	}
 }

@@ -49,7 +49,7 @@ func (p *Protocol) IsBusy() bool { return p.GetUplinkLoad() > busyUplinkLoad || 
 
 // IsUnderLoad reports whether the uplink is busy or has been at a recent tick, or the neighborhood is adding routers fast.
 func (p *Protocol) IsUnderLoad() bool {
-	isGrowing := p.IsNeighborhoodGrowing() || (p.Role != RoleRouter && p.areNeighborsGrowing())
+	isGrowing := p.IsNeighborhoodGrowing() || p.hasJustFounded() || (p.Role != RoleRouter && p.areNeighborsGrowing())
 	return p.IsBusy() || p.uplinkMeter.peakBytesPerSecond > busyUplinkLoad*p.Transport.GetUplinkRate() || (isGrowing && len(p.Table.ListRouters()) > 0)
 }
 

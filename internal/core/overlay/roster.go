@@ -8,7 +8,7 @@ import (
 )
 
 // MaxRosterSize bounds the routers that found a mesh together. Each link of a crowd carries their ids about once.
-const MaxRosterSize = 1024
+const MaxRosterSize = 2048
 
 // Roster lists the peers that found a mesh together, each with the link over which its id first arrived. Those links lead to the
 // peer without a loop. It only grows, so all copies converge in any order of additions. The zero value is empty.
