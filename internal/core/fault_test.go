@@ -3,6 +3,7 @@ package core_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -371,8 +372,15 @@ func TestLaggingFirstResponseIsNotShownAsLive(t *testing.T) {
 	n.RequireLive(n.Tabs, descriptor)
 }
 
+// With seed 6 both replicas are among the members.
 func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
-	n := coretest.NewNetwork(t, 40)
+	for _, seed := range []uint64{1, 6} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkReplacementOfWithholdingMembers(t, seed) })
+	}
+}
+
+func checkReplacementOfWithholdingMembers(t *testing.T, seed uint64) {
+	n := coretest.NewSeededNetwork(t, seed, 40)
 	descriptor := coretest.NewDescriptor("eth")
 	descriptor.Contract.Period = 12 * time.Second
 	id := n.SubscribeAll(descriptor)

@@ -131,16 +131,19 @@ func (s *Shortlist) Announce(peer, self wire.PeerID, deadline, now wire.Time, ti
 	}
 }
 
-// Complete notes the result of fetcher's request, and removes the other members
-// that are absent, missed their attempt or let their own request time out.
+// Complete notes the result of fetcher's request. If that is a member, it removes the other
+// members that are absent, missed their attempt or let their own request time out.
 func (s *Shortlist) Complete(fetcher, self wire.PeerID, now wire.Time, timing Timing) {
 	s.Announce(fetcher, self, now, now, timing)
 	s.withholders = nil
 	for index := range s.members {
 		m := &s.members[index]
 		if m.isWithholding = false; m.Peer == fetcher {
-			m.state, m.requestDeadline = attemptWaiting, 0
+			m.state, m.requestDeadline, m.wasExcluded = attemptWaiting, 0, false
 		}
+	}
+	if !s.Contains(fetcher) {
+		return
 	}
 	s.removeMembers(now, func(m Member) bool {
 		return m.Peer != self && (m.isAbsent || m.state == attemptMissed || (m.state == attemptAnnounced && now >= m.requestDeadline+timing.Step))

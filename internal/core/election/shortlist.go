@@ -59,6 +59,8 @@ type Member struct {
 	isSelfRanked bool
 	// isWithholding means that the member is among the list's withholders.
 	isWithholding bool
+	// wasExcluded means that the member has returned after a request without a result, and has had no result since.
+	wasExcluded bool
 }
 
 // isKnown reports whether this peer or a fetcher has heard from the member. Any other
@@ -160,16 +162,17 @@ func (s *Shortlist) Hear(address wire.Address, sentAt, now wire.Time) bool {
 		if r := s.findRemoval(address.Peer, now); (r != nil && sentAt <= r.resignedAt) || !s.makeRoom() {
 			return false
 		}
+		wasExcluded := s.IsExcluded(address.Peer, now)
 		s.removals = slices.DeleteFunc(s.removals, func(r removal) bool { return r.peer == address.Peer })
 		if s.CountAvailable(now) == 0 {
 			s.changedAt = now
 		}
 		index = len(s.members)
-		s.members = append(s.members, Member{ticket: s.seed.DrawTicket(address.Peer)})
+		s.members = append(s.members, Member{ticket: s.seed.DrawTicket(address.Peer), wasExcluded: wasExcluded})
 	}
 	m := &s.members[index]
 	m.Address, m.isHeard, m.isHearsay, m.isAbsent, m.heardAt = address, true, false, false, now
-	m.isWithholding = slices.Contains(s.withholders, m.Peer)
+	m.isWithholding = s.IsWithholder(m.Peer)
 	s.sortMembers()
 	return true
 }
@@ -318,11 +321,14 @@ func (s *Shortlist) MarkWithholders(dueBefore wire.Time) {
 	}
 }
 
-// IsSurplus reports whether ShortlistSize members that peer has heard from rank before it.
+// IsWithholder reports whether peer has let a request time out since the last result.
+func (s *Shortlist) IsWithholder(peer wire.PeerID) bool { return slices.Contains(s.withholders, peer) }
+
+// IsSurplus reports whether ShortlistSize members that peer has heard from rank before it. No member gives way to one that has withheld a result.
 func (s *Shortlist) IsSurplus(peer wire.PeerID) bool {
 	count := 0
 	for _, m := range s.members[:max(s.find(peer), 0)] {
-		if m.isHeard {
+		if m.isHeard && !m.wasExcluded {
 			count++
 		}
 	}

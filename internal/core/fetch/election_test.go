@@ -182,10 +182,11 @@ func TestFailureOfASecondDeviceBacksTheFeedOff(t *testing.T) {
 }
 
 func TestOverspendingPeerInAnyRoleDoesNotRaiseTheBill(t *testing.T) {
-	for _, role := range []string{"root", "replica", "member"} {
+	// The root's forged results reach the replicas at other times on each seed.
+	for index, role := range []string{"root", "replica", "member", "root", "root", "root", "root", "root", "root"} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
-			n := coretest.NewNetwork(t, 40)
+			n := coretest.NewSeededNetwork(t, uint64(max(index-1, 1)), 40)
 			descriptor := coretest.NewDescriptor("eth")
 			id, holders, watchers := n.StartWatchers(descriptor, 30)
 			attacker := map[string]*coretest.Tab{"root": holders[0], "replica": holders[1], "member": n.ListMembers(holders[0], id)[0]}[role]

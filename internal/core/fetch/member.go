@@ -142,10 +142,6 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))
 	}
-	if f.IsGroup() && !own.isFetchingLocally && own.requestedAt == 0 && f.cooldown.failureCount > 1 && e.Shortlist.CountAvailable(p.Now) > 1 {
-		// The tickets of a stuck version do not change, so tabs that fail, resign and return could keep the other members from ever having a turn.
-		attemptAt += election.ShortlistSize * timing.Step
-	}
 	isLate := own.attemptAt == attemptAt && p.Now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
 	rankedAt := e.Shortlist.GetEarliestAttemptTime(p.ID, timing.Step)

@@ -88,8 +88,11 @@ func (p *Protocol) shouldResign(f *Feed) bool {
 	switch {
 	case own.isFetchingLocally || len(members) == 0:
 		return false
-	case list.IsSurplus(p.ID) || p.shouldYieldToAuthorized(f):
+	case p.shouldYieldToAuthorized(f):
 		return true
+	case list.IsSurplus(p.ID):
+		// The members of an overdue feed may be those that a new one is to replace.
+		return list.IsRanked(p.ID) || f.IsGroup() || !f.isOverdue(p.Now)
 	case p.isOverloaded() && !list.IsFirst(p.ID) && list.CountAvailable(p.Now) > 1:
 		f.VolunteerAt = max(f.VolunteerAt, p.Now+ReregistrationDelay)
 		return true

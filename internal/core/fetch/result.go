@@ -100,6 +100,7 @@ func (p *Protocol) publishResult(f *Feed, o *Observation, current *record.Record
 		if isIneligible {
 			// Each further time it ranks last for twice as long.
 			sent.deferral, own.ineligibleCount = ReregistrationDelay<<own.ineligibleCount, min(own.ineligibleCount+1, 3)
+			f.cooldown.ineligibleUntil = p.Now + sent.deferral
 		}
 	}
 	own.deferredUntil = f.cooldown.until
@@ -367,8 +368,9 @@ func (p *Protocol) applyResult(f *Feed, m *network.Routed, received *Result) {
 	if own != nil && own.Request != nil {
 		own.Request.isOvertaken = true
 	}
-	// Any peer can pass on a version. One that only some members listed for that would shift them into the others' steps.
-	if isAnnounced || own == nil || e.Shortlist.IsRanked(m.Origin.Peer) {
+	// Any peer can pass on a version. One that only some members listed for that would shift them into the others' steps,
+	// and a holder that listed it would drop the members ahead as silent.
+	if isAnnounced || (own == nil && e.Shortlist.CountAvailable(p.Now) == 0) || e.Shortlist.IsRanked(m.Origin.Peer) {
 		p.hearFetcher(f, m, received)
 	}
 	hasOtherCount := order > 0 && hasSameLedger(&f.Descriptor.Contract, e.Record, current)
@@ -377,7 +379,7 @@ func (p *Protocol) applyResult(f *Feed, m *network.Routed, received *Result) {
 		// The fetcher took the content for new, so it and the holders may lack this side's requests.
 		p.askHolders(f, claimRead, 0)
 	}
-	if own == nil {
+	if own == nil && isAnnounced {
 		e.Shortlist.RemoveUnlisted(received.members, p.Now-2*maxTransitSteps*step, p.Now)
 	}
 	p.countUnansweredCall(f, len(received.members))

@@ -136,6 +136,12 @@ func (header *Envelope) listReachedReplicas() []wire.PeerID {
 
 // relayClaim passes a claim that has reached f's root on to the holders and members that may lack it. hasMoved means that its sender has a new address.
 func (p *Protocol) relayClaim(f *Feed, m *network.Routed, header *Envelope, c *claim, body []byte, hasMoved bool) {
+	if c.kind == claimRegister {
+		for _, peer := range p.listWitnesses(f) {
+			p.Relay(m, wire.Address{Peer: peer, Gateway: peer}, p.BuildEnvelope(f, Envelope{IsForHolder: true, IsRelayed: true}, body))
+		}
+		return
+	}
 	if c.kind <= claimUncounted {
 		p.relayToHolders(f, m, body, nil)
 		return
@@ -149,6 +155,22 @@ func (p *Protocol) relayClaim(f *Feed, m *network.Routed, header *Envelope, c *c
 		return header.needsCopies || isListDifferent || hasMoved || !e.Shortlist.IsRanked(peer) || (isUrgent && p.network.Links.GetUsable(peer) != nil)
 	})
 	p.relayToHolders(f, m, body, header.listReachedReplicas())
+}
+
+// listWitnesses returns the routers that must list a volunteer beside the root: the other holders, but for members that
+// withhold their results, which would refuse their own replacement. If all do, it is the next closest router.
+func (p *Protocol) listWitnesses(f *Feed) []wire.PeerID {
+	list, holders := &f.Election.Shortlist, p.listOtherHolders(f)
+	witnesses := slices.DeleteFunc(slices.Clone(holders), list.IsWithholder)
+	if len(witnesses) > 0 {
+		return witnesses
+	}
+	for _, r := range p.network.Table.ListClosest(uint64(f.ID), election.ShortlistSize+1) {
+		if !list.IsWithholder(r.Peer) {
+			return []wire.PeerID{r.Peer}
+		}
+	}
+	return holders
 }
 
 // relayResult passes a result that has reached f's root on to the holders and members that may lack it. listed are its fetcher's members.

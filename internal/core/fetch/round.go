@@ -120,7 +120,7 @@ func (p *Protocol) StartRound(f *Feed, next Round) {
 	e.Round, e.Pending, e.readinessAt = next, nil, p.Now
 	e.Plan.LimitDueTime(&f.Descriptor.Contract, e.Record.GetHintDelay(cmp.Or(p.GetUTC(), p.GetWallClock())), p.Now)
 	e.Shortlist.StartRound(e.getSeed(f.ID), e.GetDueTime(), p.Now)
-	if e.Failure != driver.StatusLive && e.Ledger.CountPending() == 0 && !f.IsGroup() && !p.isExempt(f) {
+	if e.Failure != driver.StatusLive && e.Ledger.CountPending() == 0 && !p.isExempt(f) {
 		// The version has too few retries for each device to fail twice, so the untried ones go first.
 		e.Shortlist.ExtendDeferrals(e.Ledger.GetLastAnswerTime())
 	}

@@ -66,7 +66,7 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 		ticket = p.penalizeGroupTicket(ticket, level)
 	}
 	// A tab that has failed, was refused or is overloaded stays out, unless nobody else volunteers.
-	isWaiting := (p.Now < f.VolunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !isUnserved)
+	isWaiting := (p.Now < max(f.VolunteerAt, f.cooldown.ineligibleUntil) || p.isOverloaded()) && (level != election.CallEveryone || !isUnserved)
 	isWaiting = isWaiting || (p.Now < f.spareUntil && watched.isBeingFetched(p.Now))
 	// A tab with outdated signers finds the feed overdue while others fetch it.
 	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.Now-watched.RejectedAt < delivery.OutdatedSignersInterval)
@@ -166,6 +166,11 @@ func (p *Protocol) confirmRegistration(f *Feed) {
 	// The holders' replies may be several steps old, and the members ahead may have been confirmed only now.
 	f.Election.Shortlist.RestartSteps(p.ID, p.Now)
 	p.broadcastClaim(f, claim{kind: claimJoin})
+	if until := max(f.cooldown.ineligibleUntil, p.Now); until > p.Now || f.cooldown.failureCount > 0 {
+		// Tabs that fail, resign and return would otherwise keep the untried members from their turns.
+		f.Election.Shortlist.Defer(p.ID, until, p.Now)
+		p.broadcastClaim(f, claim{kind: claimDefer, duration: until - p.Now})
+	}
 	p.prepareToFetch(f)
 }
 
