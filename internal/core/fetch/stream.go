@@ -44,6 +44,8 @@ type streamState struct {
 	deliveredAt wire.Time
 	// lastID is the ledger's id of the last connection of another member.
 	lastID uint32
+	// unusedID is that of this member's last connection if it was never opened. The next has it too, because the roots may count it.
+	unusedID uint32
 	// queriedExpiry is the expiry after which this member has asked whether there is a holder that does not list it.
 	queriedExpiry, preparedAt wire.Time
 	// refusedUntil is when the steps start after the ledger has refused a connection, and closedAt when this member's last one ended.
@@ -170,9 +172,9 @@ func (p *Protocol) runStandby(group *Feed, s *streamState) wire.Time {
 	if openAt := max(expiry, s.refusedUntil) + time.Duration(rank)*step; p.Now < openAt {
 		return min(openAt, p.Now+driver.TickInterval)
 	}
-	ledgerID := p.drawLedgerID()
+	ledgerID := cmp.Or(s.unusedID, p.drawLedgerID())
 	p.acceptDelegatedPermits(group, s, ledgerID)
-	if p.openStream(group, s, ledgerID); s.GetHolder(p.Now) == 0 && !group.IsLocalGroup() && needsProbe(selected) {
+	if p.openStream(group, s, ledgerID); s.GetHolder(p.Now) == 0 && !group.IsLocalGroup() && needsProbe(s, selected) {
 		s.own.probe = p.selectProbe(selected)
 	}
 	return p.Now
@@ -390,7 +392,7 @@ func (p *Protocol) updateStreamItems(group *Feed, s *streamState) (actAt wire.Ti
 		return 0, false
 	case isExtensible:
 		return p.extendStream(group, s, added), true
-	case p.Now < replaceAt:
+	case p.Now < replaceAt && own.probe == 0:
 		return replaceAt, true
 	case p.mayReplaceStream(group):
 		// A hand-over would have no gap, but another member may list other feeds, and several may open.
@@ -492,13 +494,13 @@ func (p *Protocol) endStream(group *Feed, s *streamState, hasFailed bool, retryA
 	p.streamedGroups = slices.DeleteFunc(p.streamedGroups, func(other *Feed) bool { return other == group })
 	isReplaced := s.GetHolder(p.Now) != 0 && s.State != streaming.StateHolding
 	p.updateSuccessors(group, s)
-	closed := s.Close(hasFailed, retryAfter, p.Now)
+	closed := s.Close(hasFailed, retryAfter, group.GetTable().CountWatched(), p.Now)
 	p.broadcastHeartbeat(group, s, &closed, nil)
 	if !isReplaced && s.own.hasPublished && !group.IsLocalGroup() {
 		p.sendTable(group)
 	}
-	if s.own.isSent {
-		s.lastID, s.closedAt = s.own.ledgerID, p.Now
+	if s.unusedID = s.own.ledgerID; s.own.isSent {
+		s.lastID, s.unusedID, s.closedAt = s.own.ledgerID, 0, p.Now
 	}
 	s.own, s.permits = nil, nil
 	p.storeLedger(group)

@@ -90,9 +90,9 @@ func (p *Protocol) countRemainingItemRequests(group *Feed, item *batch.Item) int
 	return item.Ledger.CountRemainingRequests(p.Now, &item.Contract, p.getElectionShare(group))
 }
 
-// needsProbe reports whether a few connections in a row have failed for one of selected.
-func needsProbe(selected *batchRequest) bool {
-	return slices.ContainsFunc(selected.items, func(item *batch.Item) bool { return item.Ledger.GetRetryTime(&item.Contract) != -wire.Never })
+// needsProbe reports whether the provider has failed twice in a row, or the credentials of a few members have for one of selected.
+func needsProbe(s *streamState, selected *batchRequest) bool {
+	return s.GetFailureCount() >= 2 || slices.ContainsFunc(selected.items, func(item *batch.Item) bool { return item.Ledger.GetRetryTime(&item.Contract) != -wire.Never })
 }
 
 // selectProbe returns the feed of selected whose version has had the fewest requests. A connection that is likely to fail names only that, because a failure counts for each feed.
@@ -106,11 +106,12 @@ func (p *Protocol) canSpareRequest(group *Feed, item *batch.Item) bool {
 }
 
 // mayReplaceStream reports whether a new connection for all watched feeds leaves each version enough requests for a few takeovers.
+// A probe needs only one, because the other feeds wait for it.
 func (p *Protocol) mayReplaceStream(group *Feed) bool {
 	table, s := group.GetTable(), p.getStream(group)
 	for _, item := range table.ListItems() {
 		if item.IsWatched() && !group.IsLocalGroup() && s.own.Find(item.Feed) != nil && !s.permits.Find(item.Feed).IsGranted(p.Now) &&
-			(!p.canSpareRequest(group, item) || !p.mayRequestStreamItem(group, item)) {
+			((s.own.probe == 0 && !p.canSpareRequest(group, item)) || !p.mayRequestStreamItem(group, item)) {
 			return false
 		}
 	}

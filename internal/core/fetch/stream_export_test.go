@@ -1,7 +1,9 @@
 package fetch
 
 import (
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // ForgetOtherConnections makes a member of group without a connection ignore the holder, and forget the requests of each version.
@@ -18,4 +20,9 @@ func (p *Protocol) ForgetOtherConnections(group *Feed) {
 		}
 		p.ReconcileElection(group)
 	}
+}
+
+// EncodeForgedPermit returns a message that is both a report of a connection and a grant, and names rival.
+func EncodeForgedPermit(requestID uint32, rival wire.Address) []byte {
+	return (&permitMessage{level: batch.TopLevel, requestID: requestID, isReport: true, isGranted: true, isDelegable: true, rival: rival}).encode(0)
 }

@@ -380,6 +380,27 @@ func TestForgedHeartbeatsDoNotStopStream(t *testing.T) {
 	})
 }
 
+func TestForgedPermitsNeitherStopStreamNorOpenConnections(t *testing.T) {
+	runStreamCases(t, 12, time.Second, func(t *testing.T, m *streamMesh) {
+		forger, paidCount := m.AddVisitor(), m.PaidCount
+		m.requireAlwaysLive(time.Minute, func() {
+			forger.RunAction(func(p *core.Internals) {
+				for _, name := range m.names {
+					id := m.Describe(name).ComputeID("test")
+					for _, tab := range m.Tabs[:12] {
+						payload := fetch.EncodeForgedPermit(m.Random.Uint32(), forger.GetAddress())
+						p.Network.ForwardRouted(p.Network.NewRouted(wire.MsgPermit, id, payload))
+						p.Network.SendToPeer(tab.GetAddress(), wire.MsgPermit, id, payload, nil)
+					}
+				}
+			})
+		})
+		if paidCount = m.PaidCount - paidCount; paidCount > m.countUpdates(time.Minute)*105/100 {
+			t.Errorf("%d updates cost %d requests", m.countUpdates(time.Minute), paidCount)
+		}
+	})
+}
+
 func (m *streamMesh) findGroup(tab *coretest.Tab) *fetch.Feed {
 	for _, entry := range tab.Peer.Feeds.Entries {
 		if f := fetch.FeedOf(entry.Feed); f.IsStreamedGroup() && f.IsConfirmedMember() {

@@ -17,8 +17,10 @@ const (
 	TermLength = 4 * time.Minute
 	// HandOverTimeout is how long a holder waits for a successor before it goes on.
 	HandOverTimeout = 5 * time.Second
-	// The first failure is often one member's, so the next follows at once. Later ones wait from minBackoff, doubling up to maxBackoff.
-	minBackoff, maxBackoff = 500 * time.Millisecond, 30 * time.Second
+	// The first failure is often one member's, so the next follows at once. Later ones wait from minBackoff, doubling up to getBackoffLimit.
+	minBackoff, minBackoffLimit, maxBackoffLimit = 500 * time.Millisecond, 8 * time.Second, 30 * time.Second
+	// probeInterval is the time between one feed's probes that its version's requests can keep up.
+	probeInterval = 2 * time.Minute
 	// stableTime is how long a connection must last to end a backoff.
 	stableTime = 10 * time.Second
 	// gapMemory is the time constant with which a long gap between heartbeats stops lengthening the timeout.
@@ -288,15 +290,20 @@ func (t *Term) HandOver(now wire.Time) { t.enter(StateHandingOver, now) }
 // IsSuccessorOpening reports whether another member has announced a connection that may yet deliver.
 func (t *Term) IsSuccessorOpening(now wire.Time) bool { return now < t.opener.expiresAt }
 
+// getBackoffLimit is shorter for a group of many feeds, which take turns as probes.
+func getBackoffLimit(feedCount int) time.Duration {
+	return min(max(probeInterval/time.Duration(max(feedCount, 1)), minBackoffLimit), maxBackoffLimit)
+}
+
 // Close enters StateStandby, and returns the heartbeat that says so. hasFailed means that the provider or its network has ended the
-// connection, which other members may meet too. The next connection then waits for the backoff or for retryAfter.
-func (t *Term) Close(hasFailed bool, retryAfter time.Duration, now wire.Time) Heartbeat {
+// connection, which other members may meet too. The next connection then waits for the backoff of a group with feedCount feeds, or for retryAfter.
+func (t *Term) Close(hasFailed bool, retryAfter time.Duration, feedCount int, now wire.Time) Heartbeat {
 	closed := t.BuildHeartbeat(0, now)
 	if closed.State = StateStandby; hasFailed {
 		closed.FailureCount = min(closed.FailureCount, 100) + 1
 		if closed.FailureCount > 1 {
 			// The first Retry-After may be for one device.
-			closed.Timeout = min(max(min(minBackoff<<min(closed.FailureCount-2, 8), maxBackoff), retryAfter), maxHeartbeatTimeout)
+			closed.Timeout = min(max(min(minBackoff<<min(closed.FailureCount-2, 8), getBackoffLimit(feedCount)), retryAfter), maxHeartbeatTimeout)
 		}
 	} else if t.holder.State == StateHolding && t.GetHolder(now) != 0 {
 		// Some members may not have heard of the other connection yet.

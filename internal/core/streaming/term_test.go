@@ -104,7 +104,7 @@ func TestOneOfTwoConnectionsRemains(t *testing.T) {
 func TestOvertakenHeartbeatIsIgnored(t *testing.T) {
 	terms, heartbeat := startTerms()
 	now := startTime + 100*time.Millisecond
-	terms[1].Receive(1, terms[0].Close(false, 0, now), now, now)
+	terms[1].Receive(1, terms[0].Close(false, 0, 1, now), now, now)
 	if terms[1].Receive(1, heartbeat, now, now); terms[1].GetHolder(now) != 0 || terms[1].GetExpiry() != now {
 		t.Errorf("a closed connection has the holder %d and the expiry %v", terms[1].GetHolder(now), terms[1].GetExpiry())
 	}
@@ -113,16 +113,20 @@ func TestOvertakenHeartbeatIsIgnored(t *testing.T) {
 func TestFailuresBackOffAcrossMembers(t *testing.T) {
 	terms, _ := startTerms()
 	now, opener := startTime, terms[0]
-	for index, expected := range []time.Duration{0, minBackoff, 2 * minBackoff, 4 * minBackoff, 8 * minBackoff, 16 * minBackoff, 32 * minBackoff, maxBackoff, maxBackoff} {
-		closed, next := opener.Close(true, 0, now), terms[(index+1)%2]
+	for index, expected := range []time.Duration{0, minBackoff, 2 * minBackoff, 4 * minBackoff, 8 * minBackoff, 16 * minBackoff, 32 * minBackoff, maxBackoffLimit, maxBackoffLimit} {
+		closed, next := opener.Close(true, 0, 1, now), terms[(index+1)%2]
 		if next.Receive(opener.Self, closed, now, now); next.GetExpiry()-now != expected {
 			t.Fatalf("failure %d is followed by %v, expected %v", index+1, next.GetExpiry()-now, expected)
 		}
 		now, opener = next.GetExpiry()+time.Millisecond, next
 		opener.Open(0, now)
 	}
+	if closed := opener.Close(true, 0, 10, now); closed.Timeout != probeInterval/10 {
+		t.Errorf("a failure in a group of 10 feeds is followed by %v", closed.Timeout)
+	}
+	opener.Open(0, now)
 	opener.Hold(now)
-	if closed := opener.Close(true, 0, now+2*stableTime); closed.Timeout != 0 {
+	if closed := opener.Close(true, 0, 1, now+2*stableTime); closed.Timeout != 0 {
 		t.Errorf("the failure of a stable connection is followed by %v", closed.Timeout)
 	}
 }
@@ -148,7 +152,7 @@ func TestMemberThatHasClosedCanSucceedTheHolder(t *testing.T) {
 	holder, member := terms[0], terms[1]
 	member.Open(0, startTime)
 	member.Receive(1, heartbeat, startTime, startTime)
-	holder.Receive(2, member.Close(false, 0, startTime), startTime, startTime)
+	holder.Receive(2, member.Close(false, 0, 1, startTime), startTime, startTime)
 	holder.HandOver(startTime)
 	member.Receive(1, holder.BuildHeartbeat(time.Second, startTime), startTime, startTime)
 	if member.Open(0, startTime); member.Receive(1, heartbeat, startTime, startTime) {
