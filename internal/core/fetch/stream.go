@@ -38,6 +38,8 @@ type streamState struct {
 	streaming.Term
 	permits streaming.Permits
 	pace    streaming.Pace
+	// requestValue is the watcher-seconds of each request of this member's last connection.
+	requestValue float64
 	// own is this member's connection. It is nil exactly in streaming.StateStandby.
 	own *ownStream
 	// deliveredAt is the last time at which some member was known to hold a connection, or else when this peer first waited for one.
@@ -174,7 +176,7 @@ func (p *Protocol) runStandby(group *Feed, s *streamState) wire.Time {
 	}
 	ledgerID := cmp.Or(s.unusedID, p.drawLedgerID())
 	p.acceptDelegatedPermits(group, s, ledgerID)
-	if p.openStream(group, s, ledgerID); s.GetHolder(p.Now) == 0 && !group.IsLocalGroup() && needsProbe(s, selected) {
+	if p.openStream(group, s, ledgerID); s.GetHolder(p.Now) == 0 && !group.IsLocalGroup() && needsProbe(group, s, selected) {
 		s.own.probe = p.selectProbe(selected)
 	}
 	return p.Now

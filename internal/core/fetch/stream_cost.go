@@ -90,9 +90,10 @@ func (p *Protocol) countRemainingItemRequests(group *Feed, item *batch.Item) int
 	return item.Ledger.CountRemainingRequests(p.Now, &item.Contract, p.getElectionShare(group))
 }
 
-// needsProbe reports whether the provider has failed twice in a row, or the credentials of a few members have for one of selected.
-func needsProbe(s *streamState, selected *batchRequest) bool {
-	return s.GetFailureCount() >= 2 || slices.ContainsFunc(selected.items, func(item *batch.Item) bool { return item.Ledger.GetRetryTime(&item.Contract) != -wire.Never })
+// needsProbe reports whether a few connections in a row have failed for one of selected. Two suffice if a probe that succeeds can be extended.
+func needsProbe(group *Feed, s *streamState, selected *batchRequest) bool {
+	return (s.GetFailureCount() >= 2 && group.Descriptor.Batch.Stream == record.StreamExtensible) ||
+		slices.ContainsFunc(selected.items, func(item *batch.Item) bool { return item.Ledger.GetRetryTime(&item.Contract) != -wire.Never })
 }
 
 // selectProbe returns the feed of selected whose version has had the fewest requests. A connection that is likely to fail names only that, because a failure counts for each feed.

@@ -25,12 +25,15 @@ func (p *Protocol) getStreamThreshold(group *Feed) float64 {
 	return p.priority.applied.Cap
 }
 
+// advancePace reports the value of each request once it is made up for. The controller would otherwise forget a group while its connection is closed.
 func (p *Protocol) advancePace(group *Feed, s *streamState) {
-	var gap time.Duration
-	if threshold := p.getStreamThreshold(group); threshold > 0 {
+	gap, threshold := time.Duration(0), p.getStreamThreshold(group)
+	if threshold > 0 {
 		gap = priority.ComputeGap(threshold, group.countBeneficiaries())
 	}
-	s.pace.Advance(gap, p.Now)
+	for paidCount := s.pace.Advance(gap, p.Now); paidCount > 0 && s.own != nil; paidCount-- {
+		p.priority.usage.AddRequired(getStreamAccount(group), s.requestValue, threshold)
+	}
 }
 
 // countStreamRequest counts a request of this member's connection toward the cap. Its value follows from the connection's mean rate.
@@ -42,8 +45,8 @@ func (p *Protocol) countStreamRequest(group *Feed, s *streamState) {
 	s.pace.Deficit++
 	s.own.requestCount++
 	interval := (p.Now - s.own.StartedAt + group.Descriptor.Contract.MinInterval).Seconds() / float64(s.own.requestCount)
+	s.requestValue = group.countBeneficiaries() * interval
 	p.priority.usage.Add(getStreamAccount(group), priority.Requests, 1)
-	p.priority.usage.AddRequired(getStreamAccount(group), group.countBeneficiaries()*interval, p.getStreamThreshold(group))
 }
 
 // awaitPace returns when the cap allows the connection that this member has announced. It tells the watchers, who would otherwise repair their trees.

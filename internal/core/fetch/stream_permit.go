@@ -23,6 +23,9 @@ const minCorrectionGap = time.Second
 type streamRegistry struct {
 	streaming.Registry
 	correctedAt wire.Time
+	// provisionalID has had the one permit that an unconfirmed root grants for provisionalVersion, or is zero.
+	provisionalID      uint32
+	provisionalVersion ledger.Key
 }
 
 // permitMessage is the request for a permit, or a root's reply to that or to a publication.
@@ -161,6 +164,15 @@ func (p *Protocol) openRegistry(f *Feed) *streamRegistry {
 	return f.Calls.registry
 }
 
+// takeProvisionalPermit reports whether requestID may have the one permit per version of a root that is not confirmed. That leaves half of the limit to other roots.
+func (p *Protocol) takeProvisionalPermit(f *Feed, requestID uint32) bool {
+	r, version := f.Calls.registry, f.computeKey(f.Record)
+	if f.SumWeights() > 0 && (r.provisionalID == 0 || version != r.provisionalVersion) && r.Ledger.CountRequests(p.Now) < p.getVersionLimit(f)/2 {
+		r.provisionalID, r.provisionalVersion = requestID, version
+	}
+	return requestID != 0 && requestID == r.provisionalID
+}
+
 func (p *Protocol) answerPermitRequest(f *Feed, origin wire.Address, request *permitMessage) {
 	registry, contract, reply := p.openRegistry(f), &f.Descriptor.Contract, permitMessage{level: request.level, requestID: request.requestID}
 	if version := registry.Ledger.GetVersion(); version == 0 || version == request.requests.Version {
@@ -170,14 +182,14 @@ func (p *Protocol) answerPermitRequest(f *Feed, origin wire.Address, request *pe
 	case request.isReport:
 		registry.Add(origin.Peer, request.requestID, contract, p.getElectionShare(f), p.Now)
 	case reply.isWithdrawn:
-	case !p.isConfirmedRoot(f):
+	case !p.isConfirmedRoot(f) && !p.takeProvisionalPermit(f, request.requestID):
 		// Another root may be counting too. The member asks again.
 		return
 	default:
 		reply.isGranted = registry.Grant(origin.Peer, request.requestID, contract, p.getElectionShare(f), p.Now)
 		p.recordGroupAnswer(f, p.Now)
 	}
-	reply.requests, reply.isDelegable = registry.Ledger.BuildKeyedSet(p.Now), registry.IsDelegable(contract, p.Now)
+	reply.requests, reply.isDelegable = registry.Ledger.BuildKeyedSet(p.Now), registry.IsDelegable(contract, p.Now) && p.isConfirmedRoot(f)
 	p.network.SendToPeer(origin, wire.MsgPermit, f.ID, reply.encode(p.Now), nil)
 	p.feeds.Schedule(f.AsFeed())
 }

@@ -1,6 +1,7 @@
 package streaming
 
 import (
+	"math"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -16,13 +17,16 @@ type Pace struct {
 }
 
 // Advance lets the time until now pass, after which the group may make one request per gap. A gap of zero means no cap.
-func (p *Pace) Advance(gap time.Duration, now wire.Time) {
+// It returns the number of requests that the time has made up for.
+func (p *Pace) Advance(gap time.Duration, now wire.Time) (paidCount int) {
+	before := p.Deficit
 	if gap == 0 || p.gap == 0 {
 		p.Deficit = 0
 	} else {
 		p.Deficit = max(p.Deficit-float64(now-p.updatedAt)/float64(p.gap), 0)
 	}
 	p.gap, p.updatedAt = gap, now
+	return int(math.Ceil(before) - math.Ceil(p.Deficit))
 }
 
 // GetResumeTime returns when the deficit ends, from which time a connection may open.
