@@ -3,6 +3,7 @@ package fetch
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
@@ -49,7 +50,9 @@ func (p *Protocol) isProbing(group *Feed) bool {
 	e := group.Election
 	// Another peer's rejected key says nothing about one that the provider has just served.
 	mayBeRejected := e.Failures.IsLastUnauthorized() && (p.Now-p.acceptedAt >= provenCredentialsTime || p.getRejectionTime(group) != 0)
-	return (e.Failure != driver.StatusLive || mayBeRejected) && !p.isExempt(group)
+	// A request that fails while another is unanswered is not its fetcher's failure alone.
+	isHanging := e.Failures != (election.FailureLog{}) && e.Ledger.CountPending() > 0
+	return (e.Failure != driver.StatusLive || mayBeRejected || isHanging) && !p.isExempt(group)
 }
 
 // isExempt reports whether the requests without an answer of f, or of its feeds if it is a group, count toward no version.

@@ -32,13 +32,10 @@ func loseNextRequests(n *coretest.Network, descriptor *core.Descriptor, count in
 	}
 }
 
-// getHangResumeTimeout returns the time after a hang within which a lone feed has its next request.
-// A long hang leaves only the version's last one, which is due maxResumeDelay after its first: see journal/what-the-limit-forces.md.
+// getHangResumeTimeout returns the time after a hang within which a lone feed has its next request. Each retry comes up to
+// 2.75 times as late as the one before, and the last maxResumeDelay after the first: see journal/what-the-limit-forces.md.
 func getHangResumeTimeout(hangTime time.Duration) time.Duration {
-	if hangTime > 100*time.Second {
-		return maxResumeDelay - hangTime
-	}
-	return time.Minute
+	return max(time.Minute, min(hangTime*7/4, maxResumeDelay-hangTime))
 }
 
 // resume-1. The requests that timed out in the hang are still listed after the first answer.
@@ -85,6 +82,7 @@ func TestFeedContinuesWhenItsWatchersRestartAfterAHang(t *testing.T) {
 				restartTab(disk)
 			}
 			n.Run(30 * time.Second)
+			hangStartedAt := n.Now
 			responseDelay = 30 * time.Second
 			n.Run(time.Duration(95-7*seed) * time.Second)
 			responseDelay = 700 * time.Millisecond
@@ -92,10 +90,8 @@ func TestFeedContinuesWhenItsWatchersRestartAfterAHang(t *testing.T) {
 				n.Run(5 * time.Second)
 				restartTab(disks[index%len(disks)])
 			}
-			if n.Run(2 * time.Minute); s.Descriptor.Contract.IsUnversioned {
-				// The polls before the hang have left only the version's last request: see journal/what-the-limit-forces.md.
-				n.Run(maxResumeDelay - 160*time.Second)
-			}
+			// The polls before the hang can leave only the version's last request: see journal/what-the-limit-forces.md.
+			n.Run(hangStartedAt + maxResumeDelay + 10*time.Second - n.Now)
 			requireCurrentVersion(s, t)
 		}
 	})

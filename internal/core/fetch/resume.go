@@ -90,12 +90,24 @@ func (p *Protocol) RecordProviderStatus(f *Feed) {
 			c.missingSuccessCount = 0
 		}
 		if c.missingSuccessCount == 0 {
-			p.ResumeFeeds(f.Provider, func(e *ElectionState) bool { return e.Plan.ResumeAfterFailure(p.Now) })
+			p.ResumeFeeds(f.Provider, p.resumeAfterFailure)
 		}
 	}
 	if f.Notice.Failure == driver.StatusLive {
 		c.servedAt = max(c.servedAt, f.Notice.CheckedAt)
 	}
+}
+
+// resumeAfterFailure reports whether the provider's recovery has made e due. The failures were then
+// not the devices', and members that have heard of different ones must rank each other alike.
+func (p *Protocol) resumeAfterFailure(e *ElectionState) bool {
+	if !e.Plan.ResumeAfterFailure(p.Now) {
+		return false
+	}
+	for _, m := range slices.Clone(e.Shortlist.ListMembers()) {
+		e.Shortlist.Defer(m.Peer, 0, p.Now)
+	}
+	return true
 }
 
 // recordProviderFailure makes c wait for successCount successes. The last recovery no longer shows that a request will

@@ -119,9 +119,9 @@ func (l *Ledger) applyVersionRules(q *Query, d *Decision) {
 		// Only a duplicate can then be that close to the request that found the version.
 		d.Postpone(l.foundAt+getDuplicateDelay(q.Contract), ReasonReserved)
 	}
-	if limit := t.getLimit(share); q.Kind == KindRequired && limit > 2 && t.countRemaining(share) <= (limit+1)/4 && l.sampleCount > 0 {
+	if limit := t.getLimit(share); (q.Kind == KindRequired || q.Contract.GetLongestInterval() == 0) && limit > 2 && t.countRemaining(share) <= (limit+1)/4 && l.sampleCount > 0 {
 		// The last requests of a version wait until it is overdue, or early ones could stop the feed for 10 minutes.
-		d.Postpone(l.foundAt+min(q.Contract.GetLongestInterval(), Window), ReasonReserved)
+		d.Postpone(l.GetReplacedTime(q.Contract), ReasonReserved)
 	}
 }
 

@@ -46,7 +46,20 @@ func (l *Ledger) getInitialBucket() cost {
 	return cost(int64(creditPerUpdate-requestCost) * int64(bucketLength) / int64(l.GetMeanInterval()))
 }
 
-func (l *Ledger) getBalance(at wire.Time) cost { return l.window.getBalance(at, l.getInitialBucket()) }
+func (l *Ledger) getBalance(at wire.Time) cost {
+	balance := l.window.getBalance(at, l.getInitialBucket())
+	if at-max(l.foundAt, l.removedAt) < Window {
+		return balance
+	}
+	// All requests in the window are listed, so those of the oldest bucket can leave it one by one.
+	deficit, endAt := l.window.getOldestDeficit(at)
+	for _, r := range l.listRequests() {
+		if r.at < endAt+boundaryTolerance && at-r.at < requestLifetime {
+			deficit -= r.cost
+		}
+	}
+	return balance + max(deficit, 0)
+}
 
 func (l *Ledger) getReserve() cost { return updateReserve * cost(Window/l.GetMeanInterval()) }
 
