@@ -238,8 +238,8 @@ func (l *Ledger) advance(id uint32, at wire.Time, answer *Answer) {
 	// A side of a split can go as long without a version while the feed publishes, and the other sides spend.
 	wasQuiet := l.GetLastAnswerTime() > l.foundAt && l.splitAt == 0 && !slices.ContainsFunc(l.listRequests(), func(r request) bool { return r.isFromSplit() })
 	if l.replaceVersion(id, at, answer); wasQuiet && l.sampleCount > 0 && at-l.foundAt >= Window-bucketLength {
-		// The window has only the requests of a quiet feed, which no update has to pay for. The feed starts again like a new one.
-		l.window = window{}
+		// The window has only the requests of a quiet feed, which no update has to pay for. They have used the allowance of a new one.
+		l.window = window{isStartRemoved: true}
 		l.window.add(at, bucket{spending: requestCost})
 	}
 	l.window.add(at, bucket{earnedCredit: transfer})
