@@ -14,6 +14,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [scheduling](scheduling.md): when to fetch, with and without a known period.
 - [ledger](ledger.md): one check of both cost limits before each request.
 - [resuming after failures](resuming-after-failures.md): each recovery of the provider resumes a feed once.
+- [what the limit forces](what-the-limit-forces.md): the bound on the wait after an outage, and the longer waits that were defects.
 - [one-set-of-requests](one-set-of-requests.md): one representation of a version's count, and why failed requests are in it.
 - [excess](excess.md): a bound on what earlier updates pay for.
 - [priority](priority.md): one order of requests for rate limits, the total cap and halts.

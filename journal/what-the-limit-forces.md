@@ -1,0 +1,70 @@
+# What the limit of 8 forces
+
+All figures are simulated.
+
+## The problem
+
+When failed requests began to count toward a version's 8, about fifteen fault tests were given longer waits ([replaced tests](replaced-tests.md#the-redesign-of-040)).
+Each was run again in its form of 47c5c39c. Most of the longer waits were defects, and the rest follow from the bound below.
+
+## What the limit counts
+
+The checker (`internal/testbed/check/cost.go`) assigns a request that returned no version to the version that was current when it arrived.
+A peer whose requests fail cannot tell whether the feed still publishes. If it has stopped, all requests since the last answer are for one version.
+
+## The bound
+
+Take a lone feed whose provider fails from time 0. Its version has had the request that found it. The first failure may be the device's, so a second device tries at once.
+That leaves five requests until the first leaves the window, at 603 s, and the first of them comes at 5.5 s, the freshness bound. No gap may exceed 5 minutes, so the fifth comes at 303 s or later.
+
+The four ratios between those five multiply to 303 / 5.5 = 55, so one of them is at least 2.72. An outage that ends just after that retry lasts t, and its feed resumes 1.72 t later.
+**So for every rule there is an outage of length t under 5 minutes with a delay of 1.72 t.** The retries at 5.5, 15, 42, 113 and 303 s reach that bound. Without the limit on the gap it would be 1.56 t.
+
+A test of one length can be passed by putting a retry just behind it. That moves the delay to a length that no test has, so the limits are the bound, and one test sweeps all lengths.
+
+| test | limit at 47c5c39c | now | why |
+| --- | --- | --- | --- |
+| `TestWaitAfterAnOutageIsInProportionToItsLength` | 7 s after 20 s, 30 s after 3 min | 1.75 t, for 58 lengths | For all lengths, the old limits need 3 retries until 21 s and 6 more until 3 minutes: 12 requests. |
+| `TestOneThrottledDeviceDoesNotStopAFeedAfterOtherDevicesHaveFailed` | 20 s | 29 s | Its four failures are those of an outage, and the fourth comes at 16 s. |
+| `TestRestoredVersionsAreServedButNeverDisplayed` | 30 s | 60 s | The outage lasts 28 s. Three unproven devices fail at its start, so the ratio is 3.6 and the bound 73 s. |
+| `TestTimeoutsBetweenErrorsAreNotTakenForCrashedFetchers` | 300 s | 305 s | The outage outlasts the retry at 113 s, and the last is due at 303 s. |
+| the three tests of lost requests and restarts after a hang | 1 or 2 min for the first version | the bound for each length | All their cases, lengths and later assertions are the old ones. |
+| `TestWinnersThatAreDroppedAsUnresponsiveFetchAVersionAtMostEightTimes` | 11 min | 12 min | One announcement may have reached nobody, so the eighth lost request waits until the first has left the window, a period after the start. |
+
+With N feeds the provider has 5 N retries, and evenly spread ones are t (2.9^(1/N) − 1) apart: 4.2 s for 12 feeds after 45 s.
+
+## The cases that still fail
+
+| case | why no rule passes it |
+| --- | --- |
+| K17 | It counts a version's requests in 760 s, and finds 11. The promise is per 10 minutes, in which there are 8. A feed that never changes has no update to count against, and is allowed those. |
+| K18 | It wants 5 s between the first two requests of a throttle. The first 429 is the same if only that device is limited, and then every watcher would be stale for no reason. |
+| K26 | Two of 12 peers survive while the tracker is down. Each of six sides of a split sees the same, and six that follow a feed make 12 requests for its last version. |
+| ledger-3 | Both corrected clocks are 100% live. The case also requires that of a provider whose clock is always 10 s behind, whose answers equal those of a replica that lags by 10 s. |
+
+## The defects
+
+| test | cause | change | by itself |
+| --- | --- | --- | --- |
+| `TestBlindBatchedFeedsContinueAfterSplits` | One lagging answer made a healthy version look paused, and a dip of the share charged an unseen request. The last one was then reserved for 5 minutes. | While most of a batch publishes, a version that is only just overdue reserves nothing for unseen requests. The limit still counts them. | The 8 worst of 200 seeds: 127 to 295 s, then 13 to 56 s |
+| `TestCrashOfAnIdlePeerDoesNotLengthenAShortPauseOfABatch` | Each gap of the backoff is a multiple of the elapsed time, which included the wait for the crashed peer. | A request that is up to 3 s late counts from its due time. | 39 to 29 s, as without the crash |
+| `TestRedirectedBatchWithQuietFeedsKeepsTheAverageCost` | A group in deficit made a request every 10 s, which did not pay for a redirect. | It waits for its feeds' longest interval. | Up to 129 requests per window against about 114, then 100 in all 18 windows |
+| `TestProviderOutageCostsFewRequestsAndEndsForAllFeedsTogether` | Phases by a hash leave gaps of three times their mean. | A tab spreads the feeds that it watches evenly. | First success, worst of 10 seeds: 3 feeds after 2 min, 181 to 36 s; 12 feeds after 45 s, 15 to 4 s |
+| | The resume waited for a second success. | After 30 s without any, one is enough. | 3.6 s from the first success until all are live, then 3.0 |
+| | Members that had heard of different failures each waited for the other. | A recovery ends all deferrals. | 2.3 to 3.5 s, then 1.2 to 1.8 |
+| `TestFeedContinuesAfterAHangAndLostRequests` | A hang's requests counted toward the version that ended it. | Aborted ones do not, if a prompt request finds a fresh version. | That version starts with 1 request in place of 5 to 7. Five lost requests no longer stop it. |
+| | Two volunteers that had both failed resigned for each other. | Volunteering ends the delay, as it did for groups. | 30 s stale, then none |
+| `TestLostRequestsCountAfterTheirFetchersHaveTimedOut` (new) | A request that had timed out passed for a withheld one, so its fetcher's next was exempt. | The ledger records the timeout. | 9 requests on 4 of 8 seeds, then 8 |
+| `TestBatchContinuesAfterLaggingAnswersDuringASplit` | A side that had only lagging answers was not recognized as merged, and its unseen requests were also charged to the lagging version. | Both are corrected. | 8 of 600 seeds, then none |
+| `TestWinnersThatCrashInARowFetchAVersionAtMostEightTimes` | Three windows with different bucket boundaries passed spending into ever later buckets. A quiet feed's deficit left only with its whole bucket. | A bucket merges into the one in which it starts, and listed requests leave one by one. | A wait of 58 s for the balance, then 15 s |
+
+A provider that queues aborted requests and bills them when it recovers can still exceed the limit, if it recovers within two intervals before a retry and the feed stops at that very version.
+The checker counts such a request at its arrival, where it is within the limit.
+
+## What failed
+
+- **Pacing a redirected group by its mean interval.** The ledger credits one update for most requests, so the mean followed the pace: 0.73 requests per update, where at least 1 is expected.
+- **Ignoring up to 3 s of any request's lateness.** It also shortened the gaps after a wait for the balance, and a feed that had sped up stayed slow for 19 minutes.
+- **Giving merged windows the latest boundary.** That kept a surplus longer, so a merge could raise the balance.
+- **The first success as a recovery** was measured against a provider that fails at random, for 2 minutes and 16 seeds. The live time meanwhile changed by under 3 points, but for 3 feeds at 30% errors, where it fell from 87 to 80%.
+- **14 requests beside 10% overspending peers** did not recur: at most 5 in 25 runs.
