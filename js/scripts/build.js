@@ -12,6 +12,7 @@ import { mergeDataSegments, omitZeroPages } from './data-segments.js';
 import { writeLibraryOverlay } from './library-overlay.js';
 import { normalizeCalls } from './normalize-calls.js';
 import { shortenFunctionNames } from './shorten-function-names.js';
+import { simplifyInstructions } from './simplify-instructions.js';
 import { stripTracebackTables } from './strip-traceback-tables.js';
 
 const root = join(import.meta.dirname, '../..');
@@ -32,7 +33,7 @@ try {
 } finally {
   rmSync(overlayDirectory, { recursive: true });
 }
-const passes = [mergeDataSegments, stripTracebackTables, shortenFunctionNames, clearFunctionBuckets, omitZeroPages, normalizeCalls];
+const passes = [mergeDataSegments, stripTracebackTables, shortenFunctionNames, clearFunctionBuckets, omitZeroPages, simplifyInstructions, normalizeCalls];
 writeFileSync(modulePath, passes.reduce((module, applyPass) => applyPass(module), readFileSync(modulePath)));
 
 const options = { absWorkingDir: root, outdir: 'dist', bundle: true, format: 'esm', target: 'es2022' };

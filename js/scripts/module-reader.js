@@ -2,9 +2,9 @@ import { Buffer } from 'node:buffer';
 
 const HEADER_BYTES = 8;
 
-/** Returns the non-negative `value` as LEB128 that is valid both as a signed and as an unsigned integer. */
-export function encodeInteger(value) {
-  return value < 0x40 ? [value] : [(value % 0x80) | 0x80, ...encodeInteger(Math.floor(value / 0x80))];
+/** Returns the non-negative `value` as LEB128 that is valid as an unsigned integer and, unless `isUnsigned`, as a signed one. */
+export function encodeInteger(value, isUnsigned = false) {
+  return value < (isUnsigned ? 0x80 : 0x40) ? [value] : [(value % 0x80) | 0x80, ...encodeInteger(Math.floor(value / 0x80), isUnsigned)];
 }
 
 /** Reads the binary format of WebAssembly. */

@@ -1,8 +1,11 @@
 import { expect, test } from 'vitest';
 // @ts-expect-error The build's scripts have no type declarations.
 import { normalizeCalls } from '../scripts/normalize-calls.js';
+// @ts-expect-error It has none either.
+import { simplifyInstructions } from '../scripts/simplify-instructions.js';
 
-const buildSection = (id: number, content: number[]): number[] => [id, content.length, ...content];
+const encodeSize = ({ length }: number[]): number[] => [(length & 0x7f) | 0x80, length >> 7];
+const buildSection = (id: number, content: number[]): number[] => [id, ...encodeSize(content), ...content];
 const buildExport = (name: string, kind: number): number[] => [name.length, ...Buffer.from(name), kind, 0];
 
 /** Returns a module with a memory, a global and the function `run`, which has Go's type and first local, and an i64 local. */
@@ -15,7 +18,7 @@ function buildModule(instructions: number[]): Buffer {
     ...buildSection(5, [1, 0, 1]),
     ...buildSection(6, [1, 0x7f, 1, 0x41, 0, 0x0b]),
     ...buildSection(7, [2, ...buildExport('run', 0), ...buildExport('memory', 2)]),
-    ...buildSection(10, [1, body.length, ...body]),
+    ...buildSection(10, [1, ...encodeSize(body), ...body]),
   ]);
 }
 
@@ -39,6 +42,22 @@ test.each([0, 1, 2])('a normalized function stores and returns the same for the 
   const normalized = normalizeCalls(module) as Buffer;
   expect(normalized).not.toEqual(module);
   expect(runModule(normalized, argument)).toEqual(runModule(module, argument));
+});
+
+test.each([0, 1, 2, 3, 4])('a simplified function stores and returns the same from the resume point %i', (argument) => {
+  const jump = (point: number, label: number): number[] => [0x41, point, 0x21, 0, 0x0c, label];
+  const addToStackPointer = (offset: number): number[] => [0x20, 1, 0xad, 0x42, offset, 0x7c, 0xa7];
+  const increment = (offset: number): number[] => [...addToStackPointer(offset), ...addToStackPointer(offset), 0x29, 3, 0, 0x42, 1, 0x7c, 0x37, 3, 0];
+  const module = buildModule([
+    ...[0x03, 0x40, 0x02, 0x40, 0x02, 0x40, 0x02, 0x40, 0x02, 0x40, 0x20, 0, 0x0e, 4, 0, 0, 1, 2, 3, 0x0b], // loop; four blocks; the dispatch
+    ...[...increment(0), ...jump(3, 3), 0x0b], // points 0 and 1 skip point 2
+    ...[...increment(8), 0x20, 1, 0x29, 3, 8, 0x50, 0xad, 0x50, 0x04, 0x40, ...jump(4, 3), 0x0b, 0x0b], // point 2 skips point 3 unless its count is zero
+    ...[...increment(16), ...jump(2, 1), 0x0b], // point 3 jumps back
+    ...[...addToStackPointer(0x7f), 0xad, 0xa7, 0x0f, 0x0b, 0x00, 0x0b], // return the stack pointer minus one
+  ]);
+  const simplified = simplifyInstructions(module) as Buffer;
+  expect(simplified.length).toBeLessThanOrEqual(module.length - 40);
+  expect(runModule(simplified, argument)).toEqual(runModule(module, argument));
 });
 
 test('an unknown opcode fails the build', () => {
