@@ -106,7 +106,6 @@ func (p *Protocol) buildPlanObservation(f *Feed, l *ledger.Ledger, previous *Rou
 		Previous: previous.evidence.GetCredibleRecord(contract, previous.Record), Current: o.evidence.GetCredibleRecord(contract, current),
 		ServedAt: o.ReadAt, LeaseAt: o.evidence.LeaseAt, IsTimed: o.evidence.Basis.IsTimed, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
 		FreshGap: min(max(o.input.freshGap, minFreshGap), driver.FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
-		HasSecondFetcher: o.needsSecondFetcher,
 	}
 	if observed.Verdict == record.VerdictNew && previous.Record == nil && observed.Version != 0 && observed.Version == l.GetVersion() {
 		// An earlier run has found it.

@@ -22,6 +22,8 @@ const (
 	connectionSetupTime = 700 * time.Millisecond
 	// initialWindowBytes of a response fit TCP's initial window of 10 segments, and itemEnvelopeBytes estimates the fields around one content of a batch.
 	initialWindowBytes, itemEnvelopeBytes = 11_000, 200
+	// One response in 25 has lost a segment, so it takes confirmingSampleCount to show that a peer is farther from the provider than the other members.
+	confirmingSampleCount = 2
 	// maxExtraRequestCount is a browser's limit on redirects.
 	maxExtraRequestCount = 20
 )
@@ -54,6 +56,8 @@ type Connection struct {
 	provider         feed.ProviderKey
 	openedAt, usedAt wire.Time
 	RoundTrip        time.Duration // The fastest recent one, or zero.
+	// sampleCount is the number of responses in RoundTrip, up to confirmingSampleCount.
+	sampleCount uint8
 	// batchTime is the duration of the last batch that gave a sample, or zero.
 	batchTime    time.Duration
 	HasSucceeded bool

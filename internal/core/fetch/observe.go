@@ -280,7 +280,11 @@ func (p *Protocol) getLead(f *Feed) time.Duration {
 	if f.Membership == nil {
 		return lead
 	}
-	return cmp.Or(p.GetConnection(f).RoundTrip/2, lead)
+	c := p.GetConnection(f)
+	if c.RoundTrip == 0 || (c.sampleCount < confirmingSampleCount && lead != 0 && lead < c.RoundTrip/2) {
+		return lead
+	}
+	return c.RoundTrip / 2
 }
 
 func (p *Protocol) buildObservation(q *request, result *driver.FetchResult) Observation {
@@ -288,6 +292,7 @@ func (p *Protocol) buildObservation(q *request, result *driver.FetchResult) Obse
 	c.usedAt = p.Now
 	if hasStalled := lease.HasStalled(elapsed, q.Feed.Election.responseTime); q.isWarm && !q.isLongPoll && !hasStalled && result.Outcome <= driver.OutcomeUnchanged {
 		c.RoundTrip = cmp.Or(c.RoundTrip, c.sampleRoundTrip(result, elapsed)) + c.RoundTrip/64
+		c.sampleCount = min(c.sampleCount+1, confirmingSampleCount)
 	}
 	// Any response bounds the round trip. With too long a one, requests would come before their due time.
 	if result.Outcome <= driver.OutcomeUnchanged {
@@ -296,7 +301,7 @@ func (p *Protocol) buildObservation(q *request, result *driver.FetchResult) Obse
 	oneWay := min(elapsed/2, cmp.Or(p.getLead(q.Feed), defaultLead))
 	o := Observation{
 		ID: uint32(p.Random.Uint64()) | 1, RequestID: q.ledgerID, isOptional: q.isOptional, outcome: result.Outcome, hasTimedOut: q.hasTimedOut, SentAt: q.SentAt, ServedAt: p.Now - oneWay,
-		retryAfter: min(max(result.RetryAfter, 0), schedule.MaxRetryAfter), lead: c.RoundTrip / 2, hasUnknownSigners: result.HasUnknownSigners,
+		retryAfter: min(max(result.RetryAfter, 0), schedule.MaxRetryAfter), lead: min(c.RoundTrip/2, p.getLead(q.Feed)), hasUnknownSigners: result.HasUnknownSigners,
 	}
 	if o.ReadAt = o.ServedAt; !result.IsHeartbeat {
 		o.extraCount = q.extraCount

@@ -236,7 +236,10 @@ func (p *Protocol) removeFailedMembers(f *Feed) (overdueAt wire.Time) {
 	if overdueAt = list.GetAttemptTime(0, timing); p.Now < overdueAt {
 		return overdueAt
 	}
-	if !p.isGroupIdle(f) {
+	if p.isGroupIdle(f) {
+		// The members count their steps from the end of the idle time.
+		f.Election.blockedUntil = max(f.Election.blockedUntil, p.Now)
+	} else {
 		list.RemoveAvailable(p.ID, p.Now)
 	}
 	return p.Now + driver.TickInterval

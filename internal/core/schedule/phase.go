@@ -23,15 +23,6 @@ const (
 	shiftDecay = 48
 )
 
-// getRequestMargin returns the delay of a version's first request past its time. Every watcher waits for it.
-// Two requests need only half, because either finds the version if its own delay on the way is long enough.
-func (o *Observation) getRequestMargin() time.Duration {
-	if o.HasSecondFetcher {
-		return clockMargin / 2
-	}
-	return clockMargin
-}
-
 // phase tracks when the next version can be fetched. A request that finds its version moves the
 // estimate earlier, and one that does not moves it later, so errors of clock conversions do not accumulate.
 type phase struct {
@@ -101,7 +92,7 @@ func (p *phase) observeVersion(next prediction, o *Observation, checkedAt wire.T
 	} else {
 		p.shift = min(max(p.shift, -next.slack), max(next.step, minRetryDelay))
 		// The response's times had passed when it was served, whatever the estimate of their clock says.
-		p.expectedAt, p.probe = min(o.toLocal(next.reference), o.ServedAt+2*time.Second)+next.untilNext+o.getRequestMargin()+p.shift, min(p.probe, p.shift+next.slack)
+		p.expectedAt, p.probe = min(o.toLocal(next.reference), o.ServedAt+2*time.Second)+next.untilNext+clockMargin+p.shift, min(p.probe, p.shift+next.slack)
 	}
 	p.probe = max(min(p.probe, p.expectedAt-o.ServedAt-minRetryDelay), 0)
 }

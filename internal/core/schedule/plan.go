@@ -51,8 +51,6 @@ type Observation struct {
 	// Budget is the mean number of requests per update that the plan aims at. The ledger has its own limit.
 	Budget float64
 	Share  float64
-	// HasSecondFetcher means that two members will request the next version together.
-	HasSecondFetcher bool
 	// Terms is what the provider's feeds may exchange of their budgets.
 	Terms Terms
 }
