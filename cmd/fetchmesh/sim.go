@@ -12,6 +12,7 @@ import (
 	"runtime/pprof"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -26,10 +27,9 @@ const (
 	// baseHeapBytes and heapBytesPerTab give a generous estimate of the heap, garbage included.
 	baseHeapBytes   = 8 << 30
 	heapBytesPerTab = 320 << 10
-	// memoryLimitBytes is the default GOMEMLIMIT up to memoryLimitTabCount tabs, and grows in proportion above.
-	memoryLimitBytes    = 20 << 30
-	memoryLimitTabCount = 150_000
-	// gcPercent is the default GOGC. Collection costs little until memoryLimitBytes is near.
+	// memoryLimitFraction is the default GOMEMLIMIT, as a fraction of the memory of the cgroup or the machine.
+	memoryLimitFraction = 0.7
+	// gcPercent is the default GOGC. Collection costs little until the memory limit is near.
 	gcPercent = 200
 )
 
@@ -157,7 +157,10 @@ func configureHeap(source *scenario.Scenario) {
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimitBytes / memoryLimitTabCount * max(tabCount, memoryLimitTabCount))
+		// If the amount of memory is unknown, only GOGC bounds the heap.
+		if totalBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
+			debug.SetMemoryLimit(int64(memoryLimitFraction * float64(totalBytes)))
+		}
 	}
 }
 
