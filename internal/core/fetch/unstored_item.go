@@ -30,6 +30,7 @@ type unstoredItem struct {
 	checkedAt, sentAt wire.Time
 	// isUnverified means that the root cannot verify the feed's records.
 	isUnverified bool
+	isStored     bool
 }
 
 // unstoredItems has the versions that this peer has fetched, and of which no root has confirmed the storage.
@@ -56,14 +57,20 @@ func (u *unstoredItems) removeItems(isRemoved func(item *unstoredItem) bool) {
 
 // confirmStoredContent keeps the other contents of version.
 func (p *Protocol) confirmStoredContent(id wire.FeedID, version, digest uint64) {
-	p.unstoredItems.removeItems(func(item *unstoredItem) bool {
-		return item.feed == id && item.record.Version == version && store.GetDigest(item.record.Hash) == digest
-	})
+	// The next tick removes them, because moving thousands of items for each confirmation would take quadratic time.
+	for index := range p.unstoredItems.items {
+		if item := &p.unstoredItems.items[index]; item.feed == id && item.record.Version == version && store.GetDigest(item.record.Hash) == digest {
+			item.isStored = true
+		}
+	}
 }
 
 // HoldUnstoredItems makes this peer a holder of the versions whose confirmation is overdue.
 func (p *Protocol) HoldUnstoredItems() {
 	p.unstoredItems.removeItems(func(item *unstoredItem) bool {
+		if item.isStored {
+			return true
+		}
 		age := p.Now - item.sentAt
 		if !item.isUnverified && (age < unstoredTimeout+replication.EstimateTransferTime(item.record) || (age < maxUnstoredDelay && p.network.IsCongested())) {
 			return false

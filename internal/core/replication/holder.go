@@ -191,9 +191,18 @@ func (p *Protocol) watchLink(l *network.Link, interval time.Duration) {
 
 // awaitsFirstValues reports whether the peer has just joined, and its application still lacks the first value of a feed.
 func (p *Protocol) awaitsFirstValues() bool {
-	return p.Now-p.network.Join.JoinedAt < maxCopyDeferral && slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
-		return entry.Feed.IsWatched && FeedOf(entry.Feed).IsCatchingUp()
-	})
+	if p.Now-p.network.Join.JoinedAt >= maxCopyDeferral {
+		return false
+	}
+	// The search resumes at the last feed found, because it runs for each inventory.
+	for range p.feeds.Entries {
+		p.loadingIndex %= len(p.feeds.Entries)
+		if f := p.feeds.Entries[p.loadingIndex].Feed; f.IsWatched && FeedOf(f).IsCatchingUp() {
+			return true
+		}
+		p.loadingIndex++
+	}
+	return false
 }
 
 // mayRequestCopies reports whether the store has room for versions of f, which may be nil, from a history of which isIdle is store.History.IsIdle.

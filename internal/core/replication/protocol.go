@@ -24,6 +24,7 @@ type Protocol struct {
 	Store              *store.Store
 	// signersRevision is the last proof.Verifier.GetRevision for which DropRevokedRecords has run.
 	signersRevision uint32
+	loadingIndex    int // See awaitsFirstValues.
 	recentAnswers   []recentAnswer
 }
 

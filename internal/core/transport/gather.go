@@ -14,8 +14,21 @@ const feedsPerBudget = 256
 // messages gather for gatherTimePerBudget per multiple, and share packets. At the most feeds that delays a hop by up to 8 ms.
 const gatherTimePerBudget = 250 * time.Microsecond
 
+const minTimeoutPerBudget = 16 * time.Millisecond
+
 // AddWatchedFeeds adds count, which may be negative, to the number of feeds that the application watches.
-func (t *Transport) AddWatchedFeeds(count int) { t.watchedFeedCount += count }
+func (t *Transport) AddWatchedFeeds(count int) {
+	t.watchedFeedCount += count
+	for _, l := range t.links {
+		l.minTimeout = t.getMinTimeout()
+	}
+}
+
+// getMinTimeout grows with the feeds. A suspected link moves them all, which keeps this peer and its neighbors
+// busy for so long that they suspect further links. At the most feeds a crash is noticed after about 1 s.
+func (t *Transport) getMinTimeout() time.Duration {
+	return max(minRetryTimeout, time.Duration(t.getBudgetFactor())*minTimeoutPerBudget)
+}
 
 func (t *Transport) getBudgetFactor() int { return max(t.watchedFeedCount/feedsPerBudget, 1) }
 

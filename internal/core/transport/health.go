@@ -111,7 +111,7 @@ func (t *Transport) recordFirstSample() {
 
 // GetRetryTimeout returns the time within which an acknowledgement is expected.
 func (l *Link) GetRetryTimeout() time.Duration {
-	return max(minRetryTimeout, l.roundTrip+3*l.variation+10*time.Millisecond)
+	return max(l.minTimeout, l.roundTrip+3*l.variation+10*time.Millisecond)
 }
 
 // getUnresponsiveTimeout returns the silence after which the link is not used, if this peer is not to blame.

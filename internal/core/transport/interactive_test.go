@@ -49,3 +49,18 @@ func TestWindowGrowsOverLongRoundTrips(t *testing.T) {
 		t.Errorf("the window is %.0f bytes after 10 s of backlog, expected at least %.0f", hub.window, initialWindow)
 	}
 }
+
+func TestPeerWithThousandsOfFeedsDoesNotSuspectAStalledNeighbor(t *testing.T) {
+	for feedCount, expected := range map[int]bool{12: true, 8192: false} {
+		n, hub := newStar(4, time.Millisecond)
+		hub.AddWatchedFeeds(feedCount)
+		hub.ends[0].setCut(true)
+		n.runWithTraffic(500*time.Millisecond, hub.ends...)
+		if n.run(300 * time.Millisecond); hub.ends[0].IsSilent() != expected {
+			t.Errorf("with %d feeds IsSilent is %t after 800 ms, expected %t", feedCount, !expected, expected)
+		}
+		if n.runWithTraffic(2*time.Second, hub.ends...); hub.ends[0].GetHealth() != HealthUnresponsive {
+			t.Errorf("with %d feeds the health is %d after 2.8 s, expected %d", feedCount, hub.ends[0].GetHealth(), HealthUnresponsive)
+		}
+	}
+}

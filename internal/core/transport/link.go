@@ -41,10 +41,12 @@ type Link struct {
 	linkHealth
 
 	roundTrip, variation time.Duration
-	sampledSentAt        wire.Time // When the packet of the last sample was sent.
-	clock                clockBounds
-	clockUncertainty     time.Duration
-	clockOffset          uint32 // Includes clockUncertainty.
+	// minTimeout is the least retry timeout.
+	minTimeout       time.Duration
+	sampledSentAt    wire.Time // When the packet of the last sample was sent.
+	clock            clockBounds
+	clockUncertainty time.Duration
+	clockOffset      uint32 // Includes clockUncertainty.
 
 	// lossRate is the recent fraction of attempts that were not acknowledged.
 	lossRate float32

@@ -127,7 +127,7 @@ func (t *Transport) Tick() {
 func (t *Transport) AddLink(l *Link, firstSequence uint16, envelopeBytes uint8) {
 	l.state, l.nextSequence, l.envelopeBytes = stateOpening, firstSequence, envelopeBytes
 	l.roundTrip = cmp.Or(t.typicalRoundTrip, InitialRoundTrip)
-	l.variation = l.roundTrip / 8
+	l.variation, l.minTimeout = l.roundTrip/8, t.getMinTimeout()
 	t.links = append(t.links, l)
 }
 
