@@ -12,7 +12,7 @@ import (
 const (
 	// permitLifetime is shorter than the time for which a root counts an unused permit toward later versions.
 	permitLifetime = 4 * time.Second
-	// A connection delegates a feed's permit to its first DelegateCount successors while at most maxDelegatorCount connections count toward the version.
+	// DelegateCount successors get a feed's permit from a connection, while at most maxDelegatorCount connections count toward the version.
 	DelegateCount, maxDelegatorCount = 2, 2
 	// delegatedCount bounds the connections that can open before a root has heard of them.
 	delegatedCount = DelegateCount * maxDelegatorCount
