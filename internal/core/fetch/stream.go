@@ -46,8 +46,6 @@ type streamState struct {
 	deliveredAt wire.Time
 	// lastID is the ledger's id of the last connection of another member.
 	lastID uint32
-	// unusedID is that of this member's last connection if it was never opened. The next has it too, because the roots may count it.
-	unusedID uint32
 	// queriedExpiry is the expiry after which this member has asked whether there is a holder that does not list it.
 	queriedExpiry, preparedAt wire.Time
 	// refusedUntil is when the steps start after the ledger has refused a connection, and closedAt when this member's last one ended.
@@ -174,7 +172,7 @@ func (p *Protocol) runStandby(group *Feed, s *streamState) wire.Time {
 	if openAt := max(expiry, s.refusedUntil) + time.Duration(rank)*step; p.Now < openAt {
 		return min(openAt, p.Now+driver.TickInterval)
 	}
-	ledgerID := cmp.Or(s.unusedID, p.drawLedgerID())
+	ledgerID := p.drawLedgerID()
 	p.acceptDelegatedPermits(group, s, ledgerID)
 	if p.openStream(group, s, ledgerID); s.GetHolder(p.Now) == 0 && !group.IsLocalGroup() && needsProbe(group, s, selected) {
 		s.own.probe = p.selectProbe(selected)
@@ -290,7 +288,7 @@ func (p *Protocol) runConnection(group *Feed, s *streamState) wire.Time {
 		return p.Now
 	}
 	s.deliveredAt = p.Now
-	return min(actAt, p.reportDelegatedItems(group, s), p.sendDueHeartbeats(group, s))
+	return min(actAt, p.reportStreamItems(group, s), p.sendDueHeartbeats(group, s))
 }
 
 // runHolding keeps the connection's feeds those of the table, and ends the term.
@@ -368,8 +366,8 @@ func (p *Protocol) endStream(group *Feed, s *streamState, hasFailed bool, retryA
 	if !isReplaced && s.own.hasPublished && !group.IsLocalGroup() {
 		p.sendTable(group)
 	}
-	if s.unusedID = s.own.ledgerID; s.own.isSent {
-		s.lastID, s.unusedID, s.closedAt = s.own.ledgerID, 0, p.Now
+	if s.own.isSent {
+		s.lastID, s.closedAt = s.own.ledgerID, p.Now
 	}
 	s.own, s.permits = nil, nil
 	p.storeLedger(group)

@@ -80,9 +80,8 @@ func (p *Protocol) mayRequestStreamItem(group *Feed, item *batch.Item) bool {
 		item.Ledger.MergeLatest(&stored.Ledger, p.Now)
 	}
 	query := ledger.Query{Now: p.Now, Contract: &item.Contract, Share: p.getElectionShare(group), Kind: ledger.KindItem}
-	// A version that has had all its requests stops its feed for 10 minutes, so the last ones wait until it should have been replaced.
-	reservedCount, replacedAt := ledger.ComputeVersionLimit(query.Share)/4, item.Ledger.GetReplacedTime(&item.Contract)
-	isReserved := item.HasKnownVersion() && p.countRemainingItemRequests(group, item) <= reservedCount && p.Now < replacedAt
+	lastCount := streaming.CountLastRequests(&item.Ledger, &item.Contract, query.Share, p.Now)
+	isReserved := lastCount > 0 && p.countRemainingItemRequests(group, item) <= lastCount
 	return group.IsLocalGroup() || (!isReserved && item.Ledger.Admit(query).At <= p.Now)
 }
 

@@ -24,5 +24,5 @@ func (p *Protocol) ForgetOtherConnections(group *Feed) {
 
 // EncodeForgedPermit returns a message that is both a report of a connection and a grant, and names rival.
 func EncodeForgedPermit(requestID uint32, rival wire.Address) []byte {
-	return (&permitMessage{level: batch.TopLevel, requestID: requestID, isReport: true, isGranted: true, isDelegable: true, rival: rival}).encode(0)
+	return (&permitMessage{level: batch.TopLevel, requestID: requestID, isReport: true, isGranted: true, rival: rival}).encode(0)
 }

@@ -18,8 +18,9 @@ const (
 	// heartbeatInterval is that of the heartbeats to all members and holders, which carry the group's balance.
 	heartbeatInterval = time.Second
 	// The successors that have delegated permits also get short heartbeats: at popularHeartbeatInterval if a takeover delays many tabs, and
-	// at fastHeartbeatInterval if it skips versions. journal/streams.md has the effect of other values.
+	// at fastHeartbeatInterval if it skips versions or delays crowdedWatcherCount tabs. journal/streams.md has the effect of other values.
 	shortHeartbeatInterval, popularHeartbeatInterval, fastHeartbeatInterval = 350 * time.Millisecond, 150 * time.Millisecond, 100 * time.Millisecond
+	crowdedWatcherCount                                                     = 1000
 	// indirectHeartbeatInterval is the least that a heartbeat over the overlay promises.
 	indirectHeartbeatInterval = 300 * time.Millisecond
 	// maxHeartbeatWait leaves a successor time to open a connection before the leases end.
@@ -72,7 +73,7 @@ func (p *Protocol) getHeartbeatTimeout(interval time.Duration) time.Duration {
 
 func (p *Protocol) getShortHeartbeatInterval(group *Feed) time.Duration {
 	switch {
-	case group.Descriptor.Contract.MinInterval < time.Second:
+	case group.Descriptor.Contract.MinInterval < time.Second || group.countBeneficiaries() >= crowdedWatcherCount:
 		return fastHeartbeatInterval
 	case group.countBeneficiaries() >= 1<<(batch.PopularBits-1):
 		return popularHeartbeatInterval

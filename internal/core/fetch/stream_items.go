@@ -45,12 +45,15 @@ func (p *Protocol) selectStreamItems(group *Feed, connection *streaming.Connecti
 // subscribeItems counts and announces a request for selected, and returns the items for the driver. The announcement leaves first, so that it counts even if this peer crashes.
 func (p *Protocol) subscribeItems(group *Feed, s *streamState, selected *batchRequest) (items []driver.FetchItem) {
 	for index, item := range selected.items {
-		s.own.Subscribe(item.Feed, selected.descriptors[index], p.Now).Permit = s.permits.Take(item.Feed)
+		if streamed := s.own.Subscribe(item.Feed, selected.descriptors[index], p.Now); !group.IsLocalGroup() {
+			streamed.Report = &streaming.Report{RequestID: s.own.getRequestID(s.own.ledgerID, item.Feed), Retry: streaming.Retry{RequestAt: p.Now}}
+			s.permits.Remove(item.Feed)
+		}
 		items = append(items, driver.FetchItem{Feed: item.Feed, Parameter: item.Parameter})
 	}
 	p.chargeSubscription(group, s, selected)
 	p.sendHeartbeat(group, s, selected.listTags())
-	p.reportDelegatedItems(group, s)
+	p.reportStreamItems(group, s)
 	p.network.Transport.Flush()
 	return items
 }

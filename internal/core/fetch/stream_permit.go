@@ -23,8 +23,8 @@ const minCorrectionGap = time.Second
 type streamRegistry struct {
 	streaming.Registry
 	correctedAt wire.Time
-	// provisionalID has had the one permit that an unconfirmed root grants for provisionalVersion, or is zero.
-	provisionalID      uint32
+	// provisionalPeer has had the one permit that an unconfirmed root grants for provisionalVersion, or is zero.
+	provisionalPeer    wire.PeerID
 	provisionalVersion ledger.Key
 }
 
@@ -32,10 +32,10 @@ type streamRegistry struct {
 type permitMessage struct {
 	level     uint8
 	requestID uint32
-	// isReport marks the request of a connection that has the feed already, and counts whatever the limit.
+	// isReport marks the messages about a connection that has named the feed, which counts whatever the limit.
 	isReport bool
-	// isWithdrawn means that the feed has no watcher, or belongs to another group.
-	isGranted, isDelegable, isWithdrawn bool
+	// isGranted lets the connection name the feed or, after a report, delegate its permit. isWithdrawn means that the feed has no watcher, or belongs to another group.
+	isGranted, isWithdrawn bool
 	// rival is another peer that publishes the feed, or zero.
 	rival wire.Address
 	// requests are those that the sender counts toward the feed's version.
@@ -46,7 +46,7 @@ func (m *permitMessage) encode(now wire.Time) []byte {
 	w := network.NewWriter()
 	w.PutByte(m.level)
 	w.PutUint32(m.requestID)
-	w.PutFlags(m.isReport, m.isGranted, m.isDelegable, m.isWithdrawn)
+	w.PutFlags(m.isReport, m.isGranted, m.isWithdrawn)
 	w.PutUvarint(uint64(m.rival.Peer))
 	w.PutUvarint(uint64(m.rival.Gateway))
 	m.requests.Encode(&w, now)
@@ -55,7 +55,7 @@ func (m *permitMessage) encode(now wire.Time) []byte {
 
 func decodePermitMessage(r *wire.Reader, stamp wire.Time) permitMessage {
 	m := permitMessage{level: r.GetByte(), requestID: r.GetUint32()}
-	r.GetFlags(&m.isReport, &m.isGranted, &m.isDelegable, &m.isWithdrawn)
+	r.GetFlags(&m.isReport, &m.isGranted, &m.isWithdrawn)
 	m.rival, m.requests = wire.Address{Peer: wire.PeerID(r.GetUvarint()), Gateway: wire.PeerID(r.GetUvarint())}, ledger.DecodeKeyedSet(r, stamp)
 	if m.level < batch.TopLevel || m.level > batch.MaxLevel {
 		r.Fail()
@@ -80,8 +80,7 @@ func (p *Protocol) collectPermits(group *Feed, s *streamState, selected *batchRe
 	granted, actAt, readyAt, isAnswered := &batchRequest{source: selected.source, share: selected.share}, wire.Never, wire.Never, true
 	for index, item := range selected.items {
 		permit := s.permits.Open(item.Feed, s.own.getRequestID(ledgerID, item.Feed), p.Now)
-		if permit.GrantedAt == 0 && p.Now >= permit.RequestAt {
-			permit.RecordRequest(p.getStep(), p.Now)
+		if permit.GrantedAt == 0 && permit.StartAttempt(p.getStep(), p.Now) {
 			p.sendPermitRequest(group, item.Feed, permit.RequestID, false)
 		}
 		if permit.GrantedAt == 0 {
@@ -107,16 +106,15 @@ func (p *Protocol) acceptDelegatedPermits(group *Feed, s *streamState, ledgerID 
 	}
 }
 
-// reportDelegatedItems tells the roots of the feeds that the connection has named by a delegated permit, and asks again until they let it delegate its own. It returns when to look again.
-func (p *Protocol) reportDelegatedItems(group *Feed, s *streamState) wire.Time {
+// reportStreamItems tells the roots of the feeds that the connection has named, until they let it delegate its permits. It returns when to look again.
+func (p *Protocol) reportStreamItems(group *Feed, s *streamState) wire.Time {
 	actAt := wire.Never
 	for _, streamed := range s.own.Items {
-		if permit := streamed.Permit; permit != nil && !permit.IsDelegable && streamed.IsWatched {
-			if p.Now >= permit.RequestAt {
-				permit.RecordRequest(p.getStep(), p.Now)
-				p.sendPermitRequest(group, streamed.Feed, permit.RequestID, true)
+		if report := streamed.Report; report != nil && !report.IsDelegable && streamed.IsWatched {
+			if report.StartAttempt(p.getStep(), p.Now) {
+				p.sendPermitRequest(group, streamed.Feed, report.RequestID, true)
 			}
-			actAt = min(actAt, permit.RequestAt)
+			actAt = min(actAt, report.RequestAt)
 		}
 	}
 	return actAt
@@ -164,32 +162,38 @@ func (p *Protocol) openRegistry(f *Feed) *streamRegistry {
 	return f.Calls.registry
 }
 
-// takeProvisionalPermit reports whether requestID may have the one permit per version of a root that is not confirmed. That leaves half of the limit to other roots.
-func (p *Protocol) takeProvisionalPermit(f *Feed, requestID uint32) bool {
+// takeProvisionalPermit reports whether peer may have the one permit per version of a root that is not confirmed.
+func (p *Protocol) takeProvisionalPermit(f *Feed, peer wire.PeerID) bool {
 	r, version := f.Calls.registry, f.computeKey(f.Record)
-	if f.SumWeights() > 0 && (r.provisionalID == 0 || version != r.provisionalVersion) && r.Ledger.CountRequests(p.Now) < p.getVersionLimit(f)/2 {
-		r.provisionalID, r.provisionalVersion = requestID, version
+	if f.SumWeights() > 0 && (r.provisionalPeer == 0 || version != r.provisionalVersion) {
+		r.provisionalPeer, r.provisionalVersion = peer, version
 	}
-	return requestID != 0 && requestID == r.provisionalID
+	return peer == r.provisionalPeer
 }
 
 func (p *Protocol) answerPermitRequest(f *Feed, origin wire.Address, request *permitMessage) {
-	registry, contract, reply := p.openRegistry(f), &f.Descriptor.Contract, permitMessage{level: request.level, requestID: request.requestID}
+	registry, reply := p.openRegistry(f), permitMessage{level: request.level, requestID: request.requestID, isReport: request.isReport}
 	if version := registry.Ledger.GetVersion(); version == 0 || version == request.requests.Version {
 		registry.Ledger.AddKeyedSet(request.requests, p.Now)
 	}
+	q, isConfirmed := &streaming.Request{Peer: origin.Peer, ID: request.requestID, Contract: &f.Descriptor.Contract, Share: p.getElectionShare(f)}, p.isConfirmedRoot(f)
 	switch reply.isWithdrawn = !p.recordGroup(f, request.level); {
 	case request.isReport:
-		registry.Add(origin.Peer, request.requestID, contract, p.getElectionShare(f), p.Now)
+		reply.isGranted = registry.RecordOpened(q, p.Now) && isConfirmed
 	case reply.isWithdrawn:
-	case !p.isConfirmedRoot(f) && !p.takeProvisionalPermit(f, request.requestID):
-		// Another root may be counting too. The member asks again.
-		return
+	case isConfirmed:
+		reply.isGranted = registry.Grant(q, 0, p.Now)
+	case p.takeProvisionalPermit(f, origin.Peer):
+		// Other roots may be counting too, and have the other half of the limit.
+		reply.isGranted = registry.Grant(q, ledger.ComputeVersionLimit(q.Share)/2, p.Now)
 	default:
-		reply.isGranted = registry.Grant(origin.Peer, request.requestID, contract, p.getElectionShare(f), p.Now)
+		// The member asks again.
+		return
+	}
+	if reply.isGranted && !request.isReport {
 		p.recordGroupAnswer(f, p.Now)
 	}
-	reply.requests, reply.isDelegable = registry.Ledger.BuildKeyedSet(p.Now), registry.IsDelegable(contract, p.Now) && p.isConfirmedRoot(f)
+	reply.requests = registry.Ledger.BuildKeyedSet(p.Now)
 	p.network.SendToPeer(origin, wire.MsgPermit, f.ID, reply.encode(p.Now), nil)
 	p.feeds.Schedule(f.AsFeed())
 }
@@ -221,12 +225,12 @@ func (p *Protocol) applyPermitReply(group *Feed, item *batch.Item, reply *permit
 		group.GetTable().Withdraw(item.Feed, p.Now)
 		return
 	}
-	if streamed := s.own.Find(item.Feed); streamed != nil && streamed.Permit != nil && streamed.Permit.RequestID == reply.requestID {
+	if streamed := s.own.Find(item.Feed); reply.isReport && reply.isGranted && streamed != nil && streamed.Report.RequestID == reply.requestID {
 		// The next heartbeat delegates it.
-		streamed.Permit.IsDelegable, s.own.heartbeatAt = reply.isDelegable, min(s.own.heartbeatAt, p.Now+p.getStep()/2)
-	} else if permit := s.permits.Find(item.Feed); permit != nil && permit.RequestID == reply.requestID {
+		streamed.Report.IsDelegable, s.own.heartbeatAt = true, min(s.own.heartbeatAt, p.Now+p.getStep()/2)
+	} else if permit := s.permits.Find(item.Feed); !reply.isReport && permit != nil && permit.RequestID == reply.requestID {
 		if permit.IsAnswered = true; reply.isGranted && permit.GrantedAt == 0 {
-			permit.GrantedAt, permit.IsDelegable = p.Now, reply.isDelegable
+			permit.GrantedAt = p.Now
 		}
 	}
 	if reply.rival.Peer != 0 && reply.rival.Peer != p.ID && s.State == streaming.StateHolding {

@@ -39,8 +39,8 @@ type Item struct {
 	CurrentAt wire.Time
 	// IsWatched is false once the feed has left the group. The connection pays for its versions until it is removed.
 	IsWatched bool
-	// Permit is the one with which the connection has named the feed, or nil in a tab's own group.
-	Permit *Permit
+	// Report is nil in a tab's own group.
+	Report *Report
 
 	state        itemState
 	hash         [sha256.Size]byte
@@ -73,7 +73,7 @@ func (i *Item) IsPending() bool { return i.state == itemPending }
 
 // MayDelegate reports whether the feed's root counts this connection, and has had a publication for which it still reserves requests.
 func (i *Item) MayDelegate(now wire.Time) bool {
-	return i.IsWatched && i.Permit != nil && i.Permit.IsDelegable && i.sentAt != 0 && now-i.sentAt <= maxDelegatedAge
+	return i.IsWatched && i.Report != nil && i.Report.IsDelegable && i.sentAt != 0 && now-i.sentAt <= maxDelegatedAge
 }
 
 // getLongestInterval returns the time within which the contract requires a version, or zero.

@@ -166,6 +166,10 @@ func (t *Term) Receive(sender wire.PeerID, h Heartbeat, sentAt, now wire.Time) (
 		if known.sender == sender && (int32(h.Number-known.Number) < 0 || (h.Number == known.Number && isOutdated(&h, known, sentAt, now))) {
 			return false
 		}
+		// One of an earlier connection that was retransmitted must not replace the failure count and the backoff of a later one.
+		if known.sender != 0 && int32(h.Number-known.Number) < 0 && sentAt < known.sentAt {
+			return false
+		}
 	}
 	if sender == t.Self || (sender == t.distrusted && now < t.distrustedUntil) {
 		return false

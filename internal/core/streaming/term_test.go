@@ -110,6 +110,17 @@ func TestOvertakenHeartbeatIsIgnored(t *testing.T) {
 	}
 }
 
+func TestLateHeartbeatOfEarlierConnectionKeepsTheBackoff(t *testing.T) {
+	terms, heartbeat := startTerms()
+	now, member := startTime+100*time.Millisecond, terms[1]
+	member.Receive(1, terms[0].Close(true, 0, 1, now), now, now)
+	member.Open(0, now)
+	member.Close(true, 0, 1, now)
+	if member.Receive(1, heartbeat, startTime, now); member.GetHolder(now) != 0 || member.GetFailureCount() != 2 {
+		t.Errorf("the holder is %d, after %d failures", member.GetHolder(now), member.GetFailureCount())
+	}
+}
+
 func TestFailuresBackOffAcrossMembers(t *testing.T) {
 	terms, _ := startTerms()
 	now, opener := startTime, terms[0]
