@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -21,6 +22,11 @@ type anchor struct {
 	isSet bool
 	// eligibleAt is since when it has had one of the lowest ids on a shortlist with the whole share, or zero.
 	eligibleAt wire.Time
+}
+
+// isActiveAnchor reports whether this member pays for f from a budget of its own. It then needs no holder to list it, which the new root of a side does not at first.
+func (p *Protocol) isActiveAnchor(f *Feed) bool {
+	return f.Membership != nil && f.Membership.anchor.isSet && p.network.AreAllSidesSmall() && p.network.GetShare() < share.SmallShare
 }
 
 func (p *Protocol) updateAnchor(f *Feed) {
@@ -52,7 +58,7 @@ func (p *Protocol) adjustSmallShare(f *Feed, share float64) float64 {
 		return 1
 	case ledger.ComputeVersionLimit(share) > 1 || f.IsGroup() || f.Record == nil:
 		return share
-	case f.Membership != nil && f.Membership.anchor.isSet && p.network.AreAllSidesSmall():
+	case p.isActiveAnchor(f):
 		return 1.0 / anchorCount
 	}
 	// Its one request would not make the feed live, and could be one too many beside those of the anchors.
