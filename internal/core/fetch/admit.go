@@ -10,7 +10,10 @@ import (
 
 // buildQuery describes the next request of f, which must have an election.
 func (p *Protocol) buildQuery(f *Feed) ledger.Query {
-	return ledger.Query{Now: p.Now, Contract: &f.Descriptor.Contract, Share: p.getElectionShare(f), HasNoPlan: !f.Election.HasRound() && !f.IsGroup()}
+	return ledger.Query{
+		Now: p.Now, Contract: &f.Descriptor.Contract, Share: p.getElectionShare(f),
+		HasNoPlan: !f.Election.HasRound() && !f.IsGroup(), HasPriority: p.getSidePriority(f) == sidePriorityHigh,
+	}
 }
 
 // admit returns when the ledger allows the next request of f, and why not earlier. For a group, this peer's own table and its own ledger must allow it too.

@@ -71,7 +71,7 @@ func (p *Protocol) getPacedTime(f *Feed) wire.Time {
 	allowedAt := e.pacing.GetAllowedTime(priority.Input{
 		Feed: f.ID, Round: e.getSeed(f.ID).Version, Now: p.Now, AnsweredAt: answeredAt, DueAt: max(e.GetDueTime(), answeredAt), Gap: gap,
 	})
-	if f.Membership == nil && gap > 0 {
+	if allowedAt = max(allowedAt, p.getRationedTime(f)); f.Membership == nil && gap > 0 {
 		// A holder has heard of the thresholds at other times, and must not take the members for overdue.
 		return max(allowedAt, answeredAt+gap*3/2)
 	}

@@ -46,10 +46,15 @@ func (p *Protocol) isWithinOptionalBudget(f *Feed, tolerance priority.Level) boo
 	if p.Options.Config.OptionalRequestBudget <= 1 || !f.canUseSecondFetcher() || p.feeds.IsFetchedLocally(f.AsFeed()) {
 		return false
 	}
-	minute := cmp.Or(p.GetUTC(), p.GetWallClock()) / time.Minute.Milliseconds()
+	minute := p.getMinute()
 	level := priority.ComputeLevel(float64(f.CountWatchers()), f.ID, minute)
 	return level+tolerance >= p.getThresholds(f).OptionalLevel && p.watchesSibling(f) &&
 		p.priority.audit.AllowsOptional(priority.ComputeAuditedLevel(f.Popularity, f.ID, minute), p.network.Role == network.RoleRouter, p.Now)
+}
+
+// getMinute returns the number that changes the order of equally watched feeds.
+func (p *Protocol) getMinute() int64 {
+	return cmp.Or(p.GetUTC(), p.GetWallClock()) / time.Minute.Milliseconds()
 }
 
 // watchesSibling reports whether this peer knows at first hand that f's provider has another feed, which could pay for an optional request.

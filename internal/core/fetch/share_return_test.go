@@ -125,3 +125,27 @@ func TestPeersKnowWhetherTheOtherSidesOfASplitHaveReturned(t *testing.T) {
 		}
 	}
 }
+
+func TestSidesDivideTheShareThatTheirEstimatesLeaveUnused(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		n := coretest.NewSeededNetwork(t, seed, 30)
+		getSide := func(tab *coretest.Tab) int { return tab.Index % (2 + int(seed%2)) }
+		n.Partition(getSide)
+		n.Run(20 * time.Second)
+		sum := 0.0
+		for range 100 {
+			n.Run(time.Second)
+			var highest [3]float64
+			for _, tab := range n.Tabs {
+				highest[getSide(tab)] = max(highest[getSide(tab)], tab.Peer.GetStats().Share)
+			}
+			if sum = highest[0] + highest[1] + highest[2]; sum > 1.05 {
+				t.Fatalf("seed %d: the shares add up to %.3f at %v, expected at most 1", seed, sum, n.Now)
+			}
+		}
+		if sum < 0.9 || sum > 1.01 {
+			t.Errorf("seed %d: the shares add up to %.3f after 2 minutes, expected 0.9 to 1", seed, sum)
+		}
+	}
+}

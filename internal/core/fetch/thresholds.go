@@ -8,7 +8,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/priority"
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -104,7 +103,7 @@ func (p *Protocol) TickPriority() {
 	case p.network.Role != network.RoleRouter:
 		s.controller = nil
 	case s.controller == nil || p.Now-s.computedAt > refreshInterval:
-		s.controller, s.usage, s.computedAt = priority.NewController(&s.thresholds), priority.Usage{}, p.Now
+		s.controller, s.usage, s.computedAt = priority.NewController(&s.thresholds, p.Now-s.computedAt), priority.Usage{}, p.Now
 	default:
 		limits := p.mergeLimits()
 		limits.RequestRate *= p.network.GetShare()
@@ -236,21 +235,10 @@ func (p *Protocol) EncodeBudgets(w *wire.Writer, l *network.Link) {
 		return
 	}
 	isForLeaf := l.Role != network.RoleRouter
-	p.priority.audit.SetMinLevel(priority.FindMinLevel(p.listAuditedFeeds()))
+	p.priority.audit.SetMinLevel(p.findAuditedLevel())
 	if p.getSentReport(isForLeaf).Encode(w); isForLeaf && p.priority.computedAt != 0 {
 		p.encodeThresholds(w)
 	}
-}
-
-// listAuditedFeeds returns a sample of the watched feeds whose savings can pay for optional requests.
-func (p *Protocol) listAuditedFeeds() (feeds []priority.WatchedFeed) {
-	for _, entry := range p.feeds.Entries[:min(len(p.feeds.Entries), maxCountedFeeds)] {
-		f := FeedOf(entry.Feed)
-		if seen := &f.publications; f.IsWatched && seen.sampleCount > 0 && f.Popularity > 0 && !f.Descriptor.IsBatched() && f.Descriptor.Contract.Timing != record.TimingNone {
-			feeds = append(feeds, priority.WatchedFeed{Popularity: f.Popularity, UpdateRate: 1 / max(seen.meanInterval, (p.Now-seen.lastAt)/4, time.Millisecond).Seconds()})
-		}
-	}
-	return feeds
 }
 
 // MergeBudgets reads what EncodeBudgets has written on the other side of l.

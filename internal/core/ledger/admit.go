@@ -35,6 +35,8 @@ type Query struct {
 	Kind  Kind
 	// HasNoPlan means that the ledger is from storage or from the feed's tree, without the round that timed its requests.
 	HasNoPlan bool
+	// HasPriority means that the side of a split saves on its other feeds, so that one request per version is allowed at any balance.
+	HasPriority bool
 }
 
 // Reason names the rule that decides the time of a request.
@@ -92,7 +94,11 @@ func (l *Ledger) Admit(q Query) Decision {
 	if l.applyVersionRules(&q, &d); q.Kind == KindRequired {
 		d.Postpone(l.getExcessEnd(q.Contract), ReasonExcess)
 		d.Postpone(l.getExtraRequestEnd(), ReasonExtraRequests)
-		d.Postpone(l.getBalanceEnd(d.At, q.Contract, q.Share), ReasonBalance)
+		balanceEnd := l.getBalanceEnd(d.At, q.Contract, q.Share)
+		if q.HasPriority {
+			balanceEnd = min(balanceEnd, l.getCoveredTime(q.Contract, 1))
+		}
+		d.Postpone(balanceEnd, ReasonBalance)
 	}
 	return d
 }

@@ -94,6 +94,14 @@ func (p *Protocol) IsPresumedWhole() bool {
 	return current == 1 || (p.Share.Account.IsPresumedWhole(p.Now, current) && !p.mayLackTracker() && p.Now >= p.Share.Account.GetLimit().Until)
 }
 
+// GetSplitDuration returns the time since the component last had the whole share, up to share.HistoryTime.
+func (p *Protocol) GetSplitDuration() time.Duration {
+	if at := p.Share.Account.GetState().WholeAt; at != 0 {
+		return min(p.Now-at, share.HistoryTime)
+	}
+	return share.HistoryTime
+}
+
 // HaveSidesReturned reports whether the sides of every split since the time since have been back for long enough to merge their ledgers.
 // It is false if some routers' share was claimed instead, because they can have left with theirs.
 func (p *Protocol) HaveSidesReturned(since wire.Time) bool {

@@ -12,8 +12,8 @@ import (
 const (
 	// maxAuditedCost is the mean of requests per update above which a peer makes no optional request. It leaves room below the promise for the audit's delay.
 	maxAuditedCost = 1.38
-	// maxOptionalFraction of the updates of feeds with known publish times can have an optional request, whatever the thresholds say.
-	maxOptionalFraction = 0.3
+	// MaxOptionalFraction of the updates of feeds with known publish times can have an optional request, whatever the thresholds say.
+	MaxOptionalFraction = 0.3
 	// auditMemory is the time constant with which a router forgets its counts, and auditLifetime how long a neighbor's report counts.
 	auditMemory, auditLifetime = 2 * time.Minute, 2 * time.Minute
 	maxReportCount             = 32
@@ -104,23 +104,29 @@ func (a *Audit) estimateCost() float64 {
 type WatchedFeed struct {
 	// Popularity is the number of bits in its watcher count.
 	Popularity uint8
-	// UpdateRate is per second.
-	UpdateRate float64
+	// UpdateRate is per second, and so is the RequestRate that the feed would get above the level.
+	UpdateRate, RequestRate float64
 }
 
-// FindMinLevel returns the level above which the deployment's feeds have maxOptionalFraction of all updates, or zero for under two feeds.
+// FindMinLevel returns the level above which the deployment's feeds get fraction requests per update of all feeds, or zero for under two feeds.
 // A tab watches a feed with a probability in proportion to its watchers, so each of feeds stands for the inverse of that.
-func FindMinLevel(feeds []WatchedFeed) Level {
+func FindMinLevel(feeds []WatchedFeed, fraction float64) Level {
 	if len(feeds) < 2 {
 		return 0
 	}
-	sample, sum := meter{seconds: 1}, 0.0
+	requestRates, remaining := [levelCount]float64{}, 0.0
 	for _, f := range feeds {
-		weight := f.UpdateRate / math.Exp2(float64(min(f.Popularity, levelCount)))
-		sample.sums[firstLevelBin+Counter(min(f.Popularity, levelCount-1))] += weight
-		sum += weight
+		bin := min(max(f.Popularity, 1), levelCount-1)
+		weight := math.Exp2(-float64(bin))
+		requestRates[bin], remaining = requestRates[bin]+weight*f.RequestRate, remaining+weight*f.UpdateRate*fraction
 	}
-	return sample.findLevel(maxOptionalFraction * sum)
+	for bin := levelCount - 1; bin > 0; bin-- {
+		if requestRates[bin] > remaining {
+			return Level(float64(bin+1) - remaining/requestRates[bin])
+		}
+		remaining -= requestRates[bin]
+	}
+	return 1
 }
 
 // ComputeAuditedLevel is ComputeLevel on the scale of FindMinLevel.
@@ -154,6 +160,12 @@ func (a *Audit) BuildReport(isForLeaf bool, now wire.Time) Report {
 		return a.findMedians(true)
 	}
 	return Report{a.own.RequestCount, a.own.UpdateCount, a.estimateCost(), a.own.MinLevel}
+}
+
+// GetMinLevel returns the median result of FindMinLevel, or zero if no router has one.
+func (a *Audit) GetMinLevel(isRouter bool, now wire.Time) Level {
+	a.advance(now)
+	return a.findMedians(isRouter).MinLevel
 }
 
 // AllowsOptional reports whether the cost is low enough for an optional request, and level, from ComputeAuditedLevel, high enough.

@@ -84,10 +84,11 @@ type Controller struct {
 	inheritedRate float64
 }
 
-// NewController returns a controller that continues from previous.
-func NewController(previous *Thresholds) *Controller {
+// NewController returns a controller that continues from previous, which were computed age ago.
+func NewController(previous *Thresholds, age time.Duration) *Controller {
 	c := &Controller{cap: previous.Cap, inheritedRate: previous.RequestRate}
 	for _, p := range previous.Providers {
+		p.Halt.Age, p.Halt.EndAge = p.Halt.Age+age, p.Halt.EndAge+age
 		c.accounts = append(c.accounts, &account{ProviderThresholds: p, isInherited: true})
 	}
 	return c

@@ -39,7 +39,7 @@ type model struct {
 }
 
 func newModel() *model {
-	return &model{now: time.Hour, rateLimit: 1e6, limits: Limits{OptionalBudget: 1}, controller: NewController(&Thresholds{}), random: rand.New(rand.NewPCG(1, 2))}
+	return &model{now: time.Hour, rateLimit: 1e6, limits: Limits{OptionalBudget: 1}, controller: NewController(&Thresholds{}, 0), random: rand.New(rand.NewPCG(1, 2))}
 }
 
 // addFeeds adds count feeds with periods of 2 to 12 s.
@@ -177,7 +177,7 @@ func TestOptionalRequestsUseTheBudget(t *testing.T) {
 }
 
 func TestBlindFeedsComeBeforeOptionalRequests(t *testing.T) {
-	c := NewController(&Thresholds{})
+	c := NewController(&Thresholds{}, 0)
 	var usage Usage
 	for counter, amount := range map[Counter]float64{Requests: 10, UnbatchedRequests: 10, UnbatchedUpdates: 10, Offered: 4, Demanded: 3} {
 		usage.Add(testProvider, counter, amount)
@@ -196,7 +196,7 @@ func TestNewControllerContinuesFromItsPredecessor(t *testing.T) {
 	m.addFeeds(500, countZipfWatchers)
 	m.run(2 * time.Minute)
 	for range 6 {
-		m.controller = NewController(&m.thresholds[0])
+		m.controller = NewController(&m.thresholds[0], 0)
 		if m.run(20 * time.Second); m.requestCount < 340 || m.requestCount > 460 {
 			t.Errorf("%d requests in the 20 s after a change, expected about 400", m.requestCount)
 		}
@@ -243,7 +243,7 @@ func TestOneLiarDoesNotChangeTheAuditsVerdict(t *testing.T) {
 func TestNewControllerNoticesAHaltAtOnce(t *testing.T) {
 	var thresholds Thresholds
 	run := func(seconds int, stoppedCount float64) {
-		c := NewController(&thresholds)
+		c := NewController(&thresholds, 0)
 		for range seconds {
 			var usage Usage
 			usage.Add(testProvider, Requests, 40)
@@ -260,6 +260,10 @@ func TestNewControllerNoticesAHaltAtOnce(t *testing.T) {
 	if run(4, 10); thresholds.Get(testProvider).Halt.Stage != HaltOngoing {
 		t.Errorf("the halt is %+v, expected it to be ongoing", thresholds.Get(testProvider).Halt)
 	}
+	next := NewController(&thresholds, time.Minute).Update(&Usage{}, time.Second, Limits{OptionalBudget: 1})
+	if age := next.Get(testProvider).Halt.Age; age <= time.Minute {
+		t.Errorf("the halt has lasted %v, expected it to include the minute without a controller", age)
+	}
 }
 
 func TestMinLevelLeavesOptionalRequestsToThreeTenthsOfTheUpdates(t *testing.T) {
@@ -267,12 +271,13 @@ func TestMinLevelLeavesOptionalRequestsToThreeTenthsOfTheUpdates(t *testing.T) {
 		feeds    []WatchedFeed
 		expected Level
 	}{
-		"one feed is no sample":             {[]WatchedFeed{{6, 1}}, 0},
-		"equal feeds take turns":            {[]WatchedFeed{{6, 1}, {6, 0.5}, {6, 2}}, 6.7},
-		"a rare feed stands for many":       {[]WatchedFeed{{16, 1}, {15, 1}, {14, 1}, {6, 1}}, 6.705},
-		"a slow feed pays for few requests": {[]WatchedFeed{{7, 1}, {6, 0.125}}, 7.625},
+		"one feed is no sample":             {[]WatchedFeed{{6, 1, 1}}, 0},
+		"equal feeds take turns":            {[]WatchedFeed{{6, 1, 1}, {6, 0.5, 0.5}, {6, 2, 2}}, 6.7},
+		"a rare feed stands for many":       {[]WatchedFeed{{16, 1, 1}, {15, 1, 1}, {14, 1, 1}, {6, 1, 1}}, 6.705},
+		"a slow feed pays for few requests": {[]WatchedFeed{{7, 1, 1}, {6, 0.125, 0.125}}, 7.625},
+		"all fit":                           {[]WatchedFeed{{7, 1, 0.25}, {6, 1, 0.25}}, 1},
 	} {
-		if level := FindMinLevel(test.feeds); math.Abs(float64(level-test.expected)) > 0.001 {
+		if level := FindMinLevel(test.feeds, MaxOptionalFraction); math.Abs(float64(level-test.expected)) > 0.001 {
 			t.Errorf("%s: the level is %v, expected %v", name, level, test.expected)
 		}
 	}
@@ -287,7 +292,7 @@ func FuzzDecodedMessagesKeepTheControllerFinite(f *testing.F) {
 	f.Add(w.Bytes, []byte{0xff, 0x7f, 0xff, 0x7f, 1, 0, 0, 0, 2, 0, 1, 1, 1, 1, 1})
 	f.Fuzz(func(t *testing.T, encodedUsage, encodedThresholds []byte) {
 		decoded, previous := DecodeUsage(&wire.Reader{Bytes: encodedUsage}), DecodeThresholds(&wire.Reader{Bytes: encodedThresholds})
-		c := NewController(&previous)
+		c := NewController(&previous, 0)
 		for range 20 {
 			computed := c.Update(&decoded, time.Second, Limits{RequestRate: 1, OptionalBudget: 1.25})
 			var w wire.Writer

@@ -170,7 +170,7 @@ func (a *Account) Observe(now wire.Time, other Advertisement, size float64) {
 	if other.Share > 0 && other.Share < 1-majorityLevel && other.Size > own.Size*Min/2 && a.IsPresumedWhole(now, own.Share) && own.Share < 1 && !a.state.IsContested {
 		c.isContested = true
 	}
-	if other.Component == 0 || other.Component == own.Component {
+	if a.total.addSearched(other); other.Component == 0 || other.Component == own.Component {
 		return
 	}
 	a.observeSides(now, other)

@@ -90,6 +90,8 @@ type State struct {
 	SmallSidesUntil wire.Time
 	// MergedAt is when two sides of a split last met, and AbandonedAt when a claim last took the share of routers that had not come back. Zero means not within HistoryTime.
 	MergedAt, AbandonedAt wire.Time
+	// WholeAt is when a router last had a share of 1, or zero likewise.
+	WholeAt wire.Time
 }
 
 // isSide reports whether s is that of a side of a split which may have paid, and has had its id for too long to be part of another.
@@ -132,6 +134,7 @@ func (s State) Encode(w *wire.Writer, now wire.Time) {
 	w.PutDuration(max(s.SmallSidesUntil-now, 0))
 	encodePastTime(w, s.MergedAt, now)
 	encodePastTime(w, s.AbandonedAt, now)
+	encodePastTime(w, s.WholeAt, now)
 }
 
 // encodePastTime rounds at down to whole seconds before now, so that passing it on never makes it later.
@@ -160,7 +163,7 @@ func DecodeState(r *wire.Reader, sentAt wire.Time) (s State) {
 	if remaining := min(r.GetDuration(), smallSidesTime); remaining > 0 {
 		s.SmallSidesUntil = sentAt + remaining
 	}
-	s.MergedAt, s.AbandonedAt = decodePastTime(r, sentAt), decodePastTime(r, sentAt)
+	s.MergedAt, s.AbandonedAt, s.WholeAt = decodePastTime(r, sentAt), decodePastTime(r, sentAt), decodePastTime(r, sentAt)
 	return s
 }
 
@@ -223,7 +226,7 @@ func (a *Account) Inherit(now wire.Time, other State, limit Limit) {
 func (a *Account) Merge(now wire.Time, other State, size float64) (isDifferent bool) {
 	own := a.state
 	isFull, isOtherFull := own.GetShare() == 1, other.GetShare() == 1
-	a.state.MergedAt, a.state.AbandonedAt = max(own.MergedAt, other.MergedAt), max(own.AbandonedAt, other.AbandonedAt)
+	a.state.MergedAt, a.state.AbandonedAt, a.state.WholeAt = max(own.MergedAt, other.MergedAt), max(own.AbandonedAt, other.AbandonedAt), max(own.WholeAt, other.WholeAt)
 	if own.Component != other.Component && own.isSide(now) && other.isSide(now) {
 		a.state.MergedAt = now
 	}

@@ -253,7 +253,7 @@ func TestForgedValuesNeitherExceedOneNorHideALaterLoss(t *testing.T) {
 }
 
 func TestEncodingsRoundTrip(t *testing.T) {
-	state := State{Label{1 << 31, 300, true, true}, 5, 0.25, 0.125, testStart - time.Second, Churn{0.5, 1.0 / 32}, 0, 0, 0}
+	state := State{Label{1 << 31, 300, true, true}, 5, 0.25, 0.125, testStart - time.Second, Churn{0.5, 1.0 / 32}, 0, 0, 0, 0}
 	for _, advertised := range []Advertisement{{9, 1, 1}, {9, Min, 1024}, {9, 0, 2}} {
 		w := wire.Writer{}
 		state.Encode(&w, testStart)

@@ -15,6 +15,10 @@ const (
 	totalCount = 3
 	// totalMargin is taken in addition to the excess, so that routers that correct their levels in turn get under 1.
 	totalMargin = 1.04
+	// After searchCount advertisements, a side of Min has been missed with a probability of 0.2%.
+	searchCount = 48
+	// Shares that add up to under minTotal rise in proportion.
+	minTotal = 0.92
 	// SmallShare is the share under which a side has a single request per version.
 	SmallShare = 2 * Min
 	// smallSidesTime is how long State.SmallSidesUntil lasts. Sides that merge wait about as long before their share rises.
@@ -31,6 +35,10 @@ type total struct {
 	others []Advertisement
 	// sums are those of the last intervals, latest first.
 	sums [totalCount]float64
+	// searched has the highest share of each other component among the searchedCount advertisements since searchedAt.
+	searched      []Advertisement
+	searchedCount int
+	searchedAt    wire.Time
 }
 
 type seenShare struct {
@@ -67,9 +75,45 @@ func (t *total) add(other Advertisement) {
 	}
 }
 
-// ReconcileTotal is called once a second. It divides the share by the sum of all shares if that stays over 1, and reports whether it did.
+// addSearched takes in any advertisement, also one of this component.
+func (t *total) addSearched(other Advertisement) {
+	t.searchedCount++
+	if index := slices.IndexFunc(t.searched, func(d Advertisement) bool { return d.Component == other.Component }); index >= 0 {
+		t.searched[index].Share = max(t.searched[index].Share, other.Share)
+	} else if other.Share > 0 && float64(len(t.searched))*Min < 2 {
+		t.searched = append(t.searched, other)
+	}
+}
+
+// raiseToTotal divides the unused part of the budget among the sides, as a claim gives it to a component that is alone.
+// Estimates err low, and no claim cancels the losses during a split. If all sides are small, their anchors already use all of it.
+func (a *Account) raiseToTotal(now wire.Time) (hasChanged bool) {
+	t, sum := &a.total, a.state.GetShare()
+	if t.searchedCount < searchCount || now-t.searchedAt < claimTime {
+		return false
+	}
+	for _, other := range t.searched {
+		if other.Component != a.state.Component {
+			sum += other.Share
+		}
+	}
+	isSearched := a.state.isSide(now) && a.state.DrawnAt < t.searchedAt && !a.hasLossAfter(t.searchedAt) && a.state.SmallSidesUntil < t.searchedAt
+	if t.searched, t.searchedCount, t.searchedAt = nil, 0, now; !isSearched || a.state.GetShare() == 0 || sum == a.state.GetShare() || sum >= minTotal {
+		return false
+	}
+	a.addDeficits(Transfer{Deficit: math.Log(sum * totalMargin)})
+	return true
+}
+
+// ReconcileTotal is called once a second. It divides the share by the sum of all shares if that stays over 1 or well under it, and reports whether it did.
 func (a *Account) ReconcileTotal(now wire.Time) (hasChanged bool) {
 	t, sum := &a.total, a.state.GetShare()
+	if sum == 1 {
+		a.state.WholeAt, t.searched, t.searchedCount, t.searchedAt = now, nil, 0, now
+	}
+	if a.raiseToTotal(now) {
+		return true
+	}
 	if now-t.startedAt < totalInterval {
 		return false
 	}

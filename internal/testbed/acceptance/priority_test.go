@@ -66,6 +66,27 @@ func TestTotalCapHoldsThroughASplitAndDepartures(t *testing.T) {
 	checkAtLeast(t, "the requests before the split", countRequests(report, 0, 6), 0.9*perMinute)
 }
 
+func TestSidesOfALongSplitKeepTheirMostWatchedFeedsLive(t *testing.T) {
+	t.Parallel()
+	for name, event := range map[string]string{"honest": "", "a tenth overspends": ", {at: 0s, type: misbehave, fraction: 0.1, behavior: overspend, for: 11m}"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := runScenarioText(t, `{duration: 11m, tabs: {count: 60, feeds_per_tab: {median: 6, p99: 12, max: 20}}, feeds: {groups: [
+				{name: prices, count: 30, payload_bytes: {median: 350, p99: 900, max: 1000}},
+				{name: balances, count: 10, cadence: irregular, timing: hint, payload_bytes: {median: 200, p99: 900, max: 1000}}]},
+				events: [{at: 30s, type: partition, fractions: [0.5, 0.5], for: 630s}`+event+`]}`, nil)
+			if checkPromises(t, report); event != "" {
+				return
+			}
+			var staleFraction float64
+			for _, interval := range report.Timeline[36:66] {
+				staleFraction += interval.StaleTimeFraction / 30
+			}
+			checkAtMost(t, "stale_time_fraction of the last 5 minutes", staleFraction, 0.25)
+		})
+	}
+}
+
 func TestSecondFetchersDelayNoVersionOfAMeshOfPrices(t *testing.T) {
 	t.Parallel()
 	report := runScenarioText(t, `{duration: 4m, tabs: {count: 100}, feeds: {groups: [{name: prices, count: 12, interval: {min: 2s, max: 3s}, payload_bytes: {median: 350, p99: 900, max: 1000}}]}}`, nil)
@@ -80,7 +101,8 @@ func TestFeedsAreLiveSoonAfterAHalt(t *testing.T) {
 		for _, keys := range []string{"", ", batch_limit: 20"} {
 			t.Run(fmt.Sprint(seconds, " s", keys), func(t *testing.T) {
 				t.Parallel()
-				feeds := `feeds: {groups: [{name: prices, count: 120, interval: {min: 2s, max: 8s}, payload_bytes: {median: 350, p99: 900, max: 1000}` + keys + `}]}`
+				feeds := `feeds: {groups: [{name: prices, count: 120, interval: {min: 2s, max: 8s}, payload_bytes: {median: 350, p99: 900, max: 1000}` + keys + `},
+					{name: blind, count: 20, cadence: irregular, timing: none, payload_bytes: {median: 350, p99: 900, max: 1000}` + keys + `}]}`
 				report := runScenarioText(t, fmt.Sprintf(`{warmup: 60s, duration: %ds, tabs: {count: 40, feeds_per_tab: {median: 20, p99: 60, max: 100}}, %s, events: [{at: 10s, type: feed_quiet, feed_fraction: 1, for: %ds}]}`,
 					seconds+40, feeds, seconds), nil)
 				// A window without updates has no mean cost.
