@@ -176,6 +176,10 @@ func (p *Protocol) confirmRegistration(f *Feed) {
 
 // withdraw gives up a registration that the holders do not list.
 func (p *Protocol) withdraw(f *Feed) {
+	if p.isActiveAnchor(f) {
+		p.confirmRegistration(f)
+		return
+	}
 	if len(f.Membership.listedBy) > 0 {
 		p.Resign(f)
 	} else {
