@@ -11,11 +11,12 @@ import (
 )
 
 // splitFeed runs a feed that all of 120 tabs watch for 25 s into a split, in which the tab with index has the side sides[index%len(sides)].
-func splitFeed(t *testing.T, seed uint64, sides []int) *coretest.StoppableSource {
+// It starts at phase of the feed's period.
+func splitFeed(t *testing.T, seed uint64, sides []int, phase time.Duration) *coretest.StoppableSource {
 	n := coretest.NewSeededNetwork(t, seed, 120)
 	s := coretest.NewStoppableSource(n, countedContracts["declared"], 4*time.Second)
 	n.SubscribeAll(s.Descriptor)
-	n.Run(time.Minute)
+	n.Run(time.Minute - n.Now%s.Period + phase)
 	n.IsCut = func(from, to *coretest.Tab) bool { return sides[from.Index%len(sides)] != sides[to.Index%len(sides)] }
 	n.Run(25 * time.Second)
 	return s
@@ -23,8 +24,9 @@ func splitFeed(t *testing.T, seed uint64, sides []int) *coretest.StoppableSource
 
 func TestSomeOfFiveSmallSidesFollowAFeed(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(2) {
-		s, isLive := splitFeed(t, seed, []int{0, 1, 2, 3, 4}), map[int]bool{}
+	for seed := range uint64(3) {
+		// A request whose result the split cuts off counts toward the next version on every side, and leaves none a second one.
+		s, isLive := splitFeed(t, seed, []int{0, 1, 2, 3, 4}, 2*time.Second), map[int]bool{}
 		for _, tab := range s.Network.Tabs {
 			if tab.Values[s.Descriptor.ComputeID("test")].Status == driver.StatusLive {
 				isLive[tab.Index%5] = true
@@ -41,7 +43,7 @@ func TestFeedThatStopsAmongSmallSidesKeepsItsLimit(t *testing.T) {
 	// Beside a half, three small sides with anchors would make 10 requests.
 	for _, sides := range [][]int{{0, 1, 2, 3, 4}, {0, 1, 2, 3, 4, 5}, {0, 0, 0, 1, 2, 3}} {
 		t.Run(fmt.Sprint(sides), func(t *testing.T) {
-			s := splitFeed(t, uint64(len(sides)), sides)
+			s := splitFeed(t, uint64(len(sides)), sides, 50*time.Millisecond)
 			n := s.Network
 			if sides[1] == 0 && slices.ContainsFunc(n.Tabs, func(tab *coretest.Tab) bool { return tab.Peer.Network.AreAllSidesSmall() }) {
 				t.Error("a tab takes all sides for small, expected none beside a half")
