@@ -64,8 +64,8 @@ func (p *Protocol) getRationedShare() float64 {
 	return 0
 }
 
-// findAuditedLevel returns this router's estimate of the level from which feeds get an optional request or, on a rationed side, stay live.
-func (p *Protocol) findAuditedLevel() priority.Level {
+// findAuditedLevels returns this router's estimates for a priority.Report. On a rationed side, minLevel is that from which feeds stay live.
+func (p *Protocol) findAuditedLevels() (minLevel, topLevel priority.Level) {
 	var feeds []priority.WatchedFeed
 	rationedShare, fraction := p.getRationedShare(), priority.MaxOptionalFraction
 	if rationedShare > 0 {
@@ -85,7 +85,7 @@ func (p *Protocol) findAuditedLevel() priority.Level {
 		}
 		feeds = append(feeds, priority.WatchedFeed{Popularity: f.Popularity, UpdateRate: 1 / interval.Seconds(), RequestRate: 1 / gap.Seconds()})
 	}
-	return priority.FindMinLevel(feeds, fraction)
+	return priority.FindMinLevel(feeds, fraction), priority.FindMinLevel(feeds, priority.TopFraction)
 }
 
 func (p *Protocol) getSidePriority(f *Feed) sidePriority {

@@ -235,7 +235,7 @@ func (p *Protocol) EncodeBudgets(w *wire.Writer, l *network.Link) {
 		return
 	}
 	isForLeaf := l.Role != network.RoleRouter
-	p.priority.audit.SetMinLevel(p.findAuditedLevel())
+	p.priority.audit.SetLevels(p.findAuditedLevels())
 	if p.getSentReport(isForLeaf).Encode(w); isForLeaf && p.priority.computedAt != 0 {
 		p.encodeThresholds(w)
 	}

@@ -31,18 +31,20 @@ type Report struct {
 	Cost float64
 	// MinLevel is the router's result of FindMinLevel, or zero if it has none.
 	MinLevel Level
+	// TopLevel is the same for TopFraction.
+	TopLevel Level
 }
 
 // Encode writes r.
 func (r Report) Encode(w *wire.Writer) {
-	for _, value := range [...]float64{r.RequestCount, r.UpdateCount, r.Cost, float64(r.MinLevel)} {
+	for _, value := range [...]float64{r.RequestCount, r.UpdateCount, r.Cost, float64(r.MinLevel), float64(r.TopLevel)} {
 		putQuantity(w, value)
 	}
 }
 
 // DecodeReport reads what Report.Encode wrote.
 func DecodeReport(r *wire.Reader) Report {
-	return Report{getQuantity(r), getQuantity(r), getQuantity(r), Level(getQuantity(r))}
+	return Report{getQuantity(r), getQuantity(r), getQuantity(r), Level(getQuantity(r)), Level(getQuantity(r))}
 }
 
 type receivedReport struct {
@@ -134,24 +136,39 @@ func ComputeAuditedLevel(popularity uint8, feed wire.FeedID, minute int64) Level
 	return Level(float64(popularity) + DrawFraction(feed, uint64(minute)))
 }
 
-// SetMinLevel takes in the result of FindMinLevel for the feeds that this peer watches.
-func (a *Audit) SetMinLevel(level Level) { a.own.MinLevel = level }
+// SetLevels takes in the results of FindMinLevel for the feeds that this peer watches.
+func (a *Audit) SetLevels(minLevel, topLevel Level) {
+	a.own.MinLevel, a.own.TopLevel = minLevel, topLevel
+}
 
 // findMedians includes the peer's own estimates if isRouter. It takes the higher of two middle values.
 func (a *Audit) findMedians(isRouter bool) Report {
-	costs, levels := make([]float64, 0, voterCount+1), make([]Level, 0, voterCount+1)
+	votes := make([]Report, 0, voterCount+1)
 	for _, r := range a.reports[max(len(a.reports)-voterCount, 0):] {
-		costs, levels = append(costs, r.Cost), append(levels, r.MinLevel)
+		votes = append(votes, r.Report)
 	}
-	if isRouter || len(costs) == 0 {
-		costs, levels = append(costs, a.estimateCost()), append(levels, a.own.MinLevel)
+	own := Report{Cost: a.estimateCost(), MinLevel: a.own.MinLevel, TopLevel: a.own.TopLevel}
+	if isRouter || len(votes) == 0 {
+		votes = append(votes, own)
 	}
-	if levels = slices.DeleteFunc(levels, func(level Level) bool { return level == 0 }); len(levels) == 0 {
-		levels = append(levels, a.own.MinLevel)
+	// Zero is no estimate. For the TopLevel that is a vote against any exemption.
+	findMedian := func(get func(Report) float64) float64 {
+		values := make([]float64, 0, voterCount+1)
+		for _, vote := range votes {
+			if value := get(vote); value != 0 {
+				values = append(values, value)
+			}
+		}
+		if slices.Sort(values); len(values) == 0 {
+			return get(own)
+		}
+		return values[len(values)/2]
 	}
-	slices.Sort(costs)
-	slices.Sort(levels)
-	return Report{Cost: costs[len(costs)/2], MinLevel: levels[len(levels)/2]}
+	return Report{
+		Cost:     findMedian(func(r Report) float64 { return r.Cost }),
+		MinLevel: Level(findMedian(func(r Report) float64 { return float64(r.MinLevel) })),
+		TopLevel: Level(findMedian(func(r Report) float64 { return float64(cmp.Or(r.TopLevel, noLevel)) })),
+	}
 }
 
 // BuildReport returns a router's report. A leaf has too few neighbors for a median, so it gets the router's.
@@ -159,7 +176,7 @@ func (a *Audit) BuildReport(isForLeaf bool, now wire.Time) Report {
 	if a.advance(now); isForLeaf {
 		return a.findMedians(true)
 	}
-	return Report{a.own.RequestCount, a.own.UpdateCount, a.estimateCost(), a.own.MinLevel}
+	return Report{a.own.RequestCount, a.own.UpdateCount, a.estimateCost(), a.own.MinLevel, a.own.TopLevel}
 }
 
 // GetMinLevel returns the median result of FindMinLevel, or zero if no router has one.
@@ -168,9 +185,10 @@ func (a *Audit) GetMinLevel(isRouter bool, now wire.Time) Level {
 	return a.findMedians(isRouter).MinLevel
 }
 
-// AllowsOptional reports whether the cost is low enough for an optional request, and level, from ComputeAuditedLevel, high enough.
+// AllowsOptional reports whether level, from ComputeAuditedLevel, is high enough for an optional request, and the cost low enough.
+// With many more routers than feeds, the estimate of the cost is too high at one peer in six, so the most watched feeds do not depend on it.
 func (a *Audit) AllowsOptional(level Level, isRouter bool, now wire.Time) bool {
 	a.advance(now)
 	medians := a.findMedians(isRouter)
-	return medians.Cost <= maxAuditedCost && level >= medians.MinLevel
+	return level >= medians.MinLevel && (medians.Cost <= maxAuditedCost || level >= medians.TopLevel)
 }

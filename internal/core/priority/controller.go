@@ -49,6 +49,9 @@ const (
 	GrantedFraction = 0.85
 	// demandReserve times their mean demand is kept for blind feeds, before any optional request.
 	demandReserve = 1.25
+	// TopFraction of the updates, of the most watched feeds, may have an optional request whatever the other feeds save and the audit estimates.
+	// They have about half of all deliveries, and their cost fits between what the ledgers allow and the promise.
+	TopFraction = 0.02
 	// recentTolerance times the rate of optional requests is what chance explains in the recent meter.
 	recentTolerance = 2
 	// optionalLimitFraction of a rate limit or of the cap may be reached with optional requests.
@@ -233,7 +236,8 @@ func (c *Controller) getOptionalRate(a *account, limits Limits) float64 {
 	if a.Throttle > 0 || c.cap > 0 {
 		return 0
 	}
-	rate := min((limits.OptionalBudget-budgetMargin)*a.long.getRate(UnbatchedUpdates)-a.long.getRate(UnbatchedRequests), GrantedFraction*a.Offered-demandReserve*a.Demanded)
+	updateRate := a.long.getRate(UnbatchedUpdates)
+	rate := min((limits.OptionalBudget-budgetMargin)*updateRate-a.long.getRate(UnbatchedRequests), max(GrantedFraction*a.Offered-demandReserve*a.Demanded, TopFraction*updateRate))
 	if a.rateLimit > 0 {
 		rate = min(rate, optionalLimitFraction*a.rateLimit-a.getRequiredRate())
 	}

@@ -176,16 +176,23 @@ func TestOptionalRequestsUseTheBudget(t *testing.T) {
 	}
 }
 
-func TestBlindFeedsComeBeforeOptionalRequests(t *testing.T) {
-	c := NewController(&Thresholds{}, 0)
-	var usage Usage
-	for counter, amount := range map[Counter]float64{Requests: 10, UnbatchedRequests: 10, UnbatchedUpdates: 10, Offered: 4, Demanded: 3} {
-		usage.Add(testProvider, counter, amount)
-	}
-	usage.AddCandidate(testProvider, 1000)
-	for range 60 {
-		if computed := c.Update(&usage, time.Second, Limits{OptionalBudget: 1.5}); computed.Get(testProvider).OptionalLevel != noLevel {
-			t.Fatalf("got %+v, expected no optional requests", computed)
+func TestBlindFeedsComeBeforeAllButTheTopOptionalRequests(t *testing.T) {
+	for requestCount, expected := range map[float64]float64{100: 100 * TopFraction, 150: 0} {
+		c := NewController(&Thresholds{}, 0)
+		var usage Usage
+		for counter, amount := range map[Counter]float64{Requests: requestCount, UnbatchedRequests: requestCount, UnbatchedUpdates: 100, Offered: 40, Demanded: 30} {
+			usage.Add(testProvider, counter, amount)
+		}
+		const candidateCount = 10
+		for range candidateCount {
+			usage.AddCandidate(testProvider, 1000)
+		}
+		var computed Thresholds
+		for range 60 {
+			computed = c.Update(&usage, time.Second, Limits{OptionalBudget: 1.5})
+		}
+		if rate := candidateCount * max(float64(getLevelBin(1000)+1)-float64(computed.Get(testProvider).OptionalLevel), 0); math.Abs(rate-expected) > 0.01 {
+			t.Errorf("100 updates with %v required requests get %v optional ones, expected %v", requestCount, rate, expected)
 		}
 	}
 }
@@ -223,9 +230,11 @@ func TestOneLiarDoesNotChangeTheAuditsVerdict(t *testing.T) {
 		honest, forged Report
 		isAllowed      bool
 	}{
-		{Report{200, 100, 2, 0}, Report{1e5, 1e5, 1, 1}, false},
-		{Report{120, 100, 1.2, 6.7}, Report{1e5, 1e5, 1, 1}, false},
-		{Report{120, 100, 1.2, 6.3}, Report{1e9, 1e5, 8, 40}, true},
+		{Report{200, 100, 2, 0, 0}, Report{1e5, 1e5, 1, 1, 1}, false},
+		{Report{200, 100, 2, 3, 6.7}, Report{1e5, 1e5, 1, 1, 1}, false},
+		{Report{200, 100, 2, 3, 6.3}, Report{1e9, 1e5, 8, 40, 40}, true},
+		{Report{120, 100, 1.2, 6.7, 9}, Report{1e5, 1e5, 1, 1, 1}, false},
+		{Report{120, 100, 1.2, 6.3, 9}, Report{1e9, 1e5, 8, 40, 40}, true},
 	} {
 		var audit Audit
 		for sender := range wire.PeerID(8) {

@@ -70,7 +70,8 @@ func (t *Thresholds) NeedsUpdates() bool {
 func (t *Thresholds) DiffersFrom(other *Thresholds) bool {
 	isDifferent := func(a, b float64) bool { return max(a, b) > significantRatio*min(a, b) }
 	for _, p := range slices.Concat(t.Providers, other.Providers) {
-		if a, b := t.Get(p.Provider), other.Get(p.Provider); isDifferent(a.Throttle, b.Throttle) || a.IsFailing != b.IsFailing || a.Halt.Stage != b.Halt.Stage || a.Halt.IsLarge != b.Halt.IsLarge || a.Halt.HasTimedFeeds != b.Halt.HasTimedFeeds {
+		if a, b := t.Get(p.Provider), other.Get(p.Provider); isDifferent(a.Throttle, b.Throttle) || a.IsFailing != b.IsFailing ||
+			math.Abs(float64(a.OptionalLevel-b.OptionalLevel)) > levelsPerDoubling || a.Halt.Stage != b.Halt.Stage || a.Halt.IsLarge != b.Halt.IsLarge || a.Halt.HasTimedFeeds != b.Halt.HasTimedFeeds {
 			return true
 		}
 	}
