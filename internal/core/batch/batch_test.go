@@ -102,7 +102,9 @@ func (m *model) answer(items []*Item, id uint32) {
 		item.Succeed(a, o.Verdict)
 		item.SetKnown(current)
 	}
-	m.table.RecordShare(m.now, wire.Never, m.share)
+	for _, item := range m.table.ListItems() {
+		item.Ledger.RecordShare(m.now, m.share)
+	}
 	m.ledger.SettleBatch(id, m.now, updateCount, time.Second)
 }
 

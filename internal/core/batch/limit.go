@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
@@ -81,18 +80,4 @@ func (i *Item) reserveLastRequest(a *Answer) {
 		// The early polls have used the requests that would find a shorter pause.
 		i.Plan.SetDueTime(max(dueAt, overdueAt+shortPause))
 	}
-}
-
-// AreNearLimit reports whether a request for items is only for the last requests of their versions, or is the very last of one.
-// Any other request belongs to a group with frequent rounds, whose members agree on their ranks and must not wait.
-func AreNearLimit(items []*Item, now wire.Time, share float64) bool {
-	if slices.ContainsFunc(items, func(i *Item) bool {
-		return i.CountRequests(now) >= ledger.MaxRequestsPerVersion-1 || (i.IsRestored() && i.CountRequests(now) >= repeatLimit)
-	}) {
-		// A member whose own ledger has kept it silent is unranked for the others, so two can each rank first.
-		return true
-	}
-	return !slices.ContainsFunc(items, func(i *Item) bool {
-		return i.countRemainingRequests(now, share) > spareCount+1 || i.CountRequests(now) < 2
-	})
 }

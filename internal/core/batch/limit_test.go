@@ -131,25 +131,6 @@ func TestInheritedCountIsNotAddedToTheSameRequests(t *testing.T) {
 	}
 }
 
-func TestMembersThatGoAtOnceStayWithinTheLimit(t *testing.T) {
-	m, item := newBlindModel(time.Hour)
-	for range 600 {
-		m.now += time.Second / 2
-		count := m.countRequests(item, observedVersion)
-		for rank := range 5 {
-			if slices.Contains(m.table.Select(&Request{SentAt: m.now, ArrivesAt: m.now, Share: 1, Limit: 100, UnseenCount: rank}), item) {
-				count++
-			}
-		}
-		if count > ledger.MaxRequestsPerVersion {
-			t.Fatalf("five members would take the version to %d requests, expected at most 8", count)
-		}
-		if items, id := m.announce(); len(items) > 0 {
-			m.answer(items, id)
-		}
-	}
-}
-
 func TestSideWithoutHistoryRequestsAnOverdueVersionOnce(t *testing.T) {
 	for _, contract := range []record.Contract{periodicContract, blindContract} {
 		m := newModel(1, contract, func(int, int) time.Duration { return time.Hour })

@@ -109,8 +109,6 @@ type Request struct {
 	SentAt, ArrivesAt wire.Time
 	Share             float64
 	Limit             int
-	// UnseenCount is the number of requests that other members may be making without this member hearing of them.
-	UnseenCount int
 	// IsIrregular means that the member is not first, is late, or lacks the outcome of a request. Any other member may then be paying too.
 	IsIrregular bool
 	// IsProbe means that the last request has failed. This one then names a single feed, because a failure counts toward the limit of each.
@@ -120,7 +118,6 @@ type Request struct {
 }
 
 // mayName reports whether the feed is ready, and its version has a request to spare or is due to be replaced.
-// It always leaves one for each unseen request, so members that go at once stay within the limit together.
 func (i *Item) mayName(r *Request) bool {
 	at, overdueAt := r.ArrivesAt+TimeTolerance, i.Plan.GetOverdueTime()
 	switch {
@@ -129,10 +126,8 @@ func (i *Item) mayName(r *Request) bool {
 	case r.IsIrregular && at < overdueAt && overdueAt != wire.Never && i.CountRequests(r.SentAt)+election.ShortlistSize >= ledger.MaxRequestsPerVersion:
 		// One request must be left for the time when the version is replaced, or the feed stops for 10 minutes.
 		return false
-	case i.Plan.GetDueTime() <= at && (r.UnseenCount == 0 || overdueAt <= at || overdueAt == wire.Never || i.hasFailed):
-		return r.UnseenCount == 0 || i.countRemainingRequests(r.SentAt, r.Share) > r.UnseenCount
 	}
-	return i.countRemainingRequests(r.SentAt, r.Share) > max(spareCount, 1+r.UnseenCount)
+	return i.Plan.GetDueTime() <= at || i.countRemainingRequests(r.SentAt, r.Share) > spareCount
 }
 
 // Select returns the feeds that a request names, the longest due first. It is empty if none calls for a request.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -97,23 +96,6 @@ func (t *Table) AddRequest(id uint32, tags []Tag, at wire.Time, share float64) {
 	}
 }
 
-// RecordShare applies ledger.Ledger.RecordShare to each feed that is due by dueAt. After an answer
-// in a split that is wire.Never, because a side that has lost the table requests all of them.
-func (t *Table) RecordShare(now, dueAt wire.Time, share float64) {
-	for _, i := range t.items {
-		if i.known != nil && i.Plan.GetDueTime() <= dueAt {
-			i.Ledger.RecordShare(now, share)
-		}
-	}
-}
-
-// MarkSlow applies ledger.Ledger.MarkSlow to each feed that request id names.
-func (t *Table) MarkSlow(id uint32) {
-	for _, i := range t.items {
-		i.Ledger.MarkSlow(id)
-	}
-}
-
 // FailRequest takes in that the request for items failed as a whole. One that has timed out may still have returned versions.
 func FailRequest(items []*Item, a *Answer, hasTimedOut, isUnauthorized bool) {
 	for _, i := range items {
@@ -194,15 +176,4 @@ func (t *Table) GetLastAnswerTime() (at wire.Time) {
 		at = max(at, i.answeredAt)
 	}
 	return at
-}
-
-// ResumeAfterPause makes the overdue feeds due, because another feed has ended a pause. It reports whether there was one.
-func (t *Table) ResumeAfterPause(other schedule.Pause, now wire.Time) (hasResumed bool) {
-	for _, i := range t.items {
-		if nextTimerAt := other.GetResumeTime(&i.Contract, &i.Ledger, i.Ledger.GetLastRequestTime(now, &i.Contract, 1), now); i.Plan.ResumeAfterPause(other, nextTimerAt) {
-			i.Ledger.Resume()
-			i.readyAt, i.dueAt, hasResumed = nextTimerAt, nextTimerAt, true
-		}
-	}
-	return hasResumed
 }

@@ -119,6 +119,11 @@ func (s *Shortlist) ComputeDigest() (digest uint16) {
 // IsFirst reports whether peer has the first attempt.
 func (s *Shortlist) IsFirst(peer wire.PeerID) bool { return s.find(peer) == 0 }
 
+// HasRemovalSince reports whether a member has left the list since then, which the others may not know.
+func (s *Shortlist) HasRemovalSince(since wire.Time) bool {
+	return slices.ContainsFunc(s.removals, func(r removal) bool { return r.at >= since })
+}
+
 // CountAvailable returns the number of members that can pay when the round is due.
 func (s *Shortlist) CountAvailable(now wire.Time) (count int) {
 	for index := range s.members {

@@ -19,8 +19,6 @@ import (
 const (
 	// maxItemBudget is the most requests per update that the plan of a batched feed aims at.
 	maxItemBudget = ledger.MaxRequestsPerVersion / 2
-	// silenceSteps separate the members for the last requests of a version.
-	silenceSteps = 4
 	// mergeSettleTime is the time after a split within which duplicate groups and shortlists are resolved.
 	mergeSettleTime = time.Minute
 )
@@ -47,8 +45,8 @@ type batchObservation struct {
 	hasRefusedItem bool
 }
 
-// selectBatch returns what this member would request for group now, or nil if nothing. unseenCount is batch.Request.UnseenCount.
-func (p *Protocol) selectBatch(group *Feed, unseenCount int) *batchRequest {
+// selectBatch returns what this member would request for group now, or nil if nothing.
+func (p *Protocol) selectBatch(group *Feed) *batchRequest {
 	e, source := group.Election, p.findSourceFeed(group)
 	if source == nil {
 		return nil
@@ -71,7 +69,7 @@ func (p *Protocol) selectBatch(group *Feed, unseenCount int) *batchRequest {
 	selected := &batchRequest{source: source.ID, share: p.getElectionShare(group)}
 	selected.items = table.Select(&batch.Request{
 		SentAt: p.Now, ArrivesAt: p.Now + p.getLead(group), Share: selected.share, Limit: batch.GetRequestLimit(group.Descriptor),
-		UnseenCount: unseenCount, IsIrregular: p.isRoundIrregular(group), IsProbe: p.isProbing(group), IsInDeficit: p.isGroupInDeficit(group),
+		IsIrregular: p.isRoundIrregular(group), IsProbe: p.isProbing(group), IsInDeficit: p.isGroupInDeficit(group),
 	})
 	for _, item := range selected.items {
 		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
@@ -94,18 +92,6 @@ func (p *Protocol) resolveItem(source *Feed, item *batch.Item) *record.Descripto
 		return nil
 	}
 	return &descriptor
-}
-
-// countUnseenRequests returns how many requests other members may be making: one for each member that ranks before this one, less one for
-// each silenceSteps that this one has waited, and all that a new version has to spare if no peer has been heard from since this one's last result.
-func (p *Protocol) countUnseenRequests(group *Feed) int {
-	e, own := group.Election, group.Membership
-	if !own.isFetchingLocally && e.repliedAt < e.Group.resultAt && e.AnsweredAt <= e.Group.resultAt {
-		own.renewAt = min(own.renewAt, p.Now+driver.TickInterval)
-		return ledger.MaxRequestsPerVersion - 2
-	}
-	aheadCount := slices.IndexFunc(e.Shortlist.ListMembers(), func(m election.Member) bool { return m.Peer == p.ID })
-	return max(aheadCount-int((p.Now-own.attemptAt)/(silenceSteps*p.getStep())), 0)
 }
 
 // isRoundIrregular is batch.Request.IsIrregular for this member's next request.
@@ -184,9 +170,10 @@ func (p *Protocol) observeBatch(q *request, result *driver.FetchResult, o *Obser
 		}
 		batch.FailRequest(q.batch.items, answer, o.hasTimedOut, result.IsUnauthorized)
 	}
-	e.Group.Table.RecordShare(p.Now, wire.Never, answer.Share)
+	// Another side that has lost the table requests all its feeds.
+	p.recordShare(group, wire.Never, answer.Share)
 	e.Group.OwnLedger.SettleBatch(q.ledgerID, o.ServedAt, ownUpdateCount, group.Descriptor.Contract.MinInterval)
-	e.Group.resultAt, o.batch.digest = p.Now, e.Group.Table.ComputeDigest()|1
+	o.batch.digest = e.Group.Table.ComputeDigest()|1
 	return outcomes
 }
 
@@ -258,7 +245,7 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 		item.RecordOutcome(o.verdict, max(updateCount, 1))
 		whole.batch.updateCount = min(whole.batch.updateCount+max(updateCount, 1), batch.MaxItemCount)
 		if previous.Record != nil && schedule.IsPause(&item.Contract, p.Now-foundAt, 0) {
-			group.GetTable().ResumeAfterPause(schedule.Pause{StartedAt: foundAt, EndedAt: p.Now}, p.Now)
+			p.resumeItems(group, schedule.Pause{StartedAt: foundAt, EndedAt: p.Now})
 		}
 	}
 	if current == previous.Record {

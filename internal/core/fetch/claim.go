@@ -262,8 +262,9 @@ func (p *Protocol) recordClaimedRequest(f *Feed, fetcher wire.PeerID, c *claim, 
 		}
 	}
 	if c.kind == claimRequest && c.elapsed > 0 && f.Descriptor.Contract.Timing != record.TimingLongPoll {
-		if e.Ledger.MarkSlow(c.requestID); e.Group != nil {
-			e.Group.Table.MarkSlow(c.requestID)
+		e.Ledger.MarkSlow(c.requestID)
+		for item := range f.listItems() {
+			item.ledger.MarkSlow(c.requestID)
 		}
 	}
 }

@@ -36,8 +36,6 @@ type groupState struct {
 	Table batch.Table
 	// OwnLedger counts this peer's own requests against the updates in its own responses, so no message affects it.
 	OwnLedger ledger.Ledger
-	// resultAt is when this peer sent its last result.
-	resultAt wire.Time
 	// foreignRequestsPaidAt is when this peer has all the tokens of hasForeignRequestToken again.
 	foreignRequestsPaidAt wire.Time
 	// stream is set once a streamed group needs it.
@@ -158,10 +156,6 @@ func (f *Feed) lacksTable() bool {
 // isGroupIdle reports whether f is a group whose table has nothing that a late member may request. Silent members have then not failed.
 func (p *Protocol) isGroupIdle(f *Feed) bool {
 	request := batch.Request{SentAt: p.Now, ArrivesAt: p.Now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true, IsProbe: f.IsGroup() && p.isProbing(f)}
-	if e := f.Election; p.Now < max(e.GetDueTime(), e.blockedUntil)+election.ShortlistSize*silenceSteps*p.getStep() {
-		// The members are silenceSteps apart for a version's last request. One that is dropped meanwhile would miss its announcement.
-		request.UnseenCount = 1
-	}
 	return f.hasWatchedItems() && !f.lacksTable() && f.GetTable().Select(&request) == nil
 }
 

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -8,12 +9,46 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// electionItem is one of the feeds that an election pays for, while a response is taken in.
-// A group has one for each entry of its table. Any other feed is its own only item, and its record travels with the election's result.
+// An election pays for a list of items. A group has one for each entry of its table.
+// Any other feed is its own only item, and its record travels with the election's result.
+
+// listedItem is what decides the requests of one item.
+type listedItem struct {
+	contract *record.Contract
+	plan     *schedule.Plan
+	ledger   *ledger.Ledger
+	// entry is nil for a feed that is its own item.
+	entry *batch.Item
+}
+
+// listItems returns the items of f's election.
+func (f *Feed) listItems() iter.Seq[listedItem] {
+	return func(yield func(listedItem) bool) {
+		e := f.Election
+		if e.Group == nil {
+			yield(listedItem{&f.Descriptor.Contract, &e.Plan, &e.Ledger, nil})
+			return
+		}
+		for _, entry := range e.Group.Table.ListItems() {
+			if !yield(listedItem{&entry.Contract, &entry.Plan, &entry.Ledger, entry}) {
+				return
+			}
+		}
+	}
+}
+
+// isNamedBy reports whether a request names the item. selected is nil unless a group has selected its items.
+func (i listedItem) isNamedBy(selected *batchRequest) bool {
+	return i.entry == nil || (selected != nil && slices.Contains(selected.items, i.entry))
+}
+
+// electionItem is an item while a response is taken in.
 type electionItem struct {
 	// feed has the identity, and what this peer displays. That of a table's entry is temporary, and has no election.
 	feed *Feed

@@ -3,7 +3,6 @@ package fetch
 import (
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
@@ -104,11 +103,7 @@ func (p *Protocol) runMember(f *Feed) {
 // recordMissingShare makes a member whose version is overdue during a split watch for the return of its share.
 func (p *Protocol) recordMissingShare(f *Feed) {
 	own, e := f.Membership, f.Election
-	if ownShare := p.getElectionShare(f); ownShare < 1 && f.IsGroup() {
-		e.Group.Table.RecordShare(p.Now, p.Now, ownShare)
-	} else if p.Now >= e.GetDueTime() {
-		e.Ledger.RecordShare(p.Now, ownShare)
-	}
+	p.recordShare(f, p.Now, p.getElectionShare(f))
 	if p.Now < e.blockedUntil || e.Ledger.CountRecentRequests() > 0 {
 		own.missingShare = max(own.missingShare, 1-p.getElectionShare(f))
 	}
@@ -151,7 +146,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 		return min(attemptAt, e.blockedUntil)
 	case p.Now < probeAt && gateway != nil:
 		return probeAt
-	case p.Now < attemptAt && e.Shortlist.IsFirst(p.ID) && !e.isUnconfirmed() && cooldownEnd <= attemptAt && p.needsReservation(f):
+	case p.Now < attemptAt && e.Shortlist.IsFirst(p.ID) && !e.isUnconfirmed() && cooldownEnd <= attemptAt && p.needsReservation(f, nil):
 		// The reservation costs no time if it precedes the due time.
 		if reserveAt := attemptAt - reservationSteps*p.getStep()*3/4; p.Now < reserveAt {
 			return reserveAt
@@ -197,9 +192,8 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 	}
 	var selected *batchRequest
 	if f.IsGroup() {
-		if selected = p.selectBatch(f, p.countUnseenRequests(f)); selected == nil {
-			// The wait for unseen requests counts from the attempt time, which the end of an idle time restarts.
-			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), own.isIdle || p.selectBatch(f, 0) == nil
+		if selected = p.selectBatch(f); selected == nil {
+			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), true
 			return p.Now + max(timing.Step/2, gatherDelay)
 		}
 		if own.isIdle && !own.isFetchingLocally && !e.Shortlist.IsFirst(p.ID) {
@@ -208,7 +202,7 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 			return p.Now + time.Millisecond
 		}
 	}
-	if p.needsReservation(f) || (selected != nil && !own.isFetchingLocally && batch.AreNearLimit(selected.items, p.Now, selected.share)) {
+	if p.needsReservation(f, selected) {
 		if askAt := p.awaitReservation(f); askAt != 0 {
 			// The wait is not a late timer.
 			own.wasLate = true
@@ -236,8 +230,8 @@ func (p *Protocol) getUnheardGateway(f *Feed, timing election.Timing) *network.L
 // isBehind reports whether there are signs of a later round than the member's.
 func (p *Protocol) isBehind(f *Feed) bool {
 	e, step := f.Election, p.getStep()
-	if e.Failure != driver.StatusLive && !e.Shortlist.IsFirst(p.ID) {
-		// A failure sends no version down the tree, so a missed Retry-After has no other sign.
+	if e.Failure != driver.StatusLive && !e.Shortlist.IsFirst(p.ID) && !p.needsReservation(f, nil) {
+		// A failure sends no version down the tree, so a missed Retry-After has no other sign. A reservation brings the round too.
 		return true
 	}
 	return e.Pending != nil || f.lacksTable() || p.isBehindTree(f) || (f.Notice.CheckedAt > e.AnsweredAt+step && f.Notice.DueAt > p.Now+step)

@@ -3,6 +3,7 @@ package fetch
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
@@ -30,25 +31,35 @@ type reservation struct {
 	unansweredCount, refusalCount uint8
 }
 
-// needsReservation reports whether requests that this member has not heard of could exceed the limit together with its next.
-func (p *Protocol) needsReservation(f *Feed) bool {
-	e, list := f.Election, &f.Election.Shortlist
+// needsReservation reports whether requests that this member has not heard of could exceed a limit together with its next.
+// selected is nil unless f is a group that has selected its items.
+func (p *Protocol) needsReservation(f *Feed, selected *batchRequest) bool {
+	e, list, query := f.Election, &f.Election.Shortlist, p.buildQuery(f)
 	switch {
 	case f.Membership.isFetchingLocally:
 		return false
 	case !list.IsRanked(p.ID) && (!list.IsFirst(p.ID) || p.Now-e.repliedAt > reservationSteps*p.getStep()):
 		// The fetchers may not know of this member.
 		return true
-	case e.Ledger.IsNearLimit(p.buildQuery(f)):
+	case e.Ledger.IsNearLimit(query):
 		return true
-	case f.IsGroup():
-		// The table has the counts of its feeds: see countUnseenRequests.
-		return false
 	}
-	count := e.Ledger.CountRequests(p.Now)
-	// A long poll follows the result that found its version at once, and returns that version only after a timeout.
-	isRepeat := e.isUnconfirmed() && (count > 1 || f.Descriptor.Contract.Timing != record.TimingLongPoll)
-	return isRepeat || count+election.ShortlistSize > ledger.MaxRequestsPerVersion || list.CountSilentAhead(p.ID) >= max(p.countRemainingRequests(f), 1)
+	// Most requests of a group name some feed that it has polled a few times, and its members agree on their ranks while its rounds are regular.
+	mayMeetOthers := selected == nil || p.isRoundIrregular(f) || list.HasRemovalSince(e.AnsweredAt)
+	// A long poll or a group's request can follow the result that found a version at once.
+	maxUnconfirmedCount := driver.CompareBools(selected != nil || query.Contract.Timing == record.TimingLongPoll, false)
+	for item := range f.listItems() {
+		if !item.isNamedBy(selected) {
+			continue
+		}
+		query.Contract, query.HasNoPlan = item.contract, item.entry != nil && item.entry.IsRestored()
+		count, remainingCount := item.ledger.CountRequests(p.Now), item.ledger.CountRemainingRequests(p.Now, item.contract, query.Share)
+		if item.ledger.IsNearLimit(query) || (e.isUnconfirmed() && (count > maxUnconfirmedCount || maxUnconfirmedCount == 0)) ||
+			(mayMeetOthers && count+election.ShortlistSize > ledger.MaxRequestsPerVersion) || list.CountSilentAhead(p.ID) >= max(remainingCount, 1) {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitReservation asks a holder for a reservation if that is due. It returns when to look again, or zero if this member has one.

@@ -6,30 +6,40 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
 // startFeedOfLeaves returns a feed whose watchers are leaves, so that their messages to each other cross the routers.
-func startFeedOfLeaves(t *testing.T, contract core.Contract) (s *coretest.StoppableSource, id core.FeedID) {
+// id is that of its election, which is its group if isBatched.
+func startFeedOfLeaves(t *testing.T, contract core.Contract, isBatched bool) (s *coretest.StoppableSource, id core.FeedID) {
 	n := coretest.NewNetwork(t, 8)
 	s = coretest.NewStoppableSource(n, contract, 4*time.Second)
+	if isBatched {
+		makeBatched(s)
+	}
 	for range 16 {
-		id = n.AddTab(driver.Options{IsMobile: true}).Subscribe(s.Descriptor, driver.SubscribeOptions{})
+		id = n.AddTab(driver.Options{IsMobile: true}).Subscribe(s.Descriptor, coretest.BuildSubscribeOptions(s.Descriptor))
 		n.Run(200 * time.Millisecond)
 	}
-	n.Run(30 * time.Second)
+	if n.Run(30 * time.Second); isBatched {
+		id = batch.DescribeGroup(s.Descriptor, id, batch.TopLevel).ComputeID("test")
+	}
 	return s, id
 }
 
 // While the routers multiply, the members' messages take several steps, and each member drops the others as silent.
 func TestMembersThatEachRankFirstKeepTheVersionLimit(t *testing.T) {
-	for _, name := range []string{"declared", "blind"} {
+	for _, test := range []struct {
+		name      string
+		isBatched bool
+	}{{"declared", false}, {"blind", false}, {"declared", true}, {"blind", true}} {
 		for _, earlierCount := range []int{3, 4, 5} {
-			t.Run(fmt.Sprint(name, " after ", earlierCount), func(t *testing.T) {
+			t.Run(fmt.Sprint(test.name, " batched ", test.isBatched, " after ", earlierCount), func(t *testing.T) {
 				t.Parallel()
-				s, id := startFeedOfLeaves(t, countedContracts[name])
+				s, id := startFeedOfLeaves(t, countedContracts[test.name], test.isBatched)
 				n := s.Network
 				s.StoppedAt = n.Now
 				for len(s.RequestTimes[s.GetVersion()]) < earlierCount {
@@ -39,7 +49,7 @@ func TestMembersThatEachRankFirstKeepTheVersionLimit(t *testing.T) {
 				members := n.ListTabsWithFeed(id, (*fetch.Feed).IsConfirmedMember)
 				for len(s.RequestTimes[s.GetVersion()]) == earlierCount {
 					for _, member := range members {
-						list, now := &fetch.FeedOf(member.Peer.Feeds.Get(id)).Election.Shortlist, n.Now-member.Origin
+						list, now := &fetch.FeedOf(member.Peer.Feeds.Get(id)).Election.Shortlist, n.Now-member.Origin+driver.ClockBase
 						for _, other := range members {
 							if other != member {
 								list.Remove(other.Peer.Env.ID, now, now)
@@ -76,7 +86,7 @@ func TestFeedResumesWithoutAReservationFromItsRoot(t *testing.T) {
 	for name, applyFault := range faults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, id := startFeedOfLeaves(t, countedContracts["declared"])
+			s, id := startFeedOfLeaves(t, countedContracts["declared"], false)
 			n := s.Network
 			s.StoppedAt = n.Now
 			stoppedVersion := s.GetVersion()

@@ -61,17 +61,28 @@ func (p *Protocol) MergePause(c *display.ProviderClock, pause schedule.Pause) {
 
 func (p *Protocol) resumeAfterPause(provider feed.ProviderKey, pause schedule.Pause) {
 	for _, entry := range p.feeds.Entries {
-		// The members learn of the pause at different times, and only the first may use a request for it.
-		if f, e := FeedOf(entry.Feed), FeedOf(entry.Feed).Election; f.Provider == provider && f.Membership != nil && !e.Ledger.HasResumedRequest() &&
-			e.Plan.ResumeAfterPause(pause, pause.GetResumeTime(&f.Descriptor.Contract, &e.Ledger, e.Ledger.GetReservedRequestTime(p.Now, &f.Descriptor.Contract, 1), p.Now)) {
+		switch f := FeedOf(entry.Feed); {
+		case f.Provider != provider || f.Membership == nil || !p.resumeItems(f, pause):
+		case f.IsGroup():
+			p.ReconcileGroup(f)
+		default:
 			p.restartResumedRound(f)
 		}
 	}
-	for _, entry := range p.feeds.Entries {
-		if group := FeedOf(entry.Feed); group.Provider == provider && group.Membership != nil && group.GetTable() != nil && group.GetTable().ResumeAfterPause(pause, p.Now) {
-			p.ReconcileGroup(group)
+}
+
+// resumeItems makes the overdue items of f due, because another feed has ended pause. It reports whether there was one.
+func (p *Protocol) resumeItems(f *Feed, pause schedule.Pause) (hasResumed bool) {
+	for item := range f.listItems() {
+		resumeAt := pause.GetResumeTime(item.contract, item.ledger, p.Now)
+		// The members learn of the pause at different times, and only the first may use a request for it.
+		if !item.ledger.HasResumedRequest() && item.plan.ResumeAfterPause(pause, resumeAt) {
+			item.ledger.Resume()
+			item.entry.FollowPlan()
+			hasResumed = true
 		}
 	}
+	return hasResumed
 }
 
 // RecordProviderStatus follows an update of f. A provider's recovery makes its

@@ -25,6 +25,19 @@ func (p *Protocol) countRemainingRequests(f *Feed) int {
 	return f.Election.Ledger.CountRemainingRequests(p.Now, &f.Descriptor.Contract, p.getElectionShare(f))
 }
 
+// recordShare takes in that the items of f which are due by dueAt are so on a side with share. Other sides may request them unseen, until all have returned.
+func (p *Protocol) recordShare(f *Feed, dueAt wire.Time, share float64) {
+	isSplit := share < 1 && !p.network.IsPresumedWhole()
+	for item := range f.listItems() {
+		switch {
+		case isSplit && item.plan.GetDueTime() <= dueAt:
+			item.ledger.RecordShare(p.Now, share)
+		case share >= 1 && item.ledger.HasSplit() && p.network.HaveSidesReturned(item.ledger.GetFoundTime()):
+			item.ledger.EndSplit()
+		}
+	}
+}
+
 // fetcherMask selects the bits of a request's id that are those of its fetcher's id, so that a ledger shows whose results are missing.
 const fetcherMask = 1<<16 - 1
 

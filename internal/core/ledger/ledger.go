@@ -151,6 +151,19 @@ func (l *Ledger) RecordShare(now wire.Time, share float64) {
 	}
 }
 
+// HasSplit reports whether another side of a split may have requested the current version.
+func (l *Ledger) HasSplit() bool {
+	return l.splitAt != 0 || slices.ContainsFunc(l.listRequests(), func(r request) bool { return r.isFromSplit() })
+}
+
+// EndSplit takes in that every side has returned, and has had the time to merge its ledger. All listed requests are then common.
+func (l *Ledger) EndSplit() {
+	l.splitAt, l.hasMergedSides, l.lacksHistory = 0, false, false
+	for index := range l.listRequests() {
+		l.requests[index].cost = min(l.requests[index].cost, requestCost)
+	}
+}
+
 // MarkSlow takes in that request id has outlasted the usual response time.
 func (l *Ledger) MarkSlow(id uint32) {
 	if r := l.findRequest(id); r != nil && r.state == stateOpen {
@@ -236,7 +249,7 @@ func (l *Ledger) advance(id uint32, at wire.Time, answer *Answer) {
 	transfer := cost(math.Round(min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount) * float64(requestCost)))
 	l.addVersionToExcess(id, at, answer, cost(updateCount)*creditPerUpdate+transfer)
 	// A side of a split can go as long without a version while the feed publishes, and the other sides spend.
-	wasQuiet := l.GetLastAnswerTime() > l.foundAt && l.splitAt == 0 && !slices.ContainsFunc(l.listRequests(), func(r request) bool { return r.isFromSplit() })
+	wasQuiet := l.GetLastAnswerTime() > l.foundAt && !l.HasSplit()
 	if l.replaceVersion(id, at, answer); wasQuiet && l.sampleCount > 0 && at-l.foundAt >= Window-bucketLength {
 		// The window has only the requests of a quiet feed, which no update has to pay for. They have used the allowance of a new one.
 		l.window = window{isStartRemoved: true}

@@ -45,9 +45,10 @@ func DecodePause(r *wire.Reader, stamp wire.Time) Pause {
 }
 
 // GetResumeTime returns the time from now on at which the end of p may prompt a request of the feed with the ledger l. Only the end of
-// the same pause, which started within about one interval of the feed's last version, may use the request that is reserved until reservedAt.
+// the same pause, which started within about one interval of the feed's last version, may use the version's reserved request.
 // That one waits until the contract requires a version, because an early one would stop the feed for 10 minutes.
-func (p Pause) GetResumeTime(contract *record.Contract, l *ledger.Ledger, reservedAt, now wire.Time) wire.Time {
+func (p Pause) GetResumeTime(contract *record.Contract, l *ledger.Ledger, now wire.Time) wire.Time {
+	reservedAt := l.GetLastRequestTime(now, contract, 1)
 	if (p.StartedAt - l.GetFoundTime()).Abs() <= cmp.Or(contract.GetLongestInterval(), 2*l.GetMeanInterval())+pauseStartTolerance {
 		reservedAt = min(reservedAt, p.EndedAt+contract.GetLongestInterval())
 	}
