@@ -131,6 +131,20 @@ func TestInheritedCountIsNotAddedToTheSameRequests(t *testing.T) {
 	}
 }
 
+func TestSideRequestsAnEntryFromLongBeforeItsSplitOnlyAfterAnEnrollment(t *testing.T) {
+	m, item := newBlindModel(time.Hour)
+	m.now += 2 * time.Minute
+	isSelected := func(splitAt time.Duration) bool {
+		return slices.Contains(m.table.Select(&Request{SentAt: m.now, ArrivesAt: m.now, Share: 0.7, Limit: 100, SplitAt: splitAt}), item)
+	}
+	if atOldSplit, atNewSplit := isSelected(item.answeredAt), isSelected(m.now); !atOldSplit || atNewSplit {
+		t.Errorf("selected in a split since its answer = %v, in a later one = %v, expected true and false", atOldSplit, atNewSplit)
+	}
+	if item.SetTree(Tree{Root: 1, At: m.now}); !isSelected(m.now) {
+		t.Error("the feed is not selected after an enrollment, expected a request")
+	}
+}
+
 func TestSideWithoutHistoryRequestsAnOverdueVersionOnce(t *testing.T) {
 	for _, contract := range []record.Contract{periodicContract, blindContract} {
 		m := newModel(1, contract, func(int, int) time.Duration { return time.Hour })

@@ -111,6 +111,8 @@ type Request struct {
 	Limit             int
 	// IsIrregular means that the member is not first, is late, or lacks the outcome of a request. Any other member may then be paying too.
 	IsIrregular bool
+	// SplitAt is when the member's side of a split was cut off, or zero.
+	SplitAt wire.Time
 	// IsProbe means that the last request has failed. This one then names a single feed, because a failure counts toward the limit of each.
 	IsProbe bool
 	// IsInDeficit means that only a feed's first request is allowed.
@@ -122,6 +124,9 @@ func (i *Item) mayName(r *Request) bool {
 	at, overdueAt := r.ArrivesAt+TimeTolerance, i.Plan.GetOverdueTime()
 	switch {
 	case !i.isActive() || max(i.readyAt, i.getReserveEnd(r.Share)) > at || i.admit(r.Share, r.IsProbe) > r.SentAt:
+		return false
+	case r.SplitAt != 0 && i.isAbandoned(r.SplitAt):
+		// The entry is a former holder's, which lacks the requests before the split. The feed's root enrolls it with them if this side watches it.
 		return false
 	case r.IsIrregular && at < overdueAt && overdueAt != wire.Never && i.CountRequests(r.SentAt)+election.ShortlistSize >= ledger.MaxRequestsPerVersion:
 		// One request must be left for the time when the version is replaced, or the feed stops for 10 minutes.

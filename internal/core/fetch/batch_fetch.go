@@ -69,7 +69,7 @@ func (p *Protocol) selectBatch(group *Feed) *batchRequest {
 	selected := &batchRequest{source: source.ID, share: p.getElectionShare(group)}
 	selected.items = table.Select(&batch.Request{
 		SentAt: p.Now, ArrivesAt: p.Now + p.getLead(group), Share: selected.share, Limit: batch.GetRequestLimit(group.Descriptor),
-		IsIrregular: p.isRoundIrregular(group), IsProbe: p.isProbing(group), IsInDeficit: p.isGroupInDeficit(group),
+		SplitAt: p.network.GetSplitTime(), IsIrregular: p.isRoundIrregular(group), IsProbe: p.isProbing(group), IsInDeficit: p.isGroupInDeficit(group),
 	})
 	for _, item := range selected.items {
 		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
@@ -173,7 +173,7 @@ func (p *Protocol) observeBatch(q *request, result *driver.FetchResult, o *Obser
 	// Another side that has lost the table requests all its feeds.
 	p.recordShare(group, wire.Never, answer.Share)
 	e.Group.OwnLedger.SettleBatch(q.ledgerID, o.ServedAt, ownUpdateCount, group.Descriptor.Contract.MinInterval)
-	o.batch.digest = e.Group.Table.ComputeDigest()|1
+	o.batch.digest = e.Group.Table.ComputeDigest() | 1
 	return outcomes
 }
 

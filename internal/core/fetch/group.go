@@ -155,8 +155,11 @@ func (f *Feed) lacksTable() bool {
 
 // isGroupIdle reports whether f is a group whose table has nothing that a late member may request. Silent members have then not failed.
 func (p *Protocol) isGroupIdle(f *Feed) bool {
-	request := batch.Request{SentAt: p.Now, ArrivesAt: p.Now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true, IsProbe: f.IsGroup() && p.isProbing(f)}
-	return f.hasWatchedItems() && !f.lacksTable() && f.GetTable().Select(&request) == nil
+	if !f.hasWatchedItems() || f.lacksTable() {
+		return false
+	}
+	request := batch.Request{SentAt: p.Now, ArrivesAt: p.Now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true, SplitAt: p.network.GetSplitTime(), IsProbe: p.isProbing(f)}
+	return f.GetTable().Select(&request) == nil
 }
 
 // ReconcileGroup moves the round's due time forward if the table calls for an earlier request.

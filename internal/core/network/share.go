@@ -108,6 +108,14 @@ func (p *Protocol) HaveSidesReturned(since wire.Time) bool {
 	return p.Share.Account.GetState().AbandonedAt < since && p.Now-max(p.Share.splitAt, since) >= ledgerMergeTime
 }
 
+// GetSplitTime returns since when the share has been under batch.SplitShare, or zero if it is not.
+func (p *Protocol) GetSplitTime() wire.Time {
+	if p.GetShare() >= batch.SplitShare {
+		return 0
+	}
+	return p.Share.unreducedAt
+}
+
 // AreAllSidesSmall reports whether the mesh is split so that no side has share.SmallShare.
 func (p *Protocol) AreAllSidesSmall() bool { return p.Now < p.Share.Account.GetState().SmallSidesUntil }
 
