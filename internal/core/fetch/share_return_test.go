@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
@@ -148,4 +149,17 @@ func TestSidesDivideTheShareThatTheirEstimatesLeaveUnused(t *testing.T) {
 			t.Errorf("seed %d: the shares add up to %.3f after 2 minutes, expected 0.9 to 1", seed, sum)
 		}
 	}
+}
+
+func TestLimitOfOneRouterDoesNotPassToTheNewcomers(t *testing.T) {
+	t.Parallel()
+	n := coretest.NewNetwork(t, 12)
+	first := n.Tabs[0].Peer
+	first.Network.Share.Account.Inherit(first.Env.Now, first.Network.Share.Account.GetState(), share.Limit{Until: first.Env.Now + 25*time.Second})
+	for range 30 {
+		n.AddTab(driver.Options{})
+		n.Run(200 * time.Millisecond)
+	}
+	n.Run(6 * time.Second)
+	n.RequireShare(n.Tabs, 1, 1)
 }

@@ -91,7 +91,7 @@ func (p *Protocol) GetShare() float64 {
 // IsPresumedWhole reports whether the peer's component has the whole share, or has lost a minority that the tracker does not show.
 func (p *Protocol) IsPresumedWhole() bool {
 	current := p.GetShare()
-	return current == 1 || (p.Share.Account.IsPresumedWhole(p.Now, current) && !p.mayLackTracker() && p.Now >= p.Share.Account.GetLimit().Until)
+	return current == 1 || (p.Share.Account.IsPresumedWhole(p.Now, current) && !p.mayLackTracker())
 }
 
 // GetSplitDuration returns the time since the component last had the whole share, up to share.HistoryTime.
@@ -480,9 +480,24 @@ func (p *Protocol) tickShare() {
 	if p.Role == RoleRouter && s.Account.ReconcileTotal(p.Now) {
 		p.spreadShare()
 	}
+	if p.Now < s.Account.GetLimit().Until && p.hasMergedOverlay() {
+		s.Account.EndLimit()
+	}
 	p.updateAwaitedRouters()
 	p.reconcileClaim()
 	p.AnnounceShare()
+}
+
+// hasMergedOverlay reports whether two thirds of the neighboring routers are free of this peer's share.Limit, so that its routes are theirs.
+// A limit would otherwise pass from a few routers to all the newcomers of a growing mesh.
+func (p *Protocol) hasMergedOverlay() bool {
+	routers, freeCount := p.Table.ListRouters(), 0
+	for _, r := range routers {
+		if r.Link.hasShare && r.Link.recordedShare > p.Share.Account.GetLimit().Level+share.Tolerance {
+			freeCount++
+		}
+	}
+	return 3*freeCount >= 2*len(routers) && (freeCount >= overlay.NearCount || (freeCount > 0 && p.Role == RoleLeaf))
 }
 
 // mustKeepNegativeDeficit reports whether this router has undone a loss that its neighbors may still count. Without a tracker no claim would cancel their part.

@@ -203,6 +203,9 @@ type Limit struct {
 // GetLimit returns the last limit, which may have expired.
 func (a *Account) GetLimit() Limit { return a.limit }
 
+// EndLimit is for a peer whose overlay has merged before the limit has expired.
+func (a *Account) EndLimit() { a.limit = Limit{} }
+
 // GetLevel returns the level on which this peer may act.
 func (a *Account) GetLevel(now wire.Time) float64 {
 	if now < a.limit.Until {
