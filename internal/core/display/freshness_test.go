@@ -107,14 +107,14 @@ func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			expectedLive, seedCount := 0.75, uint64(1)
+			expectedLive, expectedWorst, seedCount := 0.75, 0.75, uint64(1)
 			if name == "node one version behind" {
-				// The live fraction follows the number of lagging responses, which differs widely between seeds.
-				seedCount = 10
+				// A third of the responses lag, which takes all of the 1.5 requests per update. In a seed with more, the bill wins.
+				expectedLive, expectedWorst, seedCount = 0.8, 0.45, 10
 			}
 			if name == "cache with Age" {
 				// A miss is dated back by its Age and 1 s, so a lease ends before the next version has left the cache.
-				expectedLive = 0.6
+				expectedLive, expectedWorst = 0.6, 0.6
 			}
 			live, meanLive := 1.0, 0.0
 			for seed := range seedCount {
@@ -130,8 +130,8 @@ func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
 			if t.Logf("the mean live fraction is %.3f", meanLive); meanLive < expectedLive {
 				t.Errorf("the mean live fraction of %d seeds is %.3f, expected at least %v", seedCount, meanLive, expectedLive)
 			}
-			if !isLiveEnough(t, live, expectedLive) {
-				t.Errorf("the feed was live for %.0f%% of the time, expected at least %.0f%%", 100*live, 100*expectedLive)
+			if live < expectedWorst {
+				t.Errorf("the feed was live for %.0f%% of the time, expected at least %.0f%%", 100*live, 100*expectedWorst)
 			}
 		})
 	}

@@ -7,9 +7,6 @@ import (
 // liveFloorsByTest lists the tests whose live-time target is expected to fail. Three had met it with over 1.5 requests per
 // update, and the others by counting every overtaken version. Each value is the fraction that the test still requires. See journal/excess.md.
 var liveFloorsByTest = map[string]float64{
-	// A third of the responses lag, which takes all of the 1.5 requests per update. Half of the seeds miss the target, and the floor is for the worst.
-	"TestCachesAndLaggingReplicasDoNotExtendLeases/node_one_version_behind": 0.45,
-
 	"TestEarlyPublicationShortensLaterLeases/as_of_true":               0.6,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none":                  0.31,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none,_unverified":      0.33,

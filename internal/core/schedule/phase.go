@@ -68,6 +68,9 @@ func (p *phase) observeVersion(next prediction, o *Observation, checkedAt wire.T
 				}
 			}
 			correction = p.correctPunctual(deadline, checkedAt-next.lateness, foundAt, next)
+		} else if o.agreesWithTimestamp(next.slack) && checkedAt-next.lateness > o.Phase.FoundAt+next.slack {
+			// An earlier request has found a version sooner, by more than the jitter, so this miss is a lagging replica's, and says nothing about the phase.
+			p.probe = 0
 		} else {
 			correction = p.correctByProbing(expectedAt, checkedAt-next.lateness, o.ServedAt, next, o.Current.PublishedAt != 0 && o.Phase.FoundAt != 0)
 		}
