@@ -62,6 +62,9 @@ type claim struct {
 	share float64
 	// listDigest identifies the ranked members to which the sender has sent the claim.
 	listDigest uint16
+	// requests are those for the version of a request that follows unanswered ones, relative to stamp. All other peers that know them may have crashed.
+	requests ledger.KeyedSet
+	stamp    wire.Time
 	// tags name the feeds of a group's request.
 	tags []batch.Tag
 }
@@ -75,23 +78,29 @@ func (c claim) encode() []byte {
 	w.PutDuration(c.elapsed)
 	share.EncodeShare(&w, c.share)
 	w.PutUvarint(uint64(c.listDigest))
-	putTags(&w, c.tags)
+	if c.requestID != 0 {
+		c.requests.Encode(&w, c.stamp)
+		putTags(&w, c.tags)
+	}
 	return w.Bytes
 }
 
-func decodeClaim(r *wire.Reader) claim {
+func decodeClaim(r *wire.Reader, stamp wire.Time) claim {
 	c := claim{kind: claimKind(r.GetByte())}
 	r.GetFlags(&c.needsContent, &c.hasRound, &c.isOptional, &c.needsReply)
 	c.requestID, c.duration, c.elapsed = uint32(r.GetUvarint()), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
 	c.share, c.listDigest = share.DecodeShare(r), uint16(r.GetUvarint())
 	if c.requestID != 0 {
-		c.tags = getTags(r)
+		c.requests, c.tags = ledger.DecodeKeyedSet(r, stamp), getTags(r)
 	}
 	return c
 }
 
 func (p *Protocol) broadcastClaim(f *Feed, c claim) {
 	c.share, c.listDigest = p.getElectionShare(f), f.Election.Shortlist.ComputeDigest()
+	if l := &f.Election.Ledger; c.requestID != 0 && l.CountPending() > 2 {
+		c.requests, c.stamp = l.BuildKeyedSet(p.Now), p.Now
+	}
 	if c.kind == claimRequest {
 		p.broadcastTurn(f, c.encode(), p.isTakeover(f))
 	} else {
@@ -140,7 +149,7 @@ func (p *Protocol) readFrom(f *Feed, peer wire.Address) {
 func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 	f, header := p.openEnvelope(m, r)
 	body := r.Bytes
-	c := decodeClaim(r)
+	c := decodeClaim(r, m.GetUnbiasedStamp())
 	if f == nil || r.HasFailed {
 		return
 	}
@@ -260,6 +269,9 @@ func (p *Protocol) recordClaimedRequest(f *Feed, fetcher wire.PeerID, c *claim, 
 		if fetcher != p.ID {
 			p.steps.AddSample(p.Now-announcedAt, p.network.Transport.GetTypicalRoundTrip())
 		}
+	}
+	if version := e.Ledger.GetVersion(); !c.requests.IsEmpty() && !f.IsGroup() && (version == c.requests.Version || (version == 0 && e.Record == nil)) {
+		e.Ledger.AddKeyedSet(c.requests, p.Now)
 	}
 	if c.kind == claimRequest && c.elapsed > 0 && f.Descriptor.Contract.Timing != record.TimingLongPoll {
 		e.Ledger.MarkSlow(c.requestID)
