@@ -74,7 +74,8 @@ async function waitForNewVersions(peers: Peer[], keys: string[]): Promise<number
       const first = await waitUntil(`${peer.name} shows a new live version of ${key}`, async () => {
         const states = (await peer.listStates()).filter((state) => state.key === key);
         const found = states.find(({ status, publishedAt = 0 }) => status === 'live' && publishedAt > startTime);
-        assert.ok(found, JSON.stringify(states.at(-1)));
+        // Without a message, assert parses this file, which blocks for over a minute.
+        assert.ok(found, `the last state is ${JSON.stringify(states.at(-1))}`);
         return found;
       });
       delaysMs.push(first.time - startTime);
