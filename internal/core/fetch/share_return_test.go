@@ -99,30 +99,31 @@ func TestVersionThatStopsWhileAMajorityPresumesTheWholeShareKeepsItsLimit(t *tes
 
 func TestPeersKnowWhetherTheOtherSidesOfASplitHaveReturned(t *testing.T) {
 	t.Parallel()
-	// The sides of the first split meet through their old links, and those of the others through the tracker.
-	for sideCount, duration := range map[int]time.Duration{2: 3 * time.Second, 3: 50 * time.Second, 4: 50 * time.Second} {
-		for _, returns := range []bool{false, true} {
-			t.Run(fmt.Sprint(sideCount, " sides, ", duration, ", they return: ", returns), func(t *testing.T) {
-				t.Parallel()
-				n, descriptor := coretest.NewNetwork(t, 24), coretest.NewDescriptor("eth")
-				n.SubscribeAll(descriptor)
-				n.Run(20 * time.Second)
-				splitAt := n.Now
-				n.Partition(func(tab *coretest.Tab) int { return tab.Index % sideCount })
-				n.Run(duration)
-				n.IsCut = nil
-				for _, tab := range n.Tabs {
-					tab.IsStopped = !returns && tab.Index%sideCount != 0
-				}
-				n.Run(15 * time.Second)
-				n.AddTab(driver.Options{IsMobile: true})
-				n.Run(30 * time.Second)
-				for _, tab := range n.ListRunning() {
-					if actual := tab.Peer.Network.HaveSidesReturned(tab.Peer.Env.Now - (n.Now - splitAt)); actual != returns {
-						t.Errorf("HaveSidesReturned is %t on tab %d, expected %t", actual, tab.Index, returns)
+	for _, sideCount := range []int{2, 4} {
+		for _, duration := range []time.Duration{3 * time.Second, 50 * time.Second} {
+			for _, returns := range []bool{false, true} {
+				t.Run(fmt.Sprint(sideCount, " sides, ", duration, ", they return: ", returns), func(t *testing.T) {
+					t.Parallel()
+					n, descriptor := coretest.NewNetwork(t, 24), coretest.NewDescriptor("eth")
+					n.SubscribeAll(descriptor)
+					n.Run(20 * time.Second)
+					splitAt := n.Now
+					n.Partition(func(tab *coretest.Tab) int { return tab.Index % sideCount })
+					n.Run(duration)
+					n.IsCut = nil
+					for _, tab := range n.Tabs {
+						tab.IsStopped = !returns && tab.Index%sideCount != 0
 					}
-				}
-			})
+					n.Run(15 * time.Second)
+					n.AddTab(driver.Options{IsMobile: true})
+					n.Run(30 * time.Second)
+					for _, tab := range n.ListRunning() {
+						if actual := tab.Peer.Network.HaveSidesReturned(tab.Peer.Env.Now - (n.Now - splitAt)); actual != returns {
+							t.Errorf("HaveSidesReturned is %t on tab %d, expected %t", actual, tab.Index, returns)
+						}
+					}
+				})
+			}
 		}
 	}
 }

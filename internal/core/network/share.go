@@ -78,6 +78,8 @@ type shareState struct {
 	joinStatus driver.Status
 	sample     linkSample
 	awaited    []awaitedRouter
+	// lostPeers are the routers that this one has lost in the last split.
+	lostPeers []wire.PeerID
 }
 
 // GetShare returns the fraction of the deployment's request budget that this peer's component may spend.
@@ -105,7 +107,8 @@ func (p *Protocol) GetSplitDuration() time.Duration {
 // HaveSidesReturned reports whether the sides of every split since the time since have been back for long enough to merge their ledgers.
 // It is false if some routers' share was claimed instead, because they can have left with theirs.
 func (p *Protocol) HaveSidesReturned(since wire.Time) bool {
-	return p.Share.Account.GetState().AbandonedAt < since && p.Now-max(p.Share.splitAt, since) >= ledgerMergeTime
+	state := p.Share.Account.GetState()
+	return !state.HasClaimedFromAbsent(since) && p.Now-max(p.Share.splitAt, state.MergedAt, since) >= ledgerMergeTime
 }
 
 // GetSplitTime returns since when the share has been under batch.SplitShare, or zero if it is not.
@@ -484,6 +487,7 @@ func (p *Protocol) tickShare() {
 		s.Account.EndLimit()
 	}
 	p.updateAwaitedRouters()
+	p.updateLostPeers()
 	p.reconcileClaim()
 	p.AnnounceShare()
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -89,6 +91,33 @@ func (p *Protocol) RecordFoundRouter(peer wire.PeerID, sentAt wire.Time) {
 	for index := range p.Share.awaited {
 		if a := &p.Share.awaited[index]; a.link.Peer == peer && sentAt > a.since {
 			a.isFound = true
+		}
+	}
+}
+
+// updateLostPeers runs on each tick, and notices that a split has ended. Overlays that merge link the same near routers again.
+func (p *Protocol) updateLostPeers() {
+	s, returnedCount := &p.Share, 0
+	for _, peer := range s.lostPeers {
+		if l := p.Links.GetUsable(peer); l != nil && l.Loss == nil && !l.IsSilent() {
+			returnedCount++
+		}
+	}
+	// One router alone may only have paused.
+	if returnedCount > 0 && returnedCount >= min(2, len(s.lostPeers)) && 3*returnedCount >= len(s.lostPeers) {
+		s.lostPeers = nil
+		s.Account.RecordMerge(p.Now)
+		p.spreadShare()
+	}
+	if isKnown := s.splitAt < p.Now && s.Account.GetState().MergedAt > s.splitAt-ledgerMergeTime; isKnown || p.Now-s.splitAt > share.HistoryTime {
+		s.lostPeers = nil
+	}
+	if s.splitAt < p.Now || !p.lacksWholeShare() {
+		return
+	}
+	for _, l := range p.Links.All {
+		if l.Loss != nil && !slices.Contains(s.lostPeers, l.Peer) {
+			s.lostPeers = driver.AppendBounded(s.lostPeers, l.Peer, maxAwaitedRouters)
 		}
 	}
 }

@@ -88,15 +88,11 @@ type State struct {
 	Churn         Churn
 	// SmallSidesUntil is in the future while the tracker has lately shown that no component has SmallShare.
 	SmallSidesUntil wire.Time
-	// MergedAt is when two sides of a split last met, and AbandonedAt when a claim last took the share of routers that had not come back. Zero means not within HistoryTime.
-	MergedAt, AbandonedAt wire.Time
+	// MergedAt is when routers that were lost in a split last came back, and ClaimedAt when a claim last cancelled a loss.
+	// Zero means not within HistoryTime.
+	MergedAt, ClaimedAt wire.Time
 	// WholeAt is when a router last had a share of 1, or zero likewise.
 	WholeAt wire.Time
-}
-
-// isSide reports whether s is that of a side of a split which may have paid, and has had its id for too long to be part of another.
-func (s State) isSide(now wire.Time) bool {
-	return s.hasContender() && now-s.DrawnAt > spreadTime && s.GetLevel() > Min/2
 }
 
 // GetLevel returns the estimated fraction, in [0, 1], of the granted mesh that is in this component.
@@ -133,7 +129,7 @@ func (s State) Encode(w *wire.Writer, now wire.Time) {
 	s.Churn.encode(w)
 	w.PutDuration(max(s.SmallSidesUntil-now, 0))
 	encodePastTime(w, s.MergedAt, now)
-	encodePastTime(w, s.AbandonedAt, now)
+	encodePastTime(w, s.ClaimedAt, now)
 	encodePastTime(w, s.WholeAt, now)
 }
 
@@ -163,7 +159,7 @@ func DecodeState(r *wire.Reader, sentAt wire.Time) (s State) {
 	if remaining := min(r.GetDuration(), smallSidesTime); remaining > 0 {
 		s.SmallSidesUntil = sentAt + remaining
 	}
-	s.MergedAt, s.AbandonedAt, s.WholeAt = decodePastTime(r, sentAt), decodePastTime(r, sentAt), decodePastTime(r, sentAt)
+	s.MergedAt, s.ClaimedAt, s.WholeAt = decodePastTime(r, sentAt), decodePastTime(r, sentAt), decodePastTime(r, sentAt)
 	return s
 }
 
@@ -214,6 +210,14 @@ func (a *Account) GetLevel(now wire.Time) float64 {
 	return a.state.GetLevel()
 }
 
+// RecordMerge takes in that routers which this one had lost in a split are its neighbors again.
+func (a *Account) RecordMerge(now wire.Time) { a.state.MergedAt = now }
+
+// HasClaimedFromAbsent reports whether a claim since the time since has taken the share of routers that have not come back.
+func (s State) HasClaimedFromAbsent(since wire.Time) bool {
+	return s.ClaimedAt >= since && (s.MergedAt < since || s.MergedAt < s.ClaimedAt-2*claimTime)
+}
+
 // GetState returns the state to gossip.
 func (a *Account) GetState() State { return a.state }
 
@@ -229,10 +233,7 @@ func (a *Account) Inherit(now wire.Time, other State, limit Limit) {
 func (a *Account) Merge(now wire.Time, other State, size float64) (isDifferent bool) {
 	own := a.state
 	isFull, isOtherFull := own.GetShare() == 1, other.GetShare() == 1
-	a.state.MergedAt, a.state.AbandonedAt, a.state.WholeAt = max(own.MergedAt, other.MergedAt), max(own.AbandonedAt, other.AbandonedAt), max(own.WholeAt, other.WholeAt)
-	if own.Component != other.Component && own.isSide(now) && other.isSide(now) {
-		a.state.MergedAt = now
-	}
+	a.state.MergedAt, a.state.ClaimedAt, a.state.WholeAt = max(own.MergedAt, other.MergedAt), max(own.ClaimedAt, other.ClaimedAt), max(own.WholeAt, other.WholeAt)
 	if other.Grant == own.getGrant() && other.Grant != own.Grant {
 		a.completeAttempt(now)
 	}
@@ -262,9 +263,7 @@ func (s State) isPreferredTo(other State) bool {
 // completeAttempt cancels the losses that are older than the component's id.
 func (a *Account) completeAttempt(now wire.Time) {
 	a.replacedGrant, a.replacedAt = a.state.Grant, now
-	if a.state.MergedAt == 0 || now-a.state.MergedAt > 2*claimTime {
-		a.state.AbandonedAt = now
-	}
+	a.state.ClaimedAt = now
 	a.removeLossesBefore(a.state.DrawnAt)
 	a.state.Grant, a.state.Deficit = a.state.getGrant(), a.state.RecentDeficit
 }

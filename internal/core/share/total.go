@@ -97,7 +97,7 @@ func (a *Account) raiseToTotal(now wire.Time) (hasChanged bool) {
 			sum += other.Share
 		}
 	}
-	isSearched := a.state.isSide(now) && a.state.DrawnAt < t.searchedAt && !a.hasLossAfter(t.searchedAt) && a.state.SmallSidesUntil < t.searchedAt
+	isSearched := a.state.hasContender() && a.state.DrawnAt < t.searchedAt && !a.hasLossAfter(t.searchedAt) && a.state.SmallSidesUntil < t.searchedAt
 	if t.searched, t.searchedCount, t.searchedAt = nil, 0, now; !isSearched || a.state.GetShare() == 0 || sum == a.state.GetShare() || sum >= minTotal {
 		return false
 	}
