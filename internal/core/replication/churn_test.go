@@ -26,13 +26,12 @@ func TestRootThatHasLostOneReplicaConfirms(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			n := newSavedNetwork(t, seed, 24, false, 300)
+			n := newSavedNetwork(t, seed, 48, false, 300)
 			version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
 			// No witness outlasts these losses.
 			for _, replica := range closest[1:7] {
 				n.Run(5 * time.Second)
 				replica.IsStopped = true
-				n.addFartherTab(closest[8])
 			}
 			n.Run(2 * time.Second)
 			request, _ := closest[0].StartGets(n.descriptor, version, nil)
@@ -43,25 +42,21 @@ func TestRootThatHasLostOneReplicaConfirms(t *testing.T) {
 	}
 }
 
-// addFartherTab starts a tab that is farther from the feed than other.
-func (n *savedNetwork) addFartherTab(other *coretest.Tab) {
-	for {
-		tab := n.AddTab(driver.Options{})
-		if tab.IsStopped = tab.Peer.Env.ID^core.PeerID(n.id) < other.Peer.Env.ID^core.PeerID(n.id); !tab.IsStopped {
-			return
-		}
-	}
-}
-
 func TestUnconfirmedCallSearchesADamagedMeshOnceAndLate(t *testing.T) {
 	t.Parallel()
 	n := newSavedNetwork(t, 1, 30, false, 300)
 	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
-	for _, tab := range closest[16:] {
-		tab.IsStopped = true
+	// Without a tracker the share stays reduced, so no root confirms.
+	n.StopTracker()
+	caller := closest[14]
+	for index, tab := range closest {
+		tab.IsStopped = index > driver.HolderCount && index%2 == 1
 	}
-	n.Run(4 * time.Second)
-	caller, startedAt := closest[15], n.Now
+	n.RunUntil("the caller and the root know of the loss", func() bool {
+		return closest[0].Peer.Network.GetRecordedShare() < 0.75 && caller.Peer.Network.GetRecordedShare() < 0.75
+	})
+	n.Run(5 * time.Second)
+	startedAt := n.Now
 	var request driver.RequestID
 	caller.Call(func(now core.Time) { request, _ = caller.Peer.Get(now, n.descriptor, version) })
 	searchCount := 0
