@@ -19,6 +19,8 @@ type Timing struct {
 	StartAt wire.Time
 	// Step is the time within which a member's message almost always arrives.
 	Step time.Duration
+	// ResultStep, if not zero, replaces Step after the deadline of an announced request.
+	ResultStep time.Duration
 }
 
 // sortMembers puts the ranked members first, by ticket. New ones follow in the order in which they
@@ -74,7 +76,7 @@ func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
 		case m.Peer == peer:
 			isAhead = false
 		case m.state == attemptAnnounced:
-			startAt = max(startAt, m.requestDeadline+timing.Step)
+			startAt = max(startAt, m.requestDeadline+cmp.Or(timing.ResultStep, timing.Step))
 		case isAhead && m.state == attemptWaiting && m.isSelfRanked:
 			// A shift of one step would end in the step of a member that has not shifted.
 			aheadCount += ShortlistSize
@@ -101,6 +103,16 @@ func (s *Shortlist) CountSilentAhead(peer wire.PeerID) (count int) {
 	position := s.find(peer)
 	for index, m := range s.members {
 		if (index < position || m.isAbsent) && m.state != attemptAnnounced {
+			count++
+		}
+	}
+	return count
+}
+
+// CountAnnounced returns the number of members whose announced request has had no result.
+func (s *Shortlist) CountAnnounced() (count int) {
+	for index := range s.members {
+		if s.members[index].state == attemptAnnounced {
 			count++
 		}
 	}

@@ -267,7 +267,7 @@ func (p *Protocol) announceRequest(f *Feed) {
 		usual = firstResponseTime
 	}
 	elapsed := p.Now - q.SentAt
-	wait := max(usual*3/2, elapsed/2, p.getStep()/2)
+	wait := max(usual*5/4, elapsed/2, p.getStep()/2)
 	own.progressAt = p.Now + wait
 	switch limit := lease.GetStallTime(usual); {
 	case q.isLongPoll && q.heartbeatAt != 0:

@@ -57,22 +57,27 @@ func (p *Protocol) isLinkedDirectly(peer wire.PeerID) bool {
 	return l != nil && l.State == network.LinkReady && l.Via == nil
 }
 
-// getAttemptStep returns the time between the attempts of f's members. It is shorter for one that gets the messages of all
-// those ahead twice: over a direct link, and from the root. A version's last requests are too scarce to risk a duplicate.
-func (p *Protocol) getAttemptStep(f *Feed) time.Duration {
-	step := p.getStep()
+// getResultStep returns how long a member waits beyond the deadline of another's request. It is shorter for a feed with many
+// watchers, whose results come over a direct link, from the root and down the tree. A version's last requests are too scarce to risk a duplicate.
+func (p *Protocol) getResultStep(f *Feed) time.Duration {
 	if f.Membership == nil || !f.needsFastFailover() || !f.Election.Plan.IsFirstAttempt() || p.countRemainingRequests(f) < minFastFailoverRequests {
-		return step
+		return p.getStep()
 	}
+	return min(p.getStep(), election.ComputeDirectStep(p.network.Transport.GetTypicalRoundTrip()))
+}
+
+// getAttemptStep returns the time between the attempts of f's members. It is getResultStep for one that gets the announcements
+// of all those ahead twice: over a direct link, and from the root.
+func (p *Protocol) getAttemptStep(f *Feed) time.Duration {
 	for _, m := range f.Election.Shortlist.ListMembers() {
 		if m.Peer == p.ID {
-			return min(step, election.ComputeDirectStep(p.network.Transport.GetTypicalRoundTrip()))
+			return p.getResultStep(f)
 		}
 		if !p.isLinkedDirectly(m.Peer) {
 			break
 		}
 	}
-	return step
+	return p.getStep()
 }
 
 // pinLink opens or keeps a link until after f's next request.

@@ -54,8 +54,9 @@ func (p *Protocol) needsReservation(f *Feed, selected *batchRequest) bool {
 		}
 		query.Contract, query.HasNoPlan = item.contract, item.entry != nil && item.entry.IsRestored()
 		count, remainingCount := item.ledger.CountRequests(p.Now), item.ledger.CountRemainingRequests(p.Now, item.contract, query.Share)
+		// A member whose request is open and counted can make no other.
 		if item.ledger.IsNearLimit(query) || (e.isUnconfirmed() && (count > maxUnconfirmedCount || maxUnconfirmedCount == 0)) ||
-			(mayMeetOthers && count+election.ShortlistSize > ledger.MaxRequestsPerVersion) || list.CountSilentAhead(p.ID) >= max(remainingCount, 1) {
+			(mayMeetOthers && count-min(list.CountAnnounced(), item.ledger.CountPending())+election.ShortlistSize > ledger.MaxRequestsPerVersion) || list.CountSilentAhead(p.ID) >= max(remainingCount, 1) {
 			return true
 		}
 	}

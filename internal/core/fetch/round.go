@@ -184,7 +184,7 @@ func (p *Protocol) getTiming(f *Feed) election.Timing {
 		// The share can return at any time. The members must then still be a step apart.
 		e.blockedUntil, startAt = min(allowedAt, p.Now+driver.TickInterval), max(startAt, min(allowedAt, p.Now+ElectionLifetime))
 	}
-	return election.Timing{StartAt: max(startAt, e.blockedUntil, min(p.getPacedTime(f), p.Now+ElectionLifetime)), Step: p.getAttemptStep(f)}
+	return election.Timing{StartAt: max(startAt, e.blockedUntil, min(p.getPacedTime(f), p.Now+ElectionLifetime)), Step: p.getAttemptStep(f), ResultStep: p.getResultStep(f)}
 }
 
 // CountWatchers returns the best known number of f's watchers.
