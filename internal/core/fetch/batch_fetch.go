@@ -183,6 +183,8 @@ func (p *Protocol) publishBatch(q *request, o *Observation, outcomes []itemOutco
 	p.publishItems(group, outcomes)
 	if !group.IsLocalGroup() {
 		p.moveSurplusItems(group, outcomes)
+		// The watchers wait for the records, and the fragments of the table would overtake them.
+		p.network.Transport.Flush()
 		p.sendTable(group)
 	}
 	if o.hasFailed() && (e.Failure != driver.StatusLive || group.IsLocalGroup()) {
