@@ -6,15 +6,21 @@ import "github.com/fetchmesh/fetchmesh/internal/core/wire"
 type reservation struct {
 	peer           wire.PeerID
 	startAt, endAt wire.Time
+	// isContested means that another member has been refused meanwhile.
+	isContested bool
 }
 
 // Reserve keeps other members from a reservation until endAt, or until peer announces its request.
-// It reports false if another member has one, or has a request open.
+// It reports false if another member has one, or has a request open. A member that has kept others waiting with an unused one goes after them.
 func (s *Shortlist) Reserve(peer wire.PeerID, now, endAt wire.Time) bool {
-	if (now < s.reservation.endAt && s.reservation.peer != peer) || s.HasOpenRequest(peer, now) {
+	switch held := &s.reservation; {
+	case held.peer != peer && now < held.endAt:
+		held.isContested = true
+		return false
+	case held.peer == peer && held.isContested && now-held.endAt < endAt-now, s.HasOpenRequest(peer, now):
 		return false
 	}
-	s.reservation = reservation{peer, now, endAt}
+	s.reservation = reservation{peer: peer, startAt: now, endAt: endAt}
 	return true
 }
 

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
@@ -20,15 +21,18 @@ import (
 const (
 	// A member uses a reservation within reservationSteps of the reply. The holder keeps it twice as long, for the two messages.
 	reservationSteps = 2
-	// After maxRefusalCount refusals in a round a member goes by the holder's ledger alone, so that no peer stops a feed by reserving it.
-	maxRefusalCount = 3
+	// A member that has been refused for maxRefusalTime in a round goes by the holder's ledger alone, so that no peer
+	// stops a feed by reserving it. No holder keeps a reservation for longer.
+	maxRefusalTime = 10 * time.Second
 )
 
 // reservation is a member's progress toward one reservation.
 type reservation struct {
 	// askAt is the earliest time of the next read, and heldUntil the end of the reservation.
-	askAt, heldUntil              wire.Time
-	unansweredCount, refusalCount uint8
+	askAt, heldUntil wire.Time
+	// refusedAt is the time of the first refusal, or zero.
+	refusedAt       wire.Time
+	unansweredCount uint8
 }
 
 // needsReservation reports whether requests that this member has not heard of could exceed a limit together with its next.
@@ -86,7 +90,7 @@ func (p *Protocol) awaitReservation(f *Feed) wire.Time {
 func (p *Protocol) answerReservation(f *Feed, m *network.Routed, c *claim) bool {
 	e := f.Election
 	// A new root first reads the round.
-	isReserved := (e.HasRound() || !c.hasRound) && e.Shortlist.Reserve(m.Origin.Peer, p.Now, p.Now+2*reservationSteps*p.getStep())
+	isReserved := (e.HasRound() || !c.hasRound) && e.Shortlist.Reserve(m.Origin.Peer, p.Now, p.Now+min(2*reservationSteps*p.getStep(), maxRefusalTime))
 	if isReserved {
 		// The holder may have dropped the sender as overdue, while that waited for members which have left.
 		p.hearMember(f, m)
@@ -100,10 +104,10 @@ func (p *Protocol) recordReservation(f *Feed, reply *RoundReply) {
 	own, duration := &f.Membership.reservation, reservationSteps*p.getStep()
 	switch {
 	case own.unansweredCount == 0:
-	case reply.isReserved || (reply.isRefused && own.refusalCount == maxRefusalCount):
+	case reply.isReserved || (reply.isRefused && own.refusedAt != 0 && p.Now-own.refusedAt > maxRefusalTime+time.Duration(f.Election.Shortlist.CountSilentAhead(p.ID))*2*duration):
 		own.heldUntil, own.unansweredCount = p.Now+duration, 0
 	case reply.isRefused:
-		own.askAt, own.unansweredCount, own.refusalCount = p.Now+duration, 0, own.refusalCount+1
+		own.askAt, own.unansweredCount, own.refusedAt = p.Now+duration, 0, cmp.Or(own.refusedAt, p.Now)
 	}
 }
 
