@@ -15,8 +15,13 @@ import (
 func (p *Protocol) buildRoundNotice(f *Feed) (feed.Notice, bool) {
 	n, isKnown := f.Election.buildNotice(&f.Descriptor.Contract)
 	n.Requests = f.Election.Ledger.BuildSet(p.Now, n.CheckedAt)
+	query := p.buildQuery(f)
+	if n.Failure != driver.StatusLive {
+		// RebuildRound takes the time of a failure for a Retry-After, which would outlast a fall of the share.
+		query.Share = 1
+	}
 	// Watchers that expect an update which the ledger does not allow would repair a tree that works.
-	if allowedAt := f.Election.Ledger.Admit(p.buildQuery(f)).At; allowedAt > p.Now && allowedAt < wire.Never {
+	if allowedAt := f.Election.Ledger.Admit(query).At; allowedAt > p.Now && allowedAt < wire.Never {
 		n.DueAt = max(n.DueAt, allowedAt)
 	}
 	n.DueAt = max(n.DueAt, min(p.getPacedTime(f), p.Now+ElectionLifetime))
