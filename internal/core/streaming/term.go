@@ -167,7 +167,7 @@ func (t *Term) Receive(sender wire.PeerID, h Heartbeat, sentAt, now wire.Time) (
 			return false
 		}
 		// One of an earlier connection that was retransmitted must not replace the failure count and the backoff of a later one.
-		if known.sender != 0 && int32(h.Number-known.Number) < 0 && sentAt < known.sentAt {
+		if known.sender != 0 && sender != t.holder.sender && int32(h.Number-known.Number) < 0 && sentAt < known.sentAt {
 			return false
 		}
 	}
@@ -203,7 +203,9 @@ func (t *Term) receiveClosed(received *report) {
 	if received.sender == t.opener.sender {
 		t.opener = report{}
 	}
-	if received.sender == t.holder.sender || t.GetHolder(received.receivedAt) == 0 || t.holder.State == StateHandingOver {
+	// An overdue holder's own end may be lost or late, and must not hide the backoff of a successor. One that is alive sends further heartbeats.
+	isSucceeded := received.FailureCount > 0 && received.receivedAt >= t.holder.expiresAt && int32(received.Number-t.holder.Number) > 0
+	if isSucceeded || received.sender == t.holder.sender || t.GetHolder(received.receivedAt) == 0 || t.holder.State == StateHandingOver {
 		t.holder = *received
 	}
 }

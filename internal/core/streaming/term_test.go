@@ -121,6 +121,25 @@ func TestLateHeartbeatOfEarlierConnectionKeepsTheBackoff(t *testing.T) {
 	}
 }
 
+func TestBackoffAppliesIfEndOfHolderIsLateOrLost(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		terms, _ := startTerms()
+		successor, member, now := terms[1], terms[2], startTime+100*time.Millisecond
+		closed := terms[0].Close(true, 0, 1, now)
+		successor.Receive(1, closed, now, now)
+		successor.Open(0, now)
+		member.Receive(2, successor.BuildHeartbeat(time.Second, now), now+time.Millisecond, now)
+		if isLate {
+			member.Receive(1, closed, now, now)
+		} else {
+			now += time.Second
+		}
+		if member.Receive(2, successor.Close(true, 0, 1, now), now+time.Millisecond, now); member.GetExpiry() != now+minBackoff {
+			t.Errorf("late %t: the member acts after %v, expected %v", isLate, member.GetExpiry()-now, minBackoff)
+		}
+	}
+}
+
 func TestFailuresBackOffAcrossMembers(t *testing.T) {
 	terms, _ := startTerms()
 	now, opener := startTime, terms[0]
