@@ -223,7 +223,9 @@ func (p *Protocol) sendStream(group *Feed, s *streamState) wire.Time {
 		p.closeStream(group)
 		return p.Now
 	}
-	if index := slices.IndexFunc(selected.items, func(item *batch.Item) bool { return item.Feed == own.probe }); index >= 0 {
+	if own.probe != 0 {
+		// Another member's probe may have used the feed's turn meanwhile.
+		index := max(slices.IndexFunc(selected.items, func(item *batch.Item) bool { return item.Feed == own.probe }), 0)
 		selected.items, selected.descriptors = selected.items[index:index+1], selected.descriptors[index:index+1]
 	}
 	gatherDelay := p.getStep()
