@@ -69,15 +69,36 @@ func (p *Protocol) sendHandOver(f *Feed) {
 }
 
 // acceptHandOver takes in a former root's state like a holder's reply. Only a root that is new, or has no round, accepts one unasked.
+// Any other takes the requests alone, because the sender may have been the root of another side of a split.
 func (p *Protocol) acceptHandOver(f *Feed, m *network.Routed, r *wire.Reader) {
 	if f.Root == nil {
 		// The former root's subscription follows this message.
 		p.replication.OpenHolding(f.AsReplication())
 		p.delivery.ReconcileFeed(f.AsDelivery())
 	}
-	if e := f.Election; f.Root != nil && (!e.HasRound() || p.Now-f.Root.StartedAt < 3*maxTransitSteps*p.getStep()) {
+	switch e := f.Election; {
+	case f.Root == nil:
+		return
+	case !e.HasRound() || p.Now-f.Root.StartedAt < 3*maxTransitSteps*p.getStep():
 		e.askedAt = p.Now
 		p.HandleRound(m, r)
+	default:
+		p.mergeHandedOverRequests(f, m, r)
+	}
+	if f.IsGroup() && f.hasSplitItem() {
+		// Its members request a feed that they have polled only a few times without reading a holder.
+		p.sendTable(f)
+	}
+}
+
+func (p *Protocol) mergeHandedOverRequests(f *Feed, m *network.Routed, r *wire.Reader) {
+	switch reply := decodeRoundReply(r, m.GetUnbiasedStamp(), m.StampUncertainty); {
+	case r.HasFailed:
+	case reply.table != nil:
+		reply.table.AllowForTransit(p.Now - m.GetUnbiasedStamp())
+		p.mergeTable(f, reply.table)
+	case !f.IsGroup() && reply.ledger.GetVersion() == f.Election.Ledger.GetVersion():
+		f.Election.Ledger.MergeRequests(&reply.ledger, p.Now)
 	}
 }
 

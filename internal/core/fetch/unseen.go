@@ -38,6 +38,16 @@ func (p *Protocol) recordShare(f *Feed, dueAt wire.Time, share float64) {
 	}
 }
 
+// hasSplitItem reports whether another side of a split may have requested the version of some item of f.
+func (f *Feed) hasSplitItem() bool {
+	for item := range f.listItems() {
+		if item.ledger.HasSplit() {
+			return true
+		}
+	}
+	return false
+}
+
 // fetcherMask selects the bits of a request's id that are those of its fetcher's id, so that a ledger shows whose results are missing.
 const fetcherMask = 1<<16 - 1
 
