@@ -24,6 +24,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [churn-is-not-a-split](churn-is-not-a-split.md): which losses lower the share.
 - [trackers-share-the-joins](trackers-share-the-joins.md): one tracker per newcomer.
 - [unseen-requests](unseen-requests.md): requests that a member cannot have heard of.
+- [lying-and-failing-members](lying-and-failing-members.md): why four fault tests failed on other draws.
 - [reservations](reservations.md): why a version was bought nine times while the mesh grew, and the rule that replaced the timeouts.
 - [stalls](stalls.md): feeds that stop, and ninth requests.
 - [provider-recovery](provider-recovery.md): feeds resume together after an outage.

@@ -33,6 +33,7 @@ It replaced three rules: the declared last requests, the wait for a confirmation
 
 | most requests for a version | before | after |
 | --- | --- | --- |
+| `peak` at 150,000 tabs, seed 74121, the first 170 s | 9 | 6 |
 | the growth above, three seeds | 10, 13, 8 | 7, 7, 7 |
 | versions with seven or more in those runs | 97, 32, 18 | 1, 3, 1 |
 | five members that each rank first, after four or five requests (`TestMembersThatEachRankFirstKeepTheVersionLimit`) | over 8 in 22 of 24 runs | in none |
@@ -41,6 +42,7 @@ It replaced three rules: the declared last requests, the wait for a confirmation
 
 - A reservation that did not list its reader: the root dropped it as overdue, and it registered and asked again without end.
 - Merging the reader's whole ledger. Each merge of two balances can move spending into a later bucket, which cost a stalled feed two minutes. Only the requests are merged.
+- A member that went ahead after three refusals. One member of a group reserved again and again without requesting, and two others then paid together. A member that has kept others waiting now goes after them, and the way around a holder opens only after 10 s.
 - Delaying all packets of the routers, the holders or the members in a mesh of 30 tabs never exceeded the limit, with either rule. The members' steps grow with those delays; the fault needs idle members behind a congested root.
 
 ## What stands in the way

@@ -28,6 +28,24 @@ The clock samples lowered the cost of hinted feeds from 1.013 to 1.008, and gain
 - A small mesh has so few candidates that all fit, and its level of zero doubled every feed after a surge. The level is now never under the lowest candidate's.
 - Sums over a minute kept a new mesh's first requests for so long that the budget was unused for 140 s.
 
+**The first minutes at full size.** With 1,500 tabs the budget was used from the start, and with 150,000 hardly at all for 100 s. We guessed that the blind feeds held it back, and logged each decision of `peak` (seed 74121). There were three causes:
+
+| cause | measured | change |
+| --- | --- | --- |
+| The duplicates of the growth had overdrawn the pool | no optional request from second 60 to 120, although the mean allowed 14 to 39 a second | The top 2% of the updates need no savings. That fits between the ledgers' 1.46 and the promise. |
+| The threshold came with the periodic refresh | 21 s old at the fetcher | A change of a factor of 2 is passed on at once. |
+| With 40,000 routers and 2,000 feeds, a router's audit has about four feeds | 17% of the fetchers refused, at a true cost of 1.11 | Those 2% need only the routers' median estimate of their level. |
+
+**Early requests** were 30% of the slowest prices at 8,000 tabs. A log of each first request against the provider's clock showed two causes (2,000 to 2,500 tabs, 200 feeds):
+
+| cause | measured | change |
+| --- | --- | --- |
+| the shorter margin of two fetchers | both came too early for 1.2% of the hinted deliveries | Removed. The p99 of balances fell from 755 to 668, and that of prices from 770 to 760. |
+| a member's first response had lost a segment, and was taken for its round trip | the next request left 180 ms early; 10 of the 13 early requests with one fetcher that we read | One sample counts only up to the other members' delay. |
+
+**A hedged request** from the second member, when the first reports that its response is late, would arrive after 475 ms in place of 545, for 12% of a request. With 2,000 feeds, second fetchers already cover about three quarters of the deliveries,
+so it would gain 10 to 15 ms at p99 (*computed*). Not built. A hedge by the first fetcher itself would share its TCP connection, and gain nothing.
+
 **Forged thresholds.** One router on the way can give every feed a second fetcher, at 2.0 per update. A bucket per tab would be a proof, but at full size a member has one feed, so its ratio is 1 or 2. The audit uses what holders see instead.
 
 | liars among 50 tabs that all watch 6 feeds | requests per update |
@@ -38,4 +56,4 @@ The clock samples lowered the cost of hinted feeds from 1.013 to 1.008, and gain
 
 The first audit counted fetchers' own reports and dropped the best one: 1.81 at 10%, because a lying leaf spoils its router. With honest peers the audit stops 0 to 2.5% of the tabs (3,000 tabs, 40 feeds).
 
-**What stands in the way.** The slowest 1% are still mostly lost segments, of feeds under the threshold. Blind feeds take half of the budget. A request from the next member after a short silence would cost a twentieth as much, but arrives too late to gain much.
+**What stands in the way.** The slowest 1% are still mostly lost segments, of feeds under the threshold. Blind feeds take half of the budget.
