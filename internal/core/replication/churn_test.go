@@ -96,3 +96,46 @@ func TestNewHoldersGetSeveralSmallVersionsPerPacket(t *testing.T) {
 		t.Errorf("%d versions were copied in %d packets, expected at most one packet per version", len(n.isSaved), count)
 	}
 }
+
+func TestRootPassesAnUnansweredAttemptToAHolderThatReportsLater(t *testing.T) {
+	t.Parallel()
+	n := coretest.NewNetwork(t, 30)
+	n.Loss = 0
+	descriptor := coretest.NewDescriptor("eth")
+	id := descriptor.ComputeID("test")
+	closest := n.ListClosestTabs(id)
+	caller, holder := closest[1], closest[len(closest)-1]
+	storeOnlyCopy(n, holder, descriptor)
+	_, request := caller.StartGets(descriptor, 1, n.SignResponse(descriptor, 1, 0).Content)
+	n.Run(replication.GetRetryInterval / 5)
+	holder.RunAction(func(p *core.Internals) {
+		replication.FeedOf(p.Feeds.Get(id)).Holding.RequestInventory(p.Env.Now)
+		p.Feeds.Schedule(p.Feeds.Get(id))
+	})
+	if n.Run(3 * replication.GetRetryInterval / 4); caller.Gets[request] == nil {
+		t.Error("GetByHash has no result before its first retry")
+	}
+}
+
+func TestNewRootWithoutTheDescriptorGetsTheVersionsOfAFormerHolder(t *testing.T) {
+	t.Parallel()
+	n := coretest.NewNetwork(t, 30)
+	descriptor := coretest.NewDescriptor("eth")
+	id := descriptor.ComputeID("test")
+	closest := n.ListClosestTabs(id)
+	holder := closest[len(closest)-1]
+	storeOnlyCopy(n, holder, descriptor)
+	h := replication.FeedOf(holder.Peer.Feeds.Get(id)).Holding
+	h.RequestInventory(holder.Peer.Env.Now)
+	holder.Peer.Feeds.Schedule(holder.Peer.Feeds.Get(id))
+	if n.Run(20 * time.Second); h.ConfirmedRoot == 0 {
+		t.Fatal("no root has confirmed the inventory")
+	}
+	for _, tab := range closest[:driver.HolderCount] {
+		tab.IsStopped = true
+	}
+	n.Run(2 * replication.SettleTime)
+	if f := replication.FeedOf(closest[driver.HolderCount].Peer.Feeds.Get(id)); f == nil || f.Holding.GetLatest() == nil {
+		t.Error("the new root lacks the version")
+	}
+}

@@ -18,6 +18,14 @@ type recentAnswer struct {
 	expiresAt wire.Time
 }
 
+// unansweredAttempt is a Get that waits for a holder's inventory until expiresAt.
+type unansweredAttempt struct {
+	network.Routed
+	requester wire.PeerID
+	version   uint64
+	expiresAt wire.Time
+}
+
 // ListContents returns a record for each held or relayed content of version or, unless digest is zero, for that one.
 // isComplete is false if the peer has seen a content that it does not hold. f may be nil.
 func (f *Feed) ListContents(version, digest uint64) (contents []*record.Record, isComplete bool) {
@@ -179,6 +187,9 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
 	asked, askedCount := p.askKnownHolders(*m, q), 1
+	if !isFound && len(asked) == 0 {
+		p.keepUnanswered(*m, q)
+	}
 	isSettled := p.hasCompleteTable() && p.Now-max(p.network.Table.NearChangedAt, p.network.Table.NearLostAt) >= GetTimeLimit
 	if !isAnswered && m.Excluded == 0 && !p.network.IsCongested() {
 		if q.AttemptCount < sweepAttempt || !isSettled {
@@ -215,7 +226,29 @@ func (p *Protocol) askKnownHolders(m network.Routed, q GetQuery) []wire.Address 
 	return holders
 }
 
-// listKnownHolders returns the holders whose last inventory may cover what q asks for, the most recently heard first.
+// keepUnanswered keeps an attempt at the end of its route, where no holder of its version is known. In a new mesh they are about to report.
+func (p *Protocol) keepUnanswered(m network.Routed, q GetQuery) {
+	q.isFinal = true
+	m.Payload = q.Encode()
+	p.unanswered = slices.DeleteFunc(p.unanswered, func(a unansweredAttempt) bool {
+		return p.Now >= a.expiresAt || (a.Feed == m.Feed && a.requester == q.Requester && a.version == q.Version)
+	})
+	p.unanswered = driver.AppendBounded(p.unanswered, unansweredAttempt{m, q.Requester, q.Version, p.Now + slowGetRetryInterval}, maxUnansweredAttempts)
+}
+
+// passUnanswered sends holder the kept attempts that its inventory covers.
+func (p *Protocol) passUnanswered(holder KnownHolder) {
+	p.unanswered = slices.DeleteFunc(p.unanswered, func(a unansweredAttempt) bool {
+		isCovered := p.Now < a.expiresAt && a.Feed == holder.Feed && holder.first <= a.version && a.version <= holder.last
+		if isCovered {
+			p.forwardGet(a.Routed, holder.Address)
+		}
+		return isCovered || p.Now >= a.expiresAt
+	})
+}
+
+// listKnownHolders returns the holders whose last inventory may cover what q asks for. Those from
+// which this root awaits the version are first, and otherwise the most recently heard.
 func (p *Protocol) listKnownHolders(id wire.FeedID, q GetQuery) (holders []wire.Address) {
 	f := p.feeds.GetPublic(id)
 	acceptsAnyVersion := f != nil && isNamedByHash(f.Descriptor, q.digest)
@@ -223,6 +256,12 @@ func (p *Protocol) listKnownHolders(id wire.FeedID, q GetQuery) (holders []wire.
 		if k.Feed == id && (acceptsAnyVersion || (k.first <= q.Version && q.Version <= k.last)) && p.Now-k.seenAt <= knownHolderLifetime {
 			holders = append(holders, k.Address)
 		}
+	}
+	if h := FeedOf(f); h != nil && h.Holding != nil {
+		isAwaited := func(holder wire.Address) bool {
+			return slices.ContainsFunc(h.Holding.awaited, func(a awaitedRange) bool { return a.holder == holder.Peer && a.overlaps(q.Version, q.Version, p.Now) })
+		}
+		slices.SortStableFunc(holders, func(a, b wire.Address) int { return driver.CompareBools(isAwaited(b), isAwaited(a)) })
 	}
 	return holders
 }

@@ -160,7 +160,7 @@ func (p *Protocol) maintainHolding(f *Feed) {
 	if !p.isCurrentHolder(h) {
 		watchInterval *= 2
 	}
-	h.MaintainAt = p.Now + p.AddJitter(holderWatchInterval)
+	h.MaintainAt = p.roundToMaintenance(f, p.Now+holderWatchInterval)
 	if p.isCaughtUp(f, 0, math.MaxUint64) {
 		h.witnessUntil = p.Now + witnessLifetime
 	}
@@ -180,6 +180,13 @@ func (p *Protocol) maintainHolding(f *Feed) {
 	}
 	p.updateOwnSaves(f)
 	p.sendDueInventory(f)
+}
+
+// roundToMaintenance returns f's time of maintenance that is closest to at. Those times are holderWatchInterval apart,
+// and are the same for feeds with close ids, which have the same route, so that their messages share packets.
+func (p *Protocol) roundToMaintenance(f *Feed, at wire.Time) wire.Time {
+	phase := holderWatchInterval * wire.Time(uint8(p.ID>>8)+uint8(f.ID>>60)<<4) / 256
+	return (at - phase).Round(holderWatchInterval) + phase
 }
 
 // watchLink pings a neighbor that has been silent for interval.

@@ -30,6 +30,7 @@ const (
 	// maxCopyBytes and maxCopyCount bound the copies that answer one inventory or one request.
 	maxCopyBytes = 512 << 10
 	maxCopyCount = 128
+	copyTimeout  = time.Second
 	// inventoryCutoff leaves out versions that are about to expire.
 	inventoryCutoff = 15 * time.Second
 	// maxUnansweredCount is the number of a restored holding's inventories that take the shortest route although no root answers.
@@ -65,6 +66,9 @@ type inventoryState struct {
 	token, rootToken, confirmedSequence uint64
 	// reportedAt is when another holder last reported to this peer as the root, or zero.
 	reportedAt wire.Time
+	// copySource is the holder that this root has asked for copies first. copiedAt is the time of that, or of its last new copy.
+	copySource wire.PeerID
+	copiedAt   wire.Time
 }
 
 // RequestInventory makes an inventory due now, and repeats it until a root answers. h may be nil.
@@ -99,7 +103,7 @@ func (p *Protocol) sendDueInventory(f *Feed) {
 	case h.ConfirmedRoot != 0 && (next == nil || h.ConfirmedRoot == next.Peer):
 		interval = neighborInventoryInterval
 	}
-	if dueAt := h.InventoryAt + interval; p.Now < dueAt {
+	if dueAt := min(p.roundToMaintenance(f, h.InventoryAt+interval), h.InventoryAt+max(interval, inventoryInterval)); interval > 0 && p.Now < dueAt {
 		h.MaintainAt = min(h.MaintainAt, dueAt)
 		return
 	}
@@ -113,7 +117,11 @@ func (p *Protocol) sendDueInventory(f *Feed) {
 		return
 	}
 	w := wire.Writer{Bytes: make([]byte, 0, 160)}
-	feed.PutDescriptor(&w, f.Descriptor)
+	if h.ConfirmedRoot == 0 {
+		feed.PutDescriptor(&w, f.Descriptor)
+	} else {
+		w.PutBytes(nil)
+	}
 	w.PutUint64(h.rootToken)
 	w.PutFlags(h.History.IsSuperseded(), h.ConfirmedRoot == 0, h.confirmedSequence == 0, h.History.IsIdle(p.Now))
 	sent.Encode(&w, p.Now)
@@ -149,6 +157,7 @@ func (p *Protocol) rotateGateway(f *Feed) *network.Link {
 // inventory is the payload of wire.MsgInventory.
 type inventory struct {
 	store.Inventory
+	// descriptor is empty if a root has confirmed the last inventory.
 	descriptor []byte
 	rootToken  uint64
 	// isFull means that Added lists every version. Otherwise it is of use only to the root with rootToken.
@@ -169,6 +178,7 @@ func (p *Protocol) readInventory(m *network.Routed) *inventory {
 		return (k.Feed == known.Feed && k.Peer == known.Peer) || p.Now-k.seenAt > knownHolderLifetime
 	})
 	p.KnownHolders = driver.AppendBounded(p.KnownHolders, known, maxKnownHolders)
+	p.passUnanswered(known)
 	return received
 }
 
@@ -191,6 +201,9 @@ func (p *Protocol) HandleInventory(m *network.Routed) {
 	}
 	f := FeedOf(p.feeds.Open(m.Feed, received.descriptor, false))
 	if f == nil {
+		if len(received.descriptor) == 0 {
+			p.sendWant(m, want{})
+		}
 		return
 	}
 	h := p.OpenHolding(f)
@@ -204,24 +217,50 @@ func (p *Protocol) HandleInventory(m *network.Routed) {
 	isUsable := received.isFull || received.rootToken == h.token
 	requested := p.listMissing(f, received)
 	isReplica := p.recordInventory(f, m.Origin.Peer, received, requested, isUsable)
-	if len(requested) > 0 && !p.mayRequestCopies(f, received.isIdle) {
+	if len(requested) > 0 {
 		// An answer without a request would confirm that this root has every version.
-		return
+		if requested = p.omitArriving(h, m.Origin.Peer, requested); len(requested) == 0 || !p.mayRequestCopies(f, received.isIdle) {
+			return
+		}
 	}
 	h.openedAt = p.Now
 	isBehind := !isReplica && p.isHolderBehind(f, received)
 	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || isBehind != received.isSuperseded {
-		w := network.NewWriter()
-		w.PutFlags(isBehind, isUsable, p.isReplicaCaughtUp(f, m.Origin.Peer))
-		w.PutUint64(h.token)
-		w.PutUvarint(received.Sequence)
-		store.PutIDs(&w, requested[max(0, len(requested)-maxCopyCount):])
-		p.network.ForwardRouted(p.network.NewReply(m, wire.MsgWant, w.Bytes))
+		p.sendWant(m, want{isBehind, isUsable, p.isReplicaCaughtUp(f, m.Origin.Peer), h.token, received.Sequence, requested[max(0, len(requested)-maxCopyCount):]})
 	}
 	if !isReplica {
 		// A former holder may outlive the others, and would then take its content for the only one.
 		p.sendCopies(f, m.Origin, h.History.ListForks(received.Added))
 	}
+}
+
+// want is the root's answer to an inventory. Its zero value asks for a full one.
+type want struct {
+	isBehind, isUsable, isCaughtUp bool
+	token, sequence                uint64
+	requested                      []store.ID
+}
+
+func (p *Protocol) sendWant(inventory *network.Routed, answer want) {
+	w := network.NewWriter()
+	w.PutFlags(answer.isBehind, answer.isUsable, answer.isCaughtUp)
+	w.PutUint64(answer.token)
+	w.PutUvarint(answer.sequence)
+	store.PutIDs(&w, answer.requested)
+	p.network.ForwardRouted(p.network.NewReply(inventory, wire.MsgWant, w.Bytes))
+}
+
+// omitArriving leaves out of requested what another holder is sending. All former holders report to a new root at once, with the same versions.
+// A holder is the only source while its copies arrive, and one that sends none delays the others by copyTimeout.
+func (p *Protocol) omitArriving(h *Holding, holder wire.PeerID, requested []store.ID) []store.ID {
+	if p.Now-h.copiedAt >= awaitedLifetime {
+		h.copySource, h.copiedAt = holder, p.Now
+	}
+	index := slices.IndexFunc(h.awaited, func(a awaitedRange) bool { return a.holder == h.copySource })
+	if holder == h.copySource || index < 0 || p.Now-h.copiedAt >= copyTimeout {
+		return requested
+	}
+	return slices.DeleteFunc(requested, func(id store.ID) bool { return h.awaited[index].overlaps(id.GetVersion(), id.GetVersion(), p.Now) })
 }
 
 // listMissing returns the ids of received that the root lacks. It leaves out those below its own expired versions, unless they may be
@@ -322,6 +361,9 @@ func (p *Protocol) HandleCopy(m *network.Routed, r *wire.Reader) {
 		p.ReportUnverified(f, m)
 	}
 	if hasAdded {
+		if m.Origin.Peer == f.Holding.copySource {
+			f.Holding.copiedAt = p.Now
+		}
 		p.Replicate(f)
 		p.feeds.Schedule(f.AsFeed())
 	}

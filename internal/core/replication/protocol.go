@@ -25,6 +25,7 @@ type Protocol struct {
 	// signersRevision is the last proof.Verifier.GetRevision for which DropRevokedRecords has run.
 	signersRevision uint32
 	loadingIndex    int // See awaitsFirstValues.
+	unanswered      []unansweredAttempt
 	recentAnswers   []recentAnswer
 }
 

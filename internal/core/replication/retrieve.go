@@ -66,7 +66,8 @@ const (
 	minHedgedTabCount = 2000
 	maxHedgedBytes    = 4 * network.MaxBodyBytes
 	// maxRecentAnswers bounds the answers that a holder remembers.
-	maxRecentAnswers = 32
+	maxRecentAnswers      = 32
+	maxUnansweredAttempts = 16
 )
 
 // ErrClosed is returned by a Peer after Close.
@@ -86,6 +87,7 @@ type pendingGet struct {
 	proxies []wire.PeerID
 	// hasSearched means that a retry has looked for other contents than those that the call has.
 	hasSearched bool
+	lacksRoute  bool
 	// lookupAt is when the peer next looks for the version among its own.
 	lookupAt wire.Time
 	getCandidate
@@ -138,6 +140,14 @@ func (p *Protocol) retryGets() {
 	})
 	isCutOff := p.isGetCutOff()
 	for _, get := range p.Gets {
+		// The first attempt over a new route is the direct one, and is due at once.
+		hasRoute := p.network.Role == network.RoleRouter || p.network.SelectNextHop(uint64(get.feed), 0) != nil
+		if hasRoute && get.lacksRoute {
+			get.AttemptCount, get.retryAt = 0, 0
+		}
+		if get.lacksRoute = !hasRoute; get.lacksRoute {
+			p.getAt = min(p.getAt, p.Now+getPollInterval)
+		}
 		switch f := FeedOf(p.feeds.Get(get.feed)); {
 		case isCutOff || (f != nil && f.IsPrivate):
 			// The attempts so far may have reached nobody, so the next one is a first attempt again.
