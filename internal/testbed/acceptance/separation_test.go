@@ -98,7 +98,7 @@ func (h *componentHistory) isSeparated(caller, holder int, from, until time.Dura
 }
 
 // isCutBy reports whether partition explains that the tabs have no path in the last of samples. They must have had none since its
-// start, because they are on different sides or every path between them crossed sides. After its end that is an explanation only
+// start, because they are on different sides or every path between them crossed sides. After it and those that overlap it, that is an explanation only
 // if it lasted long enough to close links, and the tracker was down when it ended.
 func (h *componentHistory) isCutBy(partition *workload.Event, caller, holder int, samples []componentSample) bool {
 	start := slices.IndexFunc(samples, func(sample componentSample) bool { return sample.at >= partition.Start })
@@ -108,7 +108,15 @@ func (h *componentHistory) isCutBy(partition *workload.Event, caller, holder int
 	hasDifferentSides := partition.GetSide(caller%h.slotCount) != partition.GetSide(holder%h.slotCount)
 	hadOnlyCrossingPaths := samples[start-1].isConnected(caller, holder) && samples[start].isApart(caller, holder)
 	hasClosedLinks := partition.End-partition.Start >= minClosingPartitionTime && h.isTrackerDown(partition.End)
-	return (hasDifferentSides || hadOnlyCrossingPaths) && (partition.IsActive(samples[len(samples)-1].at) || hasClosedLinks)
+	return (hasDifferentSides || hadOnlyCrossingPaths) && (samples[len(samples)-1].at < h.getOverlapEnd(partition) || hasClosedLinks)
+}
+
+// getOverlapEnd returns the first time from the end of partition at which none is active.
+func (h *componentHistory) getOverlapEnd(partition *workload.Event) time.Duration {
+	if index := slices.IndexFunc(h.partitions, func(other workload.Event) bool { return other.IsActive(partition.End) }); index >= 0 {
+		return h.getOverlapEnd(&h.partitions[index])
+	}
+	return partition.End
 }
 
 func TestOnlyTabsThatAPartitionCutOffDuringATrackerOutageAreSeparated(t *testing.T) {
