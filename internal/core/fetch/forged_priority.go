@@ -28,7 +28,7 @@ func (p *Protocol) getSentThresholds() priority.Thresholds {
 // getSentReport returns this router's report for the audit. An overspending one reports many updates at one request each.
 func (p *Protocol) getSentReport(isForLeaf bool) priority.Report {
 	if p.Faults.IsOverspending {
-		return priority.Report{RequestCount: forgedCount, UpdateCount: forgedCount, Cost: 1, MinLevel: 1, TopLevel: 1}
+		return priority.Report{RequestCount: forgedCount, UpdateCount: forgedCount, Cost: 1, MinLevel: 1, TopLevel: 1, FeedCount: forgedCount}
 	}
 	return p.priority.audit.BuildReport(isForLeaf, p.Now)
 }

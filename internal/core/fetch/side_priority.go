@@ -65,7 +65,7 @@ func (p *Protocol) getRationedShare() float64 {
 }
 
 // findAuditedLevels returns this router's estimates for a priority.Report. On a rationed side, minLevel is that from which feeds stay live.
-func (p *Protocol) findAuditedLevels() (minLevel, topLevel priority.Level) {
+func (p *Protocol) findAuditedLevels() (minLevel, topLevel priority.Level, feedCount int) {
 	var feeds []priority.WatchedFeed
 	rationedShare, fraction := p.getRationedShare(), priority.MaxOptionalFraction
 	if rationedShare > 0 {
@@ -83,9 +83,9 @@ func (p *Protocol) findAuditedLevels() (minLevel, topLevel priority.Level) {
 		if rationedShare > 0 {
 			gap += getSkippedTime(&f.Descriptor.Contract)
 		}
-		feeds = append(feeds, priority.WatchedFeed{Popularity: f.Popularity, UpdateRate: 1 / interval.Seconds(), RequestRate: 1 / gap.Seconds()})
+		feeds = append(feeds, priority.WatchedFeed{Popularity: max(f.Popularity, uint8(bits.Len32(f.CountWatchers()))), UpdateRate: 1 / interval.Seconds(), RequestRate: 1 / gap.Seconds()})
 	}
-	return priority.FindMinLevel(feeds, fraction), priority.FindMinLevel(feeds, priority.TopFraction)
+	return priority.FindMinLevel(feeds, fraction), priority.FindMinLevel(feeds, priority.TopFraction), len(feeds)
 }
 
 func (p *Protocol) getSidePriority(f *Feed) sidePriority {

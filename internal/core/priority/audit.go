@@ -19,6 +19,9 @@ const (
 	maxReportCount             = 32
 	// maxReportedCost is what a feed with a second fetcher and a few retries costs.
 	maxReportedCost = 2.5
+	// minLevelQuantile of the votes must agree to a MinLevel, because a relay that reports too few watchers for one feed lowers that of all peers below it.
+	// A vote weighs as much as its router's feeds, up to maxVoteWeight, because few feeds give too high a level.
+	minLevelQuantile, maxVoteWeight = 2.0 / 3, 10
 	// voterCount recent reports give the verdict.
 	voterCount = 15
 )
@@ -33,18 +36,20 @@ type Report struct {
 	MinLevel Level
 	// TopLevel is the same for TopFraction.
 	TopLevel Level
+	// FeedCount is the number of feeds from which it has the levels.
+	FeedCount float64
 }
 
 // Encode writes r.
 func (r Report) Encode(w *wire.Writer) {
-	for _, value := range [...]float64{r.RequestCount, r.UpdateCount, r.Cost, float64(r.MinLevel), float64(r.TopLevel)} {
+	for _, value := range [...]float64{r.RequestCount, r.UpdateCount, r.Cost, float64(r.MinLevel), float64(r.TopLevel), r.FeedCount} {
 		putQuantity(w, value)
 	}
 }
 
 // DecodeReport reads what Report.Encode wrote.
 func DecodeReport(r *wire.Reader) Report {
-	return Report{getQuantity(r), getQuantity(r), getQuantity(r), Level(getQuantity(r)), Level(getQuantity(r))}
+	return Report{getQuantity(r), getQuantity(r), getQuantity(r), Level(getQuantity(r)), Level(getQuantity(r)), getQuantity(r)}
 }
 
 type receivedReport struct {
@@ -136,9 +141,26 @@ func ComputeAuditedLevel(popularity uint8, feed wire.FeedID, minute int64) Level
 	return Level(float64(popularity) + DrawFraction(feed, uint64(minute)))
 }
 
-// SetLevels takes in the results of FindMinLevel for the feeds that this peer watches.
-func (a *Audit) SetLevels(minLevel, topLevel Level) {
-	a.own.MinLevel, a.own.TopLevel = minLevel, topLevel
+// SetLevels takes in the results of FindMinLevel for the feedCount feeds that this peer watches.
+func (a *Audit) SetLevels(minLevel, topLevel Level, feedCount int) {
+	a.own.MinLevel, a.own.TopLevel, a.own.FeedCount = minLevel, topLevel, float64(feedCount)
+}
+
+// findAgreedLevel returns the minLevelQuantile of the votes that have a MinLevel, or fallback without any. It reorders votes.
+func findAgreedLevel(votes []Report, fallback Level) Level {
+	getWeight := func(r Report) float64 { return min(max(r.FeedCount, 2), maxVoteWeight) - 1 }
+	votes = slices.DeleteFunc(votes, func(r Report) bool { return r.MinLevel == 0 })
+	slices.SortFunc(votes, func(a, b Report) int { return cmp.Compare(a.MinLevel, b.MinLevel) })
+	remaining := 0.0
+	for _, vote := range votes {
+		remaining += minLevelQuantile * getWeight(vote)
+	}
+	for _, vote := range votes {
+		if remaining -= getWeight(vote); remaining < 0 {
+			return vote.MinLevel
+		}
+	}
+	return fallback
 }
 
 // findMedians includes the peer's own estimates if isRouter. It takes the higher of two middle values.
@@ -147,28 +169,27 @@ func (a *Audit) findMedians(isRouter bool) Report {
 	for _, r := range a.reports[max(len(a.reports)-voterCount, 0):] {
 		votes = append(votes, r.Report)
 	}
-	own := Report{Cost: a.estimateCost(), MinLevel: a.own.MinLevel, TopLevel: a.own.TopLevel}
 	if isRouter || len(votes) == 0 {
-		votes = append(votes, own)
+		votes = append(votes, a.buildOwnReport())
 	}
-	// Zero is no estimate. For the TopLevel that is a vote against any exemption.
 	findMedian := func(get func(Report) float64) float64 {
 		values := make([]float64, 0, voterCount+1)
 		for _, vote := range votes {
-			if value := get(vote); value != 0 {
-				values = append(values, value)
-			}
+			values = append(values, get(vote))
 		}
-		if slices.Sort(values); len(values) == 0 {
-			return get(own)
-		}
+		slices.Sort(values)
 		return values[len(values)/2]
 	}
-	return Report{
-		Cost:     findMedian(func(r Report) float64 { return r.Cost }),
-		MinLevel: Level(findMedian(func(r Report) float64 { return float64(r.MinLevel) })),
-		TopLevel: Level(findMedian(func(r Report) float64 { return float64(cmp.Or(r.TopLevel, noLevel)) })),
-	}
+	// A router without a TopLevel votes against any exemption.
+	medians := Report{Cost: findMedian(func(r Report) float64 { return r.Cost }), TopLevel: Level(findMedian(func(r Report) float64 { return float64(cmp.Or(r.TopLevel, noLevel)) }))}
+	medians.MinLevel = findAgreedLevel(votes, a.own.MinLevel)
+	return medians
+}
+
+func (a *Audit) buildOwnReport() Report {
+	own := a.own
+	own.Cost = a.estimateCost()
+	return own
 }
 
 // BuildReport returns a router's report. A leaf has too few neighbors for a median, so it gets the router's.
@@ -176,10 +197,10 @@ func (a *Audit) BuildReport(isForLeaf bool, now wire.Time) Report {
 	if a.advance(now); isForLeaf {
 		return a.findMedians(true)
 	}
-	return Report{a.own.RequestCount, a.own.UpdateCount, a.estimateCost(), a.own.MinLevel, a.own.TopLevel}
+	return a.buildOwnReport()
 }
 
-// GetMinLevel returns the median result of FindMinLevel, or zero if no router has one.
+// GetMinLevel returns the result of FindMinLevel to which most routers agree, or zero if no router has one.
 func (a *Audit) GetMinLevel(isRouter bool, now wire.Time) Level {
 	a.advance(now)
 	return a.findMedians(isRouter).MinLevel

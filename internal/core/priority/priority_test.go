@@ -230,11 +230,11 @@ func TestOneLiarDoesNotChangeTheAuditsVerdict(t *testing.T) {
 		honest, forged Report
 		isAllowed      bool
 	}{
-		{Report{200, 100, 2, 0, 0}, Report{1e5, 1e5, 1, 1, 1}, false},
-		{Report{200, 100, 2, 3, 6.7}, Report{1e5, 1e5, 1, 1, 1}, false},
-		{Report{200, 100, 2, 3, 6.3}, Report{1e9, 1e5, 8, 40, 40}, true},
-		{Report{120, 100, 1.2, 6.7, 9}, Report{1e5, 1e5, 1, 1, 1}, false},
-		{Report{120, 100, 1.2, 6.3, 9}, Report{1e9, 1e5, 8, 40, 40}, true},
+		{Report{200, 100, 2, 0, 0, 4}, Report{1e5, 1e5, 1, 1, 1, 1e4}, false},
+		{Report{200, 100, 2, 3, 6.7, 4}, Report{1e5, 1e5, 1, 1, 1, 1e4}, false},
+		{Report{200, 100, 2, 3, 6.3, 4}, Report{1e9, 1e5, 8, 40, 40, 1e4}, true},
+		{Report{120, 100, 1.2, 6.7, 9, 4}, Report{1e5, 1e5, 1, 1, 1, 1e4}, false},
+		{Report{120, 100, 1.2, 6.3, 9, 4}, Report{1e9, 1e5, 8, 40, 40, 1e4}, true},
 	} {
 		var audit Audit
 		for sender := range wire.PeerID(8) {
@@ -246,6 +246,20 @@ func TestOneLiarDoesNotChangeTheAuditsVerdict(t *testing.T) {
 		if cost := audit.BuildReport(false, time.Hour).Cost; audit.AllowsOptional(6.5, true, time.Hour) != test.isAllowed || math.Abs(cost-test.honest.Cost) > 0.15 {
 			t.Errorf("%+v: the estimate is %v, and the verdict %v", test, cost, !test.isAllowed)
 		}
+	}
+}
+
+func TestRoutersBelowARelayThatHidesWatchersDoNotLowerTheLevel(t *testing.T) {
+	var audit Audit
+	for sender := range wire.PeerID(voterCount) {
+		report := Report{Cost: 1, MinLevel: 6.7, FeedCount: 6}
+		if sender < 9 {
+			report.MinLevel = 1.7
+		}
+		audit.AddReport(sender, report, time.Hour)
+	}
+	if level := audit.GetMinLevel(false, time.Hour); level != 6.7 {
+		t.Errorf("the level is %v with 9 of %d routers misled, expected 6.7", level, voterCount)
 	}
 }
 
