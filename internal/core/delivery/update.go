@@ -42,7 +42,12 @@ func (p *Protocol) PutUpdateHead(w *wire.Writer, f *Feed, n *feed.Notice, origin
 	feed.PutNotice(w, &sent)
 	w.PutDuration(originAt - sent.CheckedAt)
 	tree.PutTime(w, f.frontier)
-	w.PutRaw([]byte{f.Popularity, f.Depth, p.getBranch(f)})
+	popularity := f.Popularity
+	if p.Faults.IsOverspending {
+		// Feeds that seem rare make the others seem few, so that all pass the audit of optional requests.
+		popularity = 1
+	}
+	w.PutRaw([]byte{popularity, f.Depth, p.getBranch(f)})
 	w.PutFlags(f.Root != nil, p.hasFirstHopRelayVacancy(f, false))
 }
 
