@@ -17,9 +17,8 @@ const (
 	minListInterval     = 2 * time.Second
 	maxListInterval     = 45 * time.Second
 	listRefreshInterval = 150 * time.Second
-	// A list is compared with the parents on its arrival, and again after the link's age, within these bounds.
-	minQueryInterval = 8 * time.Second
-	maxQueryInterval = 5 * time.Minute
+	// minIncrementCount slots that have opened since a list are sent after minListInterval, as an increment.
+	minIncrementCount = 12
 	// A feed is listed if its watcher count has minListedPopularity bits, or one in listedRatio tabs watches it.
 	// A neighbor is unlikely to want a rarer feed, and that of a wallet would identify its watcher.
 	minListedPopularity = 6
@@ -33,13 +32,10 @@ type neighbor struct {
 	// sentAt is when the neighbor last got this peer's list, or zero. sentDigest identifies the feeds in it.
 	sentAt     wire.Time
 	sentDigest uint32
-	// queryAt is when the listings are next compared with this peer's parents.
-	queryAt wire.Time
-}
-
-func (n *neighbor) offersSlot(f *Feed) bool {
-	listing := n.listings.Find(f.ID)
-	return listing != nil && listing.OffersSlot
+	// extendedAt is when it last got the list or an increment.
+	extendedAt wire.Time
+	// forgetQueriesAt is when the listed slots may be asked for again.
+	forgetQueriesAt wire.Time
 }
 
 // openNeighbor returns the state of l, which is valid until the next call.
@@ -71,11 +67,11 @@ func (p *Protocol) computeListDigest() (digest uint32) {
 	return digest
 }
 
-// encodeFeedList lists the most popular feeds, as many as fit.
-func (p *Protocol) encodeFeedList() []byte {
+// encodeFeedList lists the most popular feeds, as many as fit. Unless since is zero, it is an increment with the slots that opened later.
+func (p *Protocol) encodeFeedList(since wire.Time) []byte {
 	var feeds []*Feed
 	for _, entry := range p.feeds.Entries {
-		if f := FeedOf(entry.Feed); p.isListed(f) {
+		if f := FeedOf(entry.Feed); (since == 0 || f.slotOpenedAt > since) && p.isListed(f) {
 			feeds = append(feeds, f)
 		}
 	}
@@ -83,6 +79,7 @@ func (p *Protocol) encodeFeedList() []byte {
 		slices.SortStableFunc(feeds, func(a, b *Feed) int { return cmp.Compare(b.Popularity, a.Popularity) })
 	}
 	w := network.NewWriter()
+	w.PutFlags(since != 0)
 	for _, f := range feeds[:min(len(feeds), tree.MaxListingCount)] {
 		listing := tree.Listing{
 			Prefix: tree.GetPrefix(f.ID), Branch: p.getBranch(f), OffersSlot: p.computeSlot(f, 1, true) < tree.NoSlot, OffersStandby: p.mayServeStandby(f),
@@ -93,6 +90,27 @@ func (p *Protocol) encodeFeedList() []byte {
 	return w.Bytes
 }
 
+// findIncrementStart records which slots have opened, and returns the latest time after which minIncrementCount have, or zero.
+func (p *Protocol) findIncrementStart() wire.Time {
+	if len(p.feeds.Entries) < minIncrementCount {
+		return 0
+	}
+	var times []wire.Time
+	for _, entry := range p.feeds.Entries {
+		if f := FeedOf(entry.Feed); !p.isListed(f) || p.computeSlot(f, 1, true) >= tree.NoSlot {
+			f.slotOpenedAt = 0
+		} else {
+			f.slotOpenedAt = cmp.Or(f.slotOpenedAt, p.Now)
+			times = append(times, f.slotOpenedAt)
+		}
+	}
+	if len(times) < minIncrementCount {
+		return 0
+	}
+	slices.Sort(times)
+	return times[len(times)-minIncrementCount]
+}
+
 // SendFeedLists sends the lists that are due. It runs on each tick.
 func (p *Protocol) SendFeedLists() {
 	if !p.MayServeChildren() || p.network.IsCongested() {
@@ -100,6 +118,7 @@ func (p *Protocol) SendFeedLists() {
 	}
 	var encoded []byte
 	digest, changeInterval := p.computeListDigest(), min(max(p.Now-p.StartedAt, minListInterval), maxListInterval)
+	incrementStart := p.findIncrementStart()
 	for index := range p.neighbors {
 		n, interval := &p.neighbors[index], listRefreshInterval
 		if n.sentDigest != digest {
@@ -107,33 +126,41 @@ func (p *Protocol) SendFeedLists() {
 		} else if digest == 0 {
 			continue
 		}
-		if n.sentAt == 0 || p.Now-n.sentAt >= interval {
+		switch {
+		case n.sentAt == 0 || p.Now-n.sentAt >= interval:
 			if encoded == nil {
-				encoded = p.encodeFeedList()
+				encoded = p.encodeFeedList(0)
 			}
 			p.sendFeedList(n, encoded, digest)
+		case n.extendedAt < incrementStart && p.Now-n.extendedAt >= minListInterval && p.maySendFeedList(n):
+			p.network.Send(n.link, network.Message{Kind: wire.MsgFeedList, Head: p.encodeFeedList(n.extendedAt)})
+			n.extendedAt = p.Now
 		}
 	}
 }
 
+func (p *Protocol) maySendFeedList(n *neighbor) bool {
+	return n.link.IsUsable() && n.link.Via == nil && p.network.Transport.HasRoom()
+}
+
 func (p *Protocol) sendFeedList(n *neighbor, encoded []byte, digest uint32) {
-	if !n.link.IsUsable() || n.link.Via != nil || !p.network.Transport.HasRoom() {
+	if !p.maySendFeedList(n) {
 		return
 	}
-	if m := (network.Message{Kind: wire.MsgFeedList, Head: encoded}); n.sentAt == 0 {
-		// The other side of a new link may not be ready yet.
+	if m := (network.Message{Kind: wire.MsgFeedList, Head: encoded}); n.sentAt == 0 || m.Size() > network.MaxBodyBytes/2 {
+		// The other side of a new link may not be ready yet, and a peer with many feeds is seldom idle.
 		p.network.Send(n.link, m)
 	} else {
 		p.network.Transport.SendWhenIdle(&n.link.Link, m.ToTransport())
 	}
-	n.sentAt, n.sentDigest = p.Now, digest
+	n.sentAt, n.extendedAt, n.sentDigest = p.Now, p.Now, digest
 }
 
 // greetNeighbor sends the list to a new neighbor, which is about to choose its other parents.
 func (p *Protocol) greetNeighbor(l *network.Link) {
 	n := p.openNeighbor(l)
 	if digest := p.computeListDigest(); digest != 0 && p.MayServeChildren() && !p.network.IsCongested() {
-		p.sendFeedList(n, p.encodeFeedList(), digest)
+		p.sendFeedList(n, p.encodeFeedList(0), digest)
 	}
 }
 
@@ -143,25 +170,14 @@ func (p *Protocol) HandleFeedList(l *network.Link, r *wire.Reader) {
 		return
 	}
 	n := p.openNeighbor(l)
-	n.listings, p.listReceivedAt = tree.DecodeListings(r), p.Now
-	p.queryListedSlots(n)
-}
-
-// queryListedSlots asks n for the slots in its list that would replace a route or improve on a parent.
-func (p *Protocol) queryListedSlots(n *neighbor) {
-	l := n.link
-	n.queryAt = p.Now + min(max(p.Now-l.ReadyAt, minQueryInterval), maxQueryInterval)
-	var unplaced, placed []*Feed
-	// A listed slot follows the copies for standby children, which a placed child precedes.
-	standbyAllowance := p.network.Transport.GetTypicalRoundTrip() / 8
-	for _, entry := range p.feeds.Entries {
-		switch f := FeedOf(entry.Feed); {
-		case !n.offersSlot(f):
-		case p.needsParent(f):
-			unplaced = append(unplaced, f)
-		case f.Parent != l && p.isBetterSlot(f, l, n.listings.Find(f.ID).GetSlot()-standbyAllowance):
-			placed = append(placed, f)
-		}
+	var isIncrement bool
+	if r.GetFlags(&isIncrement); isIncrement {
+		n.listings = n.listings.Merge(tree.DecodeListings(r))
+	} else {
+		n.listings, n.forgetQueriesAt = tree.DecodeListings(r), p.Now+getQueryInterval(p.Now-l.ReadyAt)
 	}
-	p.querySlots(l, unplaced, placed)
+	// A bandwidth-bound peer gets many lists per tick, and compares them.
+	if p.listReceivedAt = p.Now; !p.isBandwidthBound() {
+		p.querySlots(0)
+	}
 }

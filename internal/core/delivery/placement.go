@@ -16,12 +16,8 @@ import (
 // the watcher then takes an early slot at a neighbor, or searches the tree for one and links to it.
 // Later it moves to a neighbor with an early slot if that closes a link, because each link costs keepalives and a browser's CPU time.
 const (
-	// reuseSlack is how much later than the frontier, in percent, a slot may be if it needs no new link.
-	reuseSlack = 28
 	// minSlackHopCount is the least frontier, in hops, of which the slacks are percentages. Even the last watchers of a small tree are early.
 	minSlackHopCount = 3
-	// minOfferGain is how much earlier, in percent, a second offer must be to replace the one just taken.
-	minOfferGain = 12
 	// lateSlack is how much later than the frontier a subtree must be to search again, and minGain what it must gain.
 	lateSlack = 35
 	minGain   = 15
@@ -34,7 +30,6 @@ const (
 	maxFirstHopRelaySearchCount = 3
 	// maxEntrySearchCount searches may start as soon as a neighbor is known as an entry.
 	maxEntrySearchCount = 8
-	maxQueriedFeeds     = 100
 	// minMeasuredLoad is the fraction of the uplink that children must fill to make a measurement worth its padding.
 	minMeasuredLoad = 0.02
 	// reserveParent links stay free for the overlay and the election when a peer links to a parent.
@@ -55,8 +50,13 @@ type placement struct {
 	searchCount              uint8
 	// lateSince is when the peer's subtree was first seen to be late, or zero.
 	lateSince wire.Time
-	// hasQueried means that the neighbors have been asked for a slot.
-	hasQueried bool
+	// queryingUntil is the timeout of the last query to a neighbor, and queryCount their number since the feed lost its placed parent.
+	queryingUntil wire.Time
+	queryCount    uint8
+	// slotOpenedAt is since when the feed list offers a slot, or zero.
+	slotOpenedAt wire.Time
+	// sendDelay is how long a first copy of an update usually waits for the uplink.
+	sendDelay time.Duration
 	// entry is a neighbor that answered with a slot that is too late. A search can enter the tree there.
 	entry *network.Link
 	// IsFirstHopRelay means that a root has accepted the peer as a first-hop relay.
@@ -88,7 +88,7 @@ func (p *Protocol) mayLeaveRoute(f *Feed) bool {
 // needsParent reports whether f should be taken off its route.
 func (p *Protocol) needsParent(f *Feed) bool {
 	return f.Placed == nil && f.Parent != nil && p.mayLeaveRoute(f) &&
-		(p.network.Role == network.RoleLeaf || (!f.Node.HasChildOnRoute() && (!p.hasFewLeaves() || f.IsLarge())))
+		(p.network.Role == network.RoleLeaf || (!f.Node.HasChildOnRoute() && (!p.hasFewLeaves() || f.IsLarge() || (p.isBandwidthBound() && !f.isParentRoot))))
 }
 
 // getParentReserve returns the number of links that a link to a parent must leave free.
@@ -115,7 +115,8 @@ func (p *Protocol) RunPlacement() {
 		return
 	}
 	p.releaseParentLink()
-	var due, unqueried []*Feed
+	p.reviewListedSlots()
+	var due []*Feed
 	openCount := 0
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)
@@ -129,7 +130,7 @@ func (p *Protocol) RunPlacement() {
 			p.network.Transport.MeasureUplink()
 		}
 		needsParent := p.needsParent(f)
-		if !f.IsPlaced() || !p.isLate(f) || p.isDirect(f) || f.IsFirstHopRelay {
+		if !f.IsPlaced() || !p.isLate(f) || p.isBandwidthBound() || p.isDirect(f) || f.IsFirstHopRelay {
 			f.lateSince = 0
 		} else if f.lateSince == 0 {
 			f.lateSince = p.Now
@@ -142,22 +143,11 @@ func (p *Protocol) RunPlacement() {
 			if p.Now >= f.searchAt {
 				due = append(due, f)
 			}
-		case needsParent && !f.hasQueried && f.Announcement != nil && p.isOfferedByNeighbor(f):
-			f.hasQueried, unqueried = true, append(unqueried, f)
-			if f.Node.HasPlacedChild() {
-				due = append(due, f)
-			}
+		case needsParent && p.Now < f.queryingUntil && (p.isBandwidthBound() || (f.queryCount == 1 && !f.Node.HasPlacedChild())):
 		case needsParent && f.entry != nil && f.searchCount < maxEntrySearchCount:
 			due = append(due, f)
-		case (needsParent || isLate || p.mayFillFirstHopRelayVacancy(f)) && p.Now >= f.searchAt && f.Announcement != nil:
+		case (needsParent || isLate || p.mayFillFirstHopRelayVacancy(f)) && p.Now >= f.searchAt && (f.Announcement != nil || (f.repairCount > 0 && p.isBandwidthBound())):
 			due = append(due, f)
-		}
-	}
-	for index := range p.neighbors {
-		if n := &p.neighbors[index]; len(n.listings) > 0 && p.Now >= n.queryAt {
-			p.queryListedSlots(n)
-		} else if len(unqueried) > 0 {
-			p.querySlots(n.link, slices.DeleteFunc(slices.Clone(unqueried), func(f *Feed) bool { return !n.offersSlot(f) }), nil)
 		}
 	}
 	slices.SortStableFunc(due, func(a, b *Feed) int {
@@ -167,7 +157,7 @@ func (p *Protocol) RunPlacement() {
 		// A subtree needs its parent more than the peer needs its reserve.
 		reserve := (p.getParentReserve() + openCount) * driver.CompareBools(f.Node.SumWeights() < tree.HeavyWeight, false)
 		// No grant reaches an indirect leaf through the routers.
-		if (f.entry != nil || !p.network.IsIndirectLeaf()) && p.network.HasLinkCapacity(reserve) && !p.network.IsCongested() && p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
+		if (p.network.Role == network.RoleLeaf || !p.isBandwidthBound() || f.IsLarge()) && (f.entry != nil || !p.network.IsIndirectLeaf()) && p.network.HasLinkCapacity(reserve) && !p.network.IsCongested() && p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
 			p.searchParent(f)
 			openCount++
 		}
@@ -188,11 +178,6 @@ func (p *Protocol) estimateWatchedFraction(f *Feed) float64 {
 	return float64(uint64(1)<<f.Popularity) / p.network.EstimateTabCount()
 }
 
-// isOfferedByNeighbor reports whether some neighbor's list has a slot in f.
-func (p *Protocol) isOfferedByNeighbor(f *Feed) bool {
-	return slices.ContainsFunc(p.neighbors, func(n neighbor) bool { return n.offersSlot(f) })
-}
-
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
 func (p *Protocol) dropPlacement(f *Feed, hasFailed bool) {
 	if f.IsFirstHopRelay = f.IsFirstHopRelay && p.hasTreeLinks(f) && f.isHub(); hasFailed {
@@ -200,7 +185,8 @@ func (p *Protocol) dropPlacement(f *Feed, hasFailed bool) {
 	} else {
 		f.searchAt, f.searchCount = 0, 0
 	}
-	f.Placed, f.hasQueried, f.searchingUntil = nil, false, 0
+	f.Placed, f.searchingUntil = nil, 0
+	p.forgetQueries(f)
 	p.scheduleReview(f, p.Now)
 	p.feeds.Schedule(f.AsFeed())
 }
@@ -229,7 +215,9 @@ func (p *Protocol) searchParent(f *Feed) {
 	backoff := f.searchCount
 	if f.Placed == nil && (p.network.Role == network.RoleLeaf || f.Popularity >= minEntryPopularity) {
 		// Routers drop searches until a young tree has enough entries.
-		backoff, f.hasQueried = backoff/4, f.hasQueried && f.searchCount >= maxEntrySearchCount
+		if backoff /= 4; f.searchCount < maxEntrySearchCount && !p.isBandwidthBound() {
+			p.forgetQueries(f)
+		}
 	}
 	f.searchAt = p.Now + p.AddJitter(min(searchTimeout<<min(backoff, 6), maxSearchInterval))
 	f.searchCount = min(f.searchCount+1, 100)
@@ -306,53 +294,4 @@ func (p *Protocol) HandleNewNeighbor(l *network.Link) {
 		}
 	}
 	p.greetNeighbor(l)
-}
-
-// hasExclusiveLink reports whether the link to f's placed parent would close without f.
-func (p *Protocol) hasExclusiveLink(f *Feed) bool {
-	l := f.Parent
-	return f.IsPlaced() && !f.IsFirstHopRelay && l.SubscriptionCount == 1 && p.Now >= l.PinnedUntil && !l.IsKeptForOverlay()
-}
-
-// isBetterSlot reports whether placed feed f should move to slot at l: that closes a link, or is much earlier.
-func (p *Protocol) isBetterSlot(f *Feed, l *network.Link, slot time.Duration) bool {
-	if !f.IsPlaced() || f.IsFirstHopRelay || p.isDirect(f) {
-		return false
-	}
-	savesLink := p.hasExclusiveLink(f) && (l.SubscriptionCount > 0 || l.IsKeptForOverlay())
-	return (savesLink && slot <= p.addSlack(f, reuseSlack, p.Options.IsMobile)) || slot < f.Node.GetArrival()-f.frontier*minGain/100
-}
-
-// querySlots asks l for slots in the unplaced feeds, and for better ones in the placed feeds.
-func (p *Protocol) querySlots(l *network.Link, unplaced, placed []*Feed) {
-	feeds := slices.Concat(unplaced, placed)
-	if len(feeds) == 0 || !l.IsUsable() || l.IsAvoided(p.Now) {
-		return
-	}
-	w := network.NewWriter()
-	// An unplaced feed takes any slot if the peer has no link to spare.
-	w.PutFlags(!p.network.HasLinkCapacity(p.getParentReserve()))
-	w.PutByte(byte(min(len(unplaced), maxQueriedFeeds)))
-	for _, f := range feeds[:min(len(feeds), maxQueriedFeeds)] {
-		w.PutUint64(uint64(f.ID))
-	}
-	p.network.Transport.SendOnce(&l.Link, network.Message{Kind: wire.MsgSlotQuery, Head: w.Bytes}.ToTransport())
-}
-
-// HandleSlotOffer takes a neighbor's slot, unless that neighbor may be in this peer's own subtree.
-func (p *Protocol) HandleSlotOffer(l *network.Link, r *wire.Reader) {
-	for len(r.Bytes) > 0 {
-		f, slot, depth := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))), tree.GetTime(r), min(r.GetByte(), network.MaxHops)
-		if r.HasFailed || f == nil || f.Parent == nil || f.IsFirstHopRelay || f.Node.FindChild(l) != nil || slices.Contains(f.excluded, l.Peer) {
-			continue
-		}
-		if slot >= tree.NoSlot {
-			f.entry = l
-			continue
-		}
-		isEarlier := f.Placed != nil && slot < addPercent(f.placedSlot, -minOfferGain) && p.Now-f.parentSince < searchTimeout
-		if (p.needsParent(f) || isEarlier || p.isBetterSlot(f, l, slot)) && (!f.Node.HasPlacedChild() || (depth < f.Depth && slot <= f.Node.GetArrival())) {
-			p.place(f, l, slot, depth, false)
-		}
-	}
 }

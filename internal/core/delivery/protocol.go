@@ -18,8 +18,14 @@ type Protocol struct {
 	display     *display.Protocol
 	replication *replication.Protocol
 
-	uplinkLoad   float64
-	uplinkLoadAt wire.Time
+	// uplinkLoad is the fraction of the uplink that the children fill, and watchedLoad what one copy of each watched feed would.
+	uplinkLoad, watchedLoad float64
+	// They were computed at loadsAt, from loadsFeedCount feeds.
+	loadsFeedCount int
+	loadsAt        wire.Time
+
+	// lastSerial is the number in the last message about a subscription.
+	lastSerial uint64
 
 	neighbors []neighbor
 	// listReceivedAt is when the last feed list arrived.

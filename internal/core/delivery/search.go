@@ -37,7 +37,7 @@ func (f *Feed) openSearchGate() *searchGate {
 
 // sendEntry tells the routers on f's route that this newly placed peer has slots.
 func (p *Protocol) sendEntry(f *Feed) {
-	if slot := p.computeSlot(f, 1, false); f.Popularity >= minEntryPopularity && slot < tree.NoSlot {
+	if slot := p.computeSlot(f, 1, false); f.Popularity >= minEntryPopularity && !p.isBandwidthBound() && slot < tree.NoSlot {
 		w := network.NewWriter()
 		tree.PutTime(&w, slot)
 		p.network.SendToRoot(f.AsFeed(), wire.MsgEntry, w.Bytes, nil)

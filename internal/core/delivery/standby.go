@@ -55,7 +55,7 @@ func (p *Protocol) getBranch(f *Feed) uint8 {
 // computeStandbySlot returns when the copy for one more standby child would arrive.
 func (p *Protocol) computeStandbySlot(f *Feed) time.Duration {
 	position := len(f.Node.ListChildren()) + len(f.standbyChildren) + 1
-	return f.Node.GetArrival() + p.network.Transport.GetTypicalRoundTrip()/2 + time.Duration(position)*p.getCopyTime(f)
+	return f.Node.GetArrival() + f.sendDelay + p.network.Transport.GetTypicalRoundTrip()/2 + time.Duration(position)*p.getCopyTime(f)
 }
 
 // fitsStandbyCopy reports whether f's content is unknown, or needs no base and is short enough for a copy without retransmissions.
@@ -77,7 +77,7 @@ func (p *Protocol) needsStandby(f *Feed) bool {
 	if f.SumWeights() == 0 || !f.fitsStandbyCopy() || p.IsLiteral() {
 		return false
 	}
-	return p.isOverdueRoot(f) || (f.Parent != nil && !p.isDirect(f) && !f.IsFirstHopRelay && (f.Announcement == nil || f.isTimed()))
+	return p.isOverdueRoot(f) || (f.Parent != nil && !p.isBandwidthBound() && !p.isDirect(f) && !f.IsFirstHopRelay && (f.Announcement == nil || f.isTimed()))
 }
 
 // isOverdueRoot reports whether this root, which has no parent to repair, has missed an update. The fetcher may know a closer router.

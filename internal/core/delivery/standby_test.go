@@ -139,6 +139,7 @@ func TestFalseFeedListCostsOneRequest(t *testing.T) {
 	// A receive-only tab refuses each request.
 	liar.Peer.Env.Options.IsReceiveOnly = true
 	var w wire.Writer
+	w.PutFlags()
 	(&tree.Listing{Prefix: tree.GetPrefix(m.id), Branch: 7, OffersSlot: true, OffersStandby: true}).Encode(&w)
 	requestCount := 0
 	m.OnPacket = func(from, to *coretest.Tab, packet []byte) {

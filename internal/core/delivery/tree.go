@@ -244,6 +244,13 @@ func (p *Protocol) EncodeChild(w *wire.Writer, f *Feed, l *network.Link) {
 	w.PutUint64(uint64(f.ID))
 	w.PutFlags(flags.isPlaced, flags.isDirect, flags.isFirstHopRelay, flags.needsRoute, flags.hasStandby)
 	report.Encode(w)
+	p.putSerial(w)
+}
+
+// putSerial numbers the messages about subscriptions, which a link reorders.
+func (p *Protocol) putSerial(w *wire.Writer) {
+	p.lastSerial++
+	w.PutUvarint(p.lastSerial)
 }
 
 func (p *Protocol) getChildFlags(f *Feed, l *network.Link) childFlags {
@@ -256,7 +263,7 @@ func (p *Protocol) getChildFlags(f *Feed, l *network.Link) childFlags {
 func decodeChild(l *network.Link, r *wire.Reader) (wire.FeedID, tree.Child[*network.Link]) {
 	id, child := wire.FeedID(r.GetUint64()), tree.Child[*network.Link]{Link: l, Peer: l.Peer}
 	r.GetFlags(&child.IsPlaced, &child.IsDirect, &child.IsFirstHopRelay, &child.NeedsRoute, &child.HasStandby)
-	child.Report = tree.DecodeReport(r)
+	child.Report, child.Serial = tree.DecodeReport(r), r.GetUvarint()
 	return id, child
 }
 
@@ -266,7 +273,12 @@ func (p *Protocol) sendReport(f *Feed) {
 	hasNewStandby := flags.hasStandby && !f.reportedFlags.hasStandby
 	flags.hasStandby = flags.hasStandby && !hasNewStandby
 	hasNewFlags := flags != f.reportedFlags
-	if !hasNewFlags && !hasNewStandby && !p.buildReport(f).Supersedes(f.reported, f.frontier, f.IsPlaced()) {
+	if !hasNewFlags && !hasNewStandby && !p.isReportDue(f) {
+		return
+	}
+	if f.reported.Weight == 0 && f.SumWeights() > 0 {
+		// A congested parent declines a subscription without watchers.
+		p.SendSubscribe(f, f.Parent)
 		return
 	}
 	w, formerWeight := network.NewWriter(), f.reported.Weight
@@ -277,6 +289,11 @@ func (p *Protocol) sendReport(f *Feed) {
 		// An acknowledgement would cost as much again, and a search corrects a report that was lost.
 		p.network.Transport.SendOnce(&f.Parent.Link, m.ToTransport())
 	}
+}
+
+func (p *Protocol) isReportDue(f *Feed) bool {
+	report := p.buildReport(f)
+	return report.Supersedes(f.reported, f.frontier, f.IsPlaced()) && (!p.isBandwidthBound() || report.DiffersGreatly(f.reported))
 }
 
 // HandleReport takes in a child's report on its subtree.
@@ -302,7 +319,7 @@ func (p *Protocol) SendSubscribe(f *Feed, l *network.Link) {
 		bypassed = f.bypassed
 	}
 	restored := p.handler.GetRestoredRequests(f)
-	if w.PutFlags(f.Record != nil, f.Announcement != nil, bypassed != 0, !restored.IsEmpty()); !restored.IsEmpty() {
+	if w.PutFlags(f.Record != nil, f.Announcement != nil, bypassed != 0, !restored.IsEmpty(), p.isDeferrable(f, l)); !restored.IsEmpty() {
 		restored.Encode(&w, p.Now)
 	}
 	if bypassed != 0 {
@@ -327,12 +344,12 @@ func (p *Protocol) SendSubscribe(f *Feed, l *network.Link) {
 // HandleSubscribe makes the sender a child, and sends it the latest version if it is behind.
 func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 	id, child := decodeChild(l, r)
-	var hasRecord, hasProof, isBypass, hasRestoredRequests bool
+	var hasRecord, hasProof, isBypass, hasRestoredRequests, isDeferrable bool
 	var restored ledger.KeyedSet
 	var known record.Position
 	var checkedAt wire.Time
 	var bypassed wire.PeerID
-	if r.GetFlags(&hasRecord, &hasProof, &isBypass, &hasRestoredRequests); hasRestoredRequests {
+	if r.GetFlags(&hasRecord, &hasProof, &isBypass, &hasRestoredRequests, &isDeferrable); hasRestoredRequests {
 		// The time in transit makes its requests seem later, so they do not expire early.
 		restored = ledger.DecodeKeyedSet(r, p.Now)
 	}
@@ -345,6 +362,9 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 	}
 	descriptor := r.GetBytes()
 	if r.HasFailed || (child.IsPlaced && !p.MayServeChildren()) || (!child.IsPlaced && !p.network.MayRelayFor(l)) || (child.Weight == 0 && !child.IsDirect && p.network.IsCongested()) {
+		return
+	}
+	if isDeferrable && !p.admitSubscription(id, l) {
 		return
 	}
 	f := FeedOf(p.feeds.Open(id, descriptor, false))
@@ -420,27 +440,32 @@ func (p *Protocol) recordChildChange(f *Feed) {
 	}
 }
 
-func buildUnsubscribe(id wire.FeedID) network.Message {
+func (p *Protocol) buildUnsubscribe(id wire.FeedID) network.Message {
 	w := wire.Writer{}
 	w.PutUint64(uint64(id))
+	p.putSerial(&w)
 	return network.Message{Kind: wire.MsgUnsubscribe, Head: w.Bytes}
 }
 
 func (p *Protocol) sendUnsubscribe(id wire.FeedID, l *network.Link) {
-	p.network.Send(l, buildUnsubscribe(id))
+	p.network.Send(l, p.buildUnsubscribe(id))
 }
 
 // declineUpdates is sendUnsubscribe without an acknowledgement, for a neighbor that counts no watcher here. If it is lost, the next update causes another.
 func (p *Protocol) declineUpdates(id wire.FeedID, l *network.Link) {
-	p.network.Transport.SendOnce(&l.Link, buildUnsubscribe(id).ToTransport())
+	p.network.Transport.SendOnce(&l.Link, p.buildUnsubscribe(id).ToTransport())
 }
 
-// HandleUnsubscribe removes the sender from a feed's children and standby children.
+// HandleUnsubscribe removes the sender from a feed's children and standby children, unless a later subscription has overtaken the message.
 func (p *Protocol) HandleUnsubscribe(l *network.Link, r *wire.Reader) {
-	if f := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))); f != nil {
-		if f.removeStandbyChild(l); f.Node.RemoveChild(l) {
-			p.recordChildChange(f)
-		}
+	f, serial := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64()))), r.GetUvarint()
+	if f == nil || r.HasFailed {
+		return
+	}
+	f.removeStandbyChild(l)
+	if c := f.Node.FindChild(l); c != nil && c.Serial < serial {
+		f.Node.RemoveChild(l)
+		p.recordChildChange(f)
 	}
 }
 

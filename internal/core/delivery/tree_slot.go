@@ -9,7 +9,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
-	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -89,16 +88,14 @@ func (p *Protocol) getCopyLoad(f *Feed) float64 {
 	return float64(p.getCopyTime(f)) / float64(f.GetUpdateInterval())
 }
 
+// isReceiving reports whether f's parent has delivered the last update that was due.
+func (f *Feed) isReceiving() bool {
+	return f.Parent != nil && f.Parent.IsUsable() && f.repairCount <= 1
+}
+
 // getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
 func (p *Protocol) getUplinkLoad(added *Feed) float64 {
-	if p.Now-p.uplinkLoadAt >= driver.TickInterval {
-		p.uplinkLoad, p.uplinkLoadAt = 0, p.Now
-		for _, entry := range p.feeds.Entries {
-			if f := FeedOf(entry.Feed); f.HasChildren() || len(f.standbyChildren) > 0 {
-				p.uplinkLoad += float64(len(f.Node.ListChildren())+len(f.standbyChildren)) * p.getCopyLoad(f)
-			}
-		}
-	}
+	p.refreshLoads()
 	addedCount := 1
 	if p.saturatesUplink(added) {
 		// The children on the route leave only for a slot, so a holder that they fill must still offer one.
@@ -120,7 +117,7 @@ func (f *Feed) GetUpdateInterval() time.Duration {
 func (p *Protocol) getCosts(f *Feed) tree.Costs {
 	hopTime := p.network.Transport.GetTypicalRoundTrip() / 2
 	youth := 1 - min(float64(p.Now-p.StartedAt)/float64(settledAge), 1)
-	costs := tree.Costs{HopTime: hopTime, CopyTime: p.getCopyTime(f)}
+	costs := tree.Costs{HopTime: hopTime + f.sendDelay, CopyTime: p.getCopyTime(f)}
 	switch {
 	case !p.isHolding(f):
 		costs.Penalty = time.Duration(youth * float64(youthPenalty) / 100 * float64(hopTime))
@@ -144,7 +141,7 @@ func (p *Protocol) computeSlot(f *Feed, weight uint32, isLinked bool) time.Durat
 	case weight > 1 || f.Root != nil:
 		reserve = reserveSubtree + p.network.CountLinksKeptForLeaves()
 	}
-	isServing := p.isHolding(f) || (f.isHub() && f.IsPlaced() && p.hasTreeLinks(f))
+	isServing := p.isHolding(f) || (f.isHub() && ((f.IsPlaced() && p.hasTreeLinks(f)) || (isLinked && p.isBandwidthBound() && f.isReceiving())))
 	if !isServing || f.Announcement == nil || !p.MayServeChildren() || p.network.Transport.IsSlow() ||
 		(!isLinked && !p.network.HasLinkCapacity(reserve+f.Node.CountReservations(0, p.Now)) && p.SelectDisplacedChild(f, weight) == nil) || p.getUplinkLoad(f) > maxUplinkLoad {
 		return tree.NoSlot
@@ -171,37 +168,6 @@ func (p *Protocol) SelectDisplacedChild(f *Feed, weight uint32) *network.Link {
 
 func (p *Protocol) buildReport(f *Feed) tree.Report {
 	return f.Node.BuildReport(f.IsWatched || f.prefetchUntil != 0, p.computeSlot(f, 1, false))
-}
-
-// HandleSlotQuery offers a neighbor the slots that are early enough to spare it a new link. tree.NoSlot offers an entry.
-// The query lists the feeds without a placed parent first, and only those need an entry.
-func (p *Protocol) HandleSlotQuery(l *network.Link, r *wire.Reader) {
-	var takesAnySlot, hasSlot bool
-	var w wire.Writer
-	r.GetFlags(&takesAnySlot)
-	for unplacedCount := int(r.GetByte()); len(r.Bytes) > 0 && len(w.Bytes) < maxQueriedFeeds*11; unplacedCount-- {
-		f := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64())))
-		if r.HasFailed || f == nil || f.Parent == l || f.Placed == l {
-			continue
-		}
-		slot := p.computeSlot(f, 1, true)
-		switch {
-		case slot < tree.NoSlot && ((takesAnySlot && unplacedCount > 0) || slot <= p.addSlack(f, reuseSlack, l.IsMobile)):
-			slot, hasSlot = slot-p.getCosts(f).Penalty, true
-		case unplacedCount > 0 && f.IsPlaced() && p.MayServeChildren() && p.DrawFraction()*p.estimateWatchedFraction(f) < entryFraction:
-			slot = tree.NoSlot
-		default:
-			continue
-		}
-		w.PutUint64(uint64(f.ID))
-		tree.PutTime(&w, slot)
-		w.PutByte(f.Depth)
-	}
-	if m := (network.Message{Kind: wire.MsgSlotOffer, Head: w.Bytes}); hasSlot {
-		p.network.Send(l, m)
-	} else if len(w.Bytes) > 0 {
-		p.network.Transport.SendOnce(&l.Link, m.ToTransport())
-	}
 }
 
 // IsDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.

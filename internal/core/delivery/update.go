@@ -103,6 +103,7 @@ func (p *Protocol) forwardUpdate(f *Feed, source *network.Link, isNewVersion boo
 	var streamed []*transport.Link
 	if isNewVersion {
 		streamed = p.network.Transport.AcceptStream(f.ID)
+		f.sendDelay += (p.network.Transport.EstimateSendDelay() - f.sendDelay) / 4
 	}
 	children := f.Node.ListChildren()
 	if len(children) == 0 {

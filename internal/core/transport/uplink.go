@@ -50,6 +50,15 @@ func (t *Transport) GetUplinkRate() float64 {
 	return t.uplink.rate
 }
 
+// EstimateSendDelay returns how long an update that is sent now would wait for the uplink.
+func (t *Transport) EstimateSendDelay() time.Duration {
+	queuedBytes := 0
+	for index := range t.updates {
+		queuedBytes += t.updates[index].getWireBytes()
+	}
+	return max(t.uplinkFreeAt-t.now, 0) + time.Duration(float64(queuedBytes)/t.GetUplinkRate()*float64(time.Second))
+}
+
 // MeasureUplink sends one burst, unless the last is recent or too few links are idle.
 func (t *Transport) MeasureUplink() {
 	u, interval := &t.uplink, uplinkRateLifetime

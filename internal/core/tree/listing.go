@@ -1,13 +1,15 @@
 package tree
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// MaxListingCount bounds the entries of a feed list, so that it fits in one packet.
-const MaxListingCount = 128
+// MaxListingCount bounds the entries of a feed list, so that it fits in three packets.
+const MaxListingCount = 400
 
 // Listing is one entry of the list in which a peer tells its neighbors which feeds it carries.
 type Listing struct {
@@ -18,6 +20,8 @@ type Listing struct {
 	Branch uint8
 	// OffersSlot means that the peer takes placed children, and OffersStandby that it has the uplink for another second copy.
 	OffersSlot, OffersStandby bool
+	// IsQueried means that the receiver of the list has asked for the slot. It does not travel.
+	IsQueried bool
 }
 
 // GetPrefix returns the part of a feed's id that a Listing holds.
@@ -37,7 +41,7 @@ func (l *Listing) Encode(w *wire.Writer) {
 	w.PutFlags(l.OffersSlot, l.OffersStandby)
 }
 
-// Listings is one neighbor's feed list.
+// Listings is one neighbor's feed list, in the order of prefixes.
 type Listings []Listing
 
 // DecodeListings reads entries up to the end of r. It returns nil if one is malformed or there are more than MaxListingCount.
@@ -54,15 +58,23 @@ func DecodeListings(r *wire.Reader) Listings {
 	if r.HasFailed || len(r.Bytes) > 0 {
 		return nil
 	}
-	return append(Listings(nil), buffer[:count]...)
+	return Listings(nil).Merge(buffer[:count])
+}
+
+// Merge returns s with the entries of added, which replace those of the same prefix. It keeps s if the result would exceed MaxListingCount.
+func (s Listings) Merge(added Listings) Listings {
+	merged := slices.Concat(added, s)
+	slices.SortStableFunc(merged, func(a, b Listing) int { return cmp.Compare(a.Prefix, b.Prefix) })
+	if merged = slices.CompactFunc(merged, func(a, b Listing) bool { return a.Prefix == b.Prefix }); len(merged) > MaxListingCount {
+		return s
+	}
+	return merged
 }
 
 // Find returns the entry of the feed with id, or nil.
 func (s Listings) Find(id wire.FeedID) *Listing {
-	for index := range s {
-		if s[index].Prefix == GetPrefix(id) {
-			return &s[index]
-		}
+	if index, isFound := slices.BinarySearchFunc(s, GetPrefix(id), func(l Listing, prefix uint32) int { return cmp.Compare(l.Prefix, prefix) }); isFound {
+		return &s[index]
 	}
 	return nil
 }

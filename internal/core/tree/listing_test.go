@@ -16,7 +16,7 @@ func encodeListings(listings Listings) []byte {
 	return w.Bytes
 }
 
-func TestLongestFeedListFitsInOnePacketAndDecodes(t *testing.T) {
+func TestLongestFeedListFitsInThreePacketsAndDecodes(t *testing.T) {
 	listings := make(Listings, MaxListingCount)
 	for index := range listings {
 		listings[index] = Listing{Prefix: uint32(index), Branch: uint8(index), OffersSlot: index%2 == 0, OffersStandby: index%3 == 0}
@@ -24,8 +24,8 @@ func TestLongestFeedListFitsInOnePacketAndDecodes(t *testing.T) {
 	}
 	encoded := encodeListings(listings)
 	decoded := DecodeListings(&wire.Reader{Bytes: encoded})
-	if len(encoded) > wire.MaxPacketBytes-32 || !slices.Equal(decoded, listings) {
-		t.Fatalf("%d entries take %d bytes and decode to %v, expected one packet and the same entries", len(listings), len(encoded), decoded)
+	if len(encoded) > 3*(wire.MaxPacketBytes-32) || !slices.Equal(decoded, listings) {
+		t.Fatalf("%d entries take %d bytes and decode to %d, expected three packets and the same entries", len(listings), len(encoded), len(decoded))
 	}
 	if found := decoded.Find(5<<32 | 99); found == nil || found.GetSlot() != 5*time.Second || decoded.Find(MaxListingCount<<32) != nil {
 		t.Errorf("Find returned %v for prefix 5, expected a slot of 5 s, and nil for an absent prefix", found)
@@ -34,5 +34,18 @@ func TestLongestFeedListFitsInOnePacketAndDecodes(t *testing.T) {
 		if decoded := DecodeListings(&wire.Reader{Bytes: invalid}); decoded != nil {
 			t.Errorf("a %s list decodes to %d entries, expected nil", name, len(decoded))
 		}
+	}
+}
+
+func TestIncrementReplacesEntriesAndCannotExceedTheLimit(t *testing.T) {
+	listings := Listings(nil).Merge(Listings{{Prefix: 7}, {Prefix: 3}}).Merge(Listings{{Prefix: 7, OffersSlot: true}, {Prefix: 5}})
+	if expected := (Listings{{Prefix: 3}, {Prefix: 5}, {Prefix: 7, OffersSlot: true}}); !slices.Equal(listings, expected) {
+		t.Errorf("the merged list is %v, expected %v", listings, expected)
+	}
+	for prefix := range uint32(2 * MaxListingCount) {
+		listings = listings.Merge(Listings{{Prefix: prefix}})
+	}
+	if len(listings) != MaxListingCount {
+		t.Errorf("increments have grown the list to %d entries, expected %d", len(listings), MaxListingCount)
 	}
 }

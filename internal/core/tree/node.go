@@ -62,11 +62,19 @@ func (r Report) Supersedes(sent Report, frontier time.Duration, isPlaced bool) b
 		(isSlotUseful && (r.BestSlot-sent.BestSlot).Abs() > tolerance)
 }
 
+// DiffersGreatly reports whether the subtree has doubled or halved since sent, or has gained or lost all its watchers or slots.
+func (r Report) DiffersGreatly(sent Report) bool {
+	lower, higher := min(r.Weight, sent.Weight), max(r.Weight, sent.Weight)
+	return higher > 2*(lower+1) || (lower == 0 && higher > 0) || (r.BestSlot < NoSlot) != (sent.BestSlot < NoSlot)
+}
+
 // Child is a neighbor that subscribed through this peer, over a link of type L.
 type Child[L comparable] struct {
 	Link L
 	Peer wire.PeerID
 	Report
+	// Serial orders the messages of the child.
+	Serial uint64
 	// IsPlaced means that the child chose this peer by its slot, and not as the next hop toward the feed's id.
 	IsPlaced bool
 	// IsDirect means that the fetchers send to the child too, and IsFirstHopRelay that they do so although it is not a holder.
@@ -120,11 +128,14 @@ func (n *Node[L]) FindChild(link L) *Child[L] {
 	return nil
 }
 
-// SetChild adds a child, or replaces the one on its link. Among equal weights the older child goes first.
+// SetChild adds a child, or replaces the one on its link unless that has a later Serial. Among equal weights the older child goes first.
 func (n *Node[L]) SetChild(child Child[L]) {
-	if known := n.FindChild(child.Link); known != nil && known.Weight == child.Weight {
+	switch known := n.FindChild(child.Link); {
+	case known != nil && known.Serial > child.Serial:
+		return
+	case known != nil && known.Weight == child.Weight:
 		*known = child
-	} else {
+	default:
 		n.RemoveChild(child.Link)
 		n.children = slices.Insert(n.children, n.countChildrenBefore(child.Weight), child)
 	}
