@@ -178,6 +178,6 @@ func (p *Protocol) HandleFeedList(l *network.Link, r *wire.Reader) {
 	}
 	// A bandwidth-bound peer gets many lists per tick, and compares them.
 	if p.listReceivedAt = p.Now; !p.isBandwidthBound() {
-		p.querySlots(0)
+		p.querySlots(false)
 	}
 }

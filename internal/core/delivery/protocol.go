@@ -6,6 +6,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -27,7 +28,8 @@ type Protocol struct {
 	// lastSerial is the number in the last message about a subscription.
 	lastSerial uint64
 
-	neighbors []neighbor
+	moveLimiter tree.Limiter
+	neighbors   []neighbor
 	// listReceivedAt is when the last feed list arrived.
 	listReceivedAt wire.Time
 

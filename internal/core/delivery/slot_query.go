@@ -20,8 +20,11 @@ const (
 	// A feed without a placed parent asks maxQueriedNeighbors at once, or one if any slot will do.
 	maxQueriedNeighbors = 3
 	maxQueriedFeeds     = 80
-	// maxMoveCount placed feeds per tick ask for a better slot. A move costs as much as three updates.
-	maxMoveCount = 2
+	// A move costs as much as three updates, and those with the greatest gains come first. So the placed
+	// feeds ask for better slots at intervals of the peer's age over moveAgeRatio, within these bounds.
+	moveAgeRatio    = 40
+	minMoveInterval = 500 * time.Millisecond
+	maxMoveInterval = 3 * time.Second
 	// A listed slot is asked for again after the link's age, within these bounds.
 	minQueryInterval = 8 * time.Second
 	maxQueryInterval = 5 * time.Minute
@@ -59,7 +62,11 @@ func (p *Protocol) reviewListedSlots() {
 			}
 		}
 	}
-	p.querySlots(maxMoveCount * driver.CompareBools(!p.network.IsCongested(), false))
+	p.querySlots(!p.network.IsCongested() && p.moveLimiter.IsReady(p.getMoveInterval(), p.Now))
+}
+
+func (p *Protocol) getMoveInterval() time.Duration {
+	return min(max((p.Now-p.StartedAt)/moveAgeRatio, minMoveInterval), maxMoveInterval)
 }
 
 // takesAnySlot reports whether the peer lacks the links or the uplink to search for an early slot in each feed.
@@ -85,21 +92,20 @@ func (p *Protocol) appendListedSlots(slots []listedSlot, f *Feed, count int) []l
 			slots = append(slots, listedSlot{f, listing, index, f.Node.GetArrival() - slot})
 		}
 	}
-	return slots[:start+selectGreatestGains(slots[start:], count)]
+	sortByGain(slots[start:])
+	return slots[:min(len(slots), start+count)]
 }
 
-// selectGreatestGains moves up to count slots with the greatest gains to the front, and returns their number.
-func selectGreatestGains(slots []listedSlot, count int) int {
+func sortByGain(slots []listedSlot) {
 	slices.SortStableFunc(slots, func(a, b listedSlot) int { return cmp.Compare(b.gain, a.gain) })
-	return min(len(slots), count)
 }
 
 func (p *Protocol) mayChooseParent(f *Feed, l *network.Link) bool {
 	return !f.HasChild(l) && !slices.Contains(f.excluded, l.Peer)
 }
 
-// querySlots asks for the listed slots that would replace a route, and for up to moveCount that would improve on a placed parent.
-func (p *Protocol) querySlots(moveCount int) {
+// querySlots asks for the listed slots that would replace a route, and if mayMove for some that would improve on a placed parent.
+func (p *Protocol) querySlots(mayMove bool) {
 	var slots, moves []listedSlot
 	takesAnySlot, neighborCount := p.takesAnySlot(), maxQueriedNeighbors
 	if takesAnySlot {
@@ -110,12 +116,14 @@ func (p *Protocol) querySlots(moveCount int) {
 		case p.Now < f.queryingUntil:
 		case p.needsParent(f):
 			slots = p.appendListedSlots(slots, f, neighborCount)
-		case moveCount > 0 && f.IsPlaced():
+		case mayMove && f.IsPlaced():
 			moves = p.appendListedSlots(moves, f, 1)
 		}
 	}
 	// A query lists the feeds without a placed parent first.
-	slots = append(slots, moves[:selectGreatestGains(moves, moveCount)]...)
+	for sortByGain(moves); len(moves) > 0 && p.moveLimiter.Take(p.getMoveInterval(), p.Now); moves = moves[1:] {
+		slots = append(slots, moves[0])
+	}
 	slices.SortStableFunc(slots, func(a, b listedSlot) int { return cmp.Compare(a.neighborIndex, b.neighborIndex) })
 	for len(slots) > 0 {
 		count := 1

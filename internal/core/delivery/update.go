@@ -118,6 +118,9 @@ func (p *Protocol) forwardUpdate(f *Feed, source *network.Link, isNewVersion boo
 		case c.Link == source || !c.Link.IsUsable() || slices.Contains(streamed, &c.Link.Link) || p.hasOwnCopy(f, &c, m.Size()):
 		case isNewVersion && p.needsNoAck(&c, m):
 			p.network.Transport.SendOnce(&c.Link.Link, m.ToTransport())
+		case c.Weight <= 1 && m.Record != nil && m.Size() <= network.MaxBodyBytes && !f.Record.HasDelta() && p.isBandwidthBound():
+			// Other feeds' copies for subtrees go first, and so do deltas, which stand for a longer request.
+			p.network.Transport.SendUpdateLast(&c.Link.Link, m.ToTransport(), f.ID)
 		default:
 			sequence = p.sendUpdate(f, c.Link, m)
 		}

@@ -31,6 +31,32 @@ func (t *Transport) SendWhenIdle(l *Link, m Message) {
 	}
 }
 
+// SendUpdateLast is SendUpdate for a copy that the later ones of a burst may overtake. It waits here while the measured uplink is busy.
+func (t *Transport) SendUpdateLast(l *Link, m Message, feed wire.FeedID) {
+	if t.uplink.rate == 0 || t.getBudgetFactor() > 1 || len(t.uplink.lastUpdates) >= maxQueuedMessages {
+		t.SendUpdate(l, m, feed)
+	} else {
+		t.enqueue(&t.uplink.lastUpdates, l, m, feed)
+	}
+}
+
+// flushLastUpdates follows flushIdle, and sends the updates of SendUpdateLast that the uplink has room for or that have waited long.
+func (t *Transport) flushLastUpdates() {
+	doneCount := 0
+	for _, q := range t.uplink.lastUpdates {
+		if expiresAt := q.queuedAt + idleMessageLifetime; t.now < expiresAt && (t.uplinkFreeAt-t.now > maxBulkQueueDelay || !t.HasRoom()) {
+			if t.idleAt = min(t.idleAt, expiresAt); t.HasRoom() {
+				t.idleAt = min(t.idleAt, t.uplinkFreeAt-maxBulkQueueDelay/2)
+			}
+			break
+		}
+		if doneCount++; q.link.state != stateClosed && t.now-q.queuedAt <= queueTimeout {
+			t.SendUpdate(q.link, q.Message, q.feed)
+		}
+	}
+	t.uplink.lastUpdates = slices.Delete(t.uplink.lastUpdates, 0, doneCount)
+}
+
 // flushIdle sends the messages of SendWhenIdle that the uplink has room for.
 func (t *Transport) flushIdle() {
 	doneCount := 0

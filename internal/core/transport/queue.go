@@ -163,6 +163,7 @@ func (t *Transport) Flush() {
 	}
 	t.pumpBulk()
 	t.flushIdle()
+	t.flushLastUpdates()
 }
 
 // sendBundle sends the first message of queue whose link is not backlogged, in one packet with the

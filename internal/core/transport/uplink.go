@@ -33,6 +33,8 @@ type uplink struct {
 	// spanBytes separates the first and the last packet of each link in the last burst, which gave dispersions.
 	spanBytes   int
 	dispersions []time.Duration
+	// lastUpdates are paced by rate.
+	lastUpdates []queuedMessage
 }
 
 // burstSample is one link's part in the last burst.

@@ -20,9 +20,14 @@ const (
 // any peer follows its number of neighbors and not the number of watchers. The zero value is idle.
 type Limiter struct{ deficitUntil wire.Time }
 
+// IsReady reports whether Take would succeed.
+func (l *Limiter) IsReady(interval time.Duration, now wire.Time) bool {
+	return l.deficitUntil-now <= (limiterBurst-1)*interval
+}
+
 // Take reports whether a message may pass now, at a mean spacing of interval.
 func (l *Limiter) Take(interval time.Duration, now wire.Time) bool {
-	if l.deficitUntil-now > (limiterBurst-1)*interval {
+	if !l.IsReady(interval, now) {
 		return false
 	}
 	l.deficitUntil = max(l.deficitUntil, now) + interval

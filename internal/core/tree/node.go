@@ -62,10 +62,10 @@ func (r Report) Supersedes(sent Report, frontier time.Duration, isPlaced bool) b
 		(isSlotUseful && (r.BestSlot-sent.BestSlot).Abs() > tolerance)
 }
 
-// DiffersGreatly reports whether the subtree has doubled or halved since sent, or has gained or lost all its watchers or slots.
+// DiffersGreatly reports whether the subtree has doubled or halved since sent, or has gained or lost all its watchers, children or slots.
 func (r Report) DiffersGreatly(sent Report) bool {
 	lower, higher := min(r.Weight, sent.Weight), max(r.Weight, sent.Weight)
-	return higher > 2*(lower+1) || (lower == 0 && higher > 0) || (r.BestSlot < NoSlot) != (sent.BestSlot < NoSlot)
+	return higher > 2*(lower+1) || (lower <= 1 && higher > lower) || (r.BestSlot < NoSlot) != (sent.BestSlot < NoSlot)
 }
 
 // Child is a neighbor that subscribed through this peer, over a link of type L.
