@@ -16,8 +16,8 @@ import (
 // the watcher then takes an early slot at a neighbor, or searches the tree for one and links to it.
 // Later it moves to a neighbor with an early slot if that closes a link, because each link costs keepalives and a browser's CPU time.
 const (
-	// minSlackHopCount is the least frontier, in hops, of which the slacks are percentages. Even the last watchers of a small tree are early.
-	minSlackHopCount = 3
+	// slackHopCount is the frontier, in hops, up to which the slacks are constant. Even the last watchers of a small tree are early.
+	slackHopCount = 3
 	// lateSlack is how much later than the frontier a subtree must be to search again, and minGain what it must gain.
 	lateSlack = 35
 	minGain   = 15
@@ -77,7 +77,25 @@ func addPercent(value time.Duration, percent int) time.Duration {
 // addSlack returns f's frontier with a slack of percent. A phone has twice that, because a link costs it more and it delays no subtree.
 func (p *Protocol) addSlack(f *Feed, percent int, isMobile bool) time.Duration {
 	percent <<= driver.CompareBools(isMobile, false)
-	return f.frontier + max(f.frontier, minSlackHopCount*p.network.Transport.GetTypicalRoundTrip()/2)*time.Duration(percent)/100
+	return f.frontier + p.getSlackBase(f)*time.Duration(percent)/100
+}
+
+// getSlackBase returns the time of which f's slacks are percentages. The deepest trees are the tail of all deliveries, and
+// their watchers have the most neighbors to choose from, so it shrinks as the frontier grows. The arrival of large content or of a burst varies with the frontier.
+func (p *Protocol) getSlackBase(f *Feed) time.Duration {
+	base := slackHopCount * p.network.Transport.GetTypicalRoundTrip() / 2
+	if f.IsLarge() || p.isBandwidthBound() {
+		return max(base, f.frontier)
+	}
+	return time.Duration(float64(base) * float64(base) / float64(max(base, f.frontier, 1)))
+}
+
+// getMinGain returns how much earlier a slot must be to replace f's placed parent.
+func (p *Protocol) getMinGain(f *Feed) time.Duration {
+	if f.IsLarge() || p.isBandwidthBound() {
+		return f.frontier * minGain / 100
+	}
+	return min(f.frontier, slackHopCount*p.network.Transport.GetTypicalRoundTrip()/2) * minGain / 100
 }
 
 // mayLeaveRoute reports whether f can have a placed parent. A holder's parent is the root.
@@ -208,7 +226,7 @@ func (p *Protocol) searchParent(f *Feed) {
 		// The subtree takes as long to spread an update wherever it is.
 		search.Target = f.frontier - max(report.MeanArrival-report.Arrival, 0)
 		if f.Placed != nil {
-			search.Limit = report.Arrival - f.frontier*time.Duration(minGain)/100
+			search.Limit = report.Arrival - p.getMinGain(f)
 		}
 	}
 	f.searchingUntil = p.Now + max(searchTimeout, 12*p.network.Transport.GetTypicalRoundTrip())

@@ -229,5 +229,5 @@ func (p *Protocol) isBetterSlot(f *Feed, l *network.Link, slot time.Duration) bo
 		return false
 	}
 	savesLink := p.hasExclusiveLink(f) && (l.SubscriptionCount > 0 || l.IsKeptForOverlay())
-	return (savesLink && slot <= p.addSlack(f, reuseSlack, p.Options.IsMobile)) || slot < f.Node.GetArrival()-f.frontier*minGain/100
+	return (savesLink && slot <= p.addSlack(f, reuseSlack, p.Options.IsMobile)) || slot < f.Node.GetArrival()-p.getMinGain(f)
 }
