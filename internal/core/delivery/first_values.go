@@ -44,7 +44,7 @@ func (p *Protocol) HandleWatchedFeeds(l *network.Link, r *wire.Reader) {
 		}
 		if f := FeedOf(p.feeds.GetPublic(id)); f != nil && !f.IsGroup() && (f.IsCarried() || f.Root != nil) {
 			p.sendFirstValue(f, l)
-		} else if len(descriptor) > 0 && p.network.SelectNextHop(uint64(id), 0) != nil {
+		} else if len(descriptor) > 0 && p.network.SelectNextHop(uint64(id), 0) != nil && p.admitSubscription(id, l) {
 			if f = FeedOf(p.feeds.Open(id, descriptor, false)); f != nil && !f.IsGroup() {
 				f.prefetchUntil = p.Now + p.GetBackupDelay()
 				p.ReconcileFeed(f)

@@ -102,36 +102,39 @@ func TestBandwidthBoundTabsRecoverFromFaults(t *testing.T) {
 
 func TestLoadedRouterDefersSubscriptionsOnlyForAWhile(t *testing.T) {
 	t.Parallel()
-	n := coretest.NewNetwork(t, 4)
-	n.ContentBytes = 700
+	const feedCount, routerCount = 34, 5
+	n := coretest.NewNetwork(t, routerCount)
+	n.ContentBytes = 900
+	// The routers measure their uplinks as 1 Mbit/s. The limit then ends, so that no queue delays an update.
 	n.LimitUplinks(125_000)
-	for range 8 {
-		n.AddTab(driver.Options{IsReceiveOnly: true})
+	for _, router := range n.Tabs {
+		router.RunAction(func(p *core.Internals) { p.Network.Transport.MeasureUplink() })
 	}
+	n.Run(2 * time.Second)
+	n.OnPacket = func(from, _ *coretest.Tab, _ []byte) { from.SendDelay = 0 }
 	var descriptors []*core.Descriptor
-	for index := range 34 {
+	for index := range 2 * feedCount {
 		descriptors = append(descriptors, coretest.NewDescriptor(strconv.Itoa(index)))
-		for _, tab := range slices.Concat(n.Tabs[index%4:index%4+1], n.Tabs[4:]) {
-			tab.Subscribe(descriptors[index], driver.SubscribeOptions{})
+		n.Tabs[index%routerCount].Subscribe(descriptors[index], driver.SubscribeOptions{})
+	}
+	addLeaf := func(watched []*core.Descriptor) *coretest.Tab {
+		leaf := n.AddTab(driver.Options{IsReceiveOnly: true})
+		for _, descriptor := range watched {
+			leaf.Subscribe(descriptor, driver.SubscribeOptions{})
 		}
+		return leaf
 	}
-	n.Run(4 * time.Second)
-	deferredCount := 0
-	for _, leaf := range n.Tabs[4:] {
-		for _, descriptor := range descriptors {
-			if id := descriptor.ComputeID("test"); getFeed(leaf, id).Parent != nil {
-				router := n.FindTab(getFeed(leaf, id).Parent.Peer)
-				f := getFeed(router, id)
-				deferredCount += driver.CompareBools(f == nil || !f.HasChild(router.Peer.Network.Links.GetByPeer(leaf.Peer.ID())), false)
-			}
-		}
+	for range 16 {
+		addLeaf(descriptors[:feedCount])
 	}
-	if deferredCount == 0 {
-		t.Error("the routers took all subscriptions at once, expected some to be deferred")
+	n.Run(10 * time.Second)
+	newcomer := addLeaf(descriptors[feedCount:])
+	if n.Run(10 * time.Second); !slices.ContainsFunc(descriptors[feedCount:], func(d *core.Descriptor) bool { return newcomer.Values[d.ComputeID("test")].Record == nil }) {
+		t.Error("the newcomer has all its feeds after 10s, expected loaded routers to defer some")
 	}
-	n.Run(45 * time.Second)
-	for _, descriptor := range descriptors {
-		n.RequireLive(n.Tabs[4:], descriptor)
+	n.Run(35 * time.Second)
+	for _, descriptor := range descriptors[feedCount:] {
+		n.RequireLive([]*coretest.Tab{newcomer}, descriptor)
 	}
 }
 
