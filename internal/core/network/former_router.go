@@ -1,8 +1,10 @@
 package network
 
 import (
+	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -16,6 +18,9 @@ const (
 	storedRoleInterval = storedRoleLifetime / 3
 	// storedRoleFormat is the first byte of the stored role.
 	storedRoleFormat = 1
+	// A router that has lost massCloseFraction of its neighbors in about two seconds sees them close faster than tables are built through them.
+	massCloseFraction = 0.22
+	closeCountDecay   = 0.6
 )
 
 // formerRole is what connects a router's runs.
@@ -24,6 +29,10 @@ type formerRole struct {
 	wasRouter bool
 	// storedAt is when this run last wrote its role, or zero if storage has none of it.
 	storedAt wire.Time
+	// closeCount counts the neighboring routers that have closed, and falls by closeCountDecay in each tick.
+	closeCount float64
+	// wereRoutersClosing is the result of areRoutersClosing that the newcomers were last told.
+	wereRoutersClosing bool
 }
 
 // TakeRoleWrite returns the role's entry in storage if that is due to change. A nil value deletes it.
@@ -60,6 +69,39 @@ func (p *Protocol) resumeRole() {
 	if p.Role == RoleLeaf && p.isFormerRouter() && !p.Options.IsMobile && p.isJoined() {
 		p.startPromotion(p.SelectNextHop(uint64(p.ID), 0))
 	}
+}
+
+// recordRouterClose follows the orderly close of l by its neighbor. That of a spare link says nothing about the neighbor.
+func (p *Protocol) recordRouterClose(l *Link) {
+	if l.State == LinkReady && l.DeclaredRole == RoleRouter && !l.IsSpare {
+		p.Roles.closeCount++
+	}
+}
+
+// areRoutersClosing reports whether this router's neighbors close at the rate of a mass reload, or else those of a router on the peer's route.
+func (p *Protocol) areRoutersClosing() bool {
+	routers := p.Table.ListRouters()
+	switch {
+	case p.Role == RoleRouter:
+		linkCount := p.Roles.closeCount
+		for _, r := range routers {
+			linkCount += float64(driver.CompareBools(!r.Link.IsSpare, false))
+		}
+		return p.Roles.closeCount > massCloseFraction*linkCount
+	case p.Table.Uplink != nil:
+		return p.Table.Uplink.areRoutersClosing
+	}
+	return slices.ContainsFunc(routers, func(r Router) bool { return r.Link.areRoutersClosing })
+}
+
+// updateRouterCloses runs once per tick, and tells the newcomers behind this peer of a change.
+func (p *Protocol) updateRouterCloses() {
+	r := &p.Roles
+	if areClosing := p.areRoutersClosing(); areClosing != r.wereRoutersClosing {
+		r.wereRoutersClosing = areClosing
+		p.advertiseRouteState()
+	}
+	r.closeCount *= closeCountDecay
 }
 
 // InviteSuccessor precedes a router's close. It invites a leaf if the routers are leaving faster than the other tabs. A newcomer is

@@ -25,15 +25,13 @@ const (
 	formerRouterFactor = 3
 	// A roster takes candidates for entryTime, and longer while it has under one for tabsPerFounder members of the tracker.
 	entryTime      = 800 * time.Millisecond
-	tabsPerFounder = 5
+	tabsPerFounder = 6
 	// floodTime is how long an id needs to reach the whole crowd.
 	floodTime = 800 * time.Millisecond
 	// dialTime covers an offer and its answer over several hops, and the handshake.
 	dialTime = 2 * time.Second
 	// rosterInterval batches the ids that arrive together. With 30 ms, headers and acknowledgements fill the uplinks.
 	rosterInterval = 70 * time.Millisecond
-	// While massReloadFraction of all tabs are on the tracker, routers close faster than tables are built through them.
-	massReloadFraction = 0.3
 	// candidacyDelay lets the distance vector of a working mesh arrive first.
 	candidacyDelay = 300 * time.Millisecond
 	// A route of over maxTrustedDistance hops may be left over from routers that have all gone.
@@ -87,7 +85,7 @@ func (p *Protocol) hasLargeMesh(maxDistance uint8) bool {
 
 // isMassReload reports whether so many tabs are reloading that the routers will have gone before their successors have built tables.
 func (p *Protocol) isMassReload() bool {
-	return p.founding.hasSeenFormerRouter && p.Now-p.StartedAt < maxFoundingTime && p.isInCrowd() && float64(p.Join.Tracker.GetMemberCount()) > massReloadFraction*p.EstimateTabCount()
+	return p.founding.hasSeenFormerRouter && p.Now-p.StartedAt < maxFoundingTime && p.isInCrowd() && p.areRoutersClosing()
 }
 
 // hasLastingMesh reports whether the peer has a short route to a large mesh that is not about to lose its routers.

@@ -47,14 +47,19 @@ func (p *Protocol) updateOverload(demand float64) {
 	}
 	if isOverloaded != r.isOverloaded {
 		r.isOverloaded = isOverloaded
-		for _, l := range p.Links.All {
-			if l.State == LinkReady && l.DeclaredRole != RoleRouter && l.isNewcomer && (p.Role == RoleRouter || (l.isCrowdLink && !l.HasRouter)) {
-				p.SendHello(l)
-			}
-		}
+		p.advertiseRouteState()
 	}
 	if r.isDeferring && !p.mustDefer() {
 		r.isDeferring, p.Table.hasChanged = false, true
+	}
+}
+
+// advertiseRouteState sends a hello to the newcomers whose route may lead through this peer.
+func (p *Protocol) advertiseRouteState() {
+	for _, l := range p.Links.All {
+		if l.State == LinkReady && l.DeclaredRole != RoleRouter && l.isNewcomer && (p.Role == RoleRouter || (l.isCrowdLink && !l.HasRouter)) {
+			p.SendHello(l)
+		}
 	}
 }
 

@@ -121,6 +121,7 @@ func (h *transportHandler) HandleRawPacket(from *transport.Link, packet []byte) 
 	if l.Via == nil {
 		p.Host.CloseLink(l.ID)
 	}
+	p.recordRouterClose(l)
 	p.RemoveLink(l)
 }
 

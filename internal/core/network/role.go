@@ -118,7 +118,7 @@ func (p *Protocol) encodeLoad(w *wire.Writer) {
 	}
 	load.Encode(w)
 	w.PutByte(byte(p.getTicket()))
-	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing() || p.IsMeshStarting(), p.IsRouteOverloaded())
+	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing() || p.IsMeshStarting(), p.IsRouteOverloaded(), p.areRoutersClosing())
 	w.PutByte(byte(min(4*p.Roles.TabsPerRouter, 255)))
 }
 
@@ -127,12 +127,13 @@ type loadReport struct {
 	ticket                    overlay.Ticket
 	isNewcomer, IsMeshGrowing bool
 	isOverloaded              bool
+	areRoutersClosing         bool
 	tabsPerRouter             float64
 }
 
 func decodeLoadReport(r *wire.Reader) (report loadReport) {
 	report.load, report.ticket = overlay.DecodeLoad(r), overlay.Ticket(r.GetByte())
-	r.GetFlags(&report.isNewcomer, &report.IsMeshGrowing, &report.isOverloaded)
+	r.GetFlags(&report.isNewcomer, &report.IsMeshGrowing, &report.isOverloaded, &report.areRoutersClosing)
 	report.tabsPerRouter = float64(r.GetByte()) / 4
 	return report
 }
@@ -149,6 +150,7 @@ func (p *Protocol) tickRole() {
 	p.advertiseRouter()
 	demand := p.Roles.demand.TakeSample(crowdAttachInterval)
 	p.updateOverload(demand)
+	p.updateRouterCloses()
 	if p.Role != RoleRouter || p.isFounding() || p.hasJustFounded() {
 		return
 	}
