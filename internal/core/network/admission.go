@@ -44,8 +44,7 @@ func (p *Protocol) countWaitingTabs() int {
 
 // IsNeighborhoodGrowing is IsMeshGrowing for a router that may be too new to have joining neighbors of its own.
 func (p *Protocol) IsNeighborhoodGrowing() bool {
-	isNewMesh := p.hasJustFounded() && !p.founding.wasJoined
-	return p.IsMeshGrowing() || (p.Now-p.Roles.ChangedAt < EstablishedAge && !isNewMesh && p.areNeighborsGrowing())
+	return p.IsMeshGrowing() || (p.Now-p.Roles.ChangedAt < EstablishedAge && !p.hasSettledFounding() && p.areNeighborsGrowing())
 }
 
 // areNeighborsGrowing reports whether IsMeshGrowing holds on at least half of the neighboring routers.

@@ -30,6 +30,8 @@ const (
 	floodTime = 800 * time.Millisecond
 	// dialTime covers an offer and its answer over several hops, and the handshake.
 	dialTime = 2 * time.Second
+	// settleTime is under the short claim, so a mesh without a share does not wait for it.
+	settleTime = 1500 * time.Millisecond
 	// rosterInterval batches the ids that arrive together. With 30 ms, headers and acknowledgements fill the uplinks.
 	rosterInterval = 70 * time.Millisecond
 	// candidacyDelay lets the distance vector of a working mesh arrive first.
@@ -63,8 +65,6 @@ type founding struct {
 	hasSeenFormerRouter bool
 	// foundedAt is when the peer became a router as one of the founders, or zero.
 	foundedAt wire.Time
-	// wasJoined means that it had a share then, so that feeds may have members from before.
-	wasJoined bool
 }
 
 func (f *founding) getDeadline() wire.Time { return cmp.Or(f.reviewAt, wire.Never) }
@@ -308,7 +308,6 @@ func (p *Protocol) completeFounding() {
 		// A claim counts offers from the next announce on.
 		p.Join.announceAt = p.Now + share.RecountDelay
 	}
-	f.wasJoined = p.isJoined()
 }
 
 // isFellowFounder reports whether l is a working link to another peer of the roster with which this one founds, or has just founded, its mesh.
@@ -322,10 +321,15 @@ func (p *Protocol) hasJustFounded() bool {
 	return p.founding.foundedAt != 0 && p.Now-p.founding.foundedAt < EstablishedAge
 }
 
+// hasSettledFounding is hasJustFounded once all founders are routers, and the roots of a tiny mesh among them have handed over.
+func (p *Protocol) hasSettledFounding() bool {
+	return p.hasJustFounded() && p.Now-p.founding.foundedAt >= settleTime
+}
+
 // IsClosestFounder reports whether the roster of a new mesh shows, without any lookup, that no router is closer to key than this one.
 func (p *Protocol) IsClosestFounder(key uint64) bool {
 	f := &p.founding
-	return p.hasJustFounded() && !f.wasJoined && f.countPeers() >= minCrowdRosterSize && !p.IsMeshGrowing() &&
+	return p.hasSettledFounding() && f.countPeers() >= minCrowdRosterSize && !p.IsMeshGrowing() &&
 		!slices.ContainsFunc(f.roster.ListPeers(), func(peer wire.PeerID) bool { return uint64(peer)^key < uint64(p.ID)^key })
 }
 
