@@ -50,3 +50,7 @@ A round grows by 3 bytes, and by about 6 more while it has an excess.
 ## Limits
 
 A feed that stops gets its 8 requests on top of its excess: see [K17](fixes/K17-quiet-feeds.md). [Batched feeds](fixes/history-8-ledger-15-slowdown.md) each have their own, with which the one whose times are always wrong meets its target again.
+
+## A lagging replica's miss
+
+With a third of the answers one version behind, a version needs 1.5 requests, which is the whole budget. The plan wasted more: it took a lagging answer for a request that came too early, and searched before the next slots. A miss that is later in its slot than an earlier find, by more than the jitter, now leaves the phase alone. Over 60 seeds the feed is live 91% of the time, up from 79%. Forbidding every probe before the publish time gave 89%, but would hide a provider whose clock is ahead. Leaving out the jitter cost chains up to 1.37 requests per block, against a limit of 1.3.

@@ -36,3 +36,16 @@ A value is still written before it is displayed, and a held version is synced be
 - **Overload feeds itself.** A peer that falls behind finds its links silent, and answers with claims, subscriptions and inventories for every feed.
 - **Packets.** A peer handled about 12,000 a second before messages waited for each other, and each costs a pass through SCTP and DTLS. Copies to a standby are not bundled.
 - **Room.** Five peers with 8,192 feeds of 850 bytes stay live once their stores are full, but save only 26% of the versions (simulated).
+
+## Storms
+
+A process was stopped for 1.2 s every 4 s, among five real peers with 4,096 feeds (one run each, on a loaded machine). On a local network a link was suspected after 120 ms, and each suspicion moved every feed.
+
+| least retry timeout | stale marks in 20 s, full peers | receive-only peer |
+| --- | --- | --- |
+| 60 ms | 560 to 1,499 | 4,409, and 77% live |
+| 16 ms per 256 feeds (chosen) | 24 to 123 | 25, and 98% live |
+
+The second row also lacks two scans per message, of the loading feeds and of the unconfirmed publications, which had taken about 5% of the time each. Stops of 0.3 s caused no storm in either build. The price is that a peer with 8,192 feeds notices a crash after about 1 s.
+
+The remaining profile is flat. At 3,000 feeds an update costs a peer about 1 ms of a shared core: 35% in the core, of which a third is the signature, about 25% in pion and its system calls, 12% in the logs, 8% in the collector and 6% in HTTP.

@@ -1,0 +1,50 @@
+# Gets and copies under churn
+
+All figures are simulated.
+
+## Problem
+
+`short-visits` at 30 tabs had 9 late or failed calls of `get` in 10 seeds. A trace of every attempt showed that they reached a holder, whose answer never left. The mesh was congested, and `Get` was its most frequent message: 264,000 in five minutes, or 60 per call, where a call needs about four. Without any calls the stale time was 7.8%, and with them about 11%.
+
+## Changes
+
+Each row adds to those above it. The runs have 6 to 12 seeds, and violations come in bursts, so single counts are noisy.
+
+| change | cause | violations / seeds | stale | messages, thousands |
+| --- | --- | --- | --- | --- |
+| before | | 9 / 10 | 10.3% | 264 `Get` |
+| A reply of a few fragments goes first. | Requests of one packet may exceed the window, and so kept it closed for the replies. | 9 / 10 | 10.0% | |
+| A call that has a content searches once. | Under churn every table counts as damaged, so calls that only waited for a confirmation swept and flooded. | 2 / 10 | 7.6% | 164 `Get` |
+| Old versions travel several to a message. | Each took a packet, an acknowledgement and a descriptor. | 9 / 6 | 7.7% | 43 to 20 `Store`, 52 to 39 `StoreAck` |
+| A delayed link counts with an eighth of the window. | One relayed link held all of it for 12 s, with an idle uplink. | 1 / 12 | 7.2% | |
+| The window's interval follows the round trip. | Above 320 ms it could shrink but never grow, and stayed at 8 KB. | 0 / 12 | 7.6% | |
+
+Later, inventories were aligned so that they share packets, and a new root asks one former holder for each version. In the core's test network that took a change of two holders from over one packet per version to under one. The two were not measured apart, nor apart from other changes in the scenario.
+
+## Unconfirmed calls
+
+Counting the reasons at the root showed two that churn alone causes. A root started its 7 s again whenever one replica left, although the other replica has whatever was saved without the root. And the links of departed tabs stay for 35 s, so "a third of the links are silent" held all the time.
+
+| 300 tabs, 2 seeds | calls by version that end unconfirmed |
+| --- | --- |
+| before | 19.2% |
+| one answering replica is enough | 17.2% |
+| only links that fell silent in the last 7 s count | 10.5% |
+
+The rest meet a root that is under 7 s old or still copies, or a share under three quarters. The last is forced while a version can have several contents: another side may have saved one.
+
+## Three tabs
+
+Two tabs that were copying their history were congested, and so refused the third for up to 18 s. Over 12 seeds of three tabs with short visits, admitting it raised the saved versions from 95.5% to 96.3%. Reporting older versions as saved after a change of root gained nothing.
+
+## What failed
+
+- **Sending every interactive packet while the uplink is idle.** It put 100 KB into links whose own congestion windows were the limit: 3 violations in 10 seeds, against 0 in 6 without it.
+- **A smaller share for old copies.** Three times as many calls found no holder left. Without any copies it was 11 times as many, and their searches raised the stale time to 12.9%.
+- **Counting a peer as congested whenever its queue is old.** No gain.
+- We first suspected the routes and the known holders. They were right in every traced call.
+
+## What remains
+
+- A newcomer whose only router crashes needs about 7 s for another over a slow path, so a call that starts just then is late: about one run in 12.
+- Random split 41008 was a gap in the test: the caller had no link and no tracker, because of two overlapping partitions.
