@@ -27,8 +27,9 @@ const (
 )
 
 // acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
+// A mesh that lacks a third holder saves nothing, so it takes a newcomer even while it is congested.
 func (p *Protocol) acceptsLeaf(isUrgent bool) bool {
-	return p.Role == RoleRouter && !p.IsCongested() && !p.Transport.IsSlow() &&
+	return p.Role == RoleRouter && (!p.IsCongested() || len(p.Table.ListRouters()) < driver.HolderCount-1) && !p.Transport.IsSlow() &&
 		p.Roles.AdmissionDeficitUntil-p.Now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.IsMeshGrowing())
 }
 
