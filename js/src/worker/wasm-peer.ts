@@ -102,9 +102,9 @@ export class WasmPeer {
     clearTimeout(this.timer);
   }
 
-  /** An early call is harmless, but waking the thread costs ten times as much as a new timer, and most deadlines are those of packets that get acknowledged. */
+  /** A timer that is due before `deadlineMs` is left alone, because an early call is harmless. */
   private scheduleTimer(deadlineMs: number): void {
-    if (deadlineMs === this.timerDueMs) return;
+    if (deadlineMs >= this.timerDueMs) return;
     clearTimeout(this.timer);
     this.timerDueMs = deadlineMs;
     const delayMs = Math.min(Math.max(Math.ceil(deadlineMs - performance.now()), 0), 1000);
