@@ -96,14 +96,14 @@ export async function launchChromium(scope: Scope, options: ChromiumOptions = {}
 }
 
 /** Starts a headless Firefox process with default WebRTC preferences. */
-export async function launchFirefox(scope: Scope, { commandPrefix, preferences }: { commandPrefix?: string[]; preferences?: Record<string, unknown> } = {}): Promise<Browser> {
+export async function launchFirefox(scope: Scope, { profileDirectory, commandPrefix, preferences }: Pick<ChromiumOptions, 'profileDirectory' | 'commandPrefix'> & { preferences?: Record<string, unknown> } = {}): Promise<Browser> {
   if (!firefoxPath) throw new Error('Firefox not found: install it, or set FIREFOX_PATH');
   const browser = await puppeteer.launch({
     browser: 'firefox',
     executablePath: addCommandPrefix(firefoxPath, commandPrefix),
     debuggingPort: commandPrefix && (await forwardPort(scope, commandPrefix)),
     extraPrefsFirefox: preferences,
-    userDataDir: createTemporaryDirectory(),
+    userDataDir: profileDirectory ?? createTemporaryDirectory(),
     timeout: 120_000,
   });
   scope.after(() => killBrowser(browser));

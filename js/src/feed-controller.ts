@@ -7,6 +7,7 @@ import { StreamReader } from './direct/stream-reader.ts';
 import { lacksWebRtc } from './engine/connection-pool.ts';
 import type { Engine, EngineSubscriber } from './engine/engine.ts';
 import type { CoreInspection, CoreStatus } from './engine/messages.ts';
+import type { Entry } from './entry.ts';
 import { callListener } from './errors.ts';
 import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
 import { FeedStorage } from './feed-storage.ts';
@@ -19,7 +20,7 @@ import type { FeedDefinition } from './sources/feed-definition.ts';
 import { getSubscriptionKey } from './sources/request-settings.ts';
 import type { StartEpoch } from './start-epoch.ts';
 import type { FeedState, MeshEvent, MeshOptions, Mode, Origin, StaleReason } from './types.ts';
-import type { Entry, ValueStore } from './value-store.ts';
+import type { ValueStore } from './value-store.ts';
 
 /** A feed that enters `mesh` mode keeps polling until the mesh is live, but no longer than this. */
 const HANDOVER_TIMEOUT_MS = 10_000;
@@ -74,8 +75,6 @@ export class FeedController<T> implements EngineSubscriber {
   private comparator: ShadowComparator | undefined;
 
   private unsubscribeFromEngine: (() => void) | undefined;
-  /** The result of `getStorageKey` that the engine knows. */
-  private storageKey: string | undefined;
   private meshCandidate: Candidate<T> | undefined;
   private meshStatus: CoreStatus = 'unconfirmed';
   private coreInspection: CoreInspection | undefined;
@@ -92,7 +91,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.feed = feed;
     this.decode = (content, batchedValue) => feed.decode(content, batchedValue);
     this.context = context;
-    this.storage = new FeedStorage(feed, context.store, context.options.namespace);
+    this.storage = new FeedStorage(feed, context.store, context.options.namespace, (key, row) => context.engine.appendEntry(key, row));
     this.pollJudge = new PollJudge(feed, context.providers, context.referenceClock, (lease) => this.poller instanceof Poller && this.poller.pollBefore(lease), this.storage.refusedVersions);
     this.display = new FeedDisplay(
       feed,
@@ -226,14 +225,9 @@ export class FeedController<T> implements EngineSubscriber {
     return this.display.startCoreOrder();
   }
 
-  /** A stored version bounds all later ones, so it must be one that the page will show and need not verify first. */
-  getStorageKey(): string | undefined {
-    return this.mode === 'mesh' && !this.feed.hasVerifier && this.display.isOrderedByCore() ? this.storage.key : undefined;
-  }
-
-  handleRecord(entry: Entry, origin: Origin, isStored: boolean): void {
+  handleRecord(entry: Entry, origin: Origin): void {
     if (this.meshCandidate && entry.version > this.meshCandidate.entry.version) this.context.refusedItems.recordAdvance(this, entry.version);
-    this.meshCandidate = { transport: 'mesh', entry, origin, isStored, receivedAt: Date.now(), lease: undefined };
+    this.meshCandidate = { transport: 'mesh', entry, origin, receivedAt: Date.now(), lease: undefined };
     this.checkProviderTimes(entry);
     this.comparator?.addMeshEntry(entry);
     if (this.mode === 'mesh') this.display.offer(this.meshCandidate);
@@ -275,7 +269,7 @@ export class FeedController<T> implements EngineSubscriber {
   private updateCredentials(defaultFeed: FeedDefinition<T>): void {
     const [oldest = defaultFeed] = this.listeners.values();
     // Polls, records and the stored value must be decoded alike.
-    const feed = { ...oldest, decode: this.decode, hasVerifier: this.feed.hasVerifier };
+    const feed = { ...oldest, decode: this.decode };
     if (feed.requestSettings === this.feed.requestSettings && Boolean(feed.options.fetch) === Boolean(this.feed.options.fetch)) {
       // The engine's requests read `fetch` from `this.feed`.
       this.feed = feed;
@@ -384,9 +378,6 @@ export class FeedController<T> implements EngineSubscriber {
   }
 
   private publishState(): void {
-    const storageKey = this.getStorageKey();
-    if (storageKey !== this.storageKey) this.context.engine.updateStorageKey(this);
-    this.storageKey = storageKey;
     const { feed, meshCandidate } = this;
     if (this.mode === 'mesh' && meshCandidate && feed.format.batch && feed.isVersioned && this.mayRestOnRequests(meshCandidate.entry)) {
       this.context.refusedItems.set(this, this.display.isBehindPoll(meshCandidate), this.display.getRemainingLeaseMs() > 0);

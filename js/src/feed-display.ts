@@ -6,9 +6,9 @@ import { Deadline } from './deadline.ts';
 import type { DirectResult } from './direct/fetch-reading.ts';
 import { findFirstReceipt, getReceiptLimit } from './direct/first-receipt.ts';
 import { toSample, type PollJudge } from './direct/poll-judge.ts';
+import { isBefore, type Entry, type StoredEntry } from './entry.ts';
 import { toError } from './errors.ts';
 import type { FeedStorage } from './feed-storage.ts';
-import { isBefore } from './floor-store.ts';
 import { dropRefutedTimes } from './lease/credible-times.ts';
 import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
 import { WALL_CLOCK_TOLERANCE } from './lease/history.ts';
@@ -16,7 +16,6 @@ import type { PolledVersion } from './refused-items.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { StartEpoch } from './start-epoch.ts';
 import type { FeedValue, Origin } from './types.ts';
-import type { Entry, StoredEntry } from './value-store.ts';
 
 /** The most by which the evidence of a record's first lease is taken to follow the record's arrival. */
 const FIRST_LEASE_TOLERANCE_MS = 1000;
@@ -32,8 +31,6 @@ export interface Candidate<T> {
   readonly origin: Origin;
   /** The response of a poll, which gets its position and its lease when it is compared with the shown value. */
   readonly polled?: DirectResult<T>;
-  /** Set if the Worker has stored `entry`, which saves the main thread almost half of its time per update. */
-  readonly isStored?: boolean;
   /** The Unix millisecond at which the mesh delivered `entry`. */
   readonly receivedAt?: number;
   /** Until when this version may be shown as live. The transport renews or revokes it. */
@@ -127,11 +124,6 @@ export class FeedDisplay<T> {
     this.coreEpoch = this.lastEntry?.epoch ?? 0;
     const restoredAgeMs = this.storedAt === undefined ? 0 : Math.max(Date.now() - this.storedAt, 1);
     return { restored: this.lastEntry?.record, restoredEpoch: this.coreEpoch, restoredAgeMs };
-  }
-
-  /** Reports whether the core knows the last entry, so that each of its records is later. */
-  isOrderedByCore(): boolean {
-    return !this.lastEntry || this.lastEntry.record !== undefined;
   }
 
   /** Reports whether `candidate` has an older version than a polled value, and was current after that value had been stored. */
@@ -329,7 +321,7 @@ export class FeedDisplay<T> {
       return;
     }
     const firstStoredAt = this.findFirstStoredAt(entry);
-    await this.storage.save(entry, candidate.isStored === true && entry === candidate.entry, firstStoredAt);
+    await this.storage.save(entry, firstStoredAt);
     // A later entry has been restored meanwhile.
     if (this.lastEntry !== last) return;
     this.confirmedBy = confirmedBy;

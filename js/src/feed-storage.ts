@@ -1,15 +1,18 @@
+import { isBefore, type Entry, type Row, type StoredEntry } from './entry.ts';
 import { withTimeout } from './errors.ts';
-import { getFloorKey, isBefore, isLocalStorageDenied, raiseFloor, readFloor } from './floor-store.ts';
+import { getFloorKey, isLocalStorageDenied, raiseFloor, readFloor } from './floor-store.ts';
 import { RefusedVersions } from './refused-versions.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import { describeRequestSettings } from './sources/request-settings.ts';
-import { hashStorageKey, STORAGE_TIMEOUT_MS, type Entry, type StoredEntry, type ValueStore } from './value-store.ts';
+import { hashStorageKey, STORAGE_TIMEOUT_MS, type ValueStore } from './value-store.ts';
 
 /** How long a feed waits for a database that does not open or, if its floor is unknown, that fails. */
 const UNKNOWN_FLOOR_TIMEOUT_MS = 30_000;
 const RETRY_DELAY_MS = 500;
 /** After this many failed reads a feed uses its floor in localStorage, if it has one. */
 const MAX_FAILURE_COUNT = 4;
+/** Beside a larger entry the cost of a transaction is small, and a log would fill fast. */
+const MAX_LOGGED_BYTES = 32 << 10;
 /** Few enough hex digits that a fingerprint cannot confirm a guessed password. Two users with one fingerprint share a floor, and no data. */
 const FINGERPRINT_LENGTH = 4;
 
@@ -46,7 +49,7 @@ function buildKeys({ storageId, format1Id, options }: FeedDefinition, namespace:
 /** Returns the key in localStorage of the last position under `keys` that an owner has reached or passed. */
 const getPassedKey = ({ floorKey }: EntryKeys): string => `${floorKey}/passed`;
 
-/** The last shown entry of one feed: whole in IndexedDB, and its position in localStorage too. */
+/** The last shown entry of one feed: whole in IndexedDB or in a Worker's log, and its position in localStorage too. */
 export class FeedStorage {
   readonly key: string;
   readonly refusedVersions: RefusedVersions;
@@ -61,9 +64,11 @@ export class FeedStorage {
   private lastFloor: StoredEntry | undefined;
   private readonly isPrivate: boolean;
   private readonly store: ValueStore;
+  private readonly appendToLog: ((key: string, row: Row) => Promise<boolean>) | undefined;
   private isClosed = false;
 
-  constructor(feed: FeedDefinition, store: ValueStore, namespace: string) {
+  constructor(feed: FeedDefinition, store: ValueStore, namespace: string, appendToLog?: FeedStorage['appendToLog']) {
+    this.appendToLog = appendToLog;
     const { scope, owner, url, headers, secrets } = feed.options;
     this.isPrivate = scope === 'private';
     this.keys = buildKeys(feed, namespace, owner);
@@ -95,10 +100,14 @@ export class FeedStorage {
     return !floor || !entry || isBefore(entry, floor);
   }
 
-  /** Resolves when `entry` may be shown. `isInDatabase` is set if the Worker has written it. `storedAt` is the date of an earlier entry that it repeats. */
-  async save(entry: Entry, isInDatabase: boolean, storedAt?: number): Promise<void> {
+  /** Resolves when `entry` may be shown. `storedAt` is the date of an earlier entry that it repeats. */
+  async save(entry: Entry, storedAt?: number): Promise<void> {
     const stored = this.isPrivate ? removePrivateData({ ...entry, fingerprint: this.fingerprint }) : entry;
-    if ((!isInDatabase && !this.isStoredByOtherTab(entry)) || storedAt !== undefined) await this.store.write(this.key, stored, storedAt);
+    if (!this.isStoredByOtherTab(entry) || storedAt !== undefined) {
+      const isLogged = stored.record && entry.content.length <= MAX_LOGGED_BYTES && (await this.appendToLog?.(this.key, { ...stored, storedAt: storedAt ?? Date.now() }));
+      // Only a write to the database deletes its rows of a withdrawn epoch.
+      if (!isLogged || entry.epoch !== (this.lastFloor ?? entry).epoch) await this.store.write(this.key, stored, storedAt);
+    }
     raiseFloor(this.keys.floorKey, (this.lastFloor = stored));
     if (this.ownerlessKeys && this.inherited) raiseFloor(getPassedKey(this.ownerlessKeys), this.inherited);
     this.inherited = undefined;
@@ -109,7 +118,7 @@ export class FeedStorage {
     this.isClosed = true;
   }
 
-  /** Reports whether a running tab has raised the floor to the position of the mesh's `entry`, which it does after its write to the database. */
+  /** Reports whether a running tab has raised the floor to the position of the mesh's `entry`, which it does after its write. */
   private isStoredByOtherTab(entry: Entry): boolean {
     const floor = entry.record && this.lastFloor && isBefore(this.lastFloor, entry) ? readFloor(this.keys.floorKey) : undefined;
     return floor?.epoch === entry.epoch && !isBefore(floor, entry);

@@ -1,14 +1,9 @@
-import { hashStorageKey, MAX_FEED_COUNT, type StoredEntry } from './value-store.ts';
+import { isBefore, type StoredEntry } from './entry.ts';
+import { hashStorageKey, MAX_FEED_COUNT } from './value-store.ts';
 
 // A second copy of each feed's last position, in localStorage. It has its own quota and is synchronous,
 // so it keeps the version floor while IndexedDB is full, slow or failing.
 const KEY_PREFIX = 'fetchmesh-floor-1/';
-
-type Position = Pick<StoredEntry, 'epoch' | 'version' | 'revision'>;
-
-export function isBefore(a: Position, b: Position): boolean {
-  return a.epoch !== b.epoch ? a.epoch < b.epoch : a.version !== b.version ? a.version < b.version : a.revision < b.revision;
-}
 
 /** Reports whether the user blocks site data. */
 export function isLocalStorageDenied(): boolean {

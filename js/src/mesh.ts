@@ -3,6 +3,7 @@ import { buildEntry, fetchReading } from './direct/fetch-reading.ts';
 import { ProviderStates } from './direct/poll-judge.ts';
 import { readFirstValue } from './direct/stream-reader.ts';
 import { Engine } from './engine/engine.ts';
+import type { Entry } from './entry.ts';
 import { callListener, checkKeys, checkRange, toError } from './errors.ts';
 import { FeedController, LOADING_STATE, type FeedContext } from './feed-controller.ts';
 import { buildValue } from './feed-display.ts';
@@ -22,7 +23,6 @@ import { getSubscriptionKey } from './sources/request-settings.ts';
 import { parseSigners } from './sources/signers.ts';
 import { StartEpoch } from './start-epoch.ts';
 import type { Feed, FeedInspection, FeedState, FeedValue, GetOptions, Mesh, MeshEvent, MeshOptions, MeshStats, Mode } from './types.ts';
-import type { Entry } from './value-store.ts';
 import { ValueStore } from './value-store.ts';
 
 /** A public feed stays subscribed this long after its last listener, so that a remount costs no request. */

@@ -1,8 +1,8 @@
 import { areBytesEqual } from './bytes.ts';
+import type { Entry } from './entry.ts';
 import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { MeshEvent } from './types.ts';
-import type { Entry } from './value-store.ts';
 
 const MAX_REMEMBERED_ENTRY_COUNT = 32;
 

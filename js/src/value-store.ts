@@ -1,32 +1,8 @@
 import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex } from '@noble/hashes/utils.js';
+import { isBefore, type Row, type StoredEntry } from './entry.ts';
+import { listLogs, openLogDirectory, readLog, type LoggedRows } from './entry-log.ts';
 import { toError, withTimeout } from './errors.ts';
-
-/** One version of a feed, as it is displayed and stored. */
-export interface Entry {
-  /** Counts the times that the provider's numbering was abandoned; a value's epoch adds the page's `StartEpoch`. Entries are ordered by epoch, version and revision. */
-  epoch: number;
-  version: bigint;
-  /** Orders different contents under one version. */
-  revision: bigint;
-  content: Uint8Array;
-  publishedAt: number | undefined;
-  /** The provider's time at which the entry was current when it was first shown. Earlier releases did not store it. */
-  asOf?: number | undefined;
-  /** The provider's hint, if the version was polled. Earlier releases did not store it. */
-  nextAt?: number | undefined;
-  /** The core's encoded record, if the version came through the mesh engine. */
-  record: Uint8Array | undefined;
-}
-
-/** An entry of a private source has no content: only its version is kept. */
-export type StoredEntry = Omit<Entry, 'content'> & {
-  content: Uint8Array | undefined;
-  /** The fingerprint of the credentials of a private source without `owner`. Earlier releases did not store it. */
-  fingerprint?: string | undefined;
-};
-
-export type Row = StoredEntry & { storedAt: number };
 
 // The number is the schema. A release with another schema uses another database, so that tabs of two
 // releases never block each other with an upgrade. Release 0.1.0 wrote rows without an epoch, under other feed ids.
@@ -60,6 +36,8 @@ export class ValueStore {
   private readonly lastKeys = new Map<string, { key: IDBValidKey; writtenAt: number }>();
   /** Resolves when the connection's `cleanEntries` has started its last transaction, or has failed. */
   private cleaning: Promise<void> | undefined;
+  /** The read of the Workers' logs that has yet to start, which the feeds of one task share. */
+  private nextLogRead: Promise<LoggedRows[]> | undefined;
   private hasReportedError = false;
   private readonly onError: (error: Error) => void;
 
@@ -75,10 +53,13 @@ export class ValueStore {
   async read(feed: string, format1Feed?: string, isPrivate = false): Promise<Row | undefined> {
     const [rows, format1Rows] = await this.run(async (database) => {
       if (isPrivate) await this.cleaning;
+      // A row moves from a log to the database, so the logs are read first.
+      const loggedRows = isPrivate ? [] : (await this.readLogs()).flatMap((log) => log.get(feed) ?? []);
       const store = database.transaction(STORE_NAME).objectStore(STORE_NAME);
       // An array sorts after every string, so the range covers all versions of the feed.
       const readRows = (key: string): Promise<Row[]> => waitForRequest(store.getAll(IDBKeyRange.bound([key], [key, []])) as IDBRequest<Row[]>);
-      return Promise.all([readRows(feed), format1Feed === undefined ? [] : readRows(format1Feed)]);
+      const addLoggedRows = (stored: Row[]): Row[] => [...stored, ...loggedRows].sort((a, b) => Number(isBefore(b, a)) - Number(isBefore(a, b)));
+      return Promise.all([readRows(feed).then(addLoggedRows), format1Feed === undefined ? [] : readRows(format1Feed)]);
     });
     this.isUnavailable = false;
     const [highest, format1Row] = [rows.at(-1), format1Rows.at(-1)];
@@ -114,9 +95,21 @@ export class ValueStore {
     await withTimeout('writing', STORAGE_TIMEOUT_MS, writing).catch((error: unknown) => this.reportError(error));
   }
 
-  /** Resolves when the rows of `feed` are deleted, or that has failed. */
-  deleteRows(feed: string): Promise<void> {
-    return this.replaceRows(feed, feed, undefined);
+  /** Adds the rows of a log, and rejects if that fails. Each replaces only rows of its epoch: one of a lower epoch may have been written after it. */
+  mergeRows(log: LoggedRows): Promise<unknown> {
+    return this.run((database) => {
+      const transaction = database.transaction(STORE_NAME, 'readwrite', { durability: 'relaxed' });
+      const store = transaction.objectStore(STORE_NAME);
+      for (const [feed, rows] of log) {
+        for (const row of rows) {
+          const key = buildKey(feed, row);
+          store.put(row, key);
+          store.delete(IDBKeyRange.bound(key.slice(0, 2), key, false, true));
+        }
+      }
+      transaction.commit();
+      return waitForTransaction(transaction);
+    });
   }
 
   /** Closes the connection after the pending transactions. The next operation opens another. */
@@ -132,6 +125,14 @@ export class ValueStore {
     if (this.hasReportedError) return;
     this.hasReportedError = true;
     this.onError(new Error(`IndexedDB failed, so values may not survive a reload: ${toError(error).message}`, { cause: error }));
+  }
+
+  private readLogs(): Promise<LoggedRows[]> {
+    return (this.nextLogRead ??= Promise.resolve().then(() => {
+      this.nextLogRead = undefined;
+      const reading = openLogDirectory(false).then(listLogs).then((files) => Promise.all(files.map(readLog)));
+      return withTimeout("reading the Worker's log", STORAGE_TIMEOUT_MS, reading);
+    }));
   }
 
   /** Returns the previous key of `feed`, and forgets those of the feeds that are no longer written. */

@@ -181,6 +181,13 @@ test("a visible follower is told to take over if the leader's page hangs", async
   expect([hidden.commands, visible.commands]).toEqual([[], ['take_over']]);
 });
 
+test('only the tab that has appended an entry gets the answer', async () => {
+  const [writer, other] = [await addFollower(), await addFollower()];
+  writer.post({ type: 'visibility', isHidden: true });
+  writer.post({ type: 'append_entry', storageKey: 'feed', row: { epoch: 0, version: 1n, revision: 0n, content: undefined, record: undefined, publishedAt: undefined, storedAt: 1 } });
+  expect([await writer.take('entry_appended'), other.list('entry_appended'), leader.list('entry_appended')]).toEqual([{ type: 'entry_appended', isStored: false }, [], []]);
+});
+
 test('a Worker closes its peer when a later one is ready', async () => {
   const successor = await startLeader();
   await leader.take('replaced');

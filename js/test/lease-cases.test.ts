@@ -3,13 +3,13 @@ import { readFileSync } from 'node:fs';
 import { afterEach, describe, expect, test, vi } from 'vitest';
 import { Deadline } from '../src/deadline.ts';
 import { PollJudge, ProviderStates } from '../src/direct/poll-judge.ts';
+import type { StoredEntry } from '../src/entry.ts';
 import { ethereum, httpSource, type Timing } from '../src/index.ts';
 import { buildContract, type Contract } from '../src/lease/contract.ts';
 import { Evidence } from '../src/lease/evidence.ts';
 import { DRIFT_DIVISOR } from '../src/lease/shortfall.ts';
 import type { UtcOffsets } from '../src/fresh-fetch.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
-import type { StoredEntry } from '../src/value-store.ts';
 
 interface CaseTable {
   wallClockAtZeroMs: number;

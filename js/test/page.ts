@@ -8,10 +8,13 @@ import { createMesh, httpSource } from '../src/index.ts';
 import type { Feed, FeedState, HttpSourceOptions, Mesh, MeshEvent, MeshOptions, RemoteConfig, Source } from '../src/index.ts';
 import { ReferenceClock } from '../src/reference-clock.ts';
 import { StartEpoch } from '../src/start-epoch.ts';
+import type { EntryLogWriter } from '../src/worker/entry-log-writer.ts';
 
 export class FakeWorker {
   static instances: FakeWorker[] = [];
   static canLoad = true;
+  static createLog: (() => EntryLogWriter) | undefined;
+  private readonly log = FakeWorker.createLog?.();
   readonly received: PageMessage[] = [];
   onmessage: ((event: { data: WorkerMessage[] }) => void) | null = null;
   isHung = false;
@@ -23,14 +26,17 @@ export class FakeWorker {
 
   postMessage(message: PageMessage): void {
     this.received.push(message);
+    if (message.type === 'append_entry') queueMicrotask(() => this.send({ type: 'entry_appended', isStored: this.log?.append(message.storageKey, message.row) ?? false }));
     if (message.type !== 'start') return;
-    const sendHeartbeat = (): void => this.send({ type: 'stats', stats: { linkCount: 1 } as CoreStats });
+    void this.log?.rotate();
+    const sendHeartbeat = (): void => this.send({ type: 'stats', stats: { linkCount: 1 } as CoreStats, hasEntryLog: this.log?.isOpen });
     setTimeout(FakeWorker.canLoad ? sendHeartbeat : () => this.send({ type: 'crashed', message: 'HTTP 404' }));
     if (FakeWorker.canLoad) setInterval(sendHeartbeat, 1000);
   }
 
   terminate(): void {
     this.isTerminated = true;
+    this.log?.close();
   }
 
   send(...messages: WorkerMessage[]): void {
@@ -108,7 +114,7 @@ const meshes: Mesh[] = [];
 beforeEach(() => {
   vi.useFakeTimers({ toFake: ['setTimeout', 'clearTimeout', 'setInterval', 'clearInterval', 'Date', 'performance'] });
   Object.assign(server, createServerState());
-  Object.assign(FakeWorker, { instances: [], canLoad: true });
+  Object.assign(FakeWorker, { instances: [], canLoad: true, createLog: undefined });
   events.length = 0;
   localStorage.clear();
   // Epochs are then counts of withdrawals, which tests can compare across page loads. catch-up.test.ts has the real ones.

@@ -2,9 +2,10 @@
 import { expect, test } from 'vitest';
 import { Deadline } from '../src/deadline.ts';
 import { PollJudge, ProviderStates } from '../src/direct/poll-judge.ts';
+import type { Entry } from '../src/entry.ts';
 import { ethereum } from '../src/index.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
-import { ValueStore, type Entry } from '../src/value-store.ts';
+import { ValueStore } from '../src/value-store.ts';
 import { encodeChainState } from './chain-state.ts';
 import { advance, declarePrices, getWorker, openMesh, watchFeed } from './page.ts';
 

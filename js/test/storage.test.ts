@@ -1,8 +1,7 @@
 // @vitest-environment happy-dom
 import { expect, test, vi } from 'vitest';
 import { ValueStore } from '../src/value-store.ts';
-import { Outbox } from '../src/worker/outbox.ts';
-import { advance, declarePrices, events, getWorker, openMesh, runTasks, server, watchFeed } from './page.ts';
+import { advance, declarePrices, events, getWorker, openMesh, server, watchFeed } from './page.ts';
 
 const prices = declarePrices();
 
@@ -29,28 +28,6 @@ test('a version is stored before a listener sees it', async () => {
   await advance(1);
   await getWorker().display(3, 100);
   expect(outcomes).toEqual(['fulfilled']);
-});
-
-test('the Worker posts a record after it is stored, in one batch with its lease', async () => {
-  const write = vi.spyOn(ValueStore.prototype, 'write');
-  const batches: unknown[] = [];
-  const outbox = new Outbox((batch) => batches.push([write.mock.settledResults[0]?.type, ...batch.map(({ type }) => type)]));
-  const entry = { epoch: 0, version: 3n, revision: 0n, content: new Uint8Array([1]), record: undefined, publishedAt: undefined };
-  outbox.setStorageKey(1, 'feed');
-  outbox.postFeedMessage({ type: 'record', handle: 1, entry, origin: 'peer' });
-  outbox.postFeedMessage({ type: 'freshness', handle: 1, status: 'live', leaseMs: 1000, sentAtWallMs: Date.now() });
-  await runTasks();
-  expect(batches).toEqual([['fulfilled', 'record', 'freshness']]);
-  expect(await new ValueStore(() => undefined).read('feed')).toMatchObject({ version: 3n });
-});
-
-test('the Worker stores nothing in shadow mode or before a verifier has run', async () => {
-  const storageKeys = [];
-  for (const [mode, trust] of [['mesh', 'trustPeers'], ['shadow', 'trustPeers'], ['mesh', { verify: () => true }]] as const) {
-    await watchFeed(openMesh({ mode }), declarePrices({ trust }));
-    storageKeys.push(getWorker().findMessages('set_storage_key').at(-1)?.storageKey);
-  }
-  expect(storageKeys).toEqual([expect.stringContaining('prices'), undefined, undefined]);
 });
 
 test('a slower tab does not overwrite a newer version', async () => {

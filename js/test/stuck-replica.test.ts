@@ -3,7 +3,6 @@
 import { expect, test, vi } from 'vitest';
 import { httpSource, type Feed, type Mesh } from '../src/index.ts';
 import { ValueStore } from '../src/value-store.ts';
-import { Outbox } from '../src/worker/outbox.ts';
 import { advance, declarePrices, getWorker, openMesh, server, watchFeed } from './page.ts';
 
 const listLive = (states: string[]): string[] => states.filter((state) => state.startsWith('live '));
@@ -45,17 +44,6 @@ test.for([
   expect(listLive(states)).toEqual(listLive([expectedState]));
   await getWorker().display(2, 100);
   expect(states.at(-1)).toBe('live v2 100');
-});
-
-test('a version that the Worker stores again after a reload keeps the date of its first receipt', async () => {
-  const [content, firstStoredAt] = [new Uint8Array([1]), Date.now()];
-  for (let loadCount = 0; loadCount < 2; loadCount++) {
-    const outbox = new Outbox(() => undefined);
-    outbox.setStorageKey(1, 'feed');
-    outbox.postFeedMessage({ type: 'record', handle: 1, origin: 'provider', entry: { epoch: 0, version: 1n, revision: 0n, content, record: content, publishedAt: undefined } });
-    await advance(10_000);
-  }
-  expect(await new ValueStore(() => undefined).read('feed')).toMatchObject({ version: 1n, storedAt: firstStoredAt });
 });
 
 test('a stored version that is not overdue is live after a reload', async () => {
@@ -273,17 +261,6 @@ test.for([
   expect(listLive(states)).toEqual(expectedStates);
   await getWorker().display(2, 100, { publishedAt: Date.now() });
   expect(states.at(-1)).toBe('live v2 100');
-});
-
-test('the Worker gives a later version with the same content a new date', async () => {
-  const content = new Uint8Array([1]);
-  const outbox = new Outbox(() => undefined);
-  await new ValueStore(() => undefined).write('feed', { epoch: 0, version: 1n, revision: 0n, content, record: content, publishedAt: undefined });
-  await advance(10_000);
-  outbox.setStorageKey(1, 'feed');
-  for (const version of [1n, 2n]) outbox.postFeedMessage({ type: 'record', handle: 1, origin: 'provider', entry: { epoch: 0, version, revision: 0n, content, record: content, publishedAt: undefined } });
-  await advance(0);
-  expect(await new ValueStore(() => undefined).read('feed')).toMatchObject({ version: 2n, storedAt: Date.now() });
 });
 
 /** Enters `mesh` mode behind a stuck replica. `states` are those of a quiet item, and 2 other items are older. */

@@ -163,18 +163,18 @@ test('a decode function that changes its argument changes neither the content no
   expect((await watchFeed(openMesh(), feed)).at(-1)).toBe('loading cached v1 321');
 });
 
-test.for(['parse', 'decode'])('the Worker stores no record that %s may reject', async (name) => {
-  await watchFeed(openMesh(), declarePrices({ [name]: Number }));
-  expect(getWorker().findMessages('set_storage_key').at(-1)?.storageKey).toBeUndefined();
+test.for(['parse', 'decode'])('no record is stored that %s has rejected', async (name) => {
+  await watchFeed(openMesh(), declarePrices({ [name]: () => Promise.reject(new Error('invalid')) }));
+  await getWorker().display(21, 100);
+  expect(await new ValueStore(() => undefined).read(`"test"${getDefinition(prices).storageId}`)).toBeUndefined();
 });
 
-test('the Worker stores no record until one has replaced a polled value', async () => {
+test('no record is stored until one has replaced a polled value', async () => {
   await showVersionAndLag();
   await watchFeed(openMesh(), prices);
-  const isWorkerStoring = (): boolean => getWorker().findMessages('set_storage_key').at(-1)?.storageKey !== undefined;
-  expect(isWorkerStoring()).toBe(false);
-  await getWorker().display(21, 100);
-  expect(isWorkerStoring()).toBe(true);
+  const write = vi.spyOn(ValueStore.prototype, 'write');
+  for (const version of [19, 21]) await getWorker().display(version, 100);
+  expect(write.mock.calls.map(([, { version }]) => version)).toEqual([21n]);
 });
 
 test('an outdated floor in localStorage does not replace a database that opens slowly', async () => {

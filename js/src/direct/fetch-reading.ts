@@ -1,11 +1,11 @@
 import { Deadline } from '../deadline.ts';
+import type { Entry } from '../entry.ts';
 import { isRenderingSignal, toError, withTimeout } from '../errors.ts';
 import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
 import { isCurrentAt } from '../lease/single-response.ts';
 import { readBody, type ProviderClient } from '../provider-client.ts';
 import { readProxyError } from '../proxy-failover.ts';
 import type { FeedDefinition, Reading, ResponseCheck } from '../sources/feed-definition.ts';
-import type { Entry } from '../value-store.ts';
 import type { BatchReadings } from './batch-versions.ts';
 import type { ChainCheck } from './chain-check.ts';
 import { classifyStatus, ProviderError } from './provider-error.ts';

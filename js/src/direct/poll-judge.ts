@@ -1,5 +1,6 @@
 import { Contradiction } from '../contradiction.ts';
 import { Deadline } from '../deadline.ts';
+import type { StoredEntry } from '../entry.ts';
 import { withTimeout } from '../errors.ts';
 import { getMaxInterval, type Contract, type Sample } from '../lease/contract.ts';
 import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
@@ -9,7 +10,7 @@ import type { ReferenceClock } from '../reference-clock.ts';
 import type { RefusedVersions } from '../refused-versions.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { FeedValue } from '../types.ts';
-import { STORAGE_TIMEOUT_MS, type StoredEntry } from '../value-store.ts';
+import { STORAGE_TIMEOUT_MS } from '../value-store.ts';
 import { BatchVersions, type BatchReadings } from './batch-versions.ts';
 import type { PolledResponse } from './fetch-reading.ts';
 import { findFirstReceipt, getReceiptLimit, PrivateReceipts, type Receipt } from './first-receipt.ts';

@@ -1,5 +1,6 @@
 import { createWorker, getCurveUrl, getModuleUrl } from '../asset-urls.ts';
 import { Deadline } from '../deadline.ts';
+import type { Entry, Row } from '../entry.ts';
 import { toError } from '../errors.ts';
 import { scheduleGarbageCollection } from '../garbage-collection.ts';
 import { getDeviceId } from '../local-settings.ts';
@@ -9,7 +10,6 @@ import type { RequestCaps } from '../request-cap.ts';
 import { watchServiceWorkers } from '../service-worker.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { MeshEvent, MeshOptions, MeshStats, Origin } from '../types.ts';
-import type { Entry } from '../value-store.ts';
 import { ConnectionPool } from './connection-pool.ts';
 import { FIRST_OFFER_COUNT, FirstSocket } from './first-socket.ts';
 import { IceServers } from './ice-servers.ts';
@@ -51,9 +51,7 @@ const EMPTY_STATS: CoreStats = {
 export interface EngineSubscriber extends RequestOwner {
   /** Called for each Worker that takes the subscription. Returns the record below which the core must display nothing, its epoch, and its age in storage or zero. */
   startSubscription(): { restored: Uint8Array | undefined; restoredEpoch: number; restoredAgeMs: number };
-  /** Returns the key under which the Worker stores each record before it delivers it, if it should. */
-  getStorageKey(): string | undefined;
-  handleRecord(entry: Entry, origin: Origin, isStored: boolean): void;
+  handleRecord(entry: Entry, origin: Origin): void;
   /** Replaces the lease of the last record. It outlasts the Worker that has given it. */
   handleLease(lease: Deadline | undefined): void;
   /** Follows each `handleLease`. `itemError` is set if the feed has failed in a batch. */
@@ -86,6 +84,9 @@ interface Session {
   startedAt: number;
   silenceMs: number;
   hasServiceWorker: boolean;
+  hasEntryLog?: boolean | undefined;
+  /** One for each `append_entry` without an answer, in order, also if it has been given up. */
+  pendingAppends: ((isStored: boolean) => void)[];
   stopWatching?: () => void;
 }
 
@@ -193,11 +194,12 @@ export class Engine {
     }
   }
 
-  /** Applies a change in the result of the subscriber's `getStorageKey`. */
-  updateStorageKey(changed: EngineSubscriber): void {
-    for (const [handle, subscriber] of this.subscribers) {
-      if (subscriber === changed) this.post({ type: 'set_storage_key', handle, storageKey: subscriber.getStorageKey() });
-    }
+  /** Resolves to whether the Worker has stored `row` in its log. */
+  appendEntry(storageKey: string, row: Row): Promise<boolean> {
+    const { session } = this;
+    if (!session?.hasEntryLog || this.isUnresponsive()) return Promise.resolve(false);
+    this.post({ type: 'append_entry', storageKey, row });
+    return new Promise((resolve) => session.pendingAppends.push(resolve));
   }
 
   /** Resolves to an array if the version has no confirmed single content. */
@@ -260,6 +262,7 @@ export class Engine {
     if (!session) return;
     const wasUnresponsive = this.isUnresponsive();
     session.silenceMs += elapsedMs;
+    if (this.isUnresponsive()) for (const resolve of session.pendingAppends) resolve(false);
     const timeoutMs = session.isRunning ? RESTART_AFTER_MS : LOAD_TIMEOUT_MS;
     if (session.silenceMs > timeoutMs) this.handleFailure(`the Worker sent nothing for ${timeoutMs} ms`);
     else if (this.isUnresponsive() !== wasUnresponsive) this.onStateChange();
@@ -286,7 +289,6 @@ export class Engine {
   private sendSubscription(handle: number, subscriber: EngineSubscriber): void {
     const workerBaseUrl = this.getWorkerBaseUrl(subscriber);
     this.postFeed(subscriber, { type: 'subscribe', handle, ...subscriber.startSubscription(), workerBaseUrl });
-    this.post({ type: 'set_storage_key', handle, storageKey: subscriber.getStorageKey() });
   }
 
   private sendGet(handle: number, pending: PendingGet): void {
@@ -313,6 +315,7 @@ export class Engine {
       startedAt: performance.now(),
       silenceMs: 0,
       hasServiceWorker: false,
+      pendingAppends: [],
     };
     this.session = session;
     worker.onmessage = ({ data: messages }) => {
@@ -380,6 +383,7 @@ export class Engine {
     this.session = undefined;
     this.sessionStats = EMPTY_STATS;
     session.requests.close();
+    for (const resolve of session.pendingAppends) resolve(false);
     session.stopWatching?.();
     const finish = (): void => {
       this.closingSessions.delete(finish);
@@ -440,7 +444,9 @@ export class Engine {
         this.addGetEntry(message.handle, message.entry);
         if (subscriber) this.counters.displayCount++;
         if (subscriber && message.origin === 'peer') this.counters.sharedDisplayCount++;
-        return subscriber?.handleRecord(message.entry, message.origin, message.isStored ?? false);
+        return subscriber?.handleRecord(message.entry, message.origin);
+      case 'entry_appended':
+        return session.pendingAppends.shift()?.(message.isStored);
       case 'freshness':
         if (!message.isCatchingUp) subscriber?.handleLease(message.status === 'live' ? Deadline.afterMessage(message.leaseMs, message.sentAtWallMs) : undefined);
         return subscriber?.handleStatus(message.status, message.itemError);
@@ -484,6 +490,7 @@ export class Engine {
       case 'reference_clock_lost':
         return this.reportReferenceClock();
       case 'stats':
+        session.hasEntryLog = message.hasEntryLog;
         return this.handleHeartbeat(session, message.stats);
       case 'error':
         return this.emit({ type: 'error', error: new Error(message.message) });

@@ -1,8 +1,8 @@
 // The messages between the pages and the Worker. Each `postMessage` of the Worker is an array.
 import type { RetryHint } from '../direct/retry-after.ts';
+import type { Entry, Row } from '../entry.ts';
 import type { HttpRequest } from '../sources/feed-definition.ts';
 import type { FeedInspection, MeshStats, Origin } from '../types.ts';
-import type { Entry } from '../value-store.ts';
 
 export type Bytes = Uint8Array<ArrayBuffer>;
 
@@ -94,7 +94,7 @@ export type PageMessage =
   /** With `groupName` the Worker also serves the followers of that group. The page has dialed the tracker at `firstTrackerIndex`. */
   | { type: 'start'; wasmUrl: string; options: EngineOptions; groupName: string | undefined; firstTrackerIndex: number }
   | { type: 'subscribe'; handle: number; tab?: number; document: string; parameters: string; restored: Uint8Array | undefined; restoredEpoch?: number; restoredAgeMs?: number; workerBaseUrl?: string }
-  | { type: 'set_storage_key'; handle: number; storageKey: string | undefined }
+  | { type: 'append_entry'; storageKey: string; row: Row }
   | { type: 'unsubscribe'; handle: number }
   | { type: 'get'; handle: number; document: string; parameters: string; version: bigint; hash: string | undefined }
   /** The bounds on UTC when the page's wall clock read `sentAtWallMs`. */
@@ -109,7 +109,9 @@ export type WorkerMessage =
   | LinkCommand
   | SocketCommand
   | RequestCommand
-  | { type: 'record'; handle: number; entry: Entry; origin: Origin; isStored?: boolean }
+  | { type: 'record'; handle: number; entry: Entry; origin: Origin }
+  /** Answers the tab's oldest `append_entry`. */
+  | { type: 'entry_appended'; isStored: boolean }
   /** With `isCatchingUp` the core has delivered no record since it last subscribed, so the status is about none that the page has. */
   | { type: 'freshness'; handle: number; status: CoreStatus; itemError?: string; leaseMs: number; sentAtWallMs: number; isCatchingUp?: boolean }
   | { type: 'inspection'; handle: number; inspection: CoreInspection }
@@ -123,7 +125,7 @@ export type WorkerMessage =
   | { type: 'reference_clock_lost' | 'ping' }
   /** The Worker has closed its peer, because that of another leader has started. */
   | { type: 'replaced' }
-  | { type: 'stats'; stats: CoreStats }
+  | { type: 'stats'; stats: CoreStats; hasEntryLog?: boolean }
   | { type: 'error' | 'crashed'; message: string };
 
 /** A message on the channel of a group. A page sends the first three, and a Worker `ready` when its peer has started. */

@@ -115,8 +115,6 @@ export interface FeedDefinition<T = unknown> extends Feed<T> {
   readonly document: string;
   readonly isVersioned: boolean;
   readonly contract: Contract;
-  /** Set if this page may reject content that another peer has accepted, because the source has `trust.verify`, `decode`, `parse` or `validate`. */
-  readonly hasVerifier: boolean;
   readonly pollIntervalMs: number;
   readonly format: DirectFormat;
   /** Verifies, parses and validates content. Rejects if it must not be shown or shared. `batchedValue` names another feed of a batch. */
@@ -217,7 +215,6 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     document: JSON.stringify(declaration.document),
     isVersioned,
     contract,
-    hasVerifier: verify !== undefined || Object.entries(options).some(([name, value]) => name !== 'fetch' && typeof value === 'function'),
     pollIntervalMs: getPollIntervalMs(options, timing),
     format,
     decode: (content, batchedValue) => withTimeout('checking the content', DECODE_TIMEOUT_MS, decode(content, batchedValue)),

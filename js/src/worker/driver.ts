@@ -4,6 +4,7 @@ import { toError } from '../errors.ts';
 import type { WasmImports } from './abi.ts';
 import { CurveLoader } from './curve-loader.ts';
 import { EarlyJoin } from './early-join.ts';
+import { EntryLogWriter } from './entry-log-writer.ts';
 import { HeldStore } from './held-store.ts';
 import { Outbox } from './outbox.ts';
 import { Requests } from './requests.ts';
@@ -22,6 +23,7 @@ const formatId = (id: bigint): string => toUnsigned(id).toString(16).padStart(16
 
 /** Connects the WebAssembly module to the page, the data channels and the trackers. */
 export class Driver {
+  readonly entryLog = new EntryLogWriter();
   private statsTimer: ReturnType<typeof setInterval> | undefined;
   private siblings: SiblingWatch | undefined;
   private linkCount = 0;
@@ -90,12 +92,9 @@ export class Driver {
         this.requests.setBaseUrl(message.handle, message.workerBaseUrl);
         if (this.requests.hasOpenRequest(message.handle)) this.outbox.post({ type: 'request_outdated', handle: message.handle });
         return peer.call('subscribe', [message.handle, message.tab ?? 0, message.restoredEpoch ?? 0, message.restoredAgeMs ?? 0], message.document, message.parameters, message.restored ?? '');
-      case 'set_storage_key':
-        return this.outbox.setStorageKey(message.handle, message.storageKey);
       case 'unsubscribe':
         this.deferredMessages.delete(message.handle);
         this.requests.setBaseUrl(message.handle, undefined);
-        this.outbox.setStorageKey(message.handle, undefined);
         return peer.call('unsubscribe', [message.handle]);
       case 'get':
         return peer.call('get', [message.handle, message.version], message.document, message.parameters, hexToBytes(message.hash ?? ''));
@@ -145,6 +144,7 @@ export class Driver {
         peer.call('closePeer', []);
         peer.stop();
         this.heldStore.close();
+        this.entryLog.close();
         this.siblings?.close();
         clearInterval(this.statsTimer);
     }
@@ -186,12 +186,12 @@ export class Driver {
           content: peer.viewBytes(contentAddress, contentSize).slice(),
           record: peer.viewBytes(...record).slice(),
         };
-        outbox.postFeedMessage({ type: 'record', handle, entry, origin: ORIGINS[origin] ?? 'peer' });
+        outbox.post({ type: 'record', handle, entry, origin: ORIGINS[origin] ?? 'peer' });
       },
       reportFreshness: (handle, address, size, errorAddress, errorSize, staleTimeMs, isCatchingUp) => {
         const status = peer.readText(address, size) as CoreStatus;
         const itemError = errorSize > 0 ? peer.readText(errorAddress, errorSize) : undefined;
-        outbox.postFeedMessage({ type: 'freshness', handle, status, itemError, leaseMs: peer.getRemainingMs(staleTimeMs), sentAtWallMs: Date.now(), isCatchingUp: isCatchingUp !== 0 });
+        outbox.post({ type: 'freshness', handle, status, itemError, leaseMs: peer.getRemainingMs(staleTimeMs), sentAtWallMs: Date.now(), isCatchingUp: isCatchingUp !== 0 });
       },
       failSubscription: (handle, ...message) => outbox.post({ type: 'subscription_failed', handle, message: peer.readText(...message) }),
       reportUnconfirmed: (handle, count) => outbox.post({ type: 'get_unconfirmed', handle, count }),
@@ -234,7 +234,7 @@ export class Driver {
         this.linkCount = linkCount;
         const stats = { ...identity, ...gauges, sentBytes, receivedBytes };
         // The first statistics tell the page that the engine runs.
-        outbox[this.statsTimer === undefined ? 'post' : 'postTelemetry']({ type: 'stats', stats });
+        outbox[this.statsTimer === undefined ? 'post' : 'postTelemetry']({ type: 'stats', stats, hasEntryLog: this.entryLog.isOpen });
       },
       reportEvent: (address, size, handle, feed, version, ...hashSlice) => {
         const kind = peer.readText(address, size) as CoreEventKind;

@@ -1,5 +1,6 @@
 import { createRandomId } from '../broadcast-channel.ts';
 import type { FollowerMessage, GroupMessage, LeaderBatch, PageMessage, SettingMessage, WorkerMessage } from '../engine/messages.ts';
+import type { EntryLogWriter } from './entry-log-writer.ts';
 
 /** The longest time between two batches to a follower. */
 const HEARTBEAT_INTERVAL_MS = 500;
@@ -30,6 +31,7 @@ interface Call {
 }
 
 export interface HubDriver {
+  readonly entryLog: Pick<EntryLogWriter, 'append'>;
   handleMessage(message: PageMessage): void;
 }
 
@@ -137,6 +139,9 @@ export class Hub {
     const { driver } = this;
     if (message.type === 'pong') {
       tab.unansweredPingCount = 0;
+    } else if (message.type === 'append_entry') {
+      tab.queue.push({ type: 'entry_appended', isStored: driver.entryLog.append(message.storageKey, message.row) });
+      this.flushQueue(tab);
     } else if ('changedAt' in message) {
       tab.settings.set(message.type, message);
       this.applySettings();

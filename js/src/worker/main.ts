@@ -19,6 +19,7 @@ self.onmessage = async ({ data: message }: MessageEvent<PageMessage>) => {
     const driver = new Driver(message.options, (messages) => hub?.routeMessages(messages));
     hub = new Hub(driver, postMessages);
     driver.startEarlyJoin(message.firstTrackerIndex);
+    void driver.entryLog.rotate();
     await driver.start(await compiling);
     if (message.groupName !== undefined) hub.openGroup(message.groupName);
     scheduleGarbageCollection();
