@@ -75,7 +75,7 @@ test('an old copy of the storage lowers neither a version nor the epoch', { conc
     const tab = new Tab('tab', await createPage(browser));
     const loadOnOldCopy = async (): Promise<void> => {
       await tab.page.goto(`${siteUrl}/other.html`);
-      await (await tab.page.createCDPSession()).send('Storage.clearDataForOrigin', { origin: siteUrl, storageTypes: 'indexeddb,local_storage' });
+      await (await tab.page.createCDPSession()).send('Storage.clearDataForOrigin', { origin: siteUrl, storageTypes: 'indexeddb,local_storage,file_systems' });
       await importDatabase(tab.page, readFixture('6a2397b'));
       await tab.page.goto(`${siteUrl}/?${provider.buildQuery(tracker.url, mode, mode)}`);
     };
