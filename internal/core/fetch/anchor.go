@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
+	"github.com/fetchmesh/fetchmesh/internal/core/priority"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -17,6 +19,9 @@ const anchorCount = ledger.MaxRequestsPerVersion / 2
 // anchorDelay exceeds the time in which a member notices a split, during which its list can already have shrunk.
 const anchorDelay = 6 * time.Second
 
+// anchorProbeTime is the time over which the anchors of a side spread their requests while the provider fails.
+const anchorProbeTime = 5 * time.Minute
+
 // anchor says whether a member may follow its feed on a side with under a quarter of the share.
 type anchor struct {
 	isSet bool
@@ -27,6 +32,13 @@ type anchor struct {
 // isActiveAnchor reports whether this member pays for f from a budget of its own. It then needs no holder to list it, which the new root of a side does not at first.
 func (p *Protocol) isActiveAnchor(f *Feed) bool {
 	return f.Membership != nil && f.Membership.anchor.isSet && p.network.AreAllSidesSmall() && p.network.GetShare() < share.SmallShare
+}
+
+// mayAnchorFollow reports whether the second request of a version is likely to find the next one. If it does not on any of four sides,
+// the version has had its 8, and the feed stays stale long after the split.
+func (p *Protocol) mayAnchorFollow(f *Feed) bool {
+	probeAt := f.Election.GetDueTime() + time.Duration(priority.DrawFraction(f.ID, 0)*float64(anchorProbeTime))
+	return f.Descriptor.Contract.Timing != record.TimingNone && (!p.getThresholds(f).IsFailing || p.Now > probeAt)
 }
 
 func (p *Protocol) updateAnchor(f *Feed) {
@@ -58,7 +70,7 @@ func (p *Protocol) adjustSmallShare(f *Feed, share float64) float64 {
 		return 1
 	case ledger.ComputeVersionLimit(share) > 1 || f.IsGroup() || f.Record == nil:
 		return share
-	case p.isActiveAnchor(f):
+	case p.isActiveAnchor(f) && p.mayAnchorFollow(f):
 		return 1.0 / anchorCount
 	}
 	// Its one request would not make the feed live, and could be one too many beside those of the anchors.
