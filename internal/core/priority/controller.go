@@ -29,6 +29,8 @@ const (
 	probeGrowth, calmThrottledFraction = 0.012, 0.005
 	// The time of a doubling grows with the age of the threshold, because a limit that has lasted is likely to stay.
 	minDoublingTime, maxDoublingTime, doublingAgeDivisor = 1, 6, 20
+	// rateTolerance is the error of the predicted rate, which misses the feeds that are slowed most. At a low limit it could stay under that for minutes.
+	rateTolerance = 0.5
 	// catchUpTime is the time in which they make up for a threshold that has risen too far.
 	catchUpTime = 6
 	// rateLimitMemory is how long after the last refusal optional requests stay within the rate limit that it showed.
@@ -193,7 +195,7 @@ func (a *account) updateThrottle(elapsed float64) {
 	}
 	if a.lastThrottledCount > calmThrottledFraction*a.lastServedCount {
 		a.calmTime = 0
-	} else if a.Throttle == 0 || expectedRate > a.rateLimit {
+	} else if a.Throttle == 0 || expectedRate+rateTolerance > a.rateLimit {
 		a.calmTime += elapsed
 	}
 	// A provider that answers nothing has an outage, from which each feed backs off by itself.
