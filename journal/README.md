@@ -95,7 +95,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [packages](packages.md): one package for each protocol of the core.
 - [browser-driver](browser-driver.md): download size, CPU and memory of a tab.
 - [shared-peer](shared-peer.md): one peer for the tabs of a browser, with no promise that rests on the lock.
-- [browser-cost](browser-cost.md): a handshake while the module loads, a smaller module, and garbage that Chromium keeps.
+- [browser-cost](browser-cost.md): the round trips of a visit, a smaller module, a log in place of IndexedDB, and what links cost.
 - [hidden-tab-timers](hidden-tab-timers.md): why the peer runs in a Worker.
 - [rollback](rollback.md): `direct` mode as the way out of the mesh, without WebAssembly.
 - [native-driver](native-driver.md): a status is read, not queued.
