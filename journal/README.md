@@ -115,6 +115,8 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [substituted-records](substituted-records.md): results in which a peer has put an old signed record.
 - [where-the-time-goes](where-the-time-goes.md): the phases of a delivery at full size, beside their limits.
 - [full-size](full-size.md): the trees at 150,000 tabs.
+- [questions-at-full-size](questions-at-full-size.md): what only runs of 150,000 tabs can answer.
+- [centrifugo](centrifugo.md): a fan-out server as a baseline.
 - [speed-misses](speed-misses.md): the missed targets, and what was tried.
 - [gossipsub](gossipsub.md): the comparison, which gossipsub wins on latency.
 - [final-checks-of-0.3.0](final-checks-of-0.3.0.md): what was run before that release.

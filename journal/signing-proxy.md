@@ -104,3 +104,16 @@ Wrong guesses:
 - **HTTP/2 would share system calls.** It cost 420 to 770 µs per request, and 1 ms at the median. In two of three runs of the final code requests failed, in one visibly because the provider ran out of file descriptors: `http.Transport` dials for each request that finds no free stream. The proxy now keeps at most 1,024 connections to a provider. That protects the provider, and gains no time: 4.5 to 8.4 ms against 4.0 to 5.6 over HTTP/1.1.
 - **One instance per core would avoid the wake-ups between threads.** With `GOMAXPROCS=1` and 2,500 requests a second it used 326 to 340 µs per request and added 3.3, 3.9 and 185 ms. At 5,000 it was saturated, at 218 to 226 µs, which is the cost without idle time.
 - **Caching resolved feeds** was not built: parsing a request is 3 to 7% of the profile, and a cache would add to the live heap.
+
+**A second attempt: fewer cycles.** Growing three buffers once removes about a tenth of the allocated bytes by the heap profile, and gained nothing measurable (5.2, 7.0 and 9.7 ms, against 6.1, 8.4 and 11.5).
+A list of the slow requests, beside `gctrace`, then showed two causes:
+
+| setting | cycles | requests over 2.8 ms per cycle | added p99, ms |
+| --- | --- | --- | --- |
+| `GOGC=400`, the default | one in 1.2 s, of 10 to 28 ms | about 190, or 3% of all | 5.2 to 9.7 |
+| `GOGC=off GOMEMLIMIT=350MiB` | one in 4 s | | 3.1, 4.5 and 7.1 |
+| `GOGC=off GOMEMLIMIT=1GiB` | one in 11 s | about 600 | 8.2 to 16 |
+| `GOGC=3000`, about 900 MB | one in 11 s | 345 | 2.6, one run |
+
+A rarer cycle delays more requests, so a larger heap does not reach the target. Between cycles there is also a stall of 4 to 9 ms about once a second, which delays 0.5% of the requests. Its cause is not known, and may be in the load generator.
+The remaining way is an HTTP stack that does not allocate, written for this one program. We did not take it: the intended load is 330 requests a second, and 2,500 meet the target.
