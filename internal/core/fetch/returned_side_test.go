@@ -30,3 +30,24 @@ func TestPausedFeedResumesAfterASideWithoutWatchersReturns(t *testing.T) {
 		}
 	})
 }
+
+// The charge for unseen requests ends with the split, so every side's requests must have reached the next fetcher by then.
+func TestVersionThatStopsInASplitKeepsItsLimitAfterTheSidesReturn(t *testing.T) {
+	runCountedCases(t, func(t *testing.T, newSource func(*coretest.Network) *coretest.StoppableSource) {
+		for seed := range uint64(6) {
+			n := coretest.NewSeededNetwork(t, seed, 7+2*int(seed))
+			s, sideCount := newSource(n), 2+int(seed%2)
+			for _, tab := range n.Tabs {
+				tab.Subscribe(s.Descriptor, coretest.BuildSubscribeOptions(s.Descriptor))
+			}
+			n.Run(time.Minute)
+			splitTime := time.Duration(8+n.Random.IntN(100)) * time.Second
+			s.StoppedAt = n.Now + time.Duration(n.Random.Int64N(int64(splitTime)))
+			n.Partition(func(tab *coretest.Tab) int { return tab.Index % sideCount })
+			n.Run(splitTime)
+			n.IsCut = nil
+			n.Run(9 * time.Minute)
+			checkVersionLimit(s, t)
+		}
+	})
+}
