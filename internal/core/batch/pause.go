@@ -22,17 +22,19 @@ func (i *Item) getPauseEnd(share float64) wire.Time {
 	return max(i.Ledger.GetLastRequestTime(i.answeredAt, &i.Contract, share), i.Ledger.GetRetryTime(&i.Contract))
 }
 
-// updateSiblings tells each feed's ledger whether most feeds of t are publishing.
+// updateSiblings tells each feed's ledger whether most feeds of t are publishing, and when the provider last answered for one.
 func (t *Table) updateSiblings() {
-	publishingCount := 0
+	publishingCount, answeredAt := 0, -wire.Never
 	for _, i := range t.items {
 		if i.known != nil && i.IsPublishing() {
-			publishingCount++
+			publishingCount, answeredAt = publishingCount+1, max(answeredAt, i.Evidence.CheckedAt)
 		}
 	}
 	areLive := publishingCount > 1 && 2*publishingCount >= t.CountWatched()
 	for _, i := range t.items {
-		i.Ledger.SetLiveSiblings(areLive)
+		if i.Ledger.SetLiveSiblings(areLive); !i.hasFailed {
+			i.Ledger.ResumeAfterAnswer(answeredAt)
+		}
 	}
 }
 

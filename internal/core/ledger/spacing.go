@@ -105,6 +105,13 @@ func (l *Ledger) findRun() run {
 	return found
 }
 
+// ResumeAfterAnswer applies Resume if the provider has answered for another feed at answeredAt, after it failed this one's last request.
+func (l *Ledger) ResumeAfterAnswer(answeredAt wire.Time) {
+	if found := l.findRun(); found.isProviderAtFault && found.lastAt < answeredAt {
+		l.Resume()
+	}
+}
+
 // GetRetryTime returns the earliest time for a request after those without an answer, or -wire.Never.
 func (l *Ledger) GetRetryTime(contract *record.Contract) wire.Time {
 	found := l.findRun()
