@@ -10,10 +10,11 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-// The audit's failure is not traced, so this may have another cause. About 1 seed in 10 fails. It stops at the first seed with a late version.
+// The audit's failure is not traced, so this may have another cause. About 1 seed in 25 fails.
+// It stops at the first seed with a late version, or with a feed that is not live.
 func TestBatchedFeedsReachTheLargestSideOfASplitInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K21", "lacked a version for", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "K21", "has not been live for|lacked a version for", func(t *testing.T) {
 		for seed := uint64(50); seed < 250; seed++ {
 			n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingHint, IsBatched: true, IsLagging: true, HasGlitches: true})
 			n.RunFaults()
@@ -21,24 +22,9 @@ func TestBatchedFeedsReachTheLargestSideOfASplitInTime(t *testing.T) {
 			if n.RequireLimits(0); t.Failed() {
 				return
 			}
-			for _, f := range n.Feeds {
-				if f.MaxDelay > coretest.DeliveryLimit {
-					n.RequireLimits(coretest.DeliveryLimit)
-					return
-				}
+			if n.RequireLimits(coretest.DeliveryLimit); t.Failed() {
+				return
 			}
-		}
-	})
-}
-
-// It stops at the first seed that misses DeliveryLimit in either way. Seed 51 has every version in time, and is not live.
-func TestBatchedFeedsAreLiveOnTheLargestSideOfASplit(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "K21", "has not been live for|lacked a version for", func(t *testing.T) {
-		for seed := uint64(50); seed < 250 && !t.Failed(); seed++ {
-			n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingHint, IsBatched: true, IsLagging: true, HasGlitches: true})
-			n.RunFaults()
-			n.RequireLimits(coretest.DeliveryLimit)
 		}
 	})
 }
