@@ -37,3 +37,5 @@ On a graph of 300 routers, the shares after a split of 14% or 30% add up to at m
 
 `Fresh` varies between routers by about its own mean, because averaging stops at a difference of 0.03. At 2% a second that noise reaches the size of the smallest split that matters, so about a fifth of the time counts as a step, and the share settles near 0.8.
 Averaging further would cost messages in just the meshes that are already repairing. A new rate also takes about 40 s to learn.
+
+That noise no longer matters to most requests, because a majority now [presumes the whole share](share-return.md).

@@ -54,5 +54,21 @@ A stopped version has about three requests to spare. Feeds that spend them at ra
 After ten minutes the feeds were found at once, and then slowed: their windows had only the halt's requests. Probes are now not charged after two minutes, and a feed that was quiet for nine starts like a new one. The first change alone left 9% stale.
 Changing the probes of small halts made feeds wait over 5 minutes, so under 32 feeds only the resume applies.
 
-**What stands in the way.** Batched blind feeds stay partly stale after a long halt; the cause was not traced. A halt of 7 minutes left 20 to 50% stale in those 10 s before the last two changes, and was not run again.
-A side of a split has the cap times its share, but does not move its share to its most watched feeds: each feed's ledger still charges 1 / share.
+### Batched halts, traced
+
+100 tabs, 200 batched feeds of which 40 are blind; stale time from 10 to 20 s after the end.
+
+| cause | change | effect by itself |
+| --- | --- | --- |
+| A resumed feed waited for its group's spacing, and a blind one made its last request but one only 4 s before its deadline. | It is urgent, and asks early. | 8% became 4% on that seed. |
+| A new controller had no usual rate, and took a halt for it. | The counts travel with the thresholds. | 24% became 3%. |
+| Blind feeds spent one of their two last requests on a probe. | They keep both if 32 timed feeds probe. | With the earlier request: 5.8 to 11.5% became 1.2 to 5.6% on two seeds. |
+| The first probe of a feed did not count as its resumption. | Any well overdue version counts. | 16.5% became 0.6%. |
+| Each new controller lost the time since the last thresholds, and after 10 minutes the halt seemed to have begun 34 s after its feeds had stopped. | It adds that time. | One run in seven had been 52% stale. |
+
+After a minute, eight seeds have 0.6 to 6.7%, with a median of 3.4%; two are over the 5%. What remains is blind feeds with two requests, of which the first comes too early, and runs in which no probe finds a version for 7 s.
+
+## A very low limit
+
+At 2 requests a second, the predicted rate stayed just under the limit while the threshold fell, so probing never sped up. In half of the runs the pace outlasted the throttle by over a minute; now by 15 to 45 s.
+Speeding up under the limit in general had 18% of the requests refused at 40 a second, so the prediction gets a tolerance of half a request a second instead.

@@ -27,6 +27,6 @@ A feed that fails alone still has one resume per version. Otherwise each success
 
 ## What remains
 
-- The slow return of the share after a short split is the first cause, and is unchanged.
+- The slow return of the share after a short split was the first cause. It has [its own entry](share-return.md).
 - Retries on both sides of a split take up to three of the five.
 - A throttle that lets 8 requests in a row succeed resumes feeds early. The cost of that under a lasting rate limit has not been measured beyond the tests.

@@ -46,13 +46,22 @@ The clock samples lowered the cost of hinted feeds from 1.013 to 1.008, and gain
 **A hedged request** from the second member, when the first reports that its response is late, would arrive after 475 ms in place of 545, for 12% of a request. With 2,000 feeds, second fetchers already cover about three quarters of the deliveries,
 so it would gain 10 to 15 ms at p99 (*computed*). Not built. A hedge by the first fetcher itself would share its TCP connection, and gain nothing.
 
-**Forged thresholds.** One router on the way can give every feed a second fetcher, at 2.0 per update. A bucket per tab would be a proof, but at full size a member has one feed, so its ratio is 1 or 2. The audit uses what holders see instead.
+## Forged thresholds
 
-| liars among 50 tabs that all watch 6 feeds | requests per update |
+One router on the way can give every feed a second fetcher, at 2.0 per update. A bucket per tab would be a proof, but at full size a member has one feed, so its ratio is 1 or 2. The audit uses what holders see instead.
+
+That audit alone is diluted, because few routers hold a feed and every liar claims to. So each router also derives, from the feeds that it watches, the level above which 30% of all updates lie,
+and a feed under the agreed level gets no second fetcher. A feed stands for the inverse of its watchers, which makes a tab's popular feeds a sample of all.
+
+| 50 tabs that all watch 6 feeds, a tenth lying; 3 or 4 seeds | requests per update |
 | --- | --- |
-| 2% | 1.40 |
-| 4% | 1.46 |
-| 10%, a third of the routers that report | **1.68** |
+| the holders' counts alone (1.40 with 2% lying, 1.46 with 4%) | 1.59 to 1.79 |
+| and the median level | 1.14 to 1.28; with a fifth lying 1.18 to 1.30 |
+| the same, if the liars also report one watcher for each feed that they relay | 1.49 to 1.55 |
+| the 75th percentile of the levels | 1.15 to 1.21 |
+| **the 67th, weighted by each router's number of feeds** | 1.16 to 1.23; with 200 tabs 1.18 to 1.27 |
+
+With honest peers at full size, the level admits the top 290 of 2,000 feeds at nine peers in ten with the median, 100 with the 75th percentile, and 240 with the last rule (computed). At 1,000 tabs the first changed neither the cost nor p99.
 
 The first audit counted fetchers' own reports and dropped the best one: 1.81 at 10%, because a lying leaf spoils its router. With honest peers the audit stops 0 to 2.5% of the tabs (3,000 tabs, 40 feeds).
 

@@ -21,7 +21,7 @@ Everything above the `Engine` is unchanged, so **no promise rests on the lock**:
 The headers of a public source do reach the leader's Worker. Masking them would protect nothing, because any script of the origin can read the channel, and the storage.
 
 A leader is replaced after 1.5 s of silence, and tabs keep their leases while the new peer joins. In the benchmark no feed was stale after a leader closed, or after its Worker hung (measured).
-In a mesh of three peers, with 20 feeds of 500 ms, repeated losses of the leader left feeds stale for up to 18 s, then with the reason `isolated`, and once in about 100 losses for over 60 s.
+In a mesh of three peers, with 20 feeds of 500 ms, repeated losses of the leader left feeds stale for up to 18 s, then with the reason `isolated`, and once in about 100 losses for over 60 s. The [share now returns sooner](share-return.md).
 On an overloaded machine tabs took the lock from each other in a loop, so each takeover now doubles the timeouts for a minute.
 
 **What cost CPU.** Most of a follower's cost was its number of tasks, and its write of each version. A hidden tab now gets its messages twice a second, if its lease outlasts that,
