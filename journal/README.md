@@ -22,6 +22,8 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [rejected-keys](rejected-keys.md): tabs whose API key is revoked.
 - [shares](shares.md): one budget, however the mesh splits.
 - [churn-is-not-a-split](churn-is-not-a-split.md): which losses lower the share.
+- [share-return](share-return.md): shorter claims, and a majority that presumes the whole share.
+- [priority-on-a-side](priority-on-a-side.md): which feeds a side of a split keeps live.
 - [trackers-share-the-joins](trackers-share-the-joins.md): one tracker per newcomer.
 - [unseen-requests](unseen-requests.md): requests that a member cannot have heard of.
 - [lying-and-failing-members](lying-and-failing-members.md): why four fault tests failed on other draws.
