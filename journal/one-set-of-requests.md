@@ -65,9 +65,16 @@ Most fault tests have a few fixed seeds. With `FETCHMESH_TEST_SALT`, several had
 
 ## Items
 
-The second part of the redesign was that an election owns a list of items, and an unbatched feed is a list of one. Only the handling of a response does so far: `electionItem`, and one `completeFetch`.
-About 70 branches on a group remain, because the two differ on the wire. An unbatched result carries its record and plan, and each member computes the plan again; a group's result carries neither, and its table follows.
-To remove them, a result must carry the items that it has changed if they fit one packet, and members must check an item's plan as they check a feed's. A group's own plan and ledger then reduce to a due time and a balance.
+The second part of the redesign was that an election owns a list of items, and an unbatched feed is a list of one. `listItems` is that list, and these rules run over it once for both kinds:
+the need for a reservation, the end of a pause, slow requests, and the start and end of a split. One `completeFetch` handles a response.
+
+The common reservation replaced a group's own count of unseen requests, with which five members that each ranked first made 10 requests for one version. `watchlists` at 1,500 tabs has the same p99 on three seeds, 3.3 to 3.6 s.
+A group still makes early polls without a reservation while its ranks are agreed, because most of its requests name some feed that has had four.
+
+**The code did not shrink.** That step removed 113 lines and added 136, and 77 lines of `fetch` still test for a group. About half of them are choices of policy, such as links, volunteers and calls. The others differ on the wire:
+an unbatched result carries its record and plan, and each member computes the plan again; a group's result carries neither, and its table follows.
+To remove those, a result must carry the items that it has changed if they fit one packet, and members must check an item's plan as they check a feed's. A group's own plan and ledger then reduce to a due time and a balance.
+That was not attempted: it changes the path of every unbatched update, for an estimated 600 lines. An interface with two implementations would only have moved the tests.
 
 ## What failed
 

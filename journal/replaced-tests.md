@@ -75,6 +75,8 @@ operator-2 is not adapted and exits with a setup error: it concerns a rollback.
 
 This is the same check from 47c5c39c to a5c5e9cd. The verdicts are model-labelled, by a model that wrote none of the changes.
 
+The longer waits below were later restored, or set at their bound: see [what the limit forces](what-the-limit-forces.md).
+
 **Method.** The diff of every test, helper, checker and scenario that existed at 47c5c39c was read. Where a limit, a wait or a seed count of a core test had changed, the original
 was run on the new code, and the delays below were measured on both. All figures but the download's size are simulated. Browser, native and simulator tests were read, and not run.
 No reproduction script changed. The scenarios and `targets.json` are the specification's files, unedited. No change hid a wrong value or a loss of saved data.
