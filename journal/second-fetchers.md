@@ -41,7 +41,7 @@ The clock samples lowered the cost of hinted feeds from 1.013 to 1.008, and gain
 | cause | measured | change |
 | --- | --- | --- |
 | the shorter margin of two fetchers | both came too early for 1.2% of the hinted deliveries | Removed. The p99 of balances fell from 755 to 668, and that of prices from 770 to 760. |
-| a member's first response had lost a segment, and was taken for its round trip | the next request left 180 ms early; 10 of the 13 early requests with one fetcher that we read | One sample counts only up to the other members' delay. |
+| a member's first response had lost a segment, and was taken for its round trip | the next request left 180 ms early; 9 of the 13 early requests with one fetcher that we read | One sample counts only up to the other members' delay. |
 
 **A hedged request** from the second member, when the first reports that its response is late, would arrive after 475 ms in place of 545, for 12% of a request. With 2,000 feeds, second fetchers already cover about three quarters of the deliveries,
 so it would gain 10 to 15 ms at p99 (*computed*). Not built. A hedge by the first fetcher itself would share its TCP connection, and gain nothing.
