@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"time"
+
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
@@ -29,10 +31,21 @@ func (p *Protocol) Register(f *Feed, m *network.Routed) bool {
 	return p.hearMember(f, m)
 }
 
+// loadedStepFactor lengthens the steps by which a congested peer, or one in a fast-growing mesh, judges the members.
+const loadedStepFactor = 3
+
+// allowForLoad returns step, or a multiple if this peer's own queues may delay the members' messages. Replacing those members would add to the queues.
+func (p *Protocol) allowForLoad(step time.Duration) time.Duration {
+	if p.network.IsCongested() || p.network.IsMeshGrowing() {
+		return loadedStepFactor * step
+	}
+	return step
+}
+
 // hearMember notes a message from a member. A slow peer keeps no place that another could fill.
 func (p *Protocol) hearMember(f *Feed, m *network.Routed) bool {
 	list := &f.Election.Shortlist
-	if p.Now-m.Stamp > maxTransitSteps*p.getStep() && list.CountAvailable(p.Now) > driver.CompareBools(list.Contains(m.Origin.Peer), false) {
+	if p.Now-m.Stamp > maxTransitSteps*p.allowForLoad(p.getStep()) && list.CountAvailable(p.Now) > driver.CompareBools(list.Contains(m.Origin.Peer), false) {
 		list.Remove(m.Origin.Peer, m.Stamp, p.Now)
 		return false
 	}

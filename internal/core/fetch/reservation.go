@@ -103,10 +103,10 @@ func (p *Protocol) answerReservation(f *Feed, m *network.Routed, c *claim) bool 
 func (p *Protocol) recordReservation(f *Feed, reply *RoundReply) {
 	own, duration := &f.Membership.reservation, reservationSteps*p.getStep()
 	switch {
-	case own.unansweredCount == 0:
+	case own.askAt == 0:
 	case reply.isReserved || (reply.isRefused && own.refusedAt != 0 && p.Now-own.refusedAt > maxRefusalTime+time.Duration(f.Election.Shortlist.CountSilentAhead(p.ID))*2*duration):
 		own.heldUntil, own.unansweredCount = p.Now+duration, 0
-	case reply.isRefused:
+	case reply.isRefused && own.unansweredCount > 0:
 		own.askAt, own.unansweredCount, own.refusedAt = p.Now+duration, 0, cmp.Or(own.refusedAt, p.Now)
 	}
 }

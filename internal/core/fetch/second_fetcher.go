@@ -41,15 +41,15 @@ func (f *Feed) canUseSecondFetcher() bool {
 		(f.Record == nil || f.Record.GetUpdateBytes() <= maxDoubledBytes)
 }
 
-// isWithinOptionalBudget reports whether the level of f is at most tolerance under its provider's threshold, and this peer's audit agrees.
+// isWithinOptionalBudget reports whether the level of f is at most tolerance under its provider's threshold.
 func (p *Protocol) isWithinOptionalBudget(f *Feed, tolerance priority.Level) bool {
-	if p.Options.Config.OptionalRequestBudget <= 1 || !f.canUseSecondFetcher() || p.feeds.IsFetchedLocally(f.AsFeed()) {
-		return false
-	}
-	minute := p.getMinute()
-	level := priority.ComputeLevel(float64(f.CountWatchers()), f.ID, minute)
-	return level+tolerance >= p.getThresholds(f).OptionalLevel && p.watchesSibling(f) &&
-		p.priority.audit.AllowsOptional(priority.ComputeAuditedLevel(f.Popularity, f.ID, minute), p.network.Role == network.RoleRouter, p.Now)
+	return p.Options.Config.OptionalRequestBudget > 1 && f.canUseSecondFetcher() && !p.feeds.IsFetchedLocally(f.AsFeed()) &&
+		priority.ComputeLevel(float64(f.CountWatchers()), f.ID, p.getMinute())+tolerance >= p.getThresholds(f).OptionalLevel
+}
+
+// isOptionalAudited reports whether this peer has reasons of its own to trust the threshold for f. Only the member that pays needs them.
+func (p *Protocol) isOptionalAudited(f *Feed) bool {
+	return p.watchesSibling(f) && p.priority.audit.AllowsOptional(priority.ComputeAuditedLevel(f.Popularity, f.ID, p.getMinute()), p.network.Role == network.RoleRouter, p.Now)
 }
 
 // getMinute returns the number that changes the order of equally watched feeds.
@@ -91,10 +91,11 @@ func (p *Protocol) runSecondAttempt(f *Feed, timing election.Timing) wire.Time {
 		return timing.StartAt
 	case timing.StartAt > e.GetDueTime() || e.Failures != (election.FailureLog{}) || p.isBehind(f) || p.getCooldownEnd(f) > p.Now:
 		return wire.Never
-	case e.Ledger.Admit(p.buildOptionalQuery(f)).At > p.Now || !p.isWithinOptionalBudget(f, levelTolerance):
+	case e.Ledger.Admit(p.buildOptionalQuery(f)).At > p.Now || !p.isWithinOptionalBudget(f, levelTolerance) || !p.isOptionalAudited(f):
 		return wire.Never
 	}
 	p.TakeRequestToken(f)
 	p.startFetch(f, e.GetDueTime(), nil, true)
-	return own.progressAt
+	// progressAt can be wire.Never, which would make the caller attempt a required request too.
+	return min(own.progressAt, p.Now+driver.TickInterval)
 }

@@ -237,6 +237,7 @@ func (p *Protocol) removeFailedMembers(f *Feed) (overdueAt wire.Time) {
 	if !f.IsGroup() && f.Membership == nil && f.Record.Compare(f.Election.Record) <= 0 && f.CountWatchers() > 2*election.ShortlistSize {
 		list.MarkWithholders(p.Now - timing.Step)
 	}
+	timing.Step, timing.ResultStep = p.allowForLoad(timing.Step), p.allowForLoad(timing.ResultStep)
 	if overdueAt = list.GetAttemptTime(0, timing); p.Now < overdueAt {
 		return overdueAt
 	}
