@@ -156,7 +156,12 @@ func (a *Account) HasContender(now wire.Time) bool { return isRecent(now, a.clai
 // IsPresumedWhole reports whether a peer with share may take the routers that its component has lost for crashed, as most are.
 // A majority does so until the tracker shows a contender, which takes a few seconds after a split.
 func (a *Account) IsPresumedWhole(now wire.Time, share float64) bool {
-	return share >= majorityLevel && !(a.state.hasContender() && isRecent(now, a.claim.labelAt))
+	return share >= majorityLevel && !a.isSplit(now)
+}
+
+// isSplit reports whether a contender has aborted an attempt so lately that it may still exist.
+func (a *Account) isSplit(now wire.Time) bool {
+	return a.state.hasContender() && isRecent(now, a.claim.labelAt)
 }
 
 func (s State) hasContender() bool { return s.IsContested && s.Grant != s.getGrant() }
@@ -267,7 +272,7 @@ func (a *Account) ReconcileClaim(now wire.Time, census Census, entropy uint32) (
 	needsNewID := (claimedLevel <= minClaimedLevel && s.RecentDeficit > olderDeficit-Tolerance) || (claimedLevel < fullLevel && (isAborted || olderDeficit < Tolerance))
 	// Until a loss has been averaged, it may be this router's alone.
 	isSettled := !census.IsSampling && !a.hasLossAfter(now-averagingTime)
-	next := Label{s.Component, s.Attempt + 1, isNewMesh, c.isContested || (s.hasContender() && isRecent(now, c.labelAt))}
+	next := Label{s.Component, s.Attempt + 1, isNewMesh, c.isContested || a.isSplit(now)}
 	awaitsYield := c.inferiorSeenAt != 0 && now-c.inferiorSeenAt < yieldDelay
 	switch {
 	case c.isContested && s.hasContender() && !s.IsNewMesh && now-c.labelAt < spreadTime:
