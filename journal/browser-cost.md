@@ -1,33 +1,45 @@
 # What a visitor waits for and pays
 
-All figures are measured with `npm run bench`, on a loaded machine. [Integration](../docs/integration.md#browser-cost) has the setup and today's table.
+Figures are measured with `npm run bench` on a loaded machine, unless stated. [Integration](../docs/integration.md#browser-cost) has the setup and today's table.
 
 ## Start-up
 
 A first visit took 5.0 s, against 1.5 s for polling, because the download, the tracker's dial and the handshakes were serial.
-The Worker now dials, offers and applies the answers while the module loads. That code decides nothing: the core makes the same attempt, and judges the recorded events.
+The page now dials, and the Worker offers and applies the answers while the module loads. That code decides nothing: the core makes the same attempt, and judges the recorded events.
 A conformance test compares the bytes of both.
 
-| step ends, ms | first visit | repeat visit | round trips of 160 ms |
-| --- | --- | --- | --- |
-| the application runs | 1,005 | 554 | the site's |
-| the Worker's first offer | 1,320 | 641 | 1 for `worker.js` |
-| first answer | 2,495 | 1,659 | 3 to dial, 2 to signal, 1 for the router's STUN |
-| DTLS connected | 2,834 | 1,997 | 2 |
-| joined | 3,337 | 2,502 | 2 for SCTP, 1 for the hello |
-| first feed live | 3,562 | 2,690 | 1 |
-| all 20 live | 3,885 | 3,014 | 2 of SCTP's slow start |
+A repeat visit, on an idle machine, against the floor of today's browsers:
 
-The targets of 3.7 s and 2.5 s are missed, and the module is no longer the cause.
+| step | ends, ms | round trips of 160 ms | floor |
+| --- | --- | --- | --- |
+| the HTML; then 90 ms until the application has run and has its lock | 607 | 3 | 3 |
+| the tracker's socket is open | 1,124 | 3 | 3 |
+| first answer | 1,464 | 2 | 2 |
+| ICE and DTLS | 1,797 | 2 | 2 |
+| SCTP's handshake with a native router | about 2,125 | 2 | 1 |
+| the hello, and the values that the router has | 2,324 | 1 | 1 |
+| the other values, which it has subscribed to meanwhile | 2,632 | 1 or 2 | 0 |
+
+That is 14 or 15 round trips against 12, and was 18. The second of the last row occurs when over 12 KB remain, which is one window.
+The target of 2.5 s is missed by 0.13 s, and met with the snippet. Six Chromium tabs as the routers were no faster: 2,658 to 3,011 ms at a load average over 130.
+What remains is about 45 ms for a dial before the lock, which would make every further tab dial too, and the handshake in SDP that Chromium has only behind a field trial.
 
 | attempt | gain on a first, and on a repeat visit | taken |
 | --- | --- | --- |
 | the handshake while the module loads | 1,130 ms; 140 ms | yes |
-| `<link rel="modulepreload">` for `worker.js` | 240 ms; none | as advice |
-| wait 25 ms, and subscribe over all first links | 45 ms; 120 ms, within the ranges of five runs | no: a router that has prefetched the feeds would get only some of them |
-| also no duplicates of subscriptions and first values | none | no |
+| a router keeps a connection with gathered candidates | 160 ms each, at the first answer | yes |
+| the page dials the tracker, and not the Worker | about 250 ms; 10 to 60 ms | yes |
+| a native link's least window is Chromium's first, 11,910 B, in place of 4,380 B | 183 ms; 219 ms | yes |
+| a newcomer uses its link from the router's hello on, without a clock offset (8808f934) | 170 ms each with a native router | no: with a browser the newcomer's side opens first, and nothing is gained |
+| the router answers the hello with its values | 170 to 190 ms each for the first value, with either kind of router. Simulated p50 of 1,000 tabs: 44 and 22 ms in two seeds, and p99 182 ms better and 352 ms worse | yes |
+| the snippet: a socket, three gathering connections and `modulepreload` | 258 ms; 189 ms | as an option |
+| the page fetches the module beside `worker.js` | -840 ms: the Worker's script waits behind the module | no |
+| the snippet preloads the module | none: the download's queue delays the handshake by as much | no |
+| wait 25 ms, and subscribe over all first links | 45 ms; 120 ms | no: it gains only where links have equal latency |
 
-Not built: a script in the HTML that makes the handshake, which reached 3.05 s as a prototype, and a tracker socket that the page opens before its Worker has loaded.
+The prototype's script made the whole handshake, in 8 KB. Only the dial and the gathering need no encoding, and the remaining steps end at about the time at which the module arrives, so five lines gain as much.
+
+The larger window has a price on a slow uplink. In three pairs of `real-webrtc.yaml` with 24 peers, the p99 of prices was 735, 690 and 823 ms against 640, 751 and 1,160, and that of the uplink's queue 199, 225 and 579 ms against 139, 172 and 266.
 
 ## Download
 
@@ -39,9 +51,13 @@ New features had taken the module from 1,057 to 1,248 KB with brotli, after the 
 | zeros in the runtime's `findfunctab` | -13 KB |
 | no execution tracer, runtime metrics or FIPS self-tests | -34 KB |
 | the same instructions around every call | -91 KB |
+| direct forward jumps, and no conversions without effect | -49 KB |
+| offsets in a stack frame as immediates | -15 KB; -58 KB together with the row above |
 
 Go stores a return address before each call, and branches out of all blocks after it. The first has the caller's index, and the second a depth, so no two calls were alike.
 A local for the index and an `if` with a `return` make the module 3% longer. Its speed did not change measurably under Node.
+Go also sends each jump through the function's dispatch. Without that the module is 8% shorter, and tests of the core took 8.4 to 8.7 s of CPU under Node, against 9.4 to 9.9 s.
+The next reserve is the project's function names, about 70 KB, without which a panic would name none.
 
 ## Memory
 
@@ -56,5 +72,43 @@ An unwritten array buffer every 20 s starts a collection.
 
 ## CPU
 
-A leaf takes about 3.2% of a core, and 0.2% more for each link, most of it in Chromium's WebRTC and network threads. The target of 2.5 times polling would allow about 9 links, and a leaf that forwards has 15 to 30.
-Storage is the next largest part. Writing each floor costs 0.7% of a core, 0.5% in the cheapest use of IndexedDB, and under 0.2% in `localStorage` or OPFS, which have no transactions across tabs. None would reach the target, so the format stays.
+A trace of a leaf with 7 links, 3.3 updates and 33 packets a second showed no dominant part. Of its 4.9% of a core:
+
+| part | % of a core | unit |
+| --- | --- | --- |
+| WebRTC, its IPC and the network service | 1.5 | 0.12 for an idle link, whose ICE checks a page cannot slow; about 0.06 for each packet a second, of which 43% are acknowledgements |
+| IndexedDB, over all processes | 1.1 | 3 ms for each transaction |
+| the Worker | 0.9 | 17 packets and 13 timers a second; `send` is its largest function, with a ninth |
+| the page without IndexedDB | 0.6 | 4 messages and 3 timers a second. A hidden follower takes 0.4 |
+| compilation and garbage collection | 0.5 | |
+| an idle browser | 0.3 | |
+
+| attempt | result | taken |
+| --- | --- | --- |
+| a log in place of each transaction | `receiveOnly`: 2.14 to 1.76 times polling, side by side | yes |
+| move the Worker's timer when an acknowledgement ends its deadline (ef5c95f8) | the Worker: 0.90 to 0.98% | no |
+| a leaf has at most 10 links; simulated `peak` of 5,000 tabs | prices: p50 432 to 591 ms, p99 908 to 1,143 ms. Mean links of all tabs: 39 to 29 | no: that is the main number |
+
+A leaf thus meets 2.5 times polling only with up to about 8 links. Leaves in the benchmark had 7 to 28.
+Five tabs cannot meet 1.2 times at 30 minutes: Chromium has by then throttled four of the polling tabs to one request a minute, and all five take 3.1%, which is less than one receive-only tab.
+
+The idle demo went from 19.9% to 17.1% side by side, by drawing its statistics in one frame a second. Half of that is the tab's work as a router, and the rest draws real updates without a GPU.
+
+## Storage
+
+A floor must reach the operating system before its value is shown, and Chromium writes `localStorage` seconds later. For 3.3 writes a second, without a mesh:
+
+| write | added % of a core |
+| --- | --- |
+| IndexedDB: a put and a delete, in the page or in the Worker | 0.8 |
+| without the index; without the delete; one integer | 0.75; 0.64; 0.51 |
+| `localStorage` | 0.17 |
+| an open file in the origin private file system, which only a Worker can write | 0.18 |
+
+I expected the delete or the long keys to matter. The cost is the transaction's, and varies from 1.4 to 4.5 ms with the state of LevelDB.
+
+- **The page decides, and the Worker appends.** The Worker could log each record before it delivers it, which saves two messages. But its log would then have content that no verifier has seen, and only a page could move that to the database. With the messages the gain is within the noise of that bound, 1.76 against 1.78 times, and the Worker's own writes could go.
+- **No lock between tabs.** Each Worker has its own file, and readers take the highest row of all files and the database, as they did for the rows of several writers. Chromium failed 6% of the reads of a file with 50 writes a second, and Firefox none, so a read is repeated.
+- **One path for rotation and recovery.** A Worker moves every file that it can lock to the database, whether it has just closed it or a crash has left it.
+
+With fewer transactions, added memory after 30 minutes was 35 MB for a leaf, 33 MB for `receiveOnly` and 72 MB for five tabs, each with 7 or 8 links. Side by side the log saved 2 to 4 MB.

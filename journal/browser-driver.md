@@ -56,7 +56,7 @@ clock set back, and a paused page with a backlog. The heartbeat only names the r
 that may be frozen. So the key is [feed, version, revision], and a write is a put and a delete of lower keys (after the first write, of the writer's
 previous key), committed at once: the highest version survives any order of writers.
 
-The first version wrote on the main thread, after the application's checks. Three simultaneous runs of each variant, on a leaf:
+[A log](browser-cost.md#storage) has since replaced the Worker's writes below. The first version wrote on the main thread, after the application's checks. Three simultaneous runs of each variant, on a leaf:
 
 | variant | main thread per update |
 | --- | --- |

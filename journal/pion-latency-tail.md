@@ -71,5 +71,5 @@ module, and the limit never delays the first packet of a burst.
 
 ## Later changes
 
-The minimum window is now 4,380 B and `MaxRetransmits` is 2; [cluster.md](cluster.md#the-gap-to-the-simulator) has the reasons. In one run of the benchmark p97 was 82 to 83 ms for single
+The minimum window then became 4,380 B, [later 11,910 B](browser-cost.md#start-up), and `MaxRetransmits` 2; [cluster.md](cluster.md#the-gap-to-the-simulator) has the reasons. In one run of the benchmark p97 was 82 to 83 ms for single
 messages, as before, and 404 ms for bursts.

@@ -18,7 +18,8 @@ Everything above the `Engine` is unchanged, so **no promise rests on the lock**:
 | tabs have different credentials | A request is built from one current watcher's declaration, and that tab sends it. After a failure another watcher is next. |
 | a feed is private | It never reaches a Worker. |
 
-The headers of a public source do reach the leader's Worker. Masking them would protect nothing, because any script of the origin can read the channel, and the storage.
+A follower gives the Worker a random token for each credential, and replaces the tokens in the requests that the Worker builds. Any script of the origin can listen to the channels, and a token that a tab keeps only in memory is otherwise beyond its reach.
+Building requests in the page would have repeated the batch, check and stream formats there. A successful response still passes unchanged, because its bytes are the content.
 
 A leader is replaced after 1.5 s of silence, and tabs keep their leases while the new peer joins. In the benchmark no feed was stale after a leader closed, or after its Worker hung (measured).
 In a mesh of three peers, with 20 feeds of 500 ms, repeated losses of the leader left feeds stale for up to 18 s, then with the reason `isolated`, and once in about 100 losses for over 60 s. The [share now returns sooner](share-return.md).
