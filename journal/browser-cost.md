@@ -20,7 +20,7 @@ A repeat visit, on an idle machine, against the floor of today's browsers:
 | the hello, and the values that the router has | 2,324 | 1 | 1 |
 | the other values, which it has subscribed to meanwhile | 2,632 | 1 or 2 | 0 |
 
-That is 14 or 15 round trips against 12, and was 18. The second of the last row occurs when over 12 KB remain, which is one window.
+That is 14 or 15 round trips against 12, and was 17. The second of the last row occurs when over 12 KB remain, which is one window.
 The target of 2.5 s is missed by 0.13 s, and met with the snippet. Six Chromium tabs as the routers were no faster: 2,658 to 3,011 ms at a load average over 130.
 What remains is about 45 ms for a dial before the lock, which would make every further tab dial too, and the handshake in SDP that Chromium has only behind a field trial.
 
