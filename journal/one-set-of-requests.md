@@ -68,7 +68,7 @@ Most fault tests have a few fixed seeds. With `FETCHMESH_TEST_SALT`, several had
 The second part of the redesign was that an election owns a list of items, and an unbatched feed is a list of one. `listItems` is that list, and these rules run over it once for both kinds:
 the need for a reservation, the end of a pause, slow requests, and the start and end of a split. One `completeFetch` handles a response.
 
-The common reservation replaced a group's own count of unseen requests, with which five members that each ranked first made 10 requests for one version. `watchlists` at 1,500 tabs has the same p99 on three seeds, 3.3 to 3.6 s.
+The common reservation replaced a group's own count of unseen requests, with which five members that each ranked first made 9 requests for one version. `watchlists` at 1,500 tabs has the same p99 on three seeds, 3.3 to 3.6 s.
 A group still makes early polls without a reservation while its ranks are agreed, because most of its requests name some feed that has had four.
 
 **The code did not shrink.** That step removed 113 lines and added 136, and 77 lines of `fetch` still test for a group. About half of them are choices of policy, such as links, volunteers and calls. The others differ on the wire:

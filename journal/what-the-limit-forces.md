@@ -57,8 +57,8 @@ With N feeds the provider has 5 N retries, and evenly spread ones are t (2.9^(1/
 | `TestLostRequestsCountAfterTheirFetchersHaveTimedOut` (new) | A request that had timed out passed for a withheld one, so its fetcher's next was exempt. | The ledger records the timeout. | 9 requests on 4 of 8 seeds, then 8 |
 | `TestBatchContinuesAfterLaggingAnswersDuringASplit` | A side that had only lagging answers was not recognized as merged, and its unseen requests were also charged to the lagging version. | Both are corrected. | 8 of 600 seeds, then none |
 | `TestWinnersThatCrashInARowFetchAVersionAtMostEightTimes` | Three windows with different bucket boundaries passed spending into ever later buckets. A quiet feed's deficit left only with its whole bucket. | A bucket merges into the one in which it starts, and listed requests leave one by one. | A wait of 58 s for the balance, then 15 s |
-| `TestFetchersThatCrashInARowFetchAStoppedVersionAtMostEightTimes` | The root and the members that knew the first lost requests crashed in turn. | An announcement carries the unanswered requests before it. | Up to 11 requests on 4 of 280 seeds, then on none |
-| `TestFeedsSurviveARollingRestartAndSplits` | A side of a split requested from a former holder's table, which lacked a paused version's requests. | Such an entry waits for an enrollment. | 9 requests on 2 of 24 seeds, then on none of 72 |
+| `TestFetchersThatCrashInARowFetchAStoppedVersionAtMostEightTimes` | The root and the members that knew the first lost requests crashed in turn. | An announcement carries the unanswered requests before it. | 9 or 10 requests on 4 of 280 seeds, then on none |
+| `TestFeedsSurviveARollingRestartAndSplits` | A side of a split requested from a former holder's table, which lacked a paused version's requests. | Such an entry waits for an enrollment. | 9 requests on 2 of 23 seeds, then on none of 71 |
 | `TestPausedFeedResumesAfterASideWithoutWatchersReturns` (new) | A side that made no request has no ledger to merge, so its whole share stayed charged. | The charge ends 20 s after all sides have returned. | 1 of 24 runs had no update for 2 minutes, then none |
 | `TestBatchThatStopsBehindLaggingReplicasInASplitKeepsTheVersionLimit` | An established root ignored the hand-over of the other side's root. The previous change exposed that. | It takes the requests, and sends the table to the members. | Over 8 at 3 of 24 salts before both, at 21 between, and at none after. In 360 random splits with a stop, 6 runs before both and none after |
 | `TestStalledProviderAnswersAtMost8RequestsWithOneVersion` | A batched feed kept the spacing of a stall after its siblings had answers. | Their answer resumes it. | 33 s late, then under 25 |
