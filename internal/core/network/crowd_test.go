@@ -74,6 +74,30 @@ func TestCrowdIsLiveBeforeItHasRoutersAndAttachesLater(t *testing.T) {
 	requireLive(crowd)
 }
 
+func TestCrowdBringsItsOwnRouters(t *testing.T) {
+	t.Parallel()
+	const crowdTabCount = 400
+	n := coretest.NewNetwork(t, meshTabCount)
+	for _, tab := range n.Tabs {
+		// Routers that take their mesh for a large one invite no newcomer unless they are full.
+		tab.Peer.SetFaults(driver.Faults{EstimateFactor: 10})
+	}
+	for index := range crowdTabCount {
+		n.AddTab(driver.Options{IsMobile: index%2 == 0}).Peer.SetFaults(driver.Faults{EstimateFactor: 10})
+		n.Run(time.Second / crowdTabCount)
+	}
+	n.Run(10 * time.Second)
+	crowd := n.Tabs[meshTabCount:]
+	if count := countRouters(crowd); count < crowdTabCount/40 || count > crowdTabCount/8 {
+		t.Errorf("%d of %d newcomers are routers, expected %d to %d", count, crowdTabCount, crowdTabCount/40, crowdTabCount/8)
+	}
+	for _, tab := range crowd {
+		if tab.Peer.Env.Options.IsMobile && tab.Peer.Network.Role != network.RoleLeaf {
+			t.Errorf("phone %d has role %d, expected a leaf", tab.Index, tab.Peer.Network.Role)
+		}
+	}
+}
+
 func TestIndirectLeafRetrievesAVersion(t *testing.T) {
 	t.Parallel()
 	n, crowd, _ := startCrowd(t, meshTabCount)

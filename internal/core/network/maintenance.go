@@ -21,6 +21,7 @@ func (p *Protocol) maintainTable() {
 	}
 	p.advertiseRouter()
 	p.resumeRole()
+	p.drawCrowdRouter()
 	switch p.Role {
 	case RoleLeaf:
 		p.maintainAttachments()

@@ -8,12 +8,13 @@ import (
 )
 
 // A crowd can outgrow the routers for so long that their uplinks fill. They then build tables slowly, and the feeds of the earlier tabs
-// stall too. Until such a neighborhood has stopped growing, newcomers subscribe only to what their upstream neighbors already receive.
+// stall too. Behind such a router, newcomers subscribe only to what their upstream neighbors already receive.
 
 const (
-	// A router that grows is overloaded from overloadUplinkLoad on, if overloadDemand attachments wait for it.
+	// A router that grows is overloaded from overloadUplinkLoad on, if overloadDemand attachments wait for it, and until relievedUplinkLoad.
 	overloadUplinkLoad = 0.7
-	overloadDemand     = 6
+	relievedUplinkLoad = 0.55
+	overloadDemand     = 20
 	// maxDeferral bounds the time for which any neighbor can hold back a subscription.
 	maxDeferral = 20 * time.Second
 )
@@ -37,13 +38,14 @@ func (p *Protocol) areRoutersOverloaded() bool {
 	return count > 0 && 2*count >= len(p.Table.ListRouters())
 }
 
-// updateOverload runs once per tick, and tells the newcomers behind this peer of a change. demand is the result of overlay.Demand.TakeSample.
-func (p *Protocol) updateOverload(demand float64) {
+// updateOverload runs once per tick, and tells the newcomers behind this peer of a change.
+func (p *Protocol) updateOverload() {
 	r := &p.Roles
-	isOverloaded := p.IsRouteOverloaded()
-	if p.Role == RoleRouter {
-		isFull := demand >= overloadDemand && p.GetUplinkLoad() > overloadUplinkLoad && p.estimateRouterCountForRoles() >= overlay.MinRouterCount && overlay.NeedsGrowth(demand, p.estimateRouterCountForRoles())
-		isOverloaded = p.IsNeighborhoodGrowing() && (isOverloaded || isFull || p.areRoutersOverloaded())
+	isOverloaded, demand := p.IsRouteOverloaded(), r.demand.TakeSample(crowdAttachInterval)
+	if load := p.GetUplinkLoad(); p.Role == RoleRouter {
+		isFull := (isOverloaded && load > relievedUplinkLoad) || (demand >= overloadDemand && load > overloadUplinkLoad)
+		// Where most routers are full, they keep each other in this state until their successors have built tables.
+		isOverloaded = (isFull || p.areRoutersOverloaded()) && p.IsNeighborhoodGrowing() && p.estimateRouterCountForRoles() >= overlay.MinRouterCount
 	}
 	if isOverloaded != r.isOverloaded {
 		r.isOverloaded = isOverloaded

@@ -56,6 +56,8 @@ type roleState struct {
 	demand                       overlay.Demand
 	// isOverloaded is the last result of IsRouteOverloaded. isDeferring means that a subscription waits for its end.
 	isOverloaded, isDeferring bool
+	// hasDrawnRouter is set by drawCrowdRouter.
+	hasDrawnRouter bool
 	formerRole
 }
 
@@ -148,8 +150,7 @@ func (p *Protocol) mergeLoad(l *Link, report loadReport) {
 // tickRole runs once per tick.
 func (p *Protocol) tickRole() {
 	p.advertiseRouter()
-	demand := p.Roles.demand.TakeSample(crowdAttachInterval)
-	p.updateOverload(demand)
+	p.updateOverload()
 	p.updateRouterCloses()
 	if p.Role != RoleRouter || p.isFounding() || p.hasJustFounded() {
 		return
@@ -160,9 +161,6 @@ func (p *Protocol) tickRole() {
 	if p.lacksWholeShare() {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
-	}
-	if overlay.NeedsGrowth(demand, routerCount) {
-		sample.AddDemand(demand, p.Roles.isOverloaded)
 	}
 	sample.AddInvitations(p.countInvitations())
 	isTiny := len(p.Table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()
@@ -175,7 +173,10 @@ func (p *Protocol) tickRole() {
 	if usual := &p.Roles.usualTabsPerRouter; p.lacksWholeShare() {
 		rate = max(rate, overlay.GetReplacementRate(p.Roles.TabsPerRouter, *usual))
 	} else {
-		rate = max(rate, overlay.GetReliefRate(p.handler.CountRootedFeeds()))
+		// Routes end at the gaps of a new router's table, which makes it the root of other routers' feeds too.
+		if p.Now-p.Roles.ChangedAt > EstablishedAge || routerCount < overlay.MinRouterCount {
+			rate = max(rate, overlay.GetReliefRate(p.handler.CountRootedFeeds()))
+		}
 		*usual += (p.Roles.TabsPerRouter - *usual) / min(1+(p.Now-p.Roles.ChangedAt).Seconds(), usualSampleCount)
 	}
 	if draw := p.DrawFraction(); draw < rate || (isTiny && draw < 0.25) {
@@ -227,6 +228,26 @@ func (p *Protocol) inviteNewcomers() {
 	}
 }
 
+// drawCrowdRouter makes a crowd bring its own routers, as many as it needs and without the delay of a measurement. Each tab that finds
+// no router draws once. A winner promotes the best ticket among itself and its crowd links, so phones count too.
+func (p *Protocol) drawCrowdRouter() {
+	if p.Roles.hasDrawnRouter || !p.IsIndirectLeaf() || !p.isJoined() || !p.HasJoinedInCrowd() || p.founding.isActive() {
+		return
+	}
+	p.Roles.hasDrawnRouter = true
+	// Former routers and founders are the routers of their crowd.
+	founderFraction := float64(p.founding.countPeers()) / float64(p.Join.Tracker.GetMemberCount())
+	if p.founding.hasSeenFormerRouter || p.DrawFraction() >= overlay.CrowdRouterFraction-founderFraction {
+		return
+	}
+	best := p.selectInvitee(func(l *Link) bool { return l.IsCrowdRoute(p.Now) && l.ticket > overlay.TicketMobile })
+	if best != nil && (best.ticket >= p.getTicket() || p.Role != RoleLeaf) {
+		p.sendInvitation(best)
+	} else if p.Role == RoleLeaf && p.getTicket() > overlay.TicketMobile {
+		p.startPromotion(p.Table.Uplink)
+	}
+}
+
 // countInvitations counts the invited neighbors that are not routers yet.
 func (p *Protocol) countInvitations() (count int) {
 	for _, l := range p.Links.All {
@@ -267,7 +288,7 @@ func (p *Protocol) acceptInvitation(from *Link) {
 	if !from.hasInvitation || from.State != LinkReady {
 		return
 	}
-	if from.hasInvitation = false; p.Role == RoleLeaf && from.Role == RoleRouter && p.getTicket() != overlay.TicketNone {
+	if from.hasInvitation = false; p.Role == RoleLeaf && (from.Role == RoleRouter || (from.isCrowdLink && p.isJoined())) && p.getTicket() != overlay.TicketNone {
 		// The inviter may be closing.
 		p.startPromotion(cmp.Or(p.SelectNextHop(uint64(p.ID), from.Peer), from))
 	}

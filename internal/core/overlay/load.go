@@ -15,6 +15,9 @@ const (
 	AttachmentCount = 2
 	// MinRouterCount routers are kept whatever their load, because every feed needs holders.
 	MinRouterCount = 300
+	// CrowdRouterFraction of a crowd become routers as they arrive. That is a third more than targetLeafCount needs,
+	// because routers also carry a newcomer's feeds until it has found parents. See journal/crowds.md.
+	CrowdRouterFraction = 0.125
 
 	// Routers are added while they have more leaves than targetLeafCount or fewer free links than targetFreeLinkCount on average.
 	targetLeafCount     = 19
@@ -77,21 +80,11 @@ func (l Load) Supersedes(reported Load) bool {
 }
 
 // Sample sums the loads of a router and its neighbors, which are a random sample of all routers.
-type Sample struct {
-	count, leafCount, freeLinkCount int
-	// isOutgrown means that the crowd grows faster than maxLoadGrowthRate.
-	isOutgrown bool
-}
+type Sample struct{ count, leafCount, freeLinkCount int }
 
 // Add takes in one router's load.
 func (s *Sample) Add(l Load) {
 	s.count, s.leafCount, s.freeLinkCount = s.count+1, s.leafCount+l.LeafCount, s.freeLinkCount+l.FreeLinkCount
-}
-
-// AddDemand adds the attachments that leaves wait for, countPerRouter for each router. Busy routers decline them, so their own leaves show no load.
-func (s *Sample) AddDemand(countPerRouter float64, isOverloaded bool) {
-	s.leafCount += int(min(demandWeight*countPerRouter, 4*LinkScale) * float64(s.count))
-	s.isOutgrown = isOverloaded || countPerRouter >= minFastGrowthDemand
 }
 
 // AddInvitations lets count future routers per router share the leaves. Without that, a table's building time makes growth overshoot twofold.
@@ -123,11 +116,7 @@ func (s Sample) GetPressure() float64 {
 // GetPromotionRate returns how many of its leaves a router invites per second, in a mesh of about routerCount routers.
 func (s Sample) GetPromotionRate(routerCount float64) float64 {
 	pressure := max(s.GetPressure(), 0)
-	limit := maxLoadGrowthRate
-	if s.isOutgrown {
-		limit = maxGrowthRate
-	}
-	return max(min(pressure*math.Sqrt(pressure)*maxGrowthRate, limit), (1-routerCount/MinRouterCount)*driftRate)
+	return max(min(pressure*math.Sqrt(pressure)*maxGrowthRate, maxLoadGrowthRate), (1-routerCount/MinRouterCount)*driftRate)
 }
 
 // GetReplacementRate is GetPromotionRate for routers that have lost many neighbors. A split or a departure
