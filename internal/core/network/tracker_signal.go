@@ -141,7 +141,9 @@ func (p *Protocol) answerTrackerOffer(offer trackerOffer) {
 	existing := p.Links.GetByPeer(offer.peer)
 	isLinked := existing != nil && (existing.State < LinkReady || (offer.isFromRouter && !existing.IsSilent()))
 	next := p.selectLeastLoadedRouter([]wire.PeerID{offer.peer})
-	isAccepted := p.acceptsLeaf(next == nil || offer.isFromRouter) || (offer.isFromRouter && len(p.Table.ListRouters()) == 0 && p.HasLinkCapacity(reserveTracker))
+	// The load counts the links to a router's parents as free, although they are still open.
+	isAccepted := (p.acceptsLeaf(next == nil || offer.isFromRouter) && p.HasLinkCapacity(ReserveEssential)) ||
+		(offer.isFromRouter && len(p.Table.ListRouters()) == 0 && p.HasLinkCapacity(reserveTracker))
 	switch {
 	case !isLinked && isAccepted && p.resolveGlare(offer.peer):
 		p.recordAdmission()
