@@ -94,8 +94,17 @@ func (p *Protocol) expectsLinks(get *pendingGet) bool {
 		if p.linkedAt <= p.cutOffAt {
 			seenAt = j.RouterSeenAt
 		}
-		return get.hasOwnRecord && p.Now-p.cutOffAt < SettleTime && seenAt > min(p.linkedAt, p.cutOffAt-driver.TickInterval)
+		return get.hasOwnRecord && p.Now-p.cutOffAt < SettleTime && !p.hasRejoined() && seenAt > min(p.linkedAt, p.cutOffAt-driver.TickInterval)
 	}
+}
+
+// hasRejoined reports whether the peer is linked to a mesh that has a share and is large enough to save. Its attempts then reach that mesh's holders.
+func (p *Protocol) hasRejoined() bool {
+	workingCount := 0
+	for _, r := range p.network.Table.ListRouters() {
+		workingCount += driver.CompareBools(!r.Link.IsSilent(), false)
+	}
+	return workingCount >= driver.HolderCount && p.network.GetRecordedShare() > 0
 }
 
 // extendSettleTime gives the holders delay to answer, if the time limit of get allows.
