@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
@@ -137,5 +138,25 @@ func TestNewRootWithoutTheDescriptorGetsTheVersionsOfAFormerHolder(t *testing.T)
 	n.Run(2 * replication.SettleTime)
 	if f := replication.FeedOf(closest[driver.HolderCount].Peer.Feeds.Get(id)); f == nil || f.Holding.GetLatest() == nil {
 		t.Error("the new root lacks the version")
+	}
+}
+
+func TestNoConfirmationWhileAHolderLinksToACloserRouter(t *testing.T) {
+	for holderIndex := range driver.HolderCount {
+		t.Run(fmt.Sprint("holder ", holderIndex), func(t *testing.T) {
+			t.Parallel()
+			n := newSavedNetwork(t, 1, 8, false, 300)
+			version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
+			var pending *network.Link
+			closest[holderIndex].RunAction(func(p *core.Internals) { pending = p.Network.AddLink(core.PeerID(n.id), nil) })
+			request, _ := closest[5].StartGets(n.descriptor, version, nil)
+			if n.Run(3 * time.Second); closest[5].Gets[request] != nil {
+				t.Fatal("Get was confirmed while the link was being set up")
+			}
+			closest[holderIndex].RunAction(func(p *core.Internals) { p.Network.RemoveLink(pending) })
+			if n.Run(4 * time.Second); closest[5].Gets[request] == nil {
+				t.Error("Get is not confirmed 4 s after the link has failed")
+			}
+		})
 	}
 }

@@ -108,6 +108,10 @@ func (p *Protocol) updateConfirmation(m *network.Routed, q GetQuery) {
 
 func (p *Protocol) passConfirmation(m *network.Routed, q GetQuery) {
 	c := q.confirmation
+	// A router that is closer than the root, and has no link to it or its replicas yet, saves contents on other peers.
+	if len(c.closest) == 0 || p.network.IsLinkingCloser(uint64(m.Feed), uint64(c.closest[0])^uint64(m.Feed)) {
+		return
+	}
 	if len(c.replicas) == 0 {
 		if c.closest = nil; c.isWitnessed {
 			p.sendAnswer(m, q, nil, true)
