@@ -44,7 +44,8 @@ func TestGetReachesAHolderWithOneLinkToADenseSide(t *testing.T) {
 }
 
 func checkGetReachesHolderWithOneLink(t *testing.T) {
-	for seed := range uint64(6) {
+	// About a third of the seeds fail. The first ends the loop.
+	for seed := uint64(0); seed < 30 && !t.Failed(); seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			descriptor := coretest.NewDescriptor("eth")
 			n, layers := newLayeredSide(t, seed, descriptor.ComputeID("test"), 8, 8, 3, 1, 1)
