@@ -33,6 +33,10 @@ Counting the reasons at the root showed two that churn alone causes. A root star
 
 The rest meet a root that is under 7 s old or still copies, or a share under three quarters. The last is forced while a version can have several contents: another side may have saved one.
 
+The random test of restarts and reorgs then returned one wrong content in about 970 runs, from a root that was caught up by the old rule too. A restarted router, closer to the feed, had links to two peers only for 7 s, and saved a replacement on them. The old root and its replicas were dialing it all that time, so a confirmation now stops at a holder that is linking to a closer router. Two roots that know nothing of each other, with no common replica, remain undetected.
+
+On 12 real peers, of which a third were killed, paused or offline at any time, 80% of the calls by version still ended unconfirmed (measured). None was late or wrong.
+
 ## Three tabs
 
 Two tabs that were copying their history were congested, and so refused the third for up to 18 s. Over 12 seeds of three tabs with short visits, admitting it raised the saved versions from 95.5% to 96.3%. Reporting older versions as saved after a change of root gained nothing.
@@ -46,5 +50,6 @@ Two tabs that were copying their history were congested, and so refused the thir
 
 ## What remains
 
-- A newcomer whose only router crashes needs about 7 s for another over a slow path, so a call that starts just then is late: about one run in 12.
+- On 16 new seeds, two had one late call each. One was a holder that waited for links which it already had, and is fixed. In the other a fast tab had put 75 KB, or 6 s, into its one slow link to the only holder, before any delay showed.
+- A newcomer whose only router crashes needs about 7 s for another over a slow path, so a call that starts just then is late.
 - Random split 41008 was a gap in the test: the caller had no link and no tracker, because of two overlapping partitions.
