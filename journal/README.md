@@ -79,6 +79,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [size-estimation](size-estimation.md): the gossiped number of peers.
 - [routers](routers.md): few routers, chosen by load.
 - [crowds](crowds.md): newcomers that serve each other, reloads, and the backstop for routers that fall behind.
+- [crowd-routers](crowd-routers.md): how many routers a crowd gets, and when its newcomers wait.
 - [founding](founding.md): hundreds of routers found a mesh together.
 - [failure-detection](failure-detection.md): links that survive slowness.
 - [congestion](congestion.md): a window for a 1 Mbps uplink.

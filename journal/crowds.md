@@ -69,6 +69,7 @@ We took the third row, with growth by demand only from 800 routers or a far high
 At 40,000 tabs, demand without the deferral was still 1.3% stale after the warmup, against 0.13%.
 
 **So a deferral is back, as a backstop,** and a crowd that triggers it waits up to 20 s for its rarer feeds. The routers also overshoot: about 15,500 are needed, and the 41,800 raise the mean upload to 108 kbps in those 20 s. Demotion takes about 10 minutes.
+[A later design](crowd-routers.md) replaced the promotion by demand, and narrowed the deferral.
 
 ## Wrong guesses
 

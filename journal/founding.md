@@ -35,19 +35,32 @@ Only the last of the built options is in the history.
 
 A test of a split found that both sides could claim: the lower ranked one restarted its short attempt six times, until one ended before its abort had crossed the mesh. A large new mesh now has one short attempt.
 
-## Where the time goes, and what stands in the way
+## The long claim, and the late calls
 
-**The target of 12 s is missed.** The last router closes at 15 s, the founders are routers at 19 s, and have the share at 21 s. Half of the feeds are fetched by 24 s, and the last by 30 s.
-In those 9 s the 360 routers use 75 to 80% of their uplinks, for 3,000 attachments, 34,000 subscriptions and the holders' histories, which take about 300 kbps with their acknowledgements.
+That design had routers at 19 s and the share at 21 s, and its 360 routers then used 75 to 80% of their uplinks for 9 s. A `get` from the last 3 s of the old mesh took 13 to 17 s, and one seed in four took the claim of 16 s. Logs of every founder's label and every pending call showed the causes.
 
-**A `get` that starts in the last 3 s of the old mesh can take 13 to 17 s,** which breaks promise 2: 0 to 2 of several hundred calls in a run. It returns the right content. On about one seed in four, a second label or a loss among the founders still forces the claim of 16 s; we did not find that last cause.
+| cause | change | gain |
+| --- | --- | --- |
+| A tab dropped the ids that came before it entered, and no neighbor sent them again. Founders with different rosters drew different labels, or took a fellow's grant for another mesh's. | Every tab keeps them. The label is the highest id, so that of an incomplete roster gives way. | no long claim in about 40 runs; p99 29.8 to 17.9 s on the seed that had it, together with the next row |
+| The routers were too few. | up to 900 founders, and a sixth of the tracker's members, not a tenth | p99 23.5 to 18.1 s on a seed without the long claim |
+| In a small mesh, the last routers took the closes for a loss, and passed that to the founders. | They step down, and founders forget earlier losses. | 30 tabs that reload over 5 s: live within 12 s on 10 of 10 salts, where half failed |
+| A root took its fellow founders for a growing neighborhood, and waited 8 s for members from before; or its lookups were slow. | 1.5 s after the switch the roster confirms it. | 5 s in tests with one feed; 0.6 s at p99, with other changes to copies |
+| The tracker's count showed a mass reload late, since each tab has only the count of its own arrival. It also took `redeploy` for one, where up to 400 newcomers then waited for a founding. | Routers report that a fifth of their neighbors have just closed. | routers at 17 s, not at 18.5 to 19.5; 3 wait in `redeploy` |
 
-| attempt | result |
+The first live value now takes 15 to 17 s at p99. With the changes to `get` of the same time, 13 of 14 runs kept promise 2, and one call took 10.8 s. A reload over 12 s takes 16 s at p99, and one over 18 s about 10 s.
+
+| failed attempt | result |
 | --- | --- |
-| no copies while a router of a starting mesh is busy | p99 18.3 s against 19.6, but more late and two failed `get` calls |
-| a root asks one holder for copies every 3 s | load 60% against 74% at 24 s; the same p99 |
+| no copies while the mesh is starting, or while a router is busy | the same p99, and more late calls |
+| a root asks one holder for each version | less load, the same p99 |
+| 500 founders, a second earlier, with the former trigger | as many late calls, because each router has more load |
+| the tracker's count with a higher threshold | no false founding, but routers at 19.5 s |
 
-The next steps would be to claim during the dials, which saves 2 s, and to let founders serve the first values over the crowd's links before any leaf attaches.
+## What stands in the way
+
+**The target of 12 s is missed.** The slowest tabs opened in the first second of the reload, and subscribed in a mesh that no longer delivered, so all feeds would have to be live at 22.5 s.
+The founders are routers at 17 s and have the share at 19.3 s. A call, a registration, a fetch and its spread then take about 20 hops of 200 ms each, on uplinks that are 60% full, so half of the feeds are live at 23 s and the last at 26 s.
+A claim during the dials would save about 1.2 s, because an abort must still cross the new links. We did not build it.
 
 ## A reloaded holder behind a congested router
 
