@@ -79,6 +79,7 @@ func (p *Protocol) mergeLedger(f *Feed, other *ledger.Ledger) {
 	e := f.Election
 	if e.Record != nil || f.IsGroup() {
 		e.Ledger.Merge(other, p.Now)
+		p.endSplits(f)
 		return
 	}
 	// Another peer's old disk must not delay the request of one that has displayed or holds a later version.

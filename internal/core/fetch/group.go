@@ -218,6 +218,7 @@ func (p *Protocol) mergeTable(group *Feed, received *batch.Table) {
 	}
 	wasLacking := group.lacksTable()
 	group.GetTable().Merge(received, p.Now)
+	p.endSplits(group)
 	if own := group.Membership; own != nil && wasLacking && !group.lacksTable() && own.hasRead {
 		// The member has been waiting for it, and so may others that must still be a step apart.
 		own.notBefore = 0

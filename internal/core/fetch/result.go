@@ -312,7 +312,7 @@ func (p *Protocol) awaitContent(f *Feed, m *network.Routed, received *Result) {
 	e.isPendingLarge = received.contentBytes > promptFragmentCount*network.MaxBodyBytes
 	if version := f.computeKey(received.Round.Record); version != 0 && !received.isHeartbeat && !received.hasFailed() && e.isAnnouncedBy(m.Origin.Peer, received.RequestID) {
 		// Whether or not the content comes, the request does not count toward the round's version.
-		e.Ledger.Settle(received.RequestID, received.ReadAt, ledger.Answer{Kind: ledger.AnswerHeld, Version: cmp.Or(received.otherVersion, version)})
+		e.Ledger.Settle(received.RequestID, received.ServedAt, ledger.Answer{Kind: ledger.AnswerHeld, Version: cmp.Or(received.otherVersion, version)})
 	}
 	deadline := received.ServedAt + p.getDeliveryTimeout(received.contentBytes)
 	e.pendingUntil, e.actAt = deadline+driver.FreshnessBound, p.Now+p.getStep()/2

@@ -25,14 +25,23 @@ func (p *Protocol) countRemainingRequests(f *Feed) int {
 	return f.Election.Ledger.CountRemainingRequests(p.Now, &f.Descriptor.Contract, p.getElectionShare(f))
 }
 
-// recordShare takes in that the items of f which are due by dueAt are so on a side with share. Other sides may request them unseen, until all have returned.
+// recordShare takes in that the items of f which are due by dueAt are so on a side with share. Other sides may request them unseen.
 func (p *Protocol) recordShare(f *Feed, dueAt wire.Time, share float64) {
-	isSplit := share < 1 && !p.network.IsPresumedWhole()
+	if share >= 1 || p.network.IsPresumedWhole() {
+		p.endSplits(f)
+		return
+	}
 	for item := range f.listItems() {
-		switch {
-		case isSplit && item.plan.GetDueTime() <= dueAt:
+		if item.plan.GetDueTime() <= dueAt {
 			item.ledger.RecordShare(p.Now, share)
-		case share >= 1 && item.ledger.HasSplit() && p.network.HaveSidesReturned(item.ledger.GetFoundTime()):
+		}
+	}
+}
+
+// endSplits ends the charge for unseen requests once all sides have returned. It also follows each merge, because an idle peer's ledger still has the charge.
+func (p *Protocol) endSplits(f *Feed) {
+	for item := range f.listItems() {
+		if item.ledger.HasSplit() && p.network.GetShare() >= 1 && p.network.HaveSidesReturned(item.ledger.GetFoundTime()) {
 			item.ledger.EndSplit()
 		}
 	}

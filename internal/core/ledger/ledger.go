@@ -195,6 +195,10 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	}
 	// A prompt request that finds a fresh version shows a feed that publishes after its stall, so the aborted requests had earlier versions.
 	isPrompt := r.state != stateSlow
+	if !isPrompt && !isNew && answer.Version == l.version && l.version != 0 {
+		// Its fetcher dates it by its start, but a stall has answered it together with the request that found the version.
+		at = max(at, l.foundAt)
+	}
 	r.at, r.state, r.version, r.hasTimedOut = at, answer.getState(), answer.Version, false
 	if isNew && isPrompt && answer.IsFresh {
 		l.closeAbortedRequests(at)

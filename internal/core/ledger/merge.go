@@ -86,10 +86,13 @@ func (l *Ledger) mergeRequest(r request) bool {
 	if own := l.findRequest(r.id); own != nil {
 		// No report takes a request out of the count: only its own result does, through Settle. A sample earns its credit there too.
 		isAnswer := r.hasAnswer() && r.version == l.version && l.version != 0
+		if own.isUnanswered() && r.isUnanswered() && (own.at-r.at).Abs() > time.Second {
+			// One of the two has dated it at the end of a stall.
+			own.at = max(own.at, r.at)
+			r.at = own.at
+		}
 		if (own.isPending() && r.state > own.state && (r.isUnanswered() || isAnswer)) || (own.state == stateExempt && isAnswer) {
 			own.at, own.state, own.version = r.at, r.state, r.version
-		} else if own.state == stateSlow && r.state == stateSlow && r.at > own.at+time.Second {
-			own.at = r.at
 		}
 		own.hasTimedOut = own.state == stateSlow && (own.hasTimedOut || r.hasTimedOut)
 		return false
