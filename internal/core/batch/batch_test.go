@@ -336,7 +336,7 @@ func TestPopularFeedsTakeSeveralPlaces(t *testing.T) {
 		popularity    uint8
 		expectedCount int
 	}{
-		{periodicContract, PopularBits - 1, 40}, {periodicContract, PopularBits, 20}, {periodicContract, HotBits, 10},
+		{periodicContract, sharedBits - 1, 40}, {periodicContract, sharedBits, 20}, {periodicContract, HotBits, 10},
 		{record.Contract{Timing: record.TimingDeclared, Period: 12 * time.Second}, HotBits, 40}, {blindContract, HotBits, 32},
 	} {
 		var table Table

@@ -7,10 +7,12 @@ import (
 )
 
 const (
-	// PopularBits is the Tree.Popularity from which a fast feed takes two places of its group.
-	// A shorter response loses fewer TCP segments and leaves the fetcher's uplink sooner, which is worth more requests when many tabs wait.
+	// sharedBits is the Tree.Popularity from which a fast feed takes two places of its group. A shorter response fits TCP's
+	// initial window, loses fewer segments and leaves the fetcher's uplink sooner, which is worth more requests when several tabs wait.
+	sharedBits = 4
+	// PopularBits is that from which a feed counts as popular.
 	PopularBits = 6
-	// HotBits is that from which it takes four.
+	// HotBits is that from which a fast feed takes four places.
 	HotBits = 12
 )
 
@@ -34,7 +36,7 @@ func (i *Item) SetTree(tree Tree) (hasChanged bool) {
 // One that is slower than the freshness bound gains little from a fraction of a second, and one with unknown publish times is requested twice as often.
 func ComputeLoad(contract *record.Contract, popularity uint8) int {
 	switch {
-	case contract.Period == 0 || contract.Period > lease.FreshnessBound || popularity < PopularBits:
+	case contract.Period == 0 || contract.Period > lease.FreshnessBound || popularity < sharedBits:
 		return 1
 	case popularity < HotBits:
 		return 2
