@@ -119,15 +119,13 @@ func (l *Ledger) GetRetryTime(contract *record.Contract) wire.Time {
 		return -wire.Never
 	}
 	t := l.countCurrent(found.lastAt, contract, 1)
-	// A long poll is never slow, so one that was abandoned may have met a stalled provider.
-	mayBeProvider := found.isProviderAtFault || contract.Timing == record.TimingLongPoll
 	switch {
 	case l.HasStopped(contract) && contract.Timing != record.TimingLongPoll:
 		return t.spreadRequests(l.GetReplacedTime(contract), found.lastAt, MaxPauseGap)
-	case (found.count < hedgedCount || !mayBeProvider) && t.countRemaining(1) >= hedgedCount:
-		// A wait does not make the next fetcher less likely to crash. It only keeps the last requests for a cause that they share.
+	case found.count < hedgedCount && t.countRemaining(1) >= hedgedCount:
 		return -wire.Never
-	case mayBeProvider:
+	case found.isProviderAtFault || contract.Timing == record.TimingLongPoll:
+		// A long poll is never slow, so one that was abandoned may have met a stalled provider.
 		return t.spreadRequests(found.firstAt, found.lastAt, MaxPauseGap)
 	}
 	return min(t.spreadRequests(found.firstAt, found.lastAt, crashHorizon), found.lastAt+crashHorizon/3)
