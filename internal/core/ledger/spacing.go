@@ -119,13 +119,15 @@ func (l *Ledger) GetRetryTime(contract *record.Contract) wire.Time {
 		return -wire.Never
 	}
 	t := l.countCurrent(found.lastAt, contract, 1)
+	// A long poll is never slow, so one that was abandoned may have met a stalled provider.
+	mayBeProvider := found.isProviderAtFault || contract.Timing == record.TimingLongPoll
 	switch {
 	case l.HasStopped(contract) && contract.Timing != record.TimingLongPoll:
 		return t.spreadRequests(l.GetReplacedTime(contract), found.lastAt, MaxPauseGap)
-	case found.count < hedgedCount && t.countRemaining(1) >= hedgedCount:
+	case (found.count < hedgedCount || (found.count == hedgedCount && !mayBeProvider)) && t.countRemaining(1) >= hedgedCount:
+		// A wait does not make a crash less likely. From the fourth on, it is the time in which the root replaces a shortlist that withholds its results.
 		return -wire.Never
-	case found.isProviderAtFault || contract.Timing == record.TimingLongPoll:
-		// A long poll is never slow, so one that was abandoned may have met a stalled provider.
+	case mayBeProvider:
 		return t.spreadRequests(found.firstAt, found.lastAt, MaxPauseGap)
 	}
 	return min(t.spreadRequests(found.firstAt, found.lastAt, crashHorizon), found.lastAt+crashHorizon/3)
