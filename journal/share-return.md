@@ -17,7 +17,8 @@ A log of each second's labels, grants and limits found these.
 | Reliable messages from before a split arrive after it, with a whole share and the old label. Their receivers took that label, and the others aborted the claim on seeing it. | Reports carry their time, and an old one is not merged. | Two aborts of 8 s each are gone. |
 | A claim took 16 s at any size, which covers a tracker's backoff and the largest mesh. | Without a recent outage it takes one or two announces, plus twice the time to reach all routers, and sends enough offers to finish its search in that time. | 4 s for three peers, 9 s for 60 and about 10 s for 600. `six-sides` is 6 to 10% stale from 10 to 20 s after the split, for 17%. |
 | A loss of half restarted an attempt, and any loss delayed its end. | It restarts only if it would leave more than it cancels. | A mesh of three that loses a peer every 4 s is over 95% live; it was 58 to 83% without that. |
-| One router's sample lowered its share, and that of its leaves. | A majority **presumes** the whole share until the tracker shows a contender. | `short-visits`: 5.6% stale became 3.3%. |
+| One router's sample lowered its share, and that of its leaves. | A majority **presumes** the whole share until the tracker shows a contender. | `short-visits`: 5.6% stale became 3.3%. With 80% silent exits among 600 tabs, all changes together took 0.9% to 0.2%. |
+| Among routers that pause, a new label spreads so slowly that the old one passes for a contender. | Two shares that add up to over 1.4 abort a claim, but do not end the presumption. | With 2% of 600 tabs freezing each second for 10 s: 2.9% stale became 1.8% (3.2% before all changes). |
 | A router that was promoted before it had a grant waited 22 s for its overlay to merge, and newcomers inherit that limit. Half of a growing mesh had no share. | A limit ends once two thirds of the neighbors are free of it. | The worst 10 s of `short-visits`: 14% stale became 4%; the run 2.3%. |
 | Two halves of 40 tabs estimated 0.45 and 0.38, and no claim succeeds in a split. | Shares that add up to under 0.92 rise in proportion. | 0.48 and 0.40 after 25 s. |
 | The ledger charges a stopped version for all that the other sides may have used, in case they have left. | Routers notice that the routers which they had lost are back, and the ledger drops the charge. | Two of 200 feeds no longer stay stale for 10 minutes in `TestRandomSplits` seed 12. |

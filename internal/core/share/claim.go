@@ -42,6 +42,8 @@ const (
 	rankFactor = 3
 	// maxShareSum is the sum of two shares that sampling errors cannot explain.
 	maxShareSum = 1.25
+	// maxSideShareSum exceeds that of two sides of a small mesh before the tracker has corrected them.
+	maxSideShareSum = 1.4
 )
 
 // Advertisement describes a component to the other members of the tracker.
@@ -87,8 +89,9 @@ func (d Advertisement) outranks(other Advertisement) bool {
 type claim struct {
 	labelAt wire.Time
 	// settleTime is how long after labelAt other members may still advertise an earlier id, or zero before the first Census.
-	settleTime  time.Duration
-	isContested bool
+	settleTime time.Duration
+	// isContested aborts the attempt. hasSeenSide means that the contender's share also fits another side of a split.
+	isContested, hasSeenSide bool
 	// evidence is this peer's part of MinEvidence. It leaves out the lastOfferCount offers of the last announce, whose answers may be on their way.
 	evidence                        float64
 	lastOfferCount, lastMemberCount int
@@ -113,7 +116,7 @@ func (a *Account) setLabel(now wire.Time, label Label, drawnAt wire.Time) {
 	}
 	if c := &a.claim; label != a.state.Label {
 		a.state.Label = label
-		c.labelAt, c.isContested, c.evidence, c.lastOfferCount = now, false, 0, 0
+		c.labelAt, c.isContested, c.hasSeenSide, c.evidence, c.lastOfferCount = now, false, false, 0, 0
 	}
 }
 
@@ -173,7 +176,7 @@ func (a *Account) Observe(now wire.Time, other Advertisement, size float64) {
 	c, own := &a.claim, a.Advertise(size)
 	// A minority shows by its share that the mesh has split, before either side has a new id.
 	if other.Share > 0 && other.Share < 1-majorityLevel && other.Size > own.Size*Min/2 && a.IsPresumedWhole(now, own.Share) && own.Share < 1 && !a.state.IsContested {
-		c.isContested = true
+		c.isContested, c.hasSeenSide = true, true
 	}
 	if a.total.addSearched(other); other.Component == 0 || other.Component == own.Component {
 		return
@@ -189,6 +192,8 @@ func (a *Account) Observe(now wire.Time, other Advertisement, size float64) {
 		c.contenderSeenAt = now
 		// Until a label has spread, the component's own members advertise the previous one.
 		c.isContested = c.isContested || a.state.IsNewMesh || now-c.labelAt >= cmp.Or(c.settleTime, spreadTime)
+		// A label spreads slowly among routers that pause, and two majorities are one component under two labels.
+		c.hasSeenSide = c.hasSeenSide || (c.isContested && own.Share+other.Share <= maxSideShareSum)
 	}
 	isDisproportionate := other.isMuchLargerThan(own) && own.Share > rankFactor*(own.Size-1)/(own.Size+other.Size-2)
 	// ReconcileTotal corrects two partial shares, and keeps their ratio.
@@ -272,7 +277,7 @@ func (a *Account) ReconcileClaim(now wire.Time, census Census, entropy uint32) (
 	needsNewID := (claimedLevel <= minClaimedLevel && s.RecentDeficit > olderDeficit-Tolerance) || (claimedLevel < fullLevel && (isAborted || olderDeficit < Tolerance))
 	// Until a loss has been averaged, it may be this router's alone.
 	isSettled := !census.IsSampling && !a.hasLossAfter(now-averagingTime)
-	next := Label{s.Component, s.Attempt + 1, isNewMesh, c.isContested || a.isSplit(now)}
+	next := Label{s.Component, s.Attempt + 1, isNewMesh, c.hasSeenSide || a.isSplit(now)}
 	awaitsYield := c.inferiorSeenAt != 0 && now-c.inferiorSeenAt < yieldDelay
 	switch {
 	case c.isContested && s.hasContender() && !s.IsNewMesh && now-c.labelAt < spreadTime:

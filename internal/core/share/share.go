@@ -52,7 +52,7 @@ type Label struct {
 	Attempt   uint32
 	// IsNewMesh shortens the attempt: no member has seen a share, a loss or a tracker outage.
 	IsNewMesh bool
-	// IsContested means that a contender has aborted an attempt since the last one that succeeded.
+	// IsContested means that another side of a split has aborted an attempt since the last one that succeeded.
 	IsContested bool
 }
 
