@@ -52,6 +52,20 @@ A response of 30 feeds has about 15 TCP segments, and the link model charges eac
    The table now goes to 3 peers, records go once, and volunteers are preferably routers with no other group. Together these gave 1,215 / 2,251 ms and 67 kbps at 5,000 tabs; they were not measured apart.
 3. **Six polls per blind version** in place of five gave a p99 of 3,723 ms at 1,200 tabs, and broke the limit of 8; see below.
 
+### The table went first
+
+The most watched record of a batch should leave first, but waited 142 ms in the fetcher's uplink at the median. A log of the fetcher's packets showed why: the table's fragments, 15 to 30 KB for seven to nine peers, overtook the queued records.
+
+| change, each added to the one above | prices | first hop, median | requests per update |
+| --- | --- | --- | --- |
+| before (5,000 tabs, 500 feeds, seed 51) | 806 / 1,586 | 267 | 0.067 |
+| the records leave before the table | 699 / 1,506 | 145 | 0.067 |
+| the same at 20,000 tabs and 2,000 feeds (seed 84202) | 754 / 1,830 | | 0.068 |
+| a fast feed takes two places from 8 watchers, not 32, so that most responses fit TCP's initial window | 663 / **1,509** (target 1,400) | | 0.071 |
+
+Lost segments are still half of the slowest 1%: one response in a hundred loses two. Four places from 256 watchers gained 70 ms before the first change, and cost 0.080, which is the limit.
+A second fetcher would remove most of that tail, but the limit pays for it in only about a quarter of the groups (*computed*), and it was not built. In the last run the blind feeds, whose groups did not change, were 98.4% on time against 99.7%; that is not traced.
+
 ## Failures
 
 | symptom | cause | rule |

@@ -30,7 +30,29 @@ The first belongs to the [schedule](scheduling.md). The last two cost a step, wh
 
 A member now stays for 20 minutes, not 4, because each new one dials the root, the members and up to 20 relays. We did not measure that by itself.
 
+## Constant crashes
+
+In `winner-crash` a fifth of the fetchers crash for two of its five minutes: 4% of those versions have two crashes in a row, and 0.8% three. A crash shows only as a missing result, which takes 185 to fetch and up to 180 to arrive behind the first-hop copies.
+At 490 per crash, the p99 of the five minutes is at best about 1,500, and the target of 1,300 needs 390 (*computed*).
+
+| change, each added to the one above | versions fetched over 800 / 1,300 late, % | duplicates without crashes, % |
+| --- | --- | --- |
+| before (4,000 tabs, 100 feeds, crashes throughout; 2,000 tabs without) | 9.0 / 3.0 | 0.5 |
+| the short step after an announced deadline needs no link to all those ahead, and crashed requests call for no [reservation](reservations.md) | 6.7 / 1.7 | 0.7 |
+| a deadline of 1.25 times the usual response time, not 1.5: 440 per crash | 6.0 / 1.5 | 1.0 |
+
+A still shorter wait would expire before the root's copy of a lost result, and each percent of duplicates takes a twelfth of the second fetchers.
+
+The ledger also spaced requests by 3 s after the third crash. Without any such wait (*Let the next member request at once after three crashes in a row*, reverted), versions over 4 s late fell from 0.24 to 0.11%.
+But members that withhold their results then used up the limit before the root could replace them, in 11 of 32 runs. The wait now starts at the fourth crash, with which none of 48 runs fails.
+
+| crashes after the fetch throughout | prices p99 | blind feeds stale |
+| --- | --- | --- |
+| 0.3.0, 5,000 tabs, 200 feeds, 150 s | 2,977 | 3.6% |
+| the same with the two changes of the table | 2,383 | **13%** |
+| those at 150,000 tabs, in the first minute after the growth | 6,251 | 17% |
+
 ## What stands in the way
 
-With a fifth of the fetchers crashing all the time, the p99 of prices did not improve: 2,513 before the links and 2,871 with them, in runs that vary by more than that. It consists of versions with three crashes in a row, after which the
-[ledger](ledger.md) spaces requests by 1.5 s and more, and the shortlist has few members left.
+- **The pool pays blind feeds nothing while fetchers crash.** A round with a crash counts as overdrawn at once, and a feed with a small surplus offers nothing, so the net offer is about a third of the true savings. Crashed fetchers' requests also reach no sum, so the mean looks like 1.14 while it is 1.36.
+- **`short-visits`** has a p99 of 3.2 to 3.7 s to fetch at 1,500 tabs. Its members' steps are 0.8 to 1.8 s, because a fifth of the links are slow. Keeping tabs with slow links from volunteering lowered the cost from 1.34 to 1.29, and not the tail; it was not kept.

@@ -40,6 +40,18 @@ A count of every message by type, sender and time showed otherwise. The traffic 
 
 The shared lookup stalled small meshes twice before it was right: when the only onward route of a lookup was its own origin, and when all distant routes ended at one router whose only link toward the key was the asker. Both have tests.
 
+## A root that replaced its members too soon
+
+At 150,000 tabs a feed with 27,000 watchers had no request for 29 s. Its root's queues delayed every handshake by seconds, and it dropped each new list as overdue after its own steps of 0.7 s, and called five more.
+
+| change, by itself (100 to 6,000 tabs in 25 s, 800 feeds, three seeds) | lists dropped | requests per update | on time |
+| --- | --- | --- | --- |
+| none | 2,226 to 2,428 | 1.26 to 1.30 | 89.9 to 91.2% |
+| more time for each further list without a result | 2,042 to 2,369 | 1.27 to 1.28 | 90.3 to 91.6% |
+| **three times the steps under load** | 484 to 613 | 1.22 to 1.24 | 91.2 to 92.2% |
+
+The rule that was kept applies only to a congested root or a growing mesh, since routers among short visits are often busy while their members have really left. That narrower form has not run to the end of this growth.
+
 ## What stands in the way
 
 A redeployment at 10,000 tabs left a quarter of the feeds without a member, before the faster calls. And the p99 of a cold start: its feeds wait for a share, and congested routers drop subscriptions, as with [many feeds per tab](congested-routers.md).

@@ -36,6 +36,9 @@ The clock samples lowered the cost of hinted feeds from 1.013 to 1.008, and gain
 | The threshold came with the periodic refresh | 21 s old at the fetcher | A change of a factor of 2 is passed on at once. |
 | With 40,000 routers and 2,000 feeds, a router's audit has about four feeds | 17% of the fetchers refused, at a true cost of 1.11 | Those 2% need only the routers' median estimate of their level. |
 
+From second 80 to 160 of `peak` at full size, the share of the timed deliveries with a second request was 7, 2, 0 and 29% per 20 s before, and 38, 34, 56 and 61% with all three (another seed). They were not measured apart.
+Only the member that pays now audits, so a refusal no longer counts twice; that came after this run.
+
 **Early requests** were 30% of the slowest prices at 8,000 tabs. A log of each first request against the provider's clock showed two causes (2,000 to 2,500 tabs, 200 feeds):
 
 | cause | measured | change |
