@@ -39,7 +39,7 @@ On 12 real peers, of which a third were killed, paused or offline at any time, 8
 
 ## Three tabs
 
-Two tabs that were copying their history were congested, and so refused the third for up to 18 s. Over 12 seeds of three tabs with short visits, admitting it raised the saved versions from 95.5% to 96.3%. Reporting older versions as saved after a change of root gained nothing.
+Two tabs that were copying their history were congested, and so refused the third for up to 18 s. Over 12 seeds of three tabs with short visits, admitting it raised the saved versions from 95.5% to 96.3%. Reporting older versions as saved after a change of root gained nothing. Seven further seeds save 95 to 99%, except one with 79%: one tab holds most long polls there, and their publications fill its uplink and its queue.
 
 ## What failed
 

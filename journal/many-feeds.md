@@ -32,8 +32,8 @@ A value is still written before it is displayed, and a held version is synced be
 
 ## What stands in the way
 
-- **8,192 feeds are 99% live only in the simulator.** Real peers were fully live at 3,000 feeds, with 0.89 cores each. At 8,192 they got 0.8 to 1.4 cores on the loaded machine, and were 15 to 77% live.
-- **Overload feeds itself.** A peer that falls behind finds its links silent, and answers with claims, subscriptions and inventories for every feed.
+- **99% at 8,192 feeds is not shown on real peers.** On an idle machine, before the damping below, five peers with two threads each took 1.3 to 1.5 cores. They showed 98 to 102% of the versions live in one run, and 83 to 92% in another whose host was contended, with up to 3,800 stale marks each. Over 100% means that their start had not ended after 25 s. At 4,096 feeds they are fully live on 0.85 cores.
+- **A peer with too little CPU does not shed feeds.** With 1.1 cores for 8,192 it shows about 60% of the versions, and repeats claims and calls for the rest.
 - **Packets.** A peer handled about 12,000 a second before messages waited for each other, and each costs a pass through SCTP and DTLS. Copies to a standby are not bundled.
 - **Room.** Five peers with 8,192 feeds of 850 bytes stay live once their stores are full, but save only 26% of the versions (simulated).
 
