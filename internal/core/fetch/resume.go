@@ -25,6 +25,8 @@ type publications struct {
 	checkedAt    wire.Time
 	meanInterval time.Duration
 	sampleCount  uint8
+	// hasFailed means that the last update had a failure.
+	hasFailed bool
 }
 
 // RecordPublication follows the display of a new version of f. The end of a pause in f makes
@@ -88,7 +90,12 @@ func (p *Protocol) resumeItems(f *Feed, pause schedule.Pause) (hasResumed bool) 
 // RecordProviderStatus follows an update of f. A provider's recovery makes its
 // feeds that are backing off due, so they need no requests to detect it.
 func (p *Protocol) RecordProviderStatus(f *Feed) {
-	f.publications.checkedAt = f.Notice.CheckedAt
+	hadFailed := f.publications.hasFailed
+	f.publications.checkedAt, f.publications.hasFailed = f.Notice.CheckedAt, f.Notice.Failure != driver.StatusLive
+	if f.Descriptor.IsStreamed() && !hadFailed && !f.publications.hasFailed {
+		// A connection that has stayed open does not show that the provider accepts requests.
+		return
+	}
 	c := p.GetConnection(f)
 	switch {
 	case f.Notice.Failure == driver.StatusProviderFailed:
