@@ -43,5 +43,7 @@ The minority's share on the tracker ends the presumption after about 5 s, and so
 
 - A merge averages the sides' shares, so a side of 0.8 has 0.55 until the claim. Adding them needs a list of the sides that all agree on, and overlays that have merged.
 - After a tracker outage a claim still takes 16 s, and the side that adopts another's grant waits up to 15 s more.
-- A side of about 60 routers has so few links that each silent exit counts: its share fell from 0.26 to 0.18 in 3 minutes.
+- A side of about 60 routers has so few links that each silent exit counts: its share fell from 0.26 to 0.18 in 3 minutes, and under 0.25 it stops. The smaller side of `long-split` does so at 200 and 400 tabs.
 - In `short-visits` the share no longer matters. Three quarters of the slowest 1% of the prices wait for a fetcher, mostly because a root lists members that have left silently. Three quarters of the slowest first values wait for a first link.
+- At its full 3,000 tabs that scenario is still 6.0% stale (seed 9105), although every joined tab presumes the whole share. Timed feeds cost 1.3 per update there, also without second fetchers, against 1.2 at 1,000 tabs.
+  That leaves no savings, and blind feeds are 40% stale at only 1.18 per update. Counting a watched feed's savings from its first interval on changed nothing.
