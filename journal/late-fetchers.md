@@ -52,6 +52,11 @@ But members that withhold their results then used up the limit before the root c
 | the same with the two changes of the table | 2,383 | **13%** |
 | those at 150,000 tabs, in the first minute after the growth | 6,251 | 17% |
 
+## A reload of all tabs
+
+In `redeploy` at 10,000 tabs prices had a p99 of 3,167 (target 2,500), and 93% of the slowest waited for a fetcher. Many lists then have only members that no fetcher has listed, and those waited two steps for a fetcher that might not know them.
+With reservations they need to wait only beside a ranked member. At 3,000 tabs, on two seeds, the versions fetched over 1,300 late fell from 2.3 and 2.1% to 1.4 and 1.0%; the p99 went from 2,185 and 2,859 to 2,507 and 2,145. It has not run at 10,000 tabs.
+
 ## What stands in the way
 
 - **The pool pays blind feeds nothing while fetchers crash.** A round with a crash counts as overdrawn at once, and a feed with a small surplus offers nothing, so the net offer is about a third of the true savings. Crashed fetchers' requests also reach no sum, so the mean looks like 1.14 while it is 1.36.

@@ -9,7 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// UnrankedStepCount is the least wait of a member that no fetcher has listed. It may not
+// UnrankedStepCount is the least wait of a member that no fetcher has listed, beside one that is. It may not
 // know the other members, and leaves them time to deliver the version to it as a watcher.
 const UnrankedStepCount = 2
 
@@ -69,7 +69,7 @@ func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
 		if isAhead {
 			changedAt = max(changedAt, m.movedAt)
 		}
-		if isAhead && !m.IsRanked && s.dueAt != 0 {
+		if isAhead && !m.IsRanked && s.dueAt != 0 && s.HasRankedMember() {
 			startAt = max(startAt, timing.StartAt+time.Duration(UnrankedStepCount-aheadCount)*timing.Step)
 		}
 		switch {
@@ -89,6 +89,11 @@ func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
 	}
 	// The members ahead may learn of the round or the change up to a step later.
 	return max(startAt, changedAt+timing.Step) + time.Duration(aheadCount)*timing.Step
+}
+
+// HasRankedMember reports whether a member that a fetcher has listed is still expected to request. Otherwise the new members have nobody to wait for.
+func (s *Shortlist) HasRankedMember() bool {
+	return slices.ContainsFunc(s.members, func(m Member) bool { return m.IsRanked && !m.isAbsent })
 }
 
 // RestartSteps counts the steps of the members ahead of peer from now.

@@ -133,8 +133,8 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 		return secondAt
 	}
 	attemptAt := max(e.Shortlist.GetAttemptTime(p.ID, timing), own.notBefore)
-	if !own.isFetchingLocally && !e.Shortlist.IsRanked(p.ID) && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
-		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
+	if !own.isFetchingLocally && !e.Shortlist.IsRanked(p.ID) && e.Shortlist.HasRankedMember() && f.Status == driver.StatusLive && f.Notice.DueAt != 0 {
+		// Whatever the holders' round says, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))
 	}
 	isLate := own.attemptAt == attemptAt && p.Now-attemptAt > timing.Step
