@@ -229,7 +229,7 @@ func (p *Protocol) seekLinks() (isComplete bool) {
 	// Some of the nearest may be unreachable or gone.
 	foundBucket := overlay.GetBucket(t.foundDistance)
 	isComplete = len(t.ListRouters()) >= max(1, t.foundCount-1) &&
-		(overlay.GetBucket(p.distanceTo(t.ListRouters()[0].Peer)) >= foundBucket || p.Now-p.Table.startedAt > connectTimeout) && (!p.isDialingNearRouter() || p.areRoutersOverloaded())
+		(overlay.GetBucket(p.distanceTo(t.ListRouters()[0].Peer)) >= foundBucket || p.Now-p.Table.startedAt > connectTimeout) && !p.isDialingNearRouter()
 	soughtCount := 0
 	switch {
 	case len(distances) >= overlay.NearCount && t.HasFoundSelf:

@@ -14,7 +14,7 @@ const (
 	// A router that grows is overloaded from overloadUplinkLoad on, if overloadDemand attachments wait for it, and until relievedUplinkLoad.
 	overloadUplinkLoad = 0.7
 	relievedUplinkLoad = 0.55
-	overloadDemand     = 10
+	overloadDemand     = 20
 	// maxDeferral bounds the time for which any neighbor can hold back a subscription.
 	maxDeferral = 20 * time.Second
 )
