@@ -50,7 +50,7 @@ At 150,000 tabs a feed with 27,000 watchers had no request for 29 s. Its root's 
 | more time for each further list without a result | 2,042 to 2,369 | 1.27 to 1.28 | 90.3 to 91.6% |
 | **three times the steps under load** | 484 to 613 | 1.22 to 1.24 | 91.2 to 92.2% |
 
-The rule that was kept applies only to a congested root or a growing mesh, since routers among short visits are often busy while their members have really left. That narrower form has not run to the end of this growth.
+The rule that was kept applies only to a congested root or a growing mesh, since routers among short visits are often busy while their members have really left. On two seeds, at a later commit, that form dropped about 1,200 lists, cost 1.25, and was 88.7 and 93.3% on time. No run at full size has tested it.
 
 ## What stands in the way
 
