@@ -98,13 +98,13 @@ func (p *Protocol) expectsLinks(get *pendingGet) bool {
 	}
 }
 
-// hasRejoined reports whether the peer is linked to a mesh that has a share and is large enough to save. Its attempts then reach that mesh's holders.
+// hasRejoined reports whether the peer is linked to a mesh that is large enough to save. Its attempts then reach that mesh's holders.
 func (p *Protocol) hasRejoined() bool {
 	workingCount := 0
 	for _, r := range p.network.Table.ListRouters() {
 		workingCount += driver.CompareBools(!r.Link.IsSilent(), false)
 	}
-	return workingCount >= driver.HolderCount && p.network.GetRecordedShare() > 0
+	return workingCount >= driver.HolderCount
 }
 
 // extendSettleTime gives the holders delay to answer, if the time limit of get allows.
