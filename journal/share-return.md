@@ -39,11 +39,15 @@ The minority's share on the tracker ends the presumption after about 5 s, and so
 | Tell a merge by two settled labels that meet | After a tracker outage the sides draw their labels as they merge. |
 | Delete the usual rate of losses, and claim continuously | Not built. The measured share would stay near 0.8 under churn, and a paused version would have 6 requests. |
 
+## Random splits
+
+200 schedules on new seeds (63001 to 63200, 30 to 80 tabs, at 4b74e7ff) kept both cost limits: at most 7 requests for a version, and 1.23 per update. Three failed otherwise: 63024 and 63066 by one and two `get` calls, and 63059 with 98.96% on time after its faults.
+
 ## What stands in the way
 
 - A merge averages the sides' shares, so a side of 0.8 has 0.55 until the claim. Adding them needs a list of the sides that all agree on, and overlays that have merged.
 - After a tracker outage a claim still takes 16 s, and the side that adopts another's grant waits up to 15 s more.
-- A side of about 60 routers has so few links that each silent exit counts: its share fell from 0.26 to 0.18 in 3 minutes, and under 0.25 it stops. The smaller side of `long-split` does so at 200 and 400 tabs.
+- A side of about 60 routers has so few links that each silent exit counts: its share fell from 0.26 to 0.18 in 3 minutes, and under 0.25 it stops. The smaller side of `long-split` does so at 200 and 400 tabs, and not at 1,000.
 - In `short-visits` the share no longer matters. Three quarters of the slowest 1% of the prices wait for a fetcher, mostly because a root lists members that have left silently. Three quarters of the slowest first values wait for a first link.
 - At its full 3,000 tabs that scenario is still 6.0% stale (seed 9105), although every joined tab presumes the whole share. Timed feeds cost 1.3 per update there, also without second fetchers, against 1.2 at 1,000 tabs.
   That leaves no savings, and blind feeds are 40% stale at only 1.18 per update. Counting a watched feed's savings from its first interval on changed nothing.
