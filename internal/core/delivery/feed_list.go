@@ -29,6 +29,8 @@ const (
 type neighbor struct {
 	link     *network.Link
 	listings tree.Listings
+	// mayBeDelegate came with the last list.
+	mayBeDelegate bool
 	// sentAt is when the neighbor last got this peer's list, or zero. sentDigest identifies the feeds in it.
 	sentAt     wire.Time
 	sentDigest uint32
@@ -79,7 +81,7 @@ func (p *Protocol) encodeFeedList(since wire.Time) []byte {
 		slices.SortStableFunc(feeds, func(a, b *Feed) int { return cmp.Compare(b.Popularity, a.Popularity) })
 	}
 	w := network.NewWriter()
-	w.PutFlags(since != 0)
+	w.PutFlags(since != 0, p.mayBeDelegate())
 	for _, f := range feeds[:min(len(feeds), tree.MaxListingCount)] {
 		listing := tree.Listing{
 			Prefix: tree.GetPrefix(f.ID), Branch: p.getBranch(f), OffersSlot: p.computeSlot(f, 1, true) < tree.NoSlot, OffersStandby: p.mayServeStandby(f),
@@ -171,7 +173,7 @@ func (p *Protocol) HandleFeedList(l *network.Link, r *wire.Reader) {
 	}
 	n := p.openNeighbor(l)
 	var isIncrement bool
-	if r.GetFlags(&isIncrement); isIncrement {
+	if r.GetFlags(&isIncrement, &n.mayBeDelegate); isIncrement {
 		n.listings = n.listings.Merge(tree.DecodeListings(r))
 	} else {
 		n.listings, n.forgetQueriesAt = tree.DecodeListings(r), p.Now+getQueryInterval(p.Now-l.ReadyAt)

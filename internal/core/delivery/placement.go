@@ -162,6 +162,7 @@ func (p *Protocol) RunPlacement() {
 				due = append(due, f)
 			}
 		case needsParent && p.Now < f.queryingUntil && (p.isBandwidthBound() || (f.queryCount == 1 && !f.Node.HasPlacedChild())):
+		case needsParent && !p.network.HasLinkCapacity(p.getParentReserve()) && p.delegateSearch(f):
 		case needsParent && f.entry != nil && f.searchCount < maxEntrySearchCount:
 			due = append(due, f)
 		case (needsParent || isLate || p.mayFillFirstHopRelayVacancy(f)) && p.Now >= f.searchAt && (f.Announcement != nil || (f.repairCount > 0 && p.isBandwidthBound())):

@@ -147,7 +147,7 @@ func (p *Protocol) repairFeed(f *Feed) {
 		return
 	}
 	switch l := f.Parent; {
-	case f.repairCount == 0 && f.reportedFlags.hasStandby && !p.network.IsCongested() && p.network.TakeRepairToken():
+	case f.repairCount == 0 && f.reportedFlags.hasStandby && f.reported.Weight <= 1 && !p.network.IsCongested() && p.network.TakeRepairToken():
 		// Neither copy is retransmitted, and both may have been lost.
 		p.SendSubscribe(f, l)
 	case f.repairCount == 0 && f.Standby != nil && f.standbyMissCount == 0:

@@ -218,12 +218,12 @@ func (p *Protocol) recordCopy(f *Feed, l *network.Link, received *record.Record,
 
 // isCoveredByStandby reports whether a retransmission by the parent would gain nothing.
 func (f *Feed) isCoveredByStandby() bool {
-	return f.Standby != nil && f.isStandbyTimely && !f.HasChildren()
+	return f.Standby != nil && f.isStandbyTimely
 }
 
 // needsNoAck reports whether c may get the one-packet update m without a retransmission.
 func (p *Protocol) needsNoAck(c *tree.Child[*network.Link], m network.Message) bool {
-	return c.HasStandby && m.Record != nil && m.Size() <= network.MaxBodyBytes && p.Now-c.Link.GetAckTime() < ackInterval &&
+	return c.HasStandby && c.Weight <= 1 && m.Record != nil && m.Size() <= network.MaxBodyBytes && p.Now-c.Link.GetAckTime() < ackInterval &&
 		!c.Link.IsSilent() && p.network.Transport.HasRoom() && !p.network.Transport.IsUplinkFull()
 }
 

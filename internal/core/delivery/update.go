@@ -98,6 +98,12 @@ func (p *Protocol) hasOwnCopy(f *Feed, c *tree.Child[*network.Link], size int) b
 	return c.IsDirect && (size <= network.MaxBodyBytes || f.Root == nil || p.IsCopiedToReplicas(f, size, f.Root.ReachedFirstHopRelays))
 }
 
+// needsDuplicate reports whether a lost copy for c would delay many watchers or, if the uplink has room, some that have no second source and are a subtree or late already.
+func (p *Protocol) needsDuplicate(f *Feed, c *tree.Child[*network.Link], isNewVersion bool) bool {
+	isExposed := !c.HasStandby && (c.Weight > 1 || (c.Weight == 1 && !c.IsPlaced)) && !c.Link.IsMobile
+	return c.Weight >= duplicateWeight || (isExposed && isNewVersion && f.isTimed() && !p.isBandwidthBound() && !p.network.IsUnderLoad())
+}
+
 // forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.
 func (p *Protocol) forwardUpdate(f *Feed, source *network.Link, isNewVersion bool, originAt wire.Time) {
 	var streamed []*transport.Link
@@ -134,7 +140,7 @@ func (p *Protocol) forwardUpdate(f *Feed, source *network.Link, isNewVersion boo
 			p.sendUpdate(f, c.Link, m)
 		case p.hasOwnCopy(f, &c, m.Size()) && c.Link != source && c.Link.IsUsable():
 			p.sendUpdate(f, c.Link, p.buildUpdate(f, false, originAt))
-		case isSmall && !p.IsLiteral() && (c.Weight >= uint32(duplicateWeight) || (isFirstValue && p.network.MayDuplicate(m))) && sequences[index] != 0 && p.network.Transport.HasRoom():
+		case isSmall && !p.IsLiteral() && (p.needsDuplicate(f, &c, isNewVersion) || (isFirstValue && p.network.MayDuplicate(m))) && sequences[index] != 0 && p.network.Transport.HasRoom():
 			p.network.Transport.SendDuplicate(&c.Link.Link, m.ToTransport(), sequences[index])
 		}
 	}

@@ -3,6 +3,8 @@ package transport
 import (
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 func TestIdleMessagesLetLaterOnesPassAndAreNotRetransmitted(t *testing.T) {
@@ -54,5 +56,27 @@ func TestIdleMessageArrivesInFragmentsUpToItsLimit(t *testing.T) {
 	n.run(time.Second)
 	if received := end.remote.received[receivedCount:]; len(received) != 1 || len(received[0]) != MaxIdleMessageBytes {
 		t.Errorf("%d messages have arrived, expected only that of %d bytes", len(received), MaxIdleMessageBytes)
+	}
+}
+
+func TestLastUpdatesAreOvertakenAndAllArrive(t *testing.T) {
+	const lastCount, bodyBytes = 35, 600
+	n, hub := newJitteryStar(AssumedUplinkRate, 40*time.Millisecond)
+	n.loss = 0
+	hub.MeasureUplink()
+	n.run(2 * time.Second)
+	urgent, last := hub.ends[0], hub.ends[1]
+	urgentCount, lastReceivedCount := len(urgent.remote.received), len(last.remote.received)
+	for index := range lastCount {
+		hub.SendUpdateLast(&last.Link, Message{Type: testType, Body: make([]byte, bodyBytes)}, wire.FeedID(index+1))
+	}
+	n.run(10 * time.Millisecond)
+	hub.SendUpdate(&urgent.Link, Message{Type: testType, Body: make([]byte, bodyBytes)}, 1)
+	// The others take 190 ms of the uplink.
+	if n.run(100 * time.Millisecond); len(urgent.remote.received) != urgentCount+1 {
+		t.Error("an update has not crossed a link of 40 ms in 100 ms, expected it to pass those of SendUpdateLast")
+	}
+	if n.run(time.Second); len(last.remote.received) != lastReceivedCount+lastCount {
+		t.Errorf("%d updates of SendUpdateLast have arrived, expected %d", len(last.remote.received)-lastReceivedCount, lastCount)
 	}
 }

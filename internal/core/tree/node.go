@@ -82,7 +82,7 @@ type Child[L comparable] struct {
 	// NeedsRoute means that the child is on its route and has placed watchers below it. A parent
 	// that took a placed parent itself could get its updates from one of those.
 	NeedsRoute bool
-	// HasStandby means that the child has no children and a second source, so a lost copy need not be sent again.
+	// HasStandby means that the child has a timely second source, so a lost copy delays it little.
 	HasStandby bool
 	// isSuspended marks a child whose link fails. It keeps its subscription, but its subtree is not counted or searched.
 	isSuspended bool
