@@ -18,7 +18,8 @@ const (
 	// A subscription is deferrable for maxDeferredRepairCount repairs, which take about half a minute.
 	maxDeferredRepairCount = 6
 	// One in feedsPerTrialBackup feeds may have a backup that has yet to deliver.
-	feedsPerTrialBackup = 40
+	feedsPerTrialBackup  = 40
+	maxUrgentSearchCount = 6
 )
 
 // refreshLoads recomputes the loads once per tick, and whenever the feeds have multiplied, as when a page subscribes to all at once.
@@ -76,6 +77,15 @@ func (p *Protocol) admitSubscription(id wire.FeedID, l *network.Link) bool {
 	}
 	p.uplinkLoad += p.estimateFirstPacketLoad(f)
 	return true
+}
+
+// getSearchUrgency lets a few searches pass the repeated subscriptions, which keep the repair budget empty for as long as the routers are overloaded.
+func (p *Protocol) getSearchUrgency(f *Feed, openCount int) transport.Urgency {
+	if f.Placed == nil && openCount < maxUrgentSearchCount && p.isBandwidthBound() {
+		// The rest of the overdraft is for Get.
+		return transport.UrgencyDeadline / 2
+	}
+	return transport.UrgencyLow
 }
 
 // mayTryBackup reports whether the peer can afford another backup that has yet to deliver. If none does, the updates are late for everyone.

@@ -176,7 +176,7 @@ func (p *Protocol) RunPlacement() {
 		// A subtree needs its parent more than the peer needs its reserve.
 		reserve := (p.getParentReserve() + openCount) * driver.CompareBools(f.Node.SumWeights() < tree.HeavyWeight, false)
 		// No grant reaches an indirect leaf through the routers.
-		if (p.network.Role == network.RoleLeaf || !p.isBandwidthBound() || f.IsLarge()) && (f.entry != nil || !p.network.IsIndirectLeaf()) && p.network.HasLinkCapacity(reserve) && !p.network.IsCongested() && p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
+		if (p.network.Role == network.RoleLeaf || !p.isBandwidthBound() || f.IsLarge()) && (f.entry != nil || !p.network.IsIndirectLeaf()) && p.network.HasLinkCapacity(reserve) && !p.network.IsCongested() && p.network.Transport.TakeRepairTokens(1, p.getSearchUrgency(f, openCount)) {
 			p.searchParent(f)
 			openCount++
 		}
