@@ -18,7 +18,7 @@ func (p *Protocol) mayBeDelegate() bool {
 // delegateSearch places f, which needs a parent, at a random delegate if its route is later than that would be. It reports whether it did.
 func (p *Protocol) delegateSearch(f *Feed) bool {
 	slot := f.frontier + p.network.Transport.GetTypicalRoundTrip()/2 + f.getCopyTime(p.network.Transport.GetUplinkRate())
-	if !f.IsWatched || f.IsFirstHopRelay || !f.isTimed() || !p.isListed(f) || f.Node.GetArrival() < slot+p.getMinGain(f) || p.isBandwidthBound() || p.network.IsUnderLoad() {
+	if !f.IsWatched || f.IsFirstHopRelay || !f.isTimed() || !p.isListed(f) || f.Node.GetArrival() < slot+p.getMinGain(f) || p.network.IsUnderLoad() {
 		return false
 	}
 	var delegate *network.Link

@@ -8,8 +8,8 @@ import (
 )
 
 // On average a peer sends as many copies as it receives. Relays, second copies and precise placement multiply that, which a peer
-// with few feeds can afford. One with many is bandwidth-bound: it takes each feed once, from any neighbor that watches it.
-// Its neighbors have most of its feeds, so only the rest needs the routers, which admit those as their uplinks allow.
+// with few feeds can afford. One with many is bandwidth-bound. Among its like it takes each feed once, from any neighbor that
+// watches it, and only the rest needs the routers, which admit those as their uplinks allow. Other neighbors serve it as usual.
 const (
 	// maxSpareWatchedLoad is the fraction of the uplink that the first packets of the watched feeds fill in a bandwidth-bound peer.
 	maxSpareWatchedLoad = 0.07
@@ -68,7 +68,7 @@ func (p *Protocol) isDeferrable(f *Feed, l *network.Link) bool {
 func (p *Protocol) admitSubscription(id wire.FeedID, l *network.Link) bool {
 	f := FeedOf(p.feeds.GetPublic(id))
 	switch p.refreshLoads(); {
-	case (f != nil && f.HasChild(l)) || p.network.SelectNextHop(uint64(id), 0) == nil:
+	case !p.isBandwidthBound() || (f != nil && f.HasChild(l)) || p.network.SelectNextHop(uint64(id), 0) == nil:
 		return true
 	case p.uplinkLoad > maxUplinkLoad:
 		return false

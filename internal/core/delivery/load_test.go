@@ -116,6 +116,9 @@ func TestLoadedRouterDefersSubscriptionsOnlyForAWhile(t *testing.T) {
 	for index := range 2 * feedCount {
 		descriptors = append(descriptors, coretest.NewDescriptor(strconv.Itoa(index)))
 		n.Tabs[index%routerCount].Subscribe(descriptors[index], driver.SubscribeOptions{})
+		if index < feedCount {
+			n.SubscribeAll(descriptors[index])
+		}
 	}
 	addLeaf := func(watched []*core.Descriptor) *coretest.Tab {
 		leaf := n.AddTab(driver.Options{IsReceiveOnly: true})

@@ -69,11 +69,6 @@ func (p *Protocol) getMoveInterval() time.Duration {
 	return min(max((p.Now-p.StartedAt)/moveAgeRatio, minMoveInterval), maxMoveInterval)
 }
 
-// takesAnySlot reports whether the peer lacks the links or the uplink to search for an early slot in each feed.
-func (p *Protocol) takesAnySlot() bool {
-	return !p.network.HasLinkCapacity(p.getParentReserve()) || p.isBandwidthBound()
-}
-
 // getStandbyAllowance returns by how much a listed slot, which follows the copies for standby children, may be later than a placed child's.
 func (p *Protocol) getStandbyAllowance() time.Duration {
 	return p.network.Transport.GetTypicalRoundTrip() / 8 * time.Duration(driver.CompareBools(!p.isBandwidthBound(), false))
@@ -107,8 +102,8 @@ func (p *Protocol) mayChooseParent(f *Feed, l *network.Link) bool {
 // querySlots asks for the listed slots that would replace a route, and if mayMove for some that would improve on a placed parent.
 func (p *Protocol) querySlots(mayMove bool) {
 	var slots, moves []listedSlot
-	takesAnySlot, neighborCount := p.takesAnySlot(), maxQueriedNeighbors
-	if takesAnySlot {
+	takesAnySlot, neighborCount := !p.network.HasLinkCapacity(p.getParentReserve()), maxQueriedNeighbors
+	if takesAnySlot || p.isBandwidthBound() {
 		neighborCount = 1
 	}
 	for _, entry := range p.feeds.Entries {
@@ -139,7 +134,7 @@ func (p *Protocol) querySlots(mayMove bool) {
 func (p *Protocol) sendSlotQuery(slots []listedSlot, takesAnySlot bool) {
 	const unplacedCountIndex = 1
 	w := network.NewWriter()
-	w.PutFlags(takesAnySlot)
+	w.PutFlags(takesAnySlot, p.isBandwidthBound())
 	w.PutByte(0)
 	for _, slot := range slots {
 		f := slot.feed
@@ -156,9 +151,10 @@ func (p *Protocol) sendSlotQuery(slots []listedSlot, takesAnySlot bool) {
 
 // HandleSlotQuery offers a neighbor the slots that are early enough to spare it a new link. tree.NoSlot offers an entry, which only a feed without a placed parent needs.
 func (p *Protocol) HandleSlotQuery(l *network.Link, r *wire.Reader) {
-	var takesAnySlot, hasSlot bool
+	var takesAnySlot, isBound, hasSlot bool
 	var w wire.Writer
-	r.GetFlags(&takesAnySlot)
+	r.GetFlags(&takesAnySlot, &isBound)
+	takesAnySlot = takesAnySlot || (isBound && p.isBandwidthBound())
 	for index, unplacedCount := 0, int(r.GetByte()); len(r.Bytes) > 0 && index < maxQueriedFeeds; index++ {
 		f := FeedOf(p.feeds.GetPublic(wire.FeedID(r.GetUint64())))
 		if r.HasFailed || f == nil || f.Parent == l || f.Placed == l {

@@ -66,7 +66,7 @@ func (f *Feed) fitsStandbyCopy() bool {
 // mayServeStandby reports whether this peer has f and the uplink for one more second copy of it.
 func (p *Protocol) mayServeStandby(f *Feed) bool {
 	return f.Announcement != nil && f.IsCarried() && f.fitsStandbyCopy() && !p.IsLiteral() && !p.Options.IsMobile && !p.Options.IsReceiveOnly &&
-		!p.network.Transport.IsSlow() && p.getUplinkLoad(f) <= maxStandbyLoad
+		!p.network.Transport.IsSlow() && !p.isBandwidthBound() && p.getUplinkLoad(f) <= maxStandbyLoad
 }
 
 // isTimed reports whether f is requested as it is published. A blind feed waits far longer for its poll than for its tree.
@@ -77,7 +77,7 @@ func (p *Protocol) needsStandby(f *Feed) bool {
 	if f.SumWeights() == 0 || !f.fitsStandbyCopy() || p.IsLiteral() {
 		return false
 	}
-	return p.isOverdueRoot(f) || (f.Parent != nil && !p.isBandwidthBound() && !p.isDirect(f) && !f.IsFirstHopRelay && (f.Announcement == nil || f.isTimed()))
+	return p.isOverdueRoot(f) || (f.Parent != nil && !p.isDirect(f) && !f.IsFirstHopRelay && (f.Announcement == nil || f.isTimed()))
 }
 
 // isOverdueRoot reports whether this root, which has no parent to repair, has missed an update. The fetcher may know a closer router.
