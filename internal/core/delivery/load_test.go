@@ -22,7 +22,7 @@ func newDenseMesh(t *testing.T) *denseMesh {
 	m := &denseMesh{Network: coretest.NewNetwork(t, 24)}
 	m.ContentBytes = 900
 	m.LimitUplinks(125_000)
-	for index := range 60 {
+	for index := range 78 {
 		descriptor := coretest.NewDescriptor(strconv.Itoa(index))
 		m.descriptors = append(m.descriptors, descriptor)
 		for _, tab := range m.listWatchers(index) {
