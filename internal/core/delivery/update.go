@@ -98,9 +98,9 @@ func (p *Protocol) hasOwnCopy(f *Feed, c *tree.Child[*network.Link], size int) b
 	return c.IsDirect && (size <= network.MaxBodyBytes || f.Root == nil || p.IsCopiedToReplicas(f, size, f.Root.ReachedFirstHopRelays))
 }
 
-// needsDuplicate reports whether a lost copy for c would delay many watchers or, if the uplink has room, some that have no second source and are a subtree or late already.
+// needsDuplicate reports whether a lost copy for c would delay many watchers or, if the uplink has room, some in a deep tree that have no second source, and are a subtree or late already.
 func (p *Protocol) needsDuplicate(f *Feed, c *tree.Child[*network.Link], isNewVersion bool) bool {
-	isExposed := !c.HasStandby && (c.Weight > 1 || (c.Weight == 1 && !c.IsPlaced)) && !c.Link.IsMobile
+	isExposed := f.Popularity >= minListedPopularity && !c.HasStandby && (c.Weight > 1 || (c.Weight == 1 && !c.IsPlaced)) && !c.Link.IsMobile
 	return c.Weight >= duplicateWeight || (isExposed && isNewVersion && f.isTimed() && !p.isBandwidthBound() && !p.network.IsUnderLoad())
 }
 
