@@ -70,7 +70,8 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 		t.hastenEarlierFragments(l, sentAt, sequence)
 	}
 	if attempt == 0 || sentAt == packet.sentAt {
-		t.adaptWindow(t.now, packet.getFirstAttemptBytes(), t.now-sentAt-baseRoundTrip)
+		// A smaller window here would not shorten the queue in which the acknowledgement has waited.
+		t.adaptWindow(t.now, packet.getFirstAttemptBytes(), t.now-sentAt-baseRoundTrip-l.remoteDelay)
 		t.sampleRoundTrip(l, &packet, sentAt, ack)
 	} else if !l.hasClock {
 		// The time since the first attempt is too long, but it gives valid bounds, and the link can open.

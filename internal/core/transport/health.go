@@ -131,7 +131,8 @@ func (t *Transport) startProbing(l *Link, urgency Urgency) {
 // sendProbe sends a ping if the window and the repair budget allow. Its sequence
 // number is its time, so that every answer is a sample of the round trip.
 func (t *Transport) sendProbe(l *Link, urgency Urgency) bool {
-	if !t.HasRoom() || !t.TakeRepairTokens(1, urgency) {
+	// A backlog keeps the window full, and only a probe restores a silent link.
+	if (!t.HasRoom() && !(l.isSilent && t.isInFlightBelow(interactiveWindowFactor*t.window))) || !t.TakeRepairTokens(1, urgency) {
 		return false
 	}
 	header := [headerBytes]byte{byte(wire.MsgPing), l.encodeAttempt(attemptProbe)}
