@@ -1,28 +1,66 @@
-# Routers under 150 feeds per tab: what did not help
+# Tabs with many feeds
 
-All figures are **simulated**, from one run each. This problem is **open**.
+All figures are **simulated**, from one run each unless stated. Two runs of one build differ by about 4 points of the live share.
 
-## Problem
+## Problem and limit
 
-In `power-users.yaml`, 6,000 tabs each subscribe to about 150 of 2,000 feeds. At the end of the warmup half the routers are congested and 17% of the subscriptions are live; an earlier build reached 61% half a minute later.
-We expected that routers admit leaves by count, and so take too many bytes.
+In `power-users.yaml`, 6,000 tabs each subscribe to about 150 of 2,000 feeds. 17% of the subscriptions were live at the end of the warmup, 36 s after the growth had ended.
+In `order-books.yaml`, with 52 fast feeds per tab, books had a p99 of 5.9 s at 397 kbit/s.
 
-Congested and other routers have the same number of leaves, 13 and 14. They differ in age: the congested ones have 34 links to routers against 22, and 316 subscriptions from routers against 130, because every later router has routed through the early ones.
-We then followed each stale subscription up its tree. In 71% of all subscriptions, a peer on the path was not a child of its supposed parent: the subscription had timed out in its queue, or a congested router had dropped it.
-Each stalled feed then takes a backup parent, about 160 per router, which doubles its updates. Election messages are about a fifth of the load, after [the changes for growth](roots-in-growth.md).
+On average a tab sends as many copies as it receives. For 150 feeds that is about 200 kbit/s with headers and acknowledgements, and 275 with keepalives and elections (*computed*). The mesh used over 600.
 
-## Attempts
+Following each stale subscription up its tree showed a peer that was not a child of its supposed parent, in 60 to 71% of all subscriptions. We took that for the cause, and planned one acknowledged set of feeds per link.
+Counters refuted it: in a mesh of 1,500 tabs, 38 subscriptions timed out in a queue, 42,000 without watchers were declined by congested routers, and 590,000 were sent. The loss was a symptom of the load:
 
-| change | mesh | result |
+- **Nothing was placed:** 2 of 150 feeds per tab. Only placed leaves and roots offered slots, and no root had the uplink, so no tree could start. A router relayed up to three times what it watched.
+- **Backups** and their routes were nearly half of the routers' children, although the root itself had no update.
+- **Standbys** added 60 to 78 copies per router, and were requested and refused 13 times a second.
+- The leaves sent 150 kbit/s and had 10 links, while the routers were full.
+
+## Each change
+
+`A` has 1,500 tabs with 120 of 500 feeds, and `B` 2,500 tabs with 120 of 1,000. Each row includes the changes above it.
+
+| change | mesh | live, % | kbit/s |
+| --- | --- | --- | --- |
+| before | A, 16 s and 26 s after the growth | 68, 93 | 533 |
+| slots on existing links, also at routers and on routes; no standbys | A | 61, 91 | 564 |
+| **and few backups at once, no moves, reports only of large changes** | A | 78, 98 | 382 |
+| that row without the new slots | A | 59, 91 | 461 |
+| the lists choose whom to ask, and have increments | B, 18 s and 28 s after the growth | 30, 69 | 540 |
+| **a loaded router defers first subscriptions** | B | 48, 85 | 477 |
+| **searches may overdraw the repair budget** | B | 49, 87, against 47, 84; leaves have 26 links against 14 | 521 |
+
+Before the last row, `power-users` itself was 75% live at the end of the warmup and 96% 30 s later. It was 3.8% stale in all, against a target of 2%, at 451 kbit/s. All promises held.
+
+| `order-books`, 400 to 1,000 tabs | spread of books, p50 / p99, ms | kbit/s |
 | --- | --- | --- |
-| Routers report the use of their uplink. Admission counts bytes, and routes and leaves avoid a router that is far fuller than its neighbors | reduced | Fewer congested routers, but 78% live against 89%. Probably each moved link interrupts its trees |
-| A congested router accepts subscriptions, or defers them | reduced | 11.8 to 22.0% stale in four variants, against 11.6% |
-| Also, no subscription times out in a queue | 900 tabs | 4.6% stale against 7.9% |
-| Also, a subscription that is not answered is repeated without a repair token, and there are no backups under load | 900 tabs | 3.7% |
-| The same | 6,000 tabs | 10% live against 17%: subscriptions took 154 kbps per router in place of 72 |
+| any slot, no moves | 703 / 1,530 | 275 |
+| **the best listed slot, moves, and the wait for the uplink in a slot** | 450 / 976 at 400 tabs; 517 / 1,749 and 542 / 2,680 at 800 | 270 to 277 |
+| **copies for single watchers wait for those of subtrees, and for deltas** | 477 / 1,237 and 496 / 1,404 | 270 to 275 |
+| **fewer moves as a tab ages** | not separated from the noise | 260 to 268 |
 
-None was kept. Whatever repairs faster also sends more through the same uplinks.
+Every update is now on time there. The p99 of the books is 2.0 to 4.2 s, of which the request takes 1.5 to 2.9: the model's provider needs 360 ms for each lost segment of 22, and a slow response can delay or skip the next round.
+
+## Two faults that the load exposed
+
+- **An unsubscription could overtake a later subscription** and remove the child for good. These messages are now numbered.
+- **A window shrank for its neighbors' queues,** in which its acknowledgements wait. After a pause of four tabs in 24, windows stayed at their minimum with a third of the uplink in use, and a full window kept silent links
+  from being probed. The test of that pause failed under 4 of 4 salts, under 2 of 8 once the delay left out the neighbor's queue, and under 1 of 8 with the probes too.
+  Leaving that queue out always made 2,000 tabs with 120 feeds recover later (50% live against 62%), so it is left out only while the window is under the uplink's bandwidth-delay product.
+
+## What failed
+
+| attempt | result |
+| --- | --- |
+| Routers report the use of their uplink. Admission counts bytes, and routes avoid a router that is far fuller than its neighbors | 78% live against 89%. Each moved link interrupts its trees |
+| No subscription times out, an unanswered one is repeated without a token, and there are no backups under load | 3.7% stale against 7.9% at 900 tabs, but 10% live against 17% at 6,000 |
+| No slots at a router whose measured use is over 60% | 90% live against 93%. A slot there replaces a route through it |
+| Congested routers pass searches on | 83% live against 87% |
+| Twice the gain for a move | as many queries, because the greatest gains are always outliers of the noise |
+| The rules apply to a tab with many feeds whatever its neighbors watch | In `peak` at full size such tabs lost their standbys, and 0.03% of all time was `loading`. The rules now hold between two such tabs |
 
 ## What stands in the way
 
-A subscription is one message per feed and link, and a lost one is noticed only by silence. Two things remain to try: one acknowledged set of feeds per link, and admitting a newcomer's feeds at the rate at which its router confirms them.
+Routers multiply for 90 s after the growth, until three quarters of the tabs are routers, and each promotion moves roots and routes. Later routers route through the earlier ones, so a fifth of them stay congested meanwhile, with three times the
+subscriptions of the others. Two thirds of the stale time is a deferred first value of a rare feed, which no neighbor has.
