@@ -88,14 +88,17 @@ func (p *Protocol) getSearchUrgency(f *Feed, openCount int) transport.Urgency {
 	return transport.UrgencyLow
 }
 
-// mayTryBackup reports whether the peer can afford another backup that has yet to deliver. If none does, the updates are late for everyone.
-func (p *Protocol) mayTryBackup() bool {
+// mayTryBackup reports whether the peer can afford another backup that has yet to deliver, or one has outdone parent. If none does, the updates are late for everyone.
+func (p *Protocol) mayTryBackup(parent *network.Link) bool {
 	if !p.isBandwidthBound() {
 		return true
 	}
 	trialCount := 0
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)
+		if f.Parent == parent && f.Backup != nil && f.backupWinCount > 0 {
+			return true
+		}
 		trialCount += driver.CompareBools(f.Backup != nil && f.backupWinCount == 0 && f.repairCount > 0, false)
 	}
 	return trialCount <= len(p.feeds.Entries)/feedsPerTrialBackup

@@ -122,7 +122,7 @@ func (p *Protocol) probeQuietParent(f *Feed) {
 
 // takeBackup subscribes at a second neighbor, unless f has one or the peer cannot afford it.
 func (p *Protocol) takeBackup(f *Feed) {
-	if f.Backup == nil && f.SumWeights() > 0 && !p.network.IsCongested() && (f.Parent.IsSilent() || p.mayTryBackup()) && p.network.TakeRepairToken() {
+	if f.Backup == nil && f.SumWeights() > 0 && !p.network.IsCongested() && (f.Parent.IsSilent() || p.mayTryBackup(f.Parent)) && p.network.TakeRepairToken() {
 		f.parentStalledAt = p.Now
 		p.SetBackup(f, p.selectBackup(f), p.Now+MaxRepairInterval)
 		p.feeds.Schedule(f.AsFeed())
@@ -172,7 +172,7 @@ func (p *Protocol) repairFeed(f *Feed) {
 	default:
 		p.SendSubscribe(f, l)
 		f.parentStalledAt = p.Now
-		if f.SumWeights() > 0 && ((f.Backup != nil && f.backupWinCount > 0) || p.mayTryBackup()) {
+		if f.SumWeights() > 0 && ((f.Backup != nil && f.backupWinCount > 0) || p.mayTryBackup(f.Parent)) {
 			p.SetBackup(f, p.selectBackup(f), p.Now+MaxRepairInterval)
 		}
 	}
