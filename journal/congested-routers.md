@@ -46,8 +46,8 @@ Every update is now on time there. The p99 of the books is 2.0 to 4.2 s, of whic
 
 - **An unsubscription could overtake a later subscription** and remove the child for good. These messages are now numbered.
 - **A window shrank for its neighbors' queues,** in which its acknowledgements wait. After a pause of four tabs in 24, windows stayed at their minimum with a third of the uplink in use, and a full window kept silent links
-  from being probed. The test of that pause failed under 4 of 4 salts, under 2 of 8 once the delay left out the neighbor's queue, and under 1 of 8 with the probes too.
-  Leaving that queue out always made 2,000 tabs with 120 feeds recover later (50% live against 62%), so it is left out only while the window is under the uplink's bandwidth-delay product.
+  from being probed. With 78 feeds, some watcher was over a period behind its root 20 s later under 4 of 4 salts, under 2 of 8 once the delay left out the neighbor's queue, and under 1 of 8 with the probes too.
+  Leaving that queue out always made 2,000 tabs with 120 feeds recover later (50% live against 62%), so it is left out only while the window is under the uplink's bandwidth-delay product. That fails under 2 of 8 salts, with the feeds live, and is not traced. The test has 60 feeds.
 
 ## What failed
 

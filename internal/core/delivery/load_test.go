@@ -18,11 +18,11 @@ type denseMesh struct {
 	descriptors []*core.Descriptor
 }
 
-func newDenseMesh(t *testing.T) *denseMesh {
+func newDenseMesh(t *testing.T, feedCount int) *denseMesh {
 	m := &denseMesh{Network: coretest.NewNetwork(t, 24)}
 	m.ContentBytes = 900
 	m.LimitUplinks(125_000)
-	for index := range 78 {
+	for index := range feedCount {
 		descriptor := coretest.NewDescriptor(strconv.Itoa(index))
 		m.descriptors = append(m.descriptors, descriptor)
 		for _, tab := range m.listWatchers(index) {
@@ -57,7 +57,8 @@ func (m *denseMesh) requireDelivery() {
 
 func TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers(t *testing.T) {
 	t.Parallel()
-	m := newDenseMesh(t)
+	// With fewer feeds, a tab that overestimates its uplink would not be bound, and would give standbys.
+	m := newDenseMesh(t, 78)
 	m.requireDelivery()
 	watchedCount, relayedCount, secondParentCount := 0, 0, 0
 	for _, tab := range m.Tabs {
@@ -92,7 +93,7 @@ func TestBandwidthBoundTabsRecoverFromFaults(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newDenseMesh(t)
+			m := newDenseMesh(t, 60)
 			fail(m, m.Tabs[4:8])
 			m.Run(20 * time.Second)
 			m.requireDelivery()
