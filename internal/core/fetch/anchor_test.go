@@ -10,12 +10,18 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
+// anyPhase starts a split after a minute, at whatever phase the growth of the mesh has left.
+const anyPhase time.Duration = -1
+
 // splitFeed runs a feed that all of 120 tabs watch for 25 s into a split, in which the tab with index has the side sides[index%len(sides)].
 // It starts at phase of the feed's period.
 func splitFeed(t *testing.T, seed uint64, sides []int, phase time.Duration) *coretest.StoppableSource {
 	n := coretest.NewSeededNetwork(t, seed, 120)
 	s := coretest.NewStoppableSource(n, countedContracts["declared"], 4*time.Second)
 	n.SubscribeAll(s.Descriptor)
+	if phase == anyPhase {
+		phase = n.Now % s.Period
+	}
 	n.Run(time.Minute - n.Now%s.Period + phase)
 	n.IsCut = func(from, to *coretest.Tab) bool { return sides[from.Index%len(sides)] != sides[to.Index%len(sides)] }
 	n.Run(25 * time.Second)
@@ -24,16 +30,19 @@ func splitFeed(t *testing.T, seed uint64, sides []int, phase time.Duration) *cor
 
 func TestSomeOfFiveSmallSidesFollowAFeed(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
-		// A request whose result the split cuts off counts toward the next version on every side, and leaves none a second one.
-		s, isLive := splitFeed(t, seed, []int{0, 1, 2, 3, 4}, 2*time.Second), map[int]bool{}
+	// A request whose result the split cuts off counts toward the next version on every side, and leaves none a second one. At 2 s none is open.
+	for _, test := range []struct {
+		seed  uint64
+		phase time.Duration
+	}{{0, anyPhase}, {1, anyPhase}, {0, 2 * time.Second}, {1, 2 * time.Second}, {2, 2 * time.Second}} {
+		s, isLive := splitFeed(t, test.seed, []int{0, 1, 2, 3, 4}, test.phase), map[int]bool{}
 		for _, tab := range s.Network.Tabs {
 			if tab.Values[s.Descriptor.ComputeID("test")].Status == driver.StatusLive {
 				isLive[tab.Index%5] = true
 			}
 		}
 		if len(isLive) < 1 || len(isLive) > 4 {
-			t.Errorf("seed %d: the feed is live on %d sides, expected 1 to 4", seed, len(isLive))
+			t.Errorf("%+v: the feed is live on %d sides, expected 1 to 4", test, len(isLive))
 		}
 	}
 }

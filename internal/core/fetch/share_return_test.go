@@ -99,7 +99,7 @@ func TestVersionThatStopsWhileAMajorityPresumesTheWholeShareKeepsItsLimit(t *tes
 
 func TestPeersKnowWhetherTheOtherSidesOfASplitHaveReturned(t *testing.T) {
 	t.Parallel()
-	for _, sideCount := range []int{2, 4} {
+	for _, sideCount := range []int{2, 3, 4} {
 		for _, duration := range []time.Duration{3 * time.Second, 50 * time.Second} {
 			for _, returns := range []bool{false, true} {
 				t.Run(fmt.Sprint(sideCount, " sides, ", duration, ", they return: ", returns), func(t *testing.T) {

@@ -157,17 +157,23 @@ func TestNewFeedIsCheapFromItsFourthVersion(t *testing.T) {
 // No rule has a smaller ratio for all lengths: see journal/what-the-limit-forces.md.
 func TestWaitAfterAnOutageIsInProportionToItsLength(t *testing.T) {
 	const period = 5 * second
-	for length := 2 * second; length < 30*minute; length += length / 8 {
-		maxDelay := min(max(length*7/4, 2*period), ledger.MaxPauseGap)
-		if length > 15*minute {
-			maxDelay = 3 * minute
-		}
-		for seed := range uint64(4) {
+	checkDelay := func(length, maxDelay time.Duration, seedCount uint64) {
+		for seed := range seedCount {
 			w := newDeclaredWorld(period, 0).withClock().with(func(w *world) { w.outage, w.duration = span{5 * minute, 5*minute + length}, length+15*minute })
 			if delay := getRecoveryDelay(w.run(seed), w.outage); delay > maxDelay {
 				t.Errorf("outage of %v, seed %d: delay %v, expected at most %v", length, seed, delay, maxDelay)
 			}
 		}
+	}
+	for length := 2 * second; length < 30*minute; length += length / 8 {
+		maxDelay := min(max(length*7/4, 2*period), ledger.MaxPauseGap)
+		if length > 15*minute {
+			maxDelay = 3 * minute
+		}
+		checkDelay(length, maxDelay, 4)
+	}
+	for length, maxDelay := range map[time.Duration]time.Duration{10 * second: 15 * second, 20 * second: 30 * second, 3 * minute: 125 * second, 25 * minute: 3 * minute} {
+		checkDelay(length, maxDelay, 20)
 	}
 }
 
