@@ -5,7 +5,7 @@ All figures are simulated.
 ## The problem
 
 When failed requests began to count toward a version's 8, about fifteen fault tests were given longer waits ([replaced tests](replaced-tests.md#the-redesign-of-040)).
-Each was run again in its form of 47c5c39c. Most of the longer waits were defects, and the rest follow from the bound below.
+Each was run again in its form of 47c5c39c. Most of the longer waits were defects, and the rest follow from the trade-off below.
 
 ## What the limit counts
 
@@ -18,9 +18,12 @@ Take a lone feed whose provider fails from time 0. Its version has had the reque
 That leaves five requests until the first leaves the window, at 603 s, and the first of them comes at 5.5 s, the freshness bound. No gap may exceed 5 minutes, so the fifth comes at 303 s or later.
 
 The four ratios between those five multiply to 303 / 5.5 = 55, so one of them is at least 2.72. An outage that ends just after that retry lasts t, and its feed resumes 1.72 t later.
-**So for every rule there is an outage of length t under 5 minutes with a delay of 1.72 t.** The retries at 5.5, 15, 42, 113 and 303 s reach that bound. Without the limit on the gap it would be 1.56 t.
+**So for every such rule there is an outage of length t under 5 minutes with a delay of 1.72 t.** The retries at 5.5, 15, 42, 113 and 303 s reach that bound.
 
-A test of one length can be passed by putting a retry just behind it. That moves the delay to a length that no test has, so the limits are the bound, and one test sweeps all lengths.
+Three of the premises are choices, and no part of the promise: the second device at once, the retry at 5.5 s, and no gap over 5 minutes. Without the third the bound is 1.56 t, and without the first and third 1.19 t.
+The measure is a choice too. Retries every 60 s would keep each delay under a minute for outages up to 5 minutes, but one of 3 s would then cost 57 s. So the limit forces a trade-off, and no single test's wait.
+
+A test of one length can be passed by putting a retry just behind it. That moves the delay to a length that no test has, so the limits are at or near the bound, and one test sweeps all lengths.
 
 | test | limit at 47c5c39c | now | why |
 | --- | --- | --- | --- |
@@ -28,7 +31,7 @@ A test of one length can be passed by putting a retry just behind it. That moves
 | `TestOneThrottledDeviceDoesNotStopAFeedAfterOtherDevicesHaveFailed` | 20 s | 29 s | Its four failures are those of an outage, and the fourth comes at 16 s. |
 | `TestRestoredVersionsAreServedButNeverDisplayed` | 30 s | 60 s | The outage lasts 28 s. Three unproven devices fail at its start, so the ratio is 3.6 and the bound 73 s. |
 | `TestTimeoutsBetweenErrorsAreNotTakenForCrashedFetchers` | 300 s | 305 s | The outage outlasts the retry at 113 s, and the last is due at 303 s. |
-| the three tests of lost requests and restarts after a hang | 1 or 2 min for the first version | the bound for each length | All their cases, lengths and later assertions are the old ones. |
+| the three tests of lost requests and restarts after a hang | 1 or 2 min for the first version | up to 175 to 205 s | All their cases, lengths and later assertions are the old ones. The waits are the trade-off above, and not its bound: polls and hedges leave fewer than five retries. A hang of 104 s ended 198 s late, and the test of restarting watchers allows 2.3 to 3.7 t. |
 | `TestWinnersThatAreDroppedAsUnresponsiveFetchAVersionAtMostEightTimes` | 11 min | 12 min | One announcement may have reached nobody, so the eighth lost request waits until the first has left the window, a period after the start. |
 
 With N feeds the provider has 5 N retries, and evenly spread ones are t (2.9^(1/N) − 1) apart: 4.2 s for 12 feeds after 45 s.
@@ -64,6 +67,9 @@ With N feeds the provider has 5 N retries, and evenly spread ones are t (2.9^(1/
 | `TestStalledProviderAnswersAtMost8RequestsWithOneVersion` | A batched feed kept the spacing of a stall after its siblings had answers. | Their answer resumes it. | 33 s late, then under 25 |
 
 `TestBlindBatchedFeedsContinueAfterSplits` still fails on 2 of 300 seeds. A lagging answer comes before the endpoint is known to lag, and then a lost or duplicate request takes the seventh.
+
+The two tests of twelve lost winners still fail in 3 of 128 runs, because merges count some lost requests twice in the balance. Taking a quiet feed's balance from its list of requests ended that,
+but one world of `TestWindowThatEndsAtARequestIsBoundedUnderFaults` then had 28 requests where 27.5 are allowed, so it was not kept.
 
 A provider that queues aborted requests and bills them when it recovers can still exceed the limit, if it recovers within two intervals before a retry and the feed stops at that very version.
 The checker counts such a request at its arrival, where it is within the limit.
