@@ -70,12 +70,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 		t.hastenEarlierFragments(l, sentAt, sequence)
 	}
 	if attempt == 0 || sentAt == packet.sentAt {
-		delay := t.now - sentAt - baseRoundTrip
-		if t.window < t.GetUplinkRate()*t.typicalBaseRoundTrip.Seconds() {
-			// The queue in which the acknowledgement has waited is the neighbor's, and must not keep this uplink idle.
-			delay -= l.remoteDelay
-		}
-		t.adaptWindow(t.now, packet.getFirstAttemptBytes(), delay)
+		t.adaptWindow(t.now, packet.getFirstAttemptBytes(), t.now-sentAt-baseRoundTrip)
 		t.sampleRoundTrip(l, &packet, sentAt, ack)
 	} else if !l.hasClock {
 		// The time since the first attempt is too long, but it gives valid bounds, and the link can open.

@@ -252,7 +252,9 @@ func (t *Transport) adaptWindow(now wire.Time, packetBytes int, delay time.Durat
 			deliverable := float64(t.intervalBytes) * float64(interval+maxWindowQueueing) / float64(elapsed)
 			t.window = min(maxWindow, t.window*1.4, max(t.window, deliverable))
 		} else if t.lowestDelay > 4*targetQueueDelay {
-			t.window = max(minWindow, t.window*0.85)
+			// A window under the measured uplink's bandwidth-delay product builds no queue. The path has then become longer.
+			idleWindow := min(t.uplink.rate*t.typicalBaseRoundTrip.Seconds(), initialWindow, t.window)
+			t.window = max(minWindow, idleWindow, t.window*0.85)
 		}
 		t.intervalStart, t.lowestDelay, t.intervalBytes = now, max(delay, 0), 0
 	default:
