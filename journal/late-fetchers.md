@@ -52,6 +52,8 @@ But members that withhold their results then used up the limit before the root c
 | the same with the two changes of the table | 2,383 | **13%** |
 | those at 150,000 tabs, in the first minute after the growth | 6,251 | 17% |
 
+All five minutes at 150,000 tabs (seed 84301, with the wait from the fourth crash) have prices at 509 / **2,225**, of which 1,676 are to fetch, against 2,627 in 0.3.0. They are 99.64% on time and 2.93% stale, both barely within their targets, and blind feeds have most of the stale time.
+
 ## A reload of all tabs
 
 In `redeploy` at 10,000 tabs prices had a p99 of 3,167 (target 2,500), and 93% of the slowest waited for a fetcher. Many lists then have only members that no fetcher has listed, and those waited two steps for a fetcher that might not know them.
