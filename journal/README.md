@@ -83,7 +83,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [founding](founding.md): hundreds of routers found a mesh together.
 - [failure-detection](failure-detection.md): links that survive slowness.
 - [congestion](congestion.md): a window for a 1 Mbps uplink.
-- [congested-routers](congested-routers.md): what did not help with 150 feeds per tab.
+- [congested-routers](congested-routers.md): tabs with 50 to 150 feeds, which take each from any neighbor.
 - [nat-traversal](nat-traversal.md): NATs, changes of network and slow STUN.
 - [turn-as-a-last-resort](turn-as-a-last-resort.md): a relay in the tracker, for tabs whose direct links fail.
 - [delivery](delivery.md): the standing pull against announce, then pull.
@@ -91,6 +91,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [trees](trees.md): a watcher takes the earliest free slot.
 - [standby-parents](standby-parents.md): a second source among the neighbors, more first-hop relays, and fewer acknowledgements.
 - [large-content](large-content.md): fan-out in proportion to a measured uplink.
+- [spread-at-full-size](spread-at-full-size.md): watchers on long routes, delegates, and less slack for deep trees.
 - [compressed-content](compressed-content.md): deflate, zstd, dictionaries and edits.
 
 ## Structure and drivers

@@ -58,5 +58,5 @@ The targets, a p99 of 2 s and 260 kbit/s, are missed. In `field` at 3,000 tabs t
 ## What stands in the way
 
 - The provider's response is not compressed in the model, and loses packets: the request alone has a p99 of 1.4 to 1.6 s, and later rounds of the election follow it.
-- The 25 ticker updates a second fill the relays' send windows, and a book that is skipped there needs a whole copy afterwards.
+- The tickers filled the relays' send windows, until [tabs with many feeds](congested-routers.md) got rules of their own. That entry has the later figures.
 - Copies between holders are deflated, but are neither deltas nor batched.

@@ -40,14 +40,15 @@ Before the last row, `power-users` itself was 75% live at the end of the warmup 
 | **copies for single watchers wait for those of subtrees, and for deltas** | 477 / 1,237 and 496 / 1,404 | 270 to 275 |
 | **fewer moves as a tab ages** | not separated from the noise | 260 to 268 |
 
-Every update is now on time there. The p99 of the books is 2.0 to 4.2 s, of which the request takes 1.5 to 2.9: the model's provider needs 360 ms for each lost segment of 22, and a slow response can delay or skip the next round.
+At its full size, on a new seed, the scenario meets its targets for upload (248 kbit/s), stale time (0.02%), tickers (p99 1.6 s) and books on time (99.95%). **The p99 of the books is 3.8 s, against 2,** and 2.0 to 4.2 s in the reduced runs. The request alone has 1.5 to 2.9: the model's provider needs 360 ms for each lost segment of 22, and a slow response can delay or skip the next round.
+The spread of the books at full size has a p99 of 3.2 s in the first 30 s and 1.6 s later. Its largest cause is a slow first hop, to a root or a holder, which is not traced.
 
 ## Two faults that the load exposed
 
 - **An unsubscription could overtake a later subscription** and remove the child for good. These messages are now numbered.
-- **A window shrank for its neighbors' queues,** in which its acknowledgements wait. After a pause of four tabs in 24, windows stayed at their minimum with a third of the uplink in use, and a full window kept silent links
-  from being probed. With 78 feeds, some watcher was over a period behind its root 20 s later under 4 of 4 salts, under 2 of 8 once the delay left out the neighbor's queue, and under 1 of 8 with the probes too.
-  Leaving that queue out always made 2,000 tabs with 120 feeds recover later (50% live against 62%), so it is left out only while the window is under the uplink's bandwidth-delay product. That fails under 2 of 8 salts, with the feeds live, and is not traced. The test has 60 feeds.
+- **A window took a longer path for its own queue.** A test added 140 ms to one tab's packets for good. Its window then stayed at the minimum, with a third of the uplink in use, and the full window kept a silent link from being probed.
+  We first blamed the neighbors' queues, in which acknowledgements wait. Leaving those out only made the test fail less often, and 2,000 tabs with 120 feeds recover later (50% live against 62%).
+  The window now stops at the bandwidth-delay product of a measured uplink. The test then failed under none of 12 salts, against 1 of 4. With 78 feeds in place of its 60 it fails under 1 of 6, which is not traced.
 
 ## What failed
 
@@ -57,10 +58,10 @@ Every update is now on time there. The p99 of the books is 2.0 to 4.2 s, of whic
 | No subscription times out, an unanswered one is repeated without a token, and there are no backups under load | 3.7% stale against 7.9% at 900 tabs, but 10% live against 17% at 6,000 |
 | No slots at a router whose measured use is over 60% | 90% live against 93%. A slot there replaces a route through it |
 | Congested routers pass searches on | 83% live against 87% |
-| Twice the gain for a move | as many queries, because the greatest gains are always outliers of the noise |
+| Twice the gain for a move | nearly as many queries and moves |
 | The rules apply to a tab with many feeds whatever its neighbors watch | In `peak` at full size such tabs lost their standbys, and 0.03% of all time was `loading`. The rules now hold between two such tabs |
 
 ## What stands in the way
 
 Routers multiply for 90 s after the growth, until three quarters of the tabs are routers, and each promotion moves roots and routes. Later routers route through the earlier ones, so a fifth of them stay congested meanwhile, with three times the
-subscriptions of the others. Two thirds of the stale time is a deferred first value of a rare feed, which no neighbor has.
+subscriptions from routers that the others have. Two thirds of the stale time is a deferred first value of a rare feed, which no neighbor has.

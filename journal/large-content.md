@@ -60,3 +60,19 @@ The tail is 1 Mbps routers with 2 to 4 s of queued copies: roots, and relays for
 | the same, but replicas wait for the stored copy | 1,331 / 4,519 | 2,533; 93% | 960 | 31.7 |
 
 In `field.yaml` (seeds 1 and 2) the p99 of order books went from 4,611 and 4,523 to 5,147 and 3,951, and that of prices from 1,210 and 1,216 to 1,182 and 1,137. Its links stayed at 29, and its dials rose from 275 and 265 to 290 and 312 per tab-hour.
+
+## Where the upload goes
+
+`large-content.yaml` at its full size (90 s, seed 2, simulated) meets its targets for latency and for slow tabs (103 kbit/s). **Its amplification is 2.7, against 2.** A tab displays 63 kbit/s and sends 173:
+
+| part | kbit/s |
+| --- | --- |
+| large content that is displayed | about 57 |
+| other fragments | 32 |
+| the fragments' headers and acknowledgements | about 20 |
+| keepalives | 20 |
+| prices with their standbys, elections, trees and joins | 44 |
+
+At 3,000 tabs the other fragments are retransmissions (7% of all), relays on routes (7%), publications and copies for holders (6%), answers to the probes' `get` (3%) and duplicates (2%).
+Without any of them the amplification would be 2.1 (*computed*), so the target also needs fewer links or no standbys. No change was tried for it. Acknowledging several fragments at once would save about 6% of their cost.
+In `field.yaml` at 4,000 tabs the order books have a p99 of 4.1 s, against 4.
