@@ -75,7 +75,7 @@ operator-2 is not adapted and exits with a setup error: it concerns a rollback.
 
 This is the same check from 47c5c39c to a5c5e9cd. The verdicts are model-labelled, by a model that wrote none of the changes.
 
-The longer waits below were later restored, or set at their bound: see [what the limit forces](what-the-limit-forces.md).
+Some of the tests below were later restored: [the next section](#the-completion-of-040) says which.
 
 **Method.** The diff of every test, helper, checker and scenario that existed at 47c5c39c was read. Where a limit, a wait or a seed count of a core test had changed, the original
 was run on the new code, and the delays below were measured on both. All figures but the download's size are simulated. Browser, native and simulator tests were read, and not run.
@@ -147,3 +147,67 @@ One new way to exceed the limit is a known issue without a test: the lost reques
 
 Tests that are new since 47c5c39c were not reviewed as a whole. Those of crowds and reloads were loosened while their design changed (0ed4cb38, 4dec7c58).
 The test of a lost leader got five more peers (2d903ab1), because a mesh of three takes repeated losses for a split and its fast feeds go stale. That weakness remains.
+
+## The completion of 0.4.0
+
+This is the same check from dab663c9 to 8180ad49, and it includes new tests that a later commit changed. The verdicts are model-labelled, by a model that wrote none of the changes.
+Where a limit, a wait or a setup of a core or acceptance test had changed, the original was run on the new code. All figures are simulated. Browser and native tests were read, and not run.
+No existing scenario changed, and no passing test became an expected failure.
+
+### The tests that the redesign loosened
+
+**Back in their form of 47c5c39c:** `TestBlindBatchedFeedsContinueAfterSplits`, `TestCrashOfAnIdlePeerDoesNotLengthenAShortPauseOfABatch`, `TestProviderOutageCostsFewRequestsAndEndsForAllFeedsTogether`
+and `TestRedirectedBatchWithQuietFeedsKeepsTheAverageCost`. The tests of reloads and of a lost leader, and the waits of the crowd tests, are as first written.
+
+**The rest stay weaker.** Their originals fail; those of the last two rows were not run. The arithmetic of [what the limit forces](what-the-limit-forces.md) is right, but its bound of 1.72 times the outage
+needs three premises that promise 4 does not have. Only the first row follows from the promise alone.
+
+| test | 47c5c39c | now | forced by the limit of 8? |
+| --- | --- | --- | --- |
+| `TestWaitAfterAnOutageIsInProportionToItsLength` | 7 s after 20 s, 30 s after 3 min | 30 and 125 s; 1.75 times other lengths | Yes, if the old limits are to hold for every length up to those: that takes at least 11 requests. The new values are a choice. |
+| `TestFeedContinuesAfterAHangAndLostRequests`, `TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang` | 60 s | up to 175 and 197 s | No. Retries every minute would fit in 8, and delay short outages instead. All their cases are back. |
+| `TestFeedContinuesWhenItsWatchersRestartAfterAHang` | 120 s | about 180 to 205 s | No, for the same reason. |
+| `TestOneThrottledDeviceDoesNotStopAFeedAfterOtherDevicesHaveFailed`, `TestRestoredVersionsAreServedButNeverDisplayed`, `TestTimeoutsBetweenErrorsAreNotTakenForCrashedFetchers` | 20, 30 and 300 s | 29, 60 and 305 s | No. They follow from the chosen retries. |
+| `TestWinnersThatAreDroppedAsUnresponsiveFetchAVersionAtMostEightTimes` | 11 min | 12 min | Only if the ledger must assume a request that nobody heard of. 1 of its 16 seeds needs the extra minute. |
+| `TestHolderThatMissedAnUpdateDoesNotAddItsRequestsToTheNextVersion/failure` | one version's requests | three versions' | No proof. The ledger and the test's provider assign a failure to different versions. |
+| `TestMergeNeverAllowsMore`, and the deleted unit tests of counts | | unchanged | No proof. |
+| The crowd tests (as first written) | a mesh of 20, a third indirect | 60, a tenth | No. The test of isolation also allows a newly founded mesh. |
+
+### Weakened since dab663c9, and restored
+
+The originals pass, and run beside their successors (245b4a50).
+
+| test | commit | finding |
+| --- | --- | --- |
+| `TestWaitAfterAnOutageIsInProportionToItsLength` | 93113181 | The sweep of lengths had dropped three tighter limits, such as 125 s for 300 s after 3 minutes, and 16 of 20 seeds. |
+| `TestSomeOfFiveSmallSidesFollowAFeed` | bb98fd00 | The split was moved to a phase without an open request. At the original phase no side is live at 2 of 9 salts (3 at dab663c9). The limit does not force that, because three sides would make 7 requests. The weakness remains. |
+| `TestPeersKnowWhetherTheOtherSidesOfASplitHaveReturned` (new) | 419ac6a6 | Its case of three sides was dropped. |
+
+### Weakened since dab663c9, and still weaker
+
+| test | commit | change | the original on the new code |
+| --- | --- | --- | --- |
+| `TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang` | 10d7cb64 | It waits 133 to 197 s in place of 60. Its longest hang is 132 s again. | It fails after the hang of 118 s. At dab663c9 it failed at 1 of 6 salts. |
+| `TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers` (new) | c00aaffa, 61c2d429 | 78 feeds in place of 60, after a2e62b41 narrowed the rule | It fails at 7 of 7 salts, with 28 to 53 second parents against 23. |
+| `TestLoadedRouterDefersSubscriptionsOnlyForAWhile` (new) | a4ebcd8c, a2e62b41 | The limit on the uplinks ends early, and only a newcomer must be live. | At 2b24fb50 its leaves are live, but no subscription is deferred. |
+| `TestLongestFeedListFitsInOnePacketAndDecodes` | 3cd67278 | Three packets | A list has 400 entries in place of 128, by design. |
+
+### The old test was wrong
+
+| test | commit | evidence |
+| --- | --- | --- |
+| `isCutBy` of the acceptance tests | f54b4e15 | In random split 41008 two partitions overlap, and the caller has neither a path nor a tracker. Promise 2 is for connected peers. The exemption is wider, and no unit test has an overlap. |
+| `TestLeafWithAnUplinkIsJoinedOnlyWhileItsComponentHasAShare` | 12e00bf0 | Its setup does not reach the assumed state at 1 of 25 salts. The assertions are unchanged. |
+| `TestRootThatHasLostOneReplicaConfirms`, `TestUnconfirmedCallSearchesADamagedMeshOnceAndLate` (new) | e4c9bb4d | The first added tabs without disks, and panics at 1 of 12 salts. The second fails at 5, in 3 of which the call is confirmed. The assertions are unchanged. |
+| The model test of `writelog` | cb59bfdf | It refused a replay of applied payloads, which `Options.Apply` already allowed at dab663c9. |
+
+### As strict, or stricter
+
+| tests | note |
+| --- | --- |
+| Five limits of streams; forged thresholds with 10% liars; damaged logs; more seeds of overspending and withholding peers | Stricter |
+| `TestCachesAndLaggingReplicasDoNotExtendLeases/node_one_version_behind` | The mean must be 80%. The floor of the worst seed stays 45%, and its miss of 75% is no longer listed as an expected failure. |
+| The times of claims, promotion by demand, optional requests, the rate of a stream, members that go at once, the Worker's storage | Each asserted a rule that was replaced, and its successor asserts the new one as exactly. |
+| `TestFeedsAreLiveSoonAfterAHalt`, `TestFeedThatStopsAmongSmallSidesKeepsItsLimit`, the ledger's model | They got blind feeds, an open request and timeouts. The originals pass. |
+| The expected failures K21, K19 and of a holder with one link | They search other seeds, or are merged. |
+| The proxy's benchmark | It is no test, but its warm-up is 20 s in place of 5 (205e27ef), so its figures omit more of a cold start. |
