@@ -57,7 +57,7 @@ All five minutes at 150,000 tabs (seed 84301, with the wait from the fourth cras
 ## A reload of all tabs
 
 In `redeploy` at 10,000 tabs prices had a p99 of 3,167 (target 2,500), and 93% of the slowest waited for a fetcher. Many lists then have only members that no fetcher has listed, and those waited two steps for a fetcher that might not know them.
-With reservations they need to wait only beside a ranked member. At 3,000 tabs, on two seeds, the versions fetched over 1,300 late fell from 2.3 and 2.1% to 1.4 and 1.0%; the p99 went from 2,185 and 2,859 to 2,507 and 2,145. It has not run at 10,000 tabs.
+With reservations they need to wait only beside a ranked member. At 3,000 tabs, on two seeds, the versions fetched over 1,300 late fell from 2.3 and 2.1% to 1.4 and 1.0%; the p99 went from 2,185 and 2,859 to 2,507 and 2,145. At 10,000 tabs the same seed then had **3,859**, of which 2,967 are to fetch, and 0.58% of stale time against 1.03%. Other changes lie between those two runs, and the tail at that size is not traced.
 
 ## What stands in the way
 
