@@ -45,9 +45,10 @@ func parseFeeds(pairs [][]byte) ([]*provider.Feed, error) {
 }
 
 // Get takes the arguments source document, parameters and hash, which is empty in a call by version alone.
+// elapsedMs is the age of a call that an earlier Worker has not completed, or zero.
 //
 //go:wasmexport get
-func Get(nowMs float64, handle uint32, version uint64) {
+func Get(nowMs float64, handle uint32, version uint64, elapsedMs uint32) {
 	d := beginCall(nowMs)
 	feed, err := parseFeedArguments()
 	var id driver.RequestID
@@ -66,6 +67,7 @@ func Get(nowMs float64, handle uint32, version uint64) {
 		return
 	}
 	d.gets[id] = handle
+	d.peer.BackdateGet(id, time.Duration(elapsedMs)*time.Millisecond)
 }
 
 // CompleteGet implements driver.Host.

@@ -52,5 +52,8 @@ func (p *Peer) startGet(now Time, descriptor *Descriptor, version uint64, hash *
 	return p.replication.StartGet(descriptor, version, hash), nil
 }
 
+// BackdateGet makes a Get that has just started continue a call that another peer began elapsed ago, within that call's time limits.
+func (p *Peer) BackdateGet(id driver.RequestID, elapsed Time) { p.replication.BackdateGet(id, elapsed) }
+
 // CancelGet ends a pending Get without calling Host.CompleteGet. It does nothing for a call that has completed.
 func (p *Peer) CancelGet(id driver.RequestID) { p.replication.CancelGet(id) }

@@ -45,3 +45,17 @@ test('get refuses a malformed hash, and a hash in place of its options', async (
   await expect(mesh.get(prices, 7, { hash: '0x12' })).rejects.toThrow('hash is "0x12", expected 64 hex digits');
   await expect(mesh.get(prices, 7, computeHash('') as never)).rejects.toThrow('expected an object');
 });
+
+test('a call continues with its age in the next Worker, and does not then report that the version is missing', async () => {
+  const result = openMesh().get(prices, 7).catch((error: unknown) => error);
+  await advance(2000);
+  const first = getWorker();
+  expect(first.findMessages('get')).toMatchObject([{ elapsedMs: 0 }]);
+  first.send({ type: 'crashed', message: 'test' });
+  await advance(2000);
+  const [{ handle = 0, elapsedMs = 0 } = {}] = getWorker().findMessages('get');
+  expect(getWorker()).not.toBe(first);
+  expect(elapsedMs).toBeGreaterThanOrEqual(2000);
+  getWorker().send({ type: 'get_failed', handle, message: '' });
+  expect(await result).toMatchObject({ message: expect.stringContaining('the peer was replaced during the call') });
+});

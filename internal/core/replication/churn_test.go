@@ -160,3 +160,25 @@ func TestNoConfirmationWhileAHolderLinksToACloserRouter(t *testing.T) {
 		})
 	}
 }
+
+func TestBackdatedCallEndsWithinTheLimitOfTheCallThatItContinues(t *testing.T) {
+	t.Parallel()
+	const elapsed = 7 * time.Second
+	n := newSavedNetwork(t, 1, 30, false, 300)
+	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
+	// Without a tracker the share stays reduced, so no root confirms.
+	n.StopTracker()
+	caller := closest[14]
+	for index, tab := range closest {
+		tab.IsStopped = index > driver.HolderCount && index%2 == 1
+	}
+	n.Run(30 * time.Second)
+	var request driver.RequestID
+	caller.Call(func(now core.Time) {
+		request, _ = caller.Peer.Get(now, n.descriptor, version)
+		caller.Peer.BackdateGet(request, elapsed)
+	})
+	if n.Run(replication.GetTimeLimit - elapsed); caller.Gets[request] != nil || len(caller.ListFound(request)) != 1 {
+		t.Errorf("Get has ended with %d contents, expected one unconfirmed content", len(caller.ListFound(request)))
+	}
+}

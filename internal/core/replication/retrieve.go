@@ -116,6 +116,15 @@ func (p *Protocol) StartGet(descriptor *record.Descriptor, version uint64, hash 
 	return get.id
 }
 
+// BackdateGet moves the start of the pending Get with id back by elapsed, and with it the call's time limits.
+func (p *Protocol) BackdateGet(id driver.RequestID, elapsed time.Duration) {
+	for _, get := range p.Gets {
+		if get.id == id {
+			get.startedAt, get.settleAt = get.startedAt-elapsed, get.settleAt-elapsed
+		}
+	}
+}
+
 // CancelGet forgets the pending Get with id.
 func (p *Protocol) CancelGet(id driver.RequestID) {
 	p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool { return get.id == id })

@@ -68,6 +68,9 @@ interface PendingGet {
   feed: FeedDefinition;
   version: bigint;
   hash: string | undefined;
+  startedAt: number;
+  /** How many Workers have received the call. */
+  sendCount: number;
   /** The contents that have arrived, and their number, once the Worker has reported that they are unconfirmed. */
   unconfirmed?: { entries: Entry[]; count: number } | undefined;
   finish(result: Entry | Entry[] | Error | undefined): void;
@@ -209,11 +212,14 @@ export class Engine {
       const finish: PendingGet['finish'] = (result) => {
         clearTimeout(timer);
         this.gets.delete(handle);
+        // What a replaced Worker had found is lost, so the lack of a content shows nothing.
+        const isInterrupted = pending.sendCount > (this.session?.isRunning ? 1 : 0);
         if (result instanceof Error) reject(result);
+        else if (!result && isInterrupted) reject(new Error(`get found no content of version ${version}, but the peer was replaced during the call: repeat it`));
         else resolve(result);
       };
+      const pending: PendingGet = { feed, version, hash, startedAt: performance.now(), sendCount: 0, finish };
       const timer = setTimeout(() => finish(this.loadError), GET_TIMEOUT_MS);
-      const pending = { feed, version, hash, finish };
       this.gets.set(handle, pending);
       this.sendGet(handle, pending);
     });
@@ -292,8 +298,11 @@ export class Engine {
   }
 
   private sendGet(handle: number, pending: PendingGet): void {
+    if (!this.session?.isRunning) return;
     pending.unconfirmed = undefined;
-    this.postFeed(pending, { type: 'get', handle, version: pending.version, hash: pending.hash });
+    // A later Worker continues within the time limits of the first.
+    const elapsedMs = pending.sendCount++ === 0 ? 0 : Math.floor(performance.now() - pending.startedAt);
+    this.postFeed(pending, { type: 'get', handle, version: pending.version, hash: pending.hash, elapsedMs });
   }
 
   private addGetEntry(handle: number, entry: Entry): void {

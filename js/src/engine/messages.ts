@@ -96,7 +96,7 @@ export type PageMessage =
   | { type: 'subscribe'; handle: number; tab?: number; document: string; parameters: string; restored: Uint8Array | undefined; restoredEpoch?: number; restoredAgeMs?: number; workerBaseUrl?: string }
   | { type: 'append_entry'; storageKey: string; row: Row }
   | { type: 'unsubscribe'; handle: number }
-  | { type: 'get'; handle: number; document: string; parameters: string; version: bigint; hash: string | undefined }
+  | { type: 'get'; handle: number; document: string; parameters: string; version: bigint; hash: string | undefined; elapsedMs: number }
   /** The bounds on UTC when the page's wall clock read `sentAtWallMs`. */
   | { type: 'set_reference_clock'; earliestMs: number; latestMs: number; sentAtWallMs: number }
   | { type: 'charge_request'; key: string; isTabWide: boolean }

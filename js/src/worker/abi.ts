@@ -31,7 +31,7 @@ export interface WasmCalls {
   restoreHeld: [];
   subscribe: [handle: number, tab: number, restoredEpoch: number, restoredAgeMs: number];
   unsubscribe: [handle: number];
-  get: [handle: number, version: bigint];
+  get: [handle: number, version: bigint, elapsedMs: number];
   countRedirect: [request: number];
   handleResponse: [request: number, status: number];
   handleStreamLine: [request: number];

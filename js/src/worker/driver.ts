@@ -97,7 +97,7 @@ export class Driver {
         this.requests.setBaseUrl(message.handle, undefined);
         return peer.call('unsubscribe', [message.handle]);
       case 'get':
-        return peer.call('get', [message.handle, message.version], message.document, message.parameters, hexToBytes(message.hash ?? ''));
+        return peer.call('get', [message.handle, message.version, message.elapsedMs], message.document, message.parameters, hexToBytes(message.hash ?? ''));
       case 'extra_request':
         return peer.call('countRedirect', [message.request]);
       case 'response':
