@@ -68,8 +68,9 @@ With N feeds the provider has 5 N retries, and evenly spread ones are t (2.9^(1/
 
 `TestBlindBatchedFeedsContinueAfterSplits` still fails on 2 of 300 seeds. A lagging answer comes before the endpoint is known to lag, and then a lost or duplicate request takes the seventh.
 
-The two tests of twelve lost winners still fail in 3 of 128 runs, because merges count some lost requests twice in the balance. Taking a quiet feed's balance from its list of requests ended that,
-but one world of `TestWindowThatEndsAtARequestIsBoundedUnderFaults` then had 28 requests where 27.5 are allowed, so it was not kept.
+The two tests of twelve lost winners still fail in 3 of 128 runs, because merges count some lost requests twice in the balance. Taking a quiet feed's balance from its list of requests ended that in 130 runs. It came too late to test in full, and is not applied.
+
+A feed that resumed after 9 minutes started with the allowance and the surplus of a new one, beside the requests of its pause: 16 requests for 4 updates, and 28 for 12, in two worlds of the plan's model. It now has neither.
 
 A provider that queues aborted requests and bills them when it recovers can still exceed the limit, if it recovers within two intervals before a retry and the feed stops at that very version.
 The checker counts such a request at its arrival, where it is within the limit.

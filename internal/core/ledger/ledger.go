@@ -256,7 +256,8 @@ func (l *Ledger) advance(id uint32, at wire.Time, answer *Answer) {
 	wasQuiet := l.GetLastAnswerTime() > l.foundAt && !l.HasSplit()
 	if l.replaceVersion(id, at, answer); wasQuiet && l.sampleCount > 0 && at-l.foundAt >= Window-bucketLength {
 		// The window has only the requests of a quiet feed, which no update has to pay for. They have used the allowance of a new one.
-		l.window = window{isStartRemoved: true}
+		// Unlike the time before a new feed's start, its pause is known to have earned no surplus.
+		l.window = window{newestAt: at, usedCount: bucketCount, isStartRemoved: true}
 		l.window.add(at, bucket{spending: requestCost})
 	}
 	l.window.add(at, bucket{earnedCredit: transfer})
