@@ -114,6 +114,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [cluster](cluster.md): scenarios on real sockets.
 - [checker](checker.md): what the checker may believe.
 - [audit](audit.md): a second checker that shares no code with it.
+- [independent-check](independent-check.md): the promises on real sockets under faults, with streams, the proxy, browsers and damaged disks.
 - [acceptance-tests](acceptance-tests.md): small scenarios and random fault schedules.
 - [browser-tests](browser-tests.md): what only real browsers show.
 - [substituted-records](substituted-records.md): results in which a peer has put an old signed record.
