@@ -74,8 +74,10 @@ At 8180ad49, integrity, freshness and cost had no violation, and no saved conten
 
 1. **A `get` without a hash starts again when the tabs' leader changes.** The new peer gets a new time limit, and the contents found so far are dropped. One call of about 2,100 in `tabs` ended in `undefined` for a saved version that its own browser held, and two took 12 and 14 s. `leader` reproduces the first, and passes since eb3322bc. The two slow calls have no scenario of their own.
 2. **A first value had been replaced before the peer started,** in 1 of 4,134 cases. A restarted holder subscribed to a batched feed that nobody had watched for 31 s, and showed for 0.17 s, marked stale, a version that had been replaced 17 s before its start.
-   That version was the last one of the smaller side of an earlier split. The cause is not confirmed: the catch-up may accept a newer announcement, and then display the older record whose content it has.
-3. **Changed bytes inside the contents of `held-1.db` drop those versions without a log record,** in 2 of 96 cases. No wrong content is served.
+   That version was the last one of the smaller side of an earlier split. The first guess, an announcement that is newer than the record, is excluded by an invariant.
+   The catch-up took a due time after the peer's start as proof that no request had been missed, but a group sets a due time for any record that it is given. A batched feed now needs a lease or a check from after the start, or waits the 20 s.
+   The price is that wait for a new tab while a batched feed rests. `TestDueTimeOfAGroupDoesNotEndTheCatchUp` tests the rule; the recorded case itself was not reproduced.
+3. **Changed bytes inside the contents of `held-1.db` drop those versions without a log record,** in 2 of 96 cases. No wrong content is served. The manual now says so, and the log record is still missing.
 
 Feeds that were late by over 25 s were always marked stale, which breaks no promise:
 

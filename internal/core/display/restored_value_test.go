@@ -251,3 +251,21 @@ func TestSlowClockOfTheFirstFetcherStartsNoEpoch(t *testing.T) {
 		})
 	}
 }
+
+// The group that names the next request can be a new one, which has not seen the results of the previous group.
+func TestDueTimeOfAGroupDoesNotEndTheCatchUp(t *testing.T) {
+	t.Parallel()
+	n := coretest.NewBatchNetwork(t, 6)
+	id := n.Tabs[0].SubscribeItem("coin1", false)
+	n.Run(20 * time.Second)
+	n.RespondToItem = func(string) driver.FetchResult { return driver.FetchResult{Outcome: driver.OutcomeFailed} }
+	n.Run(30 * time.Second)
+	tab := n.AddTab(driver.Options{IsReceiveOnly: true})
+	tab.SubscribeItem("coin1", false)
+	if n.Run(display.CatchUpTimeout - time.Second); tab.Values[id].Record != nil {
+		t.Errorf("the tab shows version %d, whose lease ended before its start, expected no value yet", tab.Values[id].Record.Version)
+	}
+	if n.Run(10 * time.Second); tab.Values[id].Record == nil || tab.Values[id].Status == driver.StatusLive {
+		t.Errorf("the tab shows %+v, expected a stale value", tab.Values[id])
+	}
+}
