@@ -208,6 +208,10 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 			own.wasLate = true
 			return askAt
 		}
+	} else if f.IsGroup() && own.reservation.askAt != 0 && p.Now >= own.reservation.heldUntil && !e.Shortlist.IsFirst(p.ID) {
+		// An item's old request has expired for all waiting members at once, and they must still be a step apart.
+		own.reservation, e.blockedUntil = reservation{}, p.Now
+		return p.Now + time.Millisecond
 	}
 	own.reservation = reservation{}
 	if p.TakeRequestToken(f); selected != nil {
