@@ -65,8 +65,9 @@ Changing the probes of small halts made feeds wait over 5 minutes, so under 32 f
 | Blind feeds spent one of their two last requests on a probe. | They keep both if 32 timed feeds probe. | With the earlier request: 5.8 to 11.5% became 1.2 to 5.6% on two seeds. |
 | The first probe of a feed did not count as its resumption. | Any well overdue version counts. | 16.5% became 0.6%. |
 | Each new controller lost the time since the last thresholds, and after 10 minutes the halt seemed to have begun 34 s after its feeds had stopped. | It adds that time. | One run in seven had been 52% stale. |
+| Five members of a group waited for a reservation. When an item's old request expired, none needed one any more, and all requested at once. | They restart their steps. | The 10-minute test passes, where it was 6.4% stale. |
 
-After a minute, eight seeds have 0.6 to 6.7%, with a median of 3.4%; two are over the 5%. What remains is blind feeds with two requests, of which the first comes too early, and runs in which no probe finds a version for 7 s.
+After ten minutes, seven of eight seeds have 0.5 to 1.8%, and one 9%, which was not traced. After a minute, eight seeds have 0.6 to 6.7%, with a median of 3.4%; two are over the 5%. What remains is blind feeds with two requests, of which the first comes too early, and runs in which no probe finds a version for 7 s.
 
 ## A very low limit
 
