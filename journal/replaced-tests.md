@@ -150,9 +150,9 @@ The test of a lost leader got five more peers (2d903ab1), because a mesh of thre
 
 ## The completion of 0.4.0
 
-This is the same check from dab663c9 to 8180ad49, and it includes new tests that a later commit changed. The verdicts are model-labelled, by a model that wrote none of the changes.
+This is the same check from dab663c9 to 6db7abcb, and it includes new tests that a later commit changed. The verdicts are model-labelled, by a model that wrote none of the changes.
 Where a limit, a wait or a setup of a core or acceptance test had changed, the original was run on the new code. All figures are simulated. Browser and native tests were read, and not run.
-No existing scenario changed, and no passing test became an expected failure.
+No existing scenario changed, and no passing test became an expected failure. The two tests that failed at 8180ad49 are unchanged: their fixes are in the system.
 
 ### The tests that the redesign loosened
 
@@ -211,3 +211,8 @@ The originals pass, and run beside their successors (245b4a50).
 | `TestFeedsAreLiveSoonAfterAHalt`, `TestFeedThatStopsAmongSmallSidesKeepsItsLimit`, the ledger's model | They got blind feeds, an open request and timeouts. The originals pass. |
 | The expected failures K21, K19 and of a holder with one link | They search other seeds, or are merged. |
 | The proxy's benchmark | It is no test, but its warm-up is 20 s in place of 5 (205e27ef), so its figures omit more of a cold start. |
+
+### The relaxed confirmation of a `get`
+
+Since 2d38f166 a root that has just lost one replica still confirms a content; 0ae7c252 only withholds confirmations. To compare the rules, a replacement was saved during five kinds of cut among 14 tabs.
+Four kinds gave no wrong content, in 336 runs of each rule. With one replica cut from the root and from the next three routers, **both rules confirm the withdrawn content:** in 2 of 480 runs now, and in 4 at dab663c9.
