@@ -203,3 +203,21 @@ CPU, disk and leases are not worth speeding up for latency. The 12 ms for which 
 It cannot tell a placed parent from a router on the route, so it reports only the number of hops.
 We first assumed that a peer verifies a version while it handles the packet that brought it. That missed fragments that leave before their sender has the whole version, and publications that a router takes
 over on a timer. Up to 1.8% of a group's time was untraced in a test with every fault; it is now at most 0.2% on 12 seeds, and was at most 0.05% in the two runs above.
+
+## Ten minutes of `peak` at 8180ad49
+
+Simulated, 150,000 tabs, seed 83401, 597,524 samples of prices, in ms. The previous run of that length (25dcc962, another seed) had 507 / 968.
+
+| phase | p50 | p99 | mean of the slowest 1% |
+| --- | --- | --- | --- |
+| wait for the request | 37 | 107 | 546, of which 473 are retries |
+| request | 104 | 462 | 268, of which 157 are lost segments |
+| first hop | 105 | 201 | 123 |
+| further hops | 259 | 539 | 559, of which 348 are propagation |
+| **total** | 517 | 899 | 1,496 |
+| hops | 3 | 6 | 5.4 |
+
+The slowest 1% are caused by a lost segment of the request or the response (37%), a long path (29%), a retry (20%) and a repair (8%). So the fetch is again the larger part: a feed with one fetcher waits for each loss.
+The next gains are second fetchers for more of the deliveries, and routes of under 6 hops. Queueing in uplinks is 19% of the time up to p90, and is what keeps the median over 510.
+
+With `--breakdown` this run took 20 minutes on 32 cores and nearly all of 64 GB. A fixed memory limit of 20 GiB had made shorter runs slower still, and one with a heavier probe did not end in 17 minutes.
