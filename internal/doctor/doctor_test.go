@@ -246,7 +246,7 @@ func TestBillAllowsForTheSmallerGroupsOfPopularFeeds(t *testing.T) {
 		t.Fatal(err)
 	}
 	feed, _ := source.NewFeed(map[string]string{"id": "a"})
-	for tabCount, groupCount := range map[int]float64{10: 3, 100: 7, 10_000: 15} {
+	for tabCount, groupCount := range map[int]float64{7: 3, 8: 7, 100: 7, 10_000: 15} {
 		if rate := estimateMeshRate(feed, 100, tabCount, 3*time.Second); rate != groupCount*1.5/3 {
 			t.Errorf("%d tabs: got %v requests per second, expected that of %v groups", tabCount, rate, groupCount)
 		}
