@@ -19,14 +19,11 @@ func (p *Protocol) buildQuery(f *Feed) ledger.Query {
 // admit returns when the ledger allows the next request of f, and why not earlier. For a group, this peer's own table and its own ledger must allow it too.
 func (p *Protocol) admit(f *Feed) ledger.Decision {
 	e, query := f.Election, p.buildQuery(f)
-	decision := e.Ledger.Admit(query)
+	decision := p.admitBySharedLedger(f)
 	if e.Group == nil {
 		return decision
 	}
 	hasFirstRequest, hasOwnFirstRequest := p.findFirstRequests(f, query.Share)
-	if p.isGroupHalted(f) {
-		hasFirstRequest, hasOwnFirstRequest = true, true
-	}
 	if hasFirstRequest {
 		decision = ledger.Decision{At: p.Now}
 	}
@@ -41,6 +38,14 @@ func (p *Protocol) admit(f *Feed) ledger.Decision {
 		decision.Postpone(own.At, own.Reason)
 	}
 	return decision
+}
+
+// admitBySharedLedger is admit by the ledger of f's election, which does not apply to a halted group.
+func (p *Protocol) admitBySharedLedger(f *Feed) ledger.Decision {
+	if p.isGroupHalted(f) {
+		return ledger.Decision{At: p.Now}
+	}
+	return f.Election.Ledger.Admit(p.buildQuery(f))
 }
 
 // admitByOwnLedger is admit by the ledger of this peer's own requests for group.

@@ -140,8 +140,8 @@ func (p *Protocol) startFetch(f *Feed, rankedAt wire.Time, selected *batchReques
 	}
 	if q.permittedAt = rankedAt - p.getLead(f); isSecond {
 		q.permittedAt = max(q.permittedAt, e.Ledger.Admit(p.buildOptionalQuery(f)).At)
-	} else if !selected.hasFirstRequest() && !p.isGroupHalted(f) {
-		q.permittedAt = max(q.permittedAt, e.Ledger.Admit(p.buildQuery(f)).At)
+	} else if !selected.hasFirstRequest() {
+		q.permittedAt = max(q.permittedAt, p.admitBySharedLedger(f).At)
 	}
 	f.Membership.Request, f.Membership.requestedAt, f.Membership.wasSecond = q, p.Now, isSecond
 	p.countRequest(q)

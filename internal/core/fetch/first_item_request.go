@@ -51,7 +51,7 @@ func (b *batchRequest) hasFirstRequest() bool {
 
 // isGroupInDeficit reports whether the group's ledger or this tab's own refuses a request now.
 func (p *Protocol) isGroupInDeficit(group *Feed) bool {
-	return max(group.Election.Ledger.Admit(p.buildQuery(group)).At, p.admitByOwnLedger(group).At) > p.Now
+	return max(p.admitBySharedLedger(group).At, p.admitByOwnLedger(group).At) > p.Now
 }
 
 // endFirstRequests follows each of this peer's requests. It includes the feeds that the request omits, which a forged table could arrange.

@@ -16,7 +16,7 @@ func (p *Protocol) deferWhileInDeficit(group *Feed) {
 	if allowedAt < p.Now+driver.FreshnessBound || p.admit(group).At <= p.Now {
 		return
 	}
-	if query := p.buildQuery(group); max(e.Ledger.Admit(query).At, p.getTableDueTime(group, query.Share)) <= p.Now+batch.TimeTolerance {
+	if max(p.admitBySharedLedger(group).At, p.getTableDueTime(group, p.getElectionShare(group))) <= p.Now+batch.TimeTolerance {
 		own.deferredUntil = allowedAt
 		e.Shortlist.Defer(p.ID, allowedAt, p.Now)
 		p.broadcastClaim(group, claim{kind: claimDefer, duration: allowedAt - p.Now})
