@@ -49,6 +49,7 @@ func newSwarmCommand() *cobra.Command {
 	set.Uint16Var(&flags.port, "port", 0, "TCP port of host 0; each host's UDP port is this plus its index (default: free ports, or 8500 with several hosts)")
 	set.Int64Var(&flags.startSeconds, "start", 0, "when warmup starts, in Unix seconds on the clock of host 0 (default now)")
 	set.BoolVar(&options.HasDedicatedServers, "dedicated-servers", false, "run no tabs on host 0")
+	set.StringSliceVar(&options.TrackerURLs, "trackers", nil, "URLs of running trackers, in place of the one on host 0")
 	set.IntVar(&options.WorkerCount, "workers", min(runtime.GOMAXPROCS(0), swarm.MaxWorkerCount), "number of threads that run tabs")
 	set.IntVar(&options.DatagramBytes, "datagram-bytes", options.DatagramBytes, "size limit of a UDP payload between hosts; keep it below the path's MTU")
 	set.DurationVar(&options.BatchInterval, "batch-interval", options.BatchInterval, "longest wait for a datagram to fill, within the modelled latency")

@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
+	"github.com/fetchmesh/fetchmesh/internal/tracker"
 )
 
 // Limits of Options.
@@ -32,6 +34,8 @@ type Options struct {
 	HostIndex int
 	// HasDedicatedServers keeps tabs off host 0.
 	HasDedicatedServers bool
+	// TrackerURLs replaces the tracker of host 0 with trackers that the operator runs. Their connections are not counted.
+	TrackerURLs []string
 	// Start is the start of warmup on the clock of host 0. A single host may leave it zero.
 	Start       time.Time
 	WorkerCount int
@@ -81,6 +85,13 @@ func (o *Options) Validate(source *scenario.Scenario) error {
 		return fmt.Errorf("the arrival rate limit is %v, expected 0 or 1 to 1e9", o.MaxArrivalRate)
 	case o.ResultTimeout < time.Second:
 		return fmt.Errorf("the result timeout is %v, expected at least 1s", o.ResultTimeout)
+	case len(o.TrackerURLs) > 0 && slices.ContainsFunc(source.Events, func(e scenario.Event) bool { return e.Type == scenario.EventSignalingOutage }):
+		return fmt.Errorf("the scenario has a %s, which cannot stop the trackers %q", scenario.EventSignalingOutage, o.TrackerURLs)
+	}
+	for _, address := range o.TrackerURLs {
+		if err := tracker.ValidateURL(address); err != nil {
+			return err
+		}
 	}
 	return o.Config.Validate()
 }
@@ -99,7 +110,7 @@ func (o *Options) findHost(index int) int { return o.getFirstTabHost() + index%o
 
 // computeRunID hashes everything on which the hosts must agree.
 func (o *Options) computeRunID(source *scenario.Scenario) (uint64, error) {
-	encoded, err := json.Marshal([]any{source, o.Config, len(o.Hosts), o.HasDedicatedServers, o.Start.UnixMilli(), o.MaxArrivalRate, o.IsTracing})
+	encoded, err := json.Marshal([]any{source, o.Config, len(o.Hosts), o.HasDedicatedServers, o.TrackerURLs, o.Start.UnixMilli(), o.MaxArrivalRate, o.IsTracing})
 	sum := sha256.Sum256(encoded)
 	return binary.BigEndian.Uint64(sum[:]), err
 }

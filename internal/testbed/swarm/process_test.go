@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -66,14 +65,8 @@ func findFreeAddress(t *testing.T) netip.AddrPort {
 
 // startChild starts host 1 after changeOptions, and returns the arguments of host 0.
 func startChild(t *testing.T, text string, changeOptions func(*Options)) (*scenario.Scenario, Options, *exec.Cmd) {
-	arguments := childArguments{filepath.Join(t.TempDir(), "scenario.yaml"), DefaultOptions()}
-	if err := os.WriteFile(arguments.ScenarioPath, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	source, err := scenario.Load(arguments.ScenarioPath, scenario.Overrides{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	source, path := writeScenario(t, text)
+	arguments := childArguments{path, DefaultOptions()}
 	options := &arguments.Options
 	options.Hosts, options.Start = []netip.AddrPort{findFreeAddress(t), findFreeAddress(t)}, time.Now().Add(2*time.Second)
 	options.WorkerCount, options.IsTracing, options.ResultTimeout = 2, true, 5*time.Second

@@ -55,6 +55,7 @@ type host struct {
 	timerLags inbox[time.Duration]
 
 	serverAddress string
+	trackerURLs   []string
 	httpClient    *http.Client
 	feeds         []*provider.Feed
 }
@@ -109,6 +110,9 @@ func (h *host) start(source *scenario.Scenario) (results *collector, err error) 
 		}
 		h.serverAddress, results = listener.Addr().String(), newCollector(h, publishes)
 		h.startServers(listener, results)
+	}
+	if h.trackerURLs = h.options.TrackerURLs; len(h.trackerURLs) == 0 {
+		h.trackerURLs = []string{"ws://" + h.serverAddress + trackerPath}
 	}
 	idleConnectionCount := min(maxIdleConnectionCount, maxTotalIdleConnectionCount/len(h.options.Hosts))
 	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnectionCount, DisableCompression: true}}

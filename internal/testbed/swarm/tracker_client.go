@@ -46,7 +46,7 @@ func (t *tab) ConnectTracker() {
 		})
 	}
 	options := tracker.ClientOptions{
-		URLs: []string{"ws://" + h.serverAddress + trackerPath}, Codec: c.codec, HTTPClient: h.httpClient, Logger: discardLogger,
+		URLs: h.trackerURLs, Codec: c.codec, HTTPClient: h.httpClient, Logger: discardLogger,
 		HandleMessage: func(m wire.Message) {
 			if m.Kind == wire.KindOpen || m.Kind == wire.KindClosed {
 				receive(0, modeDeferred, func() {
