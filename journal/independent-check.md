@@ -77,7 +77,7 @@ At 8180ad49, integrity, freshness and cost had no violation, and no saved conten
    That version was the last one of the smaller side of an earlier split. The first guess, an announcement that is newer than the record, is excluded by an invariant.
    The catch-up took a due time after the peer's start as proof that no request had been missed, but a group sets a due time for any record that it is given. A batched feed now needs a lease or a check from after the start, or waits the 20 s.
    The price is that wait for a new tab while a batched feed rests. `TestDueTimeOfAGroupDoesNotEndTheCatchUp` tests the rule; the recorded case itself was not reproduced.
-3. **Changed bytes inside the contents of `held-1.db` drop those versions without a log record,** in 2 of 96 cases. No wrong content is served. The manual now says so, and the log record is still missing.
+3. **Changed bytes inside the contents of `held-1.db` drop those versions without a log record,** in 2 of 96 cases. No wrong content is served. The peer now logs their number (`TestVersionsThatFailTheirHashOrChecksumAreLogged`). A page has no log, and drops such a row silently.
 
 Feeds that were late by over 25 s were always marked stale, which breaks no promise:
 

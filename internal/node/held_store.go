@@ -64,8 +64,15 @@ func (n *Node) restoreHeld() error {
 		return fmt.Errorf("state directory %s: %w", n.options.StateDirectory, err)
 	}
 	n.workers.Go(n.writeHeldBatches)
-	n.peer.RestoreHeld(0, entries)
+	n.restoreEntries(0, entries)
 	return nil
+}
+
+// restoreEntries passes entries to the peer, and logs an error if it drops any as damaged.
+func (n *Node) restoreEntries(now core.Time, entries []held.Entry) {
+	if damagedCount := n.peer.RestoreHeld(now, entries); damagedCount > 0 {
+		n.options.Logger.Error("held versions that fail their hash or checksum are dropped", "file", heldDatabaseName, "entry_count", damagedCount)
+	}
 }
 
 // open returns the stored entries. The caller holds the lock of directory, and must call close unless open fails.
@@ -288,7 +295,7 @@ func (n *Node) restoreUnreadEntries() (err error) {
 	}
 	entries = slices.DeleteFunc(entries, func(entry held.Entry) bool { return s.restoredKeys[entry.Key] })
 	s.restoredKeys = nil
-	n.call(func(now core.Time) { n.peer.RestoreHeld(now, entries) })
+	n.call(func(now core.Time) { n.restoreEntries(now, entries) })
 	return nil
 }
 

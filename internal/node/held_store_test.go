@@ -225,3 +225,31 @@ func TestVersionsThatWereUnreadableAtTheStartAreRestoredLater(t *testing.T) {
 	isFailing.Store(false)
 	meshtest.WaitUntil(t, "the peer holds the 20 stored versions", func() bool { return heldCount.Load() == 20 })
 }
+
+func TestVersionsThatFailTheirHashOrChecksumAreLogged(t *testing.T) {
+	for _, damagedCount := range []int{0, 2} {
+		directory, batch := t.TempDir(), buildVersionBatch(t, "test", 20)
+		if damagedCount > 0 {
+			// The checksum covers the start of an entry, and the hash its end.
+			batch.Puts[3].Value[10] ^= 1
+			batch.Puts[7].Value[len(batch.Puts[7].Value)-1] ^= 1
+		}
+		updateHeldStore(t, directory, "test", batch)
+		logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+		requireSuccess(t, err)
+		t.Cleanup(func() { requireSuccess(t, logFile.Close()) })
+		var heldCount atomic.Int64
+		logger := slog.New(slog.NewTextHandler(logFile, &slog.HandlerOptions{Level: slog.LevelError}))
+		startNode(t, meshtest.StartTracker(t), Options{StateDirectory: directory, Logger: logger, ObserveEvent: func(event driver.Event, _ *provider.Feed) {
+			if event.Kind == driver.EventHeld {
+				heldCount.Add(1)
+			}
+		}})
+		meshtest.WaitUntil(t, "the peer holds the intact versions", func() bool { return int(heldCount.Load()) == 20-damagedCount })
+		logged, err := os.ReadFile(logFile.Name())
+		requireSuccess(t, err)
+		if hasRecord := bytes.Contains(logged, []byte("file=held-1.db entry_count=2")); hasRecord != (damagedCount > 0) || (!hasRecord && len(logged) > 0) {
+			t.Errorf("the log is %q, expected an error exactly if versions are damaged (damagedCount is %d)", logged, damagedCount)
+		}
+	}
+}

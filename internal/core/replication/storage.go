@@ -15,9 +15,9 @@ func (p *Protocol) HandleWriteResult(isSuccess bool) {
 	}
 }
 
-// RestoreHeld opens a holding for each feed that has versions among entries.
-func (p *Protocol) RestoreHeld(entries []store.Entry) {
-	p.Store.Restore(p.Now, slices.DeleteFunc(slices.Clone(entries), p.handler.RestoreLedger), func(id wire.FeedID, descriptor []byte) *store.History {
+// RestoreHeld opens a holding for each feed that has versions among entries, and returns the number of damaged entries.
+func (p *Protocol) RestoreHeld(entries []store.Entry) (damagedCount int) {
+	return p.Store.Restore(p.Now, slices.DeleteFunc(slices.Clone(entries), p.handler.RestoreLedger), func(id wire.FeedID, descriptor []byte) *store.History {
 		f := FeedOf(p.feeds.Open(id, descriptor, true))
 		if f == nil {
 			return nil

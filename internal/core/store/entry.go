@@ -105,12 +105,12 @@ func (e Entry) IsOfNamespace(namespace string) bool {
 	return descriptor != nil && descriptor.ComputeID(namespace) == decoded.feed
 }
 
-// Restore holds the entries that earlier runs wrote, in any order and in any number of calls, and deletes the damaged ones.
+// Restore holds the entries that earlier runs wrote, in any order and in any number of calls, and deletes and counts the damaged ones.
 // openHistory returns the history of a feed from its id and encoded descriptor, or nil to delete the entry.
 //
 // A version's age is the time from it to the last entry of the same run, plus what later runs have recorded with WriteRunAges.
 // That is a lower bound whatever the wall clock has done, so the time that the peer was stopped never counts.
-func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wire.FeedID, descriptor []byte) *History) {
+func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wire.FeedID, descriptor []byte) *History) (damagedCount int) {
 	intact := make([]decodedEntry, 0, len(entries))
 	var aged []runAge
 	for _, entry := range entries {
@@ -124,6 +124,7 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 			}
 		} else {
 			s.deletes = append(s.deletes, entry.Key)
+			damagedCount++
 		}
 	}
 	for _, age := range aged {
@@ -148,4 +149,5 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 		}
 		h.insert(v)
 	}
+	return damagedCount
 }
