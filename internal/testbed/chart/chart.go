@@ -49,8 +49,10 @@ type Chart struct {
 	IsLogX bool
 	// PointLabels annotates the points of the first line.
 	PointLabels []string
-	// Limit bounds the value of all feeds together. It is drawn as a dashed horizontal line, unless it is zero.
+	// Limit bounds the total of all feeds, and no single series or category. It is drawn as a dashed line, unless it is zero.
 	Limit float64
+	// Note says how to read the chart. RenderSVG does not draw it.
+	Note string
 	// IsCompact draws a narrow chart with no title or legend, for a page that has those as text.
 	IsCompact bool
 }
@@ -78,7 +80,7 @@ func (c Chart) RenderSVG() ([]byte, error) {
 		limit := plotter.NewFunction(func(float64) float64 { return c.Limit })
 		limit.Dashes = []vg.Length{4, 3}
 		figure.Add(limit)
-		legend.Add("limit of all", limit)
+		legend.Add("total limit", limit)
 	}
 	figure.Y.Min, figure.Y.Max = 0, 1.08*max(figure.Y.Max, c.Limit, 0)
 	if figure.Y.Max == 0 {
@@ -121,6 +123,7 @@ func (c Chart) addBars(figure *plot.Plot, legend *plot.Legend) error {
 		legend.Add(series.Name, bars)
 	}
 	figure.NominalX(c.Categories...)
+	figure.X.Tick.Label.Font.Size = 9
 	figure.X.Min, figure.X.Max = -0.5, float64(len(c.Categories))-0.5
 	return nil
 }
@@ -158,6 +161,8 @@ func (c Chart) addLines(figure *plot.Plot, legend *plot.Legend) error {
 	}
 	if c.XTicks != nil {
 		figure.X.Tick.Marker = buildTicks(c.XTicks)
+	} else if figure.X.Min == 0 && figure.X.Max > 0 {
+		figure.X.Tick.Marker = buildTicks(listRoundValues(figure.X.Max))
 	}
 	return nil
 }

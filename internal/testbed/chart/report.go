@@ -14,21 +14,24 @@ const (
 	StaleLabel   = "watched time marked stale (%)"
 )
 
+// TotalName is the name under which charts and tables show the total of all feed groups.
+const TotalName = "all"
+
 // ListGroupNames returns the sorted names of the report's feed groups.
 func ListGroupNames(report *check.Report) []string { return slices.Sorted(maps.Keys(report.Groups)) }
 
-// listGroups returns the feed groups of report, followed by its totals as "all".
-func listGroups(report *check.Report) (names []string, groups []check.GroupReport) {
+// ListGroups returns the feed groups of report, followed by their total under TotalName.
+func ListGroups(report *check.Report) (names []string, groups []check.GroupReport) {
 	names = ListGroupNames(report)
 	for _, name := range names {
 		groups = append(groups, report.Groups[name])
 	}
-	return append(names, "all"), append(groups, check.GroupReport{Cost: report.Cost, Display: report.Display})
+	return append(names, TotalName), append(groups, check.GroupReport{Cost: report.Cost, Display: report.Display})
 }
 
 // BuildLatencyByGroup returns the latency percentiles of each feed group.
 func BuildLatencyByGroup(report *check.Report) Chart {
-	names, groups := listGroups(report)
+	names, groups := ListGroups(report)
 	series := []Series{{Name: "p50"}, {Name: "p99"}, {Name: "p99.9"}}
 	for _, group := range groups {
 		latency := group.LatencyMilliseconds
@@ -41,12 +44,15 @@ func BuildLatencyByGroup(report *check.Report) Chart {
 
 // BuildCostByGroup returns the requests per update of each feed group.
 func BuildCostByGroup(report *check.Report) Chart {
-	names, groups := listGroups(report)
+	names, groups := ListGroups(report)
 	series := Series{Name: "paid"}
 	for _, group := range groups {
 		series.Y = append(series.Y, group.FetchesPerUpdate)
 	}
-	return Chart{Title: "Cost by feed group", YLabel: CostLabel, Categories: names, Series: []Series{series}, Limit: check.MaxFetchesPerUpdate}
+	return Chart{
+		Title: "Cost by feed group", YLabel: CostLabel, Categories: names, Series: []Series{series}, Limit: check.MaxFetchesPerUpdate,
+		Note: "The limit applies to the total of all groups, in the last row. A single group may exceed it.",
+	}
 }
 
 // BuildTimelines returns the latency, the cost and the stale time of each interval of the report.
@@ -61,7 +67,10 @@ func BuildTimelines(report *check.Report) []Chart {
 	const timeLabel = "start of the 10 s interval (s)"
 	return []Chart{
 		{Title: "Latency over time", XLabel: timeLabel, YLabel: LatencyLabel, Series: []Series{median, tail}},
-		{Title: "Cost over time", XLabel: timeLabel, YLabel: CostLabel, Series: []Series{cost}},
+		{
+			Title: "Cost over time", XLabel: timeLabel, YLabel: CostLabel, Series: []Series{cost}, Limit: check.MaxFetchesPerUpdate,
+			Note: "The limit applies to the total of all feeds over 10 minutes. A single interval may exceed it.",
+		},
 		{Title: "Stale marks over time", XLabel: timeLabel, YLabel: "watched time (%)", Series: []Series{stale}},
 	}
 }

@@ -43,6 +43,21 @@ func buildFigure(source chart.Chart) (figure, error) {
 	return figure{Chart: source, Source: template.URL("data:image/svg+xml;base64," + base64.StdEncoding.EncodeToString(image))}, err
 }
 
+// groupRow is one row of the table of feed groups.
+type groupRow struct {
+	Name string
+	check.GroupReport
+}
+
+// listGroupRows returns a row for each feed group of report, and a last one for their total.
+func listGroupRows(report *check.Report) (rows []groupRow) {
+	names, groups := chart.ListGroups(report)
+	for index, group := range groups {
+		rows = append(rows, groupRow{names[index], group})
+	}
+	return rows
+}
+
 // listFailedPromises returns the names of the promises that did not hold.
 func listFailedPromises(report *check.Report) (names []string) {
 	for _, verdict := range report.ListVerdicts() {
@@ -93,7 +108,8 @@ func Render(title string, report *check.Report) ([]byte, error) {
 	}
 	var output bytes.Buffer
 	err = page.Execute(&output, map[string]any{
-		"Title": title, "Report": report, "FailedPromises": listFailedPromises(report), "Figures": figures, "JSON": string(encoded),
+		"Title": title, "Report": report, "FailedPromises": listFailedPromises(report),
+		"Groups": listGroupRows(report), "Figures": figures, "JSON": string(encoded),
 	})
 	return output.Bytes(), err
 }

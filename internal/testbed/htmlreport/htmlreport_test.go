@@ -73,3 +73,61 @@ func TestRenderNamesEachFailedPromise(t *testing.T) {
 		}
 	}
 }
+
+// findFigure returns the figure element of page whose caption starts with title.
+func findFigure(t *testing.T, page, title string) string {
+	t.Helper()
+	_, rest, isFound := strings.Cut(page, "<figcaption>"+title)
+	if !isFound {
+		t.Fatalf("page has no figure %q", title)
+	}
+	figure, _, _ := strings.Cut(rest, "</figure>")
+	return figure
+}
+
+func TestRenderDrawsCostLimitOfTotal(t *testing.T) {
+	for groupCost, expectedShare := range map[float64]string{1: "1.000", 2: "0.750"} {
+		total := check.Cost{FetchesPerUpdate: 1.2}
+		page, images := renderPage(t, "cost", &check.Report{
+			Cost: total, Groups: map[string]check.GroupReport{"blind": {Cost: check.Cost{FetchesPerUpdate: groupCost}}},
+			Timeline: []check.IntervalReport{{Cost: total}, {StartSeconds: 10, Cost: total}},
+		})
+		if !strings.Contains(page, "Every promise held") {
+			t.Errorf("a group with %v requests per update fails a promise, although the total is 1.2", groupCost)
+		}
+		for _, title := range []string{"Cost by feed group", "Cost over time"} {
+			if figure := findFigure(t, page, title); !strings.Contains(figure, "limit of 1.5") || !strings.Contains(figure, "applies to the total") {
+				t.Errorf("figure %q does not say that the limit of 1.5 applies to the total", title)
+			}
+		}
+		line := `<i class="limit" style="--share: ` + expectedShare + `">`
+		if lineCount := strings.Count(page, line); lineCount != 2 {
+			t.Errorf("group cost %v: got %d bars with %s, expected those of the group and of the total", groupCost, lineCount, line)
+		}
+		for index, expected := range []bool{false, true, false} {
+			if hasLimit := strings.Contains(images[index], "stroke-dasharray"); hasLimit != expected {
+				t.Errorf("timeline %d has a dashed line: %v, expected %v", index, hasLimit, expected)
+			}
+		}
+	}
+}
+
+func TestRenderListsLatencyByGroup(t *testing.T) {
+	buildDisplay := func(median, tail float64) check.Display {
+		return check.Display{LatencyMilliseconds: check.Percentiles{P50: median, P99: tail}}
+	}
+	page, _ := renderPage(t, "latency", &check.Report{
+		Display: buildDisplay(413, 3441),
+		Groups:  map[string]check.GroupReport{"prices": {Display: buildDisplay(406, 762)}, "blind": {Display: buildDisplay(2001, 4065)}},
+	})
+	var rows []string
+	for _, match := range regexp.MustCompile(`<td>(\w+)</td><td>(\d+)</td><td>(\d+)</td>`).FindAllStringSubmatch(page, -1) {
+		rows = append(rows, strings.Join(match[1:], " "))
+	}
+	if got, expected := strings.Join(rows, ", "), "blind 2001 4065, prices 406 762, all 413 3441"; got != expected {
+		t.Errorf("rows are %q, expected %q", got, expected)
+	}
+	if figure := findFigure(t, page, "Latency by feed group"); !regexp.MustCompile(`(?s)<th>prices</th>.*?>406<.*?>762<`).MatchString(figure) {
+		t.Errorf("the bars of prices lack its p50 of 406 and p99 of 762:\n%s", figure)
+	}
+}
