@@ -5,3 +5,4 @@ A run of `peak` at full size did not end within 12 minutes on the busy developme
 - Why did one version get 9 requests while the mesh grew to 150,000 tabs, and does the new rule prevent it, for streams too?
 - What keeps second fetchers off in the first minutes, and why is the spread 170 ms slower at p99 than with 14,000 tabs?
 - Does each change to promotion keep a mesh of that size live, and do the scenarios that need the full size meet their targets?
+- What is the largest `spike` that one idle machine of 32 cores carries in real time, with four trackers on TLS? A real-time run is void beside other work.
