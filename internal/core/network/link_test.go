@@ -104,6 +104,27 @@ func TestSilentLinksGiveWayAtTheLinkLimit(t *testing.T) {
 	}
 }
 
+// A router's load counts the links to its tree parents as free, although they are open.
+func TestTrackerOfferAtTheLinkLimitAddsNoLink(t *testing.T) {
+	n := coretest.NewNetwork(t, 10)
+	n.Run(10 * time.Second)
+	for _, freeCount := range []int{1, 0} {
+		n.Tabs[freeCount].RunAction(func(p *core.Internals) {
+			limit := p.Env.Options.Config.MaxLinkCount
+			for p.Network.Links.DirectCount < limit-freeCount {
+				l := p.Network.AddLink(0, nil)
+				l.IsForSlot, l.IsOfferer = true, true
+			}
+			const newcomer = 1
+			// The header of a leaf's signal is two zero bytes.
+			p.Network.HandleTrackerOffer(driver.Signal{Peer: newcomer, OfferID: 1, Payload: []byte("\x00\x00description")})
+			if isAnswered := p.Network.Links.GetByPeer(newcomer) != nil; isAnswered != (freeCount > 0) || p.Network.Links.DirectCount != limit {
+				t.Errorf("with %d free links, isAnswered is %v and %d links are direct, expected %v and %d", freeCount, isAnswered, p.Network.Links.DirectCount, freeCount > 0, limit)
+			}
+		})
+	}
+}
+
 func TestMeshFormsAndFetchesEachUpdateOnceAtAnyLatency(t *testing.T) {
 	for _, latency := range []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, time.Second} {
 		n := coretest.NewNetwork(t, 0)
