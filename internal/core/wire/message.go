@@ -67,6 +67,9 @@ const (
 	MsgMissingBase
 	MsgHeartbeat
 	MsgPermit
+	// MsgExtension carries the routed messages of later releases, whose routes cross peers of this one. Those forward it, and
+	// ignore it at its destination. They drop every type from MessageTypeCount on, which therefore suits only a single link.
+	MsgExtension
 	MessageTypeCount
 )
 
@@ -76,7 +79,7 @@ func ListMessageNames() []string {
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "roster", "subscribe", "unsubscribe",
 		"report", "slot_query", "slot_offer", "feed_list", "standby",
 		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "usage", "threshold", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "missing_base", "heartbeat", "permit",
+		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "missing_base", "heartbeat", "permit", "extension",
 	}
 }
 
