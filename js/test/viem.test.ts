@@ -9,6 +9,7 @@ import { connect, getPublicClient, getTransactionConfirmations, getWalletClient,
 import { getFloorKey } from '../src/floor-store.ts';
 import { ethereum, type Feed, type Mesh } from '../src/index.ts';
 import { useReadStatus } from '../src/react.ts';
+import { getDefinition } from '../src/sources/feed-definition.ts';
 import { callContract, createSharedReads, StaleReadError, type ContractCallResult, type SharedReads, type SharedReadsOptions } from '../src/viem/index.ts';
 import { advance, getWorker, openMesh, setDeviceClockError } from './page.ts';
 
@@ -335,6 +336,13 @@ test.for<[object, string]>([
   [{ blockTag: 'safe' }, 'unknown key "blockTag"'],
 ])('createSharedReads refuses option set %#', ([change, message]) => {
   expect(() => openReads(change)).toThrow(message);
+});
+
+test('createSharedReads passes cacheBusting to its feeds', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const subscribe = vi.spyOn(mesh, 'subscribe');
+  expect(await settle(openReads({ mesh, cacheBusting: false }).client.readContract(supply))).toBe(getHead());
+  expect(new Set(subscribe.mock.calls.map(([feed]) => getDefinition(feed).options.cacheBusting))).toEqual(new Set([false]));
 });
 
 test('callContract has the types of the ABI, and shares one subscription with other views of its call', async () => {

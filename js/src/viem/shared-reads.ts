@@ -17,10 +17,10 @@ const REQUEST_TIMEOUT_MS = 10_000;
 
 const OPTION_KEYS =
   'mesh chain url trust proxy contracts callerIndependentContracts addresses functionsWithPublicArguments timeoutMs onWarning ' +
-  'key provider endpointGroup headers secrets fetch timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond blockTimeMs multicall';
+  'key provider endpointGroup headers secrets fetch cacheBusting timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond blockTimeMs multicall';
 
 /** The options that are not listed here are those of `ethereum`. */
-export interface SharedReadsOptions extends AllowlistOptions, Omit<EthereumMembers, 'scope' | 'trust' | 'chainId' | 'blockTag' | 'batch'> {
+export interface SharedReadsOptions extends AllowlistOptions, Omit<EthereumMembers, 'scope' | 'owner' | 'trust' | 'chainId' | 'blockTag' | 'batch'> {
   mesh: Mesh;
   /** Supplies `chainId`, and the defaults of `blockTimeMs` and `multicall`. */
   chain: Chain;
