@@ -152,19 +152,23 @@ test('apps with only the README code of 0.1.0 share fetches, and roll from direc
   for (const page of pages) assert.deepEqual((await listEvents(page)).filter(({ message, result }) => message ?? result === 'mismatch'), []);
 });
 
-test('an app with only the README code shows a verified price in direct and in mesh mode', async (t) => {
+test('apps with only the README code of this release and of 0.3.0 show a verified price in direct and in mesh mode', async (t) => {
   const [tracker, provider] = await Promise.all([startTracker(t), startMockProvider(t)]);
   const files = extractReadmeFiles('README.md');
-  await buildApp('tarball', files, { VITE_TRACKER_URL: tracker.url, VITE_HERMES_URL: provider.url, VITE_PYTH_KEY: 'test' });
+  const environment = { VITE_TRACKER_URL: tracker.url, VITE_HERMES_URL: provider.url, VITE_PYTH_KEY: 'test' };
+  await Promise.all([buildApp('tarball', files, environment), buildApp('git', extractReadmeFiles('js/test/install/readme-0.3.0.md'), environment)]);
+  const staticDirectories = ['tarball/dist', 'git/dist'].map((path) => join(appsDirectory, path));
   // The mock's keys replace Pyth's, as in a rotation.
   const signers = { 'pyth-hermes': [((await (await fetch(`${provider.url}/signers`)).json()) as Record<string, unknown>)['pyth-hermes']] };
   const setMode = (mode: Mode): void => {
     const config = JSON.stringify({ ...(JSON.parse(files.get('public/mesh.json') ?? '') as object), mode, signers });
-    for (const directory of ['dist', 'public']) writeFileSync(join(appsDirectory, 'tarball', directory, 'mesh.json'), config);
+    for (const directory of [...staticDirectories, join(appsDirectory, 'tarball/public')]) writeFileSync(join(directory, 'mesh.json'), config);
   };
   setMode('direct');
-  const site = await serveDirectories(t, { [BASE_PATH]: join(appsDirectory, 'tarball/dist') }, buildPolicyHeaders(tracker.url, provider.url));
-  const pages = [await openInNewBrowser(t, site.url + BASE_PATH), await openInNewBrowser(t, await startDevelopmentServer(t))];
+  const headers = buildPolicyHeaders(tracker.url, provider.url);
+  const urls = await Promise.all(staticDirectories.map(async (directory) => (await serveDirectories(t, { [BASE_PATH]: directory }, headers)).url + BASE_PATH));
+  const pages: Page[] = [];
+  for (const url of [...urls, await startDevelopmentServer(t)]) pages.push(await openInNewBrowser(t, url));
   // The mock's price is the last 16 bits of the id, plus under 0.01.
   const waitForPrice = (origin: string): Promise<unknown> =>
     Promise.all(pages.map((page) => waitUntil(`${page.url()} shows the price live from ${origin}`, async () => {
@@ -175,6 +179,12 @@ test('an app with only the README code shows a verified price in direct and in m
   setMode('mesh');
   await waitForPrice('peer');
   for (const page of pages) assert.deepEqual(await page.evaluate(() => loggedEvents.filter(({ message }) => message)), []);
+});
+
+test('the installed package, the tarball of the README and the changelog have one version', () => {
+  const [, expected] = /^## (\S+)$/m.exec(readDocument('CHANGELOG.md')) ?? [];
+  const installed = ['tarball', 'git'].map((app) => (JSON.parse(readFileSync(join(appsDirectory, app, 'node_modules/fetchmesh/package.json'), 'utf8')) as { version: string }).version);
+  assert.deepEqual([...installed, /fetchmesh-(\S+)\.tgz/.exec(readDocument('README.md'))?.[1]], [expected, expected, expected]);
 });
 
 test('a tarball and a git URL install fetchmesh/viem, but neither viem nor wagmi', () => {
