@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import { request as sendRequest } from 'node:http';
 import { test } from 'node:test';
-import { launchChromium } from './harness/browser.ts';
+import { BROWSERS, launchChromium } from './harness/browser.ts';
 import { waitForAgreement, waitForStatus } from './harness/checks.ts';
 import { startTracker } from './harness/commands.ts';
 import { Deployment } from './harness/deployment.ts';
@@ -97,14 +97,16 @@ for (const [name, handler] of Object.entries(SERVICE_WORKERS)) {
   });
 }
 
-test('behind an origin without Date a feed is stale and an event says why, unless clockUrl names another', async (context) => {
-  const [deployment, browser] = await Promise.all([startDeployment(context), launchChromium(context)]);
-  const siteUrl = await startSite(context, deployment, () => ({}));
-  const tab = await deployment.openTab(browser, { siteUrl, options: { mode: 'direct' } });
-  await waitForStatus(tab, 'current', 'stale');
-  const error = await waitUntil('the tab reports an error', async () => (await tab.listEventsOfType('error'))[0]);
-  assert.match(error.message ?? '', /reference clock .* no Date header/);
-  const clockUrl = await startSite(context, deployment, () => ({ date: formatDate(getUtc()), 'access-control-allow-origin': '*', 'access-control-expose-headers': 'date' }));
-  await assertOnlyCurrentSourceIsLive(await deployment.openTab(browser, { siteUrl, options: { clockUrl } }));
-  assert.deepEqual((await tab.listStates()).filter(({ status }) => status === 'live'), []);
-});
+for (const [name, launchBrowser, skip] of BROWSERS) {
+  test(`in ${name}, behind an origin without Date a feed is stale and an event says why, unless clockUrl names another`, { skip }, async (context) => {
+    const [deployment, browser] = await Promise.all([startDeployment(context), launchBrowser(context)]);
+    const siteUrl = await startSite(context, deployment, () => ({}));
+    const tab = await deployment.openTab(browser, { siteUrl, options: { mode: 'direct' } });
+    await waitForStatus(tab, 'current', 'stale');
+    const error = await waitUntil('the tab reports an error', async () => (await tab.listEventsOfType('error'))[0]);
+    assert.match(error.message ?? '', /reference clock .* no Date header/);
+    const clockUrl = await startSite(context, deployment, () => ({ date: formatDate(getUtc()), 'access-control-allow-origin': '*', 'access-control-expose-headers': 'date' }));
+    await assertOnlyCurrentSourceIsLive(await deployment.openTab(browser, { siteUrl, options: { clockUrl } }));
+    assert.deepEqual((await tab.listStates()).filter(({ status }) => status === 'live'), []);
+  });
+}
