@@ -67,6 +67,24 @@ for (const release of ['0.1.0', '002b095', '6a2397b']) {
   test(`the values that ${release} stored open with their version floor`, { concurrency: true }, (context) => checkUpgrade(context, release));
 }
 
+test('the floors that 6a2397b stored in localStorage hold without its database', { concurrency: true }, async (context) => {
+  const browser = await launchChromium(context);
+  const checkMode = async (subtest: TestContext, mode: (typeof MODES)[number]): Promise<void> => {
+    const [siteUrl, tracker, provider] = await Promise.all([serveSite(subtest), startTracker(subtest), startFixtureProvider(subtest, 'fixture')]);
+    const keys = FIXTURE_SOURCE_NAMES.map((name) => `${mode}/${name}`);
+    const tab = new Tab('tab', await createPage(browser));
+    await tab.page.goto(`${siteUrl}/other.html`);
+    await importDatabase(tab.page, { ...readFixture('6a2397b'), rows: [] });
+    provider.version = FIXTURE_VERSION - 1;
+    await tab.page.goto(`${siteUrl}/?${provider.buildQuery(tracker.url, mode, mode)}`);
+    await waitForRequests(tab, keys);
+    provider.version = FIXTURE_VERSION + 1;
+    for (const key of keys) await waitForAgreement([tab], key, provider.version);
+    assert.deepEqual((await tab.listStates()).filter(({ version = Infinity }) => version < FIXTURE_VERSION), []);
+  };
+  await Promise.all(MODES.map((mode) => context.test(`in ${mode} mode`, (subtest) => checkMode(subtest, mode))));
+});
+
 test('an old copy of the storage lowers neither a version nor the epoch', { concurrency: true }, async (context) => {
   const browser = await launchChromium(context);
   const checkMode = async (subtest: TestContext, mode: (typeof MODES)[number]): Promise<void> => {

@@ -81,7 +81,7 @@ export class Deployment {
   startNativePeers(count: number, peerOptions: PeerOptions & { commandPrefix?: string[] } = {}): NativePeer[] {
     return Array.from({ length: count }, () => {
       const name = `native-${this.nextPeerNumber++}`;
-      const peer = new NativePeer(this.scope, name, this.buildConfig(name, peerOptions), peerOptions.commandPrefix);
+      const peer = new NativePeer(this.scope, name, this.buildConfig(name, peerOptions), peerOptions);
       this.peers.push(peer);
       return peer;
     });

@@ -71,19 +71,29 @@ export class Tab extends Peer {
 /** One line of `fetchmesh peer`. */
 type PeerLine = Omit<ObservedState, 'epoch' | 'version'> & PeerStats & { event: string; source: string; epoch?: string; version?: string };
 
+export interface NativePeerOptions {
+  commandPrefix?: string[] | undefined;
+  /** Default CLI_PATH. */
+  programPath?: string;
+  /** Has the configuration file and the state directory. The default is a new one. */
+  directory?: string;
+  /** Replaces these keys of the configuration file. */
+  fileKeys?: object;
+}
+
 export class NativePeer extends Peer {
   readonly process: ManagedProcess;
 
-  constructor(scope: Scope, name: string, { options, sources }: PageConfig, commandPrefix: string[] = []) {
+  constructor(scope: Scope, name: string, { options, sources }: PageConfig, { commandPrefix = [], programPath = CLI_PATH, directory = createTemporaryDirectory(), fileKeys }: NativePeerOptions = {}) {
     super(name);
     const { namespace, trackers, clockUrl, iceServers, receiveOnly, signers } = options;
     const feeds = sources.map((source) => ({
       source: { ...source, id: undefined, parameters: undefined },
       parameters: source.kind === 'oracle' ? { id: source.id } : source.kind === 'http' ? source.parameters : undefined,
     }));
-    const configPath = join(createTemporaryDirectory(), 'peer.json');
-    writeFileSync(configPath, JSON.stringify({ namespace, trackers, clockUrl, iceServers, receiveOnly, signers, feeds, stateDirectory: 'state' }));
-    this.process = startProcess(scope, 'env', [...commandPrefix, CLI_PATH, 'peer', configPath, '--stats-interval', '500ms']);
+    const configPath = join(directory, 'peer.json');
+    writeFileSync(configPath, JSON.stringify({ namespace, trackers, clockUrl, iceServers, receiveOnly, signers, feeds, stateDirectory: 'state', ...fileKeys }));
+    this.process = startProcess(scope, 'env', [...commandPrefix, programPath, 'peer', configPath, '--stats-interval', '500ms']);
   }
 
   get isRunning(): boolean {

@@ -1,6 +1,10 @@
 // The test page: one row per source, and a record of every state and event in `probe`.
-import { createMesh, ethereum, httpSource, oracle, type Feed, type MeshEvent, type MeshOptions } from 'fetchmesh';
+import * as fetchmesh from 'fetchmesh';
+import type { Feed, MeshEvent, MeshOptions } from 'fetchmesh';
 import type { ObservedEvent, ObservedState, PageConfig, SourceDocument } from './types.ts';
+
+// The page also runs on the builds of earlier releases, which refuse unknown options. 0.1.0 lacks `oracle`.
+const { createMesh, ethereum, httpSource, oracle } = fetchmesh;
 
 function createFeed(source: SourceDocument): Feed<unknown> {
   if (source.kind === 'http') return httpSource(omitKeys(source, 'kind', 'parameters')).withParameters(source.parameters ?? {});
@@ -39,7 +43,8 @@ addEventListener('pageshow', ({ persisted }) => persisted && recordPageText('res
 
 const { iceServersUrl, ...options } = config.options;
 if (iceServersUrl) options.iceServers = async () => (await (await fetch(iceServersUrl)).json()) as RTCIceServer[];
-const mesh = createMesh({ ...options, preconnection: (globalThis as Pick<MeshOptions, 'preconnection'>).preconnection, onEvent: recordEvent });
+const { preconnection } = globalThis as Pick<MeshOptions, 'preconnection'>;
+const mesh = createMesh({ ...options, ...(preconnection && { preconnection }), onEvent: recordEvent });
 for (const source of config.sources) {
   const row = document.body.appendChild(document.createElement('p'));
   row.dataset.key = source.key;
