@@ -116,6 +116,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [audit](audit.md): a second checker that shares no code with it.
 - [independent-check](independent-check.md): the promises on real sockets under faults, with streams, the proxy, browsers and damaged disks.
 - [acceptance-tests](acceptance-tests.md): small scenarios and random fault schedules.
+- [tests-of-known-issues](tests-of-known-issues.md): each row of the known issues names its expected failures, and the attempts to reproduce the rest.
 - [browser-tests](browser-tests.md): what only real browsers show.
 - [substituted-records](substituted-records.md): results in which a peer has put an old signed record.
 - [where-the-time-goes](where-the-time-goes.md): the phases of a delivery at full size, beside their limits.
