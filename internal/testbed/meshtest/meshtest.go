@@ -65,10 +65,15 @@ type Provider struct {
 
 // StartProvider returns a new provider.
 func StartProvider(t testing.TB) *Provider {
-	parsed, err := scenario.Parse([]byte(`feeds: {groups: [
+	return startScenarioProvider(t, `feeds: {groups: [
   {name: declared, count: 1, timing: declared, interval: {min: 2s, max: 2s}},
   {name: hint, count: 1, timing: hint, interval: {min: 2s, max: 2s}},
-  {name: long_poll, count: 1, timing: long_poll, interval: {min: 2s, max: 2s}}]}`), scenario.Overrides{})
+  {name: long_poll, count: 1, timing: long_poll, interval: {min: 2s, max: 2s}}]}`)
+}
+
+// startScenarioProvider returns a provider of the feeds in the scenario text.
+func startScenarioProvider(t testing.TB, text string) *Provider {
+	parsed, err := scenario.Parse([]byte(text), scenario.Overrides{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,25 +8,13 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // StartStreamProvider returns a provider that signs, with four feeds of one source that each have a new version every second.
 func StartStreamProvider(t testing.TB) *Provider {
-	parsed, err := scenario.Parse([]byte(`feeds: {groups: [{name: prices, count: 4, timing: stream, batch_limit: 4, interval: {min: 1s, max: 1s}}]}`), scenario.Overrides{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	p := &Provider{Workload: workload.New(parsed)}
-	p.Model = mockprovider.NewModel(p.Workload, mockprovider.Options{Epoch: time.Now(), HasReadableContent: true})
-	p.Server = mockprovider.NewServer(p.Model, mockprovider.ServerOptions{})
-	p.URL = StartServer(t, p.Server)
-	return p
+	return startScenarioProvider(t, `feeds: {groups: [{name: prices, count: 4, timing: stream, batch_limit: 4, interval: {min: 1s, max: 1s}}]}`)
 }
 
 // ListStreamShapes returns the formats in which a provider streams: its own as server-sent events, two exchanges' and two oracles'.

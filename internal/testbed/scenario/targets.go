@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -53,7 +54,8 @@ func ParseTargets(text []byte, name string, hasSpeed bool) ([]Target, error) {
 		for _, comparison := range slices.Sorted(maps.Keys(keyBounds)) {
 			target := Target{Key: key, Comparison: comparison, Bound: keyBounds[comparison]}
 			if !target.IsMet(target.Bound) {
-				return nil, fmt.Errorf("%s: %s: got %s %v, expected max or min with a number, or equals with a scalar", name, key, comparison, target.Bound)
+				bound, _ := json.Marshal(target.Bound) // A decoded value always encodes.
+				return nil, fmt.Errorf("%s: %s: got %s %s, expected max or min with a number, or equals with a scalar", name, key, comparison, bound)
 			}
 			targets = append(targets, target)
 		}
@@ -69,7 +71,12 @@ func ParseReport(text []byte) (map[string]any, error) {
 }
 
 func decodeJSON(text []byte, target any) error {
-	return json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), target)
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	err := json.Unmarshal(text, target)
+	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:max(syntaxError.Offset-1, 0)], []byte("\n")), err)
+	}
+	return err
 }
 
 var timelineKeyPattern = regexp.MustCompile(`^timeline\[(\d{1,9}):(\d{0,9})\]\.(.+)$`)
