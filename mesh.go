@@ -53,18 +53,19 @@ type Options struct {
 	ClockURL string
 	// ICEServers has no default. Without STUN only peers on one network can link.
 	ICEServers []ICEServer
-	// StateDirectory keeps the last value of each feed, so that it shows
-	// after a restart and no older one follows it, and the versions that the peer
-	// holds for the mesh. Only one Mesh can use a directory at a time. If it is
-	// empty, both are kept only until Close, and the peer does not count toward
-	// a saved version. A value that is over 5 s old first
-	// waits for the mesh, because the directory may be an old copy; see docs/go.md.
+	// StateDirectory keeps the last value of each feed, so that no older one follows
+	// it after a restart, and the versions that the peer holds for the mesh. Only one
+	// Mesh can use a directory at a time. If it is empty, both are kept only until
+	// Close, and the peer does not count toward a saved version. A stored value is
+	// never displayed, because the directory may be an old copy; see docs/go.md.
 	StateDirectory string
 	// BindAddress restricts links to one local address. The zero value means every interface.
 	BindAddress netip.Addr
-	// IncludeLoopback adds loopback addresses, for a host with no other interface.
+	// IncludeLoopback adds loopback addresses, so that peers link on a host with no other interface. Turn it on
+	// only there: it is off by default because no other host can reach them. See journal/switches.md.
 	IncludeLoopback bool
-	// ReceiveOnly makes the peer a leaf that never pays for a public feed.
+	// ReceiveOnly makes the peer a leaf that never pays for a public feed, which saves its credentials, upload and CPU time. It is off by
+	// default because a feed needs a watcher that pays. Turn it on for a minority of peers, such as those without a key; see journal/switches.md.
 	ReceiveOnly bool
 	// DirectFallback lets a peer that cannot reach the mesh pay for the sources that
 	// have MaxRequestsPerMinute. It keeps such a peer live, and is off by default

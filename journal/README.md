@@ -97,6 +97,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 ## Structure and drivers
 
 - [packages](packages.md): one package for each protocol of the core.
+- [switches](switches.md): what each switch that is off by default gains, and why it is off.
 - [browser-driver](browser-driver.md): download size, CPU and memory of a tab.
 - [shared-peer](shared-peer.md): one peer for the tabs of a browser, with no promise that rests on the lock.
 - [browser-cost](browser-cost.md): the round trips of a visit, a smaller module, a log in place of IndexedDB, and what links cost.

@@ -15,7 +15,7 @@ Three limits that do not affect each other.
 | state for other peers: subscriptions, rounds, tables, records outside the store | 64 MiB, with 8 KiB per feed | that of the neighbor with the most, the feeds with the oldest updates first. A link is the one identity that is known. |
 | held versions | 96 MiB and 12,288 feeds | only feeds without a version in the retention. Otherwise the new version is refused, and so is not reported saved. |
 
-Refusal alone would let one burst of feeds stop all saving for 11 minutes, and the storage tester's 1,000 order books did that in plain use. So the store has three levels.
+Refusal alone would let one burst of feeds stop all saving for 11 minutes, and a model's test with 1,000 order books did that in plain use. So the store has three levels.
 Histories over 6 MiB and copies of idle feeds stop at 84 MiB, first versions at 90 MiB or 11,264 feeds, and the rest is for feeds that have offered a second version.
 A restored feed's age is only a lower bound, and a directory of the previous release can be full, so restored feeds whose records are old by the wall clock give way too, down to 84 MiB and 8,192 feeds.
 At first every restored feed did, which lost saved versions ([replica-5](fixes/replica-5-restored-eviction.md)).

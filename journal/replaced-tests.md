@@ -1,6 +1,6 @@
 # Review of replaced tests
 
-When a fault test fails, the system is fixed. A test is replaced only if it is wrong or asserts a rule that issue 31 replaces, and then by one as strict.
+When a fault test fails, the system is fixed. A test is replaced only if it is wrong or asserts a rule that the [five rules](five-rules.md) replace, and then by one as strict.
 This is the check of every change to a test, checker or reproduction script from 6a2397b to 0d3e95b. The reviewer is a model that wrote none of them.
 
 **Method.** The diff of each commit's tests, checkers and fixtures was read; for the moves (75a2ca1 to 5ceb148, 9ed38b5) only the lists of test names were compared.
@@ -29,7 +29,7 @@ Each passed at 6a2397b only by its seed.
 | `TestGetFindsAFormerHolderThatOnlyTheHopsBeforeACrashedRootKnow` | 1a11c46 | Fails in 5 of 30 seeds; now in 4. In the original seed no survivor knows the holder, whose inventories the test suppresses. | As strict: 4 seeds in place of 1. A holder that only the 18th or 28th closest router knows can still be missed. |
 | `RestartAll` | 86c0944 | It dropped the write in progress at a clean close, which the native driver completes. | As strict for a close. The crash during a write is a known issue. |
 
-## Weaker because issue 31 changes the behavior
+## Weaker because the five rules change the behavior
 
 | tests | commits | the issue's words |
 | --- | --- | --- |
@@ -100,7 +100,7 @@ No reproduction script changed. The scenarios and `targets.json` are the specifi
 
 ### Weaker, because failed and lost requests now count toward the limit of 8
 
-Issue 35 asks for that rule. It turned most expected failures of the limit into ordinary tests, and `TestNoVersionIsFetchedOverEightTimes` now covers every random world and counts failures.
+That rule is a requirement. It turned most expected failures of the limit into ordinary tests, and `TestNoVersionIsFetchedOverEightTimes` now covers every random world and counts failures.
 Its price is the time from the end of an outage until all feeds are live (10 tabs, 4 seeds):
 
 | feeds | outage of 20 s | 45 s | 2 min |

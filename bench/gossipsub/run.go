@@ -37,7 +37,8 @@ const (
 type Options struct {
 	Tuning Tuning
 	// IsPublisherWatcher makes one watcher publish each feed over its own uplink, as
-	// a fetchmesh fetcher does. Otherwise an extra node publishes at no cost to any tab.
+	// a fetchmesh fetcher does. Otherwise an extra node publishes at no cost to any tab, which is
+	// the default because it is gossipsub's best case. Turn it on to compare equal uplinks; see journal/gossipsub.md.
 	IsPublisherWatcher bool
 }
 

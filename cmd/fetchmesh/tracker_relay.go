@@ -15,7 +15,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/relay"
 )
 
-// relayFlags are the tracker's flags for STUN and TURN.
+// relayFlags are the tracker's flags for STUN and TURN. STUN lets tabs behind a NAT link, and TURN those whose direct links fail.
+// Both are off by default because they open further public ports, and TURN relays anyone's traffic at the operator's cost.
+// Turn them on unless the deployment has other servers for that; see journal/turn-as-a-last-resort.md.
 type relayFlags struct {
 	options                  relay.Options
 	publicAddress, portRange string

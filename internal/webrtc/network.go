@@ -45,7 +45,7 @@ type Options struct {
 	// loopback address. The zero value means every interface.
 	BindAddress netip.Addr
 	// IncludesLoopback adds loopback candidates, for a host with no other
-	// interface. It is off by default because no other host can reach them.
+	// interface. It is off by default because no other host can reach them; see journal/switches.md.
 	IncludesLoopback bool
 	// WrapSocket replaces each UDP socket; every link has its own. It may be nil.
 	WrapSocket func(net.PacketConn) net.PacketConn

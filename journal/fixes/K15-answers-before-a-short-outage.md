@@ -7,7 +7,7 @@
 **Fix.** If the answer after the outage has the same version as the one before it, the failures are certainly that version's. Up to four now count, up to the limit of 8, apart from those that the ledger has counted already. A version that is first found after the outage is charged as before.
 
 **budget-1,** found by the tester of that fix (a model). After an ordinary restart of the provider, 21 of 64 healthy feeds were over 100 s late, and none without the fix. One missed slot gives a feed with a period or a hint three answers within 0.4 s.
-The fix therefore applies only to the timing `none`, for which the brief puts cost first. The script then had 5 late feeds, all among its 16 without timing, and so still fails. The charge can be one too high, because the plan does not know whether it has counted the first failure.
+The fix therefore applies only to the timing `none`, for which the promises put cost first. The script then had 5 late feeds, all among its 16 without timing, and so still fails. The charge can be one too high, because the plan does not know whether it has counted the first failure.
 `TestTimedFeedResumesSoonAfterAStallAndAShortOutage` fails with the wider rule, and `TestAnswersOfATimedFeedBeforeAShortOutageCountWithItsFailures` is expected to fail.
 
 **Test.** `TestAnswersBeforeAShortOutageCountWithItsFailures`.

@@ -12,7 +12,7 @@ A flood no longer takes unbounded memory or evicts saved versions; see [capacity
 
 Take two runs in which a member hears the same eight announcements, or reads them in a ledger. In one, eight honest members each sent a request and crashed, and the provider has stopped. In the other a visitor invented them.
 Providers sign no receipt for a request, and a crashed member could not pass one on. So the member has the same inputs in both runs, and must act alike.
-If it requests, the first run fetches a version nine times. If it waits, the second stalls. A reported `Retry-After` is the same case. The brief bounds the bill without exception and allows a stale mark, so the member waits.
+If it requests, the first run fetches a version nine times. If it waits, the second stalls. A reported `Retry-After` is the same case. The promises bound the bill without exception and allow a stale mark, so the member waits.
 
 Counting only one announcement per id would refuse a lone honest fetcher's retries, and would not help: the origin of a routed message is not authenticated, and a new id is free.
 

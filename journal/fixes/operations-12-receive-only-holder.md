@@ -6,7 +6,7 @@
 
 **Attempt.** Ignoring the entries made the tester's script pass, and broke `TestOneRestartedHolderServesEverySavedVersion`, whose last holder restarts as receive-only: ten saved versions could not be retrieved.
 The two promises cannot both hold here. The peer has the only copy of a saved version, so either it uploads that copy or the version is lost. It cannot know beforehand that another copy exists without sending its inventory, which is the holding that was reported.
-The brief promises retrieval while one holder lives, so the change was undone. docs/promises.md now says what such a peer does.
+Retrieval is promised while one holder lives, so the change was undone. docs/promises.md now says what such a peer does.
 
 **Proof of the conflict.** Durability covers a holder that has restarted with its storage, whatever its options. Let that peer be receive-only and the last of the three. A caller must get the content, and only this peer has it, so it holds and uploads.
 

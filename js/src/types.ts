@@ -239,7 +239,11 @@ export interface MeshOptions {
   clockUrl?: string;
   /** The mean of requests per update, from 1 to 1.5, up to which the most watched feeds get a second fetcher. That lowers their p99 latency. 1 means none. Default 1.25. */
   optionalRequestBudget?: number;
-  /** Makes the tab a leaf that never pays for a public feed in `mesh` mode. */
+  /**
+   * Makes the tab a leaf that never pays for a public feed in `mesh` mode, which saves its upload and CPU time.
+   * It is off by default because a feed needs a watcher that pays. Turn it on for a minority of tabs, such as
+   * those without a key or on a metered network; see journal/switches.md.
+   */
   receiveOnly?: boolean;
   /**
    * Lets a tab that cannot reach the mesh pay for the sources that have `maxRequestsPerMinute`.

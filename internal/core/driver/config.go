@@ -23,7 +23,8 @@ type Delivery uint8
 // The deliveries; journal/delivery.md compares them.
 const (
 	// DeliveryAnnouncePull stores on the holders, then announces, and each peer pulls by hash.
-	// No version is displayed before it is stored, but delivery takes over three times as long.
+	// No version is displayed before it is stored, but delivery takes over three times as long,
+	// so it is not the default. Select it in the testbed to compare the two.
 	DeliveryAnnouncePull Delivery = iota
 	// DeliveryStandingPull sends the content with its announcement.
 	DeliveryStandingPull
@@ -31,6 +32,7 @@ const (
 
 // Config holds the protocol parameters that a deployment may change.
 type Config struct {
+	// Delivery must be the same on all peers of a namespace.
 	Delivery Delivery
 	// MaxLinkCount bounds open and opening connections together.
 	MaxLinkCount int
@@ -93,12 +95,13 @@ type Options struct {
 	WallClock time.Time
 	// IsMobile makes the peer a leaf as long as routers accept it.
 	IsMobile bool
-	// IsReceiveOnly makes the peer a leaf that never pays for a public feed.
+	// IsReceiveOnly makes the peer a leaf that never pays for a public feed. It is off by default because a feed
+	// needs a watcher that pays. Turn it on for a minority of peers; see journal/switches.md.
 	IsReceiveOnly bool
 	// HasDirectFallback lets a peer that cannot reach the mesh pay for the feeds
 	// that have a SubscribeOptions.MaxRequestsPerMinute. It keeps such a peer
 	// live, and is off by default because 1% of tabs doing so cost several times
-	// the whole budget; see journal/joining.md.
+	// the whole budget. Turn it on where few peers are cut off; see journal/joining.md.
 	HasDirectFallback bool
 	// AllowTURN precedes the Host.CreateOffer or Host.AcceptOffer of the few links that may use a TURN server.
 	// It is nil if the driver treats all links alike.

@@ -25,7 +25,8 @@ type Options struct {
 	// Epoch is the provider's wall clock at time zero, truncated to milliseconds.
 	Epoch time.Time
 	// HasReadableContent replaces the incompressible contents with small JSON
-	// documents, for demos. It is off by default because those ignore payload_bytes.
+	// documents. It is off by default because those ignore payload_bytes. Turn it on
+	// for demos and for tests that parse the content; see journal/switches.md.
 	HasReadableContent bool
 }
 

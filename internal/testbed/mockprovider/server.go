@@ -34,7 +34,8 @@ const (
 // ServerOptions configures a Server.
 type ServerOptions struct {
 	// HasOpaqueThrottle omits the CORS headers of a 429, as gateways in front of a
-	// provider do, so that a page sees only a network error. Turn it on to test that case.
+	// provider do, so that a page sees only a network error. It is off by default because that
+	// hides the Retry-After. Turn it on to test that case; see journal/switches.md.
 	HasOpaqueThrottle bool
 	// ObserveArrival is called with the tab query parameter of each request that Stats.RequestCount
 	// has just counted, invalid ones too. It is called concurrently and may be nil.
