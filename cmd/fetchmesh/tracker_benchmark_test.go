@@ -61,7 +61,7 @@ func joinSwarm(options tracker.ClientOptions, offerCount int, isRouter bool, exp
 	var client atomic.Pointer[tracker.Client]
 	arrived, offers := make(chan struct{}), make([]driver.Signal, offerCount)
 	reportArrival := sync.OnceFunc(func() { close(arrived) })
-	options.Codec = wire.NewCodec("benchmark", core.PeerID(rand.Uint64()|1<<63))
+	options.Codec = wire.NewCodec("benchmark", core.PeerID(rand.Uint64()|1))
 	options.HandleMessage = func(message wire.Message) {
 		switch message.Kind {
 		case wire.KindOffer:

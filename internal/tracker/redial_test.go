@@ -24,7 +24,7 @@ func TestClientReturnsToARestartedTracker(t *testing.T) {
 	t.Cleanup(func() { current.Load().Close() })
 	restartingURL := "ws" + strings.TrimPrefix(listener.URL, "http")
 	_, otherURL := startServer(t, DefaultServerOptions())
-	connectClient(t, "a", 1, restartingURL, otherURL).join(1)
+	connectClient(t, "a", 3, restartingURL, otherURL).join(1)
 	waitUntil(t, "the member is in the first swarm", func() bool { return current.Load().GetStats().SwarmCount == 1 })
 
 	current.Swap(NewServer(DefaultServerOptions())).Close()

@@ -115,7 +115,7 @@ func TestClientReportsTheHighestCountAndClosesWithTheLastTracker(t *testing.T) {
 	connectClient(t, "a", 1, refusingURL).expectEvent(wire.Message{Kind: wire.KindClosed})
 
 	connectClient(t, "a", 1, busyURL).join(1)
-	client := connectClient(t, "a", 2, refusingURL, emptyURL, busyURL).join(2)
+	client := connectClient(t, "a", 5, refusingURL, emptyURL, busyURL).join(2)
 	busy.Close()
 	waitUntil(t, "one socket is left", func() bool {
 		client.mutex.Lock()

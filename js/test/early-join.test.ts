@@ -6,7 +6,7 @@ import { FirstSocket } from '../src/engine/first-socket.ts';
 import type { EngineOptions, WorkerMessage } from '../src/engine/messages.ts';
 import { compactDescription, expandDescription } from '../src/worker/compact-description.ts';
 import { Driver } from '../src/worker/driver.ts';
-import { computePeerId } from '../src/worker/first-signals.ts';
+import { selectFirstTracker } from '../src/worker/first-signals.ts';
 
 const module = await WebAssembly.compile(readFileSync(new URL('../../dist/fetchmesh.wasm', import.meta.url)));
 const OPTIONS: EngineOptions = { namespace: 'tëst', trackers: ['ws://a.test', 'ws://b.test', 'ws://c.test'], device: 1, isMobile: false, isReceiveOnly: false, hasDirectFallback: false, curveUrl: '', signers: '{}' };
@@ -89,7 +89,7 @@ async function startOffers(isEarly: boolean, options: Partial<EngineOptions> = {
   const { trackers } = OPTIONS;
   FakeSocket.instances = [];
   // The page's tracker is the one of the only seed that this test draws.
-  const opened = isEarly ? new WebSocket(trackers[Number(computePeerId(new Uint8Array(32).fill(seedByte)) % BigInt(trackers.length))] ?? '') : undefined;
+  const opened = isEarly ? new WebSocket(trackers[selectFirstTracker(new Uint8Array(32).fill(seedByte), trackers.length)] ?? '') : undefined;
   const firstSocket = opened && new FirstSocket(trackers, opened, vi.fn());
   const driver = new Driver({ ...OPTIONS, ...options }, (batch) => {
     messages.push(...batch);
@@ -182,10 +182,10 @@ test('a module that is over 4 s late finds nothing open, and joins under another
   expect(next?.sent[0]).not.toMatchObject({ peer_id: (socket.sent[0] as { peer_id?: string }).peer_id });
 });
 
-test.for([0, 1, 2])('the core keeps the socket that the page has dialed to tracker %i', async (index) => {
+test.for([[0, 3], [1, 3], [2, 3], [0, 2], [1, 2]] as const)('the core keeps the socket that the page has dialed to tracker %i of %i', async ([index, trackerCount]) => {
   vi.mocked(crypto).getRandomValues.mockRestore();
   const messages: WorkerMessage[] = [];
-  const driver = new Driver(OPTIONS, (batch) => messages.push(...batch));
+  const driver = new Driver({ ...OPTIONS, trackers: OPTIONS.trackers.slice(0, trackerCount) }, (batch) => messages.push(...batch));
   drivers.push(driver);
   FakeSocket.instances = [];
   driver.startEarlyJoin(index);

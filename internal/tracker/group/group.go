@@ -84,10 +84,15 @@ type Group struct {
 func Connect(now core.Time, codec wire.Codec, trackerCount int, host Sockets) *Group {
 	g := &Group{
 		codec: codec, host: host, sockets: make([]socket, trackerCount), offerOrigins: map[[2]uint64]int{},
-		firstIndex: int(uint64(codec.GetPeer()) % uint64(trackerCount)), requiredCount: 1, startedAt: now,
+		firstIndex: selectFirstTracker(codec.GetPeer(), trackerCount), requiredCount: 1, startedAt: now,
 	}
 	g.dialMissing(now)
 	return g
+}
+
+// selectFirstTracker ignores the lowest bit of peer, which is 1 in every id.
+func selectFirstTracker(peer core.PeerID, trackerCount int) int {
+	return int(uint64(peer>>1) % uint64(trackerCount))
 }
 
 // Announce implements driver.Host.AnnounceToTracker. It divides offers among the trackers: an offer can be answered only once.

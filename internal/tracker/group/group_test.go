@@ -70,16 +70,18 @@ func newCountEvent(peerCount int) wire.Message {
 
 // joinFirstTracker returns a newcomer that has sent three offers to the first of three trackers.
 func joinFirstTracker(t *testing.T) *testGroup {
-	g := connectGroup(t, 3, 3)
+	g := connectGroup(t, 7, 3)
 	g.expect(g.HandleOpen(g.now, 0), openEvent, "dial 0")
 	g.expect(g.announce(3, false), noEvent, "send 0 offers=3")
 	return g
 }
 
 func TestNewcomersAreDividedAmongTheTrackers(t *testing.T) {
-	for peer := range 6 {
-		index := peer % 3
-		g := connectGroup(t, core.PeerID(peer+3), 3)
+	// Every id is odd, and a count of trackers may be even.
+	for serial := range 24 {
+		trackerCount := 2 + serial/8
+		index := serial % trackerCount
+		g := connectGroup(t, core.PeerID(2*serial+1), trackerCount)
 		g.expect(g.HandleOpen(g.now, index), openEvent, fmt.Sprint("dial ", index))
 		g.expect(g.announce(3, false), noEvent, fmt.Sprintf("send %d offers=3", index))
 		g.expect(g.replyCount(index, 20), newCountEvent(20))
@@ -175,7 +177,7 @@ func TestRandomEventsUseOnlyOpenSocketsAndLeaveNoDueTimer(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		sockets := &checkedSockets{t, make([]string, 1+random.IntN(4))}
 		g := &testGroup{now: time.Second}
-		g.Group = Connect(g.now, wire.NewCodec("a", core.PeerID(seed+1)), len(sockets.states), sockets)
+		g.Group = Connect(g.now, wire.NewCodec("a", core.PeerID(2*seed+3)), len(sockets.states), sockets)
 		for event, step := noEvent, 0; event.Kind != wire.KindClosed && step < 100; step++ {
 			g.now += time.Duration(random.IntN(800)) * time.Millisecond
 			switch index, draw := random.IntN(len(sockets.states)), random.IntN(8); {

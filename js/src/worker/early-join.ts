@@ -1,7 +1,7 @@
 import type { EngineOptions, LinkCommand, SocketCommand } from '../engine/messages.ts';
 import type { WasmCalls } from './abi.ts';
 import { compactDescription } from './compact-description.ts';
-import { buildAnnounce, computePeerId, parseAnswer, type TrackerMessage } from './first-signals.ts';
+import { buildAnnounce, computePeerId, parseAnswer, selectFirstTracker, type TrackerMessage } from './first-signals.ts';
 import { Links } from './links.ts';
 import { PageSocket, TrackerSockets } from './tracker-sockets.ts';
 import type { PeerEvents } from './wasm-peer.ts';
@@ -59,7 +59,7 @@ export class EarlyJoin implements PeerEvents {
   start(trackerIndex: number): void {
     this.events = [];
     // The core's first tracker follows from its id.
-    for (let count = 0; count < MAX_SEED_COUNT && Number(computePeerId(this.seed) % BigInt(this.options.trackers.length)) !== trackerIndex; count++) this.seed = createSeed();
+    for (let count = 0; count < MAX_SEED_COUNT && selectFirstTracker(this.seed, this.options.trackers.length) !== trackerIndex; count++) this.seed = createSeed();
     this.unclaimedTracker = trackerIndex;
     this.trackers.dial(FIRST_CONNECTION, trackerIndex, this.firstSocket);
     for (const link of FIRST_LINKS) {

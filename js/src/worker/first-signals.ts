@@ -27,6 +27,11 @@ export function computePeerId(seed: Uint8Array): bigint {
   return hashToId('fetchmesh peer', seed) | 1n;
 }
 
+/** Returns the index of the tracker that the core dials first. The lowest bit is 1 in every id. */
+export function selectFirstTracker(seed: Uint8Array, trackerCount: number): number {
+  return Number((computePeerId(seed) >> 1n) % BigInt(trackerCount));
+}
+
 /** Returns an announce with one offer for each link of `descriptions`, whose id is the offer's. */
 export function buildAnnounce(namespace: string, peerId: bigint, isReceiveOnly: boolean, descriptions: Map<number, number[]>): TrackerMessage {
   const offers = [...descriptions].map(([link, description]) => ({
