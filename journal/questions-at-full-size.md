@@ -6,3 +6,7 @@ A run of `peak` at full size did not end within 12 minutes on the busy developme
 - What keeps second fetchers off in the first minutes, and why is the spread 170 ms slower at p99 than with 14,000 tabs?
 - Does each change to promotion keep a mesh of that size live, and do the scenarios that need the full size meet their targets?
 - What is the largest `spike` that one idle machine of 32 cores carries in real time, with four trackers on TLS? A real-time run is void beside other work.
+
+That machine carried a spike to 18,000 tabs, or 270 joins a second, on 17 cores, and was overloaded by one to 40,000. So one question needs several machines:
+
+- Do four trackers and the routers hold 2,250 joins a second? At that rate of CPU the tabs need about 140 cores, so the run takes 20 machines of 8 for them, two for the trackers and one for the provider.
