@@ -91,9 +91,9 @@ type Value[T any] struct {
 	// Version is the provider's version. If the provider has none, it is the Unix
 	// millisecond at which changed content was fetched.
 	Version uint64
-	// Epoch grows when the provider has withdrawn or restarted its numbering, or contradicts a version that a peer forged.
+	// Epoch grows at each start, and when the provider has withdrawn or restarted its numbering, or contradicts a version that a peer forged.
 	// Within a subscription, and across restarts, (Epoch, Version) never decreases.
-	// It is local to this peer, and zero in a result of Get or FetchDirect.
+	// It is local to this peer, and zero in a result of Get, GetByHash or FetchDirect.
 	Epoch  uint64
 	Origin Origin
 	// PublishedAt is on the provider's clock, and zero if the provider does not report it.

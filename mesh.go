@@ -107,10 +107,11 @@ type Event struct {
 // Stats is a snapshot of a peer's counters and gauges.
 type Stats struct {
 	// PeerID is 16 hex digits, and differs at every start.
-	PeerID            string  `json:"peerId"`
-	IsJoined          bool    `json:"isJoined"`
-	IsRouter          bool    `json:"isRouter"`
-	LinkCount         int     `json:"linkCount"`
+	PeerID    string `json:"peerId"`
+	IsJoined  bool   `json:"isJoined"`
+	IsRouter  bool   `json:"isRouter"`
+	LinkCount int    `json:"linkCount"`
+	// PeerCountEstimate is the estimated number of routers.
 	PeerCountEstimate float64 `json:"peerCountEstimate"`
 	// TabCountEstimate and RequestsPerMinuteEstimate are the peers and the paid requests for public feeds in the whole deployment,
 	// or in this side of a split. Each is zero while it is unknown.
