@@ -39,3 +39,23 @@ On a graph of 300 routers, the shares after a split of 14% or 30% add up to at m
 Averaging further would cost messages in just the meshes that are already repairing. A new rate also takes about 40 s to learn.
 
 That noise no longer matters to most requests, because a majority now [presumes the whole share](share-return.md).
+
+## A dozen peers, with a fault every 1.5 s
+
+The [independent check](independent-check.md) found such a mesh without a share for 35 s. Each fault lasts 2 to 15 s, so the mesh loses about 10% of its routers a second, which is far over what counts as usual.
+Only claims restore the share. One of 7 s leaves about half of it, and one of 16 s leaves less than the eighth that a request needs.
+
+We expected contests. A log of every attempt showed instead that nearly all took 16 s, as after an outage of the tracker. A router that resumed from a pause found its announce or its connection overdue, and reported that the tracker had failed.
+A pause now counts toward neither timeout, unless the last connection has failed too.
+
+| 12 peers for 2 minutes, 24 seeds, 5 ms of latency | time with most peers not joined | longest |
+| --- | --- | --- |
+| crashes only, before and after | 2% | 9 s |
+| half pauses, before | 16% | 39 s |
+| half pauses, after | 5% | 12 s |
+
+With 80 ms of latency that time fell from 19 to 22% to 9 to 12%, on four salts (`TestSmallMeshKeepsItsShareAmidPausesAndCrashes`).
+Our first version also extended the timeout of a connection that followed a failed one. `TestOverlappingPausesLeaveTheWholeShareWithoutATracker` then ended at a share of 0.91 in 1 of 48 runs, against none before. We did not trace that run.
+
+**It does not help where peers are cut off from the others and still reach the tracker** ([known issue](../docs/known-issues.md), `small-mesh-churn`). Those are real splits, with up to half of the running peers alone at a time.
+Lone routers of a higher rank abort the attempts, and the sockets of crashed peers dilute the offers. The share is under a quarter for 60 to 90% of the time, on 12 seeds. We tried no change for that.

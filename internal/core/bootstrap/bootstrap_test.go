@@ -130,3 +130,19 @@ func TestReviewOfATerm(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseCountsTowardNoTimeout(t *testing.T) {
+	const gap = time.Minute
+	connected, connecting := newConnectedTracker(2), &Tracker{}
+	connected.RecordAnnounce(start)
+	connecting.StartConnecting(start)
+	resumedAt := start + time.Second + gap
+	connected.RecordPause(resumedAt, gap)
+	connecting.RecordPause(resumedAt, gap)
+	if expiresAt := start + gap + minReplyTimeout; connected.ExpireReply(expiresAt-1) || !connected.ExpireReply(expiresAt) {
+		t.Errorf("the reply does not expire after %v outside the pause", minReplyTimeout)
+	}
+	if expiresAt := start + gap + connectTimeout; connecting.IsLate(resumedAt) || connecting.HasTimedOut(expiresAt-1) || !connecting.HasTimedOut(expiresAt) {
+		t.Errorf("the connection does not time out after %v outside the pause", connectTimeout)
+	}
+}

@@ -118,5 +118,13 @@ func (t *Tracker) GetCountTime() wire.Time { return t.countedAt }
 // GetConnectTime returns the time since which the peer has watched the tracker without a gap.
 func (t *Tracker) GetConnectTime() wire.Time { return t.connectedAt }
 
-// RecordPause notes that signals may have been missed until now.
-func (t *Tracker) RecordPause(now wire.Time) { t.connectedAt = now }
+// RecordPause notes that signals may have been missed for gap, until now. That time counts toward no first failure: the tracker
+// may have responded meanwhile, and a reported failure lengthens the claims of the whole component.
+func (t *Tracker) RecordPause(now wire.Time, gap time.Duration) {
+	if t.connectedAt = now; t.IsConnecting() && !t.HasFailed() {
+		t.deadline = min(t.deadline+gap, now+connectTimeout)
+	}
+	if t.reply.awaitedSince != 0 {
+		t.reply.awaitedSince = min(t.reply.awaitedSince+gap, now)
+	}
+}

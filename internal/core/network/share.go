@@ -182,7 +182,7 @@ func (p *Protocol) forgetShare() {
 // recoverShareFromPause tests all links after a short pause, in which the mesh may have split.
 func (p *Protocol) recoverShareFromPause(gap time.Duration) {
 	p.Join.announceAt = p.Now
-	p.Join.Tracker.RecordPause(p.Now)
+	p.Join.Tracker.RecordPause(p.Now, gap)
 	if gap >= LongPause {
 		p.Join.resumedAt = p.Now
 		p.startCorrection()
