@@ -38,23 +38,29 @@ type source struct {
 	periodMs int64
 	// numbering is resetKey, jumpKey or empty. See feed.getProviderVersion.
 	numbering string
-	// The remaining fields belong to unreliableSources.
+	// The fields from here to batchLayout need provider.serveUnreliable.
 	isSlow, isLagging, hasGlitches, hasNoTimes, isOracle bool
 	// maxAgeMs is the lifetime of a response in the provider's caches, or 0 without caches.
 	maxAgeMs int64
 	// batchLayout is objectLayout, arrayLayout, or empty for a source without batches.
 	batchLayout string
+	// The remaining fields belong to wideAreaSources. isBook selects feed.buildBook.
+	isBook bool
+	// proxyCap is the maxRequestsPerMinute of each instance of the proxy, or 0 for a source without it.
+	proxyCap int
+	// stream is eventStream, pingStream, signedStream, or empty for a polled source.
+	stream string
 }
 
 var sourcesByKey = func() map[string]source {
 	sources := map[string]source{}
-	for _, s := range listSources() {
+	for _, s := range slices.Concat(listLoopbackSources(), wideAreaSources) {
 		sources[s.key] = s
 	}
 	return sources
 }()
 
-func listSources() []source {
+func listLoopbackSources() []source {
 	return slices.Concat([]source{privateSource}, publicSources, orderingSources, epochSources, unreliableSources)
 }
 
@@ -110,7 +116,9 @@ func (s source) buildDocument(baseURL string, publicKey ed25519.PublicKey) map[s
 		document["scope"] = "private"
 		delete(document, "trust")
 	}
-	if s.isUnreliable() {
+	if s.stream != "" {
+		s.adjustStreamDocument(document, baseURL)
+	} else if s.hasOwnAccount() {
 		s.adjustDocument(document, baseURL, publicKey)
 	}
 	return document
@@ -171,6 +179,9 @@ func (f *feed) getProviderVersion(number uint64) uint64 {
 func (f *feed) getPath() string { return formatFeedPath(f.namespace, f.key, f.name) }
 
 func (f *feed) buildContent(version uint64) []byte {
+	if f.isBook {
+		return f.buildBook(version)
+	}
 	content := make([]byte, f.size)
 	_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, f.getPath(), " ", version))).Read(content) // It never fails.
 	return content

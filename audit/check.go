@@ -47,6 +47,9 @@ var checks = []struct {
 	{"latest_content", checkLatestContent, restartScenario}, {"cached_only", checkCachedOnly, restartScenario},
 	{"majority_side", checkMajoritySide, splitScenario}, {"minority_side", checkMinoritySide, splitScenario},
 	{"outage_backoff", checkOutageBackoff, churnScenario}, {"outage_recovery", checkOutageRecovery, churnScenario},
+	{"deltas", checkDeltas, wideAreaScenarios}, {"second_fetcher", checkSecondFetcher, crowdScenario},
+	{"proxy_cap", checkProxyCap, wideAreaScenarios}, {"proxy_failover", checkProxyFailover, wideAreaScenarios}, {"stream_takeover", checkStreamTakeover, wideAreaScenarios},
+	{"profile_floor", checkProfileFloor, tabsScenario}, {"shared_peer", checkSharedPeer, tabsScenario},
 	{"declaration", checkDeclaration, ""}, {"scope", checkScope, ""}, {"no_exit", checkNoExit, ""},
 }
 
@@ -58,7 +61,8 @@ func checkHistory(h *history) []*result {
 		r := &result{name: check.name}
 		check.run(h, r)
 		if r.checkedCount == 0 {
-			if h.scenario != "" && check.scenario != "" && check.scenario != h.scenario {
+			isOwnScenario := check.scenario == h.scenario || check.scenario == wideAreaScenarios && isWideArea(h.scenario)
+			if h.scenario != "" && check.scenario != "" && !isOwnScenario {
 				continue
 			}
 			r.violations = []string{"the record has no case for this check"}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"path"
 	"slices"
 	"strings"
 )
@@ -42,13 +41,15 @@ func checkCostPerVersion(h *history, r *result) {
 }
 
 // checkRequestOwner requires that a client requests only feeds that it watches, so never for Get, and no public feed if it is
-// receive-only. A batch may also name other feeds of a source that the client watches.
+// receive-only. A batch may also name other feeds of a source that the client watches. Only the proxy requests a proxied feed.
 func checkRequestOwner(h *history, r *result) {
 	for _, e := range h.byEvent["request"] {
+		if getSource(e.Feed).proxyCap != 0 {
+			r.checkCondition(e.Client < 0, "only the proxy may send %v", e)
+			continue
+		}
 		c := h.clients[e.Client]
-		isWatched := c != nil && slices.ContainsFunc(c.start.Feeds, func(feed string) bool {
-			return feed == e.Feed || getSource(feed).batchLayout != "" && path.Dir(feed) == path.Dir(e.Feed)
-		})
+		isWatched := c != nil && slices.ContainsFunc(c.start.Feeds, func(feed string) bool { return feed == e.Feed || isBatchOf(e.Feed, feed) })
 		r.checkCondition(isWatched && (!c.start.IsReceiveOnly || isPrivate(e.Feed)), "the client must not send %v", e)
 	}
 }
@@ -106,7 +107,7 @@ func checkRequestCap(h *history, r *result) {
 	}
 }
 
-// checkUnreachable covers the clients that start while the tracker is down, and run for freshnessMs before it restarts.
+// checkUnreachable covers the native clients that start while the tracker is down, and run for freshnessMs before it restarts.
 // Until then they must not pay for a public feed, and must end with the reason tracker_unreachable for each.
 func checkUnreachable(h *history, r *result) {
 	stopTime := math.Inf(1)
@@ -119,7 +120,7 @@ func checkUnreachable(h *history, r *result) {
 		}
 		for _, start := range h.byEvent["start"] {
 			c := h.clients[start.Client]
-			if start.Time < stopTime || start.Time+freshnessMs > fault.Time || !c.isRunning(start.Time, start.Time+freshnessMs) {
+			if start.Tab != 0 || start.Time < stopTime || start.Time+freshnessMs > fault.Time || !c.isRunning(start.Time, start.Time+freshnessMs) {
 				continue
 			}
 			for _, feed := range slices.DeleteFunc(slices.Clone(start.Feeds), isPrivate) {

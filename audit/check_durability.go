@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -12,6 +13,13 @@ const eventDelayMs = 250
 
 // trackerBackoffMs is the longest wait between attempts to reach the tracker, from docs/deployment.md.
 const trackerBackoffMs = 60000
+
+func getEventDelay(c *clientHistory) float64 {
+	if c.start.Tab != 0 {
+		return eventDelayMs + tabEventDelayMs
+	}
+	return eventDelayMs
+}
 
 func checkSaved(h *history, r *result) {
 	var undecidedCount, lostCount int
@@ -26,14 +34,14 @@ func checkSaved(h *history, r *result) {
 		}
 		directories, interruptedCount := map[string]bool{}, 0
 		for _, held := range h.holders[key] {
-			if held.Time <= saved.Time+eventDelayMs && held.Hash == saved.Hash {
+			if held.Time <= saved.Time+getEventDelay(h.clients[held.Client]) && held.Hash == saved.Hash {
 				directories[h.clients[held.Client].start.Directory] = true
 			}
 		}
 		holderCount := len(directories)
 		// A process that was killed or paused at that moment may have acknowledged without printing.
 		for _, e := range slices.Concat(h.byEvent["kill"], h.byEvent["pause"]) {
-			if saved.Time-eventDelayMs <= e.Time && e.Time <= saved.Time+eventDelayMs {
+			if math.Abs(e.Time-saved.Time) <= getEventDelay(h.clients[e.Client]) {
 				interruptedCount++
 			}
 		}
@@ -107,7 +115,7 @@ func checkLatestContent(h *history, r *result) {
 	sortEntries(events)
 	// The keys of numbers are a feed and a hash, and those of savedNumbers have the provider's version. The values are publication numbers.
 	numbers, savedNumbers := map[[2]string]uint64{}, map[versionKey]uint64{}
-	results, cuts := indexGetResults(h), slices.Concat(h.listCuts(minoritySide), h.listCuts(smallSide))
+	results, cuts := indexGetResults(h), h.listPartitions()
 	for _, e := range events {
 		switch key := (versionKey{e.Feed, cmp.Or(e.ProviderVersion, e.Version)}); e.Event {
 		case "publish":
@@ -115,7 +123,7 @@ func checkLatestContent(h *history, r *result) {
 		case "saved":
 			savedNumbers[key] = max(savedNumbers[key], numbers[[2]string{e.Feed, e.Hash}])
 		case "get":
-			if answer := results[e.GetID]; answer.Status == "ok" && !e.IsByHash && !slices.ContainsFunc(cuts, func(cut interval) bool { return cut.overlaps(e.Time, answer.Time) }) {
+			if answer := results[e.GetID]; answer.Status == "ok" && !e.IsByHash && !isAnyOverlap(cuts, e.Time, answer.Time) {
 				r.checkCondition(answer.Version >= savedNumbers[key], "%v answers %v after publication %d was saved", answer, e, savedNumbers[key])
 			}
 		}
@@ -167,7 +175,7 @@ func checkNoLoss(h *history, r *result) {
 }
 
 func isNearTrackerOutage(h *history, time float64) bool {
-	return slices.ContainsFunc(h.listTrackerOutages(), func(outage interval) bool { return outage.overlaps(time-trackerBackoffMs, time) })
+	return isAnyOverlap(h.listTrackerOutages(), time-trackerBackoffMs, time)
 }
 
 // measureRepair returns the longest time for which a saved version had one or two live holders, and whether it lost them all.

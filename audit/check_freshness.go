@@ -47,7 +47,8 @@ func checkLease(h *history, r *result) {
 func checkStaleReason(h *history, r *result) {
 	for _, e := range h.byEvent["state"] {
 		if e.Status == "stale" {
-			r.checkCondition(slices.Contains(staleReasons, e.Reason), "no documented reason: %v", e)
+			isTabReason := h.clients[e.Client].start.Tab != 0 && slices.Contains(tabStaleReasons, e.Reason)
+			r.checkCondition(isTabReason || slices.Contains(staleReasons, e.Reason), "no documented reason: %v", e)
 		}
 	}
 }
@@ -66,7 +67,7 @@ func checkRecovery(h *history, r *result) {
 			continue
 		}
 		for _, feed := range start.Feeds {
-			if hasSpentRequests(h, feed) {
+			if hasSpentRequests(h, feed) || isCappedByProxy(feed) {
 				continue
 			}
 			states := c.states[feed]

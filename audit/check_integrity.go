@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// restoreMs is the audit's reading of "shows at once" after a restart, and includes the start of the process.
+// restoreMs is the audit's reading of "shows at once" after a restart, and includes the start of a process, but not the loading of a page.
 const restoreMs = 2000
 
 func checkContent(h *history, r *result) {
@@ -30,7 +30,7 @@ func checkContent(h *history, r *result) {
 func checkVersionOrder(h *history, r *result) {
 	highest := map[[2]string]entry{}
 	for _, e := range h.byEvent["state"] {
-		key := [2]string{h.clients[e.Client].start.Directory, e.Feed}
+		key := [2]string{h.clients[e.Client].getSequenceKey(), e.Feed}
 		// A state without a value is a regression only within one process; checkRestore covers a restart.
 		if e.Version != 0 || highest[key].Client == e.Client {
 			r.checkCondition(e.Version >= highest[key].Version, "%v follows %v", e, highest[key])
@@ -88,7 +88,7 @@ func checkVersionRule(h *history, r *result) {
 				return request.CalledAt != 0 && math.Abs(published.Time+difference-request.CalledAt) <= eventDelayMs
 			})
 		}
-		key := [2]string{h.clients[e.Client].start.Directory, e.Feed}
+		key := [2]string{h.clients[e.Client].getSequenceKey(), e.Feed}
 		isOrdered := isEpochFeed(e.Feed) || e.ProviderVersion >= highest[key]
 		r.checkCondition(isValid && isOrdered, "%v shows %v after version %d", e, published, highest[key])
 		highest[key] = max(highest[key], e.ProviderVersion)
@@ -112,7 +112,7 @@ func checkEpoch(h *history, r *result) {
 			r.checkCondition(e.Epoch >= latestOfPeer[key].Epoch, "%v follows %v", e, latestOfPeer[key])
 			latestOfPeer[key] = e
 		}
-		key := [2]string{start.Directory, e.Feed}
+		key := [2]string{h.clients[e.Client].getSequenceKey(), e.Feed}
 		previous, exists := latest[key]
 		if latest[key] = e; !exists {
 			continue
@@ -142,8 +142,9 @@ func checkDeclaration(h *history, r *result) {
 func checkRestore(h *history, r *result) {
 	previous := map[string]*clientHistory{}
 	for _, start := range h.byEvent["start"] {
-		c, old := h.clients[start.Client], previous[start.Directory]
-		previous[start.Directory] = c
+		c := h.clients[start.Client]
+		old := previous[c.getSequenceKey()]
+		previous[c.getSequenceKey()] = c
 		if old == nil {
 			continue
 		}
@@ -151,7 +152,7 @@ func checkRestore(h *history, r *result) {
 			if _, wasDisplayed := old.findState(feed, 1); !wasDisplayed {
 				continue
 			}
-			stored, deadline := old.states[feed][len(old.states[feed])-1], start.Time+restoreMs
+			stored, deadline := old.states[feed][len(old.states[feed])-1], c.loadTime+restoreMs
 			if !c.isRunning(start.Time, deadline) {
 				continue
 			}

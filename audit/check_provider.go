@@ -38,7 +38,7 @@ func checkProof(h *history, r *result) {
 func checkProgress(h *history, r *result) {
 	for _, c := range h.listClients() {
 		for _, feed := range c.start.Feeds {
-			if c.isRunning(h.endTime-progressMs, h.endTime) && !hasSpentRequests(h, feed) {
+			if c.isRunning(h.endTime-progressMs, h.endTime) && !hasSpentRequests(h, feed) && !isCappedByProxy(feed) {
 				last := c.findLastState(feed, h.endTime)
 				published := h.publications[versionKey{feed, last.Version}]
 				r.checkCondition(published.Time >= h.endTime-progressMs, "client %d, %s: ends with a version from %.0f: %v", c.start.Client, feed, published.Time, last)
@@ -80,7 +80,7 @@ func computeBills(h *history) map[string]*bill {
 func checkCostPerSource(h *history, r *result) {
 	bills := computeBills(h)
 	for _, name := range slices.Sorted(maps.Keys(bills)) {
-		if b := bills[name]; sourcesByKey[path.Base(name)].isUnreliable() {
+		if b := bills[name]; sourcesByKey[path.Base(name)].hasOwnAccount() {
 			limit := maxRequestsPerUpdate*float64(b.updateCount) + float64(maxRequestsPerVersion*len(b.feeds))
 			r.checkCondition(float64(b.requestCount) <= limit, "%s: %d requests for %d updates, expected at most %.1f", name, b.requestCount, b.updateCount, limit)
 		}

@@ -48,7 +48,7 @@ func listSplitFeeds(c *clientHistory, side int, cut interval) []string {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(c.start.Feeds), func(feed string) bool {
-		return isPrivate(feed) || getNamespace(feed) != productionNamespace || getSource(feed).isUnreliable()
+		return isPrivate(feed) || getNamespace(feed) != productionNamespace || getSource(feed).hasOwnAccount()
 	})
 }
 

@@ -17,7 +17,7 @@ func checkWrongVersion(h *history, r *result) {
 // It covers the public feeds of the reliable provider that checkWrongVersion does not.
 func checkSurvival(h *history, r *result) {
 	checkPublications(h, r, func(published entry) bool {
-		return published.Time > 0 && !isPrivate(published.Feed) && !isEpochFeed(published.Feed) && !getSource(published.Feed).isUnreliable()
+		return published.Time > 0 && !isPrivate(published.Feed) && !isEpochFeed(published.Feed) && !getSource(published.Feed).isUnreliable() && !isCappedByProxy(published.Feed)
 	})
 }
 
@@ -31,9 +31,18 @@ func checkPublications(h *history, r *result, isSelected func(entry) bool) {
 			failures[e.Feed] = append(failures[e.Feed], interval{e.Time, e.Time})
 		}
 	}
+	var proxyLosses []interval
+	for _, fault := range h.byEvent["fault"] {
+		if fault.Reason == faultProxyLoss {
+			proxyLosses = append(proxyLosses, interval{fault.Time, fault.Time + 1000*proxyLossSeconds})
+		}
+	}
 	for _, published := range h.byEvent["publish"] {
 		if !isSelected(published) {
 			continue
+		}
+		if getSource(published.Feed).proxyCap != 0 {
+			failures[published.Feed] = proxyLosses
 		}
 		watchers := slices.DeleteFunc(h.listClients(), func(c *clientHistory) bool { return !slices.Contains(c.start.Feeds, published.Feed) })
 		deadlines, fetcherDeadline := map[*clientHistory]float64{}, math.Inf(1)

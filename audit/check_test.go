@@ -74,6 +74,11 @@ func buildValidRecord() []entry {
 
 type edit func([]entry) []entry
 
+type editCase struct {
+	name, expectedCheck string
+	edits               []edit
+}
+
 func addEntries(added ...entry) edit {
 	return func(entries []entry) []entry { return append(entries, added...) }
 }
@@ -299,10 +304,7 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 			entry{Time: 1, Event: "start", Client: 10, Directory: "i", Feeds: []string{cachedFeed}}, entry{Time: 20000, Event: "publish", Feed: cachedFeed, Version: 1},
 			entry{Time: 20100, Event: "state", Client: 10, Feed: cachedFeed, Version: 1, Status: "live", LiveUntil: liveUntil})
 	}
-	cases := []struct {
-		name, expectedCheck string
-		edits               []edit
-	}{
+	cases := []editCase{
 		{"no edit", "", nil},
 		{"other content displayed", "content", []edit{changeEntries("state", 2, 20, func(e *entry) { e.Hash = "x" })}},
 		{"other content retrieved", "content", []edit{changeEntries("get_result", 2, 0, func(e *entry) { e.Hash = "x" })}},
@@ -458,7 +460,7 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"crash", "no_exit", []edit{addEntries(entry{Time: 45000, Event: "exit", Client: 2})}},
 	}
 	failedChecks := map[string]bool{}
-	for _, c := range cases {
+	for _, c := range append(cases, listWideAreaCases()...) {
 		entries := buildValidRecord()
 		for _, applyEdit := range c.edits {
 			entries = applyEdit(entries)

@@ -17,6 +17,7 @@ import (
 type clientConfig struct {
 	Namespace            string           `json:"namespace"`
 	Trackers             []string         `json:"trackers"`
+	ClockURL             string           `json:"clockUrl,omitempty"`
 	StateDirectory       string           `json:"stateDirectory"`
 	BindAddress          netip.Addr       `json:"bindAddress"`
 	IncludeLoopback      bool             `json:"includeLoopback"`
@@ -32,7 +33,7 @@ type feedConfig struct {
 }
 
 // clientLine is an output line of `fetchmesh peer`. runClient prints the same lines, adds calledAt and late_timer, and prints
-// get_result in reply to a get line on its standard input.
+// get_result in reply to a get line on its standard input. page.js reports those lines too, and adds loaded and isLeader.
 type clientLine struct {
 	Event       string      `json:"event"`
 	Time        float64     `json:"time"`
@@ -50,6 +51,8 @@ type clientLine struct {
 	Epoch       uint64      `json:"epoch,omitempty"`
 	LatenessMs  float64     `json:"latenessMs,omitempty"`
 	IsRouter    bool        `json:"isRouter,omitempty"`
+	IsLeader    bool        `json:"isLeader,omitempty"`
+	PeerID      string      `json:"peerId,omitempty"`
 	IsJoined    bool        `json:"isJoined,omitempty"`
 	Unconfirmed []string    `json:"unconfirmed,omitempty"`
 	GetID       int         `json:"getId,omitempty"`

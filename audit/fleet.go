@@ -29,6 +29,12 @@ type profile struct {
 	directory string
 	// peer is the number of the client's first process.
 	peer int
+	// host is the namespace of a native client of a wide-area scenario.
+	host *host
+	// browser and tab, which counts from 1, belong to a page. With reloadedPage it replaces that page in the same tab.
+	browser      *browser
+	tab          int
+	reloadedPage page
 }
 
 type process struct {
@@ -37,7 +43,12 @@ type process struct {
 	command            *exec.Cmd
 	input              io.Writer
 	isKilled, isPaused bool
+	// The remaining fields belong to a page. It is loading until its first line.
+	page                page
+	isLoading, isLeader bool
 }
+
+func (p *process) isRunning() bool { return !p.isKilled && !p.isPaused && !p.isLoading }
 
 type versionKey struct {
 	feed    string
@@ -50,7 +61,9 @@ type fleet struct {
 	random                             *rand.Rand
 	publicKey                          ed25519.PublicKey
 	outputDirectory, selfPath, cliPath string
-	providerURL, trackerURL            string
+	providerURL, trackerURL, proxyKey  string
+	browserTemporaryDirectory          string
+	sources                            []source
 	fail                               context.CancelCauseFunc
 	readers                            sync.WaitGroup
 
@@ -68,6 +81,10 @@ type fleet struct {
 }
 
 func (f *fleet) startClient(p profile) {
+	// startBrowser opens every tab, so one that was to be replaced at that time may be open or about to be.
+	if b := p.browser; b != nil && (b.command == nil || slices.ContainsFunc(f.listTabs(b), func(open *process) bool { return open.tab == p.tab })) {
+		return
+	}
 	if err := f.startProcess(&process{profile: p, number: len(f.processes) + 1}); err != nil {
 		f.fail(fmt.Errorf("start client %d: %w", len(f.processes)+1, err))
 	}
@@ -79,7 +96,12 @@ func (f *fleet) buildConfig(p *process) []byte {
 		Namespace: getMeshNamespace(p.namespace), Trackers: []string{f.trackerURL}, StateDirectory: filepath.Join(f.outputDirectory, p.directory),
 		BindAddress: getSideAddress(p.side), IncludeLoopback: true, ReceiveOnly: p.isReceiveOnly, MaxRequestsPerMinute: p.requestCap,
 	}
-	for _, s := range listSources() {
+	if p.host != nil {
+		config.BindAddress, config.IncludeLoopback = p.host.address, false
+	} else if p.browser != nil {
+		config.ClockURL = f.providerURL + "/clock"
+	}
+	for _, s := range f.sources {
 		// `fetchmesh peer` refuses a source that has placeholders and no feed.
 		if p.isCLI && !slices.ContainsFunc(p.feeds, func(watched *feed) bool { return watched.key == s.key }) {
 			continue
@@ -87,6 +109,9 @@ func (f *fleet) buildConfig(p *process) []byte {
 		document := s.buildDocument(fmt.Sprintf("%s/%d/%s", f.providerURL, p.number, p.namespace), f.publicKey)
 		if p.namespace == fixtureNamespace {
 			delete(document, "endpointGroup")
+		}
+		if s.proxyCap != 0 {
+			s.adjustProxiedDocument(document, f.proxyKey, false)
 		}
 		config.Sources = append(config.Sources, document)
 	}
@@ -100,13 +125,22 @@ func (f *fleet) buildConfig(p *process) []byte {
 func (f *fleet) startProcess(p *process) error {
 	name := fmt.Sprintf("client-%d", p.number)
 	p.directory, p.peer = cmp.Or(p.directory, name), cmp.Or(p.peer, p.number)
-	start := entry{Event: "start", Client: p.number, Peer: p.peer, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly, Side: p.side, RequestCap: p.requestCap}
+	if p.browser != nil {
+		p.directory = p.browser.directory
+	}
+	start := entry{Event: "start", Client: p.number, Peer: p.peer, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly, Side: p.side, RequestCap: p.requestCap, Tab: p.tab}
 	for _, watched := range p.feeds {
 		start.Feeds = append(start.Feeds, watched.getPath())
 	}
 	configPath := filepath.Join(f.outputDirectory, name+".json")
 	if err := os.WriteFile(configPath, f.buildConfig(p), 0o600); err != nil {
 		return err
+	}
+	if p.browser != nil {
+		f.recorder.addEntry(start)
+		p.isLoading, f.processes = true, append(f.processes, p)
+		f.openPage(p)
+		return nil
 	}
 	logFile, err := os.Create(filepath.Join(f.outputDirectory, name+".log"))
 	if err != nil {
@@ -126,7 +160,13 @@ func (f *fleet) startProcess(p *process) error {
 		return err
 	}
 	f.recorder.addEntry(start)
-	if err := p.command.Start(); err != nil {
+	if p.host != nil {
+		p.host.peerByteCount.Store(0)
+		err = p.host.runInside(p.command.Start)
+	} else {
+		err = p.command.Start()
+	}
+	if err != nil {
 		return err
 	}
 	f.processes = append(f.processes, p)
@@ -137,14 +177,14 @@ func (f *fleet) startProcess(p *process) error {
 // maxQueuedLineCount exceeds the output of a client in a minute.
 const maxQueuedLineCount = 1 << 15
 
-// queueLines reads the complete lines of output while their receiver waits for a mutex.
+// queueLines reads the lines of output that end in delimiter while their receiver waits for a mutex.
 // A client dates a line when it prints it, so a full pipe would make its events seem late.
-func queueLines(output io.Reader) <-chan []byte {
+func queueLines(output io.Reader, delimiter byte) <-chan []byte {
 	lines := make(chan []byte, maxQueuedLineCount)
 	go func() {
 		defer close(lines)
 		for reader := bufio.NewReader(output); ; {
-			text, err := reader.ReadBytes('\n')
+			text, err := reader.ReadBytes(delimiter)
 			if err != nil {
 				return
 			}
@@ -156,7 +196,7 @@ func queueLines(output io.Reader) <-chan []byte {
 
 // readOutput records every complete line of p, and an exit that the audit did not cause.
 func (f *fleet) readOutput(p *process, output io.Reader) {
-	for text := range queueLines(output) {
+	for text := range queueLines(output, '\n') {
 		var line clientLine
 		if err := json.Unmarshal(text, &line); err != nil {
 			f.fail(fmt.Errorf("client %d printed %q: %w", p.number, text, err))
@@ -180,6 +220,9 @@ func (f *fleet) recordLine(p *process, line clientLine) {
 		Status: line.Status, Origin: line.Origin, Reason: cmp.Or(line.StaleReason, line.Error), LiveUntil: convertTime(line.LiveUntil),
 		CalledAt: convertTime(line.CalledAt), GetID: line.GetID, Unconfirmed: line.Unconfirmed, IsJoined: line.IsJoined,
 		IsRouter: line.IsRouter, Epoch: line.Epoch, CachedHash: line.Cached.Hash, LatenessMs: line.LatenessMs,
+	}
+	if p.browser != nil {
+		e.PeerID, e.IsLeader = line.PeerID, line.IsLeader
 	}
 	if line.Source != "" {
 		e.Feed = formatFeedPath(p.namespace, line.Source, line.Feed)
@@ -215,9 +258,18 @@ func (f *fleet) sendSignal(p *process, event, reason string) {
 		return
 	}
 	e := entry{Event: event, Client: p.number, Reason: reason}
+	if p.browser != nil {
+		f.recorder.addEntry(e)
+		p.signalTab(event, reason)
+		p.isKilled, p.isPaused = event == "kill", event == "pause"
+		return
+	}
 	// A signal fails only if the process has exited, which readOutput records.
 	switch event {
 	case "kill":
+		if p.host != nil {
+			f.recorder.addEntry(entry{Event: "traffic", Client: p.number, ByteCount: p.host.peerByteCount.Load()})
+		}
 		f.recorder.addEntry(e)
 		p.isKilled = p.command.Process.Kill() == nil
 	case "pause":
@@ -230,10 +282,10 @@ func (f *fleet) sendSignal(p *process, event, reason string) {
 	}
 }
 
-// listRunning returns the production processes that are neither killed nor paused, in random order.
+// listRunning returns the production processes that are not killed, paused or loading, in random order.
 func (f *fleet) listRunning() []*process {
 	running := slices.DeleteFunc(slices.Clone(f.processes), func(p *process) bool {
-		return p.isKilled || p.isPaused || p.namespace != productionNamespace
+		return !p.isRunning() || p.namespace != productionNamespace
 	})
 	f.random.Shuffle(len(running), func(a, b int) { running[a], running[b] = running[b], running[a] })
 	return running
@@ -251,8 +303,12 @@ func (f *fleet) requestVersion(callers []*process, requested *feed, version uint
 				command.Hash = hash
 			}
 			f.recorder.addEntry(get)
-			// A write fails only if the process has exited, which readOutput records.
-			_ = json.NewEncoder(p.input).Encode(command)
+			text, _ := json.Marshal(command) // A line has only encodable fields.
+			if p.browser != nil {
+				p.evaluateScript(fmt.Sprintf("void printGetResult(%s)", text))
+			} else {
+				_, _ = p.input.Write(append(text, '\n')) // It fails only if the process has exited, which readOutput records.
+			}
 			return
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strconv"
 )
 
 // history indexes a record for the checks.
@@ -17,13 +18,15 @@ type history struct {
 	// holders has the first held entry of each client for a version.
 	holders map[versionKey][]entry
 	// requests has the request entries by the version that they returned, or that was current if they failed.
+	// A subscription to a stream is not among them, because the version that follows it has an entry of its own.
 	requests map[versionKey][]entry
 }
 
 type clientHistory struct {
-	start    entry
-	stopTime float64
-	pauses   [][2]float64
+	start entry
+	// loadTime is when a page's script began, and the start for a native client.
+	loadTime, stopTime float64
+	pauses             [][2]float64
 	// states holds the state entries of each feed in time order.
 	states map[string][]entry
 }
@@ -69,12 +72,19 @@ func buildHistory(entries []entry) *history {
 		case "publish":
 			h.publications[key] = e
 		case "request":
+			if e.Reason == reasonSubscription {
+				continue
+			}
 			key.version = cmp.Or(e.Version, h.findPublication(e.Feed, e.Time).Version)
 			h.requests[key] = append(h.requests[key], e)
 		case "start":
-			h.clients[e.Client] = &clientHistory{start: e, stopTime: math.Inf(1), states: map[string][]entry{}}
+			h.clients[e.Client] = &clientHistory{start: e, loadTime: e.Time, stopTime: math.Inf(1), states: map[string][]entry{}}
 		case "kill", "exit":
-			c.stopTime = e.Time
+			if c != nil {
+				c.stopTime = e.Time
+			}
+		case "loaded":
+			c.loadTime = e.Time
 		case "pause":
 			c.pauses = append(c.pauses, [2]float64{e.Time, math.Inf(1)})
 		case "resume":
@@ -105,11 +115,24 @@ type interval struct{ from, to float64 }
 
 func (i interval) overlaps(from, to float64) bool { return i.from <= to && from <= i.to }
 
+func isAnyOverlap(intervals []interval, from, to float64) bool {
+	return slices.ContainsFunc(intervals, func(i interval) bool { return i.overlaps(from, to) })
+}
+
 // listCuts returns the intervals in which side was cut off from all others.
-func (h *history) listCuts(side int) (cuts []interval) {
+func (h *history) listCuts(side int) []interval {
+	return h.selectPartitions(func(sides []int) bool { return slices.Contains(sides, side) })
+}
+
+// listPartitions returns the intervals in which any side was cut off.
+func (h *history) listPartitions() []interval {
+	return h.selectPartitions(func(sides []int) bool { return len(sides) > 0 })
+}
+
+func (h *history) selectPartitions(isSelected func(sides []int) bool) (cuts []interval) {
 	partitions := h.byEvent["partition"]
 	for index, e := range partitions {
-		if slices.Contains(e.Sides, side) {
+		if isSelected(e.Sides) {
 			cut := interval{e.Time, math.Inf(1)}
 			if index+1 < len(partitions) {
 				cut.to = partitions[index+1].Time
@@ -135,8 +158,7 @@ func (h *history) listTrackerOutages() (outages []interval) {
 
 // isSeparated reports whether a partition was between the two clients at some time in [from, to].
 func (h *history) isSeparated(a, b *clientHistory, from, to float64) bool {
-	return a.start.Side != b.start.Side &&
-		slices.ContainsFunc(slices.Concat(h.listCuts(a.start.Side), h.listCuts(b.start.Side)), func(cut interval) bool { return cut.overlaps(from, to) })
+	return a.start.Side != b.start.Side && isAnyOverlap(slices.Concat(h.listCuts(a.start.Side), h.listCuts(b.start.Side)), from, to)
 }
 
 // listPaidRequests returns the entries of each HTTP request, in time order.
@@ -168,6 +190,11 @@ func (h *history) listClients() []*clientHistory {
 		clients = append(clients, h.clients[start.Client])
 	}
 	return clients
+}
+
+// getSequenceKey is equal for the clients that show their values one after another: those of a state directory, or of one tab of a profile.
+func (c *clientHistory) getSequenceKey() string {
+	return c.start.Directory + "/" + strconv.Itoa(c.start.Tab)
 }
 
 // isRunning reports whether the client ran without a pause throughout [from, to].

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -9,7 +10,10 @@ import (
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"time"
 )
+
+const scenarioNames = "churn, restart, split, unreliable, crowd or tabs"
 
 type runOptions struct {
 	scenarioName string
@@ -17,12 +21,17 @@ type runOptions struct {
 	// hasProviderDate makes a provider whose clock is behind look current. It is off because the default, in which that
 	// provider looks like a lagging replica, is harder on cost. Turn it on to check live feeds at every seed; see journal/audit.md.
 	hasProviderDate bool
+	// duration replaces the length of a wide-area scenario unless it is 0.
+	duration      time.Duration
+	distDirectory string
 }
 
 func main() {
 	var options runOptions
 	flag.Uint64Var(&options.seed, "seed", 1, "seed of the feeds, the subscriptions and the faults")
-	flag.StringVar(&options.scenarioName, "scenario", churnScenario, "churn, restart, split or unreliable")
+	flag.StringVar(&options.scenarioName, "scenario", churnScenario, scenarioNames)
+	flag.DurationVar(&options.duration, "duration", 0, "length of crowd or tabs, at least 4m; the default is 10m")
+	flag.StringVar(&options.distDirectory, "dist", "dist", "output directory of npm run build, for tabs")
 	flag.BoolVar(&options.hasProviderDate, "provider-date", false, "send the provider's clock in the Date header instead of the host's")
 	recordPath := flag.String("record", "", "check this record instead of running")
 	clientPath := flag.String("client", "", "run one client with this configuration file; the audit uses it for its child processes")
@@ -48,14 +57,20 @@ func runAudit(options runOptions, recordPath string) (int, error) {
 	if recordPath == "" {
 		selected, exists := scenarios[options.scenarioName]
 		if !exists {
-			return 0, fmt.Errorf("--scenario is %q, expected churn, restart, split or unreliable", options.scenarioName)
+			return 0, fmt.Errorf("--scenario is %q, expected %s", options.scenarioName, scenarioNames)
+		}
+		if options.duration != 0 && (!isWideArea(options.scenarioName) || options.duration < 4*time.Minute) {
+			return 0, fmt.Errorf("--duration is %v for %s, expected at least 4m, and only for %s", options.duration, options.scenarioName, wideAreaScenarios)
+		}
+		if _, err := os.Stat(filepath.Join(options.distDirectory, "index.js")); err != nil && selected.browserCount > 0 {
+			return 0, fmt.Errorf("--dist is %q, expected the output of npm run build: %w", options.distDirectory, err)
 		}
 		outputDirectory, err := os.MkdirTemp("", fmt.Sprintf("fetchmesh-audit-%s-%d-", options.scenarioName, options.seed))
 		if err != nil {
 			return 0, err
 		}
 		recordPath = filepath.Join(outputDirectory, "record.jsonl")
-		fmt.Printf("%s, seed %d, %v, record in %s\n", options.scenarioName, options.seed, selected.duration, recordPath)
+		fmt.Printf("%s, seed %d, %v, record in %s\n", options.scenarioName, options.seed, cmp.Or(options.duration, selected.duration), recordPath)
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
 		if err := recordRun(ctx, options, outputDirectory, recordPath); err != nil {

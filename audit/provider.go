@@ -39,6 +39,8 @@ type provider struct {
 	// hasOnlyBadProofs applies to the signed feeds of unreliableSources.
 	hasOnlyBadProofs atomic.Bool
 	requestCount     atomic.Int64
+	// streamFault has the time and the name of the latest fault of the streams.
+	streamFault atomic.Pointer[entry]
 	// onRequest runs for each feed of a request to unreliableSources, before the response.
 	onRequest func(client int, feedPath string)
 	mutex     sync.Mutex
@@ -51,7 +53,7 @@ type envelope struct {
 	PublishedAt int64  `json:"published_at"`
 	AsOf        int64  `json:"as_of,omitempty"`
 	NextAt      int64  `json:"next_at,omitempty"`
-	Content     []byte `json:"content"`
+	Content     []byte `json:"content,omitempty"`
 	Signature   []byte `json:"signature,omitempty"`
 }
 
@@ -67,6 +69,8 @@ func (p *provider) recordPublications() {
 				e.ProviderVersion, e.Hash = p.getOracleVersion(f, version), hashContent(p.buildOracleContent(f, version))
 			} else if isOrderingFeed(path) {
 				e.ProviderVersion = f.getProviderVersion(version)
+			} else if f.isBook {
+				e.ByteCount = measureDeflatedSize(f.buildContent(version))
 			}
 			p.recorder.addEntry(e)
 		}

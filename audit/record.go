@@ -16,9 +16,9 @@ import (
 type entry struct {
 	Time float64 `json:"t"`
 	// Event is publish, request, start, kill, exit, pause, resume, get, fault, incomplete_start, scenario, partition,
-	// feed_id, late_timer, slow_sync, end, or an event that a client printed.
+	// feed_id, late_timer, slow_sync, traffic, end, or an event that a client printed.
 	Event string `json:"event"`
-	// Client numbers the processes from 1. A restarted client has a new number.
+	// Client numbers the processes from 1. A restarted client has a new number, and so has each page load. A proxy's is negative.
 	Client  int    `json:"client,omitempty"`
 	Feed    string `json:"feed,omitempty"`
 	FeedID  string `json:"feed_id,omitempty"`
@@ -49,6 +49,11 @@ type entry struct {
 	IsJoined bool    `json:"joined,omitempty"`
 	IsRouter bool    `json:"router,omitempty"`
 	Epoch    uint64  `json:"epoch,omitempty"`
+	// PeerID and IsLeader belong to the stats of a tab.
+	PeerID   string `json:"peer_id,omitempty"`
+	IsLeader bool   `json:"leader,omitempty"`
+	// ByteCount is the deflated size of a book in publish. In traffic it is all that a process received from other peers, with IP headers.
+	ByteCount int64 `json:"byte_count,omitempty"`
 	// CachedHash is the hash of the cached value of a state.
 	CachedHash string `json:"cached_hash,omitempty"`
 	// LatenessMs belongs to late_timer and slow_sync, whose Time is the end of the delay. Client 0 is the audit itself.
@@ -56,8 +61,10 @@ type entry struct {
 	// Sides belongs to partition. It lists the sides that are cut off from all others, and is empty when the partition ends.
 	Sides []int `json:"sides,omitempty"`
 	// The remaining fields belong to start. Peer is the same for all processes of one client, whatever their state directories.
-	Peer          int      `json:"peer,omitempty"`
-	Side          int      `json:"side,omitempty"`
+	Peer int `json:"peer,omitempty"`
+	Side int `json:"side,omitempty"`
+	// Tab numbers the tabs of the browser whose profile is Directory from 1. It is 0 for a native client.
+	Tab           int      `json:"tab,omitempty"`
 	RequestCap    *float64 `json:"request_cap,omitempty"`
 	Directory     string   `json:"directory,omitempty"`
 	Feeds         []string `json:"feeds,omitempty"`

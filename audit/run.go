@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -37,11 +38,18 @@ type run struct {
 	fetcherKillCount int
 	// requestKillCounts has that number by feed path, for fetchers that are killed before the response.
 	requestKillCounts map[string]int
+	// The remaining fields belong to the wide-area scenarios.
+	network                            *network
+	browsers                           []*browser
+	distDirectory                      string
+	proxies                            [2]*proxyInstance
+	proxyStartCount, activeProxyNumber int
 }
 
 // recordRun runs the schedule and writes the record to recordPath.
 func recordRun(ctx context.Context, options runOptions, outputDirectory, recordPath string) error {
 	selected, seed := scenarios[options.scenarioName], options.seed
+	selected.duration = cmp.Or(options.duration, selected.duration)
 	if options.scenarioName == splitScenario || options.scenarioName == unreliableScenario {
 		if err := configureSides(); err != nil {
 			return err
@@ -61,8 +69,8 @@ func recordRun(ctx context.Context, options runOptions, outputDirectory, recordP
 	keySeed := sha256.Sum256(fmt.Append(nil, seed))
 	signingKey := ed25519.NewKeyFromSeed(keySeed[:])
 	record := &recorder{start: time.Now().Truncate(time.Millisecond)}
-	r := &run{scenario: selected, ctx: ctx, catalog: drawCatalog(random, rand.New(rand.NewPCG(seed, 2)), selected.duration), fleet: &fleet{
-		recorder: record, random: random, publicKey: signingKey.Public().(ed25519.PublicKey), fail: fail,
+	r := &run{scenario: selected, ctx: ctx, distDirectory: options.distDirectory, catalog: drawCatalog(random, rand.New(rand.NewPCG(seed, 2)), selected.duration), fleet: &fleet{
+		recorder: record, random: random, publicKey: signingKey.Public().(ed25519.PublicKey), fail: fail, sources: listLoopbackSources(),
 		outputDirectory: outputDirectory, selfPath: selfPath, cliPath: cliPath, trackerURL: "ws://127.0.0.1:0",
 		feedPaths: map[string]string{}, holders: map[versionKey][]*process{}, roots: map[string]*process{}, fetchers: map[string]*process{},
 	}}
@@ -75,28 +83,46 @@ func recordRun(ctx context.Context, options runOptions, outputDirectory, recordP
 		r.provider.hasOwnDate = true
 		r.catalog.drawUnreliableFeeds(random, selected.duration, r.provider.epochMs)
 	}
+	server := httptest.NewUnstartedServer(r.buildProviderRoutes())
+	defer server.Close()
+	if isWideArea(options.scenarioName) {
+		listener, err := r.prepareWideArea()
+		if err != nil {
+			return err
+		}
+		server.Listener.Close()
+		server.Listener, server.Config.Handler = listener, allowOrigins(server.Config.Handler)
+		// Close waits for the open streams, whose clients may be offline.
+		defer server.CloseClientConnections()
+	}
+	if selected.browserCount > 0 {
+		// Chromium creates a Unix socket there, whose path is limited to 108 bytes.
+		if r.browserTemporaryDirectory, err = os.MkdirTemp("/tmp", "audit-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(r.browserTemporaryDirectory)
+	}
 	record.addEntry(entry{Event: "scenario", Reason: options.scenarioName})
 	fmt.Printf("the provider's clock is off by %d ms\n", r.provider.epochMs-record.start.UnixMilli())
 	go probeTimers(ctx, func(latenessMs float64) { record.addEntry(entry{Event: "late_timer", LatenessMs: latenessMs}) })
 	go r.probeDisk()
 	r.provider.recordPublications()
-	routes := http.NewServeMux()
-	routes.Handle("GET /{client}/{feed...}", r.provider)
-	for _, s := range unreliableSources {
-		routes.HandleFunc(s.getRoute(), func(writer http.ResponseWriter, request *http.Request) {
-			r.provider.serveUnreliable(s, writer, request)
-		})
-	}
-	server := httptest.NewServer(routes)
-	defer server.Close()
+	server.Start()
 	r.providerURL = server.URL
 
 	r.mutex.Lock()
 	r.startTracker()
 	r.startIncompleteClient("scope")
 	r.startIncompleteClient("trust")
+	if r.network == nil {
+		r.scheduleClients()
+	} else {
+		r.startProxies()
+		if err := r.scheduleHosts(r.nativeCount, r.browserCount); err != nil {
+			fail(err)
+		}
+	}
 	r.recordFeedIDs()
-	r.scheduleClients()
 	r.scheduleGets()
 	r.scheduleFaults(r)
 	r.mutex.Unlock()
@@ -108,6 +134,12 @@ func recordRun(ctx context.Context, options runOptions, outputDirectory, recordP
 	err = context.Cause(ctx)
 	fail(nil)
 	record.addEntry(entry{Event: "end"})
+	for _, b := range r.browsers {
+		r.signalBrowser(b, "kill")
+	}
+	for index := range r.proxies {
+		r.stopProxy(index)
+	}
 	for _, p := range r.processes {
 		r.sendSignal(p, "kill", "end")
 	}
@@ -118,6 +150,26 @@ func recordRun(ctx context.Context, options runOptions, outputDirectory, recordP
 		return err
 	}
 	return record.writeRecord(recordPath)
+}
+
+func (r *run) buildProviderRoutes() http.Handler {
+	routes := http.NewServeMux()
+	routes.Handle("GET /{client}/{feed...}", r.provider)
+	for _, s := range sourcesByKey {
+		if s.stream != "" {
+			routes.HandleFunc(s.getRoute(), func(writer http.ResponseWriter, request *http.Request) { r.provider.serveStream(s, writer, request) })
+		} else if s.hasOwnAccount() {
+			routes.HandleFunc(s.getRoute(), func(writer http.ResponseWriter, request *http.Request) {
+				r.provider.serveUnreliable(s, writer, request)
+			})
+		}
+	}
+	return routes
+}
+
+// scheduleAfter is scheduleAction for a time relative to now.
+func (r *run) scheduleAfter(seconds float64, action func()) {
+	r.scheduleAction(r.recorder.getTime()/1000+seconds, action)
 }
 
 // scheduleAction runs action under the mutex at the given second of the run, unless the run has ended.

@@ -68,7 +68,7 @@ func (r *run) scheduleRestartFaults() {
 			r.restartClient(p, p.directory, 208+4*r.random.Float64())
 		}
 	})
-	r.scheduleSweep(0, 243)
+	r.scheduleSweep(0, 243, 25)
 }
 
 // restartClient kills p and starts it at restartSecond on directory, which is a new one if it is empty.
@@ -86,7 +86,7 @@ func (r *run) killAllHolders(second float64) {
 	}
 	key := r.saved[len(r.saved)-1]
 	for _, p := range r.holders[key] {
-		if !p.isKilled {
+		if !p.isKilled && (p.browser == nil || p.isRunning()) {
 			r.restartClient(p, p.directory, second+2)
 		}
 	}
@@ -106,18 +106,22 @@ func (r *run) scheduleRollingRestart(index int, p *process) {
 		directory = ""
 	case 11:
 		directory += "-old"
-		// The pause makes the copy equal to what a crash would leave.
-		r.sendSignal(p, "pause", "copy")
-		err := waitUntilStopped(p)
-		if err == nil {
-			err = os.CopyFS(filepath.Join(r.outputDirectory, directory), os.DirFS(filepath.Join(r.outputDirectory, p.directory)))
-		}
-		if err != nil {
-			r.fail(fmt.Errorf("copy the state directory of client %d: %w", p.number, err))
-		}
-		r.sendSignal(p, "resume", "")
+		r.copyStateDirectory(p, directory)
 	}
 	r.scheduleAction(second, func() { r.restartClient(p, directory, second+1) })
+}
+
+// copyStateDirectory pauses p meanwhile, so that the copy is equal to what a crash would leave.
+func (r *run) copyStateDirectory(p *process, directory string) {
+	r.sendSignal(p, "pause", "copy")
+	err := waitUntilStopped(p)
+	if err == nil {
+		err = os.CopyFS(filepath.Join(r.outputDirectory, directory), os.DirFS(filepath.Join(r.outputDirectory, p.directory)))
+	}
+	if err != nil {
+		r.fail(fmt.Errorf("copy the state directory of client %d: %w", p.number, err))
+	}
+	r.sendSignal(p, "resume", "")
 }
 
 // waitUntilStopped returns once SIGSTOP has taken effect on p.

@@ -78,5 +78,5 @@ func (r *run) scheduleSplitFaults() {
 			r.restartClient(p, p.directory, 133)
 		}
 	})
-	r.scheduleSweep(30, 540)
+	r.scheduleSweep(30, 540, 25)
 }

@@ -68,7 +68,7 @@ func isQuietFeed(feedPath string) bool {
 	return path.Base(feedPath) == "2" && slices.Contains([]string{"slow-2s", "lagging-none", "batch-12s", "batch-none"}, getSource(feedPath).key)
 }
 
-// adjustDocument completes the document of one of unreliableSources.
+// adjustDocument completes the document of a source of provider.serveUnreliable.
 func (s source) adjustDocument(document map[string]any, baseURL string, publicKey ed25519.PublicKey) {
 	document["provider"], document["endpointGroup"] = s.key, s.key
 	batch := map[string]any{"limit": batchLimit, "allowedValues": allowedNames}
@@ -196,13 +196,16 @@ func (r *run) scheduleUnreliableFaults() {
 		r.scheduleFault(partition.start, fmt.Sprintf("cut off sides %v for %.0f s", partition.sides, partition.length), func() { r.setPartition(partition.sides) })
 		r.scheduleAction(partition.start+partition.length, func() { r.setPartition(nil) })
 	}
-	r.scheduleSweep(30, 540)
+	r.scheduleSweep(30, 540, 25)
 }
 
 // handleRequest kills the client if requestKillCounts asks for it, and restarts it a second later.
 func (r *run) handleRequest(client int, feedPath string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if client < 0 {
+		r.activeProxyNumber = client
+	}
 	if client < 1 || r.requestKillCounts[feedPath] == 0 || r.processes[client-1].isKilled {
 		return
 	}

@@ -31,13 +31,17 @@ type scenario struct {
 	// adjustProfile changes the production client with the given index. It may be nil.
 	adjustProfile  func(r *run, index int, p *profile)
 	scheduleFaults func(*run)
+	// nativeCount and browserCount belong to the wide-area scenarios.
+	nativeCount, browserCount int
 }
 
 var scenarios = map[string]scenario{
-	churnScenario:      {235 * time.Second, nil, (*run).scheduleChurnFaults},
-	restartScenario:    {300 * time.Second, (*run).adjustRestartProfile, (*run).scheduleRestartFaults},
-	splitScenario:      {600 * time.Second, (*run).adjustSplitProfile, (*run).scheduleSplitFaults},
-	unreliableScenario: {600 * time.Second, (*run).adjustUnreliableProfile, (*run).scheduleUnreliableFaults},
+	churnScenario:      {duration: 235 * time.Second, scheduleFaults: (*run).scheduleChurnFaults},
+	restartScenario:    {duration: 300 * time.Second, adjustProfile: (*run).adjustRestartProfile, scheduleFaults: (*run).scheduleRestartFaults},
+	splitScenario:      {duration: 600 * time.Second, adjustProfile: (*run).adjustSplitProfile, scheduleFaults: (*run).scheduleSplitFaults},
+	unreliableScenario: {duration: 600 * time.Second, adjustProfile: (*run).adjustUnreliableProfile, scheduleFaults: (*run).scheduleUnreliableFaults},
+	crowdScenario:      {duration: 600 * time.Second, scheduleFaults: (*run).scheduleCrowdFaults, nativeCount: 41},
+	tabsScenario:       {duration: 600 * time.Second, scheduleFaults: (*run).scheduleTabsFaults, nativeCount: 11, browserCount: 3},
 }
 
 // scheduleClients starts the clients within 10 s. The feed of rank k has a watcher share of about 2/(k+2), and at least one watcher.
@@ -92,14 +96,14 @@ func (r *run) requestSaved(callers []*process, key versionKey, reason string) {
 	}
 }
 
-// scheduleSweep requests every version that was saved from firstSecond until second, spread over 25 s.
-func (r *run) scheduleSweep(firstSecond, second float64) {
+// scheduleSweep requests every version that was saved from firstSecond until second, spread over lengthSeconds.
+func (r *run) scheduleSweep(firstSecond, second, lengthSeconds float64) {
 	var firstIndex, firstOrderingIndex int
 	r.scheduleAction(firstSecond, func() { firstIndex, firstOrderingIndex = len(r.saved), len(r.savedOrdering) })
 	r.scheduleFault(second, "get every saved version", func() {
 		keys := slices.Concat(r.saved[firstIndex:], r.savedOrdering[firstOrderingIndex:])
 		for index, key := range keys {
-			r.scheduleAction(second+25*float64(index)/float64(len(keys)), func() { r.requestSaved(r.listRunning(), key, reasonSweep) })
+			r.scheduleAction(second+lengthSeconds*float64(index)/float64(len(keys)), func() { r.requestSaved(r.listRunning(), key, reasonSweep) })
 		}
 	})
 }
@@ -139,7 +143,7 @@ func (r *run) handleResponse(client int, feedPath string) {
 		return
 	}
 	r.fetchers[feedPath] = r.processes[client-1]
-	if r.fetcherKillCount == 0 || r.processes[client-1].namespace != productionNamespace {
+	if r.fetcherKillCount == 0 || r.processes[client-1].isPaused || r.processes[client-1].namespace != productionNamespace {
 		return
 	}
 	r.fetcherKillCount--
