@@ -39,9 +39,10 @@ func checkSaved(h *history, r *result) {
 			}
 		}
 		holderCount := len(directories)
-		// A process that was killed or paused at that moment may have acknowledged without printing.
+		// A process that was killed or paused at that moment may have acknowledged without printing. So may the Worker of a page that hangs.
 		for _, e := range slices.Concat(h.byEvent["kill"], h.byEvent["pause"]) {
-			if math.Abs(e.Time-saved.Time) <= getEventDelay(h.clients[e.Client]) {
+			isHanging := e.Reason == reasonHang && e.Time <= saved.Time && saved.Time <= e.Time+1000*hangSeconds
+			if isHanging || math.Abs(e.Time-saved.Time) <= getEventDelay(h.clients[e.Client]) {
 				interruptedCount++
 			}
 		}
@@ -69,6 +70,7 @@ func checkHolderKind(h *history, r *result) {
 // checkRetrieval requires that a call returns the version in time, or lists its saved content as unconfirmed if the call named no hash,
 // if the caller and one holder on its side ran for that long.
 // A caller that had not joined is excused only by an outage of the tracker, because IsJoined is the product's own claim.
+// So is a tab that loses its peer during the call, because the next one needs the tracker.
 func checkRetrieval(h *history, r *result) {
 	results := indexGetResults(h)
 	var stoppedCount, holderlessCount, unjoinedCount, unconfirmedCount int
@@ -97,7 +99,7 @@ func checkRetrieval(h *history, r *result) {
 			stoppedCount++
 		case len(holders) == 0:
 			holderlessCount++
-		case isAnswered && !answer.IsJoined && isNearTrackerOutage(h, get.Time):
+		case isAnswered && !answer.IsJoined && isNearTrackerOutage(h, get.Time) || isTabWithoutTracker(h, get.Client, get.Time, deadline):
 			unjoinedCount++
 		default:
 			r.checkCondition(false, "%v: result %v, running holders %v; %s", get, answer, holders, describeLateness(h, get.Time, deadline))

@@ -30,9 +30,12 @@ func checkContent(h *history, r *result) {
 func checkVersionOrder(h *history, r *result) {
 	highest := map[[2]string]entry{}
 	for _, e := range h.byEvent["state"] {
-		key := [2]string{h.clients[e.Client].getSequenceKey(), e.Feed}
+		c := h.clients[e.Client]
+		key := [2]string{c.getSequenceKey(), e.Feed}
 		// A state without a value is a regression only within one process; checkRestore covers a restart.
-		if e.Version != 0 || highest[key].Client == e.Client {
+		// A page that has been frozen is loading again if another tab has stored a later version.
+		isResumedPage := c.start.Tab != 0 && !c.isRunning(c.start.Time, e.Time) && isPublishedFrom(h, e.Feed, highest[key].Version+1, e.CachedHash)
+		if e.Version != 0 || highest[key].Client == e.Client && !isResumedPage {
 			r.checkCondition(e.Version >= highest[key].Version, "%v follows %v", e, highest[key])
 		}
 		if e.Version >= max(1, highest[key].Version) {

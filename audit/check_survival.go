@@ -2,9 +2,14 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 )
+
+// overlappingRecoveryMs replaces recoveryMs in the wide-area scenarios, where a fault starts every few seconds.
+// docs/known-issues.md has stops of 35 to 60 s for such churn.
+const overlappingRecoveryMs = 60000
 
 // checkWrongVersion requires that each watcher follows a lowered numbering.
 func checkWrongVersion(h *history, r *result) {
@@ -63,6 +68,10 @@ func checkPublications(h *history, r *result, isSelected func(entry) bool) {
 		}
 	}
 	r.note = formatPercentiles(durations)
+	if isWideArea(h.scenario) {
+		timelyCount, _ := slices.BinarySearch(durations, recoveryMs)
+		r.note += fmt.Sprintf("; %d over %d ms", len(durations)-timelyCount, recoveryMs)
+	}
 }
 
 // getDeliveryDeadline returns the end of the first recoveryMs after time in which the client is on the largest side, the provider
@@ -79,11 +88,15 @@ func getDeliveryDeadline(h *history, c *clientHistory, time float64, failures []
 			exemptions = append(exemptions, interval{outage.from, outage.to + trackerBackoffMs})
 		}
 	}
+	limitMs := float64(recoveryMs)
+	if isWideArea(h.scenario) {
+		limitMs = overlappingRecoveryMs
+	}
 	slices.SortFunc(exemptions, func(a, b interval) int { return cmp.Compare(a.from, b.from) })
 	for _, exemption := range exemptions {
-		if exemption.overlaps(time, time+recoveryMs) {
+		if exemption.overlaps(time, time+limitMs) {
 			time = exemption.to
 		}
 	}
-	return time + recoveryMs
+	return time + limitMs
 }

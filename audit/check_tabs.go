@@ -16,6 +16,14 @@ func listSiblings(h *history, c *clientHistory) []*clientHistory {
 	return slices.DeleteFunc(h.listClients(), func(other *clientHistory) bool { return other.start.Directory != c.start.Directory })
 }
 
+// isTabWithoutTracker reports whether client is a tab that reported in [from, to], while the tracker was down, that it was not joined.
+func isTabWithoutTracker(h *history, client int, from, to float64) bool {
+	outages := h.listTrackerOutages()
+	return h.clients[client].start.Tab != 0 && slices.ContainsFunc(h.byEvent["stats"], func(e entry) bool {
+		return e.Client == client && !e.IsJoined && from <= e.Time && e.Time <= to && isAnyOverlap(outages, e.Time, e.Time)
+	})
+}
+
 // checkProfileFloor requires that a page's first value is no older than one that any tab of its profile had shown before it opened.
 func checkProfileFloor(h *history, r *result) {
 	for _, c := range h.listClients() {

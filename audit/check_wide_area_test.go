@@ -25,7 +25,7 @@ func addWideArea(scenarioName string) edit {
 		{Time: 2089, Event: "request", Client: 2, Feed: publicFeed, Version: 1}, {Time: 4010, Event: "request", Client: 2, Feed: publicFeed, Version: 2},
 	}
 	for client, feed := range map[int]string{bookClient: bookFeed, proxyClient: proxyFeed, streamClient: streamFeed} {
-		entries = append(entries, entry{Time: 1, Event: "start", Client: client, Directory: feed, Feeds: []string{feed}}, entry{Time: 36000, Event: "kill", Client: client})
+		entries = append(entries, entry{Time: 1, Event: "start", Client: client, Directory: feed, Feeds: []string{feed}})
 		for version := uint64(1); version <= minBookVersionCount; version++ {
 			time, hash, requester := float64(10000+500*version), strconv.FormatUint(version, 10), client
 			if feed == proxyFeed {
@@ -42,6 +42,13 @@ func addWideArea(scenarioName string) edit {
 			entry{Time: float64(11800 + 1000*index), Event: "state", Client: tab, Feed: streamFeed, Version: 3, Hash: "3"},
 			entry{Time: 20000, Event: "stats", Client: tab, PeerID: "a", IsLeader: tab == leaderTab},
 			entry{Time: 23000, Event: "stats", Client: tab, PeerID: "a", IsLeader: tab == leaderTab}, entry{Time: 24000, Event: "kill", Client: tab})
+	}
+	// The run lasts until 80 s. Only bookClient and a client with a private feed run after 50 s.
+	entries = append(entries, entry{Time: 80000, Event: "end"}, entry{Time: 72000, Event: "kill", Client: bookClient},
+		entry{Time: 30000, Event: "start", Client: 27, Directory: "last", Feeds: []string{privateFeed}},
+		entry{Time: 60000, Event: "state", Client: 27, Feed: privateFeed, Version: 1, Hash: "p", Status: "live"})
+	for _, client := range []int{1, 2, 4, 6, 7, 8, proxyClient, streamClient} {
+		entries = append(entries, entry{Time: 50000, Event: "kill", Client: client})
 	}
 	return addEntries(entries...)
 }
@@ -79,8 +86,17 @@ func listWideAreaCases() []editCase {
 	holdInTab := func(time float64) edit {
 		return func(entries []entry) []entry {
 			entries = changeEntries("held", 2, 20, func(e *entry) { e.Client, e.Time = 26, time })(entries)
-			return append(entries, entry{Time: 39000, Event: "start", Client: 26, Directory: "other", Tab: 1, Feeds: []string{publicFeed}})
+			return append(entries, entry{Time: 39000, Event: "start", Client: 26, Directory: "other", Tab: 1, Feeds: []string{publicFeed}}, entry{Time: 50000, Event: "kill", Client: 26})
 		}
+	}
+	freezeFollower := addEntries(entry{Time: 12850, Event: "pause", Client: followerTab}, entry{Time: 12900, Event: "resume", Client: followerTab})
+	restoreFollower := func(hash string) edit {
+		return addEntries(entry{Time: 20000, Event: "state", Client: followerTab, Feed: streamFeed, Status: "loading", CachedHash: hash})
+	}
+	// The follower's call at 13 s has no result, and it reports at 20 and 23 s that it is not joined.
+	addLostGet := addEntries(entry{Time: 13000, Event: "get", Client: followerTab, Feed: publicFeed, Version: 3, GetID: 3})
+	addHang := func(time float64) edit {
+		return addEntries(entry{Time: time, Event: "pause", Client: 26, Reason: reasonHang}, entry{Time: time + 7000, Event: "resume", Client: 26})
 	}
 	return []editCase{
 		{"crowd", "", []edit{crowd}},
@@ -104,6 +120,14 @@ func listWideAreaCases() []editCase {
 		{"a page starts below another tab's version", "profile_floor", []edit{tabs, changeEntries("state", followerTab, 0, func(e *entry) { e.Version, e.Hash = 2, "2" })}},
 		{"a tab goes backward", "version_order", []edit{tabs, addFollowerState(2, "", "")}},
 		{"a tab is behind another", "", []edit{tabs, addEntries(entry{Time: 19000, Event: "state", Client: leaderTab, Feed: streamFeed, Version: 9, Hash: "9"}), addFollowerState(4, "", "")}},
+		{"a tab is loading after a freeze", "", []edit{tabs, freezeFollower, restoreFollower("4")}},
+		{"a tab is loading without a freeze", "version_order", []edit{tabs, restoreFollower("4")}},
+		{"a tab is loading without a later version", "version_order", []edit{tabs, freezeFollower, restoreFollower("3")}},
+		{"a tab's get is lost", "retrieval", []edit{tabs, addLostGet}},
+		{"a tab's get is lost without a tracker", "", []edit{tabs, addLostGet, addEntries(entry{Time: 22900, Event: "fault", Reason: faultTrackerStop}, entry{Time: 23100, Event: "fault", Reason: faultTrackerRestart})}},
+		{"a hanging tab reports held late", "", []edit{tabs, holdInTab(46200), addHang(39100)}},
+		{"a book after 60 s", "", []edit{crowd, delayStates(bookClient, 71000)}},
+		{"a book after over 60 s", "survival", []edit{crowd, delayStates(bookClient, 71001)}},
 		{"a tab is suspended", "", []edit{tabs, addFollowerState(3, "stale", "suspended")}},
 		{"a native client is suspended", "stale_reason", []edit{tabs, changeEntries("state", streamClient, 30, func(e *entry) { e.Status, e.Reason = "stale", "suspended" })}},
 		{"two leaders", "shared_peer", []edit{tabs, changeFollowerStats(func(e *entry) { e.IsLeader = true })}},
