@@ -85,6 +85,10 @@ func checkRetrieval(h *history, r *result) {
 			continue
 		}
 		isRequestedVersion := cmp.Or(answer.ProviderVersion, answer.Version) == get.Version && (!get.IsByHash || answer.Hash == get.Hash)
+		// If the provider has no versions, the hash alone decides, and both sides of a split can have saved it under their own.
+		if get.IsByHash && isVersionless(get.Feed) {
+			isRequestedVersion = answer.Hash == get.Hash
+		}
 		if answer.Status == "ok" && (answer.Time <= deadline || !isRequestedVersion) {
 			r.checkCondition(isRequestedVersion, "%v answers %v", answer, get)
 			durations = append(durations, answer.Time-get.Time)

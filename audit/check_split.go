@@ -35,7 +35,11 @@ func checkSmallSide(h *history, r *result) {
 }
 
 // listMinorityCuts returns the partitions into 70% and 30% that last for at least recoveryMs.
+// A wide-area scenario has none, because its other faults also make feeds stale, for other reasons.
 func listMinorityCuts(h *history) []interval {
+	if isWideArea(h.scenario) {
+		return nil
+	}
 	smallCuts := h.listCuts(smallSide)
 	return slices.DeleteFunc(h.listCuts(minoritySide), func(cut interval) bool {
 		return slices.Contains(smallCuts, cut) || cut.to-cut.from < recoveryMs || cut.to > h.endTime
@@ -48,7 +52,7 @@ func listSplitFeeds(c *clientHistory, side int, cut interval) []string {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(c.start.Feeds), func(feed string) bool {
-		return isPrivate(feed) || getNamespace(feed) != productionNamespace || getSource(feed).hasOwnAccount()
+		return isPrivate(feed) || getNamespace(feed) != productionNamespace || getSource(feed).isUnreliable()
 	})
 }
 

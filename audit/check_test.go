@@ -304,6 +304,10 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 			entry{Time: 1, Event: "start", Client: 10, Directory: "i", Feeds: []string{cachedFeed}}, entry{Time: 20000, Event: "publish", Feed: cachedFeed, Version: 1},
 			entry{Time: 20100, Event: "state", Client: 10, Feed: cachedFeed, Version: 1, Status: "live", LiveUntil: liveUntil})
 	}
+	addVersionlessGet := func(requestedHash string) edit {
+		return addEntries(entry{Time: 44000, Event: "get", Client: 7, Feed: versionlessFeed, Version: 941200, Hash: requestedHash, IsByHash: true, GetID: 3},
+			entry{Time: 44100, Event: "get_result", Client: 7, Feed: versionlessFeed, Version: 941100, Hash: "a", GetID: 3, Status: "ok"})
+	}
 	cases := []editCase{
 		{"no edit", "", nil},
 		{"other content displayed", "content", []edit{changeEntries("state", 2, 20, func(e *entry) { e.Hash = "x" })}},
@@ -457,6 +461,8 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"retry 4 s after two clients' 503", "outage_backoff", []edit{failTwoClients, addRequest(45100, 4, "503")}},
 		{"3 of 4 feeds recover within 5 s", "", []edit{addOutage(10000, 11000, 15999, 19000)}},
 		{"2 of 4 feeds recover within 5 s", "outage_recovery", []edit{addOutage(10000, 11000, 16001, 19000)}},
+		{"GetByHash of a versionless content under another version", "", []edit{addVersionlessGet("a")}},
+		{"GetByHash of another versionless content", "retrieval", []edit{addVersionlessGet("b")}},
 		{"crash", "no_exit", []edit{addEntries(entry{Time: 45000, Event: "exit", Client: 2})}},
 	}
 	failedChecks := map[string]bool{}

@@ -72,7 +72,7 @@ func (r *run) scheduleHosts(nativeCount, browserCount int) error {
 			p.isCLI, p.isReceiveOnly = true, true
 		}
 		var err error
-		if p.host, err = r.network.addHost(index%10 < 3); err != nil {
+		if p.host, err = r.network.addHost(index%10 < 3 && !p.isReceiveOnly); err != nil {
 			return err
 		}
 		p.side = p.host.side
