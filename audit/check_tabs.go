@@ -8,12 +8,21 @@ import (
 // tabEventDelayMs is how much later than a native client a page may report an event, from docs/integration.md.
 const tabEventDelayMs = 500
 
+// replacedPeerRetrievalMs is the limit in docs/promises.md for a get without a hash during which the tab's peer is replaced.
+const replacedPeerRetrievalMs = 16000
+
 // tabStaleReasons are the reasons that only a page has.
 var tabStaleReasons = []string{"offline", "suspended", "worker_unresponsive"}
 
 // listSiblings returns the pages that have used the profile of c, with c.
 func listSiblings(h *history, c *clientHistory) []*clientHistory {
 	return slices.DeleteFunc(h.listClients(), func(other *clientHistory) bool { return other.start.Directory != c.start.Directory })
+}
+
+// hasNewPeer reports whether client is a tab whose peer joined in [from, to].
+func hasNewPeer(h *history, client int, from, to float64) bool {
+	return h.clients[client].start.Tab != 0 &&
+		slices.ContainsFunc(h.byEvent["joined"], func(e entry) bool { return e.Client == client && from <= e.Time && e.Time <= to })
 }
 
 // isTabWithoutTracker reports whether client is a tab that reported in [from, to], while the tracker was down, that it was not joined.

@@ -95,6 +95,14 @@ func listWideAreaCases() []editCase {
 	}
 	// The follower's call at 13 s has no result, and it reports at 20 and 23 s that it is not joined.
 	addLostGet := addEntries(entry{Time: 13000, Event: "get", Client: followerTab, Feed: publicFeed, Version: 3, GetID: 3})
+	// Client 26 calls get at 20 s, and its peer joins at joinTime.
+	addSlowGet := func(isByHash bool, joinTime, resultTime float64) edit {
+		return addEntries(entry{Time: 15000, Event: "start", Client: 26, Directory: "other", Tab: 1, Feeds: []string{publicFeed}},
+			entry{Time: 20000, Event: "get", Client: 26, Feed: publicFeed, Version: 3, Hash: "3", IsByHash: isByHash, GetID: 3},
+			entry{Time: resultTime, Event: "get_result", Client: 26, Feed: publicFeed, Version: 3, Hash: "3", Status: "ok", GetID: 3},
+			entry{Time: joinTime, Event: "joined", Client: 26}, entry{Time: 50000, Event: "kill", Client: 26})
+	}
+	holdThirdVersion := addEntries(entry{Time: 6020, Event: "held", Client: 1, FeedID: "f", Version: 3, Hash: "3"})
 	addHang := func(time float64) edit {
 		return addEntries(entry{Time: time, Event: "pause", Client: 26, Reason: reasonHang}, entry{Time: time + 7000, Event: "resume", Client: 26})
 	}
@@ -125,6 +133,10 @@ func listWideAreaCases() []editCase {
 		{"a tab is loading without a later version", "version_order", []edit{tabs, freezeFollower, restoreFollower("3")}},
 		{"a tab's get is lost", "retrieval", []edit{tabs, addLostGet}},
 		{"a tab's get is lost without a tracker", "", []edit{tabs, addLostGet, addEntries(entry{Time: 22900, Event: "fault", Reason: faultTrackerStop}, entry{Time: 23100, Event: "fault", Reason: faultTrackerRestart})}},
+		{"get by version after 16 s with a new peer", "", []edit{tabs, addSlowGet(false, 25000, 36000), holdThirdVersion}},
+		{"get by version after over 16 s with a new peer", "retrieval", []edit{tabs, addSlowGet(false, 25000, 36001), holdThirdVersion}},
+		{"get by version after over 10 s with the same peer", "retrieval", []edit{tabs, addSlowGet(false, 19000, 30001), holdThirdVersion}},
+		{"get by hash after over 10 s with a new peer", "retrieval", []edit{tabs, addSlowGet(true, 25000, 30001), holdThirdVersion}},
 		{"a hanging tab reports held late", "", []edit{tabs, holdInTab(46200), addHang(39100)}},
 		{"a book after 60 s", "", []edit{crowd, delayStates(bookClient, 71000)}},
 		{"a book after over 60 s", "survival", []edit{crowd, delayStates(bookClient, 71001)}},

@@ -97,11 +97,13 @@ func (r *run) requestSaved(callers []*process, key versionKey, reason string) {
 }
 
 // scheduleSweep requests every version that was saved from firstSecond until second, spread over lengthSeconds.
+// Of a book it requests every third, because all of them would exceed the uplink of the holder that answers.
 func (r *run) scheduleSweep(firstSecond, second, lengthSeconds float64) {
 	var firstIndex, firstOrderingIndex int
 	r.scheduleAction(firstSecond, func() { firstIndex, firstOrderingIndex = len(r.saved), len(r.savedOrdering) })
 	r.scheduleFault(second, "get every saved version", func() {
 		keys := slices.Concat(r.saved[firstIndex:], r.savedOrdering[firstOrderingIndex:])
+		keys = slices.DeleteFunc(keys, func(key versionKey) bool { return getSource(r.feedPaths[key.feed]).isBook && key.version%3 != 0 })
 		for index, key := range keys {
 			r.scheduleAction(second+lengthSeconds*float64(index)/float64(len(keys)), func() { r.requestSaved(r.listRunning(), key, reasonSweep) })
 		}
