@@ -29,11 +29,23 @@ var (
 	benchmarkRate      = flag.Int("proxy-rate", 5000, "requests a second of BenchmarkProxy")
 	benchmarkCoreCount = flag.String("proxy-cores", "2", "GOMAXPROCS of the proxy in BenchmarkProxy")
 	benchmarkCPUs      = flag.String("proxy-cpus", "", "CPU list for taskset, to which BenchmarkProxy pins the proxy")
-	benchmarkPath      = flag.String("proxy-binary", "", "executable that BenchmarkProxy measures; default a build of this package")
+	benchmarkPath      = flag.String("binary", "", "executable that BenchmarkProxy and BenchmarkManyFeeds measure; default a build of this package")
 )
 
 // warmUpSeconds lets the proxy open its connections and touch each page of its heap once.
 const warmUpSeconds = 20
+
+// buildBenchmarkBinary returns the path of the executable to measure.
+func buildBenchmarkBinary(b *testing.B) string {
+	if *benchmarkPath != "" {
+		return *benchmarkPath
+	}
+	binary := filepath.Join(b.TempDir(), "fetchmesh")
+	if output, err := exec.Command("go", "build", "-o", binary, ".").CombinedOutput(); err != nil {
+		b.Fatalf("%v: %s", err, output)
+	}
+	return binary
+}
 
 // measureLatencies sends count requests at benchmarkRate, whatever the responses take, and returns their sorted latencies.
 func measureLatencies(b *testing.B, count int, send func(index int) (*http.Response, error), expected string) []time.Duration {
@@ -63,13 +75,7 @@ func measureLatencies(b *testing.B, count int, send func(index int) (*http.Respo
 // BenchmarkProxy compares requests through a proxy process with requests to its provider. No two name the same feed within a second, so none is merged.
 // Both connections of a request have the same protocol.
 func BenchmarkProxy(b *testing.B) {
-	binary := *benchmarkPath
-	if binary == "" {
-		binary = filepath.Join(b.TempDir(), "fetchmesh")
-		if output, err := exec.Command("go", "build", "-o", binary, ".").CombinedOutput(); err != nil {
-			b.Fatalf("%v: %s", err, output)
-		}
-	}
+	binary := buildBenchmarkBinary(b)
 	b.Run("HTTP1", func(b *testing.B) { measureProxy(b, binary, false) })
 	b.Run("HTTP2WithTLS", func(b *testing.B) { measureProxy(b, binary, true) })
 }
