@@ -3,38 +3,40 @@ package record
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// signatureCacheSize covers about a second of updates on a peer with the most feeds.
-const signatureCacheSize = 2048
+// maxCachedFeedCount exceeds the feeds of a peer, so only those that it has closed fill the cache.
+const maxCachedFeedCount = 1 << 14
+
+// signatureDigest is half of the SHA-256 of a key, a signature and a statement.
+type signatureDigest [sha256.Size / 2]byte
 
 // SignatureCache is Verify with a memory of valid signatures. A peer gets one signature in a publication, a
 // result, an update and a copy, and checking it costs more than all else that it does with them. The zero value is empty.
 type SignatureCache struct {
-	// digests is direct-mapped. Each element is half of the SHA-256 of a key, a signature and a statement.
-	digests *[signatureCacheSize][sha256.Size / 2]byte
+	// digests has the last ones of each feed, newest first. With one table for all feeds, a backlog would cause misses, which lengthen it.
+	digests map[wire.FeedID][6]signatureDigest
 }
 
 // Verify has the results of the function Verify.
 func (c *SignatureCache) Verify(feed wire.FeedID, descriptor *Descriptor, encoded []byte) (*Record, error) {
-	return verifyWith(feed, descriptor, encoded, c.checkSignature)
-}
-
-func (c *SignatureCache) checkSignature(key ed25519.PublicKey, statement, signature []byte) bool {
-	if c.digests == nil {
-		c.digests = new([signatureCacheSize][sha256.Size / 2]byte)
-	}
-	sum := sha256.Sum256(slices.Concat(key, signature, statement))
-	entry, digest := &c.digests[binary.BigEndian.Uint16(sum[sha256.Size/2:])%signatureCacheSize], [sha256.Size / 2]byte(sum[:])
-	if *entry != digest {
-		if !ed25519.Verify(key, statement, signature) {
+	return verifyWith(feed, descriptor, encoded, func(key ed25519.PublicKey, statement, signature []byte) bool {
+		sum := sha256.Sum256(slices.Concat(key, signature, statement))
+		digests, digest := c.digests[feed], signatureDigest(sum[:])
+		if slices.Contains(digests[:], digest) {
+			return true
+		} else if !ed25519.Verify(key, statement, signature) {
 			return false
 		}
-		*entry = digest
-	}
-	return true
+		if c.digests == nil || len(c.digests) >= maxCachedFeedCount {
+			c.digests = map[wire.FeedID][len(digests)]signatureDigest{}
+		}
+		copy(digests[1:], digests[:])
+		digests[0] = digest
+		c.digests[feed] = digests
+		return true
+	})
 }
