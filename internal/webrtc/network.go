@@ -22,8 +22,8 @@ import (
 
 const (
 	// maxBufferedBytes bounds the queued and unacknowledged bytes of one link.
-	// Send drops what exceeds it, as a full router queue would.
-	maxBufferedBytes = 128 << 10
+	// Send drops what exceeds it, as a full router queue would. It exceeds the core's largest window.
+	maxBufferedBytes = 512 << 10
 	// minCongestionWindowBytes is Chromium's initial window of ten packets. Pion's is 4,380 bytes, and has no setting of its own.
 	minCongestionWindowBytes = 11_910
 	// maxRetransmissionTimeout limits the backoff of SCTP's timer, which also expires abandoned packets.
