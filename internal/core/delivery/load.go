@@ -70,6 +70,9 @@ func (p *Protocol) admitSubscription(id wire.FeedID, l *network.Link) bool {
 	switch p.refreshLoads(); {
 	case !p.isBandwidthBound() || (f != nil && f.HasChild(l)) || p.network.SelectNextHop(uint64(id), 0) == nil:
 		return true
+	case p.network.Transport.HasFastUplink() || p.watchedLoad > 1:
+		// The uplink's rate is then no bound. A peer that could not send each of its feeds once has not measured it yet, or no search would relieve it.
+		return true
 	case p.uplinkLoad > maxUplinkLoad:
 		return false
 	case (f == nil || !f.IsCarried()) && (p.uplinkLoad > maxRelayingLoad || p.network.IsCongested()):

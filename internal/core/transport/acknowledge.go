@@ -48,6 +48,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 	}
 	packet := t.unacknowledged[index]
 	t.release(index)
+	t.sampleThroughput(&packet)
 	if l.isUnverified {
 		l.isUnverified = false
 		t.handler.HandleLinkEvent(l, EventVerified)

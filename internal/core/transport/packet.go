@@ -155,7 +155,8 @@ func (t *Transport) transmit(l *Link, parts ...[]byte) {
 
 // chargeUplink adds one packet to the model of the driver's queue.
 func (t *Transport) chargeUplink(packetBytes int) {
-	rate := t.uplink.rate
+	// The throughput counts neither acknowledgements nor unreliable packets.
+	rate := max(t.uplink.rate, 2*t.uplink.peakThroughput)
 	if rate == 0 {
 		rate = AssumedUplinkRate * t.window / initialWindow
 	}

@@ -24,6 +24,9 @@ const (
 	// burstRetryInterval follows a burst that gave too few samples, and uplinkRateLifetime any other.
 	burstRetryInterval = 15 * time.Second
 	uplinkRateLifetime = 10 * time.Minute
+
+	// throughputInterval is so long that the burst of a shaper's token bucket does not pass for maxUplinkRate.
+	throughputInterval = 500 * time.Millisecond
 )
 
 // uplink is the state of the measurement. Its zero value gives AssumedUplinkRate.
@@ -35,6 +38,11 @@ type uplink struct {
 	dispersions []time.Duration
 	// lastUpdates are paced by rate.
 	lastUpdates []queuedMessage
+	// deliveredBytes were both sent and acknowledged since deliveredSince.
+	deliveredBytes int
+	deliveredSince wire.Time
+	// peakThroughput is the highest rate of such an interval if that exceeds maxUplinkRate, and otherwise zero.
+	peakThroughput float64
 }
 
 // burstSample is one link's part in the last burst.
@@ -50,6 +58,23 @@ func (t *Transport) GetUplinkRate() float64 {
 		return AssumedUplinkRate
 	}
 	return t.uplink.rate
+}
+
+// HasFastUplink reports whether the uplink has delivered more than a burst can measure. GetUplinkRate is then only a lower bound.
+func (t *Transport) HasFastUplink() bool { return t.uplink.peakThroughput > 0 }
+
+// sampleThroughput takes in an acknowledged packet. A peer with thousands of feeds is never idle enough for a burst, and needs none.
+func (t *Transport) sampleThroughput(packet *unacknowledged) {
+	u := &t.uplink
+	if elapsed := t.now - u.deliveredSince; elapsed >= throughputInterval {
+		if throughput := float64(u.deliveredBytes) / elapsed.Seconds(); throughput > maxUplinkRate {
+			u.rate, u.peakThroughput = maxUplinkRate, max(u.peakThroughput, throughput)
+		}
+		u.deliveredBytes, u.deliveredSince = 0, t.now
+	}
+	if packet.firstSentAt >= u.deliveredSince {
+		u.deliveredBytes += packet.getFirstAttemptBytes()
+	}
 }
 
 // EstimateSendDelay returns how long an update that is sent now would wait for the uplink.
@@ -103,6 +128,9 @@ func (t *Transport) sampleBurst(l *Link, sequence uint16, stamp uint32) {
 		slices.Sort(u.dispersions)
 		median := max(u.dispersions[(count-1)/2]+u.dispersions[count/2], time.Millisecond) / 2
 		u.rate = min(max(float64(u.spanBytes)/median.Seconds(), minUplinkRate), maxUplinkRate)
+		if u.rate < maxUplinkRate {
+			u.peakThroughput = 0
+		}
 		t.window = min(max(initialWindow*u.rate/AssumedUplinkRate, minWindow), maxWindow)
 	}
 }

@@ -87,3 +87,26 @@ func TestFragmentedUpdateOvertakesABacklogOfControlMessages(t *testing.T) {
 		t.Errorf("after 1 s, %d control messages wait and %d updates have arrived, expected a backlog and 1", len(hub.control), len(child.remote.received)-receivedCount)
 	}
 }
+
+func TestThroughputShowsOnlyAnUplinkThatIsFasterThanABurstCanMeasure(t *testing.T) {
+	for _, bytesPerSecond := range []float64{AssumedUplinkRate, 0.9 * maxUplinkRate, 4 * maxUplinkRate} {
+		n, hub := newStar(4, 5*time.Millisecond)
+		hub.bytesPerSecond = bytesPerSecond
+		for range 400 {
+			for index := range 32 {
+				hub.ends[index%len(hub.ends)].send(make([]byte, MaxBodyBytes), ClassControl)
+			}
+			n.run(10 * time.Millisecond)
+		}
+		isFast := bytesPerSecond > maxUplinkRate
+		if hub.HasFastUplink() != isFast || isFast && (hub.GetUplinkRate() != maxUplinkRate || hub.IsUplinkFull()) {
+			t.Errorf("%.0f B/s: HasFastUplink is %t, the rate is %.0f and IsUplinkFull is %t", bytesPerSecond, hub.HasFastUplink(), hub.GetUplinkRate(), hub.IsUplinkFull())
+		}
+		n.run(2 * queueTimeout)
+		hub.bytesPerSecond = AssumedUplinkRate
+		hub.MeasureUplink()
+		if n.run(time.Second); hub.HasFastUplink() {
+			t.Errorf("%.0f B/s: the uplink is fast after a burst has measured %.0f B/s", bytesPerSecond, hub.GetUplinkRate())
+		}
+	}
+}
