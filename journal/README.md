@@ -121,6 +121,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [browser-tests](browser-tests.md): what only real browsers show.
 - [substituted-records](substituted-records.md): results in which a peer has put an old signed record.
 - [where-the-time-goes](where-the-time-goes.md): the phases of a delivery at full size, beside their limits.
+- [spikes-on-real-sockets](spikes-on-real-sockets.md): 2,250 joins a second on four trackers, and a surge and a reload over WebRTC.
 - [full-size](full-size.md): the trees at 150,000 tabs.
 - [questions-at-full-size](questions-at-full-size.md): what only runs of 150,000 tabs can answer.
 - [centrifugo](centrifugo.md): a fan-out server as a baseline.

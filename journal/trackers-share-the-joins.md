@@ -31,3 +31,4 @@ Widening whenever the count is small would keep small meshes as they were, but i
 
 Four give three times one, not four: each also pings all routers, and the runs last only about a second.
 A router sees the highest count of one tracker, so it underestimates the waiting tabs by the number of trackers. The simulator has one tracker and does not show the effect of that.
+[A whole spike on four trackers](spikes-on-real-sockets.md) held, and showed that an even number of them divided the joins wrongly.
