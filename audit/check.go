@@ -49,7 +49,7 @@ var checks = []struct {
 	{"outage_backoff", checkOutageBackoff, churnScenario}, {"outage_recovery", checkOutageRecovery, churnScenario},
 	{"deltas", checkDeltas, wideAreaScenarios}, {"second_fetcher", checkSecondFetcher, crowdScenario},
 	{"proxy_cap", checkProxyCap, wideAreaScenarios}, {"proxy_failover", checkProxyFailover, wideAreaScenarios}, {"stream_takeover", checkStreamTakeover, wideAreaScenarios},
-	{"profile_floor", checkProfileFloor, tabsScenario}, {"shared_peer", checkSharedPeer, tabsScenario},
+	{"profile_floor", checkProfileFloor, tabsScenario}, {"shared_peer", checkSharedPeer, tabsScenario}, {"get_new_peer", checkGetWithNewPeer, tabsScenario},
 	{"declaration", checkDeclaration, ""}, {"scope", checkScope, ""}, {"no_exit", checkNoExit, ""},
 }
 

@@ -80,8 +80,8 @@ func checkRetrieval(h *history, r *result) {
 		// A client reads no command until fetchmesh.New has returned.
 		get.Time = max(get.Time, answer.CalledAt)
 		deadline := get.Time + getRetrievalLimit(h, get.Time)
-		if !get.IsByHash && hasNewPeer(h, get.Client, get.Time, answer.Time) {
-			deadline = max(deadline, get.Time+replacedPeerRetrievalMs)
+		if isGetWithNewPeer(h, get, answer) {
+			deadline = math.Inf(1) // checkGetWithNewPeer applies the time limit.
 		}
 		if !get.IsByHash && slices.Contains(answer.Unconfirmed, get.Hash) && answer.Time <= deadline {
 			unconfirmedCount++

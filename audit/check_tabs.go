@@ -8,9 +8,6 @@ import (
 // tabEventDelayMs is how much later than a native client a page may report an event, from docs/integration.md.
 const tabEventDelayMs = 500
 
-// replacedPeerRetrievalMs is the limit in docs/promises.md for a get without a hash during which the tab's peer is replaced.
-const replacedPeerRetrievalMs = 16000
-
 // tabStaleReasons are the reasons that only a page has.
 var tabStaleReasons = []string{"offline", "suspended", "worker_unresponsive"}
 
@@ -19,10 +16,30 @@ func listSiblings(h *history, c *clientHistory) []*clientHistory {
 	return slices.DeleteFunc(h.listClients(), func(other *clientHistory) bool { return other.start.Directory != c.start.Directory })
 }
 
-// hasNewPeer reports whether client is a tab whose peer joined in [from, to].
-func hasNewPeer(h *history, client int, from, to float64) bool {
-	return h.clients[client].start.Tab != 0 &&
-		slices.ContainsFunc(h.byEvent["joined"], func(e entry) bool { return e.Client == client && from <= e.Time && e.Time <= to })
+// isGetWithNewPeer reports whether a tab's call without a hash has found its content, and its peer was replaced meanwhile.
+func isGetWithNewPeer(h *history, get, answer entry) bool {
+	c := h.clients[get.Client]
+	return c.start.Tab != 0 && !get.IsByHash && (answer.Status == "ok" || slices.Contains(answer.Unconfirmed, get.Hash)) && answer.IsJoined &&
+		slices.ContainsFunc(h.byEvent["joined"], func(e entry) bool {
+			return e.Client == get.Client && answer.CalledAt <= e.Time && e.Time <= answer.Time
+		})
+}
+
+// checkGetWithNewPeer applies the time limit of checkRetrieval to the calls of isGetWithNewPeer. They are reported apart,
+// so that their known delay does not hide another failure.
+func checkGetWithNewPeer(h *history, r *result) {
+	var durations []float64
+	results := indexGetResults(h)
+	for _, get := range h.byEvent["get"] {
+		answer := results[get.GetID]
+		deadline := answer.CalledAt + getRetrievalLimit(h, answer.CalledAt)
+		if isGetWithNewPeer(h, get, answer) && h.clients[get.Client].isRunning(get.Time, min(deadline, answer.Time)) &&
+			len(listRunningHolders(h, get, deadline)) > 0 && !isTabWithoutTracker(h, get.Client, get.Time, deadline) {
+			r.checkCondition(answer.Time <= deadline, "%v answers %v; %s", answer, get, describeLateness(h, get.Time, deadline))
+			durations = append(durations, answer.Time-answer.CalledAt)
+		}
+	}
+	r.note = formatPercentiles(durations)
 }
 
 // isTabWithoutTracker reports whether client is a tab that reported in [from, to], while the tracker was down, that it was not joined.

@@ -11,7 +11,7 @@ const (
 	cappedFeed = "production/proxy-capped/1"
 	streamFeed = "production/stream-ping/1"
 	// The clients of addWideArea.
-	bookClient, proxyClient, streamClient, leaderTab, followerTab = 20, 21, 22, 23, 24
+	bookClient, proxyClient, streamClient, leaderTab, followerTab, slowTab = 20, 21, 22, 23, 24, 28
 )
 
 // addWideArea makes buildValidRecord a valid record of scenarioName. Each added feed has version v at 10 + v/2 seconds,
@@ -43,11 +43,16 @@ func addWideArea(scenarioName string) edit {
 			entry{Time: 20000, Event: "stats", Client: tab, PeerID: "a", IsLeader: tab == leaderTab},
 			entry{Time: 23000, Event: "stats", Client: tab, PeerID: "a", IsLeader: tab == leaderTab}, entry{Time: 24000, Event: "kill", Client: tab})
 	}
+	// The peer of slowTab is replaced during a call that takes 10 s.
+	entries = append(entries, entry{Time: 25000, Event: "start", Client: slowTab, Directory: "slow", Tab: 1, Feeds: []string{publicFeed}},
+		entry{Time: 6020, Event: "held", Client: 1, FeedID: "f", Version: 3, Hash: "3"},
+		entry{Time: 30000, Event: "get", Client: slowTab, Feed: publicFeed, Version: 3, Hash: "3", GetID: 4}, entry{Time: 35000, Event: "joined", Client: slowTab},
+		entry{Time: 40000, Event: "get_result", Client: slowTab, Feed: publicFeed, Version: 3, Hash: "3", Status: "ok", GetID: 4, CalledAt: 30000, IsJoined: true})
 	// The run lasts until 80 s. Only bookClient and a client with a private feed run after 50 s.
 	entries = append(entries, entry{Time: 80000, Event: "end"}, entry{Time: 72000, Event: "kill", Client: bookClient},
 		entry{Time: 30000, Event: "start", Client: 27, Directory: "last", Feeds: []string{privateFeed}},
 		entry{Time: 60000, Event: "state", Client: 27, Feed: privateFeed, Version: 1, Hash: "p", Status: "live"})
-	for _, client := range []int{1, 2, 4, 6, 7, 8, proxyClient, streamClient} {
+	for _, client := range []int{1, 2, 4, 6, 7, 8, proxyClient, streamClient, slowTab} {
 		entries = append(entries, entry{Time: 50000, Event: "kill", Client: client})
 	}
 	return addEntries(entries...)
@@ -95,14 +100,8 @@ func listWideAreaCases() []editCase {
 	}
 	// The follower's call at 13 s has no result, and it reports at 20 and 23 s that it is not joined.
 	addLostGet := addEntries(entry{Time: 13000, Event: "get", Client: followerTab, Feed: publicFeed, Version: 3, GetID: 3})
-	// Client 26 calls get at 20 s, and its peer joins at joinTime.
-	addSlowGet := func(isByHash bool, joinTime, resultTime float64) edit {
-		return addEntries(entry{Time: 15000, Event: "start", Client: 26, Directory: "other", Tab: 1, Feeds: []string{publicFeed}},
-			entry{Time: 20000, Event: "get", Client: 26, Feed: publicFeed, Version: 3, Hash: "3", IsByHash: isByHash, GetID: 3},
-			entry{Time: resultTime, Event: "get_result", Client: 26, Feed: publicFeed, Version: 3, Hash: "3", Status: "ok", GetID: 3},
-			entry{Time: joinTime, Event: "joined", Client: 26}, entry{Time: 50000, Event: "kill", Client: 26})
-	}
-	holdThirdVersion := addEntries(entry{Time: 6020, Event: "held", Client: 1, FeedID: "f", Version: 3, Hash: "3"})
+	// The call of slowTab ends 1 ms after its limit.
+	delayGet := changeEntries("get_result", slowTab, 0, func(e *entry) { e.Time++ })
 	addHang := func(time float64) edit {
 		return addEntries(entry{Time: time, Event: "pause", Client: 26, Reason: reasonHang}, entry{Time: time + 7000, Event: "resume", Client: 26})
 	}
@@ -133,10 +132,10 @@ func listWideAreaCases() []editCase {
 		{"a tab is loading without a later version", "version_order", []edit{tabs, freezeFollower, restoreFollower("3")}},
 		{"a tab's get is lost", "retrieval", []edit{tabs, addLostGet}},
 		{"a tab's get is lost without a tracker", "", []edit{tabs, addLostGet, addEntries(entry{Time: 22900, Event: "fault", Reason: faultTrackerStop}, entry{Time: 23100, Event: "fault", Reason: faultTrackerRestart})}},
-		{"get by version after 16 s with a new peer", "", []edit{tabs, addSlowGet(false, 25000, 36000), holdThirdVersion}},
-		{"get by version after over 16 s with a new peer", "retrieval", []edit{tabs, addSlowGet(false, 25000, 36001), holdThirdVersion}},
-		{"get by version after over 10 s with the same peer", "retrieval", []edit{tabs, addSlowGet(false, 19000, 30001), holdThirdVersion}},
-		{"get by hash after over 10 s with a new peer", "retrieval", []edit{tabs, addSlowGet(true, 25000, 30001), holdThirdVersion}},
+		{"late get by version with a new peer", "get_new_peer", []edit{tabs, delayGet}},
+		{"late get by version with the same peer", "retrieval", []edit{crowd, delayGet, changeEntries("joined", slowTab, 0, removeEntry)}},
+		{"late get by hash with a new peer", "retrieval", []edit{crowd, delayGet, changeEntries("get", slowTab, 0, func(e *entry) { e.IsByHash = true })}},
+		{"get with a new peer finds nothing", "retrieval", []edit{crowd, changeEntries("get_result", slowTab, 0, func(e *entry) { e.Status = "failed" })}},
 		{"a hanging tab reports held late", "", []edit{tabs, holdInTab(46200), addHang(39100)}},
 		{"a book after 60 s", "", []edit{crowd, delayStates(bookClient, 71000)}},
 		{"a book after over 60 s", "survival", []edit{crowd, delayStates(bookClient, 71001)}},
