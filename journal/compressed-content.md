@@ -1,5 +1,7 @@
 # Compressed content
 
+**Not measured by itself:** deflate without deltas in a scenario, and the edits apart from the changes that landed between the rows of the results.
+
 ## Problem
 
 Every hop sent the whole content. In `order-books` at 1,000 tabs, books of 30 KB took 13.9 s at p50 and 38.0 s at p99, and were stale for 94.9% of the time (simulated).

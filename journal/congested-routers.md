@@ -2,6 +2,8 @@
 
 All figures are **simulated**, from one run each unless stated. Two runs of one build differ by about 4 points of the live share.
 
+**Not measured by itself:** the slots on existing links apart from dropping standbys; the limit on backups, the end of moves and the coarser reports; the lists apart from their increments; the best listed slot, the moves and the wait for the uplink; the numbering of subscriptions.
+
 ## Problem and limit
 
 In `power-users.yaml`, 6,000 tabs each subscribe to about 150 of 2,000 feeds. 17% of the subscriptions were live at the end of the warmup, 36 s after the growth had ended.

@@ -3,6 +3,8 @@
 All figures are **simulated** single runs, at full size unless they say otherwise. Other parts of the core changed between them. Pairs are p50 / p99.
 [Crowds](crowds.md) has the design that this one changes.
 
+**Not measured by itself:** the draw of one in eight apart from the rule that a majority which defers stays so; the wait for the nearest links; the end of promotions by a new router for the feeds whose root it seems to be.
+
 ## Problem
 
 The warmup of `peak` grows by 22% a second. It left 41,500 routers where 15,500 suffice, and they stepped down over 10 minutes. We suspected them of the first minutes' upload, 76 to 80 kbps in the first against 51 over ten.

@@ -3,6 +3,8 @@
 All figures are **simulated**, from single runs while other parts of the core were changing, so only the rows of one table compare. Pairs are p50 / p99.
 [Founding together](founding.md) covers the case in which no router is left.
 
+**Not measured by itself:** the stored role, the invitation of a successor, the further offers after unanswered ones, and the deferral apart from counting waiting leaves as load.
+
 ## Problem
 
 In `spike`, 95% of the slowest prices went to tabs that were still joining, and the first live value took 24.6 s at p99 ([where the time goes](where-the-time-goes.md)).

@@ -2,6 +2,8 @@
 
 Figures are **simulated** single runs of `fast-reload` (3,000 tabs reload from 10 to 15 s), cut to 30 or 32 s, unless they say otherwise. Pairs are p50 / p99.
 
+**Not measured by itself:** the three rules for fellow founders in the fourth row of the gains; withholding old records and repeated subscriptions; keeping early ids and the highest label; the confirmation of roots by the roster.
+
 ## Problem
 
 When no router is left, or there never was one, a single tab founded the mesh, and its routers doubled every 4 s. The first live value took 51 s at p99 in `fast-reload` and 33 s in `cold-start`, against targets of 12 s.

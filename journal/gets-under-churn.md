@@ -2,6 +2,8 @@
 
 All figures are simulated.
 
+**Not measured by itself:** aligned inventories, and asking one former holder for each version.
+
 ## Problem
 
 `short-visits` at 30 tabs had 9 late or failed calls of `get` in 10 seeds. A trace of every attempt showed that they reached a holder, whose answer never left. The mesh was congested, and `Get` was its most frequent message: 264,000 in five minutes, or 60 per call, where a call needs about four. Without any calls the stale time was 7.8%, and with them about 11%.

@@ -2,6 +2,8 @@
 
 All figures are **simulated**, from one run each, in ms.
 
+**Not measured by itself:** the term of 20 minutes; the short step after a deadline apart from dropping the reservation after a crash; at 10,000 tabs, the shorter wait of members that no fetcher has listed.
+
 ## Problem and limit
 
 At 150,000 tabs, a late request or a fallback was [half of the slowest 1%](where-the-time-goes.md) of prices. The limit is a request at the due time for every version whose fetcher is alive at that time.

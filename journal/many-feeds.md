@@ -1,5 +1,7 @@
 # 8,192 feeds on a native peer
 
+**Not measured by itself:** the signature cache and the three bounded scans, whose gains are shares of a profile; the longer retry timeout apart from two removed scans; gathering messages into shared packets.
+
 ## Problem
 
 A native peer may watch 8,192 feeds, but stopped being live between 400 and 1,000, and wrote 50 to 90 KB to disk for each update of 350 bytes.

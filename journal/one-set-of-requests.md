@@ -2,6 +2,8 @@
 
 All figures are simulated.
 
+**Not measured by itself:** the single spacing rule, the single rule for unseen sides and the ids in updates, whose gains are stated as rules replaced and tests passed.
+
 ## The problem
 
 A version's count of requests had seven forms: the ledger's entries, placeholders, a count in each update, an estimate in storage, and in batches an inherited count, an unseen count and a restored one.

@@ -2,6 +2,8 @@
 
 Figures are simulated, from one run, unless they say otherwise.
 
+**Not measured by itself:** the counts in place of the pool's gossip, and blind feeds keeping both last requests apart from their earlier request.
+
 **The problem.** Each feed backed off alone. Above the rate limit, 40 popular prices were 70% stale because of 1,000 wallets with one watcher each, and the mesh sent 3.6 times the limit. No option capped the whole bill, and feeds that stopped together all asked at the same few times.
 
 ## The sums

@@ -1,5 +1,7 @@
 # Tabs whose API key is rejected
 
+**Not measured by itself:** the four parts of the chosen rule.
+
 **The problem.** A key in a static bundle is public, so it is replaced while old tabs are open. With three such tabs and two valid ones in Chromium, the valid tabs had their first values
 after 193 to 295 s, and showed the others' error. Three rejected devices counted as a failure of the feed, which then backed off for all, and the rejected tabs kept the shortlist and used up the ledger.
 

@@ -2,6 +2,8 @@
 
 All figures are **simulated**, from one run each.
 
+**Not measured by itself:** asking for a reservation ahead of the due time, and what reservations cost in latency.
+
 ## Problem
 
 `peak` at 150,000 tabs (25dcc962, seed 74121) bought one version of a blind feed nine times in the warmup, and the feed then waited 572 s for its limit.

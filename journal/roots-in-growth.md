@@ -2,6 +2,8 @@
 
 All figures are **simulated**, from one run each, with 2,000 feeds. *Surge* is 600 to 6,000 tabs in 10 s, and *cold* is 150 to 6,300. Both are far smaller than `spike.yaml` and `cold-start.yaml`, so each router has more feeds than at full size.
 
+**Not measured by itself:** the hand-over, the quota apart from the smaller lists, and routing only once the nearest routers are linked.
+
 ## Problem
 
 In a surge, election messages took about 200 of a router's 666 kbps, and newcomers were live after 14.4 / 24.7 s (p50 / p99). We expected that new routers take over roots, and that each one rebuilds a shortlist.

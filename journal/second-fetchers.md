@@ -2,6 +2,8 @@
 
 All figures are simulated.
 
+**Not measured by itself:** the three changes for the first minutes at full size, the audit by only the member that pays, and the margin of 12 ms apart from the faster decay of the shift.
+
 **The problem.** 4% of the provider's responses lose a TCP segment and come 360 ms late, for every watcher at once. With one fetcher even ideal trees have a p99 of 899 ms at 150,000 tabs; with two for the most watched sixth of the prices, 668 (both computed).
 
 **The design.** The two lowest tickets request together. The last fetcher decides that for the next round, from [the threshold](priority.md), and the second member checks it against its own copy.

@@ -1,5 +1,7 @@
 # One peer per browser
 
+**Not measured by itself:** sending a hidden tab its messages twice a second.
+
 **Problem.** Each tab ran its own peer. Five tabs took 3.6 times the CPU of five that poll, and 236 MB against 43. A further tab was live after 2.9 s, against 0.5 s (measured).
 
 **Options.** A `SharedWorker` has no `RTCPeerConnection`, so a page would still own the links. Sharing values between tabs, each with its own subscriptions to a leader's `Mesh`,

@@ -2,6 +2,8 @@
 
 All figures are **simulated**, in ms, from one run each. The *spread* is the time from a version's first fetch to its display.
 
+**Not measured by itself:** the delegates apart from the second copies on routes.
+
 ## Problem and limit
 
 With [standby parents](standby-parents.md) the spread of prices had a p99 of about 510 at 14,000 tabs, and 681 at 150,000. A p99 of 800 from publication leaves about 650.

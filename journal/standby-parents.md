@@ -2,6 +2,8 @@
 
 All figures are **simulated**, with churn, in ms. The *spread* is the time from a version's first fetch to its display, which leaves out the provider's TCP tail.
 
+**Not measured by itself:** the standbys apart from the feed lists, the number of first-hop relays apart from sending to the root first, and the preference for volunteers with free links.
+
 ## Problem and limit
 
 At 150,000 tabs the spread of prices was about 430 / 706 (p50 / p99). Ideal trees on the same links have 307 / 470 ([where the time goes](where-the-time-goes.md)), and a p99 of 800 from publication leaves about 650.

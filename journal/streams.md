@@ -2,6 +2,8 @@
 
 Figures are simulated unless they say otherwise. "Full" is `scenarios/streams.yaml` with fewer tabs, and "small" the same with 400 tabs, 280 prices and a warmup of 60 s. Latencies are p50 / p99 in ms.
 
+**Not measured by itself:** the parts of each row of "Changes" and "Takeovers" that names several rules.
+
 ## Problem
 
 Providers that push their versions bill by the message or limit the connections. Polling a feed that announces nothing costs up to 1.43 requests per update and adds half a polling interval.
