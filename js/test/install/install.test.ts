@@ -168,7 +168,8 @@ test('apps with only the README code of this release and of 0.3.0 show a verifie
   const headers = buildPolicyHeaders(tracker.url, provider.url);
   const urls = await Promise.all(staticDirectories.map(async (directory) => (await serveDirectories(t, { [BASE_PATH]: directory }, headers)).url + BASE_PATH));
   const pages: Page[] = [];
-  for (const url of [...urls, await startDevelopmentServer(t)]) pages.push(await openInNewBrowser(t, url));
+  // The two READMEs have different namespaces, so each needs two browsers.
+  for (const url of [...urls, await startDevelopmentServer(t), ...urls.slice(1)]) pages.push(await openInNewBrowser(t, url));
   // The mock's price is the last 16 bits of the id, plus under 0.01.
   const waitForPrice = (origin: string): Promise<unknown> =>
     Promise.all(pages.map((page) => waitUntil(`${page.url()} shows the price live from ${origin}`, async () => {
