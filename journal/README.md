@@ -127,4 +127,5 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [centrifugo](centrifugo.md): a fan-out server as a baseline.
 - [speed-misses](speed-misses.md): the missed targets, and what was tried.
 - [gossipsub](gossipsub.md): the comparison, which gossipsub wins on latency.
+- [compatibility-of-0.4.0](compatibility-of-0.4.0.md): the programs and the storage of earlier builds on this release, and peers of a later one.
 - [final-checks-of-0.3.0](final-checks-of-0.3.0.md): what was run before that release.
