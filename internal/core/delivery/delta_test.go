@@ -87,6 +87,32 @@ func TestMissingBaseCostsOneRequest(t *testing.T) {
 	}
 }
 
+func TestFetcherThatLacksTheLastVersionSendsADeltaThatNeedsNoPull(t *testing.T) {
+	t.Parallel()
+	n, descriptor, id := startSimilarFeed(t, 1)
+	n.Loss = 0
+	older := getFeed(n.Tabs[0], id).Record
+	n.Run(descriptor.Contract.Period)
+	for _, tab := range n.Tabs {
+		tab.RunAction(func(p *core.Internals) {
+			if f := fetch.FeedOf(p.Feeds.Get(id)); f.IsConfirmedMember() && f.Election.Shortlist.IsFirst(tab.Peer.ID()) {
+				f.SetRecord(older, f.Notice)
+			}
+		})
+	}
+	requestCount := countSentPackets(n, wire.MsgPull) + countSentPackets(n, wire.MsgMissingBase)
+	n.Run(descriptor.Contract.Period)
+	requireCurrent(n, n.Tabs, descriptor)
+	for _, tab := range n.Tabs {
+		if shown := getFeed(tab, id).Record; !shown.HasDelta() || shown.GetBaseDigest() != older.GetDigest() {
+			t.Errorf("tab %d has not got version %d as a delta of version %d", tab.Index, shown.Version, older.Version)
+		}
+	}
+	if requestCount = countSentPackets(n, wire.MsgPull) + countSentPackets(n, wire.MsgMissingBase) - requestCount; requestCount != 0 {
+		t.Errorf("%d packets have requested the whole content, expected none", requestCount)
+	}
+}
+
 func TestDeltasResumeAfterCrashesAndASplit(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {

@@ -25,12 +25,13 @@ func (f *Feed) PackUpdate(announced, source *record.Record) []byte {
 }
 
 // CompressFetched returns the record of this peer's own request with its compressed forms. previous is the last published version, or nil.
+// The base may be one version older than that, because the watchers keep the version that they have replaced.
 func (f *Feed) CompressFetched(fetched, previous *record.Record) *record.Record {
 	switch {
 	case f.Record == nil:
 	case f.Record.Hash == fetched.Hash:
 		return fetched.WithContent(f.Record)
-	case previous != nil && previous.GetDigest() == f.Record.GetDigest():
+	case previous != nil && previous.Epoch == f.Record.Epoch && previous.Version <= f.Record.Version+1:
 		return fetched.Compress(f.Record)
 	}
 	return fetched.Compress(nil)
@@ -41,11 +42,13 @@ func (t *Table) resolveDelta(f *Feed, received *record.Record) (*record.Record, 
 	if f.Record != nil && f.Record.Hash == received.Hash {
 		return received.WithContent(f.Record), nil
 	}
-	base := f.Record
-	if base == nil || base.GetDigest() != received.GetBaseDigest() {
-		if base = t.handler.FindHeldContent(f, received.GetBaseDigest()); base == nil {
-			return received, nil
+	for _, base := range [...]*record.Record{f.Record, f.replaced} {
+		if base != nil && base.GetDigest() == received.GetBaseDigest() {
+			return received.ApplyDelta(base)
 		}
 	}
-	return received.ApplyDelta(base)
+	if base := t.handler.FindHeldContent(f, received.GetBaseDigest()); base != nil {
+		return received.ApplyDelta(base)
+	}
+	return received, nil
 }

@@ -26,6 +26,8 @@ type Feed struct {
 	MaxRequestsPerMinute float64
 	// compressed is the record that PackWhole has compressed last, or nil.
 	compressed *record.Record
+	// replaced is the version before Record if either has come as a delta, or nil. It is the base of a fetcher that lacked Record.
+	replaced *record.Record
 }
 
 // AsFeed returns f. Called on a later protocol's Feed, it returns the part that package feed takes.
@@ -49,6 +51,9 @@ func (f *Feed) IsLocalGroup() bool { return f.Descriptor.Batch.GroupLevel == bat
 
 // SetRecord makes verified, which has its content, the newest version and its own announcement.
 func (f *Feed) SetRecord(verified *record.Record, n Notice) {
+	if f.replaced = nil; f.Record != nil && (f.Record.HasDelta() || verified.HasDelta()) {
+		f.replaced = f.Record
+	}
 	f.Record, f.Announcement, f.Notice = verified, verified, n
 }
 
@@ -87,7 +92,7 @@ func (f *Feed) SetItemError(reason driver.ItemError) { f.Notice.Group.ItemError 
 func (f *Feed) ForgetAnnouncement() { f.Announcement = nil }
 
 // DropRecord discards f's record. The caller then calls ResetTimes.
-func (f *Feed) DropRecord() { f.Record, f.compressed = nil, nil }
+func (f *Feed) DropRecord() { f.Record, f.compressed, f.replaced = nil, nil, nil }
 
 // Watch marks f as watched. descriptor replaces one from another peer or from storage, which can differ in the fields that the id does not cover.
 func (f *Feed) Watch(descriptor *record.Descriptor, maxRequestsPerMinute float64) {
