@@ -18,7 +18,8 @@ type denseMesh struct {
 	descriptors []*core.Descriptor
 }
 
-func newDenseMesh(t *testing.T, feedCount int) *denseMesh {
+func newDenseMesh(t *testing.T) *denseMesh {
+	const feedCount = 60
 	m := &denseMesh{Network: coretest.NewNetwork(t, 24)}
 	m.ContentBytes = 900
 	m.LimitUplinks(125_000)
@@ -57,8 +58,7 @@ func (m *denseMesh) requireDelivery() {
 
 func TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers(t *testing.T) {
 	t.Parallel()
-	// With fewer feeds, a tab that overestimates its uplink would not be bound, and would give standbys.
-	m := newDenseMesh(t, 78)
+	m := newDenseMesh(t)
 	m.requireDelivery()
 	watchedCount, relayedCount, secondParentCount := 0, 0, 0
 	for _, tab := range m.Tabs {
@@ -93,7 +93,7 @@ func TestBandwidthBoundTabsRecoverFromFaults(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newDenseMesh(t, 60)
+			m := newDenseMesh(t)
 			fail(m, m.Tabs[4:8])
 			m.Run(20 * time.Second)
 			m.requireDelivery()

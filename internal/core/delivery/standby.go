@@ -145,7 +145,18 @@ func (p *Protocol) ReviewStandbys() {
 		if f.standbyReviewedAt <= p.listReceivedAt || (f.Standby != nil && (!f.Standby.IsUsable() || !p.needsStandby(f))) || (f.Standby == nil && p.isOverdueRoot(f)) {
 			p.reviewStandby(f)
 		}
+		if len(f.standbyChildren) > 0 && p.isBandwidthBound() {
+			p.refuseStandbyChildren(f)
+		}
 	}
+}
+
+// refuseStandbyChildren ends the second copies of f. A peer accepts them before it knows the sizes of its own feeds.
+func (p *Protocol) refuseStandbyChildren(f *Feed) {
+	for _, l := range f.standbyChildren {
+		p.sendStandbyMessage(f.ID, l, true, nil)
+	}
+	f.standbyChildren = nil
 }
 
 // sendStandbyMessage sends a refusal, or a request for the versions after known, which may be nil.
