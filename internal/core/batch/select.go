@@ -109,7 +109,7 @@ type Request struct {
 	SentAt, ArrivesAt wire.Time
 	Share             float64
 	Limit             int
-	// IsIrregular means that the member is not first, is late, or lacks the outcome of a request. Any other member may then be paying too.
+	// IsIrregular means that the member is not first, is late, or lacks the outcome of a request, and has no reservation. Any other member may then be paying too.
 	IsIrregular bool
 	// SplitAt is when the member's side of a split was cut off, or zero.
 	SplitAt wire.Time

@@ -32,6 +32,8 @@ type batchRequest struct {
 	descriptors []*record.Descriptor
 	// share is the one that allowed the request. A later dip must not slow all the group's plans.
 	share float64
+	// isPartial means that it omits feeds which only a member with a reservation may name.
+	isPartial bool
 }
 
 // batchObservation is the part of an observation that only groups have.
@@ -67,10 +69,15 @@ func (p *Protocol) selectBatch(group *Feed) *batchRequest {
 		}
 	}
 	selected := &batchRequest{source: source.ID, share: p.getElectionShare(group)}
-	selected.items = table.Select(&batch.Request{
+	request := batch.Request{
 		SentAt: p.Now, ArrivesAt: p.Now + p.getLead(group), Share: selected.share, Limit: batch.GetRequestLimit(group.Descriptor),
-		SplitAt: p.network.GetSplitTime(), IsIrregular: p.isRoundIrregular(group), IsProbe: p.isProbing(group), IsInDeficit: p.isGroupInDeficit(group),
-	})
+		SplitAt: p.network.GetSplitTime(), IsProbe: p.isProbing(group), IsInDeficit: p.isGroupInDeficit(group),
+	}
+	selected.items = table.Select(&request)
+	if request.IsIrregular = p.isRoundIrregular(group) && p.Now >= group.Membership.reservation.heldUntil; request.IsIrregular {
+		allowed := table.Select(&request)
+		selected.items, selected.isPartial = allowed, len(allowed) < len(selected.items)
+	}
 	for _, item := range selected.items {
 		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
 	}
@@ -94,7 +101,7 @@ func (p *Protocol) resolveItem(source *Feed, item *batch.Item) *record.Descripto
 	return &descriptor
 }
 
-// isRoundIrregular is batch.Request.IsIrregular for this member's next request.
+// isRoundIrregular is batch.Request.IsIrregular for this member's next request, unless it has a reservation.
 func (p *Protocol) isRoundIrregular(group *Feed) bool {
 	e := group.Election
 	return !group.Membership.isFetchingLocally && (!e.Shortlist.IsFirst(p.ID) || group.lacksTable() || e.isUnconfirmed() || p.Now > e.GetDueTime()+p.getStep())

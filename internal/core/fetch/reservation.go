@@ -47,6 +47,9 @@ func (p *Protocol) needsReservation(f *Feed, selected *batchRequest) bool {
 		return true
 	case e.Ledger.IsNearLimit(query):
 		return true
+	case selected != nil && selected.isPartial:
+		// The omitted feeds would wait for the group's next request, which is too late for a polled one.
+		return true
 	}
 	// Most requests of a group name some feed that it has polled a few times, and its members agree on their ranks while its rounds are regular.
 	mayMeetOthers := selected == nil || p.isRoundIrregular(f) || list.HasRemovalSince(e.AnsweredAt)
