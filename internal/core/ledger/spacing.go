@@ -85,7 +85,7 @@ func (l *Ledger) GetReservedRequestTime(now wire.Time, contract *record.Contract
 type run struct {
 	count           int
 	firstAt, lastAt wire.Time
-	// isProviderAtFault means that one of them has failed or is slow.
+	// isProviderAtFault means that one of them has failed or timed out, or half are slow. A lost segment makes one slow, whose fetcher may crash like the others.
 	isProviderAtFault bool
 }
 
@@ -96,12 +96,17 @@ func (l *Ledger) findRun() run {
 			answeredAt = max(answeredAt, r.at)
 		}
 	}
+	slowCount := 0
 	for _, r := range l.listRequests() {
 		if r.state <= stateFailed && r.at > answeredAt && r.cost > 0 && l.isCountedToward(l.version, &r) {
 			found.count, found.firstAt, found.lastAt = found.count+1, min(found.firstAt, r.at), max(found.lastAt, r.at)
-			found.isProviderAtFault = found.isProviderAtFault || r.state != stateOpen
+			found.isProviderAtFault = found.isProviderAtFault || r.state == stateFailed || r.hasTimedOut
+			if r.state == stateSlow {
+				slowCount++
+			}
 		}
 	}
+	found.isProviderAtFault = found.isProviderAtFault || (slowCount > 0 && 2*slowCount >= found.count)
 	return found
 }
 
