@@ -23,6 +23,9 @@ type Timing struct {
 	ResultStep time.Duration
 }
 
+// IsWaiting reports whether the member has neither announced a request in this round nor missed its attempt.
+func (m *Member) IsWaiting() bool { return m.state == attemptWaiting }
+
 // sortMembers puts the ranked members first, by ticket. New ones follow in the order in which they
 // registered, so that none overtakes a request that may be under way, then those that cannot pay when due, and last the absent ones.
 func (s *Shortlist) sortMembers() {
@@ -149,7 +152,7 @@ func (s *Shortlist) Announce(peer, self wire.PeerID, deadline, now wire.Time, ti
 }
 
 // Complete notes the result of fetcher's request. If that is a member, it removes the other
-// members that are absent, missed their attempt or let their own request time out.
+// members that are absent, missed their attempt or let their own request time out. Half of the full step is the short step after which one is replaced.
 func (s *Shortlist) Complete(fetcher, self wire.PeerID, now wire.Time, timing Timing) {
 	s.Announce(fetcher, self, now, now, timing)
 	s.withholders = nil
@@ -163,7 +166,7 @@ func (s *Shortlist) Complete(fetcher, self wire.PeerID, now wire.Time, timing Ti
 		return
 	}
 	s.removeMembers(now, func(m Member) bool {
-		return m.Peer != self && (m.isAbsent || m.state == attemptMissed || (m.state == attemptAnnounced && now >= m.requestDeadline+timing.Step))
+		return m.Peer != self && (m.isAbsent || m.state == attemptMissed || (m.state == attemptAnnounced && now >= m.requestDeadline+timing.Step/2))
 	})
 }
 

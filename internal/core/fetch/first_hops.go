@@ -50,14 +50,21 @@ func (p *Protocol) lacksFirstHopLinks(f *Feed) bool {
 	return !p.network.HasLinkCapacity(network.ReservePinned + count)
 }
 
-// MaintainFirstHopLinks runs on each tick. It dials the root and the first-hop relays that a member has no link to, so
-// that a change of either, a refusal or a lack of repair tokens does not last until after the member's next request.
+// MaintainFirstHopLinks runs on each tick. It dials the root, the first-hop relays and the other members that a member has no link to, so
+// that a change of those, a refusal or a lack of repair tokens does not last until after the member's next request.
 func (p *Protocol) MaintainFirstHopLinks() {
 	for _, entry := range p.feeds.Entries {
-		if f := FeedOf(entry.Feed); f.IsConfirmedMember() && len(f.Election.firstHopRelays) > 0 && len(f.Election.holders) > 0 && !p.network.IsCongested() {
+		f := FeedOf(entry.Feed)
+		if !f.IsConfirmedMember() || p.network.IsCongested() {
+			continue
+		}
+		if len(f.Election.firstHopRelays) > 0 && len(f.Election.holders) > 0 {
 			root := f.Election.holders[0]
 			p.pinLink(f, wire.Address{Peer: root, Gateway: root}, false)
 			p.linkToFirstHopRelays(f)
+		}
+		if f.needsFastFailover() {
+			p.linkToMembers(f)
 		}
 	}
 }

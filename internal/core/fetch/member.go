@@ -272,6 +272,10 @@ func (p *Protocol) announceRequest(f *Feed) {
 	}
 	elapsed := p.Now - q.SentAt
 	wait := max(usual*5/4, elapsed/2, p.getStep()/2)
+	if roundTrip := p.GetConnection(f).RoundTrip; elapsed == 0 && roundTrip != 0 && f.needsFastFailover() && f.Record != nil && len(f.Record.Content) <= initialWindowBytes {
+		// One lost segment raises the usual time by half, for several rounds.
+		wait = min(wait, max(roundTrip*5/4, usual*3/4, election.ComputeDirectStep(p.network.Transport.GetTypicalRoundTrip())))
+	}
 	own.progressAt = p.Now + wait
 	switch limit := lease.GetStallTime(usual); {
 	case q.isLongPoll && q.heartbeatAt != 0:

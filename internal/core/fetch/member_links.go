@@ -6,7 +6,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
-	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -63,17 +62,17 @@ func (p *Protocol) getResultStep(f *Feed) time.Duration {
 	if f.Membership == nil || !f.needsFastFailover() || !f.Election.Plan.IsFirstAttempt() || p.countRemainingRequests(f) < minFastFailoverRequests {
 		return p.getStep()
 	}
-	return min(p.getStep(), election.ComputeDirectStep(p.network.Transport.GetTypicalRoundTrip()))
+	return p.steps.GetDirectStep(p.network.Transport.GetTypicalRoundTrip())
 }
 
 // getAttemptStep returns the time between the attempts of f's members. It is getResultStep for one that gets the announcements
-// of all those ahead twice: over a direct link, and from the root.
+// of all the waiting members ahead twice: over a direct link, and from the root.
 func (p *Protocol) getAttemptStep(f *Feed) time.Duration {
 	for _, m := range f.Election.Shortlist.ListMembers() {
 		if m.Peer == p.ID {
 			return p.getResultStep(f)
 		}
-		if !p.isLinkedDirectly(m.Peer) {
+		if m.IsWaiting() && !p.isLinkedDirectly(m.Peer) {
 			break
 		}
 	}
