@@ -46,7 +46,7 @@ No test showed that `fetchmesh-floor-1` is read, because the fixture also has th
 
 ## The wire
 
-0.3.0 has protocol 5, and this release 7. Version 6 was never released.
+0.3.0 has protocol 6, and this release 7: the constant has changed once since.
 
 The hello already had feature bits, and a peer ignored unknown bits, further fields and unknown types. That suffices for an addition on one link, which is sent only to a neighbor with its bit.
 It did not suffice for a routed message, because a router dropped every type that it did not know, and a sender cannot know the bits of a whole route. In a mesh of 80 tabs, half of them later, such a message reached 8 of 39 targets (simulated).
