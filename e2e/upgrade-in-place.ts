@@ -55,13 +55,23 @@ async function prepareTab(context: TestContext, launchBrowser: typeof launchFire
   };
 }
 
-/** The feeds of FLOOR_KEYS have `floorFeedVersion`. The feed `periodic` advances until it reaches `lastVersion`. */
-async function startProvider(context: TestContext) {
+interface Provider {
+  sources: SourceDocument[];
+  /** The version of the feeds of FLOOR_KEYS. */
+  floorFeedVersion: number;
+  /** The version at which the feed `periodic` stops. */
+  lastVersion: number;
+  getPeriodicVersion(): number;
+  countRequests(key: string, version: number): number;
+}
+
+async function startProvider(context: TestContext): Promise<Provider> {
+  const requests: { key: string; version: number }[] = [];
   const startedAt = Date.now();
   const { url } = await startHttpServer(context, (request, response) => {
     const key = new URL(request.url ?? '', url).pathname.slice(1);
     const version = key === 'periodic' ? provider.getPeriodicVersion() : provider.floorFeedVersion;
-    provider.requests.push({ key, version });
+    requests.push({ key, version });
     response.writeHead(200, { 'access-control-allow-origin': '*', 'access-control-allow-headers': '*', 'cache-control': 'no-store' });
     response.end(JSON.stringify({ version, price: version / 4, time: startedAt + (version - 1) * PERIOD_MS }));
   });
@@ -70,13 +80,12 @@ async function startProvider(context: TestContext) {
     { ...common, key: 'periodic', url: `${url}/periodic`, response: { ...common.response, publishedAt: 'time' }, timing: { mode: 'declared', periodMs: PERIOD_MS } },
     ...FLOOR_KEYS.map((key) => ({ ...common, key, scope: key, url: `${url}/${key}`, timing: { mode: 'sampled', periodMs: PERIOD_MS } }) as const),
   ];
-  const provider = {
+  const provider: Provider = {
     sources,
     floorFeedVersion: FLOOR_VERSION,
     lastVersion: Infinity,
-    requests: [] as { key: string; version: number }[],
-    getPeriodicVersion: (): number => Math.min(1 + Math.floor((Date.now() - startedAt) / PERIOD_MS), provider.lastVersion),
-    countRequests: (key: string, version: number): number => provider.requests.filter((request) => request.key === key && request.version === version).length,
+    getPeriodicVersion: () => Math.min(1 + Math.floor((Date.now() - startedAt) / PERIOD_MS), provider.lastVersion),
+    countRequests: (key, version) => requests.filter((request) => request.key === key && request.version === version).length,
   };
   return provider;
 }
