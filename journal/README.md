@@ -53,6 +53,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [replica-with-an-earlier-state](replica-with-an-earlier-state.md): a later request is not always a later publication.
 - [durability](durability.md): retrieval from any surviving holder, and holders that write to storage. Its first half is **replaced** by its second.
 - [gets-in-small-and-large-meshes](gets-in-small-and-large-meshes.md): detours that congest five tabs, and a hedge for thousands.
+- [two-roots](two-roots.md): the check that keeps a root from confirming a content that another has replaced.
 - [gets-under-churn](gets-under-churn.md): why answers never left a congested holder, and cheaper retries, copies and confirmations.
 - [capacity](capacity.md): what gives way on a full peer.
 - [storage-is-a-floor-native](storage-is-a-floor-native.md): every start catches up, and no code detects a restore.

@@ -51,6 +51,10 @@ func (p *Peer) dispatchMessage(from *network.Link, kind wire.MessageType, body [
 		p.replication.HandleStoreAck(from, r)
 	case wire.MsgStoreQuery:
 		p.replication.HandleStoreQuery(from, r)
+	case wire.MsgRootCheck:
+		p.replication.HandleRootCheck(from, r)
+	case wire.MsgRootCheckAck:
+		p.replication.HandleRootCheckAck(from, r)
 	default:
 		if kind >= wire.MsgFind && kind < wire.MessageTypeCount {
 			if m := p.network.DecodeRouted(kind, r, from); m != nil {

@@ -229,6 +229,7 @@ func (p *Peer) runTick() {
 	p.fetch.HoldUnstoredItems()
 	p.fetch.DropRevokedRecords()
 	p.replication.RecordCutOff()
+	p.replication.PollChecks()
 	p.removeIdleFeeds()
 	p.limitRelayState()
 }

@@ -31,6 +31,7 @@ const (
 
 // awaitedRange bounds the version numbers of which a holder may have a record that the root lacks.
 type awaitedRange struct {
+	// holder is zero for a record that the root could not verify.
 	holder      wire.PeerID
 	first, last uint64
 	expiresAt   wire.Time
@@ -47,8 +48,12 @@ type catchUpState struct {
 	witnessUntil wire.Time
 }
 
-// mayBeOnSmallSide also counts the losses that the share may not show yet. Older silent links are those of departed tabs, or are in the share.
 func (p *Protocol) mayBeOnSmallSide() bool {
+	return p.hasFreshLosses() || p.network.GetRecordedShare() < batch.SplitShare
+}
+
+// hasFreshLosses counts the losses that the share may not show yet. Older silent links are those of departed tabs, or are in the share.
+func (p *Protocol) hasFreshLosses() bool {
 	excessCount := 0
 	for _, l := range p.network.Links.All {
 		if l.IsSilent() {
@@ -57,7 +62,7 @@ func (p *Protocol) mayBeOnSmallSide() bool {
 			excessCount--
 		}
 	}
-	return excessCount > 0 || p.network.GetRecordedShare() < batch.SplitShare
+	return excessCount > 0
 }
 
 // countSilentReplicas counts those that may have become the root in this one's place.
@@ -71,6 +76,7 @@ func (p *Protocol) countSilentReplicas(replicas [ReplicaCount]Replica) (count in
 // updateSettlement runs on a root with a holding. A side with under a quarter of the share fetches nothing.
 func (p *Protocol) updateSettlement(f *Feed) {
 	h, silentCount := f.Holding, p.countSilentReplicas(f.Root.Replicas)
+	p.followShare(f)
 	if p.mayBeOnSmallSide() || silentCount == ReplicaCount {
 		h.unsettledAt = p.Now
 	} else if silentCount > 0 {
@@ -92,7 +98,7 @@ func (p *Protocol) isSettled(f *Feed) bool {
 func (p *Protocol) isCaughtUp(f *Feed, first, last uint64) bool {
 	h := f.Holding
 	// A replica reports only to the router that it takes for the root.
-	return p.isSettled(f) && p.Now-h.replicaLostAt >= SettleTime &&
+	return p.isSettled(f) && !f.Root.isOutranked && p.Now-h.replicaLostAt >= SettleTime &&
 		!slices.ContainsFunc(f.Root.Replicas[:], func(r Replica) bool { return r.Link != nil && !r.hasReported }) &&
 		!slices.ContainsFunc(h.awaited, func(a awaitedRange) bool { return a.overlaps(first, last, p.Now) })
 }
@@ -144,6 +150,15 @@ func (p *Protocol) updateWitness(f *Feed) bool {
 	return f.Holding.witnessUntil != 0
 }
 
+// awaitVersions replaces the range of awaited's holder.
+func (p *Protocol) awaitVersions(h *Holding, awaited awaitedRange) {
+	h.awaited = slices.DeleteFunc(h.awaited, func(a awaitedRange) bool { return a.holder == awaited.holder })
+	if len(h.awaited) == maxAwaitedCount {
+		h.unsettledAt = p.Now
+	}
+	h.awaited = driver.AppendBounded(h.awaited, awaited, maxAwaitedCount)
+}
+
 // recordInventory records which versions the root awaits from holder: the requested ones, or any if the inventory is
 // of no use to it. It reports whether holder is a replica.
 func (p *Protocol) recordInventory(f *Feed, holder wire.PeerID, received *inventory, requested []store.ID, isUsable bool) (isReplica bool) {
@@ -157,11 +172,9 @@ func (p *Protocol) recordInventory(f *Feed, holder wire.PeerID, received *invent
 		}
 	}
 	if !isUsable || len(requested) > 0 {
-		if len(h.awaited) == maxAwaitedCount {
-			h.unsettledAt = p.Now
-		}
-		h.awaited = driver.AppendBounded(h.awaited, awaited, maxAwaitedCount)
+		p.awaitVersions(h, awaited)
 	}
+	f.Root.foundHolders = slices.DeleteFunc(f.Root.foundHolders, func(found wire.PeerID) bool { return found == holder })
 	r := f.Root.findReplica(holder)
 	if r != nil {
 		r.hasReported = r.hasReported || isUsable

@@ -17,6 +17,8 @@ type confirmation struct {
 	digests []uint64
 	// isWitnessed means that the root is caught up, or that a witness with the version has added its contents.
 	isWitnessed bool
+	// isReplaced means that a peer on the way knows of several contents.
+	isReplaced bool
 	// replicas are those that have yet to add theirs, and the routers that one of them has added.
 	replicas []wire.PeerID
 	// closest has the root, and its neighbors that are no further from the feed than its replicas, and those routers.
@@ -26,7 +28,7 @@ type confirmation struct {
 
 func (c *confirmation) encode(w *wire.Writer) {
 	putDigests(w, c.digests)
-	w.PutFlags(c.isWitnessed)
+	w.PutFlags(c.isWitnessed, c.isReplaced)
 	w.PutPeers(c.replicas)
 	w.PutPeers(c.closest)
 	w.PutUvarint(uint64(c.addedCount))
@@ -34,7 +36,7 @@ func (c *confirmation) encode(w *wire.Writer) {
 
 func decodeConfirmation(r *wire.Reader) *confirmation {
 	c := &confirmation{digests: readDigests(r)}
-	r.GetFlags(&c.isWitnessed)
+	r.GetFlags(&c.isWitnessed, &c.isReplaced)
 	c.replicas, c.closest = r.GetPeers(ReplicaCount+maxAddedRouterCount), r.GetPeers(1+maxReplicaCandidates+maxAddedRouterCount)
 	c.addedCount = r.GetCount(maxAddedRouterCount)
 	return c
@@ -49,6 +51,9 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 	}
 	if isCaughtUp = len(own) > 0 && p.isCaughtUp(f, q.Version, q.Version); !isCaughtUp && (m.Mode != network.RouteToKey || !p.mayAskWitness(f, q.Version)) {
 		return false
+	}
+	if !p.admitConfirmation(f) {
+		return isCaughtUp
 	}
 	c := &confirmation{closest: []wire.PeerID{p.ID}}
 	if len(own) > 0 {
@@ -74,7 +79,7 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 // may be a second root, or a holder that reports to one, so the confirmation visits it too. A second root starts its own instead.
 func (p *Protocol) updateConfirmation(m *network.Routed, q GetQuery) {
 	c := q.confirmation
-	if len(c.replicas) == 0 || c.replicas[0] != p.ID {
+	if len(c.replicas) == 0 || c.replicas[0] != p.ID || len(c.closest) == 0 || p.owesCheck(c.closest[0], m.Feed) {
 		return
 	}
 	if p.network.SelectNextHop(uint64(m.Feed), 0) == nil {
@@ -112,8 +117,8 @@ func (p *Protocol) passConfirmation(m *network.Routed, q GetQuery) {
 	if len(c.closest) == 0 || p.network.IsLinkingCloser(uint64(m.Feed), uint64(c.closest[0])^uint64(m.Feed)) {
 		return
 	}
-	if len(c.replicas) == 0 {
-		if c.closest = nil; c.isWitnessed {
+	if c.isReplaced = c.isReplaced || p.isReplaced(m.Feed, q.Version); len(c.replicas) == 0 {
+		if c.closest = nil; c.isWitnessed && (!c.isReplaced || len(c.digests) > 1) {
 			p.sendAnswer(m, q, nil, true)
 		}
 		return

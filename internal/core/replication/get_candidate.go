@@ -46,9 +46,9 @@ func (get *pendingGet) AddRecord(answer *record.Record) {
 	}
 }
 
-// needsConfirmation is false if the first valid answer ends get. An oracle signs one content per version, and a signing proxy each fork.
+// needsConfirmation is false if the first valid answer ends get.
 func (get *pendingGet) needsConfirmation() bool {
-	return get.hash == nil && (get.descriptor.Proof == nil || get.descriptor.Proof.IsProxy())
+	return get.hash == nil && !hasOneContentPerVersion(get.descriptor)
 }
 
 // getDigest returns the value of GetQuery.digest.

@@ -23,6 +23,7 @@ type RootState struct {
 	Replicas  [ReplicaCount]Replica
 	// ReachedFirstHopRelays are the first-hop relays that the last fetcher sent to.
 	ReachedFirstHopRelays []wire.PeerID
+	checkState
 }
 
 const (
@@ -93,6 +94,9 @@ func (p *Protocol) HoldRecord(f *Feed, held *record.Record, checkedAt wire.Time,
 		h.publisher, h.published = publisher, id
 	}
 	if p.StoreRecord(f, held, store.Times{StoredAt: p.Now, CurrentAt: checkedAt}) {
+		if f.Root != nil && f.Root.isOutranked {
+			h.RequestInventory(p.Now)
+		}
 		p.Replicate(f)
 	}
 	p.feeds.Schedule(f.AsFeed())

@@ -93,7 +93,7 @@ func (p *Protocol) sendDueInventory(f *Feed) {
 	if next == nil && f.Root == nil {
 		p.handler.ReconcileFeed(f)
 	}
-	if next == nil && h.reportedAt != 0 && p.Now-h.reportedAt <= knownHolderLifetime {
+	if next == nil && (f.Root == nil || !f.Root.isOutranked) && h.reportedAt != 0 && p.Now-h.reportedAt <= knownHolderLifetime {
 		return
 	}
 	interval := h.inventoryDelay

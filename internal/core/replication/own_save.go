@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
@@ -37,6 +38,10 @@ type ownSaveState struct {
 // ReportUnverified follows a publication or a copy m, whose record this peer has refused.
 func (p *Protocol) ReportUnverified(f *Feed, m *network.Routed) {
 	if f.Descriptor.Proof != nil && (m.Mode == network.RouteToKey || m.Kind == wire.MsgCopy) && p.feeds.PrepareVerifier(f.AsFeed()) && !p.network.IsCongested() {
+		if h := f.Holding; h != nil && !hasOneContentPerVersion(f.Descriptor) {
+			// The sender then saves the record without a root check, and its inventory may arrive later.
+			p.awaitVersions(h, awaitedRange{last: math.MaxUint64, expiresAt: p.Now + awaitedLifetime})
+		}
 		p.network.SendToPeer(m.Origin, wire.MsgUnverified, f.ID, nil, nil)
 	}
 }

@@ -160,6 +160,7 @@ func (p *Protocol) SelectReplicas(f *Feed) (hasChanged bool) {
 		// A silent replica may have become the root in this one's place, and a first one may come from another mesh.
 		if silentCount := p.countSilentReplicas(previous); silentCount == ReplicaCount || previous[ReplicaCount-1].Link == nil {
 			f.Holding.unsettledAt = p.Now
+			f.Root.suspendSaves()
 		} else if silentCount > 0 {
 			f.Holding.replicaLostAt = p.Now
 		}
@@ -381,6 +382,9 @@ func (p *Protocol) AcknowledgeStored(f *Feed, records ...*record.Record) {
 }
 
 func (p *Protocol) sendStoreAck(l *network.Link, id wire.FeedID, stored, missing []store.ID) {
+	if p.owesCheck(l.Peer, id) {
+		return
+	}
 	w := network.NewWriter()
 	w.PutUint64(uint64(id))
 	store.PutIDs(&w, stored)
@@ -446,8 +450,12 @@ func (p *Protocol) reportSaved(f *Feed) {
 	versions := h.History.Versions()
 	for index := range versions {
 		v := &versions[index]
-		if v.IsSaved || v.IsRestored || v.StoredAt <= f.Root.StartedAt-SavedReportWindow || p.countDurableHolders(v, replicas) < driver.HolderCount ||
+		if v.IsSaved || v.IsRestored || v.StoredAt <= f.Root.StartedAt-SavedReportWindow ||
 			h.History.GetExpiry(index) < p.Now+p.Options.Config.Retention+inventoryCutoff {
+			continue
+		}
+		// The check runs while the replicas store the version.
+		if !p.admitSaves(f) || p.countDurableHolders(v, replicas) < driver.HolderCount || !p.admitContent(f, v) {
 			continue
 		}
 		v.IsSaved = true

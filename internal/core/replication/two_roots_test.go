@@ -8,7 +8,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // checkGetsBesideASecondRoot cuts the root's first replica off from the root and the next three routers, and saves a replacement of the latest version.
@@ -42,12 +41,10 @@ func checkGetsBesideASecondRoot(t *testing.T, seed uint64) {
 	n.Run(replication.GetTimeout)
 }
 
-// About 1 seed in 250 fails. After a change to the core, search for new ones before taking a pass for a fix.
+// Without root checks about 1 seed in 250 failed, among them these two.
 func TestGetConfirmsNoWithdrawnContentBesideASecondRoot(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "two-roots", "returned publication", func(t *testing.T) {
-		for _, seed := range []uint64{74, 381} {
-			checkGetsBesideASecondRoot(t, seed)
-		}
-	})
+	for _, seed := range []uint64{74, 381} {
+		checkGetsBesideASecondRoot(t, seed)
+	}
 }

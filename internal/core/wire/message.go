@@ -40,6 +40,8 @@ const (
 	MsgStore
 	MsgStoreAck
 	MsgStoreQuery
+	MsgRootCheck
+	MsgRootCheckAck
 	MsgUsage
 	MsgThreshold
 	MsgFind
@@ -78,7 +80,8 @@ func ListMessageNames() []string {
 	return []string{
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "roster", "subscribe", "unsubscribe",
 		"report", "slot_query", "slot_offer", "feed_list", "standby",
-		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "usage", "threshold", "find", "found", "offer", "answer", "claim",
+		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "root_check", "root_check_ack",
+		"usage", "threshold", "find", "found", "offer", "answer", "claim",
 		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "missing_base", "heartbeat", "permit", "extension",
 	}
 }

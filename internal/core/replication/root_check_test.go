@@ -1,0 +1,178 @@
+package replication_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// replaceVersion makes the next publication, which is the last, another content of version, and waits until that is saved.
+func (n *savedNetwork) replaceVersion(version uint64) {
+	n.T.Helper()
+	n.nextVersion, n.isHalted = version, false
+	n.RunUntil("the provider has replaced the version", func() bool { return n.nextVersion == 0 })
+	n.isHalted = true
+	n.RunUntil("the replacement is saved", func() bool { return n.isSaved[len(n.publications)-1] })
+}
+
+// discardMessages empties the packets of kind that isMatch selects. Their receivers still acknowledge them.
+func (n *savedNetwork) discardMessages(kind wire.MessageType, isMatch func(to *coretest.Tab) bool) {
+	n.OnPacket = func(_, to *coretest.Tab, packet []byte) {
+		if wire.MessageType(packet[0]) == kind && isMatch(to) {
+			packet[0] = byte(wire.MessageTypeCount)
+		}
+	}
+}
+
+// checkGetsAcrossABridge cuts the tabs into two groups, between which only the two tabs furthest from the feed keep a link. One group saves a replacement.
+func checkGetsAcrossABridge(t *testing.T, seed uint64, tabCount int) {
+	n := newSavedNetwork(t, seed, tabCount, false, 300)
+	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
+	groups, bridge := map[*coretest.Tab]int{}, closest[tabCount-2:]
+	for rank, tab := range closest {
+		if groups[tab] = rank % 2; rank%2 == int(seed%2) {
+			tab.Call(func(now core.Time) { tab.Peer.Unsubscribe(now, n.id) })
+		}
+	}
+	n.IsCut = func(from, to *coretest.Tab) bool {
+		return groups[from] != groups[to] && (!slices.Contains(bridge, from) || !slices.Contains(bridge, to))
+	}
+	n.discardMessages(wire.MsgRelay, func(*coretest.Tab) bool { return true })
+	n.Run(40 * time.Second)
+	n.replaceVersion(version)
+	for range 20 {
+		for _, caller := range closest[:4] {
+			n.checkGet(caller, version, replication.GetTimeout)
+		}
+		n.Run(500 * time.Millisecond)
+	}
+	n.Run(replication.GetTimeout)
+}
+
+func TestRootsOfTwoGroupsWithOneBridgeConfirmNoReplacedContent(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			checkGetsAcrossABridge(t, seed, 10)
+		})
+	}
+}
+
+// In this mesh the bridge is outside the feed's zone, which assumption U15 excludes.
+func TestGetConfirmsNoReplacedContentAcrossADistantBridge(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "distant-bridge", "returned publication", func(t *testing.T) {
+		for seed := uint64(0); seed < 6 && !t.Failed(); seed++ {
+			checkGetsAcrossABridge(t, seed, 60)
+		}
+	})
+}
+
+func TestFormerHolderConfirmsNoContentWhoseReplacementHasLostAllHolders(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 12, false, 300)
+	version := n.waitUntilSaved()
+	n.isHalted = true
+	for range driver.HolderCount {
+		n.addCloserTab(n.ListClosestTabs(n.id)[0])
+	}
+	n.Run(20 * time.Second)
+	// Only the last tab and the new holders see the replacement.
+	closest := n.ListClosestTabs(n.id)
+	for _, tab := range closest[:len(closest)-1] {
+		tab.Call(func(now core.Time) { tab.Peer.Unsubscribe(now, n.id) })
+	}
+	n.Run(20 * time.Second)
+	n.replaceVersion(version)
+	for _, tab := range closest {
+		contents, _ := replication.FeedOf(tab.Peer.Feeds.Get(n.id)).ListContents(version, 0)
+		tab.IsStopped = slices.ContainsFunc(contents, func(found *core.Record) bool { return n.findPublication(found.Content) == n.savedIndexes[version] })
+	}
+	n.Run(40 * time.Second)
+	caller := n.ListRunning()[0]
+	replaced, _ := caller.StartGets(n.descriptor, version, nil)
+	earlier, _ := caller.StartGets(n.descriptor, version-1, nil)
+	if n.Run(replication.GetTimeLimit); caller.Gets[replaced] != nil || len(caller.Unconfirmed[replaced]) != 1 {
+		t.Errorf("Get returned %v and listed %d contents, expected an error with the replaced one", caller.Gets[replaced], len(caller.Unconfirmed[replaced]))
+	}
+	if caller.Gets[earlier] == nil {
+		t.Errorf("Get of version %d, which has one content, is not confirmed", version-1)
+	}
+}
+
+func TestRouterThatAnswersNoRootCheckOnlyDelaysTheSavesOfANewRoot(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 8, false, 300)
+	closest := n.ListClosestTabs(n.id)
+	n.discardMessages(wire.MsgRootCheck, func(to *coretest.Tab) bool { return to == closest[6] })
+	closest[0].IsStopped = true
+	first := len(n.publications)
+	if n.Run(replication.SettleTime - time.Second); n.isSaved[first] {
+		t.Fatal("the new root reported a version saved before its check had ended")
+	}
+	n.Run(10 * time.Second)
+	for index := first; index < len(n.publications)-1; index++ {
+		if !n.isSaved[index] && slices.ContainsFunc(n.disks, func(disk *coretest.Disk) bool { return n.hasPublication(disk, index) }) {
+			t.Errorf("publication %d is held, but not reported saved", index)
+		}
+	}
+	if !n.isSaved[len(n.publications)-2] {
+		t.Errorf("publication %d is not reported saved", len(n.publications)-2)
+	}
+}
+
+func TestRootChecksStayNearTheFeedAndEndOnceTheRootIsStable(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 100, false, 300)
+	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
+	countChecks := func(tabs []*coretest.Tab) int { return countSentPackets(tabs, wire.MsgRootCheck, wire.MsgRootCheckAck) }
+	farCount := countChecks(closest[60:])
+	closest[0].IsStopped = true
+	n.Run(15 * time.Second)
+	n.checkGet(closest[50], version, 2*time.Second)
+	n.Run(5 * time.Second)
+	if count := countChecks(closest[60:]) - farCount; count > 0 {
+		t.Errorf("the 40 furthest routers sent %d packets of root checks, expected none", count)
+	}
+	stableCount := countChecks(closest)
+	n.checkGet(closest[50], version, 2*time.Second)
+	if n.Run(30 * time.Second); countChecks(closest) > stableCount {
+		t.Errorf("a stable mesh sent %d packets of root checks, expected none", countChecks(closest)-stableCount)
+	}
+}
+
+func TestRootThatRefusesARecordOfASigningProxyConfirmsNothingForAWhile(t *testing.T) {
+	t.Parallel()
+	n, descriptor := coretest.NewNetwork(t, 6), coretest.NewDescriptor("eth")
+	descriptor.Proof, descriptor.PublicKey = proof.NewProxyPolicy(descriptor.PublicKey), nil
+	n.Respond = func(*core.Descriptor) driver.FetchResult {
+		result := n.BuildResponse(descriptor)
+		statement := record.AppendStatement(nil, descriptor.Source, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
+		result.Signature = proof.SignAsProxy(coretest.ProviderKey, statement)
+		return result
+	}
+	id := n.SubscribeAll(descriptor)
+	n.Run(20 * time.Second)
+	root, version := n.ListClosestTabs(id)[0], n.GetVersion(descriptor)-2
+	root.RunAction(func(p *core.Internals) {
+		p.Replication.ReportUnverified(replication.FeedOf(p.Feeds.Get(id)), &network.Routed{Mode: network.RouteToKey})
+	})
+	for _, expectsValue := range []bool{false, true} {
+		request, _ := root.StartGets(descriptor, version, nil)
+		if n.Run(2 * replication.GetTimeLimit); (root.Gets[request] != nil) != expectsValue {
+			t.Errorf("Get has a value at %v: %t, expected %t", n.Now, !expectsValue, expectsValue)
+		}
+	}
+}
