@@ -121,6 +121,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [tests-of-known-issues](tests-of-known-issues.md): each row of the known issues names its expected failures, and the attempts to reproduce the rest.
 - [browser-tests](browser-tests.md): what only real browsers show.
 - [substituted-records](substituted-records.md): results in which a peer has put an old signed record.
+- [timing-by-interface](timing-by-interface.md): small and large inputs through TypeScript, Go and the CLI, and the worst gap.
 - [where-the-time-goes](where-the-time-goes.md): the phases of a delivery at full size, beside their limits.
 - [spikes-on-real-sockets](spikes-on-real-sockets.md): 2,250 joins a second on four trackers, and a surge and a reload over WebRTC.
 - [full-size](full-size.md): the trees at 150,000 tabs.
