@@ -98,6 +98,7 @@ func (f *proxyFlags) runProxy(command *cobra.Command, arguments []string) error 
 	}
 	// Each open request can also hold a connection to the provider.
 	options.MaxConnectionCount = fitConnectionLimit(options.MaxConnectionCount, getDescriptorLimit()/2)
+	growDescriptorTable(2 * options.MaxConnectionCount)
 	registry, metrics := newMetricsRegistry()
 	options.Registerer, options.Metrics = registry, metrics
 	server := proxy.NewServer(options)
