@@ -396,5 +396,9 @@ func (f *httpFormat) extractContent(content *node, parameters map[string]string)
 			return nil, errors.New("response has no value at any path of response.select")
 		}
 	}
-	return content.appendJSON(nil, nil), nil
+	if len(f.selected)+len(f.omitted) > 0 {
+		// content.raw is that of the unfiltered value, which can be far longer.
+		return content.appendJSON(nil, nil), nil
+	}
+	return content.appendJSON(make([]byte, 0, len(content.raw)+len(`""`)), nil), nil
 }

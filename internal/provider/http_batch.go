@@ -94,10 +94,9 @@ func (f *httpFormat) expandLists(request *Request, feeds []*Feed) {
 	for index, value := range values {
 		escaped[index] = escapeComponent(value)
 	}
-	parameters := maps.Clone(feeds[0].parameters)
-	request.URL = source.url.bind(map[string]string{name: strings.Join(escaped, f.batch.separator)}).expand(parameters, true)
+	request.URL = source.url.bind(map[string]string{name: strings.Join(escaped, f.batch.separator)}).expand(feeds[0].parameters, true)
 	if f.body != nil {
-		request.Body = f.expandBody(f.body, parameters, name, values).appendJSON(nil, nil)
+		request.Body = f.expandBody(f.body, maps.Clone(feeds[0].parameters), name, values).appendJSON(nil, nil)
 	}
 }
 

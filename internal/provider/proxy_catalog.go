@@ -223,9 +223,11 @@ func (c *ProxyCatalog) ParseRequest(body []byte) (*ProxyRequest, *ProxyError) {
 	}
 	upstream := c.byKey[key][index]
 	request, limit, size := &ProxyRequest{Upstream: upstream}, upstream.getBatchLimit(), 0
-	tooLarge := newRefusal(driver.ItemErrorOversized, "feeds do not fit into one request of the provider, whose batch.limit is "+strconv.Itoa(limit))
+	refuseSize := func() *ProxyError {
+		return newRefusal(driver.ItemErrorOversized, "feeds do not fit into one request of the provider, whose batch.limit is "+strconv.Itoa(limit))
+	}
 	if len(elements) > limit {
-		return nil, tooLarge
+		return nil, refuseSize()
 	}
 	var first *Feed
 	for _, element := range elements {
@@ -240,7 +242,7 @@ func (c *ProxyCatalog) ParseRequest(body []byte) (*ProxyRequest, *ProxyError) {
 			size += max(len(chain.batch.calls), 1) - 1
 		}
 		if feed != first && (size > limit || !feed.mayShareRequest(first)) {
-			return nil, tooLarge
+			return nil, refuseSize()
 		}
 	}
 	return request, nil

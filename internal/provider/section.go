@@ -30,7 +30,7 @@ func (s section) checkKeys(keys string) {
 		return
 	}
 	for index, child := range s.object.children {
-		if !slices.Contains(strings.Fields(keys), child.key) {
+		if !hasWord(keys, child.key) {
 			s.fail(child.key, "is an unknown key, expected one of: "+keys)
 			return
 		}
@@ -39,6 +39,16 @@ func (s section) checkKeys(keys string) {
 			return
 		}
 	}
+}
+
+// hasWord reports whether word is one of the space-separated words.
+func hasWord(words, word string) bool {
+	for other := range strings.FieldsSeq(words) {
+		if other == word {
+			return true
+		}
+	}
+	return false
 }
 
 // listKeys returns the names of the members that are not null.

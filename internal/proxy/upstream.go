@@ -25,6 +25,8 @@ const (
 	upstreamTimeout = 10 * time.Second
 	// logInterval is the least time between two log lines about one upstream, because callers can cause its errors.
 	logInterval = time.Second
+	// usualStatementBytes fits a source key and a feed name of 70 bytes together.
+	usualStatementBytes = 160
 )
 
 var errSecretInContent = errors.New("provider's response contains a credential of the source, so it is withheld: remove that part with response.select or response.omit")
@@ -144,7 +146,7 @@ func (u *upstream) signResult(feed *provider.Feed, result *driver.FetchResult, s
 		*result = provider.InvalidItem
 		return err
 	}
-	statement := record.AppendStatement(nil, u.Source.Key, feed.Descriptor.Name, result.Version, hash, result.PublishedAt, result.AsOf, result.NextAt)
+	statement := record.AppendStatement(make([]byte, 0, usualStatementBytes), u.Source.Key, feed.Descriptor.Name, result.Version, hash, result.PublishedAt, result.AsOf, result.NextAt)
 	result.Signature = proof.SignAsProxy(u.options.Key, statement)
 	return nil
 }
