@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"math"
 	"net"
 	"net/http"
@@ -40,6 +41,9 @@ const (
 	// maxUpstreamConnectionCount connections to one provider carry 5,000 requests a second over HTTP/1.1 if each takes 200 ms.
 	maxUpstreamConnectionCount = 1024
 )
+
+// constantHeaders are in each response for feeds, which share their values.
+var constantHeaders = http.Header{"Cache-Control": {"no-store"}, "Content-Type": {"application/json"}, "X-Content-Type-Options": {"nosniff"}}
 
 // Options configures a Server.
 type Options struct {
@@ -72,7 +76,7 @@ type Server struct {
 // NewServer returns a server for options.Catalog.
 func NewServer(options Options) *Server {
 	if options.Transport == nil {
-		options.Transport = node.NewSingleAttemptTransport(maxUpstreamConnectionCount)
+		options.Transport = newPlainTransport(node.NewSingleAttemptTransport(maxUpstreamConnectionCount), maxUpstreamConnectionCount)
 	}
 	if options.Logger == nil {
 		options.Logger = slog.Default()
@@ -154,9 +158,7 @@ func (s *Server) serveFeeds(writer *responder, request *http.Request) {
 		writer.writeError(status, failure)
 	}
 	header := writer.Header()
-	header.Set("Cache-Control", "no-store")
-	header.Set("Content-Type", "application/json")
-	header.Set("X-Content-Type-Options", "nosniff")
+	maps.Copy(header, constantHeaders)
 	switch {
 	case !s.writeCORSHeaders(header, request):
 		refuse(http.StatusForbidden, &provider.ProxyError{Outcome: driver.OutcomeRejected, Message: "origin is not one of --allow-origin"})
@@ -221,7 +223,11 @@ func (s *Server) serveParsedRequest(ctx context.Context, writer *responder, pars
 	case u.Policy == nil:
 		writer.writeBody(http.StatusOK, result.oracleBody)
 	default:
-		body := []byte(`{"feeds":[`)
+		size := len(`{"feeds":[]}`)
+		for _, item := range result.items {
+			size += len(item) + len(",")
+		}
+		body := append(make([]byte, 0, size), `{"feeds":[`...)
 		for index, feed := range parsed.Feeds {
 			if feed == nil {
 				body = append(parsed.Refusals[index].AppendJSON(body), ',')
