@@ -86,6 +86,7 @@ func (u *upstream) awaitResult(ctx context.Context, feeds []*provider.Feed, from
 func (u *upstream) joinFlight(key string, from caller) (_ *flight, isNew bool, _ *provider.ProxyError) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	u.removeExpiredFlights()
 	if joined := u.flights[key]; joined != nil && joined.getMergeTime() > 0 {
 		u.metrics.mergedRequests.Inc()
 		return joined, false, nil
@@ -94,7 +95,7 @@ func (u *upstream) joinFlight(key string, from caller) (_ *flight, isNew bool, _
 		return nil, false, u.buildCapError(retryAfter)
 	}
 	started := &flight{key: key, startedAt: time.Now(), done: make(chan struct{})}
-	u.flights[key] = started
+	u.flights[key], u.flightQueue = started, append(u.flightQueue, started)
 	return started, true, nil
 }
 
@@ -107,16 +108,18 @@ func (u *upstream) runFlight(f *flight, feeds []*provider.Feed, from caller) {
 			f.failure = &provider.ProxyError{Outcome: driver.OutcomeFailed, Message: "internal error: see the proxy's log"}
 		}
 		close(f.done)
-		time.AfterFunc(f.getMergeTime(), func() { u.removeFlight(f) })
 	}()
 	f.flightResult = u.requestFeeds(feeds, from, f.startedAt)
 }
 
-func (u *upstream) removeFlight(ended *flight) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.flights[ended.key] == ended {
-		delete(u.flights, ended.key)
+// removeExpiredFlights removes the oldest flights that no request may join. An idle upstream keeps at most those of its last maxMergeWindow.
+// A timer for each would wake a thread and start a goroutine. The caller holds u.mutex.
+func (u *upstream) removeExpiredFlights() {
+	for len(u.flightQueue) > 0 && u.flightQueue[0].getMergeTime() <= 0 {
+		if expired := u.flightQueue[0]; u.flights[expired.key] == expired {
+			delete(u.flights, expired.key)
+		}
+		u.flightQueue[0], u.flightQueue = nil, u.flightQueue[1:]
 	}
 }
 

@@ -45,6 +45,8 @@ type upstream struct {
 
 	mutex   sync.Mutex
 	flights map[string]*flight
+	// flightQueue has the values of flights, and those that they have replaced, oldest first.
+	flightQueue []*flight
 }
 
 func newUpstream(declared *provider.Upstream, options *Options, sourceCap *requestCap, head *chainHead, metrics *sourceMetrics) *upstream {
