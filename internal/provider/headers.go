@@ -96,6 +96,9 @@ func mentionsLifetime(header string) bool {
 // hasExpired reports whether expires is absent, no date (RFC 9111, section 5.3), or certainly not after date.
 // It finds an old year in any format, because servers forbid caching with constants of their own spelling.
 func hasExpired(expires, date string) bool {
+	if !strings.Contains(expires, ":") {
+		return true
+	}
 	for digits := range strings.FieldsFuncSeq(expires, func(r rune) bool { return r < '0' || r > '9' }) {
 		if year, _ := strconv.Atoi(digits); year >= 1900 && year < firstCurrentYear {
 			return true
@@ -103,7 +106,7 @@ func hasExpired(expires, date string) bool {
 	}
 	expiresAt, isValid := parseHTTPDate(expires)
 	sentAt, hasDate := parseHTTPDate(date)
-	return !strings.Contains(expires, ":") || isValid && hasDate && expiresAt <= sentAt
+	return isValid && hasDate && expiresAt <= sentAt
 }
 
 // ParseAge parses the values of an Age header, joined by commas. Stacked caches may each add one, and the largest is the safe one.
