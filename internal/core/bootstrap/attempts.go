@@ -5,6 +5,9 @@ import "time"
 const (
 	// FirstOfferCount is one more than the links that a leaf keeps. The fastest delivers the first values.
 	FirstOfferCount = 3
+	// SlowPathOfferCount are added to those while the connection opens slowly. On such a path a second attempt
+	// takes seconds, and so does a lost packet of a handshake.
+	SlowPathOfferCount = 5
 	// RetryOfferCount is the usual number of offers in an attempt after the first.
 	RetryOfferCount = 4
 	// MaxOfferCount applies where few members of the tracker answer, because the others sleep.
@@ -37,6 +40,14 @@ type Attempts struct {
 func (a *Attempts) RecordAttempt(offerCount int) {
 	a.count, a.sentOfferCount = a.count+1, a.sentOfferCount+offerCount
 }
+
+// MayAddSlowPathOffers reports whether the first attempt has only its first offers.
+func (a *Attempts) MayAddSlowPathOffers() bool {
+	return a.count == 1 && a.sentOfferCount == FirstOfferCount
+}
+
+// RecordAddedOffers counts offerCount more offers of an attempt that has not been announced yet.
+func (a *Attempts) RecordAddedOffers(offerCount int) { a.sentOfferCount += offerCount }
 
 // RecordAnswer counts an answer with a description. isFromLoneRouter means that its sender is a component by itself.
 func (a *Attempts) RecordAnswer(isFromLoneRouter bool) {

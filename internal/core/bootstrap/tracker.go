@@ -8,6 +8,8 @@ import (
 
 const (
 	connectTimeout = 10 * time.Second
+	// slowConnectTime is three round trips of 300 ms.
+	slowConnectTime = 900 * time.Millisecond
 	// maxTrackerBackoff must be well under the duration of a share's claim, so that all components are back before one ends.
 	maxTrackerBackoff = 8 * time.Second
 )
@@ -55,6 +57,11 @@ func (t *Tracker) StartConnecting(now wire.Time) {
 // IsLate reports whether the connection has used half of its time to open.
 func (t *Tracker) IsLate(now wire.Time) bool {
 	return t.IsConnecting() && now >= t.deadline-connectTimeout/2
+}
+
+// IsOnSlowPath reports whether the connection has been opening for slowConnectTime, and not yet for so long that the tracker is probably down.
+func (t *Tracker) IsOnSlowPath(now wire.Time) bool {
+	return t.IsConnecting() && now >= t.deadline-connectTimeout+slowConnectTime && !t.IsLate(now)
 }
 
 // HasTimedOut reports whether the connection has taken too long to open.

@@ -99,6 +99,8 @@ func (p *Protocol) RunJoin() {
 			// Gathering candidates takes a round trip, which the connection hides.
 			p.startAttempt(bootstrap.FirstOfferCount)
 		}
+	case j.firstJoinedAt == 0 && j.Tracker.IsOnSlowPath(p.Now) && j.attempts.MayAddSlowPathOffers():
+		j.attempts.RecordAddedOffers(p.createTrackerOffers(bootstrap.SlowPathOfferCount))
 	case j.Tracker.HasTimedOut(p.Now):
 		p.recordTrackerFailure()
 	case j.Tracker.IsConnected() && p.Now >= j.announceAt:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -107,6 +108,27 @@ func TestLeafThatLosesARouterAsksTheTrackerOnlyWhileAGetStalls(t *testing.T) {
 		}
 		if n.Run(replication.GetTimeout); leaf.IsOnTracker {
 			t.Errorf("with a Get %t: the leaf is on the tracker after the Get's timeout", hasGet)
+		}
+	}
+}
+
+func TestNewcomerOnASlowPathSendsMoreFirstOffers(t *testing.T) {
+	for connectTime, expectedCount := range map[time.Duration]int{
+		500 * time.Millisecond:  bootstrap.FirstOfferCount,
+		2500 * time.Millisecond: bootstrap.FirstOfferCount + bootstrap.SlowPathOfferCount,
+	} {
+		n := coretest.NewNetwork(t, 12)
+		n.IsTrackerDown = true
+		tab := n.AddTab(driver.Options{})
+		n.Run(time.Millisecond)
+		n.IsTrackerDown = false
+		n.Run(connectTime)
+		tab.Call(tab.Peer.HandleTrackerOpen)
+		if count := len(tab.Peer.Network.Links.All); count != expectedCount {
+			t.Errorf("after %v of connecting the newcomer has %d offers, expected %d", connectTime, count, expectedCount)
+		}
+		if n.Run(1500 * time.Millisecond); !tab.Peer.GetStats().IsJoined {
+			t.Errorf("after %v of connecting the newcomer has not joined within 1.5s", connectTime)
 		}
 	}
 }
