@@ -137,6 +137,9 @@ func TestLoadedRouterDefersSubscriptionsOnlyForAWhile(t *testing.T) {
 		t.Error("the newcomer has all its feeds after 10s, expected loaded routers to defer some")
 	}
 	n.Run(35 * time.Second)
+	for _, descriptor := range descriptors[:feedCount] {
+		n.RequireLive(n.Tabs[:newcomer.Index], descriptor)
+	}
 	for _, descriptor := range descriptors[feedCount:] {
 		n.RequireLive([]*coretest.Tab{newcomer}, descriptor)
 	}
