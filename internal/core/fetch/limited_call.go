@@ -22,6 +22,8 @@ const (
 	// After maxLimitedCallCount calls without a volunteer, a feed without members calls all its watchers.
 	maxLimitedCallCount = 5
 	maxCallQuota        = 1 << maxLimitedCallCount
+	// reloadCallLevel marks the call of a root that sees a reload. A call with a quota has no other use for its level.
+	reloadCallLevel election.CallLevel = 1
 )
 
 // limitsCalls reports whether f's vacancies are left to the root's calls with a quota.
@@ -42,20 +44,23 @@ func (p *Protocol) runLimitedCalls(f *Feed) wire.Time {
 	if vacancyCount == 0 || !p.isConfirmedRoot(f) {
 		return p.Now + driver.TickInterval
 	}
+	// In a reload the listed members may have closed, and their resignations have gone to a former root.
+	isReload := p.network.IsReloadLikely() && f.CountWatchers() >= delivery.PopularWeight
 	interval := min(limitedCallSteps*p.getStep(), maxCallInterval)
-	if e.Shortlist.CountAvailable(p.Now) > 0 && calls.limitedCallCount > 0 {
+	if e.Shortlist.CountAvailable(p.Now) > 0 && calls.limitedCallCount > 0 && !isReload {
 		interval = maxCallInterval << min(calls.limitedCallCount, 3)
 	}
 	if p.Now >= calls.limitedCallAt+interval {
 		p.hastenRootProbe()
-		p.spreadLimitedCall(f, min(vacancyCount<<calls.limitedCallCount, maxCallQuota), e.Failure)
+		p.spreadLimitedCall(f, min(vacancyCount<<calls.limitedCallCount, maxCallQuota), e.Failure, isReload)
 		calls.limitedCallAt, calls.limitedCallCount = p.Now, min(calls.limitedCallCount+1, maxLimitedCallCount)
 	}
 	return min(calls.limitedCallAt+interval, p.Now+maxCallInterval)
 }
 
 // spreadLimitedCall takes one of quota for this peer if it volunteers, and gives the others to random watchers of its subtrees.
-func (p *Protocol) spreadLimitedCall(f *Feed, quota int, failure driver.Status) {
+// isReload asks for tabs that have just opened, because the others are about to close. The top of a tree has the oldest.
+func (p *Protocol) spreadLimitedCall(f *Feed, quota int, failure driver.Status, isReload bool) {
 	children := f.Node.ListChildren()
 	quotas, weight := make([]int, len(children)), 0
 	getRoom := func(index int) int {
@@ -64,7 +69,8 @@ func (p *Protocol) spreadLimitedCall(f *Feed, quota int, failure driver.Status) 
 	for index := range children {
 		weight += getRoom(index)
 	}
-	isSuited := !p.network.IsBusy() && !p.Options.IsMobile && !p.AreTimersThrottled && !p.isSlowFetcher(f) && !p.network.IsIndirectLeaf()
+	isSuited := !p.network.IsBusy() && !p.Options.IsMobile && !p.AreTimersThrottled && !p.isSlowFetcher(f) && !p.network.IsIndirectLeaf() &&
+		(!isReload || p.network.HasJustOpened())
 	if f.Membership == nil && (isSuited || weight < quota) {
 		p.answerCall(f, election.CallEveryone, f.isOverdue(p.Now) && failure == driver.StatusLive && weight == 0)
 		quota -= driver.CompareBools(f.Membership != nil, false)
@@ -78,9 +84,13 @@ func (p *Protocol) spreadLimitedCall(f *Feed, quota int, failure driver.Status) 
 		}
 		quotas[index]++
 	}
+	var level election.CallLevel
+	if isReload {
+		level = reloadCallLevel
+	}
 	for index, c := range children {
 		if quotas[index] > 0 {
-			p.network.Send(c.Link, network.Message{Kind: wire.MsgCall, Head: f.encodeCall(0, failure, quotas[index])})
+			p.network.Send(c.Link, network.Message{Kind: wire.MsgCall, Head: f.encodeCall(level, failure, quotas[index])})
 		}
 	}
 }

@@ -336,7 +336,7 @@ func (p *Protocol) HandleCall(l *network.Link, r *wire.Reader) {
 			f.SetGroup(feed.DecodeGroupNotice(r))
 		}
 		if quota > 0 {
-			p.spreadLimitedCall(f, quota, failure)
+			p.spreadLimitedCall(f, quota, failure, level == reloadCallLevel)
 		} else {
 			p.SpreadCall(f, level, failure)
 		}

@@ -16,6 +16,8 @@ const (
 	// storedRoleLifetime separates a reload from a later visit, which would make every tab that was ever a router one for good.
 	storedRoleLifetime = 10 * time.Minute
 	storedRoleInterval = storedRoleLifetime / 3
+	// reloadTime covers a deployment that reloads the tabs one after another.
+	reloadTime = 40 * time.Second
 	// storedRoleFormat is the first byte of the stored role.
 	storedRoleFormat = 1
 	// A router that has lost massCloseFraction of its neighbors in about two seconds sees them close faster than tables are built through them.
@@ -27,6 +29,8 @@ const (
 type formerRole struct {
 	// wasRouter means that an earlier run was a router, and that this one has not been an established router yet.
 	wasRouter bool
+	// hasStoredRole means that an earlier run was a router.
+	hasStoredRole bool
 	// storedAt is when this run last wrote its role, or zero if storage has none of it.
 	storedAt wire.Time
 	// closeCount counts the neighboring routers that have closed, and falls by closeCountDecay in each tick.
@@ -57,11 +61,20 @@ func (p *Protocol) RestoreRole(value []byte) bool {
 	format, age := r.GetByte(), p.GetWallClock()-r.GetVarint()
 	isValid := !r.HasFailed && format == storedRoleFormat && max(age, -age) < storedRoleLifetime.Milliseconds()
 	p.Roles.wasRouter = p.Roles.wasRouter || (isValid && p.isNewcomer())
+	p.Roles.hasStoredRole = p.Roles.hasStoredRole || isValid
 	return isValid
 }
 
 func (p *Protocol) isFormerRouter() bool {
 	return p.Roles.wasRouter && p.isNewcomer() && p.getTicket() != overlay.TicketNone
+}
+
+// HasJustOpened reports whether this tab is so new that a reload of all tabs that is under way has reached it already.
+func (p *Protocol) HasJustOpened() bool { return p.Now-p.StartedAt < reloadTime }
+
+// IsReloadLikely reports whether this peer was a router until a recent reload, or neighboring routers have closed in about the last two seconds.
+func (p *Protocol) IsReloadLikely() bool {
+	return (p.Roles.hasStoredRole && p.HasJustOpened()) || p.Roles.closeCount >= 1
 }
 
 // resumeRole makes a former router build its table as soon as it has a route. A phone waits for an invitation, as others may do by now.
