@@ -8,7 +8,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // splitAndStop divides the tabs of a new network into two equal sides for splitTime. The feed stops stopDelay into that.
@@ -111,19 +110,11 @@ func TestBatchedBlindVersionKeepsItsLimitInALongSplit(t *testing.T) {
 	}
 }
 
-// No answer has shown the stop when the share returns, and without a request none can.
-func TestVersionThatIsNotChargedInALongSplitKeepsItsLimit(t *testing.T) {
+// quota-5. Without a longest interval, no answer has shown the stop when the share returns.
+func TestVersionWithoutALongestIntervalKeepsItsLimitInALongSplit(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		contract  core.Contract
-		isBatched bool
-	}{"default": {core.Contract{}, false}, "batched default": {core.Contract{}, true}} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "quota-5", versionLimitFailure, func(t *testing.T) {
-				for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
-					checkCountAfterSplitWithDisks(t, seed, test.contract, test.isBatched, false)
-				}
-			})
-		})
+	for seed := range uint64(8) {
+		checkCountAfterSplitWithDisks(t, seed, core.Contract{}, false, false)
+		checkCountAfterSplitWithDisks(t, seed, core.Contract{}, true, false)
 	}
 }

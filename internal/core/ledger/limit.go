@@ -13,6 +13,8 @@ const (
 	majorityShare = 0.55
 	// After crashCount fetchers in a row have crashed, so many routes are broken that an announcement may have reached nobody.
 	crashCount = 6
+	// overduePollCount unchanged answers in a split make a version without a longest interval overdue for the other sides, which poll it by the same plan.
+	overduePollCount = 2
 	// maxDuplicateDelay is how much later than the first a second member's request for one round can start.
 	maxDuplicateDelay = 2 * time.Second
 )
@@ -76,11 +78,13 @@ func (l *Ledger) countLagging(now wire.Time, contract *record.Contract) tally {
 // countUnseen returns what the other sides of a split may have made for the current version, because they can leave with their ledgers.
 // That is all that their shares allow, if the version is overdue. A healthy one takes about one request on each side.
 // A share under 1 stands for a split that still lasts.
-func (l *Ledger) countUnseen(now wire.Time, share float64, isOverdue bool) int {
-	splitAt, splitCost := wire.Never, computeCost(share)
+func (l *Ledger) countUnseen(now wire.Time, contract *record.Contract, share float64, isOverdue bool) int {
+	splitAt, splitCost, unchangedCount := wire.Never, computeCost(share), 0
 	for _, r := range l.listRequests() {
 		if r.isFromSplit() && l.isCountedToward(l.version, &r) && now-r.at < requestLifetime && !l.hasMergedSides {
-			splitAt, splitCost = min(splitAt, r.at), max(splitCost, r.cost)
+			if splitAt, splitCost = min(splitAt, r.at), max(splitCost, r.cost); r.state == stateAnswered && r.at > l.foundAt+maxDuplicateDelay {
+				unchangedCount++
+			}
 		}
 	}
 	restCount := MaxRequestsPerVersion
@@ -94,7 +98,7 @@ func (l *Ledger) countUnseen(now wire.Time, share float64, isOverdue bool) int {
 	case l.lacksHistory && splitAt != wire.Never && restCount == MaxRequestsPerVersion:
 		// The other sides count on this one knowing the common requests, which may be all the rest.
 		return MaxRequestsPerVersion - 1
-	case isOverdue && (splitCost > requestCost || (l.splitAt != 0 && now-l.splitAt < requestLifetime && !l.hasMergedSides)):
+	case (isOverdue || (contract.GetLongestInterval() == 0 && unchangedCount >= overduePollCount)) && (splitCost > requestCost || (l.splitAt != 0 && now-l.splitAt < requestLifetime && !l.hasMergedSides)):
 		// However small another side is, it can make a request before it has noticed the split.
 		return max(allowedCount, 1)
 	}
@@ -121,7 +125,7 @@ func (t tally) countRemaining(share float64) int { return t.getLimit(share) - t.
 func (l *Ledger) countCurrent(now wire.Time, contract *record.Contract, share float64) tally {
 	t := l.countVersion(l.version, now)
 	if t.count > t.commonCount || (t.count > 0 && (share < 1 || l.splitAt != 0)) {
-		t.unseenCount = l.countUnseen(now, share, l.hasOverdueAnswer(contract))
+		t.unseenCount = l.countUnseen(now, contract, share, l.hasOverdueAnswer(contract))
 	}
 	if t.count > crashCount {
 		if found := l.findRun(); found.count >= crashCount && !found.isProviderAtFault {

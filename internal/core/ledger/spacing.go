@@ -62,7 +62,7 @@ func (l *Ledger) GetLastRequestTime(now wire.Time, contract *record.Contract, sh
 	// The limit itself always counts the unseen requests. A version that is probably replaced need not wait minutes for them.
 	isOverdue = isOverdue && (!l.hasLiveSiblings || l.HasStopped(contract))
 	current := l.countVersion(l.version, now)
-	current.unseenCount = l.countUnseen(now, share, isOverdue)
+	current.unseenCount = l.countUnseen(now, contract, share, isOverdue)
 	if t := l.findScarcest(current, now, contract, share); t.count > 0 && t.countRemaining(1) <= 1 {
 		return t.firstAt + requestLifetime - MaxPauseGap
 	}
