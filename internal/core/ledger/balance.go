@@ -48,17 +48,17 @@ func (l *Ledger) getInitialBucket() cost {
 
 func (l *Ledger) getBalance(at wire.Time) cost {
 	balance := l.window.getBalance(at, l.getInitialBucket())
-	if at-max(l.foundAt, l.removedAt) < Window {
+	if at-max(l.foundAt, l.removedAt) < Window || l.extraRequestsPaidAt != 0 {
 		return balance
 	}
-	// All requests in the window are listed, so those of the oldest bucket can leave it one by one.
-	deficit, endAt := l.window.getOldestDeficit(at)
+	// All spending in the window is listed, with exact times. A merge can have moved some of it into a later bucket.
+	var listedCost cost
 	for _, r := range l.listRequests() {
-		if r.at < endAt+boundaryTolerance && at-r.at < requestLifetime {
-			deficit -= r.cost
+		if at-r.at < requestLifetime {
+			listedCost += r.cost
 		}
 	}
-	return balance + max(deficit, 0)
+	return max(balance, -listedCost)
 }
 
 func (l *Ledger) getReserve() cost { return updateReserve * cost(Window/l.GetMeanInterval()) }

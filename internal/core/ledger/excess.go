@@ -89,13 +89,16 @@ func (e *excess) decode(r *wire.Reader) {
 }
 
 // addVersionToExcess precedes the removal of the requests of the version that is replaced at at.
-// Request id has found its successor with answer, and earned credit.
+// Request id has found its successor with answer, and earned credit. A request without a result that
+// stays listed counts with that successor, so that its result does not count it again.
 func (l *Ledger) addVersionToExcess(id uint32, at wire.Time, answer *Answer, earnedCredit cost) {
+	replaced := *l
+	replaced.replaceVersion(id, at, answer)
 	balance, unchangedAge := earnedCredit-requestCost, time.Duration(0)
 	for _, r := range l.listRequests() {
 		switch {
 		case r.id == id || r.cost == 0 || l.isSentWithOptionalFinder(&r, id) || at-r.at >= requestLifetime:
-		case r.isPending() && r.at > l.foundAt:
+		case r.isPending() && !replaced.HasRequest(r.id):
 			balance -= requestCost
 		case r.state == stateAnswered && r.version == l.version:
 			balance, unchangedAge = balance-requestCost, max(unchangedAge, r.at-l.foundAt)

@@ -26,6 +26,7 @@ func (l *Ledger) AddExtraRequests(id uint32, count int) bool {
 	}
 	if count > 0 {
 		l.window.add(e.at, bucket{spending: cost(count) * e.cost})
+		l.extraRequestsPaidAt = cmp.Or(l.extraRequestsPaidAt, e.at-maxExtraRequestDelay)
 	}
 	return true
 }

@@ -57,7 +57,7 @@ type Ledger struct {
 	// window has the cost of all requests, listed or not. removedAt is the time of the latest that is no longer listed.
 	window    window
 	removedAt wire.Time
-	// extraRequestsPaidAt is the state of PaceExtraRequests, or zero.
+	// extraRequestsPaidAt is the state of PaceExtraRequests, or zero if the feed has had no extra request.
 	extraRequestsPaidAt wire.Time
 	// recentCount is the number of requests that are not optional since version was found.
 	recentCount  int
@@ -93,7 +93,7 @@ func (l *Ledger) HasRequest(id uint32) bool { return l.findRequest(id) != nil }
 // AddRequest counts a request before it is sent, once for each id.
 func (l *Ledger) AddRequest(id uint32, at wire.Time, share float64) {
 	if !l.HasRequest(id) {
-		l.addRequest(request{at: at, id: id, cost: computeCost(share)}, true)
+		l.addRequest(request{at: at, id: id, cost: computeCost(share)}, computeCost(share))
 		l.isResumed, l.hasResumedRequest = false, l.hasResumedRequest || l.isResumed
 	}
 }
@@ -101,14 +101,14 @@ func (l *Ledger) AddRequest(id uint32, at wire.Time, share float64) {
 // AddOptionalRequest is AddRequest for a request of KindOptional. It counts toward its version, and not toward this feed's balance.
 func (l *Ledger) AddOptionalRequest(id uint32, at wire.Time) {
 	if !l.HasRequest(id) {
-		l.addRequest(request{at: at, id: id}, false)
+		l.addRequest(request{at: at, id: id}, 0)
 	}
 }
 
-// addRequest lists added, and adds its cost to the window if isCharged. A full list loses the oldest request of the least relevant kind.
-func (l *Ledger) addRequest(added request, isCharged bool) {
-	if l.start(added.at); isCharged && added.cost > 0 {
-		l.window.add(added.at, bucket{spending: added.cost})
+// addRequest lists added, and adds charge to the window. A full list loses the oldest request of the least relevant kind.
+func (l *Ledger) addRequest(added request, charge cost) {
+	if l.start(added.at); charge > 0 {
+		l.window.add(added.at, bucket{spending: charge})
 		l.recentCount = min(l.recentCount+1, maxRecentCount)
 	}
 	// An exempt request is listed only so that a repeated message about it is recognized.
@@ -183,11 +183,13 @@ func (l *Ledger) MarkTimedOut(id uint32) {
 func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	isNew := answer.Kind == AnswerNew && answer.Version != l.version
 	if !l.HasRequest(id) {
-		isCharged := !l.isInWindow(at)
-		if !isCharged && !isNew && (answer.Version == 0 || answer.Version != l.version) {
-			return
+		charge := requestCost
+		if l.isInWindow(at) {
+			if charge = 0; !isNew && (answer.Version == 0 || answer.Version != l.version) {
+				return
+			}
 		}
-		l.addRequest(request{at: at, id: id, cost: requestCost}, isCharged)
+		l.addRequest(request{at: at, id: id, cost: requestCost}, charge)
 	}
 	r := l.findRequest(id)
 	if !r.isPending() && !isNew && (r.state != stateExempt || l.version == 0) {

@@ -120,6 +120,49 @@ func TestMergeCountsEachRequestOnce(t *testing.T) {
 	}
 }
 
+func TestMergeOfTwoSidesChargesTheEstimateForAllSidesOnce(t *testing.T) {
+	var f punctualFeed
+	f.run(time.Hour, 1)
+	first, second := f.ledger, f.ledger
+	first.AddRequest(1, f.now, 0.25)
+	second.AddRequest(2, f.now, 0.25)
+	expected := f.ledger.getBalance(f.now) - 5*requestCost
+	if first.Merge(&second, f.now); first.getBalance(f.now) != expected {
+		t.Errorf("the balance is %d, expected %d", first.getBalance(f.now), expected)
+	}
+}
+
+// The second member's request has no result yet when the first finds the version.
+func TestLateResultAddsItsRequestToTheExcessOnce(t *testing.T) {
+	var f punctualFeed
+	f.run(time.Hour, 1)
+	l, at, version := &f.ledger, f.now, f.ledger.version
+	for id := uint32(1e6); id < 1e6+6; id += 2 {
+		at, version = at+testPeriod, version+1
+		l.AddRequest(id, at, 1)
+		l.AddRequest(id+1, at, 1)
+		l.Settle(id, at, Answer{Kind: AnswerNew, Version: version, UpdateCount: 1, Spacing: testPeriod, PublishedAfter: at})
+		l.Settle(id+1, at, Answer{Kind: AnswerKnown, Version: version})
+	}
+	// The last duplicate counts when its version is replaced.
+	if expected := 2 * (2*requestCost - creditPerUpdate); l.window.excess.amount != expected {
+		t.Errorf("the excess is %d, expected %d", l.window.excess.amount, expected)
+	}
+}
+
+func TestQuietFeedsRequestsLeaveTheBalanceAtTheirOwnTimes(t *testing.T) {
+	var f punctualFeed
+	f.run(time.Hour, 1)
+	for id := range uint32(4) {
+		f.ledger.AddRequest(1e6+id, f.now+time.Second, 1)
+	}
+	// A merge with a ledger that started later has this effect.
+	f.ledger.window.add(f.now+2*bucketLength, bucket{spending: 4 * requestCost})
+	if balance := f.ledger.getBalance(f.now + time.Second + requestLifetime); balance != 0 {
+		t.Errorf("the balance is %d after all requests have expired, expected 0", balance)
+	}
+}
+
 func TestObserverWithoutAShareDoesNotInflateAnotherPeersRequests(t *testing.T) {
 	var observer, fetchingTab Ledger
 	for id := range uint32(4) {

@@ -20,7 +20,7 @@ func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 	completed := other.window
 	for _, r := range l.listRequests() {
 		if !other.HasRequest(r.id) && !other.isInWindow(r.at) {
-			completed.add(r.at, bucket{spending: r.cost})
+			completed.add(r.at, bucket{spending: r.getMergedCost()})
 		}
 	}
 	l.MergeRequests(other, now)
@@ -107,9 +107,17 @@ func (l *Ledger) mergeRequest(r request) bool {
 	case r.state == stateExempt && !isCharged:
 		return false
 	}
-	l.addRequest(r, isCharged)
+	var charge cost
+	if isCharged {
+		charge = r.getMergedCost()
+	}
+	l.addRequest(r, charge)
 	return l.isCountedToward(l.version, &r)
 }
+
+// getMergedCost returns what r adds to a ledger that learns of it from another. On a side of a split, a request's cost stands for those of
+// all sides. The window of the side that has spent more has that estimate already, so the other side's requests count once in it.
+func (r *request) getMergedCost() cost { return min(r.cost, requestCost) }
 
 // hasSplitAnswer reports whether side lists an answer from a split that other lacks, and that came while the version of l was current.
 func (l *Ledger) hasSplitAnswer(side, other *Ledger) bool {

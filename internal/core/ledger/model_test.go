@@ -259,6 +259,11 @@ func TestMergeNeverAllowsMore(t *testing.T) {
 			if before, after := own.countVersion(own.version, m.now), merged.countVersion(own.version, m.now); after.countRemaining(share) > max(before.countRemaining(share), 0) {
 				t.Fatalf("seed %d: %d requests remain at share %v, and %d did", seed, after.countRemaining(share), share, before.countRemaining(share))
 			}
+			// The other side's own requests replace the charge for all that it was allowed.
+			query, hasReplacedCharge := Query{Now: m.now, Contract: &m.contract, Share: share}, merged.hasMergedSides && !own.hasMergedSides
+			if before, after := own.Admit(query).At, merged.Admit(query).At; after <= before-searchStep && !hasReplacedCharge {
+				t.Fatalf("seed %d: a request at share %v is allowed at %v, and was at %v", seed, share, after, before)
+			}
 		}
 	}
 }

@@ -80,12 +80,6 @@ func (w window) getBalance(now wire.Time, initial cost) (balance cost) {
 	return balance
 }
 
-// getOldestDeficit returns the deficit of the bucket that has partly left the window at now, and the end of that bucket.
-func (w window) getOldestDeficit(now wire.Time) (deficit cost, endAt wire.Time) {
-	w.advance(now)
-	return -w.buckets[bucketCount-1].getBalance(), w.newestAt - Window + bucketLength
-}
-
 // hasStart reports whether the window at now includes the feed's first requests.
 func (w window) hasStart(now wire.Time) bool {
 	w.advance(now)
