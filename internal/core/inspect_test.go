@@ -73,6 +73,30 @@ func TestInspectionExplainsAStoppedFeed(t *testing.T) {
 	}
 }
 
+func TestInspectionExplainsAStoppedFeedOfAPublishingBatch(t *testing.T) {
+	t.Parallel()
+	n := coretest.NewBatchNetwork(t, 12)
+	var id core.FeedID
+	for _, tab := range n.Tabs {
+		tab.SubscribeItem("coin1", false)
+		id = tab.SubscribeItem("coin2", false)
+	}
+	n.Run(30 * time.Second)
+	n.StopItem("coin2")
+	n.Run(4 * time.Minute)
+	inspections := listInspections(t, n.Network, id)
+	if !slices.ContainsFunc(inspections, func(i driver.Inspection) bool { return i.IsFetcher }) {
+		t.Errorf("got %+v, expected a fetcher", inspections)
+	}
+	requestCount := n.ParameterCounts["coin2"]
+	n.Run(20 * time.Second)
+	for index, inspection := range inspections {
+		if inspection.NextRequestAt < n.Now || !slices.Contains([]string{"reserved", "version_limit"}, inspection.LedgerReason) || n.ParameterCounts["coin2"] != requestCount {
+			t.Errorf("tab %d: got %+v, expected a limit that delays the next request beyond %v", index, inspection, n.Now)
+		}
+	}
+}
+
 func TestInspectionOfABatchedFeedIsThatOfItsGroup(t *testing.T) {
 	t.Parallel()
 	n := coretest.NewBatchNetwork(t, 12)

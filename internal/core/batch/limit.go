@@ -32,13 +32,20 @@ func (i *Item) countRemainingRequests(now wire.Time, share float64) int {
 	return i.Ledger.CountRemainingRequests(now, &i.Contract, share)
 }
 
+// Admit returns when the limits of the feed's version allow its next request, and why not earlier.
+func (i *Item) Admit(share float64) ledger.Decision {
+	decision := i.admit(share, false)
+	decision.Postpone(i.getReserveEnd(share), ledger.ReasonReserved)
+	return decision
+}
+
 // admit returns the time from which the feed's ledger allows a request to be sent. isProbe means that the group's last request has failed.
-func (i *Item) admit(share float64, isProbe bool) wire.Time {
+func (i *Item) admit(share float64, isProbe bool) ledger.Decision {
 	query := ledger.Query{Now: i.answeredAt, Contract: &i.Contract, Share: share, Kind: ledger.KindItem, HasNoPlan: i.IsRestored()}
 	if isProbe || i.hasFailed {
 		query.Kind = ledger.KindProbe
 	}
-	return i.Ledger.Admit(query).At
+	return i.Ledger.Admit(query)
 }
 
 // getReserveEnd returns the time before which no request may reach the provider, or zero. A version's last

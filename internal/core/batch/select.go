@@ -30,7 +30,7 @@ func (i *Item) getDueTime(share float64) wire.Time {
 		// Duplicates have used the early polls.
 		dueAt = i.Plan.GetDueTime()
 	}
-	return max(dueAt, i.admit(share, false), i.getReserveEnd(share))
+	return max(dueAt, i.Admit(share).At)
 }
 
 // IsFirstRequestDue reports whether the feed calls for a request, and the table knows of none for it, in this run or an earlier one.
@@ -89,7 +89,7 @@ func (t *Table) GetProbeTime(share float64) wire.Time {
 	at := wire.Never
 	for _, i := range t.items {
 		if i.isActive() {
-			at = min(at, max(i.getDueTime(share), i.admit(share, true)))
+			at = min(at, max(i.getDueTime(share), i.admit(share, true).At))
 		}
 	}
 	return at
@@ -97,7 +97,7 @@ func (t *Table) GetProbeTime(share float64) wire.Time {
 
 // PredictRequestTime returns when the feed will be requested if the group's next request is at groupDueAt.
 func (i *Item) PredictRequestTime(groupDueAt wire.Time, share float64, spacing time.Duration) wire.Time {
-	if max(i.readyAt, i.admit(share, false), i.getReserveEnd(share)) <= groupDueAt+TimeTolerance {
+	if max(i.readyAt, i.Admit(share).At) <= groupDueAt+TimeTolerance {
 		return groupDueAt
 	}
 	return min(max(i.getDueTime(share), groupDueAt+spacing), groupDueAt+IdleInterval)
@@ -123,7 +123,7 @@ type Request struct {
 func (i *Item) mayName(r *Request) bool {
 	at, overdueAt := r.ArrivesAt+TimeTolerance, i.Plan.GetOverdueTime()
 	switch {
-	case !i.isActive() || max(i.readyAt, i.getReserveEnd(r.Share)) > at || i.admit(r.Share, r.IsProbe) > r.SentAt:
+	case !i.isActive() || max(i.readyAt, i.getReserveEnd(r.Share)) > at || i.admit(r.Share, r.IsProbe).At > r.SentAt:
 		return false
 	case r.SplitAt != 0 && i.isAbandoned(r.SplitAt):
 		// The entry is a former holder's, which lacks the requests before the split. The feed's root enrolls it with them if this side watches it.

@@ -127,7 +127,7 @@ func (p *Protocol) mayMissResults(f *Feed) bool {
 // It is also true if the next request was due before this peer started, because an earlier run may have displayed that result.
 func (p *Protocol) isOutdated(f *Feed) bool {
 	dueAt := max(f.Notice.DueAt, f.Notice.CheckedAt)
-	if (p.mayMissResults(f) || f.Descriptor.IsBatched()) && max(f.Notice.LeaseAt, f.Notice.CheckedAt) < p.StartedAt {
+	if (p.mayMissResults(f) || (f.Descriptor.IsBatched() && !f.Notice.Group.IsPaused)) && max(f.Notice.LeaseAt, f.Notice.CheckedAt) < p.StartedAt {
 		// The due time is only that of this side, or of a group that may not know what another one has fetched.
 		return true
 	}

@@ -269,3 +269,19 @@ func TestDueTimeOfAGroupDoesNotEndTheCatchUp(t *testing.T) {
 		t.Errorf("the tab shows %+v, expected a stale value", tab.Values[id])
 	}
 }
+
+func TestNewTabShowsAPausedBatchedFeedWithoutWaiting(t *testing.T) {
+	t.Parallel()
+	n := coretest.NewBatchNetwork(t, 6)
+	n.Tabs[0].SubscribeItem("coin1", false)
+	id := n.Tabs[0].SubscribeItem("coin2", false)
+	n.Run(30 * time.Second)
+	n.StopItem("coin2")
+	n.Run(3 * time.Minute)
+	tab := n.AddTab(driver.Options{IsReceiveOnly: true})
+	tab.SubscribeItem("coin2", false)
+	n.Run(driver.FreshnessBound)
+	if shown, expected := tab.Values[id], n.Tabs[0].Values[id].Record.Version; shown.Record == nil || shown.Record.Version != expected || shown.Status == driver.StatusLive {
+		t.Errorf("the tab shows %+v, expected version %d as stale", shown, expected)
+	}
+}

@@ -19,7 +19,12 @@ type GroupNotice struct {
 	ItemError driver.ItemError
 	// RootTag and popularity stand for the batch.Tree that the fetcher knew.
 	RootTag, Popularity uint8
+	// IsPaused means that the answer of the notice showed a paused version to the feed's only group, which has then set the due time.
+	IsPaused bool
 }
+
+// pausedBit is that of GroupNotice.IsPaused in the byte of its ItemError.
+const pausedBit = 0x80
 
 const (
 	// ConfirmationSpacing separates two confirmations from two copies of one, whose converted times differ slightly.
@@ -50,12 +55,17 @@ type Notice struct {
 
 // Encode appends the notice to w.
 func (n *GroupNotice) Encode(w *wire.Writer) {
-	w.PutRaw([]byte{n.Level, byte(n.ItemError), n.RootTag, n.Popularity})
+	state := byte(n.ItemError)
+	if n.IsPaused {
+		state |= pausedBit
+	}
+	w.PutRaw([]byte{n.Level, state, n.RootTag, n.Popularity})
 }
 
 // DecodeGroupNotice reads what Encode has written.
 func DecodeGroupNotice(r *wire.Reader) GroupNotice {
-	n := GroupNotice{r.GetByte(), driver.ItemError(r.GetByte()), r.GetByte(), r.GetByte()}
+	level, state := r.GetByte(), r.GetByte()
+	n := GroupNotice{level, driver.ItemError(state &^ pausedBit), r.GetByte(), r.GetByte(), state&pausedBit != 0}
 	if n.Level > batch.MaxLevel || n.ItemError > driver.ItemErrorInvalid {
 		r.Fail()
 		return GroupNotice{}

@@ -107,6 +107,11 @@ func (p *Protocol) isRoundIrregular(group *Feed) bool {
 	return !group.Membership.isFetchingLocally && (!e.Shortlist.IsFirst(p.ID) || group.lacksTable() || e.isUnconfirmed() || p.Now > e.GetDueTime()+p.getStep())
 }
 
+// mayHaveDuplicates is batch.Answer.MayHaveDuplicates for group.
+func (p *Protocol) mayHaveDuplicates(group *Feed) bool {
+	return !group.IsLocalGroup() && p.Now-p.network.Share.ReducedAt < mergeSettleTime
+}
+
 // listTags returns nil if b is.
 func (b *batchRequest) listTags() (tags []batch.Tag) {
 	if b != nil {
@@ -148,7 +153,7 @@ func (p *Protocol) observeBatch(q *request, result *driver.FetchResult, o *Obser
 	answer := &batch.Answer{
 		RequestID: q.ledgerID, At: o.ReadAt, ServedAt: o.ServedAt, Share: max(q.batch.share, p.getElectionShare(group)), Spacing: batch.GetSpacing(group.Descriptor), WatchedCount: e.Group.Table.CountWatched(),
 	}
-	answer.IsExempt, answer.MayHaveDuplicates = group.IsLocalGroup(), !group.IsLocalGroup() && p.Now-p.network.Share.ReducedAt < mergeSettleTime
+	answer.IsExempt, answer.MayHaveDuplicates = group.IsLocalGroup(), p.mayHaveDuplicates(group)
 	ownUpdateCount := 0
 	switch {
 	case result.Outcome == driver.OutcomeRejected && result.ItemError != driver.ItemErrorNone:

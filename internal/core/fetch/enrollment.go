@@ -326,6 +326,6 @@ func (p *Protocol) spreadItemFailure(f *Feed, received *itemMessage) {
 		return
 	}
 	n := f.Notice
-	n.Failure, n.DueAt = received.failure, max(p.Now+received.retryDelay, n.DueAt+3*feed.ConfirmationSpacing)
+	n.Failure, n.DueAt, n.Group.IsPaused = received.failure, max(p.Now+received.retryDelay, n.DueAt+3*feed.ConfirmationSpacing), false
 	p.delivery.AcceptAnnouncement(f.AsDelivery(), f.Announcement, n, driver.OriginPeer)
 }

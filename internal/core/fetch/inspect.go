@@ -17,6 +17,13 @@ func (p *Protocol) InspectRequests(f *Feed) driver.Inspection {
 		inspection.IsFetcher, inspection.NextRequestAt = true, elected.Election.GetDueTime()
 		if elected == f {
 			known = f.Election.Ledger
+		} else if item := elected.GetTable().Find(f.ID); item != nil {
+			share := p.getElectionShare(elected)
+			own := item.Admit(share)
+			decision.Postpone(own.At, own.Reason)
+			known, inspection.NextRequestAt = item.Ledger, item.PredictRequestTime(inspection.NextRequestAt, share, batch.GetSpacing(elected.Descriptor))
+		}
+		if !known.IsEmpty() {
 			inspection.VersionRequestCount = known.CountRequests(p.Now)
 		}
 	} else if inspection.VersionRequestCount > 1 {

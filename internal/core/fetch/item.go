@@ -119,6 +119,7 @@ func (p *Protocol) publishItem(group *Feed, outcome *itemOutcome, dueAt wire.Tim
 	if n.DueAt = dueAt; !group.IsLocalGroup() {
 		n.Requests = entry.Ledger.BuildSet(p.Now, n.CheckedAt)
 		n.Group = feed.GroupNotice{Level: group.Descriptor.Batch.GroupLevel, RootTag: uint8(entry.Tree.Root), Popularity: entry.Tree.Popularity}
+		n.Group.IsPaused = entry.IsWatched() && !entry.IsPublishing() && !group.IsStreamedGroup() && p.getElectionShare(group) >= 1 && !p.mayHaveDuplicates(group)
 		if p.sendVersion(outcome.electionItem, n, outcome.isNew || outcome.isFirst, false); outcome.isNew {
 			p.awaitStoredItem(outcome.feed, current, n.CheckedAt)
 		}

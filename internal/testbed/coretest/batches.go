@@ -49,6 +49,18 @@ func NewBatchNetwork(t testing.TB, tabCount int) *BatchNetwork {
 	return n
 }
 
+// StopItem makes the current version of the feed called name its last.
+func (n *BatchNetwork) StopItem(name string) {
+	respond, descriptor := n.RespondToItem, NewBatchedDescriptor(name)
+	version, publishedAt := n.GetVersion(descriptor), n.Now.Truncate(BatchPeriod)
+	n.RespondToItem = func(parameter string) driver.FetchResult {
+		if parameter == name {
+			return n.SignResponse(descriptor, version, publishedAt)
+		}
+		return respond(parameter)
+	}
+}
+
 // SubscribeItem watches the batched feed called name.
 func (tab *Tab) SubscribeItem(name string, isPrivate bool) core.FeedID {
 	return tab.Subscribe(NewBatchedDescriptor(name), driver.SubscribeOptions{IsPrivate: isPrivate, ResolveItem: ResolveTestItem})
