@@ -13,7 +13,10 @@ func (h *networkHandler) EncodeClocks(w *wire.Writer) { h.display.EncodeClocks(w
 
 func (h *networkHandler) MergeClocks(l *network.Link, r *wire.Reader) { h.display.MergeClocks(l, r) }
 
-func (h *networkHandler) UpdateAllStatuses() { h.display.UpdateAllStatuses() }
+func (h *networkHandler) UpdateAllStatuses() {
+	h.fetch.HandleShareChange()
+	h.display.UpdateAllStatuses()
+}
 
 func (h *networkHandler) HasPendingGets() bool { return h.replication.HasPendingGets() }
 

@@ -31,14 +31,22 @@ type anchor struct {
 
 // isActiveAnchor reports whether this member pays for f from a budget of its own. It then needs no holder to list it, which the new root of a side does not at first.
 func (p *Protocol) isActiveAnchor(f *Feed) bool {
-	return f.Membership != nil && f.Membership.anchor.isSet && p.network.AreAllSidesSmall() && p.network.GetShare() < share.SmallShare
+	return f.Membership != nil && f.Membership.anchor.isSet && p.isAnchoredSide()
+}
+
+// isAnchoredSide reports whether only anchors pay in this peer's component.
+func (p *Protocol) isAnchoredSide() bool {
+	return p.network.AreAllSidesSmall() && p.network.GetShare() < share.SmallShare
 }
 
 // mayAnchorFollow reports whether the second request of a version is likely to find the next one. If it does not on any of four sides,
 // the version has had its 8, and the feed stays stale long after the split.
 func (p *Protocol) mayAnchorFollow(f *Feed) bool {
-	probeAt := f.Election.GetDueTime() + time.Duration(priority.DrawFraction(f.ID, 0)*float64(anchorProbeTime))
-	return f.Descriptor.Contract.Timing != record.TimingNone && (!p.getThresholds(f).IsFailing || p.Now > probeAt)
+	e, contract := f.Election, &f.Descriptor.Contract
+	if contract.Timing == record.TimingNone && (contract.GetLongestInterval() == 0 || p.Now < e.Ledger.GetReplacedTime(contract)) {
+		return false
+	}
+	return !p.getThresholds(f).IsFailing || p.Now > e.GetDueTime()+time.Duration(priority.DrawFraction(f.ID, 0)*float64(anchorProbeTime))
 }
 
 func (p *Protocol) updateAnchor(f *Feed) {

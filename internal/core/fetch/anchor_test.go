@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
@@ -16,8 +17,12 @@ const anyPhase time.Duration = -1
 // splitFeed runs a feed that all of 120 tabs watch for 25 s into a split, in which the tab with index has the side sides[index%len(sides)].
 // It starts at phase of the feed's period.
 func splitFeed(t *testing.T, seed uint64, sides []int, phase time.Duration) *coretest.StoppableSource {
+	return splitFeedWithContract(t, seed, sides, phase, countedContracts["declared"])
+}
+
+func splitFeedWithContract(t *testing.T, seed uint64, sides []int, phase time.Duration, contract core.Contract) *coretest.StoppableSource {
 	n := coretest.NewSeededNetwork(t, seed, 120)
-	s := coretest.NewStoppableSource(n, countedContracts["declared"], 4*time.Second)
+	s := coretest.NewStoppableSource(n, contract, 4*time.Second)
 	n.SubscribeAll(s.Descriptor)
 	if phase == anyPhase {
 		phase = n.Now % s.Period
@@ -64,4 +69,19 @@ func TestFeedThatStopsAmongSmallSidesKeepsItsLimit(t *testing.T) {
 			checkVersionLimit(s, t)
 		})
 	}
+}
+
+func TestSmallSidesFollowABlindFeedAtItsLongestInterval(t *testing.T) {
+	t.Parallel()
+	contract := countedContracts["blind"]
+	s := splitFeedWithContract(t, 0, []int{0, 1, 2, 3, 4, 5}, 2*time.Second, contract)
+	n := s.Network
+	if count := n.CountRequests(2 * contract.MaxInterval); count < 1 || count > 8 {
+		t.Errorf("%d requests in two longest intervals, expected 1 to 8 from up to four anchors", count)
+	}
+	s.StoppedAt = n.Now
+	n.Run(30 * time.Second)
+	n.IsCut = nil
+	n.Run(time.Minute)
+	checkVersionLimit(s, t)
 }

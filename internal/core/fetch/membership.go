@@ -81,6 +81,15 @@ func (p *Protocol) SuspendMembership(f *Feed) {
 	}
 }
 
+// HandleShareChange makes the members that wait for the return of their share look again at once.
+func (p *Protocol) HandleShareChange() {
+	for _, entry := range p.feeds.Entries {
+		if f := FeedOf(entry.Feed); f.Membership != nil && f.Membership.missingShare > 0 {
+			p.ReconcileElection(f)
+		}
+	}
+}
+
 // shouldResign reports whether the member should leave its place to another watcher.
 func (p *Protocol) shouldResign(f *Feed) bool {
 	own, list := f.Membership, &f.Election.Shortlist

@@ -107,10 +107,13 @@ func (p *Protocol) getSidePriority(f *Feed) sidePriority {
 func (p *Protocol) getRationedTime(f *Feed) wire.Time {
 	e, contract := f.Election, &f.Descriptor.Contract
 	switch order := p.getSidePriority(f); {
-	case order == sidePriorityNone || !e.HasRound() || !e.Plan.IsFirstAttempt():
+	case !e.HasRound() || !e.Plan.IsFirstAttempt():
 		return 0
-	case order == sidePriorityHigh:
+	case order == sidePriorityHigh || p.isActiveAnchor(f):
+		// An anchor's request costs several times what its update earns, and its feed saves nothing for the blind ones while it repays that.
 		return e.GetDueTime() + getSkippedTime(contract)
+	case order == sidePriorityNone:
+		return 0
 	}
 	return e.GetDueTime() + (lowPriorityIntervals-1)*cmp.Or(contract.Period, min(cmp.Or(contract.MaxInterval, ledger.Window), e.Ledger.GetMeanInterval()))
 }

@@ -52,7 +52,8 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 		return
 	}
 	f := p.openElectionFeed(watched)
-	if f == nil || f.Membership != nil || p.leavesCallToOthers(watched, f, level == election.CallEveryone && isUnserved) {
+	// A new member is no anchor, so it could not pay, and would cost the anchors behind it a step.
+	if f == nil || f.Membership != nil || (p.isAnchoredSide() && !f.IsGroup() && watched.Record != nil) || p.leavesCallToOthers(watched, f, level == election.CallEveryone && isUnserved) {
 		return
 	}
 	ticket, threshold := election.NewSeed(watched.ID, watched.Record).DrawTicket(p.ID), level.GetThreshold()
@@ -333,7 +334,10 @@ func (p *Protocol) HandleCall(l *network.Link, r *wire.Reader) {
 	quota := r.GetCount(maxCallQuota)
 	if !r.HasFailed && f != nil && l == f.Parent && (f.Node.FindChild(l) == nil || f.Node.FindChild(l).Weight == 0) {
 		if f.Descriptor.IsBatched() {
-			f.SetGroup(feed.DecodeGroupNotice(r))
+			group := feed.DecodeGroupNotice(r)
+			// The flag is about the due time of an update, which a call does not have.
+			group.IsPaused = f.Notice.Group.IsPaused
+			f.SetGroup(group)
 		}
 		if quota > 0 {
 			p.spreadLimitedCall(f, quota, failure, level == reloadCallLevel)

@@ -51,6 +51,8 @@ type Observation struct {
 	// Budget is the mean number of requests per update that the plan aims at. The ledger has its own limit.
 	Budget float64
 	Share  float64
+	// IsAnchored means that all sides of a split are small, so that the feed's anchors time its requests.
+	IsAnchored bool
 	// Terms is what the provider's feeds may exchange of their budgets.
 	Terms Terms
 }
@@ -178,6 +180,11 @@ func (p *Plan) endFailures() {
 
 // Schedule follows Observe, once l has the answer. It sets the time of the next request.
 func (p *Plan) Schedule(contract *record.Contract, l *ledger.Ledger, o *Observation) {
+	if o.IsAnchored && contract.Timing == record.TimingNone {
+		// The polls are then due as soon as the share returns.
+		whole := *o
+		whole.Share, o = 1, &whole
+	}
 	followsOutage := p.failureCount > 0
 	p.endFailures()
 	q := l.GetQuota(o.ServedAt, contract, o.Share)
