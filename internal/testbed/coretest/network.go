@@ -363,7 +363,8 @@ func (tab *Tab) AcceptOffer(link driver.LinkID, _ []byte) { tab.describe(link) }
 func (tab *Tab) AcceptAnswer(link driver.LinkID, answer []byte) {
 	n := tab.Network
 	remote := n.parseDescription(answer)
-	if remote.Tab == nil || remote.Tab.IsStopped || (n.IsCut != nil && n.IsCut(tab, remote.Tab)) {
+	// The handshake needs both directions.
+	if remote.Tab == nil || remote.Tab.IsStopped || (n.IsCut != nil && (n.IsCut(tab, remote.Tab) || n.IsCut(remote.Tab, tab))) {
 		return
 	}
 	tab.Remotes[link], remote.Tab.Remotes[remote.Link] = remote, End{tab, link}
