@@ -36,14 +36,19 @@ func (p *Protocol) openLocalPool(provider feed.ProviderKey) *localPool {
 	return pool
 }
 
-// addToPool counts what one of this peer's own requests offers to the provider's other feeds, or demands.
+// addToPool counts what a result of f offers to the provider's other feeds, or demands.
+// Only the root does, because two fetchers that find one version would each count both requests.
 func (p *Protocol) addToPool(f *Feed, pooled schedule.Pool) {
 	if p.feeds.IsFetchedLocally(f.AsFeed()) {
 		p.openLocalPool(f.Provider).Add(pooled, 1)
 		return
 	}
+	if f.Root == nil {
+		return
+	}
 	usage, provider := &p.priority.usage, priority.Provider(f.Provider)
-	usage.Add(provider, priority.Offered, pooled.Offered)
+	// A root that has missed results takes their versions for ones that cost no request.
+	usage.Add(provider, priority.Offered, min(pooled.Offered, p.getRequestBudget()-1))
 	usage.Add(provider, priority.Overdrawn, -pooled.Offered)
 	usage.Add(provider, priority.Demanded, pooled.Demanded)
 }

@@ -106,6 +106,7 @@ func (p *Protocol) buildPlanObservation(f *Feed, l *ledger.Ledger, previous *Rou
 		Previous: previous.evidence.GetCredibleRecord(contract, previous.Record), Current: o.evidence.GetCredibleRecord(contract, current),
 		ServedAt: o.ReadAt, LeaseAt: o.evidence.LeaseAt, IsTimed: o.evidence.Basis.IsTimed, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
 		FreshGap: min(max(o.input.freshGap, minFreshGap), driver.FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
+		IsAnchored: !f.Descriptor.IsBatched() && p.isAnchoredSide(),
 	}
 	if observed.Verdict == record.VerdictNew && previous.Record == nil && observed.Version != 0 && observed.Version == l.GetVersion() {
 		// An earlier run has found it.
@@ -124,9 +125,10 @@ func (p *Protocol) buildPlanObservation(f *Feed, l *ledger.Ledger, previous *Rou
 }
 
 // planAfterResponse is planRequest without a change of state.
-func (p *Protocol) planAfterResponse(f *Feed, previous *Round, current *record.Record, o *Observation) (schedule.Plan, schedule.Pool) {
+func (p *Protocol) planAfterResponse(f *Feed, previous *Round, current *record.Record, o *Observation) schedule.Plan {
 	copied := f.Election.Ledger
-	return p.planRequest(f, &copied, previous, current, o)
+	next, _ := p.planRequest(f, &copied, previous, current, o)
+	return next
 }
 
 // planAfterFailure returns the plan that follows previous and a failure that is the feed's. It changes no state.
@@ -185,7 +187,8 @@ func (p *Protocol) settleRequest(f *Feed, previous *Round, current *record.Recor
 			l.ExpectConfirmation()
 		}
 	default:
-		p.planRequest(f, l, previous, current, o)
+		_, pooled := p.planRequest(f, l, previous, current, o)
+		p.addToPool(f, pooled)
 	}
 }
 

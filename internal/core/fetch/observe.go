@@ -234,8 +234,7 @@ func (p *Protocol) observeResponse(q *request, result *driver.FetchResult, o *Ob
 	o.input = p.buildPlanInput(f, result)
 	o.input.terms = p.getTerms(f)
 	o.needsSecondFetcher = p.isWithinOptionalBudget(f, 0)
-	if next, pooled := p.planAfterResponse(f, &f.Election.Round, current, o); !q.isSecond {
-		p.addToPool(f, pooled)
+	if next := p.planAfterResponse(f, &f.Election.Round, current, o); !q.isSecond {
 		p.countStop(f, &f.Descriptor.Contract, &f.Election.Plan, &next, o.verdict == record.VerdictNew)
 	}
 	return current
@@ -255,7 +254,7 @@ func (p *Protocol) advanceRound(f *Feed, previous *Round, current *record.Record
 		next.Plan, next.digest = schedule.Plan{}, o.batch.digest
 		next.Plan.SetDueTime(max(p.getTableDueTime(f, 1), o.ServedAt))
 	} else {
-		next.Plan, _ = p.planAfterResponse(f, previous, current, o)
+		next.Plan = p.planAfterResponse(f, previous, current, o)
 	}
 	next.Failures, next.Failure, next.hasSecondFetcher = election.FailureLog{}, driver.StatusLive, o.needsSecondFetcher
 	if o.responseTime != 0 {

@@ -141,7 +141,8 @@ func (c *Controller) Update(usage *Usage, sinceLast time.Duration, limits Limits
 	for _, a := range c.accounts {
 		isYoung := c.age < pacingStartTime || (c.age < optionalStartTime && a.long.sums[Requests] < recentRequestCount)
 		if a.isInherited = a.isInherited && isYoung; !a.isInherited {
-			a.Offered, a.Demanded, a.Optional = max(a.long.getRate(Offered)-a.long.getRate(Overdrawn), 0), a.long.getRate(Demanded), a.long.getRate(Optional)
+			a.Offered, a.Demanded = max(a.long.getRate(Offered)-a.long.getRate(Overdrawn), 0), a.long.getRate(Demanded)
+			a.Optional = max(a.long.getRate(Optional)-TopFraction*a.long.getRate(UnbatchedUpdates), 0)
 		}
 		if c.age >= pacingStartTime {
 			a.updateOptionalLevel(c.getOptionalRate(a, limits), elapsed, isYoung)

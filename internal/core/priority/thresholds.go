@@ -20,7 +20,7 @@ type ProviderThresholds struct {
 	Throttle float64
 	// OptionalLevel is the level from which a feed makes optional requests.
 	OptionalLevel Level
-	// Offered, Demanded and Optional are the rates of those counters, per second. Offered is less Overdrawn, and at least zero.
+	// Offered, Demanded and Optional are the rates of those counters, per second. Offered is less Overdrawn, and Optional less what TopFraction allows without savings.
 	Offered, Demanded, Optional float64
 	// IsFailing means that the provider has an outage, whose end the feeds that back off are waiting for.
 	IsFailing bool

@@ -28,7 +28,7 @@ const (
 	UnbatchedUpdates
 	// Optional counts the optional requests.
 	Optional
-	// Offered counts what feeds leave of their budgets, Overdrawn what they take beyond them, and Demanded what blind feeds need beyond theirs.
+	// Roots count the next three. Offered counts what feeds leave of their budgets, Overdrawn what they take beyond them, and Demanded what blind feeds need beyond theirs.
 	Offered
 	Overdrawn
 	Demanded

@@ -171,13 +171,14 @@ func (w *world) runComponent(c *component, t *trace, random *rand.Rand, until ti
 }
 
 // applyResponse enters o in plan and l, as each member does.
-func applyResponse(contract *record.Contract, plan *Plan, l *ledger.Ledger, id uint32, o *Observation) {
+func applyResponse(contract *record.Contract, plan *Plan, l *ledger.Ledger, id uint32, o *Observation) Pool {
 	observed := *o
 	observed.Version = cmp.Or(o.Version, ledger.ComputeKey(contract, o.Current))
 	l.AddRequest(id, o.ServedAt, o.Share)
-	answer, _ := plan.Observe(contract, l, &observed)
+	answer, pooled := plan.Observe(contract, l, &observed)
 	l.Settle(id, o.ServedAt, answer)
 	plan.Schedule(contract, l, &observed)
+	return pooled
 }
 
 func (c *component) handOver(clockError time.Duration) {

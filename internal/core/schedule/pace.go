@@ -71,11 +71,9 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, l *ledger.Ledge
 		limit := o.Terms.MaxTransferRate * meanInterval.Seconds()
 		pooled.Demanded = updates * min(excess, limit)
 		transfer = min(pooled.Demanded*o.Terms.GrantFactor, updates*limit)
-	} else {
+	} else if surplus >= minOfferingSurplus && unpaidCount == 0 {
+		// Any other feed repays its own requests with its savings, so the pool has neither.
 		pooled.Offered = o.Budget*updates - requestCount
-		if surplus < minOfferingSurplus || unpaidCount > 0 {
-			pooled.Offered = min(pooled.Offered, 0)
-		}
 		transfer = -o.Terms.TakenFraction * pooled.Offered
 	}
 	var correction float64

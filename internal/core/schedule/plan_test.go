@@ -200,6 +200,27 @@ func TestPoolGrantsWhatItTakes(t *testing.T) {
 	}
 }
 
+// Its savings repay its own excess, so the pool would otherwise pay for those requests too.
+func TestFeedWithAnExcessNeitherOffersNorOverdraws(t *testing.T) {
+	var plan Plan
+	var l ledger.Ledger
+	var pooled Pool
+	o := Observation{Verdict: record.VerdictNew, ServedAt: testStart, FreshGap: testFreshGap, Budget: testBudget, Share: 1}
+	for version := range uint32(16) {
+		o.Previous, o.Current, o.Version = o.Current, &record.Record{Version: uint64(version)}, ledger.Key(version+1)
+		o.ServedAt += declaredContract.Period
+		l.AddRequest(2*version, o.ServedAt, 1)
+		l.AddRequest(2*version+1, o.ServedAt, 1)
+		if pooled = applyResponse(&declaredContract, &plan, &l, 2*version, &o); version == 2 && pooled.Offered >= 0 {
+			t.Errorf("two requests for one version offer %v, expected an overdraft", pooled.Offered)
+		}
+		l.Settle(2*version+1, o.ServedAt, ledger.Answer{Kind: ledger.AnswerKnown, Version: o.Version})
+	}
+	if !l.HasExcess() || pooled.Offered != 0 {
+		t.Errorf("HasExcess is %v and the feed offers %v, expected true and 0", l.HasExcess(), pooled.Offered)
+	}
+}
+
 func TestForgedPoolGrantsNothingWithoutOwnSavings(t *testing.T) {
 	w := newIrregularWorld(record.TimingNone, 2*second, 12*second).withClock()
 	w.terms = Pool{Offered: 1e4, Demanded: 1}.GetTerms(EstimateSavingRate(&w.contract, 7*second, testFreshGap, testBudget))
