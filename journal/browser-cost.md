@@ -36,6 +36,10 @@ What remains is about 45 ms for a dial before the lock, which would make every f
 | the page fetches the module beside `worker.js` | -840 ms: the Worker's script waits behind the module | no |
 | the snippet preloads the module | none: the download's queue delays the handshake by as much | no |
 | wait 25 ms, and subscribe over all first links | 45 ms; 120 ms | no: it gains only where links have equal latency |
+| no second copies of subscriptions and first values, which share the link's first window | none: 3,380 against 3,389 ms, and 2,713 against 2,684 ms, in seven runs each at a load average of 180 | no: they hide a lost packet, and are already sent only while under three packets are in flight |
+
+A first visit with the snippet is at its target, and on a loaded machine just over it. Its DTLS handshake ends at 2.03 s, but it joins only at 2.86 s, where a repeat visit needs 0.5 s for that step.
+It waits for the module, whose 1,110 KB take 0.9 s at 10 Mbit/s after TCP's slow start. Both attempts to fetch that earlier, in the table, failed.
 
 The prototype's script made the whole handshake, in 8 KB. Only the dial and the gathering need no encoding, and the remaining steps end at about the time at which the module arrives, so five lines gain as much.
 
@@ -89,10 +93,31 @@ A trace of a leaf with 7 links, 3.3 updates and 33 packets a second showed no do
 | move the Worker's timer when an acknowledgement ends its deadline (ef5c95f8) | the Worker: 0.90 to 0.98% | no |
 | a leaf has at most 10 links; simulated `peak` of 5,000 tabs | prices: p50 432 to 591 ms, p99 908 to 1,143 ms. Mean links of all tabs: 39 to 29 | no: that is the main number |
 
-A leaf thus meets 2.5 times polling only with up to about 8 links. Leaves in the benchmark had 7 to 28.
-Five tabs cannot meet 1.2 times at 30 minutes: Chromium has by then throttled four of the polling tabs to one request a minute, and all five take 3.1%, which is less than one receive-only tab.
+A leaf thus meets 2.5 times polling only with up to about 11 links. In one run of 30 minutes, leaves with 11, 19, 23 and 33 links took 4.3, 5.0, 5.5 and 6.5% and 38, 43, 43 and 49 MB, against polling's 1.7%.
+Of the 0.10% for each link, 0.08 is in WebRTC's thread and the network service, and 0.01 in the Worker.
+
+### Five tabs
+
+They meet 1.2 times polling for the first 5 minutes, at about 0.85. Chromium then throttles four of the polling tabs to one request a minute, so that over 30 minutes all five take 2.9%, as much as one receive-only tab. The mesh keeps those four live.
+A trace divides the main thread of a hidden follower, 0.40% of a core, into the Worker's batches (0.20, two a second), the forced collection (0.11), `storage` events (0.03) and timers (0.03). The visible follower takes 0.60.
+
+Each part was attacked in its own build, side by side for 30 minutes. The peers had different numbers of links, so the third column has only the threads that do not depend on them: the pages' and the browser's.
+
+| build | all processes, % of a core (links) | pages and browser | added MB |
+| --- | --- | --- | --- |
+| polling | 2.85 | 1.68 | 59 |
+| as released | 6.53 (12) | 2.54 | 74 |
+| hidden tabs get one batch a second | 5.79 (8) | 2.32 | 72 |
+| pages collect every 60 s, and not every 20 | 5.85 (11) | 2.15 | 76 |
+| both, and hidden tabs get no update at all | 5.07 (7) | 1.71 | 66 |
+
+The last build is a bound, because its hidden tabs are stale. It still takes 1.8 times polling: the pages then cost what polling's do, and the peer's links and Worker cost 3.4%, which alone is the target.
+Neither change was taken. The first gains 3%, delays hidden tabs, and shortens the margin between a heartbeat and a takeover. The second gains 6%, and leaves 4 MB to the limit of memory.
+
+### The demo
 
 The idle demo went from 19.9% to 17.1% side by side, by drawing its statistics in one frame a second. Half of that is the tab's work as a router, and the rest draws real updates without a GPU.
+Against release 0.3.0, side by side for three times 30 s, it takes 11.6 to 12.5% in place of 23.2 to 26.2%.
 
 ## Storage
 
