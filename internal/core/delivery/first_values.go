@@ -12,6 +12,9 @@ import (
 // A newcomer can subscribe only a round trip after its first hello, so that hello names its feeds. The router answers it
 // with the versions that it has, and obtains the others meanwhile.
 
+// minHedgedTabCount is the size of a mesh from which a route has enough hops for a second one to be shorter.
+const minHedgedTabCount = 1000
+
 // EncodeWatchedFeeds returns up to maxCount lists of up to maxBytes, which have the ids and descriptors of the watched public feeds.
 func (p *Protocol) EncodeWatchedFeeds(maxCount, maxBytes int) (lists [][]byte) {
 	for _, entry := range p.feeds.Entries {
@@ -94,4 +97,19 @@ func (p *Protocol) takeFirstValue(f *Feed, l *network.Link) bool {
 	count := len(l.FirstValues)
 	l.FirstValues = slices.DeleteFunc(l.FirstValues, func(sent network.FirstValue) bool { return sent == f.describeFirstValue() })
 	return len(l.FirstValues) < count
+}
+
+// hedgeFirstValue subscribes to a newly watched feed that no neighbor has on a second route too, which may meet the tree sooner.
+// A newcomer does not, because it subscribes to all its feeds at once, and may be part of a crowd.
+func (p *Protocol) hedgeFirstValue(f *Feed) {
+	isSettled := p.network.Join.JoinedAt != 0 && p.Now-p.network.Join.JoinedAt > BackupInterval
+	if !f.IsWatched || f.Record != nil || f.Standby != nil || f.Backup != nil || !isSettled || p.isBandwidthBound() || p.network.IsUnderLoad() {
+		return
+	}
+	if p.network.EstimateTabCount() < minHedgedTabCount {
+		return
+	}
+	if backup := p.selectBackup(f); backup != nil && p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow) {
+		p.SetBackup(f, backup, p.Now+2*p.GetBackupDelay())
+	}
 }

@@ -217,6 +217,9 @@ func (p *Protocol) changeParent(f *Feed, parent *network.Link) {
 		// A neighbor that has the feed is closer than the first carrier on the route.
 		p.reviewStandby(f)
 	}
+	if parent != nil && former == nil {
+		p.hedgeFirstValue(f)
+	}
 }
 
 // SetBackup replaces f's second parent with backup, which may be nil, until the time until.
