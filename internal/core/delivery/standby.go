@@ -58,15 +58,21 @@ func (p *Protocol) computeStandbySlot(f *Feed) time.Duration {
 	return f.Node.GetArrival() + f.sendDelay + p.network.Transport.GetTypicalRoundTrip()/2 + time.Duration(position)*p.getCopyTime(f)
 }
 
-// fitsStandbyCopy reports whether f's content is unknown, or needs no base and is short enough for a copy without retransmissions.
+// fitsStandbyCopy reports whether f's content is unknown, or its update is short enough for a copy without retransmissions.
 func (f *Feed) fitsStandbyCopy() bool {
-	return f.Record == nil || (!f.Record.HasDelta() && f.Record.GetUpdateBytes()+updateOverheadBytes <= transport.MaxIdleMessageBytes)
+	return f.Record == nil || f.Record.GetUpdateBytes()+updateOverheadBytes <= transport.MaxIdleMessageBytes
+}
+
+// maySpareCopy reports whether this peer sends second copies of f. One that is bandwidth-bound sends only deltas, each of which
+// stands for a long request, and whose loss can cost the whole content.
+func (p *Protocol) maySpareCopy(f *Feed) bool {
+	return !p.isBandwidthBound() || (f.Record != nil && f.Record.HasDelta())
 }
 
 // mayServeStandby reports whether this peer has f and the uplink for one more second copy of it.
 func (p *Protocol) mayServeStandby(f *Feed) bool {
 	return f.Announcement != nil && f.IsCarried() && f.fitsStandbyCopy() && !p.IsLiteral() && !p.Options.IsMobile && !p.Options.IsReceiveOnly &&
-		!p.network.Transport.IsSlow() && !p.isBandwidthBound() && p.getUplinkLoad(f) <= maxStandbyLoad
+		!p.network.Transport.IsSlow() && p.maySpareCopy(f) && p.getUplinkLoad(f) <= maxStandbyLoad
 }
 
 // isTimed reports whether f is requested as it is published. A blind feed waits far longer for its poll than for its tree.
@@ -145,7 +151,7 @@ func (p *Protocol) ReviewStandbys() {
 		if f.standbyReviewedAt <= p.listReceivedAt || (f.Standby != nil && (!f.Standby.IsUsable() || !p.needsStandby(f))) || (f.Standby == nil && p.isOverdueRoot(f)) {
 			p.reviewStandby(f)
 		}
-		if len(f.standbyChildren) > 0 && p.isBandwidthBound() {
+		if len(f.standbyChildren) > 0 && !p.maySpareCopy(f) {
 			p.refuseStandbyChildren(f)
 		}
 	}
@@ -189,7 +195,8 @@ func (p *Protocol) HandleStandby(l *network.Link, r *wire.Reader) {
 	case !slices.Contains(f.standbyChildren, l):
 		f.standbyChildren = append(f.standbyChildren, l)
 		p.uplinkLoad += p.getCopyLoad(f)
-		if !hasRecord || f.Record.GetPosition().Compare(known) > 0 {
+		// The whole content of a delta is left to the parent.
+		if !f.Record.HasDelta() && (!hasRecord || f.Record.GetPosition().Compare(known) > 0) {
 			p.sendUpdate(f, l, p.buildCatchUp(f, true))
 		}
 	}

@@ -29,7 +29,11 @@ func getFeed(tab *coretest.Tab, id core.FeedID) *delivery.Feed {
 }
 
 func newStandbyMesh(t *testing.T) *standbyMesh {
-	m := &standbyMesh{Network: coretest.NewNetwork(t, 40), descriptor: coretest.NewDescriptor("eth")}
+	return startStandbyMesh(t, coretest.NewNetwork(t, 40))
+}
+
+func startStandbyMesh(t *testing.T, n *coretest.Network) *standbyMesh {
+	m := &standbyMesh{Network: n, descriptor: coretest.NewDescriptor("eth")}
 	m.Loss, m.id = 0, m.SubscribeAll(m.descriptor)
 	m.Run(70 * time.Second)
 	for _, tab := range m.Tabs {
@@ -87,6 +91,17 @@ func TestStandbyHidesTheFailureOfAParent(t *testing.T) {
 				t.Error("the child keeps its failed parent after 4 versions, expected another")
 			}
 		})
+	}
+}
+
+func TestStandbySendsDeltasThatItsParentWithholds(t *testing.T) {
+	t.Parallel()
+	n := coretest.NewNetwork(t, 40)
+	n.ContentBytes, n.HasSimilarVersions = similarContentBytes/3, true
+	m := startStandbyMesh(t, n)
+	withholdRecords(m.parent)
+	if lag := m.measureLag(4); lag > maxStandbyLag || !getFeed(m.child, m.id).Record.HasDelta() {
+		t.Errorf("the child was %v behind the root, expected deltas within %v", lag, maxStandbyLag)
 	}
 }
 
