@@ -82,6 +82,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [crowds](crowds.md): newcomers that serve each other, reloads, and the backstop for routers that fall behind.
 - [crowd-routers](crowd-routers.md): how many routers a crowd gets, and when its newcomers wait.
 - [founding](founding.md): hundreds of routers found a mesh together.
+- [spike-misses](spike-misses.md): each speed target that spikes and churn miss, with its breakdown and attempts.
 - [failure-detection](failure-detection.md): links that survive slowness.
 - [congestion](congestion.md): a window for a 1 Mbps uplink.
 - [congested-routers](congested-routers.md): tabs with 50 to 150 feeds, which take each from any neighbor.

@@ -189,7 +189,7 @@ The originals pass, and run beside their successors (245b4a50).
 | --- | --- | --- | --- |
 | `TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang` | 10d7cb64 | It waits 133 to 197 s in place of 60. Its longest hang is 132 s again. | It fails after the hang of 118 s. At dab663c9 it failed at 1 of 6 salts. |
 | `TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers` (new) | c00aaffa, 61c2d429 | 78 feeds in place of 60, after a2e62b41 narrowed the rule | It fails at 7 of 7 salts, with 28 to 53 second parents against 23. |
-| `TestLoadedRouterDefersSubscriptionsOnlyForAWhile` (new) | a4ebcd8c, a2e62b41 | The limit on the uplinks ends early, and only a newcomer must be live. | At 2b24fb50 its leaves are live, but no subscription is deferred. |
+| `TestLoadedRouterDefersSubscriptionsOnlyForAWhile` (new) | a4ebcd8c, a2e62b41 | The limit on the uplinks ends early. Only a newcomer had to be live, until 8f390c81 required all tabs again. | Its leaves are live, but no subscription is deferred, because its routers are not bandwidth-bound. With 20 more feeds on each router they defer, and at 4 of 8 salts a leaf is then two or more versions behind. |
 | `TestLongestFeedListFitsInOnePacketAndDecodes` | 3cd67278 | Three packets | A list has 400 entries in place of 128, by design. |
 
 ### The old test was wrong
