@@ -10,3 +10,7 @@ A run of `peak` at full size did not end within 12 minutes on the busy developme
 That machine carried a spike to 18,000 tabs, or 270 joins a second, on 17 cores, and was overloaded by one to 40,000. So one question needs several machines:
 
 - Do four trackers and the routers hold 2,250 joins a second? At that rate of CPU the tabs need about 140 cores, so the run takes 20 machines of 8 for them, two for the trackers and one for the provider.
+
+[They hold](spikes-on-real-sockets.md), on 32 machines for the tabs; 20 were too few. The last question takes one machine of 32 cores, because the development machine runs `million` meanwhile:
+
+- Do `peak`, `spike`, `mass-departure` and `winner-crash` keep the promises at 150,000 tabs on the release's code, and which targets do they meet?
