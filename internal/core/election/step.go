@@ -22,36 +22,31 @@ func ComputeDirectStep(linkRoundTrip time.Duration) time.Duration {
 
 // StepEstimator derives the time between attempts from the delays that this peer
 // has measured, so that no other peer can shorten it. The zero value is ready.
-type StepEstimator struct{ all, direct transitTime }
-
-// transitTime is the smoothed time that messages take to arrive.
-type transitTime struct{ mean, deviation time.Duration }
-
-func (t *transitTime) addSample(transit time.Duration) {
-	if t.mean == 0 {
-		t.mean = transit
-	}
-	t.deviation += ((transit - t.mean).Abs() - t.deviation) / 8
-	t.mean += (transit - t.mean) / 8
+type StepEstimator struct {
+	mean, deviation time.Duration
+	// directMean is mean for the linked members alone. It starts at zero, so that only a lasting delay raises it.
+	directMean time.Duration
 }
-
-func (t *transitTime) getBound() time.Duration { return t.mean + 2*t.deviation }
 
 // AddSample takes in the time that one member's message took to arrive. isLinked means that this peer has a direct link to that member.
 func (e *StepEstimator) AddSample(transit, linkRoundTrip time.Duration, isLinked bool) {
 	// One slow member must not lengthen the step for all.
 	transit = min(transit, e.GetStep(linkRoundTrip))
-	if e.all.addSample(transit); isLinked {
-		e.direct.addSample(transit)
+	if e.mean == 0 {
+		e.mean = transit
+	}
+	e.deviation += ((transit - e.mean).Abs() - e.deviation) / 8
+	if e.mean += (transit - e.mean) / 8; isLinked {
+		e.directMean += (transit - e.directMean) / 8
 	}
 }
 
 // GetDirectStep is ComputeDirectStep, or longer while the messages of linked members wait in their uplinks.
 func (e *StepEstimator) GetDirectStep(linkRoundTrip time.Duration) time.Duration {
-	return min(max(ComputeDirectStep(linkRoundTrip), e.direct.getBound()+linkRoundTrip/4), e.GetStep(linkRoundTrip))
+	return min(max(ComputeDirectStep(linkRoundTrip), e.directMean+linkRoundTrip/2), e.GetStep(linkRoundTrip))
 }
 
 // GetStep returns the step, given the typical round trip of this peer's links.
 func (e *StepEstimator) GetStep(linkRoundTrip time.Duration) time.Duration {
-	return min(max(minStep, time.Duration(stepRoundTrips*float64(linkRoundTrip)), e.all.getBound()+linkRoundTrip), max(maxStep, maxStepRoundTrips*linkRoundTrip))
+	return min(max(minStep, time.Duration(stepRoundTrips*float64(linkRoundTrip)), e.mean+2*e.deviation+linkRoundTrip), max(maxStep, maxStepRoundTrips*linkRoundTrip))
 }
