@@ -29,8 +29,24 @@ Let S report B saved, and let a later call reach R, which is another root. Suppo
 
 Rule 5 covers the loss of all holders of B, if the root that saved B had seen A.
 
-**What it assumes** is U15 of the promises. Two parts of a mesh that are linked only far from the feed each have the whole share, and to a root the other part looks like routers that have crashed (`distant-bridge`, an expected failure at 60 tabs).
-Only a flood over the whole mesh would tell them apart. A check that has no answer after 7 s lets the saves go on, or one router could stop them, so a message must not take that long on a working link. A modified root or holder can still hide a content (U14).
+**What it assumes** is U15 of the promises: a holder of B can be reached. A check that has no answer after 7 s lets the saves go on, or one router could stop them, so a message must not take that long on a working link.
+A modified root or holder can still hide a content (U14).
+
+## A distant bridge, which stays open
+
+The argument needs a path inside the zone. Two parts of a mesh that are linked only far from the feed each get the whole share back, and to each the other looks like routers that have crashed.
+So a router whose share has been under three quarters takes no part in a confirmation until the lost routers are back, or for 10 minutes, unless the check covered the whole mesh.
+
+| 60 tabs, 12 seeds each; the part that saves the replacement is | wrong runs with checks alone | with that rule |
+| --- | --- | --- |
+| a half | 12 | 0 |
+| a quarter | 4 | 0 |
+| an eighth | 2 | 1 |
+
+In `short-visits` at 300 tabs the rule raised the unconfirmed calls without a hash from 24.6 and 23.2% to 32.9 and 29.5%. After a real departure of a quarter of the routers all such calls are unconfirmed for 10 minutes.
+
+It does not close the case (`distant-bridge`). A small part's loss looks like churn, a router that arrives later has seen no loss, and withholding for good would end all confirmations after one mass departure.
+What would close it is evidence across the bridge: one flood over the whole mesh at a time, which follows a root check, and to which a router of that zone objects if the check did not reach it. That was not built.
 
 ## Evidence
 
@@ -43,7 +59,7 @@ In three runs of four it waits for a second root, and lets only one root's tabs 
 | with checks, the same seeds | 900 | 0 |
 | with checks, other draws (`FETCHMESH_TEST_SALT=1`), counting also calls that can reach no holder of the replacement | 4,000 | 1, a distant bridge among 40 tabs |
 
-That run showed the limit above. The test now draws the bridge of a large mesh among the six closest tabs, and the distant one has its own test.
+That run showed the limit above. The test now draws the bridge of a large mesh among the six closest tabs, and the distant one has its own tests.
 
 In two groups of five tabs with one link between them, 4 of 4 seeds returned the replaced content before, and none does now.
 

@@ -230,6 +230,7 @@ func (p *Peer) runTick() {
 	p.fetch.DropRevokedRecords()
 	p.replication.RecordCutOff()
 	p.replication.PollChecks()
+	p.replication.RecordSplit()
 	p.removeIdleFeeds()
 	p.limitRelayState()
 }

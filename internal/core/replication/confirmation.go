@@ -19,6 +19,8 @@ type confirmation struct {
 	isWitnessed bool
 	// isReplaced means that a peer on the way knows of several contents.
 	isReplaced bool
+	// isMeshChecked means that the zone of the root's check was the whole mesh.
+	isMeshChecked bool
 	// replicas are those that have yet to add theirs, and the routers that one of them has added.
 	replicas []wire.PeerID
 	// closest has the root, and its neighbors that are no further from the feed than its replicas, and those routers.
@@ -28,7 +30,7 @@ type confirmation struct {
 
 func (c *confirmation) encode(w *wire.Writer) {
 	putDigests(w, c.digests)
-	w.PutFlags(c.isWitnessed, c.isReplaced)
+	w.PutFlags(c.isWitnessed, c.isReplaced, c.isMeshChecked)
 	w.PutPeers(c.replicas)
 	w.PutPeers(c.closest)
 	w.PutUvarint(uint64(c.addedCount))
@@ -36,7 +38,7 @@ func (c *confirmation) encode(w *wire.Writer) {
 
 func decodeConfirmation(r *wire.Reader) *confirmation {
 	c := &confirmation{digests: readDigests(r)}
-	r.GetFlags(&c.isWitnessed, &c.isReplaced)
+	r.GetFlags(&c.isWitnessed, &c.isReplaced, &c.isMeshChecked)
 	c.replicas, c.closest = r.GetPeers(ReplicaCount+maxAddedRouterCount), r.GetPeers(1+maxReplicaCandidates+maxAddedRouterCount)
 	c.addedCount = r.GetCount(maxAddedRouterCount)
 	return c
@@ -55,7 +57,7 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 	if !p.admitConfirmation(f) {
 		return isCaughtUp
 	}
-	c := &confirmation{closest: []wire.PeerID{p.ID}}
+	c := &confirmation{closest: []wire.PeerID{p.ID}, isMeshChecked: f.Root.checkedZoneBits == 0}
 	if len(own) > 0 {
 		c.digests, c.isWitnessed = mergeDigests(nil, own), isCaughtUp || p.isSettled(f) || p.updateWitness(f)
 	}
@@ -114,7 +116,7 @@ func (p *Protocol) updateConfirmation(m *network.Routed, q GetQuery) {
 func (p *Protocol) passConfirmation(m *network.Routed, q GetQuery) {
 	c := q.confirmation
 	// A router that is closer than the root, and has no link to it or its replicas yet, saves contents on other peers.
-	if len(c.closest) == 0 || p.network.IsLinkingCloser(uint64(m.Feed), uint64(c.closest[0])^uint64(m.Feed)) {
+	if len(c.closest) == 0 || (!c.isMeshChecked && p.hasAbsentRouters()) || p.network.IsLinkingCloser(uint64(m.Feed), uint64(c.closest[0])^uint64(m.Feed)) {
 		return
 	}
 	if c.isReplaced = c.isReplaced || p.isReplaced(m.Feed, q.Version); len(c.replicas) == 0 {

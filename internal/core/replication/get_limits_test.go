@@ -13,8 +13,8 @@ import (
 
 // requireGetAfterAPartitionWithoutTracker cuts callerCount of 16 tabs from the holders. The partition ends while the tracker is down.
 // The outage begins outageAge before the partition.
-func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int, outageAge time.Duration) {
-	n := coretest.NewNetwork(t, 16)
+func requireGetAfterAPartitionWithoutTracker(t *testing.T, seed uint64, callerCount int, outageAge time.Duration) {
+	n := coretest.NewSeededNetwork(t, seed, 16)
 	descriptor := coretest.NewDescriptor("eth")
 	id := descriptor.ComputeID("test")
 	closest := n.ListClosestTabs(id)
@@ -56,8 +56,8 @@ func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int, outa
 func TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker(t *testing.T) {
 	t.Parallel()
 	for _, callerCount := range []int{5, 8} {
-		requireGetAfterAPartitionWithoutTracker(t, callerCount, 0)
-		requireGetAfterAPartitionWithoutTracker(t, callerCount, 10*time.Second)
+		requireGetAfterAPartitionWithoutTracker(t, 1, callerCount, 0)
+		requireGetAfterAPartitionWithoutTracker(t, 1, callerCount, 10*time.Second)
 	}
 }
 
@@ -65,9 +65,19 @@ func TestJoinedCallerOfALargeMajorityRetrievesAfterAPartitionThatEndsWithoutTheT
 	t.Parallel()
 	for _, outageAge := range []time.Duration{0, 10 * time.Second} {
 		t.Run(outageAge.String(), func(t *testing.T) {
-			knownbug.ExpectFailure(t, "K10", "GetByHash returned <nil>", func(t *testing.T) { requireGetAfterAPartitionWithoutTracker(t, 13, outageAge) })
+			knownbug.ExpectFailure(t, "K10", "GetByHash returned <nil>", func(t *testing.T) { requireGetAfterAPartitionWithoutTracker(t, 1, 13, outageAge) })
 		})
 	}
+}
+
+// The share can take 36 s to return, and the root then waits for SettleTime. The first seed that fails ends the loop.
+func TestGetIsConfirmedFortySecondsAfterTheTrackerEndsAPartition(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "late-confirmation", "confirmed or among several", func(t *testing.T) {
+		for seed := uint64(2); seed < 100 && !t.Failed(); seed++ {
+			requireGetAfterAPartitionWithoutTracker(t, seed, 5, 10*time.Second)
+		}
+	})
 }
 
 func TestGetIsOnTimeOverSlowLinks(t *testing.T) {

@@ -31,6 +31,8 @@ type Protocol struct {
 	// checks are the root checks that the peer has lately started or passed on.
 	checks      []*rootCheck
 	lastCheckID uint64
+	// split is the last one that the peer has seen as a router.
+	split splitPeriod
 	// replaced has the versions with several contents that checks have named.
 	replaced []knownRange
 	// checksStartedAt is the time of the peer's last own check. startChecksAt and pollChecksAt are when startDueChecks and PollChecks are due.

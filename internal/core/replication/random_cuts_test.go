@@ -47,7 +47,7 @@ func drawCut(random *rand.Rand, tabCount int) (cut cutMatrix, shape string) {
 		}
 		bridge := random.IntN(tabCount)
 		if tabCount > 20 {
-			// A bridge outside the feed's zone breaks assumption U15: see TestGetConfirmsNoReplacedContentAcrossADistantBridge.
+			// A small group with a bridge outside the feed's zone is the open bug distant-bridge.
 			bridge %= 6
 		}
 		isCut = func(a, b int) bool {

@@ -55,8 +55,9 @@ type checkState struct {
 	// isOutranked means that a closer router is running, whose checks may not reach this one.
 	isOutranked bool
 	// checkedAt is the start of the last complete check, and foundHolders are the holders whose reports it has shown to be missing.
-	checkedAt    wire.Time
-	foundHolders []wire.PeerID
+	checkedAt       wire.Time
+	foundHolders    []wire.PeerID
+	checkedZoneBits int
 }
 
 // hasOneContentPerVersion is true for an oracle, which signs no second content. A signing proxy signs each fork.
@@ -103,13 +104,14 @@ func (p *Protocol) followShare(f *Feed) {
 // admitConfirmation reports whether f's root has had the reports of all holders that a valid check has found, and otherwise requests a check.
 func (p *Protocol) admitConfirmation(f *Feed) bool {
 	r := f.Root
-	if _, hasHolders := p.computeZoneBits(f); !hasHolders {
+	zoneBits, hasHolders := p.computeZoneBits(f)
+	if !hasHolders {
 		// The checks of other roots may not reach this one.
 		return false
 	}
 	// A confirmation visits the replicas.
 	isAwaited := r.isChecked && slices.ContainsFunc(r.foundHolders, func(holder wire.PeerID) bool { return r.findReplica(holder) == nil })
-	if isAwaited && p.Now-r.checkedAt >= foundHolderTimeout {
+	if (isAwaited && p.Now-r.checkedAt >= foundHolderTimeout) || (zoneBits == 0 && r.checkedZoneBits > 0 && p.hasAbsentRouters()) {
 		r.isChecked = false
 	}
 	if !r.isChecked && !p.mayBeOnSmallSide() {
@@ -200,7 +202,7 @@ func (p *Protocol) finishOwnCheck(c *rootCheck, isTimeout bool) {
 		} else if isTimeout || c.hasUnlistedHolders || (c.outranked|c.contested)>>index&1 != 0 {
 			r.postponeCheck(p.Now)
 		} else if c.startedAt > r.invalidatedAt {
-			r.isChecked, r.checkDelay, r.checkedAt = true, 0, c.startedAt
+			r.isChecked, r.checkDelay, r.checkedAt, r.checkedZoneBits = true, 0, c.startedAt, c.zoneBits
 			r.foundHolders = slices.DeleteFunc(c.listHolders(index), func(holder wire.PeerID) bool {
 				return slices.ContainsFunc(p.KnownHolders, func(k KnownHolder) bool { return k.Feed == id && k.Peer == holder && k.seenAt >= c.startedAt })
 			})

@@ -36,8 +36,8 @@ func (n *savedNetwork) discardMessages(kind wire.MessageType, isMatch func(to *c
 	}
 }
 
-// checkGetsAcrossABridge cuts the tabs into two groups, between which only the two tabs furthest from the feed keep a link. One group saves a replacement.
-func checkGetsAcrossABridge(t *testing.T, seed uint64, tabCount int) {
+// checkGetsAcrossABridge cuts the tabs into two groups, between which only the two tabs furthest from the feed keep a link. One group saves a replacement after delay.
+func checkGetsAcrossABridge(t *testing.T, seed uint64, tabCount int, delay time.Duration) {
 	n := newSavedNetwork(t, seed, tabCount, false, 300)
 	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
 	groups, bridge := map[*coretest.Tab]int{}, closest[tabCount-2:]
@@ -50,7 +50,7 @@ func checkGetsAcrossABridge(t *testing.T, seed uint64, tabCount int) {
 		return groups[from] != groups[to] && (!slices.Contains(bridge, from) || !slices.Contains(bridge, to))
 	}
 	n.discardMessages(wire.MsgRelay, func(*coretest.Tab) bool { return true })
-	n.Run(40 * time.Second)
+	n.Run(delay)
 	n.replaceVersion(version)
 	for range 20 {
 		for _, caller := range closest[:4] {
@@ -61,23 +61,43 @@ func checkGetsAcrossABridge(t *testing.T, seed uint64, tabCount int) {
 	n.Run(replication.GetTimeout)
 }
 
+// With 60 tabs the bridge is outside the feed's zone.
 func TestRootsOfTwoGroupsWithOneBridgeConfirmNoReplacedContent(t *testing.T) {
-	for seed := range uint64(4) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	for seed := range uint64(8) {
+		tabCount := []int{10, 60}[seed/2%2]
+		t.Run(fmt.Sprint("seed ", seed, "/", tabCount, " tabs"), func(t *testing.T) {
 			t.Parallel()
-			checkGetsAcrossABridge(t, seed, 10)
+			checkGetsAcrossABridge(t, seed, tabCount, 40*time.Second)
 		})
 	}
 }
 
-// In this mesh the bridge is outside the feed's zone, which assumption U15 excludes.
-func TestGetConfirmsNoReplacedContentAcrossADistantBridge(t *testing.T) {
+// The routers withhold their confirmations for 10 minutes only.
+func TestGetConfirmsNoReplacedContentLongAfterACutWithADistantBridge(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "distant-bridge", "returned publication", func(t *testing.T) {
 		for seed := uint64(0); seed < 6 && !t.Failed(); seed++ {
-			checkGetsAcrossABridge(t, seed, 60)
+			checkGetsAcrossABridge(t, seed, 60, 10*time.Minute+30*time.Second)
 		}
 	})
+}
+
+func TestConfirmationsResumeWhenTheSidesOfALargeMeshMerge(t *testing.T) {
+	for seed, duration := range []time.Duration{15 * time.Second, 60 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			t.Parallel()
+			n := newSavedNetwork(t, uint64(seed), 60, false, 300)
+			version := n.waitUntilSaved()
+			n.Partition(func(tab *coretest.Tab) int { return tab.Index % 2 })
+			n.Run(duration)
+			n.IsCut = nil
+			n.Run(time.Minute)
+			request, _ := n.Tabs[0].StartGets(n.descriptor, version, nil)
+			if n.Run(replication.GetTimeLimit); n.Tabs[0].Gets[request] == nil {
+				t.Error("Get has no confirmed content a minute after the split")
+			}
+		})
+	}
 }
 
 func TestFormerHolderConfirmsNoContentWhoseReplacementHasLostAllHolders(t *testing.T) {
