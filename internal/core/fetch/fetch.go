@@ -134,7 +134,7 @@ func (p *Protocol) startFetch(f *Feed, rankedAt wire.Time, selected *batchReques
 	p.LastRequestID++
 	hasKnownVersion := f.Record != nil && f.Record.Compare(e.Record) == 0 && !e.evidence.History.IsKnownInDoubt() && !e.evidence.NeedsCurrentVersion(p.Now)
 	q := &request{
-		ID: p.LastRequestID, ledgerID: p.drawRequestID(e), Feed: f, SentAt: p.Now, isWarm: p.Now-c.openedAt >= connectionSetupTime,
+		ID: p.LastRequestID, ledgerID: p.drawRequestID(f), Feed: f, SentAt: p.Now, isWarm: p.Now-c.openedAt >= connectionSetupTime,
 		isLongPoll: hasKnownVersion && f.Descriptor.Contract.Timing == record.TimingLongPoll, batch: selected, isSecond: isSecond,
 		isOptional: isSecond || p.isHaltProbe(f, selected),
 	}

@@ -60,13 +60,23 @@ func (f *Feed) hasSplitItem() bool {
 // fetcherMask selects the bits of a request's id that are those of its fetcher's id, so that a ledger shows whose results are missing.
 const fetcherMask = 1<<16 - 1
 
-// drawRequestID returns an id that differs from those of the recent requests of e.
-func (p *Protocol) drawRequestID(e *ElectionState) uint32 {
-	id := uint32(p.Random.Uint64())&^fetcherMask | uint32(p.ID)&fetcherMask
-	for e.observationIDs.contains(id) || e.isAnnouncedBy(p.ID, id) || e.Ledger.HasRequest(id) {
+// drawRequestID returns an id that differs from those of the recent requests of f's election.
+func (p *Protocol) drawRequestID(f *Feed) uint32 {
+	e, id := f.Election, uint32(p.Random.Uint64())&^fetcherMask|uint32(p.ID)&fetcherMask
+	for e.observationIDs.contains(id) || e.isAnnouncedBy(p.ID, id) || e.Ledger.HasRequest(id) || f.hasItemRequest(id) {
 		id += fetcherMask + 1
 	}
 	return id
+}
+
+// hasItemRequest reports whether some item of f lists request id. A paused item lists it long after its group has ceased to.
+func (f *Feed) hasItemRequest(id uint32) bool {
+	for item := range f.listItems() {
+		if item.ledger.HasRequest(id) {
+			return true
+		}
+	}
+	return false
 }
 
 func isRequestOf(fetcher wire.PeerID, requestID uint32) bool {
