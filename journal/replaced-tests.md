@@ -182,13 +182,13 @@ The originals pass, and run beside their successors (245b4a50).
 | `TestWaitAfterAnOutageIsInProportionToItsLength` | 93113181 | The sweep of lengths had dropped three tighter limits, such as 125 s for 300 s after 3 minutes, and 16 of 20 seeds. |
 | `TestSomeOfFiveSmallSidesFollowAFeed` | bb98fd00 | The split was moved to a phase without an open request. At the original phase no side is live at 2 of 9 salts (3 at dab663c9). The limit does not force that, because three sides would make 7 requests. The weakness remains. |
 | `TestPeersKnowWhetherTheOtherSidesOfASplitHaveReturned` (new) | 419ac6a6 | Its case of three sides was dropped. |
+| `TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers` (new) | c00aaffa, 61c2d429 | It had 78 feeds in place of 60, at which it failed at 7 of 7 salts. Tabs kept the standby children that they had taken before they knew their load. 57e0308e fixes that and replaces the looser test: 60 feeds pass at 7 of 7. |
 
 ### Weakened since dab663c9, and still weaker
 
 | test | commit | change | the original on the new code |
 | --- | --- | --- | --- |
 | `TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang` | 10d7cb64 | It waits 133 to 197 s in place of 60. Its longest hang is 132 s again. | It fails after the hang of 118 s. At dab663c9 it failed at 1 of 6 salts. |
-| `TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers` (new) | c00aaffa, 61c2d429 | 78 feeds in place of 60, after a2e62b41 narrowed the rule | It fails at 7 of 7 salts, with 28 to 53 second parents against 23. |
 | `TestLoadedRouterDefersSubscriptionsOnlyForAWhile` (new) | a4ebcd8c, a2e62b41 | The limit on the uplinks ends early. Only a newcomer had to be live, until 8f390c81 required all tabs again. | Its leaves are live, but no subscription is deferred, because its routers are not bandwidth-bound. With 20 more feeds on each router they defer, and at 4 of 8 salts a leaf is then two or more versions behind. |
 | `TestLongestFeedListFitsInOnePacketAndDecodes` | 3cd67278 | Three packets | A list has 400 entries in place of 128, by design. |
 

@@ -100,3 +100,6 @@ With a cap of 900 a minute on 2,190 versions, two seeds paid 858 and 865 a minut
 - In a mesh that grows tenfold, a feed can wait 25 s for its first version while it moves through full groups.
 - Pyth Pro can unsubscribe only from a whole subscription, so it takes a new connection, as Hermes does.
 - The p99 of `streams.yaml` is mostly the tree's depth. One takeover of a feed with thousands of watchers moves it by tens of ms.
+- `stream-on-larger-side`: with 24 or 25 of 34 tabs, a side measures a share of 0.62 to 0.70. A version then costs it up to 1.6 and earns 1.46, so it needs a reserve for a new connection (`AdmitStream`).
+  With three feeds of 6 s in a young mesh, it was stale for over 20 s in 5 of 12 splits of 40 s that followed one of 16 s. The audit saw 79 s on real sockets. No change was tried, because the reserve protects the bill.
+- The audit once saw a takeover of 18.6 s after a pause of a holder that was also the feed's root, 3 s after three peers had restarted. Stopping the holder and the root for 11 s gives 1.1 to 2.4 s on 12 seeds, so it is not reproduced.

@@ -31,6 +31,7 @@ Latency is from publication to the application, from second 10 on. The CPU time 
    We first suspected the load of the host. The core's test network shows it too, with unlimited uplinks: 3.9, 12.9, 25.9 and 26.4 s on four seeds (simulated), and 3.7 to 4.2 s if `admitSubscription` admits every subscription.
    So the cause there is the [deferral by a loaded router](congested-routers.md). It is meant for a full uplink, and a peer assumes 1 Mbit/s until it has measured more. The real runs were not repeated without it.
    Removing it would undo its gain on slow uplinks, so this is the known issue `deferral-on-fast-uplinks`.
+   Admitting every subscription while the uplink is unmeasured, and the router neither congested nor under load, still left 18 of 1,500 feeds without a value at the first seed. It was not kept.
 2. **A page with 500 feeds takes about one core,** three to five times a native peer's time, and its p50 is 20 to 370 ms later. With 40 feeds or fewer its latency is the same.
 3. **A batch of feeds with different phases waits 0.6 s at p50,** which is the spacing of its group's requests, and the same through every interface.
 
