@@ -83,6 +83,10 @@ func (p *Protocol) needsStandby(f *Feed) bool {
 	if f.SumWeights() == 0 || !f.fitsStandbyCopy() || p.IsLiteral() {
 		return false
 	}
+	if f.Record != nil && f.Record.HasDelta() && f.Root == nil && f.SumWeights() == 1 && p.isBandwidthBound() {
+		// Its neighbors are bandwidth-bound too, so their second copies are for subtrees.
+		return false
+	}
 	return p.isOverdueRoot(f) || (f.Parent != nil && !p.isDirect(f) && !f.IsFirstHopRelay && (f.Announcement == nil || f.isTimed()))
 }
 
