@@ -55,3 +55,22 @@ Two tabs that were copying their history were congested, and so refused the thir
 - On 16 new seeds, two had one late call each. One was a holder that waited for links which it already had, and is fixed. In the other a fast tab had put 75 KB, or 6 s, into its one slow link to the only holder, before any delay showed.
 - A newcomer whose only router crashes needs about 7 s for another over a slow path, so a call that starts just then is late.
 - Random split 41008 was a gap in the test: the caller had no link and no tracker, because of two overlapping partitions.
+
+## The late calls that remain (`slow-leaf`, `late-confirmation`)
+
+With the [root check](two-roots.md), 1 of 15 new seeds of `short-visits` at 30 tabs has a late call. Traces of it and of a seed with three showed these states, and no fault of the retries:
+
+- A leaf on a path of 250 ms loses its three routers within a second. It notices that after 2 s, has its offers at the tracker 3 s later and links after 3.5 s more, so the first answer comes after about 10 s.
+- Only about 7 of the 30 tabs are routers, and they are congested. A leaf then has no router for 20 s, or a sole holder has tens of kilobytes in flight on each link.
+
+| attempt | outcome |
+| --- | --- |
+| A stalled leaf asks the tracker once one link is silent and the others are unheard | 9 of 150 runs with a late call became 6, and most of the same calls stayed over 10 s. Not kept. |
+| A congested router admits leaves in a mesh of under 24 routers | 3 violations in 5 seeds became 1, in another seed, with the same saved and stale fractions. Not kept. |
+| The same, and it invites phones | The stale time rose in 4 of 5 seeds, in one from 21 to 40%. |
+
+Random splits 63024 and 52010 pass at 474996e3, with other draws and no fix. In 63066 the caller is behind a symmetric NAT, and has no working link from before the call until its end.
+The call that takes 10.8 s in `fast-reload` was not traced.
+
+`TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker` fails at 4 of 24 salts, each time with an unconfirmed call that has the content, which the promise allows.
+The sides merge 15 s after the tracker returns, the claim takes 15 to 21 s more, and the root then waits 7 s. Counting the claim toward that wait would remove most of it, but only the longest claims are known to cover it.
