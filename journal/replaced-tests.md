@@ -216,3 +216,22 @@ The originals pass, and run beside their successors (245b4a50).
 
 Since 2d38f166 a root that has just lost one replica still confirms a content; 0ae7c252 only withholds confirmations. To compare the rules, a replacement was saved during five kinds of cut among 14 tabs.
 Four kinds gave no wrong content, in 336 runs of each rule. With one replica cut from the root and from the next three routers, **both rules confirm the withdrawn content:** in 2 of 480 runs now, and in 4 at dab663c9.
+
+## The last changes of 0.4.0
+
+This is the same check from 79cdb226 to 464fc81c, and of 0741cb8b. The verdicts are model-labelled, by a model that wrote none of these changes. Core tests were run, and their figures are simulated. Browser, tracker and audit changes were only read.
+No existing scenario changed, and no passing test became an expected failure.
+
+| test | commit | verdict | evidence |
+| --- | --- | --- | --- |
+| `TestNewcomersAndLeavesTakeTheShareOfTheirSide` | a53ea0f8 | **weaker in its bound**: a share may be 0.3 in place of 0.4 in 2 samples. It takes 10 samples in place of 1 | The original passes on the new code at all of 64 salts. |
+| The audit's `crowd` and `tabs` (new) | a35e523e | **looser than its other scenarios**: a delivery may take 60 s, the side of 70% is not checked, and a tab is excused while it has no tracker | The earlier scenarios keep their limits. |
+| The audit's `retrieval` | 46708913 | The old check was wrong: without versions the hash alone decides, as the promises say. | Two new cases have both outcomes. |
+| `two-roots`, now an ordinary test | 474996e3 | Its two seeds alone prove little, because the fix changed the draws. | [two-roots](two-roots.md) has the random cuts. Those exclude a distant bridge, which is an expected failure. |
+| `quota-5`, now an ordinary test of 8 seeds | 92e01669 | fixed | The original search of 300 seeds finds no failure. |
+| `TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker` | 8d6a1163 | unchanged; its other seeds are now the expected failure `late-confirmation` | The original fails at 1 of 24 salts, on the new code and at 79cdb226. |
+| `TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers`, `TestLoadedRouterDefersSubscriptionsOnlyForAWhile` | 57e0308e, 8f390c81 | stricter: the first has its 60 feeds again, and the second requires the earlier leaves to be live | The form with 78 feeds passes too, at 4 salts. |
+| The test network | a53ea0f8 | A link no longer opens across a one-way cut, which a real handshake cannot do. | |
+| The trackers' tests | 290b6b53 | stricter: ids are odd, as real ones are, and the count of trackers is also even | |
+| `TestBillAllowsForTheSmallerGroupsOfPopularFeeds` | 0741cb8b | as strict: 1d547892 moved the threshold on purpose, and the test has both sides of it | |
+| The tests of the reference clock and of the README | 17ef8a5e, ffbb60b9 | stricter: also Firefox, and the README of 0.3.0 | |
