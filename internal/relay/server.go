@@ -7,16 +7,21 @@ package relay
 import (
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/pion/logging"
 	"github.com/pion/turn/v5"
 )
 
-const realm = "fetchmesh"
+const (
+	realm                 = "fetchmesh"
+	maxListenAttemptCount = 32
+)
 
 // Options configures a Server.
 type Options struct {
@@ -65,7 +70,17 @@ type Server struct {
 }
 
 // Listen starts a server.
-func Listen(options Options) (_ *Server, err error) {
+func Listen(options Options) (*Server, error) {
+	_, port, _ := net.SplitHostPort(options.ListenAddress) // startServerOnce reports an invalid address.
+	for attemptCount := 1; ; attemptCount++ {
+		// For port 0 the system picks a port that is free for UDP, and may be in use for TCP.
+		if s, err := startServerOnce(options); port != "0" || !errors.Is(err, syscall.EADDRINUSE) || attemptCount == maxListenAttemptCount {
+			return s, err
+		}
+	}
+}
+
+func startServerOnce(options Options) (_ *Server, err error) {
 	s := &Server{options: options}
 	rand.Read(s.secret[:])
 	// Any client can cause a log line, so the counters replace them.
