@@ -19,7 +19,7 @@ Neither is the limit. Everything else is overhead.
 
 ## Causes
 
-Measured with `BenchmarkManyFeeds` and profiles of real peers, on a machine that other work kept fully loaded.
+Measured with five peers in one process, and profiles of real peers, on a machine that other work kept fully loaded.
 
 | cause | change | gain |
 | --- | --- | --- |
@@ -32,9 +32,30 @@ Measured with `BenchmarkManyFeeds` and profiles of real peers, on a machine that
 
 A value is still written before it is displayed, and a held version is synced before it is acknowledged. The databases keep their formats.
 
+## Two cores
+
+**The target of 99% is met.** `BenchmarkManyFeeds` in `cmd/fetchmesh` runs five peer processes, each pinned to two CPUs of an idle virtual machine with AMD EPYC cores, and measures 30 s from 25 s after the start. These are the worst peer's figures, on real sockets, in alternating runs:
+
+| build | time live, % | versions shown live, % | until 99% are live at once, s | cores |
+| --- | --- | --- | --- | --- |
+| before | 44, 78 and 83 | 49, 81 and 85 | over 60 | 1.19 to 1.34 |
+| 9ec1a930 | 99.92, 99.98 and 100 | 99.88, 100 and 100 | 20 to 23 | 1.27 to 1.32 |
+
+Both paid 1.002 to 1.005 requests per update. The earlier guess, too little CPU, was wrong: the peers had a third of their cores to spare, and the receive-only one was waiting for its subscriptions.
+A peer with that many feeds is never idle enough to measure its uplink, so it assumed 1 Mbit/s while it sent 20. By that rate its load was 8, so it ignored first subscriptions, which the repair budget then repeated at some hundred a second.
+
+| change | by itself, at 4,096 feeds with five peers on four loaded cores, one run each |
+| --- | --- |
+| none | the receive-only peer was live for 95 and 97% of the time, in two runs |
+| An uplink that has delivered over 10 Mbit/s counts as measured, and its router defers nothing (45e1e970). A link buffers the core's whole window (56fee9e7). Signatures are remembered per feed (a99c6c71). | 95%: the subscriptions arrive before that evidence. The modelled queue fell from 600 ms, which every retransmission had waited for, to 0 |
+| and a router defers nothing while its own feeds exceed its uplink's rate (45e1e970) | 99.99% |
+
+The three changes of the second row were not measured apart. The shared table of 2,048 signatures covered a second of updates: with too little CPU, verification rose from 11 to 23% of the profile.
+
 ## What stands in the way
 
-- **99% at 8,192 feeds is not shown on real peers.** On an idle machine, before the damping below, five peers with two threads each took 1.3 to 1.5 cores. They showed 98 to 102% of the versions live in one run, and 83 to 92% in another whose host was contended, with up to 3,800 stale marks each. Over 100% means that their start had not ended after 25 s. At 4,096 feeds they are fully live on 0.85 cores.
+- **The start takes about 20 s,** in which thousands of first values expire once. Some feeds are then requested 0.5 to 0.9 s late and recover by 10 ms a version, so the p99 of the delivery is 0.9 s against a median of 0.09 s. That was not traced.
+
 - **A peer with too little CPU does not shed feeds.** With 1.1 cores for 8,192 it shows about 60% of the versions, and repeats claims and calls for the rest.
 - **Packets.** A peer handled about 12,000 a second before messages waited for each other, and each costs a pass through SCTP and DTLS. Copies to a standby are not bundled.
 - **Room.** Five peers with 8,192 feeds of 850 bytes stay live once their stores are full, but save only 26% of the versions (simulated).

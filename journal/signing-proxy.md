@@ -95,7 +95,7 @@ The difference is probably the cost of waking and parking threads in a virtual m
 
 The two `fasthttp` rows are prototypes of 60 lines that were not committed. Even they miss the target, and that library has no HTTP/2, so the proxy would need both stacks.
 
-**What stands in the way** is the collector's cycle. A request allocates 15 KB, spread over more than 40 sites, about half of them in `net/http`. `GODEBUG=gctrace=1` shows a live heap of 27 to 41 MB with 3 MB of stacks, and cycles of 14 to 44 ms.
+**What seemed to stand in the way** was the collector's cycle. A request allocates 15 KB, spread over more than 40 sites, about half of them in `net/http`. `GODEBUG=gctrace=1` shows a live heap of 27 to 41 MB with 3 MB of stacks, and cycles of 14 to 44 ms.
 Most of that heap is probably the connections that bursts have opened, each with its buffers and goroutines. The requests already take 1.5 of the two cores, so each cycle leaves a backlog, and more than 1% of the requests meet one even at a cycle every 4 s.
 
 Wrong guesses:
@@ -116,4 +116,26 @@ A list of the slow requests, beside `gctrace`, then showed two causes:
 | `GOGC=3000`, about 900 MB | one in 11 s | 345 | 2.6, one run |
 
 A rarer cycle delays more requests, so a larger heap does not reach the target. Between cycles there is also a stall of 4 to 9 ms about once a second, which delays 0.5% of the requests. Its cause is not known, and may be in the load generator.
-The remaining way is an HTTP stack that does not allocate, written for this one program. We did not take it: the intended load is 330 requests a second, and 2,500 meet the target.
+
+### A third attempt: the threads and the kernel
+
+The added p99 fell from 4.7, 8.2 and 10.9 ms to **2.4, 2.4 and 2.8 ms**, in alternating runs of the unchanged benchmark. Pinned to two CPUs that the load generator leaves free, it fell from 20 to 25 ms to 2.4 to 3.4.
+Three runs with a warm-up of 8 s and 6 rounds gave 1.6 to 1.7 ms, which the full ones did not confirm. The collector was only one of three causes, which execution traces and `perf sched` showed:
+
+| cause | evidence | change | added p99 in those shorter runs, ms |
+| --- | --- | --- | --- |
+| | | fewer allocations in the proxy's own code (6e518010) | 3.0, 8.3 and 9.2: no gain by itself |
+| The kernel wakes a thread on its waker's CPU, where it waits for the tick of 4 ms. `http.Transport` passes a request among three goroutines, and each pass can wake a thread. | Gaps of 4 ms in running goroutines, far from any cycle; 570 waits of over 1 ms behind the proxy's own thread in 4 s, pinned | A request without TLS runs on its caller's goroutine (22b4cfa5). | 2.3, 3.1 and 119; pinned 1.0 to 1.7 |
+| Linux blocks every accept and dial for an RCU grace period when the descriptor table doubles. A burst that crosses 256 connections so grows to many more, which every later cycle scans. | 14 to 28 ms per doubling in a loop of `dup`; the live heap stepped from 5 to 26 MB, and a mark from 3 to 27 ms | The command grows the table at its start (e3268330). | 1.9, 2.3 and 3.3; pinned 1.3 to 7.7. The live heap stays at 7 to 14 MB, and no later run had a stall of over 100 ms |
+| A timer per flight wakes a thread. | | the queue of 9d766b7 again (020c5f61) | 1.6, 1.6 and 1.7; pinned 1.0 to 5.2. The ranges nearly overlap |
+
+The cost is about 250 lines for a connection pool around `Request.Write` and `ReadResponse`, which a test compares with `http.Transport`. A provider with TLS does not use it, so HTTP/2 gains little, and was not measured again.
+`fasthttp` was not taken: it notices a closed idle connection only by a failed request, which the proxy must not repeat.
+
+**What remains.** By the profile of an Intel machine a request takes about 160 µs: the signature 34, system calls 32, the rest of the server in `net/http` about 35, the client 20, and parsing 22. So one core barely carries the load, and it has to in two cases:
+
+- A cycle comes every 0.5 s. It marks on both threads for 2 to 3 ms, and then the sweeper keeps one for 1 ms per 10 MB, because it yields without polling the network. That delays about 1% of the requests.
+- When pinned, a thread is without its CPU for 6 to 19% of the time. Probably the kernel does not count a halted virtual CPU as idle.
+
+Failed: `GOGC=1000` gave 1.8 to 2.6 ms, and 2500 gave 2.0 to 4.5, because the sweep grows with the heap. `GOMAXPROCS=3` on two CPUs gave the old code 1.8 to 6.2 ms against 10 to 25, but takes a third core where the process is not pinned.
+Fewer cycles in the load generator lowered the old code's 8 to 10 ms to 3 to 6.5, and the new code's not at all; the benchmark keeps its default. The next step would be an HTTP server that does not allocate, on a public port, which the intended 330 requests a second do not justify.
