@@ -55,10 +55,12 @@ type discovery struct {
 	askNearAt   wire.Time
 	askedNearAt wire.Time
 	// LostAt holds the last times at which a link became unresponsive, latest first.
-	LostAt      [12]wire.Time
-	NearLostAt  wire.Time
-	mergedAt    wire.Time
-	unreachable []UnreachablePeer
+	LostAt [12]wire.Time
+	// NeededLostAt is the last of those times for a link that was not spare.
+	NeededLostAt wire.Time
+	NearLostAt   wire.Time
+	mergedAt     wire.Time
+	unreachable  []UnreachablePeer
 	storageSearch
 }
 
@@ -339,7 +341,9 @@ func (p *Protocol) askNearRouters() {
 func (p *Protocol) recordLostRouter(l *Link) {
 	if l.GetHealth() == transport.HealthUnresponsive && l.State == LinkReady {
 		copy(p.Table.LostAt[1:], p.Table.LostAt[:])
-		p.Table.LostAt[0] = p.Now
+		if p.Table.LostAt[0] = p.Now; !l.IsSpare {
+			p.Table.NeededLostAt = p.Now
+		}
 	}
 	if l.Role == RoleRouter {
 		p.Table.emptyBuckets.Remove(p.distanceTo(l.Peer))

@@ -338,9 +338,16 @@ func (p *Protocol) hasCompleteTable() bool {
 	return len(p.network.Table.ListRouters()) >= overlay.NearCount && p.Now-p.network.Table.LostAt[damagedLossCount-1] >= tableRepairTime
 }
 
+// mayHaveBrokenRoutes does not count the loss of spare links alone. No route needs those, and they also fall silent when a neighbor's MsgBye is lost.
+func (p *Protocol) mayHaveBrokenRoutes() bool {
+	table := &p.network.Table
+	return p.network.HasManySilentLinks() || (p.hasLostLinks() && p.Now-table.NeededLostAt < tableRepairTime) ||
+		(p.network.Role == network.RoleRouter && len(table.ListRouters()) < overlay.NearCount)
+}
+
 // startFlood floods m if its attempt is due for that and this peer's routes may be broken, and marks m so that no later hop does.
 func (p *Protocol) startFlood(m *network.Routed, q GetQuery) {
-	isDue := q.AttemptCount%floodPeriod == sweepAttempt && (p.hasLostLinks() || p.network.Role == network.RoleRouter && !p.hasCompleteTable())
+	isDue := q.AttemptCount%floodPeriod == sweepAttempt && p.mayHaveBrokenRoutes()
 	if len(q.knownDigests) > 0 {
 		isDue = q.AttemptCount > 0 && !q.skipsSearch && p.hasLostLinks()
 	}
