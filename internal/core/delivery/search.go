@@ -106,7 +106,7 @@ func (p *Protocol) searchSubtree(f *Feed, m *network.Routed, search *tree.Search
 		Self: p.ID, Origin: m.Origin.Peer, HasParent: f.Parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.DrawFraction(),
 		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.Now, Depth: f.Depth,
 	}
-	if search.MayBeFirstHopRelay && p.hasFirstHopRelayVacancy(f, search.WasFirstHopRelay) && (isLinked || p.network.MakeRoom(network.ReserveEssential)) && !slices.Contains(search.Excluded, p.ID) {
+	if search.MayBeFirstHopRelay && p.hasFirstHopRelayVacancy(f, search.WasFirstHopRelay) && (isLinked || p.network.MakeRoomForSpeed()) && !slices.Contains(search.Excluded, p.ID) {
 		p.grantSlot(f, m, search.Weight, getFirstHopRelaySlot(at.Costs), true)
 		return
 	}

@@ -57,6 +57,22 @@ func (p *Protocol) MakeRoom(reserve int) bool {
 	if reserve != ReserveEssential || p.HasLinkCapacity(reserve) {
 		return p.HasLinkCapacity(reserve)
 	}
+	if l := p.selectDisplacedLink(); l != nil {
+		p.CloseLink(l)
+	}
+	return p.HasLinkCapacity(reserve)
+}
+
+// MakeRoomForSpeed is MakeRoom for an essential link that only lowers latency. It closes none of a leaf that has just attached, which may have no other.
+func (p *Protocol) MakeRoomForSpeed() bool {
+	if l := p.selectDisplacedLink(); l != nil && l.DeclaredRole == RoleLeaf && p.Now-l.ReadyAt < driver.FreshnessBound {
+		return p.HasLinkCapacity(ReserveEssential)
+	}
+	return p.MakeRoom(ReserveEssential)
+}
+
+// selectDisplacedLink returns the link that gives way to an essential one, or nil.
+func (p *Protocol) selectDisplacedLink() *Link {
 	index := slices.IndexFunc(p.Links.All, func(l *Link) bool {
 		return l.State == LinkReady && l.Via == nil && l.DeclaredRole == RoleLeaf && !p.handler.IsDataLink(l)
 	})
@@ -65,10 +81,10 @@ func (p *Protocol) MakeRoom(reserve int) bool {
 			return l.State == LinkReady && l.Via == nil && (l.Role == RoleLeaf || (l.IsSpare && p.isInLargeBucket(l.Peer)))
 		})
 	}
-	if index >= 0 {
-		p.CloseLink(p.Links.All[index])
+	if index < 0 {
+		return nil
 	}
-	return p.HasLinkCapacity(reserve)
+	return p.Links.All[index]
 }
 
 // recordFailedDial remembers a peer that could not be linked to. If it is
