@@ -39,10 +39,9 @@ func checkSaved(h *history, r *result) {
 			}
 		}
 		holderCount := len(directories)
-		// A process that was killed or paused at that moment may have acknowledged without printing. So may the Worker of a page that hangs.
+		// A process that was killed or paused at that moment may have acknowledged without printing.
 		for _, e := range slices.Concat(h.byEvent["kill"], h.byEvent["pause"]) {
-			isHanging := e.Reason == reasonHang && e.Time <= saved.Time && saved.Time <= e.Time+1000*hangSeconds
-			if isHanging || math.Abs(e.Time-saved.Time) <= getEventDelay(h.clients[e.Client]) {
+			if canHideEvent(h, e, saved) || math.Abs(e.Time-saved.Time) <= getEventDelay(h.clients[e.Client]) {
 				interruptedCount++
 			}
 		}

@@ -16,6 +16,16 @@ func listSiblings(h *history, c *clientHistory) []*clientHistory {
 	return slices.DeleteFunc(h.listClients(), func(other *clientHistory) bool { return other.start.Directory != c.start.Directory })
 }
 
+// canHideEvent reports whether the shared peer can have sent its held event for saved to the tab of fault, a kill or a pause,
+// which then could not report it: the tab was hanging, or watched the feed and had crashed so recently that the leader did not know.
+func canHideEvent(h *history, fault, saved entry) bool {
+	const crashDetectionMs = 3000
+	start, elapsedMs := h.clients[fault.Client].start, saved.Time-fault.Time
+	isCrash := fault.Event == "kill" && !slices.Contains([]string{reasonReload, reasonClose, reasonBrowser}, fault.Reason)
+	return start.Tab != 0 && elapsedMs >= 0 &&
+		(fault.Reason == reasonHang && elapsedMs <= 1000*hangSeconds || isCrash && elapsedMs <= crashDetectionMs && slices.Contains(start.Feeds, saved.Feed))
+}
+
 // isGetWithNewPeer reports whether a tab's call without a hash has found its content, and its peer was replaced meanwhile.
 func isGetWithNewPeer(h *history, get, answer entry) bool {
 	c := h.clients[get.Client]

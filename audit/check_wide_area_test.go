@@ -102,6 +102,9 @@ func listWideAreaCases() []editCase {
 	addLostGet := addEntries(entry{Time: 13000, Event: "get", Client: followerTab, Feed: publicFeed, Version: 3, GetID: 3})
 	// The call of slowTab ends 1 ms after its limit.
 	delayGet := changeEntries("get_result", slowTab, 0, func(e *entry) { e.Time++ })
+	addStoppedTab := func(time float64, reason string) edit {
+		return addEntries(entry{Time: 36000, Event: "start", Client: 29, Directory: "other", Tab: 2, Feeds: []string{publicFeed}}, entry{Time: time, Event: "kill", Client: 29, Reason: reason})
+	}
 	addHang := func(time float64) edit {
 		return addEntries(entry{Time: time, Event: "pause", Client: 26, Reason: reasonHang}, entry{Time: time + 7000, Event: "resume", Client: 26})
 	}
@@ -136,6 +139,9 @@ func listWideAreaCases() []editCase {
 		{"late get by version with the same peer", "retrieval", []edit{crowd, delayGet, changeEntries("joined", slowTab, 0, removeEntry)}},
 		{"late get by hash with a new peer", "retrieval", []edit{crowd, delayGet, changeEntries("get", slowTab, 0, func(e *entry) { e.IsByHash = true })}},
 		{"get with a new peer finds nothing", "retrieval", []edit{crowd, changeEntries("get_result", slowTab, 0, func(e *entry) { e.Status = "failed" })}},
+		{"held goes to a tab that crashed 2 s before", "", []edit{tabs, holdInTab(40781), addStoppedTab(38030, "crash")}},
+		{"held is missing over 3 s after a crash", "saved", []edit{tabs, holdInTab(40781), addStoppedTab(37029, "crash")}},
+		{"held is missing 2 s after a tab closed", "saved", []edit{tabs, holdInTab(40781), addStoppedTab(38030, reasonClose)}},
 		{"a hanging tab reports held late", "", []edit{tabs, holdInTab(46200), addHang(39100)}},
 		{"a book after 60 s", "", []edit{crowd, delayStates(bookClient, 71000)}},
 		{"a book after over 60 s", "survival", []edit{crowd, delayStates(bookClient, 71001)}},
