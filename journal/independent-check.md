@@ -1,103 +1,108 @@
 # An independent check of the promises under faults
 
-Killing, pausing, cutting off or restarting a peer may cost time, but never a right answer. The [audit](audit.md) tests that on loopback, without streams, the proxy, browsers or damaged disks.
-This check covers those. Its provider, network, clients and checker were written from the requirements and the manual, and share no code with the product. They are not in the repository.
-All figures are measured on real sockets. **The verdicts are model-labelled.**
+Killing, pausing, cutting off or restarting a peer may cost time, but never a right answer. [`audit/`](../audit/README.md) records what real clients send and get under such faults, and checks that record.
+Its provider, network, clients and checker were written from the requirements and the manual, and share no code with the product. All figures are measured on real sockets. **The verdicts are model-labelled.**
 
 ## The promises
 
-| promise | stated in | a case fails if |
+| promise | stated in | checks |
 | --- | --- | --- |
-| integrity | [promises](../docs/promises.md#integrity) | a displayed or retrieved content was not published under that feed and version; (epoch, version) or the order of publication falls, per state directory or per tab; the epoch falls on a host, whatever its disk; `Cached` is missing or below the last displayed value after a restart |
-| catch-up | the same, and [durability](../docs/promises.md#durability) | a host shows an earlier publication after a start with an old, empty or other peer's disk; a first value had been replaced on some peer before the start; `Get` omits a saved content of its version, or `GetByHash` returns another |
-| durability | [promises](../docs/promises.md#durability), [Go](../docs/go.md#state-directory) | `saved` lacks `held` on three devices; a joined caller does not get a saved content from a running holder on its side, within 10 s, or 30 s near a partition; a killed holder, restarted alone, lacks a content that it had reported as held |
-| freshness | [promises](../docs/promises.md#freshness), [streams](../docs/sources.md#streams), [proxy](../docs/proxy.md#what-the-signature-says) | a reading is live, or a lease ends, over 5 s after the next publication. There is no allowance for load |
-| cost | [promises](../docs/promises.md#cost), [proxy](../docs/proxy.md#what-the-proxy-requests) | the provider sees over 8 requests for a version, or over 1.5 per watched update, with each opening of a stream and each version on it; a receive-only peer or a non-watcher pays; `PaidRequestCount` omits a poll; an instance of the proxy exceeds its cap |
-| damaged disks | [Go](../docs/go.md#state-directory) | a start with a damaged file is neither refused nor has all floors; it serves a wrong content; it drops a held version without logging an error |
+| Content matches its hash and signature, also as a delta, from a stream or through the proxy | [integrity](../docs/promises.md#integrity), [signatures](../docs/sources.md#signatures), [proxy](../docs/proxy.md) | `content`, `proof`, `latest_content`, `scope` |
+| (epoch, version) never goes backward: per process, state directory, tab and profile | the same, [Go](../docs/go.md#status), [pages](../docs/integration.md#states) | `version_order`, `version_rule`, `epoch`, `profile_floor` |
+| A peer with an old or empty disk catches up before it answers | the same, [Go](../docs/go.md#state-directory) | `lost_storage`, `cached_only`, `restore` |
+| Saved means three holders, and any connected peer then gets it within 10 s, or 30 s near a partition | [durability](../docs/promises.md#durability) | `saved`, `holder_kind`, `retrieval`, `get_new_peer`, `no_loss` |
+| A value is live for at most 5 s after the next publication | [freshness](../docs/promises.md#freshness), [streams](../docs/sources.md#streams) | `stale_mark`, `lease`, `stale_reason` |
+| At most 1.5 requests per update and 8 per version, with second fetchers and each version of a stream; only watchers pay; caps hold | [cost](../docs/promises.md#cost), [proxy](../docs/proxy.md#what-the-proxy-requests) | `cost_per_update`, `cost_per_source`, `cost_per_version`, `request_owner`, `request_cap`, `proxy_cap` |
+| The tabs of a browser share one peer | [pages](../docs/integration.md#several-tabs) | `shared_peer` |
+| No promise: the audit's own limits on the time that a fault may cost | | `survival`, `recovery`, `progress`, `wrong_version`, `majority_side`, `small_side`, `proxy_failover`, `stream_takeover` |
+
+The last row exists because a mesh that is always stale keeps the freshness promise. The README lists every check, and what is not checked.
 
 ## Method
 
-Each host has a network namespace, whose packets pass a forwarder with 80 ms of latency, 2% loss, an uplink of 2 Mbit/s and partitions. Native peers use the public Go API. Each Chromium has three tabs that share one peer, and uses the built package.
-Clients hash each content themselves, and read every state at each change and every 200 ms. The provider records each publication and request. It identifies the caller by a token in `secrets`, which is not part of the feed id.
+`churn`, `restart`, `split` and `unreliable` run 50 native processes on loopback. `crowd` (41 native peers) and `tabs` (11, and 3 Chromium browsers with 3 tabs each) add two instances of the proxy, three kinds of stream and order books.
+The kernel had no netem, so those two give each host a namespace with a TUN device, and the audit forwards every packet with 80 ms of delay, 2% loss and an uplink of 1 Mbit/s. `go test ./audit` shows that each check fails on an edited record.
 
-The 14 sources have periods, hints or no timing; lagging replicas, reorgs or no versions; batches; order books of 8 or 20 KB; server-sent events, a signed WebSocket and one with pings; and two instances of the proxy.
-Popularity follows a Zipf law, one subscription changes per second, and there are 4 `get` calls a second, half of them by hash. At the end up to 800 saved contents of every age are retrieved.
+The runs reach the mechanisms, which is shown without a change to the product:
 
-| scenario | peers | faults |
-| --- | --- | --- |
-| mixed | 12 | the current fetcher or stream holder is killed, stopped, cut off or offline; streams close, stall or build a backlog; the proxies and the tracker are killed or stopped; HTTP 503; splits |
-| disks | 8 | one to all peers restart with a kept, empty, old, damaged or other peer's directory |
-| overlap | 10 | faults of peers, of the network and of the provider at once, while a third of the feeds halt for 10 to 60 s |
-| churn | 12 | one fault every 1.5 s, for 2 to 15 s each |
-| tabs | 3, and 2 browsers | the leader or another tab reloads, closes, crashes or freezes; a browser is stopped, cut off, or killed and restarted with a kept, old or empty profile |
-| crowd | 38 | faults of fetchers and splits, with enough watchers for second fetchers |
-| crash, write failure | 3, without delay or loss | SIGKILL in checkpoints and in recovery; a file size limit that makes appends partial |
-| leader | 3, and a browser | the browser is cut off, a tab calls `get`, and the leader reloads 25 s later |
-| damage | 1 | 96 starts on a closed or a killed peer's directory: each file with flipped bits, zeroed pages, truncation, appended bytes or deletion |
-
-A build with two print statements showed that `crowd` reaches the mechanisms: 3,581 applied deltas and 52 optional requests in about 3 minutes.
-
-## The checker finds planted violations
-
-- 21 edits of a record, at least one per check, are each reported. Every run with `mixed` repeats that.
-- A build of 4b74e7ff with four defects broke all five verdicts in `disks`:
-
-| defect | violations |
+| mechanism | evidence in `crowd` 905812 or `tabs` 201714 |
 | --- | --- |
-| the log drops its appends | order 11, floor 157, retrieval 413 |
-| a start does not catch up | first value 17, order after an old or empty disk 6 |
-| leases of 6 s | live readings 27, leases 10,103 |
-| each request is sent four times | versions over the limit 12; 2.46 requests per update |
+| deltas | A leaf received 2,500 KB, with all headers and control traffic, and displayed books of 7,305 KB when deflated. |
+| second fetchers | 163 versions were requested by two clients within 80 ms, up to 38% of a feed's. A control run with `OptionalRequestBudget` 1 had 10 and 2% in 6 minutes, and failed that check. |
+| the proxy's cap | An instance reached 100% of it, and never more. |
+| the shared peer | Three browsers had 49 peers in turn, and 274 calls of `get` without a hash spanned a replacement. |
 
 ## Runs
 
-The machine had 32 cores and a load of 30 to 195. The clients' timers were at most 0.43 s late, so load explains none of the delays below.
+On 4 cores of a machine with a load of 30 to 250:
 
-| commit | scenarios and seeds | values | `get` calls | most requests for a version | result |
+| commit | scenario and seed | values | `get` calls | most requests for a version | violations |
 | --- | --- | --- | --- | --- | --- |
-| f54b4e15 | mixed 9101 (710 s, so with whole windows of 10 minutes), tabs 9102 | 63,662 | 4,775 | 4 | no violation |
-| 1e5d9fd5 | damage | | | | finding 3 |
-| 0e76baa1 | disks 67229, crowd 67231, write failure 67233 | 88,310 | 7,012 | 4 | no violation |
-| 4b74e7ff | overlap 86757 | 21,107 | 1,850 | 7 | no violation |
-| 5882eba0 | all, from 52166 | 211,604 | 20,359 | 7 | finding 3, and one error of the harness |
-| 2b24fb50, with the print statements | crowd 78129 | 30,262 | 1,321 | 3 | no violation |
-| **8180ad49** | all but `leader`, from 13967 | 193,316 | 20,748 | 7 | **findings 1 to 3** |
-| 8180ad49 | leader | 650 | 12 | 2 | finding 1, in 12 of 12 calls |
-| eb3322bc | leader | 622 | 12 | 2 | no violation |
+| 7bd527ac | churn 62657 | 66,857 | 4,801 | 4 | none |
+| 7bd527ac | restart 40236 | 90,930 | 10,071 | 4 | none |
+| 7bd527ac | tabs 51001 (5 minutes) | 84,605 | 8,029 | 3 | finding 1 in 8 calls; finding 4; three errors of the check |
+| 7bd527ac | crowd 51002, starved | 238,144 | 16,662 | 4 | finding 3; `survival` 812 at a limit of 25 s; `minority_side` 1 |
+| 7bd527ac | split 65325, starved | 155,243 | 15,630 | 5 | finding 6: `retrieval` 241, `no_loss` 177; `version_rule` 15; about 900 late deliveries; one error of the check |
+| 7bd527ac | unreliable 70869, starved | 314,628 | 24,270 | 6 | finding 6: `retrieval` 657, `no_loss` 151; `version_rule` 92, `restore` 85, `saved` 12; about 1,150 late deliveries |
+| 7bd527ac | tabs 51003, starved | 152,090 | 15,566 | 3 | findings 1, 4 and 6: `retrieval` 195, `no_loss` 15; `restore` 41, `shared_peer` 4; 98 late deliveries |
+| 9e182c52 | split 713434 | 173,332 | 16,104 | 4 | none |
+| 7822599d | tabs 201714 | 153,444 | 15,711 | 4 | finding 1 in 22 calls; `retrieval` 4, three of them finding 2; 27 late deliveries |
+| d8df6d1d | unreliable 113459 | 373,084 | 29,401 | 6 | finding 5; a `held` line 352 ms after `saved` (limit 250) in a process that was 194 ms late; a small side joined for 10.3 s (limit 10) |
+| 59ba328b | crowd 905812 | 267,377 | 17,003 | 4 | finding 3: `stream_takeover` 32, `survival` 8 |
+| 59ba328b | crowd 51004, the control | 172,128 | 9,934 | 4 | only `second_fetcher`, as intended |
+| bb9d45ba | tabs 369198 | 152,363 | 15,374 | 4 | finding 1 in 28 calls; finding 4: 107 late deliveries; one error of the check |
+| bb9d45ba | churn 288178 | 65,198 | 4,696 | 4 | finding 7: `survival` 55 |
 
-Three reports were errors of the check, which was corrected. A count of requests was dated when it was printed, not when it was read: 253 against 256, and 258 in the next reading.
-A receive-only peer that started with another peer's directory served its versions, and deleting `held-1.db` dropped them without an error; the manual states both.
+*Starved* means that two runs shared the 4 cores, which was a mistake: timers were up to 0.95 s late. Even then no content was wrong, no version fell, no stale mark was late and the cost held.
+The `version_rule` cases that were traced are requests that took seconds to arrive, and in the `saved` cases the third `held` line came up to 1.3 s late.
 
 ## Findings
 
-At 8180ad49, integrity, freshness and cost had no violation, and no saved content was lost. Three statements of the manual did not hold:
+Each costs time. The feeds were marked stale meanwhile.
 
-1. **A `get` without a hash starts again when the tabs' leader changes.** The new peer gets a new time limit, and the contents found so far are dropped. One call of about 2,100 in `tabs` ended in `undefined` for a saved version that its own browser held, and two took 12 and 14 s. `leader` reproduces the first, and passes since eb3322bc. The two slow calls have no scenario of their own.
-2. **A first value had been replaced before the peer started,** in 1 of 4,134 cases. A restarted holder subscribed to a batched feed that nobody had watched for 31 s, and showed for 0.17 s, marked stale, a version that had been replaced 17 s before its start.
-   That version was the last one of the smaller side of an earlier split. The first guess, an announcement that is newer than the record, is excluded by an invariant.
-   The catch-up took a due time after the peer's start as proof that no request had been missed, but a group sets a due time for any record that it is given. A batched feed now needs a lease or a check from after the start, or waits the 20 s.
-   The price is that wait for a new tab while a batched feed rests. `TestDueTimeOfAGroupDoesNotEndTheCatchUp` tests the rule; the recorded case itself was not reproduced.
-3. **Changed bytes inside the contents of `held-1.db` drop those versions without a log record,** in 2 of 96 cases. No wrong content is served. The peer now logs their number (`TestVersionsThatFailTheirHashOrChecksumAreLogged`). A page has no log, and drops such a row silently.
+1. **A tab's `get` without a hash takes 10 to 27 s if its peer is replaced during the call,** against the promised 10 s. It is an [open bug](fixes/replaced-caller.md). Calls with a hash are not affected by it.
+2. **A new peer can stay a leaf that gets almost nothing.** It joined a mesh of 14 a second after three of them were killed, and another followed. For 13 s it was joined, its feeds turned `isolated`, and three calls for a 12 KB content took 10.5 to 25 s, two of them by hash.
+3. **Streams are slow to return after two faults.** With a paused holder that was also the feed's root, no member connected for 20 s; other takeovers took up to 7 s.
+   A batched stream without timing had no connection on either side of two splits of 71 to 29, for 79 s. It was live for 56 to 81% of a run, and the other streams for 76 to 94%.
+4. **A mesh of 14 takes churn for a split** ([analysis](churn-is-not-a-split.md)). A polled feed stopped for 40 s and a stream for 124 s, with the reason `isolated`.
+5. **Six fetchers in a row that crash stop a batched feed** for the remaining 327 s of the run, as the [known issues](../docs/known-issues.md) say.
+6. **An overloaded holder stays overloaded.** With too little CPU, or with 5 calls a second for 12 KB versions of one feed on an uplink of 1 Mbit/s, that feed's calls slow down until they fail after 30 s.
+   In `split` 65325 nearly all failures were of three feeds, and the mesh had not recovered 35 s after the load ended. The holders kept running, and later calls returned 41 of the 194 contents; the rest were not returned before the run ended.
+7. **A bad signature just after an outage continues the backoff.** The first response after 15 s of HTTP 503 was corrupt for two feeds, whose next requests came 18 and 61 s later. That is the [documented schedule](../docs/promises.md#cost) for failures.
 
-Feeds that were late by over 25 s were always marked stale, which breaks no promise:
+## Changes to the check after a run
 
-| cause | measured |
+| change | reason |
 | --- | --- |
-| A halt uses up a version's requests, together with another fault ([known](../docs/known-issues.md#after-a-pause-or-a-fault-of-the-provider)). | In `overlap`, 55 of 93, 11 of 90 and 37 of 89 subscriptions were still stale 20 s after the last fault. A batched feed then has the `ledgerReason` `allowed`, although its next request is 8 minutes away. |
-| Failed requests postpone the next. | After an outage of 8 s, a feed with 38 watchers waited another 36 s, while other feeds had resumed. It had retried after 0.4, 3.4 and 6.3 s. |
-| A small mesh takes heavy churn for a split. | In `churn`, almost no peer was joined for about 35 s, with a running tracker and up to 13 links each. In that run one watcher waited 82 s. |
+| `GetByHash` of a versionless feed must return the hash, not the version | The check followed an earlier rule. The manual says that the hash alone decides. |
+| A page may be `loading` again after a freeze, if `cached` is a later version | The manual says so. |
+| A `saved` during a page's hang is undecided; a tab that loses its peer while the tracker is down is not connected | The Worker acknowledges while its page cannot report, and a new peer needs the tracker. |
+| A `saved` within 3 s of the crash of a tab that watches the feed is undecided | In `tabs` 369198 two versions had two `held` lines, 1.2 and 2.1 s after such a crash. That browser's IndexedDB files had both contents, so its event went to the crashed tab. |
+| `crowd` and `tabs` allow 60 s in `survival`, where the first runs had 25 s, and do not apply `minority_side` | A fault starts every few seconds, so none has 25 s to itself, and a feed can be stale for another reason than the split. The deliveries over 25 s are still counted: 0.6 to 2%. |
+| The small side of `crowd` has 12 of 41 peers, not 13 | The promise is for a side of 70%. |
+| The sweep requests every third version of a book | All of them exceed one holder's uplink (finding 6). |
 
-An earlier check of this release left two results untraced. Its records explain them:
+## The check of the previous release
 
-- **57 delays over 25 s.** Four were one feed's backoff after an outage of the provider. In the others the peer was not joined, or showed `isolated`, after churn or restarts of many peers, and the feed had few or no requests: the third row above.
-- **Six versions that were not saved.** The holders were full. The limit counts a content together with its deflated form, so 48 MiB of barely compressible content reached the 84 MiB for large feeds.
+It had the same method, was not in the repository, and also covered damaged disks, failing writes and `PaidRequestCount`. **Those have not been repeated.** A build with four planted defects broke all its verdicts.
+
+| commits | values | `get` calls | most requests for a version | result |
+| --- | --- | --- | --- | --- |
+| f54b4e15, 0e76baa1, 4b74e7ff, 2b24fb50 | 203,341 | 14,958 | 7 | no violation |
+| 1e5d9fd5, 5882eba0 | 211,604 | 20,359 | 7 | finding c, and one error of the harness |
+| 8180ad49 | 193,966 | 20,760 | 7 | findings a to c |
+| eb3322bc, only the case of finding a | 622 | 12 | 2 | no violation |
+
+- a. A `get` without a hash started again when the tabs' leader changed, and could end in `undefined` for a saved version. eb3322bc fixed that. Two calls of 12 and 14 s were finding 1 above.
+- b. In 1 of 4,134 cases a restarted peer's first value of a batched feed, marked stale, had been replaced 17 s before its start. The catch-up took a group's due time as proof that no request had been missed. A batched feed now needs a lease or a check from after the start, or waits 20 s (`TestDueTimeOfAGroupDoesNotEndTheCatchUp`).
+- c. Changed bytes inside the contents of `held-1.db` dropped those versions without a log record, in 2 of 96 cases. No wrong content was served. The peer now logs their number (`TestVersionsThatFailTheirHashOrChecksumAreLogged`). A page has no log, and drops such a row silently.
+
+It also saw feeds that were over 25 s late, always marked stale: after a halt that used up a version's requests, after failed requests (36 s after an outage of 8 s), and in a small mesh under churn (35 to 82 s).
 
 ## Not covered
 
-- Power loss: SIGKILL keeps the page cache, so a missing sync is not seen. Damage to a browser's profile, and Firefox.
-- Meshes of over 38 peers, and so leaves, first-hop relays and the full size. NAT and TURN. Modified peers. Wrong clocks and sleep.
-- Oracles, Ethereum, private and sampled sources, long polls, the `direct` and `shadow` modes, the total cap, and the rotation of keys.
-- The cost of a whole 10-minute window, except in one run: the others last about 8 minutes, and are judged as one window. Retention beyond 9.5 minutes.
-- The proxy's cap is never reached, so only its planted violation tests that check. `PaidRequestCount` is not compared for streams or tabs.
-- Cases that the record cannot decide: a `saved` within 3 s of the stop of a possible holder, and the first value of a lagging provider after a lost disk (U7).
-- A seed fixes the kinds of faults only in part, because timing chooses their targets. No run can be replayed.
+- Power loss, because SIGKILL keeps the page cache. Damaged storage. Firefox.
+- Meshes of over 50 peers, and so first-hop relays and the full size. NAT and TURN. Modified peers. Wrong clocks of clients, and sleep.
+- Subscriptions that change while a peer runs. The rule for a first value, except after a lost or old disk.
+- Ethereum, streamed oracles, long polls, the `direct` and `shadow` modes, the total cap, and the rotation of keys.
+- A seed fixes the feeds and the order of faults, but timing chooses their targets. No run can be replayed.
