@@ -117,7 +117,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [cluster](cluster.md): scenarios on real sockets.
 - [checker](checker.md): what the checker may believe.
 - [audit](audit.md): a second checker that shares no code with it.
-- [independent-check](independent-check.md): the promises on real sockets under faults, with streams, the proxy, browsers and damaged disks.
+- [independent-check](independent-check.md): the promises on real sockets under faults, with streams, the proxy, deltas, second fetchers and browsers.
 - [acceptance-tests](acceptance-tests.md): small scenarios and random fault schedules.
 - [tests-of-known-issues](tests-of-known-issues.md): each row of the known issues names its expected failures, and the attempts to reproduce the rest.
 - [browser-tests](browser-tests.md): what only real browsers show.
