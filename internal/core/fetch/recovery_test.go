@@ -68,13 +68,19 @@ func TestCongestedMemberKeepsOnlyTheShortlistsThatNeedIt(t *testing.T) {
 	if n.Run(20 * time.Second); countMemberships() != sharedCount+1 {
 		t.Fatalf("the tab is on %d shortlists before the congestion, expected %d", countMemberships(), sharedCount+1)
 	}
+	// The test network has no uplink limit, so only a flood beyond the largest window, 2.5 MB/s at this latency, congests the tab.
+	wasCongested := false
 	for range 100 {
 		slow.Call(func(core.Time) {
-			for index := 0; index < 200 && !slow.Peer.Network.IsCongested(); index++ {
+			for index := 0; index < 400 && !slow.Peer.Network.IsCongested(); index++ {
 				slow.Peer.Network.Send(slow.Peer.Network.Table.ListRouters()[index%len(slow.Peer.Network.Table.ListRouters())].Link, network.Message{Kind: wire.MsgPing, Head: make([]byte, 1000)})
 			}
 		})
 		n.Run(100 * time.Millisecond)
+		wasCongested = wasCongested || slow.Peer.Network.IsCongested()
+	}
+	if !wasCongested {
+		t.Fatal("the flood has not congested the tab")
 	}
 	if count := countMemberships(); count > fetch.MaxCongestedMembershipCount+1 {
 		t.Errorf("the congested tab is on %d shortlists, expected at most %d", count, fetch.MaxCongestedMembershipCount+1)
