@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -16,6 +18,8 @@ type Quota struct {
 	Excess float64
 	// HasRetry means that a request which comes too early can be repeated at once.
 	HasRetry bool
+	// HasWithheldResult means that some fetcher has requested the current version, and has sent no valid result.
+	HasWithheldResult bool
 	// IsNewFeed means that at most newFeedVersionCount versions have been found.
 	IsNewFeed bool
 }
@@ -28,6 +32,7 @@ func (l *Ledger) GetQuota(now wire.Time, contract *record.Contract, share float6
 		Surplus:  float64(l.getBalance(now)+l.getReserve()) / float64(computeCost(share)),
 		HasRetry: share >= 1 && l.getBalance(now)+l.getAllowance(now, contract, share) >= 2*requestCost,
 	}
+	q.HasWithheldResult = l.version != 0 && slices.ContainsFunc(l.listRequests(), func(r request) bool { return r.state == stateExempt && r.at > l.foundAt })
 	if q.RemainingCount = q.Limit - t.count; t.count > 0 {
 		q.RenewedAt = t.firstAt + requestLifetime
 	}

@@ -41,7 +41,10 @@ func spreadRequests(elapsed, horizon time.Duration, requestCount int) time.Durat
 
 // backOff returns the due time after a response without the version that should exist by now.
 func (p *Plan) backOff(contract *record.Contract, o *Observation, q ledger.Quota) wire.Time {
-	p.lateCount = min(p.lateCount+1, 100)
+	if p.lateCount = min(p.lateCount+1, 100); q.HasWithheldResult {
+		// That fetcher has made the prompt retry.
+		p.lateCount = max(p.lateCount, 2)
+	}
 	isTimed := p.phase.isKnown && contract.Timing != record.TimingNone
 	retryDelay := p.phase.getRetryDelay(contract.Jitter)
 	// An answer whose own time is earlier does not show that the version is overdue.
