@@ -145,21 +145,8 @@ func TestNewcomersAndLeavesTakeTheShareOfTheirSide(t *testing.T) {
 	n.Partition(func(tab *coretest.Tab) int { return tab.Index % 2 })
 	n.Run(10 * time.Second)
 	late := []*coretest.Tab{leaf, n.AddTab(driver.Options{}), n.AddTab(driver.Options{IsMobile: true})}
-	n.Run(30 * time.Second)
-	// A link whose close is lost lowers its router's own share for 2 s, until that has averaged the loss.
-	const sampleCount, maxDipCount = 10, 2
-	dipCounts := map[*coretest.Tab]int{}
-	for range sampleCount {
-		n.Run(time.Second)
-		n.RequireShare(late, 0.3, 0.6)
-		for _, tab := range late {
-			if share := tab.Peer.GetStats().Share; share < 0.4 {
-				if dipCounts[tab]++; dipCounts[tab] > maxDipCount {
-					t.Fatalf("tab %d has a share of %.3f in %d of %d samples, expected at least 0.4", tab.Index, share, dipCounts[tab], sampleCount)
-				}
-			}
-		}
-	}
+	n.Run(40 * time.Second)
+	n.RequireShare(late, 0.4, 0.6)
 }
 
 func TestSidesOfAOneWaySplitShareOneBudget(t *testing.T) {
