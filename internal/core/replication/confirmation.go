@@ -77,8 +77,8 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 	return isCaughtUp
 }
 
-// updateConfirmation passes a confirmation on, unless this replica has refused a content. A closer router that the root does not know
-// may be a second root, or a holder that reports to one, so the confirmation visits it too. A second root starts its own instead.
+// updateConfirmation passes a confirmation on, unless this replica has refused a content. A router that is closer than a replica, and that the root
+// does not know, may be a second root or a holder that reports to one, so the confirmation visits it too. A second root starts its own instead.
 func (p *Protocol) updateConfirmation(m *network.Routed, q GetQuery) {
 	c := q.confirmation
 	if len(c.replicas) == 0 || c.replicas[0] != p.ID || len(c.closest) == 0 || p.owesCheck(c.closest[0], m.Feed) {
@@ -101,9 +101,14 @@ func (p *Protocol) updateConfirmation(m *network.Routed, q GetQuery) {
 		return
 	}
 	c.digests, c.isWitnessed = mergeDigests(c.digests, own), c.isWitnessed || (len(own) > 0 && p.updateWitness(f))
+	// A later replica need not have a link to every router that is closer than itself.
+	var maxDistance uint64
+	for _, replica := range c.replicas {
+		maxDistance = max(maxDistance, uint64(replica)^uint64(m.Feed))
+	}
 	c.replicas = c.replicas[1:]
 	for _, r := range p.network.Table.ListClosest(uint64(m.Feed), maxReplicaCandidates) {
-		if uint64(r.Peer)^uint64(m.Feed) < uint64(p.ID)^uint64(m.Feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
+		if uint64(r.Peer)^uint64(m.Feed) < maxDistance && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
 			if c.addedCount++; c.addedCount > maxAddedRouterCount {
 				return
 			}

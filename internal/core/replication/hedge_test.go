@@ -48,11 +48,23 @@ func TestOnlyASmallContentInALargeMeshIsHedged(t *testing.T) {
 
 func TestConfirmationVisitsARouterThatTheRootCannotLinkTo(t *testing.T) {
 	t.Parallel()
+	checkConfirmationOfAHiddenRouter(t, 0)
+}
+
+func TestConfirmationVisitsARouterThatOnlyACloserReplicaLinksTo(t *testing.T) {
+	t.Parallel()
+	checkConfirmationOfAHiddenRouter(t, 0, 3)
+}
+
+// checkConfirmationOfAHiddenRouter cuts the third closest router from those with cutRanks by distance to the feed, and gives it a second content.
+func checkConfirmationOfAHiddenRouter(t *testing.T, cutRanks ...int) {
 	n := newSavedNetwork(t, 1, 8, false, 300)
 	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
 	root, hidden, caller := closest[0], closest[2], closest[7]
 	n.Loss, n.IsCut = 0, func(from, to *coretest.Tab) bool {
-		return (from == root && to == hidden) || (from == hidden && to == root)
+		return slices.ContainsFunc(cutRanks, func(rank int) bool {
+			return (from == closest[rank] && to == hidden) || (from == hidden && to == closest[rank])
+		})
 	}
 	n.OnPacket = func(_, _ *coretest.Tab, packet []byte) {
 		if wire.MessageType(packet[0]) == wire.MsgRelay {
