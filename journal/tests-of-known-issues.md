@@ -26,3 +26,6 @@ Five expected failures had no row of their own: `K19 (cost)`, `K21`, `K28`, `K31
 | a Pyth Pro batch on 8 tabs that each watch 90 of 255 feeds | adjacent and random feeds, 1 Mbit/s, up to 2 minutes | all versions saved in the 9 runs that printed their count, and at least 99% in 6 more, against 68% in [shared-proofs](shared-proofs.md). The row was removed. Which change fixed it was not traced |
 
 The first guess at three of the five new tests passed: a row's "when" did not have the detail that causes the failure.
+
+`small-sides-cut-result` later passed unexpectedly. Of 48 runs at 79cdb226, some side was live for at least 22 of 24 s in 39, and for at most 1 s in 9. At d7f14d59 no run is under 12 s, but 37 have only 12 to 18 s.
+The likely cause of both is that anchors now skip versions (0776941a), which was not isolated. The test now measures that fraction.

@@ -12,7 +12,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-// Each test in this file stops at the first seed that fails.
+// Each expected failure in this file stops at the first seed that fails.
 
 // staleTimer measures the longest time for which one tab has not shown a feed as live.
 type staleTimer struct {
@@ -34,21 +34,44 @@ func runWithStaleTimers(n *coretest.Network, duration time.Duration, timers []st
 	}
 }
 
-// This is TestSomeOfFiveSmallSidesFollowAFeed with a split that begins while a request is open. About 1 seed in 12 fails.
+// measureLiveFractionAfterCutResult splits 60 tabs into five sides while a request is open.
+// It returns the fraction of 24 s, from about 30 s into the split, in which some side shows the feed as live.
+func measureLiveFractionAfterCutResult(t *testing.T, seed uint64) float64 {
+	n := coretest.NewSeededNetwork(t, seed, 60)
+	id := n.SubscribeAll(coretest.NewStoppableSource(n, countedContracts["declared"], 4*time.Second).Descriptor)
+	n.Run(30 * time.Second)
+	// The announcement reaches all members before the split, and the result does not.
+	n.DelayNextResponse(300*time.Millisecond, func(*coretest.Tab) {
+		n.After(250*time.Millisecond, func() { n.Partition(func(tab *coretest.Tab) int { return tab.Index % 5 }) })
+	})
+	n.Run(30 * time.Second)
+	const sampleCount = 24
+	liveCount := 0
+	for range sampleCount {
+		if slices.ContainsFunc(n.Tabs, func(tab *coretest.Tab) bool { return tab.Values[id].Status == driver.StatusLive }) {
+			liveCount++
+		}
+		n.Run(time.Second)
+	}
+	return float64(liveCount) / sampleCount
+}
+
 func TestSomeSmallSideFollowsAFeedWhoseResultTheSplitCutsOff(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "small-sides-cut-result", "is live on no side", func(t *testing.T) {
-		for seed := uint64(10); seed < 60 && !t.Failed(); seed++ {
-			n := coretest.NewSeededNetwork(t, seed, 60)
-			id := n.SubscribeAll(coretest.NewStoppableSource(n, countedContracts["declared"], 4*time.Second).Descriptor)
-			n.Run(30 * time.Second)
-			// The announcement reaches all members before the split, and the result does not.
-			n.DelayNextResponse(300*time.Millisecond, func(*coretest.Tab) {
-				n.After(250*time.Millisecond, func() { n.Partition(func(tab *coretest.Tab) int { return tab.Index % 5 }) })
-			})
-			n.Run(30 * time.Second)
-			if !slices.ContainsFunc(n.Tabs, func(tab *coretest.Tab) bool { return tab.Values[id].Status == driver.StatusLive }) {
-				t.Errorf("seed %d: the feed is live on no side, expected at least one", seed)
+	for seed := uint64(8); seed < 12; seed++ {
+		if fraction := measureLiveFractionAfterCutResult(t, seed); fraction < 0.4 {
+			t.Errorf("seed %d: some side is live for %.2f of the time, expected at least 0.4", seed, fraction)
+		}
+	}
+}
+
+// About 3 seeds in 4 fail.
+func TestSomeSmallSideIsAlwaysLiveAfterTheSplitCutsOffAResult(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "small-sides-cut-result", `is live for 0\.\d+ of the time`, func(t *testing.T) {
+		for seed := uint64(0); seed < 12 && !t.Failed(); seed++ {
+			if fraction := measureLiveFractionAfterCutResult(t, seed); fraction < 0.9 {
+				t.Errorf("seed %d: some side is live for %.2f of the time, expected at least 0.9", seed, fraction)
 			}
 		}
 	})
