@@ -73,7 +73,7 @@ func TestStoredFormat1RecordIsCopiedAndRetrievedButNotDisplayed(t *testing.T) {
 		}
 	}
 	// The root has its copy from that holder, and the last replica from the root.
-	closest := n.ListClosestTabs(id)
+	closest := slices.DeleteFunc(n.ListClosestTabs(id), func(tab *coretest.Tab) bool { return tab == visitor })
 	holder.IsStopped, closest[0].IsStopped, closest[1].IsStopped = true, true, true
 	n.Run(30 * time.Second)
 	byVersion, byHash := visitor.StartGets(descriptor, held.Version, held.Content)
