@@ -38,6 +38,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 
 - [five-rules](five-rules.md): the rules against wrong answers, each known case with its test, and the attempt to break them.
 - [replaced-tests](replaced-tests.md): a model's review of the tests that those rules changed.
+- [other-draws](other-draws.md): the tests of order, freshness, durability and confirmation under other random draws, and each failure.
 - [leases](leases.md): leases without synchronized clocks. **Replaced** by the next for sources with usable times.
 - [lease-from-contract-and-reference-clock](lease-from-contract-and-reference-clock.md): inference only shortens a lease.
 - [reference-clock-sampling](reference-clock-sampling.md): UTC from `Date` headers.

@@ -48,6 +48,16 @@ In `short-visits` at 300 tabs the rule raised the unconfirmed calls without a ha
 It does not close the case (`distant-bridge`). A small part's loss looks like churn, a router that arrives later has seen no loss, and withholding for good would end all confirmations after one mass departure.
 What would close it is evidence across the bridge: one flood over the whole mesh at a time, which follows a root check, and to which a router of that zone objects if the check did not reach it. That was not built.
 
+## A claimed share, which stays open
+
+Rule 5 reports a second content only with half of the share, so that no other side has the three quarters that a confirmation needs. A side can also get that half by a claim, while the other keeps its own (`claimed-share`).
+The larger side then confirms the first content, which U15 allows during the split. It goes on for up to 1.5 s after the links work again, until the holders of the second have reported. [other-draws](other-draws.md) has how it was found.
+
+The attempt counted only the share before the claim, while the lost routers are absent. It fixed the draw that had failed, and was not kept:
+
+- With the majority cut from the tracker, the minority still reported the replacement under 9 of 12 salts. That was not traced.
+- It withholds `saved` for a second content for 10 minutes after half of the routers have fallen silent. `TestRootsOfTwoGroupsWithOneBridgeConfirmNoReplacedContent` requires that event, and failed for 4 seeds.
+
 ## Evidence
 
 `TestGetConfirmsNoReplacedContentUnderRandomCuts` has 6 to 40 tabs and six shapes of cut, a third of them one-way, with and without relayed links, and with pauses, restarts, crashes and a peer that withholds records.
