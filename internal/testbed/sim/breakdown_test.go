@@ -126,9 +126,11 @@ func TestBreakdownPutsEachDelayInItsPhase(t *testing.T) {
 			sideEffects:  []string{"wait.due_time", "further_hops.propagation"},
 		},
 		"slow uplink": {
-			change:       func(c *breakdownConditions) { c.uploadKbps = 500 },
-			minIncreases: map[string]float64{"request.uplink": 5, "first_hop.sending": 10, "first_hop.uplink_queue": 5, "further_hops.sending": 10, "further_hops.uplink_queue": 10},
-			sideEffects:  []string{"wait.due_time", "further_hops.send_window", "further_hops.propagation"},
+			change: func(c *breakdownConditions) { c.uploadKbps = 500 },
+			minIncreases: map[string]float64{
+				"request.uplink": 5, "first_hop.sending": 10, "first_hop.uplink_queue": 5, "first_hop.send_window": 1, "further_hops.sending": 10, "further_hops.uplink_queue": 10,
+			},
+			sideEffects: []string{"wait.due_time", "further_hops.send_window", "further_hops.propagation"},
 		},
 		"loss": {
 			// A blind feed has no standbys, which would hide the retransmissions.
