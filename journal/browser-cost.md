@@ -21,7 +21,7 @@ A repeat visit, on an idle machine, against the floor of today's browsers:
 | the other values, which it has subscribed to meanwhile | 2,632 | 1 or 2 | 0 |
 
 That is 14 or 15 round trips against 12, and was 17. The second of the last row occurs when over 12 KB remain, which is one window.
-The target of 2.5 s is missed by 0.13 s, and met with the snippet. Six Chromium tabs as the routers were no faster: 2,658 to 3,011 ms at a load average over 130.
+The target of 2.5 s is missed by 0.13 s, and about reached with the snippet. Six Chromium tabs as the routers were no faster: 2,658 to 3,011 ms at a load average over 130.
 What remains is about 45 ms for a dial before the lock, which would make every further tab dial too, and the handshake in SDP that Chromium has only behind a field trial.
 
 | attempt | gain on a first, and on a repeat visit | taken |
@@ -38,12 +38,21 @@ What remains is about 45 ms for a dial before the lock, which would make every f
 | wait 25 ms, and subscribe over all first links | 45 ms; 120 ms | no: it gains only where links have equal latency |
 | no second copies of subscriptions and first values, which share the link's first window | none: 3,380 against 3,389 ms, and 2,713 against 2,684 ms, in seven runs each at a load average of 180 | no: they hide a lost packet, and are already sent only while under three packets are in flight |
 
-A first visit with the snippet is at its target, and on a loaded machine just over it. Its DTLS handshake ends at 2.03 s, but it joins only at 2.86 s, where a repeat visit needs 0.5 s for that step.
+A first visit with the snippet has met its target of 3.0 s in one run, and misses it by up to 0.13 s in the later ones. Its DTLS handshake ends at 2.03 s, but it joins only at 2.86 s, where a repeat visit needs 0.5 s for that step.
 It waits for the module, whose 1,110 KB take 0.9 s at 10 Mbit/s after TCP's slow start. Both attempts to fetch that earlier, in the table, failed.
 
 The prototype's script made the whole handshake, in 8 KB. Only the dial and the gathering need no encoding, and the remaining steps end at about the time at which the module arrives, so five lines gain as much.
 
 The larger window has a price on a slow uplink. In three pairs of `real-webrtc.yaml` with 24 peers, the p99 of prices was 735, 690 and 823 ms against 640, 751 and 1,160, and that of the uplink's queue 199, 225 and 579 ms against 139, 172 and 266.
+
+These are the last four runs of the waiting times, in seconds as medians of five or seven visits. Polling took 1.45 to 1.49 s and 1.29 to 1.32 s.
+
+| commit | load average | first visit | with the snippet | repeat visit | with the snippet |
+| --- | --- | --- | --- | --- | --- |
+| e7c4262a | 100 to 150 | 3.36 | 3.07 | 2.69 | 2.57 |
+| 7822599d | 180 | 3.38 | 3.13 | 2.71 | 2.51 |
+| 59ba328b, the documented run | 140 to 200 | 3.34 | 3.10 | 2.58 | 2.52 |
+| bb9d45ba | 60 to 120 | 3.27 | 3.04 | 2.60 | 2.52 |
 
 ## Download
 
@@ -93,7 +102,7 @@ A trace of a leaf with 7 links, 3.3 updates and 33 packets a second showed no do
 | move the Worker's timer when an acknowledgement ends its deadline (ef5c95f8) | the Worker: 0.90 to 0.98% | no |
 | a leaf has at most 10 links; simulated `peak` of 5,000 tabs | prices: p50 432 to 591 ms, p99 908 to 1,143 ms. Mean links of all tabs: 39 to 29 | no: that is the main number |
 
-A leaf thus meets 2.5 times polling only with up to about 11 links. In one run of 30 minutes, leaves with 11, 19, 23 and 33 links took 4.3, 5.0, 5.5 and 6.5% and 38, 43, 43 and 49 MB, against polling's 1.7%.
+A leaf thus meets 2.5 times polling only with up to about 8 links, and narrowly in one run with 11. In one run of 30 minutes, leaves with 11, 19, 23 and 33 links took 4.3, 5.0, 5.5 and 6.5% and 38, 43, 43 and 49 MB, against polling's 1.7%.
 Of the 0.10% for each link, 0.08 is in WebRTC's thread and the network service, and 0.01 in the Worker.
 
 ### Five tabs
