@@ -16,6 +16,8 @@ const (
 	// throttleMemory is how long a refusal of its own makes a popular feed obey the threshold of its provider's rate limit.
 	throttleMemory      = 10 * time.Minute
 	throttledRetryDelay = 2 * time.Second
+	// throttleReserveCount requests of a version are kept for the end of a throttle.
+	throttleReserveCount = 2
 )
 
 // pacing is an election's part in the order of priority. Members and holders compute it alike.
@@ -25,6 +27,8 @@ type pacing struct {
 	openedAt wire.Time
 	// throttledAt is when a request of the feed was last refused for the rate limit, or zero.
 	throttledAt wire.Time
+	// thresholdSeenAt is when this peer last saw a threshold for the provider's rate limit.
+	thresholdSeenAt wire.Time
 }
 
 // countBeneficiaries returns the number of watchers that a request for f serves.
@@ -80,10 +84,14 @@ func (p *Protocol) getPacedTime(f *Feed) wire.Time {
 
 // retryThrottled shortens the backoff of a feed that was refused, once the threshold keeps the provider from refusing many requests.
 // The order of priority then spaces its retries, or a popular feed would wait for minutes after the overload that started it.
+// The version's last requests wait until the threshold has ended.
 func (p *Protocol) retryThrottled(f *Feed) {
 	e, known := f.Election, p.priority.applied.Get(priority.Provider(f.Provider))
-	if known.Throttle == 0 || known.IsFailing || e.Failures == (election.FailureLog{}) || e.pacing.throttledAt < e.AnsweredAt || e.Shortlist.HasOpenRequest(0, p.Now) ||
-		e.Ledger.CountRemainingRequests(p.Now, &f.Descriptor.Contract, p.getElectionShare(f)) < 2 {
+	if known.Throttle > 0 {
+		e.pacing.thresholdSeenAt = p.Now
+	}
+	if e.pacing.thresholdSeenAt < e.AnsweredAt || known.IsFailing || e.Failures == (election.FailureLog{}) || e.pacing.throttledAt < e.AnsweredAt || e.Shortlist.HasOpenRequest(0, p.Now) ||
+		(known.Throttle > 0 && p.countRemainingRequests(f) <= throttleReserveCount) {
 		return
 	}
 	next := e.Round
