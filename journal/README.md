@@ -129,6 +129,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [full-size](full-size.md): the trees at 150,000 tabs.
 - [questions-at-full-size](questions-at-full-size.md): what only runs of 150,000 tabs can answer.
 - [centrifugo](centrifugo.md): a fan-out server as a baseline.
+- [latency-misses](latency-misses.md): each missed target of the scenarios on latency, with its breakdown and the attempts.
 - [speed-misses](speed-misses.md): the missed targets, and what was tried.
 - [gossipsub](gossipsub.md): the comparison, which gossipsub wins on latency.
 - [compatibility-of-0.4.0](compatibility-of-0.4.0.md): the programs and the storage of earlier builds on this release, and peers of a later one.

@@ -25,7 +25,7 @@ The full size was not available for these runs. The reduced meshes keep about th
 | `winner-crash` prices p99 | 1,300 | 2,225 | [two crashes in a row](#winner-crash), at 430 each, which 4% of the versions have while fetchers crash | [Faster failover, and twice the volunteers](#winner-crash). [A shorter deadline, and no wait after three crashes](late-fetchers.md#constant-crashes) |
 | `mass-departure` prices p99 | 1,100 | 880 to 1,196 in `departure` | [repairs 37%, lost segments 29%, late fetchers 29%](#mass-departure) | [A backup without the probe](#mass-departure). [Earlier and repeated probes](standby-parents.md#failures-and-wrong-guesses) |
 | `order-books` books p99 | 2,000 | 2,221 and 2,453 | [the provider's response](#order-books): 22 segments, at 360 for each lost one | [A second fetcher](#order-books) gains 190 to 580, but the budget does not pay for it. [The priority of single packets](compressed-content.md#what-failed) |
-| `field` books p99 | 4,000 | 4,100 | [send windows](#field-and-large-content) 70%, retransmissions 16% | [More links at routers for large feeds, and replicas that wait](large-content.md). [The priority of single packets](compressed-content.md#what-failed). [Limits on fan-out, and a larger first window](speed-misses.md#the-targets-that-010-missed) |
+| `field` books p99 | 4,000 | 4,100; 6,699 at 10,000 tabs | [send windows](#field-and-large-content) 70%, retransmissions 16% | [More links at routers for large feeds, and replicas that wait](large-content.md). [The priority of single packets](compressed-content.md#what-failed). [Limits on fan-out, and a larger first window](speed-misses.md#the-targets-that-010-missed) |
 | `large-content` amplification | 2 | 2.7 | [of 173 kbps](large-content.md#where-the-upload-goes), 57 are displayed content, 52 other fragments and headers, and 64 do not depend on it | [No standbys, and later backups](#field-and-large-content): 2 to 4% less |
 | `watchlists` prices p99 | 1,400 | 1,515 and 1,701 | [late members of young groups 33%, the first hop 33%, lost segments 20%](#watchlists) | [Smaller groups, and four places for a hot feed](batches.md#missed-speed-targets), which reach the limit of the cost |
 | `watchlists` blind p99 | 3,600 | 4,115 | [the wait for a poll](#watchlists): the limit of 8 allows one in 2.5 s | [Six polls per version](batches.md#missed-speed-targets) broke that limit |

@@ -196,7 +196,7 @@ The originals pass, and run beside their successors (245b4a50).
 
 | test | commit | evidence |
 | --- | --- | --- |
-| `TestBreakdownPutsEachDelayInItsPhase`, slow uplink | after bb9d45ba | It expected `first_hop.send_window` to change by under 5 ms, although a slow uplink delays the fetcher's idle copies like those of any other hop. On 8 seeds it rose by 2.0 to 4.8 at 86f140f2, and by 1.9 to 5.1 at bb9d45ba. It now has to rise, like the other phases of an uplink, and so has no upper limit. |
+| `TestBreakdownPutsEachDelayInItsPhase`, slow uplink | after bb9d45ba | It expected `first_hop.send_window` to change by under 5 ms, although a slow uplink delays the fetcher's idle copies like those of any other hop. On 8 seeds it rose by 2.0 to 4.8 at 86f140f2, and by 1.9 to 5.1 at bb9d45ba. It now has to rise by 1 to 7 ms; 7 is the old mean of 3.2 plus four standard deviations. |
 | `isCutBy` of the acceptance tests | f54b4e15 | In random split 41008 two partitions overlap, and the caller has neither a path nor a tracker. Promise 2 is for connected peers. The exemption is wider, and no unit test has an overlap. |
 | `TestLeafWithAnUplinkIsJoinedOnlyWhileItsComponentHasAShare` | 12e00bf0 | Its setup does not reach the assumed state at 1 of 25 salts. The assertions are unchanged. |
 | `TestRootThatHasLostOneReplicaConfirms`, `TestUnconfirmedCallSearchesADamagedMeshOnceAndLate` (new) | e4c9bb4d | The first added tabs without disks, and panics at 1 of 12 salts. The second fails at 5, in 3 of which the call is confirmed. The assertions are unchanged. |

@@ -113,6 +113,8 @@ func TestBreakdownPutsEachDelayInItsPhase(t *testing.T) {
 		prepare, change func(*breakdownConditions)
 		// minIncreases has the least increase of a phase's mean. The other means change by under 5 ms, except those in sideEffects.
 		minIncreases map[string]float64
+		// maxIncreases bounds some of those.
+		maxIncreases map[string]float64
 		sideEffects  []string
 	}{
 		"latency": {
@@ -130,7 +132,9 @@ func TestBreakdownPutsEachDelayInItsPhase(t *testing.T) {
 			minIncreases: map[string]float64{
 				"request.uplink": 5, "first_hop.sending": 10, "first_hop.uplink_queue": 5, "first_hop.send_window": 1, "further_hops.sending": 10, "further_hops.uplink_queue": 10,
 			},
-			sideEffects: []string{"wait.due_time", "further_hops.send_window", "further_hops.propagation"},
+			// It is 2 to 5 ms, by the seed.
+			maxIncreases: map[string]float64{"first_hop.send_window": 7},
+			sideEffects:  []string{"wait.due_time", "further_hops.send_window", "further_hops.propagation"},
 		},
 		"loss": {
 			// A blind feed has no standbys, which would hide the retransmissions.
@@ -157,6 +161,8 @@ func TestBreakdownPutsEachDelayInItsPhase(t *testing.T) {
 				increase := duration.Mean - ideal[phase].Mean
 				if minIncrease, isExpected := test.minIncreases[phase]; isExpected && increase < minIncrease {
 					t.Errorf("the mean of %s rose by %.1f ms, expected at least %v", phase, increase, minIncrease)
+				} else if maxIncrease, isBounded := test.maxIncreases[phase]; isBounded && increase > maxIncrease {
+					t.Errorf("the mean of %s rose by %.1f ms, expected at most %v", phase, increase, maxIncrease)
 				} else if !isExpected && math.Abs(increase) >= 5 && !slices.Contains(test.sideEffects, phase) {
 					t.Errorf("the mean of %s changed by %.1f ms, expected under 5", phase, increase)
 				}
