@@ -220,7 +220,7 @@ Four kinds gave no wrong content, in 336 runs of each rule. With one replica cut
 
 ## The last changes of 0.4.0
 
-This is the same check from 79cdb226 to df2934b2, and of 0741cb8b. The verdicts are model-labelled, by a model that wrote none of these changes. Core tests were run, and their figures are simulated. Browser, tracker and audit changes were only read.
+This is the same check from 79cdb226 to f9ab21ee, and of 0741cb8b. The verdicts are model-labelled, by a model that wrote none of these changes. Core tests were run, and their figures are simulated. Browser, tracker and audit changes were only read.
 No existing scenario changed, and no passing test became an expected failure.
 
 | test | commit | verdict | evidence |
@@ -230,6 +230,8 @@ No existing scenario changed, and no passing test became an expected failure.
 | The audit's `retrieval` | 46708913 | The old check was wrong: without versions the hash alone decides, as the promises say. | Two new cases have both outcomes. |
 | The audit's `saved` | f43904b2 | **a wider exemption**, for tabs only: a watching tab that crashed in the last 3 s may have lost its `held` event | It was read, and not run. |
 | `TestCongestedMemberKeepsOnlyTheShortlistsThatNeedIt` | c251617c | The old test was wrong. The new one doubles the flood and requires the congestion, with the same assertions. | The old flood does not congest the tab at 5 of 6 salts. The new test passes at all 6, and fails at all 6 without the rule. |
+| `TestBreakdownPutsEachDelayInItsPhase/slow_uplink` | f9bdbde0, f9ab21ee | **a looser limit**: the first hop's send window must rise by 1 to 7 ms, where it had to change by under 5 | The original fails at 5.1 ms. Its author reports 2 to 5 ms on other seeds, which was not repeated. |
+| `TestStoredFormat1RecordIsCopiedAndRetrievedButNotDisplayed` | 0d78601f | The old test was wrong: it could stop its own caller. | It fails at 6 of 12 salts, and the new one at none. |
 | `two-roots`, now an ordinary test | 474996e3 | Its two seeds alone prove little, because the fix changed the draws. | [two-roots](two-roots.md) has the random cuts. Those exclude a distant bridge, which is an expected failure. |
 | `quota-5`, now an ordinary test of 8 seeds | 92e01669 | fixed | The original search of 300 seeds finds no failure. |
 | `TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker` | 8d6a1163 | unchanged; its other seeds are now the expected failure `late-confirmation` | The original fails at 1 of 24 salts, on the new code and at 79cdb226. |
