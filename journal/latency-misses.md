@@ -14,7 +14,7 @@ The full size was not available for these runs. The reduced meshes keep about th
 
 ## Each missed target
 
-"Last" is the last run of the scenario itself; for `peak` it has the full size at 8180ad49, and then at 1d110686. The two last columns are what a missed speed target needs.
+"Last" is the last run of the scenario itself; for `peak` it has the full size at 8180ad49, and then at 1d110686. A figure with a tab count is from the final runs, at about d7f14d59. The two last columns are what a missed speed target needs.
 
 | scenario, key | target | last | what remains | attempts at it that failed |
 | --- | --- | --- | --- | --- |
@@ -23,14 +23,14 @@ The full size was not available for these runs. The reduced meshes keep about th
 | `peak` first live value p50 | 2,200 | 2,247, 2,257 | 1,750 are the round trips to the tracker and of the first link, [at their limit](where-the-time-goes.md#a-new-tabs-first-live-value); the rest is the first update | [A second route for newcomers](#peak) gains 16 to 28, and doubles a crowd's subscriptions. [Using a link before its clock offset, and subscribing on all first links](browser-cost.md) |
 | `peak` upload bursts p99 | 420 kbps | 655, 722 | [routers that relay for unplaced watchers](#peak) while the mesh grows | [No duplicates from a loaded uplink](#peak): no gain. [Routes around full routers](congested-routers.md#what-failed) |
 | `peak` worst decile p99, updates on time, worst feed | 1,150, 99.9%, 97% | held; 1,695, 99.83%, 95.6% | [the same stall](#a-stall-of-the-hottest-feed) | **none** |
-| `winner-crash` prices p99 | 1,300 | 2,225 | [two crashes in a row](#winner-crash), at 430 each, which 4% of the versions have while fetchers crash | [Faster failover, and twice the volunteers](#winner-crash). [A shorter deadline, and no wait after three crashes](late-fetchers.md#constant-crashes) |
-| `mass-departure` prices p99 | 1,100 | 880 to 1,196 in `departure` | [repairs 37%, lost segments 29%, late fetchers 29%](#mass-departure) | [A backup without the probe](#mass-departure). [Earlier and repeated probes](standby-parents.md#failures-and-wrong-guesses) |
-| `order-books` books p99 | 2,000 | 2,221 and 2,453 | [the provider's response](#order-books): 22 segments, at 360 for each lost one | [A second fetcher](#order-books) gains 190 to 580, but the budget does not pay for it. [The priority of single packets](compressed-content.md#what-failed) |
+| `winner-crash` prices p99 | 1,300 | 2,225 at full size; 1,785 at 5,000 tabs | [two crashes in a row](#winner-crash), at 430 each, which 4% of the versions have while fetchers crash | [Faster failover, and twice the volunteers](#winner-crash). [A shorter deadline, and no wait after three crashes](late-fetchers.md#constant-crashes) |
+| `mass-departure` prices p99 | 1,100 | 1,094 at 5,000 tabs, which holds; not run at full size | [repairs 37%, lost segments 29%, late fetchers 29%](#mass-departure) | [A backup without the probe](#mass-departure). [Earlier and repeated probes](standby-parents.md#failures-and-wrong-guesses) |
+| `order-books` books p99 | 2,000 | 2,221 and 2,453; 1,989 at 2,000 tabs, so it holds on one seed of three | [the provider's response](#order-books): 22 segments, at 360 for each lost one | [A second fetcher](#order-books) gains 190 to 580, but the budget does not pay for it. [The priority of single packets](compressed-content.md#what-failed) |
 | `field` books p99 | 4,000 | 4,100; 6,699 at 10,000 tabs | [send windows](#field-and-large-content) 70%, retransmissions 16% | [More links at routers for large feeds, and replicas that wait](large-content.md). [The priority of single packets](compressed-content.md#what-failed). [Limits on fan-out, and a larger first window](speed-misses.md#the-targets-that-010-missed) |
 | `field` upload of cellular phones | 15 kbps | 18.9 at 10,000 tabs | not divided. They have 9.9 links, whose keepalives are 6.9 kbps (*computed*). The target is for the full size | none since [twice the slack for phones](standby-parents.md#each-change-by-itself) |
-| `large-content` amplification | 2 | 2.7 | [of 173 kbps](large-content.md#where-the-upload-goes), 57 are displayed content, 52 other fragments and headers, and 64 do not depend on it | [No standbys, and later backups](#field-and-large-content): 2 to 4% less |
-| `watchlists` prices p99 | 1,400 | 1,515 and 1,701 | [late members of young groups 33%, the first hop 33%, lost segments 20%](#watchlists) | [Smaller groups, and four places for a hot feed](batches.md#missed-speed-targets), which reach the limit of the cost |
-| `watchlists` blind p99 | 3,600 | 4,115 | [the wait for a poll](#watchlists): the limit of 8 allows one in 2.5 s | [Six polls per version](batches.md#missed-speed-targets) broke that limit |
+| `large-content` amplification | 2 | 2.7; 2.47 at 6,000 tabs | [of 173 kbps](large-content.md#where-the-upload-goes), 57 are displayed content, 52 other fragments and headers, and 64 do not depend on it | [No standbys, and later backups](#field-and-large-content): 2 to 4% less |
+| `watchlists` prices p99 | 1,400 | 1,515 and 1,701; 1,463 at 5,000 tabs | [late members of young groups 33%, the first hop 33%, lost segments 20%](#watchlists) | [Smaller groups, and four places for a hot feed](batches.md#missed-speed-targets), which reach the limit of the cost |
+| `watchlists` blind p99 | 3,600 | 4,115; 3,635 at 5,000 tabs | [the wait for a poll](#watchlists): the limit of 8 allows one in 2.5 s | [Six polls per version](batches.md#missed-speed-targets) broke that limit |
 
 Three targets of `peak` that the first run missed hold in the second: prices p50 (518, 488 of 510), `chain_state` p99 (1,598, 1,415 of 1,500) and a new subscription's p99 (1,162, 1,019 of 1,100).
 Only the last had a change aimed at it, and the seeds differ. `order-books` and `watchlists` now meet their targets for the updates on time, and `TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers` has its 60 feeds again.
@@ -158,6 +158,7 @@ In `growth`, sending no duplicates while children fill a fifth of the uplink gav
 With the classes and the network of `field` (3,000 tabs, 20 books among 180 feeds), books have 1,399 / 3,047. The first hop waits 335 for its send window at the median, which is the link's slow start.
 The slowest 1% wait for send windows (70%), retransmissions (16%) and the provider's lost segments (10%), over 5.2 hops.
 **That mesh does not show the miss of the scenario itself** at 10,000 tabs (seed 85004): 4,551 of its 6,699 are to fetch, and that tail is not traced.
+With more popular books, that mesh has 4,061 before these changes and 4,219 after (seed 211), of which 1,520 and 1,368 are to fetch. So one seed shows no regression there.
 
 For the amplification we removed the standbys and the second copies for small subtrees, and let large content wait 5 s for its backup.
 
