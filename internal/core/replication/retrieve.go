@@ -87,7 +87,9 @@ type pendingGet struct {
 	proxies []wire.PeerID
 	// hasSearched means that a retry has looked for other contents than those that the call has.
 	hasSearched bool
-	lacksRoute  bool
+	// hasSwept means that the call has reached sweepAttempt, which a restart of its attempts does not undo.
+	hasSwept   bool
+	lacksRoute bool
 	// lookupAt is when the peer next looks for the version among its own.
 	lookupAt wire.Time
 	getCandidate
@@ -166,6 +168,12 @@ func (p *Protocol) retryGets() {
 				p.extendSettleTime(get, minSettleTime)
 			}
 			p.sendGet(get)
+			if get.AttemptCount == 0 && get.hasSwept && len(get.Contents) == 0 && p.takeGetToken() {
+				// The early attempts have failed before, and waiting for them again would use up the time limit.
+				get.AttemptCount = sweepAttempt
+				p.sendGet(get)
+			}
+			get.hasSwept = get.hasSwept || get.AttemptCount >= sweepAttempt
 			p.scheduleRetry(get)
 		}
 		p.getAt = min(p.getAt, max(get.retryAt, p.Now+getPollInterval), get.startedAt+GetTimeout)
