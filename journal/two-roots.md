@@ -48,6 +48,8 @@ In `short-visits` at 300 tabs the rule raised the unconfirmed calls without a ha
 It does not close the case (`distant-bridge`). A small part's loss looks like churn, a router that arrives later has seen no loss, and withholding for good would end all confirmations after one mass departure.
 What would close it is evidence across the bridge: one flood over the whole mesh at a time, which follows a root check, and to which a router of that zone objects if the check did not reach it. That was not built.
 
+Under [other draws](other-draws.md), halves of 60 tabs were wrong in 2 of 244 runs.
+
 ## A claimed share, which stays open
 
 Rule 5 reports a second content only with half of the share, so that no other side has the three quarters that a confirmation needs. A side can also get that half by a claim, while the other keeps its own (`claimed-share`).
