@@ -23,6 +23,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [shares](shares.md): one budget, however the mesh splits.
 - [churn-is-not-a-split](churn-is-not-a-split.md): which losses lower the share.
 - [share-return](share-return.md): shorter claims, and a majority that presumes the whole share.
+- [savings-for-blind-feeds](savings-for-blind-feeds.md): why blind feeds were stale under churn and after a split into six.
 - [priority-on-a-side](priority-on-a-side.md): which feeds a side of a split keeps live.
 - [trackers-share-the-joins](trackers-share-the-joins.md): one tracker per newcomer.
 - [unseen-requests](unseen-requests.md): requests that a member cannot have heard of.

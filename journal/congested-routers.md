@@ -65,5 +65,7 @@ The spread of the books at full size has a p99 of 3.2 s in the first 30 s and 1.
 
 ## What stands in the way
 
+Since [the savings are counted once](savings-for-blind-feeds.md), and with other changes, `power-users` is 3.1% stale (seed 85022): 1.2 points are first values, and most of the rest blind feeds, at 14%. Timed feeds cost 1.39 per update there, which leaves them little.
+
 Routers multiply for 90 s after the growth, until three quarters of the tabs are routers, and each promotion moves roots and routes. Later routers route through the earlier ones, so a fifth of them stay congested meanwhile, with three times the
 subscriptions from routers that the others have. Two thirds of the stale time is a deferred first value of a rare feed, which no neighbor has.

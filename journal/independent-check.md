@@ -94,7 +94,7 @@ It had the same method, was not in the repository, and also covered damaged disk
 | eb3322bc, only the case of finding a | 622 | 12 | 2 | no violation |
 
 - a. A `get` without a hash started again when the tabs' leader changed, and could end in `undefined` for a saved version. eb3322bc fixed that. Two calls of 12 and 14 s were finding 1 above.
-- b. In 1 of 4,134 cases a restarted peer's first value of a batched feed, marked stale, had been replaced 17 s before its start. The catch-up took a group's due time as proof that no request had been missed. A batched feed now needs a lease or a check from after the start, or waits 20 s (`TestDueTimeOfAGroupDoesNotEndTheCatchUp`).
+- b. In 1 of 4,134 cases a restarted peer's first value of a batched feed, marked stale, had been replaced 17 s before its start. The catch-up took a group's due time as proof that no request had been missed. A batched feed now needs a lease or a check from after the start, or a due time that its only group has set with an answer that shows a pause, or waits 20 s (`TestDueTimeOfAGroupDoesNotEndTheCatchUp`).
 - c. Changed bytes inside the contents of `held-1.db` dropped those versions without a log record, in 2 of 96 cases. No wrong content was served. The peer now logs their number (`TestVersionsThatFailTheirHashOrChecksumAreLogged`). A page has no log, and drops such a row silently.
 
 It also saw feeds that were over 25 s late, always marked stale: after a halt that used up a version's requests, after failed requests (36 s after an outage of 8 s), and in a small mesh under churn (35 to 82 s).

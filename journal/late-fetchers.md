@@ -63,5 +63,5 @@ With reservations they need to wait only beside a ranked member. At 3,000 tabs, 
 
 ## What stands in the way
 
-- **The pool pays blind feeds nothing while fetchers crash.** A round with a crash counts as overdrawn at once, and a feed with a small surplus offers nothing, so the net offer is about a third of the true savings. Crashed fetchers' requests also reach no sum, so the mean looks like 1.14 while it is 1.36.
+- **The pool paid blind feeds nothing while fetchers crashed** ([corrected since](savings-for-blind-feeds.md#under-churn)). A round with a crash counts as overdrawn at once, and a feed with a small surplus offers nothing, so the net offer is about a third of the true savings. Crashed fetchers' requests also reach no sum, so the mean looks like 1.14 while it is 1.36.
 - **`short-visits`** has a p99 of 3.2 to 3.7 s to fetch at 1,500 tabs. Its members' steps are 0.8 to 1.8 s, because a fifth of the links are slow. Keeping tabs with slow links from volunteering lowered the cost from 1.34 to 1.29, and not the tail; it was not kept.

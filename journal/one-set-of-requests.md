@@ -35,6 +35,9 @@ With N feeds of one provider whose retries have different phases, the first succ
 
 The price is recovery from an outage with few feeds: a lone feed resumed within 30 s of an outage of 3 minutes, and now takes 2 minutes.
 
+From 47c5c39c to the end of 0.4.0, 3,641 lines of `ledger`, `fetch`, `batch`, `schedule` and `priority` were deleted and 8,706 added, without tests. The additions include streams, second fetchers and the order of priority; the commit of the set alone deleted 2,887 and added 2,572.
+Fourteen expected failures of those packages are gone: K14, two of K15, two of K21, bill-5, final-5, three of final-6, quota-5, rejoin-3, rejoin-4 and resume-1.
+
 ## The model
 
 `internal/core/ledger/model_test.go` has members without a plan, which make every request that `Admit` allows, under splits into up to six sides, outages, hangs, crashes, lost results and restarts from disks and updates.

@@ -34,6 +34,7 @@ Four anchors in six sides should cover 52% of them. They covered 37%: 5 s into t
 
 Dividing the feeds by the sides' ranks on the tracker would cover 67%. It was not built: each change of the ranks gives a stopped version two more requests.
 
-Four anchors that each make one useless request use up a version's 8. Blind feeds therefore have none, which costs 4 points during the split, and anchors spread their requests over 5 minutes while the provider fails. That took one random schedule from 8% stale after its faults to 2%.
+Four anchors that each make one useless request use up a version's 8. Blind feeds therefore had none at first, and anchors spread their requests over 5 minutes while the provider fails. That took one random schedule from 8% stale after its faults to 2%.
 
-**What stands in the way.** An anchor's request is charged 4, and about 2.7 sides make it. That spends the savings from which blind feeds stay live: from 6 to 10 minutes after a split of a minute, 3 to 5% of the time is stale, at a cost of only 1.0 to 1.1.
+An anchor's request is charged 4, and about 2.7 sides make it. That spent the savings from which blind feeds stay live: from 6 to 10 minutes after a split of a minute, 3 to 5% of the time was stale, at a cost of only 1.0 to 1.1.
+[savings-for-blind-feeds](savings-for-blind-feeds.md#after-a-split-into-small-sides) has the remedies.

@@ -38,7 +38,7 @@ The controller was tuned on the model in `internal/core/priority`, with 1,040 fe
 | requests in 3 minutes, for a limit of 7,200 | 26,150 | 7,374 and 7,245 |
 | 20 s of throttling: stale in the three 10 s after it | 12, 0, 0% (0.3.0) | **24, 11, 1%** |
 | 20 s of outage: stale in the two 10 s after it, without and with the common resume | 28, 1.8% | 24, 0.3% |
-| a cap of 150 a minute, **measured** on 12 peer processes, split in half for minutes 2 and 3 | | 144, 138, 136, 145, 151 |
+| a cap of 150 a minute, **measured** on 12 peer processes, split in half for minutes 2 and 3 | | 144, 138, 136, 145, 151; at the end of 0.4.0 149, 146, 150, 147, 147 |
 
 The slower end of a throttle is the price of not asking above the limit. Before refused feeds were retried by the pace, one price waited 80 s for the ledger's spacing, and the prices were 2.05% stale.
 
@@ -68,6 +68,7 @@ Changing the probes of small halts made feeds wait over 5 minutes, so under 32 f
 | The first probe of a feed did not count as its resumption. | Any well overdue version counts. | 16.5% became 0.6%. |
 | Each new controller lost the time since the last thresholds, and after 10 minutes the halt seemed to have begun 34 s after its feeds had stopped. | It adds that time. | One run in seven had been 52% stale. |
 | Five members of a group waited for a reservation. When an item's old request expired, none needed one any more, and all requested at once. | They restart their steps. | The 10-minute test passes, where it was 6.4% stale. |
+| The admission waived the balance of a halted group, but the selection still saw its deficit and named no feed. The group never probed, also after the halt's end, and no member gave way. | Both use one decision (e0004fc3). | `TestHaltedGroupInDeficitKeepsProbing` passes. The stale time was not measured apart. |
 
 After ten minutes, seven of eight seeds have 0.5 to 1.8%, and one 9%, which was not traced. After a minute, eight seeds have 0.6 to 6.7%, with a median of 3.4%; two are over the 5%. What remains is blind feeds with two requests, of which the first comes too early, and runs in which no probe finds a version for 7 s.
 

@@ -173,6 +173,10 @@ needs three premises that promise 4 does not have. Only the first row follows fr
 | `TestMergeNeverAllowsMore`, and the deleted unit tests of counts | | unchanged | No proof. |
 | The crowd tests (as first written) | a mesh of 20, a third indirect | 60, a tenth | No. The test of isolation also allows a newly founded mesh. |
 
+**Later, by the author of the ledger's last changes.** The waits of the second to fourth rows [cannot be restored](what-the-limit-forces.md#the-waits-of-the-tests-exclude-each-other) beside the limits that other tests have kept, and the extra minute of the fifth prevents a ninth request.
+In the sixth, a failure shows no version, so it must count toward the last known one. `TestMergeNeverAllowsMore` compares the time of the next request again, but where the other side's requests replace the charge for them: all three earlier times in 6,000 draws were that.
+`TestNewcomersAndLeavesTakeTheShareOfTheirSide` read the share at one instant, and new draws put that into the 2 s for which a lost close lowers one router's. A version with ten samples was weaker, and the original is back: it passes with the later draws, and at 30 of 30 salts with the earlier ones.
+
 ### Weakened since dab663c9, and restored
 
 The originals pass, and run beside their successors (245b4a50).

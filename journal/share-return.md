@@ -43,6 +43,9 @@ The minority's share on the tracker ends the presumption after about 5 s, and so
 
 200 schedules on new seeds (63001 to 63200, 30 to 80 tabs, at 4b74e7ff) kept both cost limits: at most 7 requests for a version, and 1.23 per update. Three failed otherwise: 63024 and 63066 by one and two `get` calls, and 63059 with 98.96% on time after its faults.
 
+At 464fc81c, 200 more (78001 to 78200, 30 to 50 tabs) had no version with over 8 requests. Seeds 78009 and 78016 were 4.8 and 3.1% stale after their faults, which is not traced.
+Seed 78123 reports 1.53 per update, and costs 1.17 in its last 100 s: a misbehaving tab alone watches 89 feeds, and the checker counts its requests but not their updates.
+
 ## What stands in the way
 
 - A merge averages the sides' shares, so a side of 0.8 has 0.55 until the claim. Adding them needs a list of the sides that all agree on, and overlays that have merged.
@@ -50,4 +53,4 @@ The minority's share on the tracker ends the presumption after about 5 s, and so
 - A side of about 60 routers has so few links that each silent exit counts: its share fell from 0.26 to 0.18 in 3 minutes, and under 0.25 it stops. The smaller side of `long-split` does so at 200 and 400 tabs, and not at 1,000.
 - In `short-visits` the share no longer matters. Three quarters of the slowest 1% of the prices wait for a fetcher, mostly because a root lists members that have left silently. Three quarters of the slowest first values wait for a first link.
 - At its full 3,000 tabs that scenario is still 6.0% stale (seed 9105), although every joined tab presumes the whole share. Timed feeds cost 1.3 per update there, also without second fetchers, against 1.2 at 1,000 tabs.
-  That leaves no savings, and blind feeds are 40% stale at only 1.18 per update. Counting a watched feed's savings from its first interval on changed nothing.
+  That leaves no savings, and blind feeds are 40% stale at only 1.18 per update. Counting a watched feed's savings from its first interval on changed nothing. [The savings were miscounted](savings-for-blind-feeds.md#under-churn).

@@ -36,6 +36,23 @@ A test of one length can be passed by putting a retry just behind it. That moves
 
 With N feeds the provider has 5 N retries, and evenly spread ones are t (2.9^(1/N) − 1) apart: 4.2 s for 12 feeds after 45 s.
 
+## The waits of the tests exclude each other
+
+The choices above are also fixed by tests of 47c5c39c that still have their limits, so no schedule restores a longer wait without lengthening another. Each limit is taken to hold for every length up to its own.
+
+| original limit | with the kept ones it needs | so |
+| --- | --- | --- |
+| 60 s after a hang of up to 200 s | the finder, the first request and another device's; retries by 27 and 52 s, for 25 s after a stall of up to 48 s; by 112, 172 and 232 s; and one from 303 s, for a gap of at most 5 minutes | 9 requests |
+| 20 s after a fourth failure at 16 s | a retry by 36 s, two more at ratios of at most 2.75, and the last from 303 s | The last comes by 272 s. |
+| 300 s for an outage of 180 s | a retry from 180 to 300 s, which cannot be the last; and three before it from 5.5 s on | That retry comes by 114 s. |
+| 30 s after an outage of 28 s in which three devices fail first | a retry from 28 to 58 s, then two until 303 s | Only one precedes it, so some shorter outage has a ratio of at least 3.2. |
+
+A provider that queues requests answers an open one when it recovers, so there retries at 42, 102, 162, 222 and 303 s without the second hedge would keep the first row's limits (*computed*).
+Two stalled connections in a row would then cost 42 s in place of 2, and are far more common than a hang of minutes. It was not built.
+
+The extra minute of `TestWinnersThatAreDroppedAsUnresponsiveFetchAVersionAtMostEightTimes` is forced by missing information. Without the request that the ledger assumes after six crashes, the test passes with its 11 minutes,
+and `TestFetchersThatCrashInARowFetchAStoppedVersionAtMostEightTimes` has a ninth request on 3 of 800 seeds.
+
 ## The cases that still fail
 
 | case | why no rule passes it |
@@ -43,6 +60,8 @@ With N feeds the provider has 5 N retries, and evenly spread ones are t (2.9^(1/
 | K17 | It counts a version's requests in 760 s, and finds 11. The promise is per 10 minutes, in which there are 8. A feed that never changes has no update to count against, and is allowed those. |
 | K18 | It wants 5 s between the first two requests of a throttle. The first 429 is the same if only that device is limited, and then every watcher would be stale for no reason. |
 | K26 | Two of 12 peers survive while the tracker is down. Each of six sides of a split sees the same, and six that follow a feed make 12 requests for its last version. |
+| bill-7 | Five peers without the tracker see what they see when three crash during its outage, and the three see what they see when five crash. Each must then have its share, or one crash would stop a mesh. A version that is published after both have it shows neither side any sign of the other: [the timelines](fixes/bill-7-split-with-one-side-off-the-tracker.md). |
+| audit-1 | Every peer and every disk that knew the count is gone. The new peers have the inputs of a new feed's first watchers, who must request it. |
 | ledger-3 | Both corrected clocks are 100% live. The case also requires that of a provider whose clock is always 10 s behind, whose answers equal those of a replica that lags by 10 s. |
 
 ## The defects
@@ -64,11 +83,16 @@ With N feeds the provider has 5 N retries, and evenly spread ones are t (2.9^(1/
 | `TestFeedsSurviveARollingRestartAndSplits` | A side of a split requested from a former holder's table, which lacked a paused version's requests. | Such an entry waits for an enrollment. | 9 requests on 2 of 23 seeds, then on none of 71 |
 | `TestPausedFeedResumesAfterASideWithoutWatchersReturns` (new) | A side that made no request has no ledger to merge, so its whole share stayed charged. | The charge ends 20 s after all sides have returned. | 1 of 24 runs had no update for 2 minutes, then none |
 | `TestBatchThatStopsBehindLaggingReplicasInASplitKeepsTheVersionLimit` | An established root ignored the hand-over of the other side's root. The previous change exposed that. | It takes the requests, and sends the table to the members. | Over 8 at 3 of 24 salts before both, at 21 between, and at none after. In 360 random splits with a stop, 6 runs before both and none after |
+| `TestBatchThatStopsBehindLaggingReplicasInASplitKeepsTheVersionLimit`, again | A fetcher drew the 16 random bits of a request that a paused item still listed, and its group no longer did. | The id differs from those of all items. | 9 requests on that seed, then 8 |
+| `TestChainResumesAfterAReorgBesideAForgingFetcher` | The next member repeated the prompt retry that the forger had made, which left two requests. | A withheld result counts as that retry. | 28 s stale, then about 6 |
+| `TestRandomFaults`, seed 1 | Retries every 2 s during a throttle left one request, which waited 5 minutes. | They leave two, and the end of the threshold resumes the feed. | A feed stopped for minutes in 2 of 6 draws, then in 1, where it had also paused |
 | `TestStalledProviderAnswersAtMost8RequestsWithOneVersion` | A batched feed kept the spacing of a stall after its siblings had answers. | Their answer resumes it. | 33 s late, then under 25 |
 
 `TestBlindBatchedFeedsContinueAfterSplits` still fails on 2 of 300 seeds. A lagging answer comes before the endpoint is known to lag, and then a lost or duplicate request takes the seventh.
 
-The two tests of twelve lost winners still fail in 3 of 128 runs, because merges count some lost requests twice in the balance. Taking a quiet feed's balance from its list of requests ended that in 130 runs. It came too late to test in full, and is not applied.
+The two tests of twelve lost winners failed in 5 of 200 runs, because a merge with a ledger that started later moves lost requests into a later bucket. A quiet feed's balance now follows from its list of requests: none of 130 runs fails.
+
+[quota-5](fixes/quota-5-stop-not-shown-in-a-split.md) had been taken for forced, and was not: of 200 runs 21 exceeded the limit, and none of 300 does now.
 
 A feed that resumed after 9 minutes started with the allowance and the surplus of a new one, beside the requests of its pause: 16 requests for 4 updates, and 28 for 12, in two worlds of the plan's model. It now has neither.
 
