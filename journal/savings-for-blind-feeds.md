@@ -54,7 +54,7 @@ Members also look again as soon as their share returns, and not at their next ti
 | target | 60% | 3% | 3% |
 | before, seed 7101 | 61.8 | 7.6 | 3.4 |
 | after, seeds 7201 and 7202 | 56.2, 54.4 | 2.0, **5.9** | 0.3, 0.8 |
-| after, seed 85028, at a later commit | **62.8** | **3.6** (or later) | |
+| after, seed 85028, at a later commit | **62.8** | **3.6** | 0.9 |
 | after, seeds 7102 and 7103, first 100 s | 59.1, 58.4 | **4.1, 5.3** | |
 
 The skipping has a price: in 37 of 48 runs of five sides without publish times, a side that follows the feed is live for only half to three quarters of the time. That was not isolated.
