@@ -127,6 +127,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [timing-by-interface](timing-by-interface.md): small and large inputs through TypeScript, Go and the CLI, and the worst gap.
 - [where-the-time-goes](where-the-time-goes.md): the phases of a delivery at full size, beside their limits.
 - [spikes-on-real-sockets](spikes-on-real-sockets.md): 2,250 joins a second on four trackers, and a surge and a reload over WebRTC.
+- [final-checks-of-0.4.0](final-checks-of-0.4.0.md): every scenario on new seeds, the attempts at a million tabs, and what got worse.
 - [full-size](full-size.md): the trees at 150,000 tabs.
 - [questions-at-full-size](questions-at-full-size.md): what only runs of 150,000 tabs can answer.
 - [centrifugo](centrifugo.md): a fan-out server as a baseline.

@@ -13,4 +13,4 @@ That machine carried a spike to 18,000 tabs, or 270 joins a second, on 17 cores,
 
 [They hold](spikes-on-real-sockets.md), on 32 machines for the tabs; 20 were too few. The last question takes one machine of 32 cores, because the development machine runs `million` meanwhile:
 
-- Do `peak`, `spike`, `mass-departure` and `winner-crash` keep the promises at 150,000 tabs on the release's code, and which targets do they meet?
+- Do `peak`, `spike`, `mass-departure` and `winner-crash` keep the promises at 150,000 tabs on the release's code, and which targets do they meet? The machine also ran most of [the smaller scenarios](final-checks-of-0.4.0.md), and `million` at 300,000 tabs.

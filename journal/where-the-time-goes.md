@@ -221,3 +221,17 @@ The slowest 1% are caused by a lost segment of the request or the response (37%)
 The next gains are second fetchers for more of the deliveries, and routes of under 6 hops. Queueing in uplinks is 19% of the time up to p90, and is what keeps the median over 510.
 
 With `--breakdown` this run took 20 minutes on 32 cores and nearly all of 64 GB. A fixed memory limit of 20 GiB had made shorter runs slower still, and one with a heavier probe did not end in 17 minutes.
+
+## The release, at full size
+
+Simulated, without `--breakdown`, so only the two halves of a price's time are known. In ms, as p50 / p99; [performance](../docs/performance.md#at-full-size) has the commits and seeds.
+
+| scenario | until a tab has fetched it | from there to each display | total | limit at p99 (*computed*) | ratio |
+| --- | --- | --- | --- | --- | --- |
+| `peak` | 140 / 558 | 343 / 689 | 488 / 1,174 | 615 to 670 | 1.8 to 1.9 |
+| `spike` | 144 / 664 | 393 / 1,488 | 542 / 1,766 | 615 to 670 | 2.6 to 2.9 |
+| `mass-departure` | 143 / 528 | 355 / 1,005 | 506 / 1,273 | 615 to 670 | 1.9 to 2.1 |
+| `winner-crash` | 149 / 1,239 | 389 / 907 | 551 / 1,874 | 615 to 670 | 2.8 to 3.0 |
+| `million` | 141 / 504 | 374 / 1,282 | 521 / 1,490 | 615 to 670 | 2.2 to 2.4 |
+
+The tail of `peak` is one feed's [stall](latency-misses.md#a-stall-of-the-hottest-feed), so that comes first. In a spike the tail is in the spread, and while fetchers crash it is in the fetch.
