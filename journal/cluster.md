@@ -143,7 +143,7 @@ I suspected, in this order, pion's burst limit, `fsync`, the larger headers and 
 
 `real-webrtc.yaml --duration 480s`, real WebRTC across machines, with the driver changes of ba42105 and b71ffcb. Times count from the start of warmup. At 402 s half of the hosts lost power, and at 490 s all but host 0 and the browsers',
 which is 94% of the tabs. A power loss drops what was not synced, and the hosts restarted about 10 s later. `check` now counts a reloaded tab as the holder that it was, from its first live value on.
-[docs/performance.md](../docs/performance.md#real-machines) has the second run until 400 s.
+`docs/performance.md` at 6a2397b has the second run until 400 s.
 
 | | first run | second run |
 | --- | --- | --- |

@@ -139,7 +139,7 @@ The machines cost 372 core-hours, of which about 140 were idle time after the ru
 ## 150,000 tabs again (815d712)
 
 The command, the 60 tab hosts and the faults were those of the previous section, with `--seed 9341` and `GOGC=200`. We left out the 7 of 68 machines that lost the most CPU time in a short test.
-[docs/performance.md](../docs/performance.md#real-machines) has the table. An attempt between the two was interrupted, and left no report.
+`docs/performance.md` at 6a2397b has the table. An attempt between the two was interrupted, and left no report.
 
 | | 3fdcd59 | 815d712 |
 | --- | --- | --- |
