@@ -34,7 +34,19 @@ The runs reach the mechanisms, which is shown without a change to the product:
 
 ## Runs
 
-On 4 cores of a machine with a load of 30 to 250:
+**The final code, 95040c55,** with five scenarios at a time on 12 cores; timers were up to 0.62 s late. In 1,137,168 values and about 92,800 calls of `get`, no content was wrong, no version fell, no stale mark was late, no saved content was lost, and the cost held.
+**Four of the six runs failed,** on time limits or on the reason that a state gave. One promise is missed: the 10 s of a tab's `get` without a hash.
+
+| scenario and seed | values | `get` calls | requests per update; most for a version | violations |
+| --- | --- | --- | --- | --- |
+| churn 585038 | 64,393 | 4,618 | 1.13; 5 | none |
+| restart 994209 | 109,696 | 10,029 | 1.21; 4 | `refused_client` 1: finding 8 |
+| split 462823 | 174,723 | 16,205 | 1.26; 5 | `minority_side` 4: finding 8 |
+| unreliable 403693 | 372,824 | 28,817 | 0.77; 7 | `recovery` 8 and `progress` 5: finding 7 for five watchers; three of a cached feed without timing were not live in the last 25 s, which was not traced |
+| crowd 536208 | 270,427 | 17,008 | 1.09; 4 | none |
+| tabs 731400 | 145,105 | 16,132 | 0.93; 4 | finding 1: 23 of 215 calls, up to 18 s; two calls without a hash, made before the tab's peer had joined, took 10.7 and 11.5 s; `stream_takeover` 18, up to 33 s, and `survival` 11, up to 64 s, which were not traced |
+
+Earlier runs, on 4 cores of a machine with a load of 30 to 250:
 
 | commit | scenario and seed | values | `get` calls | most requests for a version | violations |
 | --- | --- | --- | --- | --- | --- |
@@ -58,7 +70,7 @@ The `version_rule` cases that were traced are requests that took seconds to arri
 
 ## Findings
 
-Each costs time. The feeds were marked stale meanwhile.
+The first seven cost time, and the feeds were marked stale meanwhile.
 
 1. **A tab's `get` without a hash takes 10 to 27 s if its peer is replaced during the call,** against the promised 10 s. It is an [open bug](fixes/replaced-caller.md). Calls with a hash are not affected by it.
 2. **A new peer can stay a leaf that gets almost nothing.** It joined a mesh of 14 a second after three of them were killed, and another followed. For 13 s it was joined, its feeds turned `isolated`, and three calls for a 12 KB content took 10.5 to 25 s, two of them by hash.
@@ -69,6 +81,8 @@ Each costs time. The feeds were marked stale meanwhile.
 6. **An overloaded holder stays overloaded.** With too little CPU, or with 5 calls a second for 12 KB versions of one feed on an uplink of 1 Mbit/s, that feed's calls slow down until they fail after 30 s.
    In `split` 65325 nearly all failures were of three feeds, and the mesh had not recovered 35 s after the load ended. The holders kept running, and later calls returned 41 of the 194 contents; the rest were not returned before the run ended.
 7. **A bad signature just after an outage continues the backoff.** The first response after 15 s of HTTP 503 was corrupt for two feeds, whose next requests came 18 and 61 s later. That is the [documented schedule](../docs/promises.md#cost) for failures.
+   In `unreliable` 403693, 15 s of bad proofs brought a batched feed's version to 7 requests, and it was not requested in the remaining 558 s.
+8. **A state can give an old reason.** A peer showed its own HTTP 401 as an `error` 35 s after it, when the provider refused the feed's current fetcher too. On the small side of a split, feeds whose last response was corrupt kept `provider_failed` for up to 195 s, in place of `isolated`.
 
 ## Changes to the check after a run
 
