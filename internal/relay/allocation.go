@@ -29,21 +29,24 @@ func isInNetworks(address netip.Addr, networks []netip.Prefix) bool {
 }
 
 // isAllowedDestination accepts public addresses. Of this host's own it accepts only the relayed ports: a packet to another would pass its firewall.
-func (o *Options) isAllowedDestination(destination netip.AddrPort) bool {
-	switch address, port := destination.Addr(), destination.Port(); {
+func (s *Server) isAllowedDestination(destination netip.AddrPort) bool {
+	o, address := &s.options, destination.Addr()
+	isRelayedPort := destination.Port() >= o.MinPort && destination.Port() <= o.MaxPort
+	switch {
 	case isInNetworks(address, o.AllowedNetworks):
 		return true
 	case address == o.PublicAddress:
-		return port >= o.MinPort && port <= o.MaxPort
+		return isRelayedPort
+	case !address.Is4() || !address.IsGlobalUnicast() || address.IsPrivate() || isInNetworks(address, internalNetworks):
+		return false
 	default:
-		return address.Is4() && address.IsGlobalUnicast() && !address.IsPrivate() && !isInNetworks(address, internalNetworks)
+		return isRelayedPort || !s.hostAddresses.contains(address, time.Now())
 	}
 }
 
 // admitPermission is a turn.PermissionHandler. A permission has no port, so relayedSocket checks each packet too.
-func (s *Server) admitPermission(_ net.Addr, peer net.IP) bool {
-	address, _ := netip.AddrFromSlice(peer)
-	return s.countRefusal(s.options.isAllowedDestination(netip.AddrPortFrom(address.Unmap(), s.options.MinPort)))
+func (s *Server) admitPermission(client net.Addr, peer net.IP) bool {
+	return s.countRefusal(s.grants.hasRoom(client) && s.isAllowedDestination(netip.AddrPortFrom(parseIP(peer), s.options.MinPort)))
 }
 
 func (s *Server) countRefusal(isAdmitted bool) bool {
@@ -107,7 +110,7 @@ func (r *relayedSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (r *relayedSocket) WriteTo(packet []byte, destination net.Addr) (int, error) {
-	if !r.server.countRefusal(r.server.options.isAllowedDestination(parseAddress(destination))) || !r.admitPacket(r.outbound, len(packet)) {
+	if !r.server.countRefusal(r.server.isAllowedDestination(parseAddress(destination))) || !r.admitPacket(r.outbound, len(packet)) {
 		return len(packet), nil
 	}
 	return r.PacketConn.WriteTo(packet, destination)

@@ -65,6 +65,8 @@ type Server struct {
 	// port and tlsPort are those of the listeners, or zero.
 	port, tlsPort int
 
+	hostAddresses                            hostAddresses
+	grants                                   clientGrants
 	allocations, connections                 addressCounts
 	relayedBytes, droppedCount, refusedCount atomic.Uint64
 }
@@ -81,7 +83,7 @@ func Listen(options Options) (*Server, error) {
 }
 
 func startServerOnce(options Options) (_ *Server, err error) {
-	s := &Server{options: options}
+	s := &Server{options: options, hostAddresses: hostAddresses{listAddresses: net.InterfaceAddrs}}
 	rand.Read(s.secret[:])
 	// Any client can cause a log line, so the counters replace them.
 	config := turn.ServerConfig{Realm: realm, StrictAddressFamily: true, LoggerFactory: &logging.DefaultLoggerFactory{Writer: io.Discard}}
@@ -126,6 +128,7 @@ func (s *Server) enableRelay(config *turn.ServerConfig) turn.RelayAddressGenerat
 	config.QuotaHandler = func(_, _ string, client net.Addr) bool { return s.hasRoom(&s.allocations, client) }
 	config.EventHandler.OnAllocationCreated = func(client, _ net.Addr, _, _, _ string, _ net.Addr, _ int) { s.allocations.add(client, 1) }
 	config.EventHandler.OnAllocationDeleted = func(client, _ net.Addr, _, _, _ string) { s.allocations.add(client, -1) }
+	s.grants.observeEvents(&config.EventHandler)
 	o := &s.options
 	return allocator{&turn.RelayAddressGeneratorPortRange{RelayAddress: o.PublicAddress.AsSlice(), Address: "0.0.0.0", MinPort: o.MinPort, MaxPort: o.MaxPort}, s}
 }
@@ -149,4 +152,9 @@ func parseAddress(address net.Addr) netip.AddrPort {
 		return netip.AddrPort{}
 	}
 	return netip.AddrPortFrom(converter.AddrPort().Addr().Unmap(), converter.AddrPort().Port())
+}
+
+func parseIP(ip net.IP) netip.Addr {
+	address, _ := netip.AddrFromSlice(ip)
+	return address.Unmap()
 }

@@ -172,17 +172,76 @@ func TestOnlyAValidCredentialStartsAnAllocation(t *testing.T) {
 func TestPrivateDestinationsAreRefused(t *testing.T) {
 	options := DefaultOptions()
 	options.PublicAddress, options.AllowedNetworks = netip.MustParseAddr("203.0.113.1"), []netip.Prefix{netip.MustParsePrefix("10.1.0.0/16")}
+	s := &Server{options: options, hostAddresses: hostAddresses{listAddresses: func() ([]net.Addr, error) { return nil, nil }}}
 	for expected, destinations := range map[bool]string{
 		true: "198.51.100.7:53 203.0.113.1:49152 10.1.2.3:80",
 		false: "127.0.0.1:5000 0.0.0.0:5000 0.1.2.3:5000 10.2.0.1:5000 172.16.0.1:5000 192.168.1.1:5000 169.254.1.1:80 100.64.0.1:5000 " +
 			"224.0.0.1:5000 255.255.255.255:5000 203.0.113.1:53 [::1]:5000 [2001:db8::1]:5000 [::ffff:10.2.0.1]:5000",
 	} {
 		for destination := range strings.FieldsSeq(destinations) {
-			if options.isAllowedDestination(netip.MustParseAddrPort(destination)) != expected {
+			if s.isAllowedDestination(netip.MustParseAddrPort(destination)) != expected {
 				t.Errorf("%s is allowed: %t, expected %t", destination, !expected, expected)
 			}
 		}
 	}
+}
+
+func TestEveryAddressOfTheHostIsReachedOnlyAtRelayedPorts(t *testing.T) {
+	options := DefaultOptions()
+	options.PublicAddress = netip.MustParseAddr("203.0.113.1")
+	assigned := []net.Addr{&net.IPNet{IP: net.IPv4(198, 51, 100, 7), Mask: net.CIDRMask(28, 32)}}
+	s := &Server{options: options, hostAddresses: hostAddresses{listAddresses: func() ([]net.Addr, error) { return assigned, nil }}}
+	for destination, expected := range map[string]bool{
+		"198.51.100.7:8125": false, "198.51.100.15:8125": false, "198.51.100.7:49152": true, "198.51.100.8:8125": true, "192.0.2.9:8125": true,
+	} {
+		if s.isAllowedDestination(netip.MustParseAddrPort(destination)) != expected {
+			t.Errorf("%s is allowed: %t, expected %t", destination, !expected, expected)
+		}
+	}
+	assigned = append(assigned, &net.IPNet{IP: net.IPv4(192, 0, 2, 9), Mask: net.CIDRMask(32, 32)})
+	if !s.hostAddresses.contains(netip.MustParseAddr("192.0.2.9"), time.Now().Add(hostAddressLifetime)) {
+		t.Error("an address that was added after the start is not known as the host's")
+	}
+}
+
+func TestPermissionsAndChannelsOfAnAllocationAreBounded(t *testing.T) {
+	s := startServer(t, func(o *Options) { o.AllowedNetworks = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")} })
+	credential := s.listICEServers()[1]
+	client := s.connectClient(credential.URLs[0], credential)
+	relayed, err := client.Allocate()
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The first packet to a peer creates a permission and a channel.
+	peer := listenOnLoopback(t)
+	if _, err := relayed.WriteTo([]byte("a"), peer.LocalAddr()); err != nil {
+		t.Fatal(err)
+	}
+	countGrants := func() (count int) {
+		s.grants.mutex.Lock()
+		defer s.grants.mutex.Unlock()
+		for _, grants := range s.grants.byClient {
+			count += len(grants)
+		}
+		return count
+	}
+	waitUntil(t, "the channel is counted", func() bool { return countGrants() == 2 })
+	grantedCount := 2
+	for index := range 2 * maxGrantCount {
+		if client.CreatePermission(&net.UDPAddr{IP: net.IPv4(127, 0, 1, byte(index))}) == nil {
+			grantedCount++
+		}
+	}
+	if grantedCount != maxGrantCount {
+		t.Errorf("the allocation has %d permissions and channels, expected %d", grantedCount, maxGrantCount)
+	}
+	if other, err := s.allocatePort(); err != nil {
+		t.Fatal(err)
+	} else if _, err := other.WriteTo([]byte("a"), peer.LocalAddr()); err != nil {
+		t.Errorf("another allocation of the address got no permission: %v", err)
+	}
+	relayed.Close()
+	waitUntil(t, "only the other allocation has grants", func() bool { return countGrants() == 2 })
 }
 
 func TestOwnHostIsReachedOnlyAtRelayedPorts(t *testing.T) {
