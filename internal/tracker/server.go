@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
@@ -200,6 +201,9 @@ func (s *Server) serveConnection(client *connection) {
 		var message request
 		if !limiter.Allow() {
 			err = fmt.Errorf("connection sends more than %v messages per second", s.options.MessagesPerSecond)
+		} else if !utf8.Valid(encoded) {
+			// A forwarded field is copied as it is, and a browser closes its connection at such a text frame.
+			err = errors.New("message is not valid UTF-8")
 		} else if err = json.Unmarshal(encoded, &message); err != nil {
 			err = errors.New("message is not a valid JSON request")
 		}

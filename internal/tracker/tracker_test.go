@@ -182,6 +182,22 @@ func TestServerExplainsRefusedMessages(t *testing.T) {
 	waitUntil(t, "the swarms are removed", func() bool { return server.GetStats().SwarmCount == 0 })
 }
 
+func TestServerForwardsNoInvalidUTF8(t *testing.T) {
+	_, url := startServer(t, DefaultServerOptions())
+	recipient, sender := dialSocket(t, url), dialSocket(t, url)
+	exchangeMessage(t, recipient, formatAnnounce(1, 1))
+	formatOffer := func(text string) string {
+		return strings.TrimSuffix(formatAnnounce(1, 2), "}") + `,"offers":[{"offer_id":"1","offer":{"sdp":"` + text + `"}}]}`
+	}
+	if reply := exchangeMessage(t, sender, formatOffer("\xff")); !strings.Contains(reply, "not valid UTF-8") {
+		t.Errorf("got %q, expected a refusal", reply)
+	}
+	exchangeMessage(t, sender, formatOffer("é"))
+	if _, forwarded, err := recipient.Read(t.Context()); err != nil || !strings.Contains(string(forwarded), `"sdp":"é"`) {
+		t.Errorf("the recipient got %q and error %v, expected only the valid offer", forwarded, err)
+	}
+}
+
 func TestServerLimitsConnectionsAndMessages(t *testing.T) {
 	for _, options := range []ServerOptions{
 		{MaxConnectionCount: 1, MessagesPerSecond: 1, PingInterval: time.Minute},
