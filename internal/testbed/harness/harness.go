@@ -173,8 +173,8 @@ type Recorder struct {
 }
 
 type hashedRecord struct {
-	record *core.Record
-	hash   check.Hash
+	content []byte
+	hash    check.Hash
 }
 
 // NewRecorder returns a Recorder with its own Shard.
@@ -185,11 +185,11 @@ func (h *Harness) NewRecorder() *Recorder {
 	}
 }
 
-// hashContent returns the SHA-256 of record.Content. Records are immutable and shared, so it is memoized.
+// hashContent returns the SHA-256 of record.Content. Contents are immutable and shared, so it is memoized.
 func (r *Recorder) hashContent(feed int, record *core.Record) check.Hash {
 	last := &r.hashes[feed]
-	if last.record != record {
-		*last = hashedRecord{record, sha256.Sum256(record.Content)}
+	if len(record.Content) == 0 || len(last.content) != len(record.Content) || &last.content[0] != &record.Content[0] {
+		*last = hashedRecord{record.Content, sha256.Sum256(record.Content)}
 	}
 	return last.hash
 }

@@ -23,8 +23,7 @@ type entry struct {
 }
 
 // Cache is a two-way set-associative cache that evicts the older entry of a set.
-// It is safe for concurrent use and takes no lock. Its results equal those of
-// record.Verify, but which calls return the same pointer is not deterministic.
+// It is safe for concurrent use and takes no lock. Its results equal those of record.Verify.
 type Cache struct {
 	seed maphash.Seed
 	sets [setCount][2]atomic.Pointer[entry]
@@ -33,8 +32,17 @@ type Cache struct {
 // New returns an empty cache.
 func New() *Cache { return &Cache{seed: maphash.MakeSeed()} }
 
-// VerifyRecord is a value for driver.Options.VerifyRecord.
+// VerifyRecord is a value for driver.Options.VerifyRecord. Each call returns a new Record, as record.Verify does,
+// because the core tells a record that it has kept from one that it has received again by their pointers. Only the bytes are shared.
 func (c *Cache) VerifyRecord(feed core.FeedID, descriptor *core.Descriptor, encoded []byte) (*core.Record, error) {
+	shared, err := c.getSharedRecord(feed, descriptor, encoded)
+	if shared == nil {
+		return nil, err
+	}
+	return new(*shared), err
+}
+
+func (c *Cache) getSharedRecord(feed core.FeedID, descriptor *core.Descriptor, encoded []byte) (*core.Record, error) {
 	hash := maphash.Bytes(c.seed, encoded) ^ uint64(feed)
 	set := &c.sets[hash%setCount]
 	for way := range set {
@@ -56,7 +64,7 @@ func (c *Cache) verifyOnce(feed core.FeedID, descriptor *core.Descriptor, encode
 	if err != nil || bytes.Equal(encoded, decoded.Announcement) || (decoded.HasContent && sha256.Sum256(decoded.Content) != decoded.Hash) {
 		return record.Verify(feed, descriptor, encoded)
 	}
-	if _, err := c.VerifyRecord(feed, descriptor, decoded.Announcement); err != nil {
+	if _, err := c.getSharedRecord(feed, descriptor, decoded.Announcement); err != nil {
 		return nil, err
 	}
 	return decoded, nil

@@ -10,6 +10,10 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
+func sharesOnlyBytes(first, second *core.Record) bool {
+	return first != second && &first.Encoded[0] == &second.Encoded[0]
+}
+
 func TestCacheSharesOnlyIdenticalChecks(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	descriptor := &core.Descriptor{Name: "a", PublicKey: key.Public().(ed25519.PublicKey)}
@@ -18,12 +22,12 @@ func TestCacheSharesOnlyIdenticalChecks(t *testing.T) {
 	cache, encoded := New(), signed.Encode()
 
 	first, err := cache.VerifyRecord(1, descriptor, encoded)
-	if second, _ := cache.VerifyRecord(1, descriptor, signed.Encode()); err != nil || second != first {
-		t.Errorf("identical checks returned %p and %p with error %v, expected one record", first, second, err)
+	if second, _ := cache.VerifyRecord(1, descriptor, signed.Encode()); err != nil || !sharesOnlyBytes(first, second) {
+		t.Errorf("identical checks returned %p and %p with error %v, expected two records with shared bytes", first, second, err)
 	}
 	packed, err := cache.VerifyRecord(1, descriptor, first.Pack(first))
-	if second, _ := cache.VerifyRecord(1, descriptor, first.Pack(first)); err != nil || second != packed {
-		t.Errorf("identical checks of a packed record returned %p and %p with error %v, expected one record", packed, second, err)
+	if second, _ := cache.VerifyRecord(1, descriptor, first.Pack(first)); err != nil || !sharesOnlyBytes(packed, second) {
+		t.Errorf("identical checks of a packed record returned %p and %p with error %v, expected two records with shared bytes", packed, second, err)
 	}
 	if _, err := cache.VerifyRecord(2, &core.Descriptor{Name: "b", PublicKey: descriptor.PublicKey}, encoded); !errors.Is(err, record.ErrInvalidSignature) {
 		t.Errorf("another feed: error is %v, expected ErrInvalidSignature", err)
