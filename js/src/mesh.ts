@@ -94,7 +94,7 @@ class PageMesh implements Mesh {
     const reportError = (error: Error): void => emit({ type: 'error', error });
     const client = new ProviderClient(options);
     client.signers = JSON.stringify(options.signers);
-    const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
+    const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide), (feed) => client.retryDelays.get(feed));
     client.onExtraRequest = (feed) => caps.chargeExtraRequest(feed);
     client.onResponse = (feed, status) => this.subscriptions.forEach(({ controller }) => controller.recordResponse(feed, status));
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());

@@ -1,3 +1,6 @@
+import type { ProviderError } from './direct/provider-error.ts';
+import type { FeedDefinition } from './sources/feed-definition.ts';
+
 const WINDOW_MS = 60_000;
 /** A longer delay overflows setTimeout. */
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
@@ -11,6 +14,8 @@ export class RequestCap {
   perMinute = Infinity;
   /** The requests of the last minute that the whole part paid for. */
   private readonly sendTimes: number[] = [];
+  /** The other requests of the last minute. */
+  private readonly extraSendTimes: number[] = [];
   /** When the next unused extra token is issued. */
   private extraAt = Infinity;
   private extraPeriodMs = Infinity;
@@ -38,14 +43,19 @@ export class RequestCap {
     const extraAt = this.getExtraTokenTime(since);
     if (extraAt <= now || (extraAt < Infinity && this.getWholeTokenTime(0) > now)) {
       this.extraAt = Math.min(Math.max(extraAt, now - WINDOW_MS), now + this.extraPeriodMs) + this.extraPeriodMs;
+      removeExpiredTimes(this.extraSendTimes).push(now);
     } else {
       this.sendTimes.push(now);
     }
   }
 
+  /** Reports whether the last minute has as many requests as the whole part and one extra token allow. */
+  isWindowFull(): boolean {
+    return removeExpiredTimes(this.sendTimes).length + removeExpiredTimes(this.extraSendTimes).length >= Math.ceil(this.perMinute);
+  }
+
   private getWholeTokenTime(reservedCount: number): number {
-    const expiredAt = performance.now() - WINDOW_MS;
-    while ((this.sendTimes[0] ?? Infinity) <= expiredAt) this.sendTimes.shift();
+    removeExpiredTimes(this.sendTimes);
     const tokenCount = Math.floor(this.perMinute) - reservedCount;
     return this.sendTimes.length < tokenCount ? -Infinity : (this.sendTimes[this.sendTimes.length - tokenCount] ?? Infinity) + WINDOW_MS;
   }
@@ -54,6 +64,12 @@ export class RequestCap {
     const { extraAt, extraPeriodMs } = this;
     return extraAt >= since ? extraAt : extraAt + Math.ceil((since - extraAt) / extraPeriodMs) * extraPeriodMs;
   }
+}
+
+function removeExpiredTimes(times: number[]): number[] {
+  const expiredAt = performance.now() - WINDOW_MS;
+  while ((times[0] ?? Infinity) <= expiredAt) times.shift();
+  return times;
 }
 
 /** What the caps need to know about a feed. */
@@ -73,24 +89,28 @@ interface SourceCap {
   heldUntil: number;
 }
 
-interface WaitingPoll {
-  feed: CappedFeed;
+interface WaitingPoll<Feed> {
+  feed: Feed;
   since: number;
   start(): void;
+  onDelay: ((delay: ProviderError) => void) | undefined;
 }
 
-/** The caps of the sources and of the remote configuration. Every request of the page, in any mode, passes here. */
-export class RequestCaps {
+/** The caps of the sources and of the remote configuration, and the providers' `Retry-After`. Every request of the page, in any mode, passes here when it is sent. */
+export class RequestCaps<Feed extends CappedFeed = FeedDefinition> {
   /** Covers all public sources together, except in `fetchDirect`. */
   readonly tabWide = new RequestCap();
   private readonly sources = new Map<string, SourceCap>();
-  private readonly waitingPolls = new Set<WaitingPoll>();
+  private readonly waitingPolls = new Set<WaitingPoll<Feed>>();
   private timer: ReturnType<typeof setTimeout> | undefined;
   /** Called for each request that the mesh engine did not decide on, and must count too. */
   private readonly onCharge: (key: string, isTabWide: boolean) => void;
+  /** Returns the failure whose `Retry-After` has not ended for a feed, with the remaining time. */
+  private readonly getDelay: (feed: Feed) => ProviderError | undefined;
 
-  constructor(onCharge: (key: string, isTabWide: boolean) => void) {
+  constructor(onCharge: (key: string, isTabWide: boolean) => void, getDelay: (feed: Feed) => ProviderError | undefined) {
     this.onCharge = onCharge;
+    this.getDelay = getDelay;
   }
 
   setTabWideLimit(perMinute: number): void {
@@ -98,9 +118,12 @@ export class RequestCaps {
     this.startPolls();
   }
 
-  /** Counts one poll and calls `start`, as soon as the caps allow it, in order of `since`, the start of its wait. Returns the function that cancels the wait. */
-  queuePoll(feed: CappedFeed, start: () => void, since = performance.now()): () => void {
-    const poll = { feed, since, start };
+  /**
+   * Counts one poll or connection and calls `start`, as soon as the caps and `Retry-After` allow it, in order of `since`, the start of its wait.
+   * With `onDelay`, a `Retry-After` ends the wait with that call instead. Returns the function that cancels the wait.
+   */
+  queuePoll(feed: Feed, start: () => void, since = performance.now(), onDelay?: (delay: ProviderError) => void): () => void {
+    const poll = { feed, since, start, onDelay };
     this.waitingPolls.add(poll);
     this.startPolls();
     return () => {
@@ -114,34 +137,47 @@ export class RequestCaps {
     const now = performance.now();
     const tokenTime = source.cap.getTokenTime(now - WINDOW_MS);
     source.heldUntil = tokenTime > now && countReservedTokens(source.cap) === 0 ? tokenTime + WINDOW_MS : 0;
-    if (tokenTime > now) throw new Error(`source "${feed.key}" has reached maxRequestsPerMinute, ${source.cap.perMinute}`);
+    if (tokenTime > now) throw buildCapError(feed, source.cap);
     source.cap.charge(now - WINDOW_MS);
     this.reportCharge(feed, false);
     this.startPolls();
   }
 
   /**
-   * Counts one request of the mesh engine, or throws. The engine applies the same caps with its own
-   * extra tokens, so this refuses only what a new Worker does not know of the last minute.
+   * Counts one request of the mesh engine, or throws. The engine applies the same caps, and its extra tokens have
+   * another phase than the page's, so this refuses only what a new Worker does not know of the last minute.
    */
   takeMeshToken(feed: CappedFeed): void {
     const caps = this.listCaps(feed);
-    const now = performance.now();
-    const reached = caps.find((cap) => Number.isInteger(cap.perMinute) && cap.getTokenTime(now) > now);
-    if (reached) throw new Error(`source "${feed.key}" has reached maxRequestsPerMinute, ${reached.perMinute}`);
-    for (const cap of caps) cap.charge(now);
+    const reached = caps.find((cap) => cap.isWindowFull());
+    if (reached) throw buildCapError(feed, reached);
+    for (const cap of caps) cap.charge(performance.now());
   }
 
   /** Counts the second request of a poll, or throws. */
-  takeExtraToken(feed: CappedFeed): void {
-    this.takeMeshToken(feed);
-    this.reportCharge(feed, true);
+  takeExtraToken(feed: Feed): void {
+    const error = this.getDelay(feed) ?? this.findCapError(feed);
+    if (error) throw error;
+    this.chargeExtraRequest(feed);
+  }
+
+  /** Counts a version that a stream has delivered. Throws if a cap had no token for it, so that the connection ends. */
+  chargeStreamVersion(feed: CappedFeed): void {
+    const error = this.findCapError(feed);
+    this.chargeExtraRequest(feed);
+    if (error) throw error;
   }
 
   /** Counts a request that has been sent without a token. */
   chargeExtraRequest(feed: CappedFeed): void {
-    for (const cap of this.listCaps(feed)) cap.charge(performance.now());
+    for (const cap of this.listCaps(feed)) cap.charge(performance.now() - WINDOW_MS);
     this.reportCharge(feed, true);
+  }
+
+  private findCapError(feed: CappedFeed): Error | undefined {
+    const now = performance.now();
+    const reached = this.listCaps(feed).find((cap) => cap.getTokenTime(now - WINDOW_MS) > now);
+    return reached && buildCapError(feed, reached);
   }
 
   private getSource(feed: CappedFeed): SourceCap {
@@ -166,10 +202,16 @@ export class RequestCaps {
     let nextTime = Infinity;
     for (const poll of [...this.waitingPolls].sort((a, b) => a.since - b.since)) {
       if (!this.waitingPolls.has(poll)) continue;
-      const { feed, since } = poll;
+      const { feed, since, onDelay } = poll;
+      const delay = this.getDelay(feed);
+      if (delay && onDelay) {
+        this.waitingPolls.delete(poll);
+        onDelay(delay);
+        continue;
+      }
       const { cap, heldUntil } = this.getSource(feed);
       const tabWideTime = feed.options.scope === 'public' ? this.tabWide.getTokenTime(since) : 0;
-      const tokenTime = Math.max(cap.getTokenTime(since, countReservedTokens(cap)), heldUntil, tabWideTime);
+      const tokenTime = Math.max(cap.getTokenTime(since, countReservedTokens(cap)), heldUntil, tabWideTime, now + (delay?.retryAfterMs ?? 0));
       if (tokenTime > now) {
         nextTime = Math.min(nextTime, tokenTime);
         continue;
@@ -184,6 +226,10 @@ export class RequestCaps {
     if (this.waitingPolls.size === 0) return;
     if (nextTime < Infinity) this.timer = setTimeout(() => this.startPolls(), Math.min(Math.ceil(nextTime - now), MAX_TIMER_DELAY_MS));
   }
+}
+
+function buildCapError({ key }: CappedFeed, { perMinute }: RequestCap): Error {
+  return new Error(`source "${key}" has reached maxRequestsPerMinute, ${perMinute}`);
 }
 
 /** Polls and the mesh leave a tenth of a source's cap to `fetchDirect`, and at least one token of two or more. */

@@ -111,3 +111,16 @@ test('the engine is told of a request under the cap key of provider.Source', asy
   await mesh.fetchDirect(ethereum({ scope: 'public', trust: 'trustPeers', url: '/rpc', chainId: 1, maxRequestsPerMinute: 2.5 }).blocks()).catch(() => undefined);
   expect(getWorker().findMessages('charge_request')).toMatchObject([{ key: 'ethereum/block 1 2500000000' }]);
 });
+
+test('polls that wait for a cap obey a Retry-After that arrives meanwhile', async () => {
+  server.remoteConfig = { mode: 'direct', maxRequestsPerMinute: 2 };
+  const [mesh, source] = [openMesh({ remoteConfigUrl: '/mesh.json' }), declarePrices({ url: '/prices/{id}' })];
+  const states = [];
+  for (const id of [1, 2, 3, 4, 5, 6]) states.push(await watchFeed(mesh, source.withParameters({ id })));
+  Object.assign(server, { status: 429, headers: { 'Retry-After': '600' } });
+  await advance(61_000);
+  const refusedCount = server.requestTimes.length;
+  await advance(130_000);
+  expect(server.requestTimes).toHaveLength(refusedCount);
+  for (const list of states) expect(list.at(-1)).toContain('provider_throttled');
+});

@@ -144,16 +144,16 @@ export class Poller<T> implements BisectionMember {
 
   private queuePoll(): void {
     this.timer = undefined;
-    const delay = this.context.client.retryDelays.get(this.feed);
-    if (delay) {
-      this.queuedAt = undefined;
-      this.schedule(Math.ceil(delay.retryAfterMs));
-      return this.reportFailure(delay);
-    }
     this.queuedAt ??= performance.now();
-    this.cancelWait = this.context.caps.queuePoll(this.feed, () => void this.poll(), this.queuedAt);
-    this.isCapped = this.request === undefined;
+    this.cancelWait = this.context.caps.queuePoll(this.feed, () => void this.poll(), this.queuedAt, (delay) => this.handleDelay(delay));
+    this.isCapped = this.queuedAt !== undefined;
     if (this.isCapped) this.listener.onCapped();
+  }
+
+  private handleDelay(delay: ProviderError): void {
+    this.queuedAt = undefined;
+    this.schedule(Math.ceil(delay.retryAfterMs));
+    this.reportFailure(delay);
   }
 
   private getMaxFeedCount(): number {

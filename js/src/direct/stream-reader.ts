@@ -155,7 +155,7 @@ class SharedStream {
         this.failure = undefined;
         reader.reportValue(value);
         client.requestCount += Number(isNew);
-        if (isNew) caps.takeExtraToken(reader.feed);
+        if (isNew) caps.chargeStreamVersion(reader.feed);
       },
     });
     this.disconnect();
