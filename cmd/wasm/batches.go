@@ -62,7 +62,7 @@ func AcceptItems(nowMs float64, id uint32) {
 	}
 	for position, index := range r.checkedIndexes {
 		if arguments[0][position] == 0 {
-			r.unchecked.Items[index] = provider.InvalidItem
+			r.unchecked.Items[index] = r.unchecked.Items[index].RefuseItem()
 		}
 	}
 	d.finishRequest(id, *r.unchecked, "")

@@ -41,7 +41,7 @@ func deferUntilVerifiable(feed *provider.Feed) bool {
 func verifyProof(feed *provider.Feed, result driver.FetchResult, err error) (driver.FetchResult, error) {
 	if err == nil && feed.Descriptor.Proof != nil {
 		if err = feed.VerifySignature(result, proofs); err != nil {
-			result = driver.FetchResult{Outcome: driver.OutcomeFailed}
+			result = result.Refuse()
 		}
 	}
 	return result, err

@@ -218,6 +218,8 @@ func FailRequest(nowMs float64, id uint32, isOversized bool) {
 	d.endStream(driver.RequestID(id), driver.FetchResult{Outcome: driver.OutcomeFailed}, string(arguments[0]))
 	if r := d.requests[driver.RequestID(id)]; r != nil && len(r.items) > 0 && isOversized {
 		d.finishRequest(id, driver.FetchResult{Outcome: driver.OutcomeRejected, ItemError: driver.ItemErrorOversized}, string(arguments[0]))
+	} else if r != nil && r.unchecked != nil {
+		d.finishRequest(id, r.unchecked.Refuse(), string(arguments[0]))
 	} else if r != nil {
 		d.finishRequest(id, driver.FetchResult{Outcome: driver.OutcomeFailed}, string(arguments[0]))
 	}

@@ -32,7 +32,13 @@ func TestUnknownSignersFailTheRequestAndNotItsItems(t *testing.T) {
 	}
 	oracle.SetGeneration(1)
 	result, err := feed.requestBatch(t.Context(), request)
-	if !errors.Is(err, proof.ErrNotSigned) || result.Outcome != driver.OutcomeFailed || !result.HasUnknownSigners || result.Items != nil || result.ItemError != driver.ItemErrorNone {
+	if !errors.Is(err, proof.ErrNotSigned) || result.Outcome != driver.OutcomeFailed || !result.HasUnknownSigners || len(result.Items) != 2 || result.ItemError != driver.ItemErrorNone {
 		t.Errorf("after a rotation got %+v and %v, expected a failure of the whole request", result, err)
+	}
+	single, _ := feed.Request(t.Context(), driver.FetchRequest{}, nil)
+	for _, refused := range append(result.Items, single) {
+		if refused.Outcome != driver.OutcomeFailed || refused.Version == 0 {
+			t.Errorf("after a rotation a feed has the result %+v, expected a failure that names its version", refused)
+		}
 	}
 }

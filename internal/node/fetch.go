@@ -126,7 +126,7 @@ func (f Feed) requestSingle(ctx context.Context, fetch driver.FetchRequest, hand
 		err = f.CheckContent(result.Content)
 	}
 	if err != nil {
-		return driver.FetchResult{Outcome: driver.OutcomeFailed}, err
+		return result.Refuse(), err
 	}
 	result.ValidationTime = time.Since(receivedAt)
 	return result, nil

@@ -63,10 +63,10 @@ func (r *BatchResult) GetCoreResult() driver.FetchResult {
 	return result
 }
 
-// FailItem makes the item at index an InvalidItem, unless err is nil.
+// FailItem refuses the item at index, unless err is nil.
 func (r *BatchResult) FailItem(index int, err error) {
 	if err != nil {
-		r.Items[index], r.ItemErrors[index] = InvalidItem, err
+		r.Items[index], r.ItemErrors[index] = r.Items[index].RefuseItem(), err
 	}
 }
 

@@ -13,6 +13,6 @@ func (r *BatchResult) FailIfUnsigned() error {
 	if !slices.Contains(r.ItemErrors, proof.ErrNotSigned) || slices.ContainsFunc(r.Items, func(item driver.FetchResult) bool { return item.Outcome == driver.OutcomeContent }) {
 		return nil
 	}
-	*r = BatchResult{FetchResult: driver.FetchResult{Outcome: driver.OutcomeFailed, HasUnknownSigners: true}}
+	*r = BatchResult{FetchResult: driver.FetchResult{Outcome: driver.OutcomeFailed, HasUnknownSigners: true, Items: r.Items}}
 	return proof.ErrNotSigned
 }

@@ -167,7 +167,7 @@ type FetchResult struct {
 	HasUnknownSigners bool
 	// IsUnauthorized marks an OutcomeRejected whose cause is the caller's credentials or location, so that another peer may be served.
 	IsUnauthorized bool
-	// Version is ignored when Contract.IsUnversioned.
+	// Version is ignored when Contract.IsUnversioned. A result of Refuse has it too.
 	Version     uint64
 	Content     []byte // The Peer copies it.
 	PublishedAt int64

@@ -180,6 +180,11 @@ func (p *Protocol) observeBatch(q *request, result *driver.FetchResult, o *Obser
 		if !o.hasFailed() || o.outcome > driver.OutcomeRejected {
 			o.outcome = driver.OutcomeFailed
 		}
+		if len(result.Items) == len(q.batch.items) {
+			for index, item := range q.batch.items {
+				item.Postpone(settleRefusedItem(item, &result.Items[index], answer))
+			}
+		}
 		batch.FailRequest(q.batch.items, answer, o.hasTimedOut, result.IsUnauthorized)
 	}
 	// Another side that has lost the table requests all its feeds.
@@ -220,7 +225,7 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 	f, previous := opened.feed, *opened.round
 	current, isValid := p.judgeResult(q, opened, &part, &o)
 	if !isValid {
-		return p.failItem(group, item, &driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}, answer)
+		return p.failItem(group, item, new(part.RefuseItem()), answer)
 	}
 	if o.input = p.buildPlanInput(group, &part); answer.WatchedCount > 2 {
 		// The feed may have to wait for the others.
@@ -273,7 +278,9 @@ func (p *Protocol) observeItem(q *request, index int, result *driver.FetchResult
 
 func (p *Protocol) failItem(group *Feed, item *batch.Item, part *driver.FetchResult, answer *batch.Answer) itemOutcome {
 	item.Ledger.CopyBalance(&group.Election.Ledger)
+	retryAt := settleRefusedItem(item, part, answer)
 	item.Fail(answer, part.Outcome == driver.OutcomeRejected, part.ItemError == driver.ItemErrorInvalid, p.DrawFraction())
+	item.Postpone(retryAt)
 	return buildFailedOutcome(item, part)
 }
 

@@ -144,7 +144,9 @@ func (p *Protocol) planAfterFailure(f *Feed, previous *Round, o *Observation) sc
 	}
 	if settled := f.Election.Ledger; !p.isFailureExempt(f, o) {
 		p.settleFailure(f, &settled, o)
-		next.DelayRetry(&f.Descriptor.Contract, &settled, failure)
+		if next.DelayRetry(&f.Descriptor.Contract, &settled, failure); o.otherVersion != 0 {
+			next.SetDueTime(max(next.GetDueTime(), settled.GetRefusalRetryTime(o.ServedAt, o.otherVersion)))
+		}
 	}
 	return next
 }
@@ -160,6 +162,8 @@ func (p *Protocol) settleFailure(f *Feed, l *ledger.Ledger, o *Observation) {
 	switch l.AddExtraRequests(o.RequestID, o.extraCount); {
 	case p.isFailureExempt(f, o):
 		l.Settle(o.RequestID, o.ServedAt, ledger.Answer{Kind: ledger.AnswerExempt})
+	case o.otherVersion != 0:
+		l.SettleRefusal(o.RequestID, o.ServedAt, o.otherVersion)
 	case o.hasTimedOut:
 		l.MarkTimedOut(o.RequestID)
 	case o.failure.IsUnauthorized:

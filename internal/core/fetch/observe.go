@@ -27,7 +27,7 @@ type Observation struct {
 	// evidence includes the response; it travels as part of the round.
 	verdict  record.Verdict
 	evidence lease.Evidence
-	// otherVersion is nonzero if the response has another version than the next round.
+	// otherVersion is nonzero if the response has another version than the next round, also if it has been refused.
 	otherVersion ledger.Key
 	// hasTimedOut means that the provider may have answered with a version.
 	hasTimedOut bool
@@ -228,6 +228,7 @@ func (p *Protocol) observeResponse(q *request, result *driver.FetchResult, o *Ob
 		if o.outcome <= driver.OutcomeUnchanged || o.outcome > driver.OutcomeRejected {
 			o.outcome = driver.OutcomeFailed
 		}
+		o.otherVersion = computeRefusedKey(&f.Descriptor.Contract, current, result)
 		return current
 	}
 	o.isHeartbeat = result.IsHeartbeat
