@@ -17,6 +17,15 @@ type localPool struct {
 	updatedAt wire.Time
 }
 
+// exchange is what one result adds to its provider's pool, and the ledger.Answer.Transfer with which its feed was settled.
+type exchange struct {
+	schedule.Pool
+	transfer float64
+}
+
+// poolTotals sums, over the results that this peer has added to a pool, what their feeds were debited and what the pool took of their offers.
+type poolTotals struct{ debited, taken float64 }
+
 func (p *Protocol) getRequestBudget() float64 {
 	return min(p.Options.Config.RequestBudget, ledger.MaxBudget)
 }
@@ -38,19 +47,19 @@ func (p *Protocol) openLocalPool(provider feed.ProviderKey) *localPool {
 
 // addToPool counts what a result of f offers to the provider's other feeds, or demands.
 // Only the root does, because two fetchers that find one version would each count both requests.
-func (p *Protocol) addToPool(f *Feed, pooled schedule.Pool) {
-	if p.feeds.IsFetchedLocally(f.AsFeed()) {
-		p.openLocalPool(f.Provider).Add(pooled, 1)
+func (p *Protocol) addToPool(f *Feed, added exchange, terms schedule.Terms) {
+	switch usage, provider := &p.priority.usage, priority.Provider(f.Provider); {
+	case p.feeds.IsFetchedLocally(f.AsFeed()):
+		p.openLocalPool(f.Provider).Add(added.Pool, 1)
+	case f.Root != nil:
+		usage.Add(provider, priority.Offered, added.Offered)
+		usage.Add(provider, priority.Overdrawn, -added.Offered)
+		usage.Add(provider, priority.Demanded, added.Demanded)
+	default:
 		return
 	}
-	if f.Root == nil {
-		return
-	}
-	usage, provider := &p.priority.usage, priority.Provider(f.Provider)
-	// A root that has missed results takes their versions for ones that cost no request.
-	usage.Add(provider, priority.Offered, min(pooled.Offered, p.getRequestBudget()-1))
-	usage.Add(provider, priority.Overdrawn, -pooled.Offered)
-	usage.Add(provider, priority.Demanded, pooled.Demanded)
+	p.poolTotals.debited += max(-added.transfer, 0)
+	p.poolTotals.taken += terms.TakenFraction * max(added.Offered, 0)
 }
 
 // getTerms returns what f may exchange with its provider's other feeds. Other peers'

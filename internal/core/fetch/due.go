@@ -78,12 +78,12 @@ func getVerdict(contract *record.Contract, previous, current *record.Record, o *
 
 // planRequest settles the request of o in l, and returns the plan that follows previous and
 // what the request adds to the provider's pool. current is the next round's record.
-func (p *Protocol) planRequest(f *Feed, l *ledger.Ledger, previous *Round, current *record.Record, o *Observation) (schedule.Plan, schedule.Pool) {
+func (p *Protocol) planRequest(f *Feed, l *ledger.Ledger, previous *Round, current *record.Record, o *Observation) (schedule.Plan, exchange) {
 	contract, next, observed := &f.Descriptor.Contract, previous.Plan, p.buildPlanObservation(f, l, previous, current, o)
 	addRequest(l, o.RequestID, o.SentAt, observed.Share, o.isOptional)
 	if o.isHeartbeat && observed.Verdict == record.VerdictSame {
 		next.ObserveHeartbeat(observed.ServedAt)
-		return next, schedule.Pool{}
+		return next, exchange{}
 	}
 	l.PaceExtraRequests(contract, o.RequestID, o.extraCount)
 	pooled := applyResponse(contract, &next, l, o.RequestID, &observed)
@@ -92,11 +92,11 @@ func (p *Protocol) planRequest(f *Feed, l *ledger.Ledger, previous *Round, curre
 }
 
 // applyResponse enters the response to request id in plan and in l, which lists that request.
-func applyResponse(contract *record.Contract, plan *schedule.Plan, l *ledger.Ledger, id uint32, observed *schedule.Observation) schedule.Pool {
+func applyResponse(contract *record.Contract, plan *schedule.Plan, l *ledger.Ledger, id uint32, observed *schedule.Observation) exchange {
 	answer, pooled := plan.Observe(contract, l, observed)
 	l.Settle(id, observed.ServedAt, answer)
 	plan.Schedule(contract, l, observed)
-	return pooled
+	return exchange{pooled, answer.Transfer}
 }
 
 func (p *Protocol) buildPlanObservation(f *Feed, l *ledger.Ledger, previous *Round, current *record.Record, o *Observation) schedule.Observation {
@@ -192,7 +192,7 @@ func (p *Protocol) settleRequest(f *Feed, previous *Round, current *record.Recor
 		}
 	default:
 		_, pooled := p.planRequest(f, l, previous, current, o)
-		p.addToPool(f, pooled)
+		p.addToPool(f, pooled, o.input.terms)
 	}
 }
 

@@ -4,13 +4,18 @@ package fetch
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
 )
 
 // CheckInvariants returns an error unless every shortlist is ranked by its tickets, no private feed has a holder or
 // another member, and each open request or connection belongs to a member of a watched feed that has announced it.
+// Feeds must have been debited what their pools have taken.
 func (p *Protocol) CheckInvariants() error {
+	if totals := p.poolTotals; math.Abs(totals.debited-totals.taken) > 0.01 {
+		return fmt.Errorf("feeds were debited %.2f requests, expected the %.2f that their pools have taken", totals.debited, totals.taken)
+	}
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)
 		if (f.Root == nil) != (f.Calls == nil) {

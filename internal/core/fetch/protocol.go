@@ -24,6 +24,7 @@ type Protocol struct {
 	Fetcher       fetcherState
 	storedLedgers storedLedgers
 	localPools    map[feed.ProviderKey]*localPool
+	poolTotals    poolTotals
 	priority      priorityState
 	steps         election.StepEstimator
 	caps          requestCaps

@@ -374,8 +374,14 @@ func (p *Protocol) applyResult(f *Feed, m *network.Routed, received *Result) {
 		p.hearFetcher(f, m, received)
 	}
 	hasOtherCount := order > 0 && hasSameLedger(&f.Descriptor.Contract, e.Record, current)
-	p.completeRound(f, m.Origin.Peer, received)
-	if e.Ledger.Merge(&received.Ledger, p.Now); hasOtherCount && own != nil {
+	hasMissedResults := order > 0 && o.ServedAt-e.GetDueTime() >= driver.FreshnessBound && received.Ledger.HasPassed(&e.Ledger)
+	if p.completeRound(f, m.Origin.Peer, received); hasMissedResults && received.Ledger.GetVersion() == e.Ledger.GetVersion() {
+		// This peer can only guess what the versions in between have earned and exchanged.
+		e.Ledger.Adopt(&received.Ledger, p.Now)
+	} else {
+		e.Ledger.Merge(&received.Ledger, p.Now)
+	}
+	if hasOtherCount && own != nil {
 		// The fetcher took the content for new, so it and the holders may lack this side's requests.
 		p.askHolders(f, claimRead, 0)
 	}

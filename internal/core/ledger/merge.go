@@ -37,6 +37,11 @@ func (l *Ledger) Adopt(other *Ledger, now wire.Time) {
 	*l = merged
 }
 
+// HasPassed reports whether l, which is about a later version than earlier, has come to it from another version than that of earlier.
+func (l *Ledger) HasPassed(earlier *Ledger) bool {
+	return l.previousTag != 0 && l.previousTag != uint8(earlier.version)
+}
+
 // MergeLatest is Merge for a peer that has no record by which to order the versions. It takes the one that was returned last.
 func (l *Ledger) MergeLatest(other *Ledger, now wire.Time) {
 	if other.version != l.version && other.version != 0 && (l.version == 0 || other.GetLastAnswerTime() > l.GetLastAnswerTime()) {

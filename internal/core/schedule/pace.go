@@ -73,7 +73,8 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, l *ledger.Ledge
 		transfer = min(pooled.Demanded*o.Terms.GrantFactor, updates*limit)
 	} else if surplus >= minOfferingSurplus && unpaidCount == 0 {
 		// Any other feed repays its own requests with its savings, so the pool has neither.
-		pooled.Offered = o.Budget*updates - requestCount
+		// A ledger that has missed results lacks their requests, so one result shows at most one version's saving.
+		pooled.Offered = min(o.Budget*updates-requestCount, o.Budget-1)
 		transfer = -o.Terms.TakenFraction * pooled.Offered
 	}
 	var correction float64
