@@ -4,6 +4,7 @@ import { bytesToHex } from '@noble/hashes/utils.js';
 import { deriveState, deriveValue, isDerived } from './derived-feed.ts';
 import { buildInspection } from './inspection.ts';
 import { getDefinition } from './sources/feed-definition.ts';
+import { getSubscriptionKey } from './sources/request-settings.ts';
 import type { Feed, FeedState, FeedValue, GetOptions, Mesh, MeshStats, StaleReason } from './types.ts';
 
 /** The members of a published value besides its `data`. By default the version is the previous one plus 1, and the content is `data` in JSON. */
@@ -45,9 +46,9 @@ export function createTestMesh(): TestMesh {
   let isClosed = false;
 
   function openFeed(feed: Feed<unknown>): TestFeed {
-    const { id } = getDefinition(feed);
-    const opened = feeds.get(id) ?? { state: LOADING_STATE, values: [], listeners: new Set() };
-    feeds.set(id, opened);
+    const key = getSubscriptionKey(getDefinition(feed));
+    const opened = feeds.get(key) ?? { state: LOADING_STATE, values: [], listeners: new Set() };
+    feeds.set(key, opened);
     return opened;
   }
 
@@ -96,11 +97,13 @@ export function createTestMesh(): TestMesh {
 
     subscribe<T>(feed: Feed<T>, listener: (state: FeedState<T>) => void): () => void {
       checkOpen();
-      const { listeners, state } = openFeed(feed);
+      const opened = openFeed(feed);
       const wrapper = (next: FeedState<unknown>): void => listener(deriveState(feed, next));
-      listeners.add(wrapper);
-      wrapper(state);
-      return () => void listeners.delete(wrapper);
+      opened.listeners.add(wrapper);
+      wrapper(opened.state);
+      return () => {
+        if (opened.listeners.delete(wrapper) && opened.listeners.size === 0 && getDefinition(feed).options.scope === 'private') opened.state = LOADING_STATE;
+      };
     },
     getState: (feed) => deriveState(feed, openFeed(feed).state),
     get: <T>(feed: Feed<T>, version: bigint | number, { hash }: GetOptions = {}) =>

@@ -1,5 +1,5 @@
 // @vitest-environment happy-dom
-import { dehydrate, hydrate, QueryClient, QueryClientProvider, useQuery, type UseQueryResult } from '@tanstack/react-query';
+import { dehydrate, hydrate, keepPreviousData, QueryClient, QueryObserver, QueryClientProvider, useQuery, type UseQueryResult } from '@tanstack/react-query';
 import { cleanup, renderHook, waitFor } from '@testing-library/react';
 import { createElement, StrictMode, type ReactNode } from 'react';
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
@@ -67,8 +67,9 @@ test('the feed is subscribed once while the query has enabled observers, and its
 test('a persisted cache is JSON without credentials, and its data is no success until the feed is live', async () => {
   const feed = declarePrices({ headers: { Authorization: 'secret-token' } });
   mesh.publish(feed, 100);
-  expect(await client.fetchQuery(queries.getOptions(feed))).toBe(100);
+  renderQuery(feed);
   const persisted = JSON.stringify(dehydrate(client));
+  expect(persisted).toContain('"data":100');
   expect(persisted).not.toContain('secret-token');
 
   [mesh, client] = [createTestMesh(), new QueryClient()];
@@ -91,4 +92,60 @@ test('fetchQuery rejects with the reason if the feed is not live within 30 s', a
   await vi.advanceTimersByTimeAsync(30_000);
   expect(await outcome).toEqual(new StaleFeedError('prices', 'tracker_unreachable'));
   expect(mesh.countListeners(prices)).toBe(0);
+});
+
+test('fetchQuery returns the current value each time, and leaves no success, while another subscriber keeps the feed live', async () => {
+  mesh.subscribe(prices, () => undefined);
+  for (const price of [100, 101]) {
+    mesh.publish(prices, price);
+    expect(await client.fetchQuery(queries.getOptions(prices))).toBe(price);
+    expect(client.getQueryState(queries.getOptions(prices).queryKey)).toMatchObject({ status: 'error', data: price });
+  }
+  expect(mesh.countListeners(prices)).toBe(1);
+});
+
+/** Returns what a client of an earlier visit has persisted, with a time that is later than that of any other data. */
+function buildPersistedCache(feed: Feed<number>, data: number): ReturnType<typeof dehydrate> {
+  const earlier = new QueryClient();
+  earlier.setQueryData(queries.getOptions(feed).queryKey, data, { updatedAt: Date.now() + 1000 });
+  return dehydrate(earlier);
+}
+
+const WRITERS: Record<string, () => unknown> = {
+  hydrate: () => hydrate(client, buildPersistedCache(prices, 99)),
+  setQueryData: () => client.setQueryData(queries.getOptions(prices).queryKey, 99),
+  initialData: () => new QueryObserver(client, { ...queries.getOptions(prices), initialData: 99 }),
+};
+
+test.for(Object.keys(WRITERS).flatMap((name) => [[name, true] as const, [name, false] as const]))('data from %s is no success in any render (enabled: %s)', async ([name, enabled]) => {
+  WRITERS[name]?.();
+  const statuses = new Set<string>();
+  renderHook(() => statuses.add(useQuery({ ...queries.getOptions(prices), enabled }, client).status));
+  await waitFor(() => expect(client.getQueryData(queries.getOptions(prices).queryKey)).toBe(99));
+  expect([...statuses]).toEqual(['error']);
+});
+
+test.for(Object.keys(WRITERS))('%s does not change the status of an observed query, or its live data', (name) => {
+  renderQuery();
+  WRITERS[name]?.();
+  expect(client.getQueryState(queries.getOptions(prices).queryKey)).toMatchObject({ status: 'error', data: 99 });
+  mesh.publish(prices, 100);
+  WRITERS[name]?.();
+  expect(client.getQueryState(queries.getOptions(prices).queryKey)).toMatchObject({ status: 'success', data: 100 });
+});
+
+test('data that was restored before createFeedQueries is no success, and that of a private feed is discarded', () => {
+  const account = declarePrices({ scope: 'private', trust: undefined });
+  client = new QueryClient();
+  for (const feed of [prices, account]) hydrate(client, buildPersistedCache(feed, 99));
+  queries = createFeedQueries(mesh, client);
+  expect([prices, account].map((feed) => client.getQueryState(queries.getOptions(feed).queryKey))).toMatchObject([{ status: 'error', data: 99 }, { status: 'pending', data: undefined }]);
+});
+
+test("the client's default placeholder does not make a success of the previous feed's data", () => {
+  client.setDefaultOptions({ queries: { placeholderData: keepPreviousData } });
+  mesh.publish(prices, 100);
+  const { result, rerender } = renderQuery();
+  rerender({ feed: declarePrices({ key: 'other' }), enabled: true });
+  expect(result.current).toMatchObject({ status: 'pending', data: undefined });
 });

@@ -50,3 +50,13 @@ test('close gives listeners a last, stale state', () => {
   expect(mesh.getStats()).toMatchObject({ engine: 'stopped', linkCount: 7, watchedFeedCount: 0 });
   expect(() => mesh.subscribe(feed, () => undefined)).toThrow('the mesh is closed');
 });
+
+test('private feeds share a state only with equal credentials, and it ends with the last listener', () => {
+  const declareAccount = (user: string): typeof prices => httpSource<number>({ key: 'account', scope: 'private', url: '/me', headers: { Authorization: user } });
+  const mesh = createTestMesh();
+  const unsubscribe = mesh.subscribe(declareAccount('alice'), () => undefined);
+  mesh.publish(declareAccount('alice'), 100);
+  expect([mesh.getState(declareAccount('alice')).data, mesh.getState(declareAccount('bob')), mesh.countListeners(declareAccount('bob'))]).toEqual([100, { status: 'loading' }, 0]);
+  unsubscribe();
+  expect(mesh.getState(declareAccount('alice'))).toEqual({ status: 'loading' });
+});

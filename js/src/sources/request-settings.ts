@@ -31,3 +31,8 @@ export function getCredentialsKey({ requestSettings, options: { scope, fetch } }
   if (!functionIds.has(fetch)) functionIds.set(fetch, ++functionCount);
   return `${requestSettings}${functionIds.get(fetch)}`;
 }
+
+/** Reports whether the user of a private feed can change while its declaration stays equal: by a cookie, or by a token that `fetch` looks up. */
+export function hasUnknownUser({ scope, owner, fetch, headers = {} }: CommonSourceOptions): boolean {
+  return scope === 'private' && owner === undefined && (fetch !== undefined || !Object.keys(headers).some((name) => name.toLowerCase() === 'authorization'));
+}

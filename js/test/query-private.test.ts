@@ -1,0 +1,116 @@
+// @vitest-environment happy-dom
+// Private feeds as queries, with React and a mesh that polls. The provider knows the user by a cookie.
+import { QueryClient, useQueries, useQuery, useSuspenseQuery } from '@tanstack/react-query';
+import { act, cleanup, render } from '@testing-library/react';
+import { Component, createElement, Fragment, StrictMode, Suspense, useLayoutEffect, type ReactNode } from 'react';
+import { afterEach, beforeEach, expect, test, vi } from 'vitest';
+import { httpSource, type Feed, type Mesh } from '../src/index.ts';
+import { createFeedQueries, type FeedQueries } from '../src/query.ts';
+import { advance, openMesh } from './page.ts';
+
+const declareAccount = (key: string, owner?: string): Feed<string> => httpSource<string>({ key, scope: 'private', owner, url: `/${key}`, pollIntervalMs: 4000 });
+const account = declareAccount('account');
+const provider = { user: '', responseMs: 0, requestCount: 0 };
+let mesh: Mesh;
+let client: QueryClient;
+let queries: FeedQueries;
+/** The user and the data of each commit. */
+let commits: string[];
+
+beforeEach(() => {
+  Object.assign(provider, { user: 'alice', responseMs: 300, requestCount: 0 });
+  vi.stubGlobal('fetch', async () => {
+    const { user } = provider;
+    provider.requestCount++;
+    await new Promise((resolve) => setTimeout(resolve, provider.responseMs));
+    return Response.json(user, { status: user === 'guest' ? 401 : 200 });
+  });
+  [mesh, client, commits] = [openMesh({ mode: 'direct' }), new QueryClient(), []];
+  queries = createFeedQueries(mesh, client);
+});
+afterEach(cleanup);
+
+async function advanceRendering(durationMs: number): Promise<void> {
+  for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) await act(() => advance(100));
+}
+
+class ErrorBoundary extends Component<{ children?: ReactNode }, { error?: Error }> {
+  override state: { error?: Error } = {};
+  static getDerivedStateFromError = (error: Error): object => ({ error });
+  override render = (): ReactNode => this.state.error?.message ?? this.props.children;
+}
+
+const HOOKS = {
+  useQuery: () => useQuery(queries.getOptions(account), client).data,
+  useQueries: () => useQueries({ queries: [queries.getOptions(account)] }, client)[0].data,
+  useSuspenseQuery: () => useSuspenseQuery(queries.getOptions(account), client).data,
+  'useQuery, disabled for a guest': (user: string) => useQuery({ ...queries.getOptions(account), enabled: user !== 'guest' }, client).data,
+};
+
+function Account({ user, useData }: { user: string; useData: (user: string) => string | undefined }): ReactNode {
+  const data = useData(user);
+  useLayoutEffect(() => void commits.push(`${user}: ${data}`));
+  return data;
+}
+
+const buildTree = (isStrict: boolean, ...children: ReactNode[]): ReactNode =>
+  createElement(isStrict ? StrictMode : Fragment, {}, createElement(ErrorBoundary, {}, createElement(Suspense, { fallback: 'fallback' }, ...children)));
+
+const CASES = (Object.keys(HOOKS) as (keyof typeof HOOKS)[]).flatMap((name) => [false, true].flatMap((isStrict) => [100, 2000].map((firstVisitMs) => ({ name, isStrict, firstVisitMs }))));
+
+test.for(CASES.filter(({ name, firstVisitMs }) => name !== 'useSuspenseQuery' || firstVisitMs > 100))("with key={user}, no commit has the previous user's data: %j", async ({ name, isStrict, firstVisitMs }) => {
+  const buildPage = (user: string): ReactNode => buildTree(isStrict, createElement(Account, { key: (provider.user = user), user, useData: HOOKS[name] }));
+  const page = render(buildPage('alice'), { onCaughtError: () => undefined });
+  await advanceRendering(firstVisitMs);
+  page.rerender(buildPage('bob'));
+  await advanceRendering(2000);
+  expect(page.container.textContent).toBe('bob');
+  page.rerender(buildPage('guest'));
+  await advanceRendering(2000);
+  expect(page.container.textContent).toBe(name === 'useSuspenseQuery' ? 'provider returned HTTP 401' : '');
+  expect(commits.filter((commit) => !/^(\w+): (\1|undefined)$/.test(commit))).toEqual([]);
+  expect(provider.requestCount).toBeLessThanOrEqual(isStrict ? 6 : 3);
+});
+
+test('a further component of the same user gets the data, and neither costs a request nor takes it from the first', async () => {
+  const buildPage = (count: number): ReactNode => buildTree(false, ['first', 'second'].slice(0, count).map((key) => createElement(Account, { key, user: key, useData: HOOKS.useQuery })));
+  const page = render(buildPage(1));
+  await advanceRendering(1000);
+  commits = [];
+  page.rerender(buildPage(2));
+  await advanceRendering(500);
+  expect([page.container.textContent, provider.requestCount, commits.includes('first: undefined')]).toEqual(['alicealice', 1, false]);
+});
+
+test.for([false, true])('a suspended child of a component that shows the same feed renders (StrictMode: %s)', async (isStrict) => {
+  const Parent = (): ReactNode => HOOKS.useQuery() && createElement(Account, { user: 'alice', useData: HOOKS.useSuspenseQuery });
+  const page = render(buildTree(isStrict, createElement(Parent)));
+  await advanceRendering(3000);
+  expect(page.container.textContent).toBe('alice');
+  expect(provider.requestCount).toBeLessThanOrEqual(3);
+});
+
+test.for([{ owner: 'alice' }, { owner: undefined }].flatMap(({ owner }) => [false, true].map((isStrict) => ({ owner, isStrict }))))('two slow feeds of one suspended component render: %j', async ({ owner, isStrict }) => {
+  provider.responseMs = 1200;
+  const feeds = ['balance', 'orders'].map((key) => declareAccount(key, owner));
+  const useData = (): string => feeds.map((feed) => useSuspenseQuery(queries.getOptions(feed), client).data).join(' ');
+  const page = render(buildTree(isStrict, createElement(Account, { user: 'alice', useData })));
+  await advanceRendering(4500);
+  expect(page.container.textContent).toBe('alice alice');
+  expect(provider.requestCount).toBeLessThanOrEqual(isStrict ? 4 : 3);
+  page.unmount();
+  await advanceRendering(100);
+  expect(feeds.map((feed) => [mesh.inspect(feed).isSubscribed, client.getQueryData(queries.getOptions(feed).queryKey)])).toEqual([[false, undefined], [false, undefined]]);
+});
+
+test('the subscription of a suspended render that never commits ends', async () => {
+  render(buildTree(false, createElement(Account, { user: 'alice', useData: HOOKS.useSuspenseQuery }))).unmount();
+  await advance(36_000);
+  expect([mesh.inspect(account).isSubscribed, client.getQueryData(queries.getOptions(account).queryKey)]).toEqual([false, undefined]);
+});
+
+test('fetchQuery leaves no private data in the cache', async () => {
+  const result = client.fetchQuery(queries.getOptions(account));
+  await advance(500);
+  expect([await result, client.getQueryData(queries.getOptions(account).queryKey)]).toEqual(['alice', undefined]);
+});
