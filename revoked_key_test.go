@@ -38,3 +38,23 @@ func TestPeersWithARevokedKeyGetValuesAndPassOnNoError(t *testing.T) {
 		waitForStatus(t, subscription, StatusLive)
 	}
 }
+
+func TestNewSubscriptionWithAnotherKeyShowsNoEarlierRejection(t *testing.T) {
+	t.Parallel()
+	provider, mesh := meshtest.StartProvider(t), startMesh(t, Options{Trackers: []string{meshtest.StartTracker(t)}})
+	revoked := subscribeFeed(t, mesh, parseFeed(t, provider.BuildSource(0), FeedOptions[[]byte]{Fetch: func(*http.Request) (*http.Response, error) {
+		return &http.Response{StatusCode: http.StatusUnauthorized, Body: io.NopCloser(strings.NewReader(""))}, nil
+	}}))
+	waitForStatus(t, revoked, StatusError)
+	revoked.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), meshtest.Timeout)
+	defer cancel()
+	for state := range subscribeFeed(t, mesh, parseFeed(t, provider.BuildSource(0), FeedOptions[[]byte]{})).Updates(ctx) {
+		if state.Status == StatusError {
+			t.Fatalf("the subscription with a valid key shows %v", state.Err)
+		} else if state.Status == StatusLive {
+			return
+		}
+	}
+	t.Fatal("timeout waiting until the feed is live")
+}

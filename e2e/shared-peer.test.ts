@@ -129,6 +129,7 @@ for (const [name, launchBrowser, skip] of BROWSERS) {
       assert.equal(await revoked.page.evaluate((source) => probe.mesh.inspect(probe.createFeed(source)).lastHttpStatus, provider.buildSource('renewed', REVOKED_KEY)), 401);
       const valid = await openTab({ sources: [provider.buildSource('renewed', 'valid')] });
       await waitForNewVersions([valid], ['renewed']);
+      assert.deepEqual((await valid.listStates()).filter(({ status }) => status === 'error'), []);
       for (const tab of [revoked, valid]) await tab.page.close();
     });
 

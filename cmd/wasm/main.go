@@ -38,10 +38,12 @@ type wasmDriver struct {
 	// failureCount counts the failed requests, and lastRequesterTab is the tab whose request has ended last.
 	failureCount     uint64
 	lastRequesterTab uint32
+	// lastRejections is by source key. It outlasts the subscriptions.
+	lastRejections map[string]credentials
 }
 
 var (
-	instance  = wasmDriver{requests: map[driver.RequestID]*request{}, gets: map[driver.RequestID]uint32{}}
+	instance  = wasmDriver{requests: map[driver.RequestID]*request{}, gets: map[driver.RequestID]uint32{}, lastRejections: map[string]credentials{}}
 	arguments [][]byte
 )
 

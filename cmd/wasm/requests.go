@@ -25,6 +25,8 @@ type request struct {
 	checkedIndexes []int
 	fetch          driver.FetchRequest
 	requester      *watcher
+	// credentials are those that requester had when it sent the request.
+	credentials credentials
 	// handleCheckResponse is set while the request of a provider.Check is open.
 	handleCheckResponse func(provider.Response)
 }
@@ -43,7 +45,7 @@ func (d *wasmDriver) Fetch(fetch driver.FetchRequest) {
 		panic("the core fetched a feed that is not subscribed")
 	}
 	w := s.selectRequester(fetch.Items)
-	r := &request{feed: w.feed, items: w.feed.ResolveItems(fetch), fetch: fetch, requester: w}
+	r := &request{feed: w.feed, items: w.feed.ResolveItems(fetch), fetch: fetch, requester: w, credentials: w.credentials}
 	id := uint32(fetch.ID)
 	d.requests[fetch.ID] = r
 	switch check := w.feed.TakeDeferredCheck(); {
@@ -226,6 +228,9 @@ func FailRequest(nowMs float64, id uint32, isOversized bool) {
 }
 
 func (d *wasmDriver) finishRequest(id uint32, result driver.FetchResult, message string) {
+	if r := d.requests[driver.RequestID(id)]; r != nil {
+		d.recordResult(r.requester, r.credentials, &result)
+	}
 	d.endRequest(driver.RequestID(id), message != "")
 	hostFinishFetch(id, message)
 	d.peer.HandleFetchResult(d.now, driver.RequestID(id), result)

@@ -92,6 +92,9 @@ func (d *wasmDriver) removeStream(id driver.RequestID, message string) bool {
 
 // endStream is removeStream for an end that the peer has not asked for.
 func (d *wasmDriver) endStream(id driver.RequestID, result driver.FetchResult, message string) {
+	if s := d.findStream(id); s != nil && result.IsUnauthorized {
+		d.recordResult(s.requester, s.requester.credentials, &result)
+	}
 	if d.removeStream(id, message) {
 		d.peer.HandleStreamClosed(d.now, id, result)
 	}

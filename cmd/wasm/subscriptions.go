@@ -33,7 +33,10 @@ type subscription struct {
 type watcher struct {
 	handle, tab uint32
 	// feed has the tab's credentials.
-	feed *provider.Feed
+	feed        *provider.Feed
+	credentials credentials
+	// hasRejectedCredentials is equal for the watchers with equal credentials. wasRejected means that the request was this one's.
+	hasRejectedCredentials, wasRejected bool
 	// isUsed is set once the peer has taken options or a request from feed.
 	isUsed bool
 	// failureNumber orders the last failed requests of the watchers, and is zero before the first.
@@ -95,12 +98,16 @@ func (d *wasmDriver) findSubscription(id core.FeedID) *subscription {
 // For a handle that has the same feed, it only replaces the headers and secrets of later requests.
 //
 //go:wasmexport subscribe
-func Subscribe(nowMs float64, handle, tab uint32, restoredEpoch, restoredAgeMs float64) {
+func Subscribe(nowMs float64, handle, tab uint32, restoredEpoch, restoredAgeMs float64, credentialsNumber uint32) {
 	d := beginCall(nowMs)
 	feed, err := parseFeedArguments()
 	if err == nil && !deferUntilVerifiable(feed) {
 		restored := parseFloor(arguments[2], uint64(restoredEpoch), time.Duration(restoredAgeMs)*time.Millisecond, d.now)
-		err = d.addWatcher(&watcher{handle: handle, tab: tab, feed: feed}, restored)
+		added := &watcher{handle: handle, tab: tab, feed: feed, credentials: credentials{tab, credentialsNumber, feed.Source.Key}}
+		added.hasRejectedCredentials = d.isRejected(added.credentials)
+		if err = d.addWatcher(added, restored); err == nil && !added.hasRejectedCredentials {
+			d.peer.RenewCredentials(d.now, feed.Descriptor.ComputeID(d.namespace))
+		}
 	}
 	if err != nil {
 		hostFailSubscription(handle, err.Error())
@@ -119,6 +126,7 @@ func (d *wasmDriver) addWatcher(added *watcher, restored floor) error {
 	for _, w := range s.watchers {
 		if w.handle == added.handle {
 			w.feed, w.failureNumber = added.feed, 0
+			w.credentials, w.hasRejectedCredentials = added.credentials, added.hasRejectedCredentials
 			d.endOutdatedStreams(w.hasSameSource)
 			return nil
 		} else if w.tab == added.tab {
@@ -182,11 +190,12 @@ func Unsubscribe(nowMs float64, handle uint32) {
 }
 
 // selectRequester returns the watcher whose tab sends a request for items, with its own credentials: of those whose declaration
-// allows the items, the one whose last failure is oldest. The peer has checked the items with the declaration of the first watcher.
+// allows the items, one whose credentials are not rejected, and then the one whose last failure is oldest. The peer has checked the items with the declaration of the first watcher.
 func (s *subscription) selectRequester(items []driver.FetchItem) *watcher {
 	selected := s.watchers[0]
 	for _, w := range s.watchers[1:] {
-		if w.failureNumber < selected.failureNumber && !slices.Contains(w.feed.ResolveItems(driver.FetchRequest{Items: items}), nil) {
+		order := cmp.Or(driver.CompareBools(w.hasRejectedCredentials, selected.hasRejectedCredentials), cmp.Compare(w.failureNumber, selected.failureNumber))
+		if order < 0 && !slices.Contains(w.feed.ResolveItems(driver.FetchRequest{Items: items}), nil) {
 			selected = w
 		}
 	}

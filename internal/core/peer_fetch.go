@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 )
 
 // HandleFetchResult passes in a response or a heartbeat.
@@ -69,4 +70,15 @@ func (p *Peer) AdmitExtraRequest(now Time, id driver.RequestID, hasSkippedVersio
 	}
 	defer p.finishCall()
 	return p.fetch.AdmitExtraRequest(id, hasSkippedVersion)
+}
+
+// RenewCredentials says that the driver has credentials for the watched feed with id that the provider has not rejected, and will send them next.
+func (p *Peer) RenewCredentials(now Time, id FeedID) {
+	if !p.beginCall(now) {
+		return
+	}
+	if f := fetch.FeedOf(p.feeds.Get(id)); f != nil && f.IsWatched {
+		p.fetch.RenewCredentials(f)
+	}
+	p.finishCall()
 }

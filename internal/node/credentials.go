@@ -1,6 +1,22 @@
 package node
 
-import "unsafe"
+import (
+	"crypto/sha256"
+	"unsafe"
+)
+
+// credentialsIdentity is equal for feeds of one source that send the same credentials.
+type credentialsIdentity struct {
+	digest [sha256.Size]byte
+	fetch  unsafe.Pointer
+}
+
+// replaceCredentials reports whether feed has other credentials than the last subscription to its source.
+func (n *Node) replaceCredentials(feed *Feed) (hasChanged bool) {
+	identity := credentialsIdentity{sha256.Sum256(feed.Source.AppendCredentials(nil)), feed.getFetchIdentity()}
+	hasChanged, n.lastCredentials[feed.Source.Key] = n.lastCredentials[feed.Source.Key] != identity, identity
+	return hasChanged
+}
 
 // getFetchIdentity returns a value that differs between two closures of one function literal, unlike reflect.Value.Pointer.
 func (f *Feed) getFetchIdentity() unsafe.Pointer {

@@ -123,6 +123,8 @@ type Node struct {
 	startEpoch uint64
 	// lastFetches has the identity of the Fetch function that stored each private feed's value in this run, unless its source names an owner.
 	lastFetches map[core.FeedID]unsafe.Pointer
+	// lastCredentials is by source key.
+	lastCredentials map[string]credentialsIdentity
 }
 
 // ValidateRequestCap returns an error unless limit is valid as Options.MaxRequestsPerMinute.
@@ -174,6 +176,7 @@ func New(options Options) (*Node, error) {
 		watches:         map[core.FeedID]*watch{},
 		checkedWatches:  map[*watch]struct{}{},
 		lastFetches:     map[core.FeedID]unsafe.Pointer{},
+		lastCredentials: map[string]credentialsIdentity{},
 		requestTimes:    map[string][]core.Time{},
 	}
 	if options.StateDirectory != "" {

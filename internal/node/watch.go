@@ -309,6 +309,9 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 				delete(n.watches, id)
 				return
 			}
+			if n.replaceCredentials(&feed) {
+				n.peer.RenewCredentials(now, id)
+			}
 		} else if w.feed.Source.IsPrivate != feed.Source.IsPrivate {
 			err = errors.New("feed is already subscribed with the other scope")
 			return

@@ -28,6 +28,8 @@ type cooldown struct {
 	status       driver.Status
 	// unauthorizedAt is when the provider first rejected this peer's credentials for the feed, or zero.
 	unauthorizedAt wire.Time
+	// hasUntriedCredentials means that no request has been answered since RenewCredentials, and hasRejectedRenewal that such a request was rejected.
+	hasUntriedCredentials, hasRejectedRenewal bool
 	// ineligibleUntil is the end of the deferral that follows a slow or refused response. It outlasts the membership.
 	ineligibleUntil wire.Time
 	// calledAt is the time of the first call for volunteers that the peer has left to others for that reason.

@@ -69,13 +69,17 @@ func (p *Protocol) ValidateBatch(descriptor *record.Descriptor, options *driver.
 }
 
 // findSourceFeed returns a watched feed whose declaration lets this peer request the feeds of group, or nil.
-func (p *Protocol) findSourceFeed(group *Feed) *Feed {
+func (p *Protocol) findSourceFeed(group *Feed) (found *Feed) {
 	for _, entry := range p.feeds.Entries {
 		if f := FeedOf(entry.Feed); f.IsWatched && f.IsPrivate == group.IsPrivate && f.credentialsID == group.credentialsID && batch.IsSameSource(f.Descriptor, group.Descriptor) {
-			return f
+			// The request has the credentials of that feed's subscription.
+			if f.cooldown.hasUntriedCredentials || !group.cooldown.hasUntriedCredentials {
+				return f
+			}
+			found = f
 		}
 	}
-	return nil
+	return found
 }
 
 // LeaveGroups resigns from the groups of every source that the application no longer watches.

@@ -25,6 +25,8 @@ const (
 	// The wait after a feed's last rejection is credentialsBackoffFactor times the age of the peer's first one, within these bounds.
 	minCredentialsBackoff, maxCredentialsBackoff = 5 * time.Second, 5 * time.Minute
 	credentialsBackoffFactor                     = 3
+	// An application can make up any number of credentials. Once renewed ones were rejected too, a version's last spacedRequestCount requests keep to that backoff.
+	spacedRequestCount = 2
 )
 
 // credentialRejection describes the rejections of one source's requests since its last success.
@@ -43,6 +45,12 @@ func (p *Protocol) findRejection(f *Feed) int {
 
 func (p *Protocol) recordRejectedCredentials(f *Feed) {
 	f.cooldown.unauthorizedAt = cmp.Or(f.cooldown.unauthorizedAt, p.Now)
+	for _, entry := range p.feeds.Entries {
+		if other := FeedOf(entry.Feed); other == f || (f.IsGroup() && other.hasSource(f)) {
+			c := &other.cooldown
+			c.hasUntriedCredentials, c.hasRejectedRenewal = false, c.hasRejectedRenewal || c.hasUntriedCredentials
+		}
+	}
 	if p.findRejection(f) < 0 {
 		p.rejections = append(p.rejections, credentialRejection{endpoint: f.Clock, source: f.Descriptor.Source, firstFeed: f.ID, firstAt: p.Now})
 	}
@@ -51,6 +59,36 @@ func (p *Protocol) recordRejectedCredentials(f *Feed) {
 		p.reconcileMemberships()
 	}
 	p.showRejection(f)
+}
+
+// RenewCredentials takes in that the next request for f has credentials that the provider has not rejected. They do not wait for
+// the backoff of the earlier ones, and f does not show that rejection. If they are rejected too, the backoff continues.
+func (p *Protocol) RenewCredentials(f *Feed) {
+	if p.findRejection(f) < 0 && f.cooldown.unauthorizedAt == 0 {
+		return
+	}
+	for _, entry := range slices.Clone(p.feeds.Entries) {
+		other := FeedOf(entry.Feed)
+		if (other != f && (!other.IsGroup() || !other.hasSource(f))) || other.cooldown.hasUntriedCredentials {
+			continue
+		}
+		other.cooldown = cooldown{hasUntriedCredentials: true, hasRejectedRenewal: other.cooldown.hasRejectedRenewal, unauthorizedAt: other.cooldown.unauthorizedAt}
+		other.VolunteerAt = 0
+		if own := other.Membership; own != nil {
+			if own.actAt = p.Now; own.deferredUntil > p.Now {
+				own.deferredUntil = p.Now
+				other.Election.Shortlist.Defer(p.ID, p.Now, p.Now)
+				p.broadcastClaim(other, claim{kind: claimDefer})
+			}
+			p.ReconcileElection(other)
+		}
+	}
+	p.display.UpdateStatus(f.AsDisplay())
+}
+
+// hasSource reports whether f and other, which may be groups, are requested with the same credentials.
+func (f *Feed) hasSource(other *Feed) bool {
+	return f.Clock == other.Clock && f.Descriptor.Source == other.Descriptor.Source
 }
 
 func (p *Protocol) recordAcceptedCredentials(f *Feed) {
@@ -72,6 +110,9 @@ func (p *Protocol) reconcileMemberships() {
 
 // getRejectionTime returns since when this peer's credentials for f are known to be rejected, or zero.
 func (p *Protocol) getRejectionTime(f *Feed) wire.Time {
+	if c := &f.cooldown; c.hasUntriedCredentials && (!c.hasRejectedRenewal || f.Election == nil || f.Election.Ledger.CountRemainingRequests(p.Now, &f.Descriptor.Contract, 1) > spacedRequestCount) {
+		return 0
+	}
 	if index := p.findRejection(f); index >= 0 && p.rejections[index].isSourceWide {
 		return p.rejections[index].firstAt
 	}
@@ -116,7 +157,7 @@ func (p *Protocol) leavesCallToOthers(watched, f *Feed, isUrgent bool) bool {
 // showRejection makes f, or each feed of its source if it is a group, show this peer's rejection while it has no later answer.
 func (p *Protocol) showRejection(f *Feed) {
 	for _, entry := range p.feeds.Entries {
-		if other := FeedOf(entry.Feed); other.IsWatched && (other == f || (f.IsGroup() && other.Clock == f.Clock && other.Descriptor.Source == f.Descriptor.Source)) {
+		if other := FeedOf(entry.Feed); other.IsWatched && (other == f || (f.IsGroup() && other.hasSource(f))) {
 			other.cooldown.failedAt, other.cooldown.status = p.Now, driver.StatusProviderRejected
 			p.display.UpdateStatus(other.AsDisplay())
 		}

@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -121,5 +122,52 @@ func TestFeedOutsideTheKeysPlanDoesNotStopTheOthers(t *testing.T) {
 	}
 	if count := countStatuses(n.Tabs, ids[:2], driver.StatusProviderRejected); count != 6 {
 		t.Errorf("%d of 6 subscriptions to the rejected feeds show the rejection", count)
+	}
+}
+
+func TestRenewedCredentialsDoNotWaitForTheBackoffOfTheRejectedOnes(t *testing.T) {
+	t.Parallel()
+	for _, tabCount := range []int{1, 4} {
+		for _, delay := range []time.Duration{35 * time.Second, 4 * time.Minute, 7 * time.Minute, 12 * time.Minute} {
+			for _, wasServed := range []bool{false, true} {
+				coretest.RunWithAndWithoutBatches(t, fmt.Sprint(tabCount, " tabs after ", delay, " served ", wasServed), func(t *testing.T, batchLimit int) {
+					n := coretest.NewBatchNetwork(t, tabCount)
+					tabs := n.Tabs[:1]
+					ids := subscribeCoins(tabs, 3, batchLimit)
+					if wasServed {
+						n.Run(30 * time.Second)
+					}
+					revokeKey(tabs)
+					n.Run(delay)
+					tabs[0].AlterResponse = nil
+					for _, id := range ids {
+						tabs[0].Call(func(now core.Time) { tabs[0].Peer.RenewCredentials(now, id) })
+					}
+					startedAt := n.Now
+					for countStatuses(tabs, ids, driver.StatusLive) < len(ids) && n.Now < startedAt+10*time.Minute {
+						measureSharedLiveFraction(n.Network, tabs, ids, time.Second)
+					}
+					if elapsed := n.Now - startedAt; elapsed > 20*time.Second {
+						t.Errorf("the feeds are live after %v, expected at most 20s", elapsed)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestCredentialsThatAreRenewedAndRejectedAgainLeaveTheVersionARequest(t *testing.T) {
+	t.Parallel()
+	n := coretest.NewBatchNetwork(t, 1)
+	tab, id := n.Tabs[0], subscribeCoins(n.Tabs, 1, 0)[0]
+	n.Run(30 * time.Second)
+	revokeKey(n.Tabs)
+	requestCount := len(n.RequestTimes)
+	for range 60 {
+		n.Run(2 * time.Second)
+		tab.Call(func(now core.Time) { tab.Peer.RenewCredentials(now, id) })
+	}
+	if count := len(n.RequestTimes) - requestCount; count < 4 || count > 6 {
+		t.Errorf("60 rejected keys have had %d requests in 2 minutes, expected 4 to 6 beside the one that found the version", count)
 	}
 }
