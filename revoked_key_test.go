@@ -52,7 +52,8 @@ func TestNewSubscriptionWithAnotherKeyShowsNoEarlierRejection(t *testing.T) {
 	for state := range subscribeFeed(t, mesh, parseFeed(t, provider.BuildSource(0), FeedOptions[[]byte]{})).Updates(ctx) {
 		if state.Status == StatusError {
 			t.Fatalf("the subscription with a valid key shows %v", state.Err)
-		} else if state.Status == StatusLive {
+		}
+		if state.Status == StatusLive {
 			return
 		}
 	}
