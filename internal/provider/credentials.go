@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strconv"
@@ -8,10 +9,10 @@ import (
 
 // HasSameCredentials reports whether s and other agree in what can identify a user and is no part of a feed's id.
 func (s *Source) HasSameCredentials(other *Source) bool {
-	return s == other || (s.Owner == other.Owner && slices.Equal(s.url, other.url) && slices.Equal(s.headers, other.headers) && maps.Equal(s.secrets, other.secrets))
+	return s == other || (s.Owner == other.Owner && bytes.Equal(s.AppendCredentials(nil), other.AppendCredentials(nil)))
 }
 
-// AppendCredentials appends bytes that are equal for sources with the same URL, headers and secrets.
+// AppendCredentials appends bytes that are equal for sources with the same URL, headers and secrets, and the same protocols and opening messages of a stream.
 func (s *Source) AppendCredentials(text []byte) []byte {
 	for _, part := range s.url {
 		text = strconv.AppendQuote(text, part)
@@ -21,6 +22,15 @@ func (s *Source) AppendCredentials(text []byte) []byte {
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.secrets)) {
 		text = strconv.AppendQuote(strconv.AppendQuote(append(text, 's'), name), s.secrets[name])
+	}
+	if s.stream == nil {
+		return text
+	}
+	for _, protocol := range s.stream.protocols {
+		text = strconv.AppendQuote(append(text, 'p'), protocol)
+	}
+	for _, message := range s.stream.onOpen {
+		text = message.appendJSON(append(text, 'o'), nil)
 	}
 	return text
 }

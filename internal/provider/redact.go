@@ -7,11 +7,11 @@ import (
 
 const (
 	minCredentialBytes = 4
-	// minURLTokenBytes separates a key in a URL's path or query from the words around it.
+	// minURLTokenBytes separates a key in a URL or in a stream's opening message from the words around it.
 	minURLTokenBytes = 16
 )
 
-// listCredentials returns the parts of the source's secrets, headers and URL that may be a credential, longest first.
+// listCredentials returns the parts of the source's secrets, headers, URL and stream that may be a credential, longest first.
 func (s *Source) listCredentials() (credentials []string) {
 	for _, secret := range s.secrets {
 		credentials = append(credentials, secret, escapeComponent(secret))
@@ -20,14 +20,18 @@ func (s *Source) listCredentials() (credentials []string) {
 		// A scheme such as "Bearer" comes before the credential.
 		credentials = append(credentials, header.Value[strings.LastIndexByte(header.Value, ' ')+1:])
 	}
+	url := s.url.String()
+	texts := []string{url}
 	if s.stream != nil {
 		credentials = append(credentials, s.stream.protocols...)
+		for _, message := range s.stream.onOpen {
+			texts = append(texts, string(message.appendJSON(nil, nil)))
+		}
 	}
-	url := s.url.String()
 	if userInformation, _, hasUser := strings.Cut(getAuthority(url), "@"); hasUser {
 		credentials = append(credentials, strings.Split(userInformation, ":")...)
 	}
-	for _, token := range strings.FieldsFunc(url, func(character rune) bool { return strings.ContainsRune("/?&=:@.{}", character) }) {
+	for _, token := range strings.FieldsFunc(strings.Join(texts, " "), func(character rune) bool { return strings.ContainsRune(`/?&=:@.{}[]", `, character) }) {
 		if len(token) >= minURLTokenBytes {
 			credentials = append(credentials, token)
 		}
