@@ -6,7 +6,7 @@ import (
 )
 
 func TestLoginOfAStreamIsACredential(t *testing.T) {
-	const stream = `{"kind":"http","key":"orders","scope":"private","url":"wss://api.test/","response":{"publishedAt":"time"},"stream":{"subscribe":"orders",`
+	const stream = `{"kind":"http","key":"orders","scope":"private","url":"wss://api.test/","response":{"publishedAt":"time"},"stream":{"subscribe":"orders","match":{"type":"order"},`
 	for _, document := range []string{
 		stream + `"onOpen":[{"login":"TOKEN"}]}}`,
 		stream + `"protocols":["TOKEN"]}}`,
