@@ -20,7 +20,7 @@ func (p *Peer) HandleWriteResult(now Time, isSuccess bool) {
 // RestoreHeld passes in the entries that Storage had at the start, in one call or several.
 // The Peer serves them to Get and offers them to the feeds' roots. It never displays or announces them,
 // because it cannot know that they are the latest. A receive-only Peer does the same, because it may be their last holder.
-// It deletes the entries that fail their hash or checksum, and returns their number.
+// It returns the number of entries that it cannot read, which are damaged or of an unknown format.
 func (p *Peer) RestoreHeld(now Time, entries []store.Entry) (damagedCount int) {
 	if p.beginCall(now) {
 		damagedCount = p.replication.RestoreHeld(slices.DeleteFunc(slices.Clone(entries), p.restoreRole))

@@ -11,6 +11,8 @@ import (
 // A holder cannot tell a real feed or content from an invented one. So no version gives way to another within its retention, and a
 // full store refuses instead, which leaves the new one unsaved. Only an idle history gives way: one that has had no version for that long.
 //
+// The limits apply only to admission. The peers of a browser share one storage, so a restore can exceed them, and the store is then full.
+//
 // The last part of the capacity is kept for feeds that change, which a feed shows with its second version.
 const (
 	// MaxContentCount bounds the contents of one version, MaxVersionCount the contents of one feed, and MaxBytes the records of all feeds.
@@ -106,16 +108,22 @@ func (s *Store) makeRoom(h *History, size, maxBytes int, now wire.Time) {
 			return
 		}
 		var idle *History
+		idleBytes := 0
 		s.firstIdleAt = wire.Never
 		for _, other := range s.histories {
 			if len(other.versions) == 0 {
 				continue
 			}
 			if s.firstIdleAt = min(s.firstIdleAt, other.newestAt+s.retention); other != h && other.IsIdle(now) {
-				idle = selectLeastUsed(idle, other)
+				idle, idleBytes = selectLeastUsed(idle, other), idleBytes+other.size
 			}
 		}
 		if idle == nil {
+			return
+		}
+		if s.size-idleBytes-h.size > MaxBytes {
+			// Only expiry ends this excess, so the idle histories would be lost for nothing.
+			s.firstIdleAt = now + time.Second
 			return
 		}
 		idle.dropOldest(len(idle.versions))

@@ -78,6 +78,7 @@ type decodedEntry struct {
 }
 
 // decodeEntry checks no signature: the record was verified before it was written, and the checksum shows that it is unchanged.
+// An entry whose checksum fails may be of an unknown format, and has no record.
 func decodeEntry(entry Entry) (decoded decodedEntry, isIntact bool) {
 	key, r := wire.Reader{Bytes: entry.Key[:]}, wire.Reader{Bytes: entry.Value}
 	checksum := r.GetRaw(checksumBytes)
@@ -90,9 +91,11 @@ func decodeEntry(entry Entry) (decoded decodedEntry, isIntact bool) {
 		decoded.descriptor = r.GetBytes()
 	}
 	held, err := record.Decode(r.Bytes)
+	if err != nil || !bytes.Equal(checksum, computeChecksum(entry.Key, entry.Value, held)) {
+		return decoded, false
+	}
 	decoded.record = held
-	return decoded, err == nil && held.HasContent && sha256.Sum256(held.Content) == held.Hash &&
-		bytes.Equal(checksum, computeChecksum(entry.Key, entry.Value, held))
+	return decoded, held.HasContent && sha256.Sum256(held.Content) == held.Hash
 }
 
 // IsOfNamespace reports whether e is an intact version of a feed of namespace.
@@ -105,8 +108,9 @@ func (e Entry) IsOfNamespace(namespace string) bool {
 	return descriptor != nil && descriptor.ComputeID(namespace) == decoded.feed
 }
 
-// Restore holds the entries that earlier runs wrote, in any order and in any number of calls, and deletes and counts the damaged ones.
-// openHistory returns the history of a feed from its id and encoded descriptor, or nil to delete the entry.
+// Restore holds the entries that earlier runs wrote, in any order and in any number of calls, whatever the limits are. It counts those that it cannot
+// read, and deletes one only if its checksum shows that it is a version in a known format whose content is damaged.
+// openHistory returns the history of a feed from its id and encoded descriptor, or nil if the entry is not this peer's, which leaves it in storage.
 //
 // A version's age is the time from it to the last entry of the same run, plus what later runs have recorded with WriteRunAges.
 // That is a lower bound whatever the wall clock has done, so the time that the peer was stopped never counts.
@@ -123,8 +127,9 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 				s.mergeRunAge(runAge{run: decoded.supersededRun, lastTime: decoded.supersededAt, reachedAt: now})
 			}
 		} else {
-			s.deletes = append(s.deletes, entry.Key)
-			damagedCount++
+			if damagedCount++; decoded.record != nil {
+				s.queueDeletes(entry.Key)
+			}
 		}
 	}
 	for _, age := range aged {
@@ -137,7 +142,6 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 	for _, entry := range intact {
 		h := openHistory(entry.feed, entry.descriptor)
 		if h == nil {
-			s.queueDeletes(entry.key)
 			continue
 		}
 		v := Version{ID: GetID(entry.record), Record: entry.record, IsRestored: true, state: stateDurable, written: entry.writtenTimes}
@@ -148,6 +152,7 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 			v.otherKeys = []Key{entry.key}
 		}
 		h.insert(v)
+		s.hasRestoredExcess = s.hasRestoredExcess || s.size > MaxBytes || len(h.versions) > MaxVersionCount
 	}
 	return damagedCount
 }

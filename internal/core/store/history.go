@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -215,9 +214,6 @@ func (h *History) insert(v Version) bool {
 	if h.versions[index].SupersededAt == 0 {
 		h.ClearSuperseded()
 	}
-	// Only Restore can exceed the limits.
-	h.dropOldest(max(len(h.versions)-MaxVersionCount, 0))
-	s.evictExcess()
 	return true
 }
 
@@ -266,6 +262,8 @@ type Store struct {
 	firstIdleAt wire.Time
 	// resumedAt is the time of the last RecordSleep, or zero.
 	resumedAt wire.Time
+	// hasRestoredExcess means that Restore has exceeded a limit.
+	hasRestoredExcess bool
 	runAges
 	// sequence counts the records that have been added.
 	sequence uint64
@@ -304,11 +302,4 @@ func (s *Store) Open(feed wire.FeedID, descriptor *record.Descriptor) *History {
 func (h *History) Close() {
 	h.dropOldest(len(h.versions))
 	h.store.histories = slices.DeleteFunc(h.store.histories, func(other *History) bool { return other == h })
-}
-
-// evictExcess takes from the largest history. After Add there is no excess, but storage whose deletes have failed can have one.
-func (s *Store) evictExcess() {
-	for s.size > MaxBytes {
-		slices.MaxFunc(s.histories, func(a, b *History) int { return cmp.Compare(a.size, b.size) }).dropOldest(1)
-	}
 }

@@ -8,7 +8,7 @@ import "fmt"
 func (s *Store) CheckInvariants() error {
 	size := 0
 	for _, h := range s.histories {
-		if len(h.versions) > MaxVersionCount {
+		if len(h.versions) > MaxVersionCount && !s.hasRestoredExcess {
 			return fmt.Errorf("feed %x has %d versions, expected at most %d", h.feed, len(h.versions), MaxVersionCount)
 		}
 		unsupersededCount := 0
@@ -25,7 +25,7 @@ func (s *Store) CheckInvariants() error {
 		}
 		size += h.size
 	}
-	if size != s.size || size > MaxBytes {
+	if size != s.size || (size > MaxBytes && !s.hasRestoredExcess) {
 		return fmt.Errorf("the histories have %d bytes and the store counts %d, expected equal and at most %d", size, s.size, MaxBytes)
 	}
 	return nil

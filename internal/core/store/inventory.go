@@ -16,7 +16,7 @@ type Inventory struct {
 	// Last is the highest of their ids, and NewestAt the latest of their Times.StoredAt.
 	Last     ID
 	NewestAt wire.Time
-	// Added has the ascending ids of those that were added since an earlier inventory.
+	// Added has the ascending ids of those that were added since an earlier inventory: the last MaxVersionCount, if a restore has exceeded that.
 	Added []ID
 	// Sequence identifies this state of the history for a later BuildInventory.
 	Sequence uint64
@@ -41,6 +41,7 @@ func (h *History) BuildInventory(until wire.Time, sinceSequence uint64) (invento
 			inventory.Added = append(inventory.Added, v.ID)
 		}
 	}
+	inventory.Added = inventory.Added[max(len(inventory.Added)-MaxVersionCount, 0):]
 	inventory.MinUnsupersededVersion = min(inventory.MinUnsupersededVersion, inventory.Last.GetVersion())
 	return inventory, hasVersion
 }

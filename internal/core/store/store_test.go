@@ -248,27 +248,6 @@ func TestFullStorageGetsItsDeletesWithoutPuts(t *testing.T) {
 	}
 }
 
-func TestDamagedEntryIsDeletedAndOthersAreRestored(t *testing.T) {
-	p := newTestPeer()
-	p.getHistory(1).addCurrent(newRecord(testID{Version: 1}, 0), p.now)
-	p.getHistory(1).addCurrent(newRecord(testID{Version: 2}, 0), p.now)
-	p.flush()
-	key := buildKey(1, testID{Version: 2}.toID())
-	value := p.disk[key]
-	for index := range value {
-		flipped := slices.Clone(value)
-		flipped[index] ^= 1
-		for _, damaged := range [][]byte{flipped, value[:index]} {
-			p.disk[key] = damaged
-			p.restart(time.Hour)
-			p.flush()
-			if ids := p.getHistory(1).ListDurable(MaxVersionCount); !slices.Equal(ids, []ID{testID{Version: 1}.toID()}) || len(p.disk) != 1 {
-				t.Fatalf("with damage at byte %d, versions %v are restored and %d entries remain, expected only version 1", index, ids, len(p.disk))
-			}
-		}
-	}
-}
-
 func TestLatestVersionExpiresOnlyOnceItIsSuperseded(t *testing.T) {
 	p := newTestPeer()
 	h := p.getHistory(1)
@@ -280,29 +259,6 @@ func TestLatestVersionExpiresOnlyOnceItIsSuperseded(t *testing.T) {
 	}
 	if h.DropExpired(p.now + testRetention); !p.IsEmpty() {
 		t.Error("the version is kept after its retention")
-	}
-}
-
-func TestRestoredExcessEvictsTheOldestVersionsOfTheLargestFeed(t *testing.T) {
-	s := New(Options{Retention: testRetention})
-	small, large := s.Open(1, nil), s.Open(2, nil)
-	content := newRecord(testID{}, record.MaxContentBytes-100)
-	for version := range uint64(MaxVersionCount + 10) {
-		small.addCurrent(newRecord(testID{Version: version}, 0), time.Hour)
-		if version < 500 {
-			added := *content
-			added.Version = version
-			large.addCurrent(&added, time.Hour)
-		}
-	}
-	if first := small.Versions()[0]; first.Record.Version != 10 || !first.IsDurable() {
-		t.Errorf("the small feed starts at version %d, durable: %t; expected 10 and true", first.Record.Version, first.IsDurable())
-	}
-	if s.size > MaxBytes || s.size < MaxBytes-len(content.Encoded) || large.GetLatest().Version != 499 {
-		t.Errorf("the store has %d bytes up to version %d, expected about %d up to 499", s.size, large.GetLatest().Version, MaxBytes)
-	}
-	if s.GetWriteTime() != wire.Never {
-		t.Error("a store without storage has a write")
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	// After a failed write the next waits for minRetryDelay, doubled by each further failure.
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 30 * time.Second
+	// maxRepeatedDeleteCount bounds the memory of a peer whose storage fails for good. The later deletes are then of entries that it never wrote.
+	maxRepeatedDeleteCount = 1 << 17
 )
 
 // Batch is one atomic write: the deletes, then the puts.
@@ -117,7 +119,7 @@ func (h *History) addPending(batch *Batch, maxBytes int) (size int) {
 }
 
 // FinishWrite takes the result of the batch in progress, and returns the versions that have become durable.
-// Failed puts are repeated. Failed deletes are not: the next run restores those entries and expires them.
+// A failed batch is repeated, but for the entries of PutEntry.
 func (s *Store) FinishWrite(now wire.Time, isSuccess bool) (durable []Written) {
 	if s.batch == nil {
 		return nil
@@ -133,6 +135,7 @@ func (s *Store) FinishWrite(now wire.Time, isSuccess bool) (durable []Written) {
 	if s.readyAt = now; !isSuccess {
 		s.retryDelay = min(max(2*s.retryDelay, minRetryDelay), maxRetryDelay)
 		s.readyAt += s.retryDelay
+		s.deletes = slices.Concat(s.batch.Deletes[:min(len(s.batch.Deletes), maxRepeatedDeleteCount)], s.deletes)
 	} else if len(s.batch.Puts) > 0 {
 		s.retryDelay = 0
 	}
