@@ -53,7 +53,7 @@ func TestLoggedValuesAreLoadedBeforeAndAfterACrash(t *testing.T) {
 // listDamagedDirectories yields copies of what a crash would leave of directory, each with one file of the database name damaged or one of its log's deleted.
 func listDamagedDirectories(t *testing.T, directory, name string) iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
-		for _, file := range []string{name, name + ".log0", name + ".log1"} {
+		for _, file := range []string{name, name + ".log2", name + ".log3"} {
 			intact := readDatabase(t, directory, file)
 			copies := map[string][]byte{"emptied": {}}
 			if file == name {
@@ -114,7 +114,7 @@ func requireStoredValues(t *testing.T, label string, s store, values map[core.Fe
 func TestDamagedHeldLogKeepsItsIntactWritesAndLogsAnError(t *testing.T) {
 	const versionCount = 8
 	directory, running := t.TempDir(), newHeldStore("test")
-	_, err := running.open(directory, slog.New(slog.DiscardHandler))
+	_, err := running.open(openTestDirectory(t, directory), slog.New(slog.DiscardHandler))
 	requireSuccess(t, err)
 	defer running.close()
 	for _, entry := range buildVersionBatch(t, "test", versionCount).Puts {
@@ -123,7 +123,7 @@ func TestDamagedHeldLogKeepsItsIntactWritesAndLogsAnError(t *testing.T) {
 	for damage, copied := range listDamagedDirectories(t, directory, heldDatabaseName) {
 		var output strings.Builder
 		restarted := newHeldStore("test")
-		entries, err := restarted.open(copied, slog.New(slog.NewTextHandler(&output, nil)))
+		entries, err := restarted.open(openTestDirectory(t, copied), slog.New(slog.NewTextHandler(&output, nil)))
 		requireSuccess(t, err)
 		if len(entries) < versionCount && !strings.Contains(output.String(), "level=ERROR") || len(entries) < versionCount-1 && strings.Contains(damage, "flipped") {
 			t.Fatalf("%s: %d of %d versions remain with the output %q, expected an error for any loss, and at most one lost to a flipped bit", damage, len(entries), versionCount, output.String())
@@ -149,7 +149,7 @@ func TestLoggedHeldVersionsSurviveACrashEvenIfTheDatabaseIsDamaged(t *testing.T)
 	directory, batch := t.TempDir(), buildVersionBatch(t, "test", 30)
 	updateHeldStore(t, directory, "test", &held.Batch{Puts: batch.Puts[:20]})
 	running := newHeldStore("test")
-	_, err := running.open(directory, slog.New(slog.DiscardHandler))
+	_, err := running.open(openTestDirectory(t, directory), slog.New(slog.DiscardHandler))
 	requireSuccess(t, err)
 	defer running.close()
 	requireSuccess(t, running.apply(&held.Batch{Deletes: []held.Key{batch.Puts[0].Key}, Puts: batch.Puts[20:]}))
@@ -164,8 +164,8 @@ func TestLoggedHeldVersionsSurviveACrashEvenIfTheDatabaseIsDamaged(t *testing.T)
 	clear(damaged[:2*os.Getpagesize()])
 	requireSuccess(t, os.WriteFile(filepath.Join(copied, heldDatabaseName), damaged, 0o600))
 	restarted := newHeldStore("test")
-	restarted.rebuild = func(string, []byte) (*database, error) { return nil, syscall.ENOSPC }
-	if entries, err := restarted.open(copied, slog.New(slog.DiscardHandler)); err != nil || len(entries) != 29 {
+	restarted.rebuild = func(*stateDirectory, []byte) (*database, error) { return nil, syscall.ENOSPC }
+	if entries, err := restarted.open(openTestDirectory(t, copied), slog.New(slog.DiscardHandler)); err != nil || len(entries) != 29 {
 		t.Errorf("open on a full disk gave %d entries and error %v, expected 29", len(entries), err)
 	}
 	if count := updateHeldStore(t, copied, "test", nil); count != 29 {

@@ -29,6 +29,14 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
+func openTestDirectory(t *testing.T, path string) *stateDirectory {
+	t.Helper()
+	directory, err := openStateDirectory(path)
+	requireSuccess(t, err)
+	t.Cleanup(func() { requireSuccess(t, directory.Close()) })
+	return directory
+}
+
 func readDatabase(t *testing.T, directory, name string) []byte {
 	t.Helper()
 	data, err := os.ReadFile(filepath.Join(directory, name))
@@ -117,7 +125,7 @@ func buildHeldBatch(round int) *held.Batch {
 func TestDamagedHeldDatabaseKeepsItsIntactPages(t *testing.T) {
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	s := newHeldStore("test")
-	_, err := s.open(directory, logger)
+	_, err := s.open(openTestDirectory(t, directory), logger)
 	requireSuccess(t, err)
 	var snapshots [][]byte
 	for round := range 4 {
@@ -129,7 +137,7 @@ func TestDamagedHeldDatabaseKeepsItsIntactPages(t *testing.T) {
 	emptiedCount, reducedCount := 0, 0
 	for damage, data := range listDamagedCopies(snapshots[1], snapshots[3]) {
 		requireSuccess(t, os.WriteFile(filepath.Join(directory, heldDatabaseName), data, 0o600))
-		entries, err := s.open(directory, logger)
+		entries, err := s.open(openTestDirectory(t, directory), logger)
 		if err != nil {
 			t.Fatalf("%s: %v", damage, err)
 		}
@@ -145,7 +153,7 @@ func TestDamagedHeldDatabaseKeepsItsIntactPages(t *testing.T) {
 			}
 		}
 		requireSuccess(t, errors.Join(s.apply(buildHeldBatch(4)), s.close()))
-		if err := inspectDatabase(filepath.Join(directory, heldDatabaseName), nil); err != nil {
+		if err := inspectDatabase(s.directory, heldDatabaseName, nil); err != nil {
 			t.Fatalf("%s: after a write: %v", damage, err)
 		}
 	}
@@ -157,7 +165,7 @@ func TestDamagedHeldDatabaseKeepsItsIntactPages(t *testing.T) {
 // durable-6.
 func TestHeldEntriesSurviveTheLossOfAnyTwoAdjacentPagesThatAreNoLeaves(t *testing.T) {
 	directory, logger, s := t.TempDir(), slog.New(slog.DiscardHandler), newHeldStore("test")
-	_, err := s.open(directory, logger)
+	_, err := s.open(openTestDirectory(t, directory), logger)
 	requireSuccess(t, err)
 	requireSuccess(t, errors.Join(s.apply(buildHeldBatch(0)), s.close()))
 	intact, pageBytes := readDatabase(t, directory, heldDatabaseName), os.Getpagesize()
@@ -168,7 +176,7 @@ func TestHeldEntriesSurviveTheLossOfAnyTwoAdjacentPagesThatAreNoLeaves(t *testin
 		damaged := slices.Clone(intact)
 		clear(damaged[offset : offset+2*pageBytes])
 		requireSuccess(t, os.WriteFile(filepath.Join(directory, heldDatabaseName), damaged, 0o600))
-		entries, err := s.open(directory, logger)
+		entries, err := s.open(openTestDirectory(t, directory), logger)
 		requireSuccess(t, errors.Join(err, s.close()))
 		if len(entries) != damageEntryCount {
 			t.Errorf("two zeroed pages at %d left %d of %d entries", offset, len(entries), damageEntryCount)
@@ -217,11 +225,11 @@ func TestWriteOfAReleaseWithoutChecksumsIsNoDamage(t *testing.T) {
 func TestInspectionAcceptsEveryIntactDatabase(t *testing.T) {
 	directory, random := t.TempDir(), rand.New(rand.NewPCG(3, 4))
 	s := newHeldStore("test")
-	_, err := s.open(directory, slog.New(slog.DiscardHandler))
+	_, err := s.open(openTestDirectory(t, directory), slog.New(slog.DiscardHandler))
 	requireSuccess(t, err)
 	defer s.close()
 	s.database.bolt.NoSync = true
-	copyPath := filepath.Join(t.TempDir(), heldDatabaseName)
+	copies := openTestDirectory(t, t.TempDir())
 	for round := range 200 {
 		batch := &held.Batch{}
 		for range random.IntN(80) {
@@ -233,8 +241,8 @@ func TestInspectionAcceptsEveryIntactDatabase(t *testing.T) {
 			}
 		}
 		requireSuccess(t, errors.Join(s.apply(batch), s.log.Checkpoint()))
-		requireSuccess(t, os.WriteFile(copyPath, readDatabase(t, directory, heldDatabaseName), 0o600))
-		if err := inspectDatabase(copyPath, nil); err != nil {
+		requireSuccess(t, copies.WriteFile(heldDatabaseName, readDatabase(t, directory, heldDatabaseName), 0o600))
+		if err := inspectDatabase(copies, heldDatabaseName, nil); err != nil {
 			t.Fatalf("round %d: %v", round, err)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 	"sync/atomic"
 
@@ -24,14 +23,14 @@ type database struct {
 	damage atomic.Pointer[error]
 }
 
-// openInspectedDatabase opens the existing file at path, unless it is damaged.
-func openInspectedDatabase(path string) (*database, error) {
-	if err := inspectDatabase(path, nil); err != nil {
+// openInspectedDatabase opens the existing file name, unless it is damaged.
+func openInspectedDatabase(directory *stateDirectory, name string) (*database, error) {
+	if err := inspectDatabase(directory, name, nil); err != nil {
 		return nil, err
 	}
 	var file *os.File
-	bolt, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
-		file, err = os.OpenFile(name, flag, mode)
+	bolt, err := bbolt.Open(name, 0o600, &bbolt.Options{Timeout: lockTimeout, OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+		file, err = directory.OpenFile(name, flag&^os.O_CREATE, mode)
 		return file, err
 	}})
 	if err != nil {
@@ -44,15 +43,15 @@ func openInspectedDatabase(path string) (*database, error) {
 var wrapInspectedFile = func(file *os.File) io.ReaderAt { return file }
 
 // inspectDatabase calls boltfile.Inspect while no other process can write the file.
-func inspectDatabase(path string, visit boltfile.Visitor) error {
+func inspectDatabase(directory *stateDirectory, name string, visit boltfile.Visitor) error {
 	// A read-only open takes the lock, and reads only the meta pages. Inspect reports their damage.
-	lock, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, ReadOnly: true})
+	lock, err := bbolt.Open(name, 0o600, &bbolt.Options{Timeout: lockTimeout, ReadOnly: true, OpenFile: directory.OpenFile})
 	if errors.Is(err, bboltErrors.ErrTimeout) {
 		return err
 	} else if err == nil {
 		defer lock.Close()
 	}
-	file, err := os.Open(path)
+	file, err := directory.Open(name)
 	if err != nil {
 		return err
 	}
@@ -86,16 +85,6 @@ func (d *database) Close() error {
 // checkIntact returns an error if the file has been found damaged, or has lost its first pages.
 func (d *database) checkIntact() error { return d.View(func(*bbolt.Tx) error { return nil }) }
 
-// isDeleted reports whether the open file has no name any more. Some file systems report no links for every file, so its path must not lead to it either.
-func isDeleted(file *os.File) bool {
-	opened, err := file.Stat()
-	if err != nil || hasLinks(opened) {
-		return false
-	}
-	named, err := os.Stat(file.Name())
-	return err != nil || !os.SameFile(opened, named)
-}
-
 // runGuarded covers damage that arises while the file is mapped, such as a truncation or an unreadable sector.
 func (d *database) runGuarded(run func(func(*bbolt.Tx) error) error, body func(*bbolt.Tx) error) (err error) {
 	if damage := d.damage.Load(); damage != nil {
@@ -104,7 +93,7 @@ func (d *database) runGuarded(run func(func(*bbolt.Tx) error) error, body func(*
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			damage := fmt.Errorf("%s: %w: %v", filepath.Base(d.bolt.Path()), boltfile.ErrDamaged, cause)
+			damage := fmt.Errorf("%s: %w: %v", d.bolt.Path(), boltfile.ErrDamaged, cause)
 			d.damage.Store(&damage)
 			err = damage
 		}

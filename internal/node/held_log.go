@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
-	"path/filepath"
 	"slices"
 
 	"go.etcd.io/bbolt"
@@ -78,7 +77,7 @@ func (s *heldStore) openLog(database *database) (log *writelog.Log, payloads [][
 		}
 	}
 	return writelog.Open(writelog.Options{
-		Path: filepath.Join(s.directory, heldDatabaseName), SegmentBytes: heldSegmentBytes, Marker: marker,
+		Directory: s.directory.Root, Name: heldDatabaseName, CheckLock: s.directory.checkLock, SegmentBytes: heldSegmentBytes, Marker: marker,
 		ReportDamage: func(err error) {
 			s.logger.Error("held versions in damaged parts of the log are dropped", "file", heldDatabaseName, "error", err)
 		},

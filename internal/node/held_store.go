@@ -5,9 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,13 +38,13 @@ type heldStore struct {
 	database *database
 	// log takes the writes to database, and is nil if that is.
 	log       *writelog.Log
-	directory string
+	directory *stateDirectory
 	logger    *slog.Logger
 	bucket    []byte
 	// restoredKeys has the entries that the core got from a file that could not be opened. It is nil once the core has all of them.
 	restoredKeys map[held.Key]bool
 	// rebuild is rebuildHeldDatabase, except in tests.
-	rebuild func(directory string, defaultBucket []byte) (*database, error)
+	rebuild func(directory *stateDirectory, defaultBucket []byte) (*database, error)
 	// batches has room for the one write that the core keeps in progress.
 	batches chan *held.Batch
 }
@@ -59,7 +58,7 @@ func (n *Node) restoreHeld() error {
 	if n.heldStore == nil {
 		return nil
 	}
-	entries, err := n.heldStore.open(n.options.StateDirectory, n.options.Logger)
+	entries, err := n.heldStore.open(n.store.(diskStore).directory, n.options.Logger)
 	if err != nil {
 		return fmt.Errorf("state directory %s: %w", n.options.StateDirectory, err)
 	}
@@ -68,15 +67,15 @@ func (n *Node) restoreHeld() error {
 	return nil
 }
 
-// restoreEntries passes entries to the peer, and logs an error if it drops any as damaged.
+// restoreEntries passes entries to the peer, and logs an error if it cannot read some.
 func (n *Node) restoreEntries(now core.Time, entries []held.Entry) {
 	if damagedCount := n.peer.RestoreHeld(now, entries); damagedCount > 0 {
-		n.options.Logger.Error("held versions that fail their hash or checksum are dropped", "file", heldDatabaseName, "entry_count", damagedCount)
+		n.options.Logger.Error("held versions that fail their hash or checksum are not served", "file", heldDatabaseName, "entry_count", damagedCount)
 	}
 }
 
 // open returns the stored entries. The caller holds the lock of directory, and must call close unless open fails.
-func (s *heldStore) open(directory string, logger *slog.Logger) (entries []held.Entry, err error) {
+func (s *heldStore) open(directory *stateDirectory, logger *slog.Logger) (entries []held.Entry, err error) {
 	s.directory, s.logger = directory, logger
 	if err := removeTemporaryFiles(directory); err != nil {
 		logger.Warn("a temporary file of an earlier run remains", "error", err)
@@ -124,6 +123,9 @@ func (s *heldStore) openFiles() error {
 	if s.database != nil {
 		return nil
 	}
+	if err := s.directory.checkLock(); err != nil {
+		return err
+	}
 	database, err := s.openFile()
 	if err != nil {
 		return err
@@ -137,6 +139,8 @@ func (s *heldStore) openFiles() error {
 	if err != nil {
 		return errors.Join(errLogNotApplied, err, database.Close())
 	}
+	// The first write repeats it.
+	_ = log.CreateFiles()
 	s.database, s.log = database, log
 	return nil
 }
@@ -186,21 +190,21 @@ func (s *heldStore) moveEntries(entries []misplacedEntry) error {
 }
 
 // removeTemporaryFiles removes what a process left in directory that ended during createDatabase.
-func removeTemporaryFiles(directory string) error {
-	files, err := os.ReadDir(directory)
+func removeTemporaryFiles(directory *stateDirectory) error {
+	files, err := fs.ReadDir(directory.FS(), ".")
 	for _, file := range files {
 		name, suffix, _ := strings.Cut(file.Name(), ".new")
 		if _, parseErr := strconv.ParseUint(suffix, 10, 64); parseErr == nil && (name == heldDatabaseName || name == databaseName) {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, file.Name())))
+			err = errors.Join(err, directory.Remove(file.Name()))
 		}
 	}
 	return err
 }
 
 // recoverHeldEntries passes the entries that can still be read to visit. The core checks each entry's checksum.
-// An entry whose bucket is unknown gets defaultBucket, where the core drops it if it is of another namespace.
-func recoverHeldEntries(directory string, defaultBucket []byte, visit boltfile.Visitor) error {
-	err := inspectDatabase(filepath.Join(directory, heldDatabaseName), func(bucketName, key, value []byte) {
+// An entry whose bucket is unknown gets defaultBucket, where the core ignores it if it is of another namespace.
+func recoverHeldEntries(directory *stateDirectory, defaultBucket []byte, visit boltfile.Visitor) error {
+	err := inspectDatabase(directory, heldDatabaseName, func(bucketName, key, value []byte) {
 		if bucketName == nil {
 			bucketName = defaultBucket
 		}
@@ -233,7 +237,7 @@ func (s *heldStore) readDamagedEntries() (entries []held.Entry, err error) {
 }
 
 // rebuildHeldDatabase replaces the damaged file by one with the entries of its intact pages. It fails if a page is unreadable.
-func rebuildHeldDatabase(directory string, defaultBucket []byte) (*database, error) {
+func rebuildHeldDatabase(directory *stateDirectory, defaultBucket []byte) (*database, error) {
 	copyEntries := func(transaction *bbolt.Tx) (putErr error) {
 		err := recoverHeldEntries(directory, defaultBucket, func(bucketName, key, value []byte) {
 			if putErr != nil {
@@ -246,10 +250,10 @@ func rebuildHeldDatabase(directory string, defaultBucket []byte) (*database, err
 		})
 		return errors.Join(err, putErr)
 	}
-	if err := createDatabase(directory, heldDatabaseName, copyEntries, os.Rename); err != nil {
+	if err := createDatabase(directory, heldDatabaseName, copyEntries, directory.Rename); err != nil {
 		return nil, fmt.Errorf("rebuild the damaged %s: %w", heldDatabaseName, err)
 	}
-	return openInspectedDatabase(filepath.Join(directory, heldDatabaseName))
+	return openInspectedDatabase(directory, heldDatabaseName)
 }
 
 // close does nothing for a nil store.
@@ -274,7 +278,7 @@ func (s *heldStore) apply(batch *held.Batch) error {
 	if err := cmp.Or(s.database.checkIntact(), s.log.Append(encodeHeldBatch(s.bucket, batch))); err != nil {
 		return err
 	}
-	if isDeleted(s.database.file) || isDeleted(s.log.GetFile()) {
+	if s.directory.isDeleted(s.database.file) || s.directory.isDeleted(s.log.GetFile()) {
 		return errFileDeleted
 	}
 	return nil

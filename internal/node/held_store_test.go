@@ -41,7 +41,7 @@ func buildVersionBatch(t *testing.T, namespace string, count int) *held.Batch {
 func updateHeldStore(t *testing.T, directory, namespace string, batch *held.Batch) int {
 	t.Helper()
 	s := newHeldStore(namespace)
-	entries, err := s.open(directory, slog.New(slog.DiscardHandler))
+	entries, err := s.open(openTestDirectory(t, directory), slog.New(slog.DiscardHandler))
 	requireSuccess(t, err)
 	if batch != nil {
 		requireSuccess(t, s.apply(batch))
@@ -74,8 +74,8 @@ func TestDamagedHeldDatabaseIsServedUntilTheDiskHasRoomForItsRebuild(t *testing.
 	clear(damaged[:2*os.Getpagesize()])
 	requireSuccess(t, os.WriteFile(filepath.Join(directory, heldDatabaseName), damaged, 0o600))
 	s := newHeldStore("test")
-	s.rebuild = func(string, []byte) (*database, error) { return nil, syscall.ENOSPC }
-	entries, err := s.open(directory, slog.New(slog.DiscardHandler))
+	s.rebuild = func(*stateDirectory, []byte) (*database, error) { return nil, syscall.ENOSPC }
+	entries, err := s.open(openTestDirectory(t, directory), slog.New(slog.DiscardHandler))
 	if err != nil || len(entries) != 20 {
 		t.Fatalf("open gave %d entries and error %v, expected 20 entries", len(entries), err)
 	}
@@ -140,7 +140,7 @@ func TestReadErrorsLoseNoHeldVersion(t *testing.T) {
 			readCount := 0
 			restore := failReads(t, func(int64) bool { readCount++; return readCount > firstFailure })
 			s := newHeldStore("test")
-			_, err := s.open(directory, slog.New(slog.DiscardHandler))
+			_, err := s.open(openTestDirectory(t, directory), slog.New(slog.DiscardHandler))
 			restore()
 			if err == nil {
 				requireSuccess(t, errors.Join(s.apply(batch), s.close()))
@@ -172,7 +172,7 @@ func TestOneFlippedBitLosesAtMostOneLeafOfHeldVersions(t *testing.T) {
 	file, err := os.OpenFile(filepath.Join(directory, heldDatabaseName), os.O_WRONLY, 0)
 	requireSuccess(t, err)
 	defer file.Close()
-	s.directory = directory
+	s.directory = openTestDirectory(t, directory)
 	for offset := 2 * pageBytes; offset < len(data) && binary.NativeEndian.Uint64(data[offset:]) != 0; offset += pageBytes {
 		// The header, two elements, and a root page's bucket.
 		for bit := range 8 * 52 {
@@ -192,7 +192,7 @@ func TestOneFlippedBitLosesAtMostOneLeafOfHeldVersions(t *testing.T) {
 // upgrade-9.
 func TestCloseUnlocksADatabaseThatWasDamagedWhileOpen(t *testing.T) {
 	directory, s := t.TempDir(), newHeldStore("test")
-	_, err := s.open(directory, slog.New(slog.DiscardHandler))
+	_, err := s.open(openTestDirectory(t, directory), slog.New(slog.DiscardHandler))
 	requireSuccess(t, errors.Join(err, s.apply(buildVersionBatch(t, "test", 40))))
 	requireSuccess(t, os.Truncate(filepath.Join(directory, heldDatabaseName), 0))
 	if s.apply(buildVersionBatch(t, "test", 41)) == nil || s.close() == nil {

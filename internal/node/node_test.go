@@ -194,7 +194,7 @@ func TestStateDirectoryRefusesWhatItCannotRead(t *testing.T) {
 	if err := os.WriteFile(path+".new123", []byte("partial"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	database, err := openDatabase(directory)
+	database, err := openDatabase(openTestDirectory(t, directory))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -27,7 +27,7 @@ func TestWriteFailsOnlyIfTheHeldDatabaseHasNoName(t *testing.T) {
 		}, errFileDeleted},
 	} {
 		directory, s := filepath.Join(t.TempDir(), "state"), newHeldStore("test")
-		_, err := s.open(directory, slog.New(slog.DiscardHandler))
+		_, err := s.open(openTestDirectory(t, directory), slog.New(slog.DiscardHandler))
 		requireSuccess(t, err)
 		requireSuccess(t, errors.Join(s.apply(buildVersionBatch(t, "test", 1)), test.change(directory)))
 		if err := s.apply(buildVersionBatch(t, "test", 2)); !errors.Is(err, test.expected) {

@@ -10,8 +10,6 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -77,34 +75,49 @@ type store interface {
 	close() error
 }
 
-// openStore locks directory against other processes. With an empty name the store is in memory.
-func openStore(directory string) (store, error) {
-	if directory == "" {
+// openStore locks the directory at path against other processes. With an empty path the store is in memory.
+func openStore(path string) (store, error) {
+	if path == "" {
 		return &memoryStore{records: map[core.FeedID]storedValue{}}, nil
 	}
-	database, err := openDatabase(directory)
-	if errors.Is(err, bboltErrors.ErrTimeout) {
-		return nil, fmt.Errorf("state directory %s is in use by another peer", directory)
-	} else if errors.Is(err, boltfile.ErrDamaged) {
-		return nil, fmt.Errorf("state directory %s: %w; restore %s from a backup, or delete it to forget which versions were shown", directory, err, databaseName)
-	} else if err != nil {
-		return nil, fmt.Errorf("state directory %s: %w", directory, err)
-	}
-	log, err := openValueLog(database)
-	if errors.Is(err, writelog.ErrDamaged) {
-		err = fmt.Errorf("%w; restore the directory from a backup, or delete %s* to forget which versions were shown", err, databaseName)
-	}
+	directory, err := openStateDirectory(path)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())
+		return nil, fmt.Errorf("state directory %s: %w", path, err)
+	}
+	opened, err := openDiskStore(directory)
+	switch {
+	case err == nil:
+		return opened, nil
+	case errors.Is(err, bboltErrors.ErrTimeout):
+		err = fmt.Errorf("state directory %s is in use by another peer", path)
+	case errors.Is(err, boltfile.ErrDamaged):
+		err = fmt.Errorf("state directory %s: %w; restore %s from a backup, or delete it to forget which versions were shown", path, err, databaseName)
+	case errors.Is(err, writelog.ErrDamaged):
+		err = fmt.Errorf("state directory %s: %w; restore the directory from a backup, or delete %s* to forget which versions were shown", path, err, databaseName)
+	default:
+		err = fmt.Errorf("state directory %s: %w", path, err)
+	}
+	return nil, errors.Join(err, directory.Close())
+}
+
+func openDiskStore(directory *stateDirectory) (store, error) {
+	database, err := openDatabase(directory)
+	if err != nil {
+		return nil, err
+	}
+	directory.lock = database.file
+	log, err := openValueLog(directory, database)
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
 	}
 	device, deviceErr := loadDevice(database)
 	startEpoch, err := loadStartEpoch(database)
 	if err = cmp.Or(deviceErr, err); err != nil {
-		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), log.log.Abandon(), database.Close())
+		return nil, errors.Join(err, log.log.Abandon(), database.Close())
 	}
 	// A full disk must not prevent the start, and the next transaction reports any damage.
 	_ = dropUnusedContent(database)
-	return diskStore{database, log, device, max(startEpoch, log.pending.startEpoch)}, nil
+	return diskStore{directory, database, log, device, max(startEpoch, log.pending.startEpoch)}, nil
 }
 
 // loadDevice returns the database's device id, which it draws and stores if there is none.
@@ -124,7 +137,7 @@ func loadDevice(database *database) (device uint32, err error) {
 	})
 }
 
-func openDatabase(directory string) (*database, error) {
+func openDatabase(directory *stateDirectory) (*database, error) {
 	database, err := openOrCreateDatabase(directory, databaseName, initializeDatabase)
 	if err != nil {
 		return nil, err
@@ -157,15 +170,14 @@ func initializeDatabase(transaction *bbolt.Tx) error {
 }
 
 // openOrCreateDatabase calls initialize only for a new file.
-func openOrCreateDatabase(directory, name string, initialize func(*bbolt.Tx) error) (*database, error) {
-	path := filepath.Join(directory, name)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+func openOrCreateDatabase(directory *stateDirectory, name string, initialize func(*bbolt.Tx) error) (*database, error) {
+	if _, err := directory.Stat(name); errors.Is(err, fs.ErrNotExist) {
 		// Unlike a rename, a link cannot replace a database that another process has just created.
-		if err := createDatabase(directory, name, initialize, os.Link); err != nil {
+		if err := createDatabase(directory, name, initialize, directory.Link); err != nil {
 			return nil, err
 		}
 	}
-	database, err := openInspectedDatabase(path)
+	database, err := openInspectedDatabase(directory, name)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
@@ -173,43 +185,24 @@ func openOrCreateDatabase(directory, name string, initialize func(*bbolt.Tx) err
 }
 
 // createDatabase gives the file its name, with setName, only when it is complete, because bbolt's first write is not atomic.
-func createDatabase(directory, name string, initialize func(*bbolt.Tx) error, setName func(temporaryPath, path string) error) error {
-	directory, err := filepath.Abs(directory)
-	if err != nil {
-		return err
-	}
-	existing := directory
-	for _, err := os.Stat(existing); errors.Is(err, fs.ErrNotExist); _, err = os.Stat(existing) {
-		existing = filepath.Dir(existing)
-	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(directory, name+".new")
-	if err != nil {
-		return err
-	}
-	file.Close()
-	defer os.Remove(file.Name())
-	database, err := bbolt.Open(file.Name(), 0o600, nil)
+func createDatabase(directory *stateDirectory, name string, initialize func(*bbolt.Tx) error, setName func(temporaryName, name string) error) error {
+	temporaryName := fmt.Sprint(name, ".new", rand.Uint64())
+	defer func() { _ = directory.Remove(temporaryName) }() // The next start removes it otherwise.
+	database, err := bbolt.Open(temporaryName, 0o600, &bbolt.Options{OpenFile: directory.OpenFile})
 	if err != nil {
 		return err
 	}
 	if err = errors.Join(database.Update(initialize), database.Close()); err != nil {
 		return err
 	}
-	if err := setName(file.Name(), filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := setName(temporaryName, name); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	for ; directory != existing; directory = filepath.Dir(directory) {
-		if err := writelog.SyncDirectory(directory); err != nil {
-			return err
-		}
-	}
-	return writelog.SyncDirectory(existing)
+	return writelog.SyncDirectory(directory.Open, ".")
 }
 
 type diskStore struct {
+	directory  *stateDirectory
 	database   *database
 	log        *valueLog
 	device     uint32
@@ -246,10 +239,7 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 	err = s.database.View(func(transaction *bbolt.Tx) error {
 		value, needsMigration = readValue(transaction, feed), hasFormat1Record(transaction, feed, format1ID)
 		// The file can have changed since openDatabase verified it.
-		if entry := getEntry(transaction, checksumsBucket, feed); entry != nil {
-			return verifyChecksum(transaction, encodeKey(feed), entry)
-		}
-		return nil
+		return verifyChecksum(transaction, encodeKey(feed))
 	})
 	if err == nil && needsMigration {
 		err = s.database.Update(func(transaction *bbolt.Tx) error {
@@ -263,14 +253,15 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 
 func readValue(transaction *bbolt.Tx, feed core.FeedID) storedValue {
 	value := storedValue{record: getEntry(transaction, recordsBucket, feed), age: unknownAge}
-	if !isRewritten(transaction, feed) {
+	checked := evaluateChecksum(transaction, feed)
+	if !checked.isRewritten {
 		value.ownerTag = getEntry(transaction, ownersBucket, feed)
 	}
 	if epoch := getEntry(transaction, epochsBucket, feed); len(epoch) == 8 {
 		value.epoch = binary.BigEndian.Uint64(epoch)
 	}
-	if savedAt := getEntry(transaction, savedBucket, feed); len(savedAt) == 8 {
-		value.age = computeAge(time.UnixMilli(int64(binary.BigEndian.Uint64(savedAt))))
+	if len(checked.savedAt) == 8 {
+		value.age = computeAge(time.UnixMilli(int64(binary.BigEndian.Uint64(checked.savedAt))))
 	}
 	return value
 }
@@ -287,7 +278,7 @@ func (s diskStore) save(write storeWrite) error { return s.log.appendWrite(write
 
 func (s diskStore) close() error {
 	logErr := s.log.log.Close()
-	return errors.Join(logErr, s.database.Close())
+	return errors.Join(logErr, s.database.Close(), s.directory.Close())
 }
 
 type memoryStore struct {

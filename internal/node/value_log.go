@@ -77,7 +77,7 @@ func (l *loggedWrites) writeTo(transaction *bbolt.Tx) error {
 	if len(l.values) == 0 && l.startEpoch == 0 {
 		return nil
 	}
-	err := transaction.Bucket(metaBucket).Put(startEpochKey, binary.BigEndian.AppendUint64(nil, l.startEpoch))
+	err := transaction.Bucket(metaBucket).Put(startEpochKey, encodeStartEpoch(l.startEpoch))
 	// bbolt splits a page only at the commit, so keys in random order would take quadratic time.
 	for _, key := range slices.Sorted(maps.Keys(l.values)) {
 		value := l.values[key]
@@ -112,13 +112,15 @@ type valueLog struct {
 }
 
 // openValueLog takes over what a crashed process has logged.
-func openValueLog(database *database) (*valueLog, error) {
+func openValueLog(directory *stateDirectory, database *database) (*valueLog, error) {
 	l := &valueLog{database: database}
 	marker, err := database.readLogMarker()
 	if err != nil {
 		return nil, err
 	}
-	log, payloads, err := writelog.Open(writelog.Options{Path: database.bolt.Path(), SegmentBytes: valueSegmentBytes, Marker: marker, Apply: l.applyPayloads})
+	log, payloads, err := writelog.Open(writelog.Options{
+		Directory: directory.Root, Name: databaseName, CheckLock: directory.checkLock, SegmentBytes: valueSegmentBytes, Marker: marker, Apply: l.applyPayloads,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +130,7 @@ func openValueLog(database *database) (*valueLog, error) {
 		l.sequence = max(l.sequence, value.sequence)
 	}
 	// A full disk must not prevent the start.
-	_ = log.Checkpoint()
+	_ = log.CreateFiles()
 	return l, nil
 }
 

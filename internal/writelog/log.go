@@ -14,7 +14,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 )
@@ -30,8 +29,11 @@ const maxSegmentAge = time.Minute
 
 // Options configures a Log.
 type Options struct {
-	// Path is that of the database. The log's files add a suffix to it.
-	Path string
+	// Directory has the database, whose name is Name. The log's files add a suffix to that.
+	Directory *os.Root
+	Name      string
+	// CheckLock returns an error if the caller's database is no longer the one in Directory, so that the log's names may be another process's.
+	CheckLock func() error
 	// SegmentBytes is the size from which a segment is checkpointed.
 	SegmentBytes int64
 	// Marker is the last one that Apply has stored, or zero. It is the generation of the last applied segment, and zero while the log needs no files.
@@ -51,6 +53,8 @@ type Log struct {
 	// recovered has the payloads of an earlier process. While needsRecovery is set, they or the removal of its marker are not applied.
 	recovered     [][]byte
 	needsRecovery bool
+	// leftoverNames lists the files that an earlier process may have left. The older of two precedes the newer, without which it must not be replayed.
+	leftoverNames []string
 	// isStarted means that both files have a header, and that the database has their marker.
 	isStarted bool
 	// checkpoint has the result of the checkpoint of other. It is nil if none is running.
@@ -60,29 +64,40 @@ type Log struct {
 	retryEnd      int64
 }
 
-// listPaths returns the files that the log of the database at path may have.
-func listPaths(path string) []string { return []string{path + ".log0", path + ".log1"} }
+// listNames returns the files of the log of the database name.
+func listNames(name string) []string { return []string{name + ".log2", name + ".log3"} }
+
+// listEarlierNames is listNames for release 0.4.0. It creates and removes those by path, also in the directory of a successor that has taken its path.
+func listEarlierNames(name string) []string { return []string{name + ".log0", name + ".log1"} }
+
+// hasData reports whether one of the files names may have any bytes.
+func hasData(directory *os.Root, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		info, err := directory.Stat(name)
+		return !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size() > 0)
+	})
+}
 
 // Open returns the payloads of a process that did not close the log, which may not have been applied.
 // It writes nothing. The caller holds the database's lock.
 func Open(options Options) (l *Log, payloads [][]byte, err error) {
-	// The files are created later, perhaps in another working directory.
-	if options.Path, err = filepath.Abs(options.Path); err != nil {
-		return nil, nil, err
+	names, otherNames := listNames(options.Name), listEarlierNames(options.Name)
+	l = &Log{options: options, active: &segment{name: names[0]}, other: &segment{name: names[1]}}
+	if !hasData(options.Directory, names) && hasData(options.Directory, otherNames) {
+		names, otherNames = otherNames, names
 	}
-	paths := listPaths(options.Path)
-	l = &Log{options: options, active: &segment{path: paths[0]}, other: &segment{path: paths[1]}}
-	newer, newerErr := recoverSegment(l.active.path, options.Marker)
-	older, olderErr := recoverSegment(l.other.path, options.Marker)
+	older, olderErr := recoverSegment(options.Directory, names[0], options.Marker)
+	newer, newerErr := recoverSegment(options.Directory, names[1], options.Marker)
 	if err := errors.Join(newerErr, olderErr); err != nil {
 		return nil, nil, err
 	}
 	if older.generation > newer.generation {
-		l.active, l.other, newer, older = l.other, l.active, older, newer
+		names[0], names[1], newer, older = names[1], names[0], older, newer
 	}
+	l.leftoverNames = slices.Concat(otherNames, names)
 	damage := cmp.Or(newer.damage, older.damage)
 	if damage == nil && options.Marker != 0 && newer.generation-options.Marker > 2 {
-		damage = newDamageError(l.active.path, "it has generation %d, and its database expects %d to %d", newer.generation, options.Marker, options.Marker+2)
+		damage = newDamageError(names[1], "it has generation %d, and its database expects %d to %d", newer.generation, options.Marker, options.Marker+2)
 	}
 	if err := l.handleDamage(damage); err != nil {
 		return nil, nil, err
@@ -101,19 +116,58 @@ func (l *Log) handleDamage(err error) error {
 	return nil
 }
 
-// startFiles applies what an earlier process has left, and then empties or creates both files.
+// CreateFiles applies what an earlier process has left, and replaces its files. From then on the log
+// does not depend on what becomes of its directory. Append repeats a call that has failed.
+func (l *Log) CreateFiles() (err error) {
+	if l.active.file != nil && l.other.file != nil {
+		return l.removeMarker()
+	}
+	if err := cmp.Or(l.removeMarker(), l.options.CheckLock()); err != nil {
+		return err
+	}
+	// A process whose database was deleted may still write to them.
+	if err := l.removeFiles(l.leftoverNames); err != nil {
+		return err
+	}
+	l.leftoverNames = nil
+	for _, s := range [...]*segment{l.active, l.other} {
+		if s.file == nil {
+			if s.file, err = l.options.Directory.OpenFile(s.name, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// removeFiles removes those of names that exist, durably and in order.
+func (l *Log) removeFiles(names []string) error {
+	for _, name := range names {
+		err := l.options.Directory.Remove(name)
+		if err == nil {
+			err = l.syncDirectory()
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) syncDirectory() error { return SyncDirectory(l.options.Directory.Open, ".") }
+
+// startFiles gives both files a header, and the database their marker.
 func (l *Log) startFiles() error {
-	if err := l.removeMarker(); err != nil {
+	if err := l.CreateFiles(); err != nil {
 		return err
 	}
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // It never returns an error.
 	marker := binary.BigEndian.Uint64(random[:])>>1 | 1
-	// The older file is emptied first, because it must not be replayed without the newer.
 	if err := l.other.reset(marker); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.active.reset(marker+1), SyncDirectory(filepath.Dir(l.options.Path))); err != nil {
+	if err := cmp.Or(l.active.reset(marker+1), l.syncDirectory()); err != nil {
 		return err
 	}
 	err := l.options.Apply(nil, marker)
@@ -216,20 +270,10 @@ func (l *Log) Close() error {
 	if err == nil && l.isStarted {
 		err = l.options.Apply(nil, 0)
 	}
-	if err := errors.Join(err, l.Abandon()); err != nil {
+	if err := errors.Join(err, l.Abandon()); err != nil || l.options.CheckLock() != nil {
 		return err
 	}
-	// As in startFiles, the older file must not outlast the newer.
-	for _, s := range [...]*segment{l.other, l.active} {
-		err := os.Remove(s.path)
-		if err == nil {
-			err = SyncDirectory(filepath.Dir(s.path))
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
+	return l.removeFiles(slices.Concat(l.leftoverNames, listEarlierNames(l.options.Name), []string{l.other.name, l.active.name}))
 }
 
 // Abandon closes the files, and leaves them as a crash would.

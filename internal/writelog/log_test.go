@@ -17,9 +17,9 @@ import (
 
 // counterDatabase is a database whose payloads are consecutive numbers.
 type counterDatabase struct {
-	t     *testing.T
-	path  string
-	mutex sync.Mutex
+	t         *testing.T
+	directory *os.Root
+	mutex     sync.Mutex
 	// last is the last applied number.
 	last      int
 	marker    uint64
@@ -27,8 +27,20 @@ type counterDatabase struct {
 }
 
 func newCounterDatabase(t *testing.T) *counterDatabase {
-	return &counterDatabase{t: t, path: filepath.Join(t.TempDir(), "test.db")}
+	directory, err := os.OpenRoot(t.TempDir())
+	requireSuccess(t, err)
+	t.Cleanup(func() { requireSuccess(t, directory.Close()) })
+	return &counterDatabase{t: t, directory: directory}
 }
+
+func (d *counterDatabase) listPaths() (paths []string) {
+	for _, name := range listNames("test.db") {
+		paths = append(paths, filepath.Join(d.directory.Name(), name))
+	}
+	return paths
+}
+
+func acceptLock() error { return nil }
 
 func encodeNumber(number int) []byte { return fmt.Appendf(nil, "%*d", 20+number%50, number) }
 
@@ -63,7 +75,7 @@ func (d *counterDatabase) setFailing(isFailing bool) {
 }
 
 func (d *counterDatabase) open(reportDamage func(error)) (*Log, [][]byte, error) {
-	return Open(Options{Path: d.path, SegmentBytes: 500, Marker: d.marker, Apply: d.apply, ReportDamage: reportDamage})
+	return Open(Options{Directory: d.directory, Name: "test.db", CheckLock: acceptLock, SegmentBytes: 500, Marker: d.marker, Apply: d.apply, ReportDamage: reportDamage})
 }
 
 func requireSuccess(t *testing.T, err error) {
@@ -97,7 +109,7 @@ func TestEveryAcknowledgedWriteIsAppliedInOrderDespiteCrashesAndFailingCheckpoin
 	l, _, err := d.open(nil)
 	requireSuccess(t, err)
 	requireSuccess(t, l.Close())
-	if files, _ := os.ReadDir(filepath.Dir(d.path)); d.last != number || refusedCount == 0 || len(files) != 0 {
+	if files, _ := os.ReadDir(d.directory.Name()); d.last != number || refusedCount == 0 || len(files) != 0 {
 		t.Errorf("%d of %d writes are applied, %d were refused and %d files remain, expected all, some and none", d.last, number, refusedCount, len(files))
 	}
 }
@@ -119,7 +131,7 @@ func writeCrashedLog(t *testing.T, d *counterDatabase) (files [2][]byte, numbers
 	if d.setFailing(false); !l.active.hasFrames() || !l.other.hasFrames() {
 		t.Fatal("a segment has no frames, expected some in both")
 	}
-	for index, path := range listPaths(d.path) {
+	for index, path := range d.listPaths() {
 		files[index], err = os.ReadFile(path)
 		requireSuccess(t, err)
 	}
@@ -145,7 +157,7 @@ func listDamagedFiles(data []byte) iter.Seq2[string, []byte] {
 func TestLossOfACommittedWriteIsDetectedAndIntactWritesAreRecovered(t *testing.T) {
 	d := newCounterDatabase(t)
 	files, numbers := writeCrashedLog(t, d)
-	for index, path := range listPaths(d.path) {
+	for index, path := range d.listPaths() {
 		for damage, data := range listDamagedFiles(files[index]) {
 			if requireSuccess(t, os.Remove(path)); data != nil {
 				requireSuccess(t, os.WriteFile(path, data, 0o600))
@@ -173,7 +185,7 @@ func TestLogOfAnotherStateOfTheDatabaseIsAnError(t *testing.T) {
 	d := newCounterDatabase(t)
 	files, _ := writeCrashedLog(t, d)
 	writeCrashedLog(t, d)
-	for index, path := range listPaths(d.path) {
+	for index, path := range d.listPaths() {
 		requireSuccess(t, os.WriteFile(path, files[index], 0o600))
 	}
 	if _, _, err := d.open(nil); !errors.Is(err, ErrDamaged) {
@@ -188,16 +200,16 @@ func TestInterruptedWriteIsDroppedAndReplaced(t *testing.T) {
 	var snapshots [][]byte
 	for number := range 5 {
 		requireSuccess(t, l.Append(encodeNumber(number+1)))
-		data, err := os.ReadFile(l.active.path)
+		data, err := os.ReadFile(d.listPaths()[0])
 		requireSuccess(t, err)
 		snapshots = append(snapshots, data)
 	}
-	other, err := os.ReadFile(l.other.path)
+	other, err := os.ReadFile(d.listPaths()[1])
 	requireSuccess(t, errors.Join(err, l.Abandon()))
 	marker, committed, interrupted := d.marker, snapshots[3], snapshots[4][len(snapshots[3]):]
 	for size := range len(interrupted) + 1 {
 		d.last, d.marker = 0, marker
-		requireSuccess(t, errors.Join(os.WriteFile(l.active.path, slices.Concat(committed, interrupted[:size]), 0o600), os.WriteFile(l.other.path, other, 0o600)))
+		requireSuccess(t, errors.Join(os.WriteFile(d.listPaths()[0], slices.Concat(committed, interrupted[:size]), 0o600), os.WriteFile(d.listPaths()[1], other, 0o600)))
 		restarted, found, err := d.open(nil)
 		requireSuccess(t, err)
 		requireSuccess(t, errors.Join(restarted.Append(encodeNumber(5)), restarted.Close()))
@@ -210,7 +222,7 @@ func TestInterruptedWriteIsDroppedAndReplaced(t *testing.T) {
 func TestCrashWhileTheFilesAreCreatedIsNoDamage(t *testing.T) {
 	d := newCounterDatabase(t)
 	for _, data := range [][]byte{nil, []byte(magic), make([]byte, 4096)} {
-		requireSuccess(t, os.WriteFile(listPaths(d.path)[1], data, 0o600))
+		requireSuccess(t, os.WriteFile(d.listPaths()[1], data, 0o600))
 		l, _, err := d.open(nil)
 		requireSuccess(t, err)
 		requireSuccess(t, errors.Join(l.Append(encodeNumber(d.last+1)), l.Close()))
@@ -221,7 +233,7 @@ func TestTruncationOfAnOpenLogIsAnError(t *testing.T) {
 	d := newCounterDatabase(t)
 	l, _, err := d.open(nil)
 	requireSuccess(t, err)
-	requireSuccess(t, errors.Join(l.Append(encodeNumber(1)), os.Truncate(listPaths(d.path)[0], 0)))
+	requireSuccess(t, errors.Join(l.Append(encodeNumber(1)), os.Truncate(d.listPaths()[0], 0)))
 	if appendErr, closeErr := l.Append(encodeNumber(2)), l.Close(); !errors.Is(appendErr, ErrDamaged) || !errors.Is(closeErr, ErrDamaged) {
 		t.Errorf("Append gave %v and Close %v, expected %v", appendErr, closeErr, ErrDamaged)
 	}
@@ -229,7 +241,7 @@ func TestTruncationOfAnOpenLogIsAnError(t *testing.T) {
 
 func TestSegmentIsCheckpointedByAge(t *testing.T) {
 	applied := make(chan [][]byte, 2)
-	l, _, err := Open(Options{Path: filepath.Join(t.TempDir(), "db"), SegmentBytes: 1 << 20, Apply: func(payloads [][]byte, _ uint64) error {
+	l, _, err := Open(Options{Directory: newCounterDatabase(t).directory, Name: "db", CheckLock: acceptLock, SegmentBytes: 1 << 20, Apply: func(payloads [][]byte, _ uint64) error {
 		if len(payloads) > 0 {
 			applied <- payloads
 		}

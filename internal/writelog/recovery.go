@@ -17,9 +17,9 @@ type recoveredSegment struct {
 	damage error
 }
 
-// recoverSegment reads the file at path. marker is Options.Marker.
-func recoverSegment(path string, marker uint64) (found recoveredSegment, err error) {
-	data, err := os.ReadFile(path)
+// recoverSegment reads the file name of directory. marker is Options.Marker.
+func recoverSegment(directory *os.Root, name string, marker uint64) (found recoveredSegment, err error) {
+	data, err := directory.ReadFile(name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return found, err
 	}
@@ -27,21 +27,21 @@ func recoverSegment(path string, marker uint64) (found recoveredSegment, err err
 		// Both headers are synced before the database gets a marker. Until then a crash can leave a file without one.
 		if marker != 0 || len(bytes.TrimRight(data, "\x00")) > headerBytes {
 			found = recoverWithoutHeader(data, marker)
-			found.damage = newDamageError(path, "the file or its header is missing or changed")
+			found.damage = newDamageError(name, "the file or its header is missing or changed")
 		}
 		return found, nil
 	}
 	found.generation = binary.BigEndian.Uint64(data[len(magic):])
 	switch end := binary.BigEndian.Uint64(data[len(magic)+8:]); string(data[:len(magic)]) {
 	case magic:
-		found.payloads, found.damage = parseCommittedFrames(path, data, found.generation, end)
+		found.payloads, found.damage = parseCommittedFrames(name, data, found.generation, end)
 	case format1Magic:
 		var hasGap bool
 		if found.payloads, _, hasGap = parseFrames(data, end); hasGap {
-			found.damage = newDamageError(path, "a write before the last is missing or changed")
+			found.damage = newDamageError(name, "a write before the last is missing or changed")
 		}
 	default:
-		found.damage = newDamageError(path, "its format is %q, expected %q", data[:len(magic)], magic)
+		found.damage = newDamageError(name, "its format is %q, expected %q", data[:len(magic)], magic)
 	}
 	return found, nil
 }

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
-	"path/filepath"
 	"runtime"
 	"time"
 )
@@ -36,8 +35,8 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // segment is one of a log's two files.
 type segment struct {
-	path string
-	// file is nil until the segment is written.
+	name string
+	// file is nil until Log.CreateFiles.
 	file       *os.File
 	generation uint64
 	// end is the offset after the last committed frame.
@@ -49,8 +48,8 @@ type segment struct {
 
 func (s *segment) hasFrames() bool { return s.end > int64(headerBytes) }
 
-func newDamageError(path, format string, arguments ...any) error {
-	return fmt.Errorf("%s: %w: %s", filepath.Base(path), ErrDamaged, fmt.Sprintf(format, arguments...))
+func newDamageError(name, format string, arguments ...any) error {
+	return fmt.Errorf("%s: %w: %s", name, ErrDamaged, fmt.Sprintf(format, arguments...))
 }
 
 // parseFrames returns the intact frames in data that begin with prefix, the offset after the last, and whether invalid bytes precede one.
@@ -75,10 +74,10 @@ func parseFrames(data []byte, prefix uint64) (payloads [][]byte, end int, hasGap
 }
 
 // parseCommittedFrames returns the intact frames before offset end, and ErrDamaged unless they fill that range.
-func parseCommittedFrames(path string, data []byte, generation, end uint64) ([][]byte, error) {
+func parseCommittedFrames(name string, data []byte, generation, end uint64) ([][]byte, error) {
 	payloads, parsedEnd, hasGap := parseFrames(data[:min(end, uint64(len(data)))], generation)
 	if hasGap || uint64(parsedEnd) != end {
-		return payloads, newDamageError(path, "some of its %d committed bytes are missing or changed", end)
+		return payloads, newDamageError(name, "some of its %d committed bytes are missing or changed", end)
 	}
 	return payloads, nil
 }
@@ -94,16 +93,11 @@ func (s *segment) readFrames() ([][]byte, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	return parseCommittedFrames(s.path, data[:size], s.generation, uint64(s.end))
+	return parseCommittedFrames(s.name, data[:size], s.generation, uint64(s.end))
 }
 
-// reset makes the segment empty, durably, and creates its file if necessary. After an error the earlier frames may still be replayed.
-func (s *segment) reset(generation uint64) (err error) {
-	if s.file == nil {
-		if s.file, err = os.OpenFile(s.path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
-			return err
-		}
-	}
+// reset makes the segment empty, durably. After an error the earlier frames may still be replayed.
+func (s *segment) reset(generation uint64) error {
 	s.generation, s.end = generation, int64(headerBytes)
 	return s.commitHeader(s.end)
 }
@@ -134,7 +128,7 @@ func (s *segment) appendFrame(payload []byte) error {
 		s.firstFrameAt = time.Now()
 	} else if info, err := s.file.Stat(); err == nil && info.Size() < s.end {
 		// A write beyond the end of a truncated file would succeed.
-		return newDamageError(s.path, "it was truncated from %d to %d bytes while it was open", s.end, info.Size())
+		return newDamageError(s.name, "it was truncated from %d to %d bytes while it was open", s.end, info.Size())
 	}
 	frame := binary.BigEndian.AppendUint64(make([]byte, 0, frameHeaderBytes+len(payload)), s.generation)
 	frame = binary.BigEndian.AppendUint32(frame, uint32(len(payload)))
@@ -152,12 +146,12 @@ func (s *segment) writeSynced(data []byte, offset int64) error {
 	return syncData(s.file)
 }
 
-// SyncDirectory makes the names in the directory at path durable.
-func SyncDirectory(path string) error {
+// SyncDirectory makes the names durable in the directory that open returns for path.
+func SyncDirectory(open func(path string) (*os.File, error), path string) error {
 	if runtime.GOOS == "windows" { // It cannot sync a directory.
 		return nil
 	}
-	directory, err := os.Open(path)
+	directory, err := open(path)
 	if err != nil {
 		return err
 	}
