@@ -2,7 +2,11 @@
 
 package main
 
-import "github.com/fetchmesh/fetchmesh/internal/core/store"
+import (
+	"strconv"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+)
 
 // WriteHeld implements core.Storage.
 func (*wasmDriver) WriteHeld(batch *store.Batch) {
@@ -33,7 +37,9 @@ func RestoreHeld(nowMs float64) {
 		entries[index].Value = arguments[2*index+1]
 	}
 	d := beginCall(nowMs)
-	d.peer.RestoreHeld(d.now, entries)
+	if damagedCount := d.peer.RestoreHeld(d.now, entries); damagedCount > 0 {
+		hostReportError("held versions that fail their hash or checksum are not served: " + strconv.Itoa(damagedCount) + " entries of IndexedDB")
+	}
 }
 
 //go:wasmimport fetchmesh deleteHeld

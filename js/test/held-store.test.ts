@@ -2,6 +2,7 @@ import { IDBFactory, IDBKeyRange, IDBObjectStore } from 'fake-indexeddb';
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
 import type { Bytes } from '../src/engine/messages.ts';
 import { waitForRequest } from '../src/value-store.ts';
+import { HeldDatabase } from '../src/worker/held-database.ts';
 import { HeldStore } from '../src/worker/held-store.ts';
 
 const onError = vi.fn<(message: string) => void>();
@@ -74,6 +75,71 @@ test('after the database was deleted and has another device id, a running tab do
   const running = new HeldStore('shop', onError);
   await running.readDevice(7);
   await waitForRequest(indexedDB.deleteDatabase('fetchmesh-held-1/shop'));
+  await waitForRequest(indexedDB.deleteDatabase('fetchmesh-held-2/shop'));
   expect(await new HeldStore('shop', onError).readDevice(8)).toBe(8);
   expect(await running.commit()).toBe(false);
+});
+
+const openFormat1 = (): Promise<HeldDatabase> => HeldDatabase.open('fetchmesh-held-1/shop', () => undefined);
+
+/** Writes as a tab of releases 0.2.0 to 0.4.0 does, and returns the keys. */
+async function writeFormat1Entries(count: number): Promise<number[]> {
+  const keys = Array.from({ length: count }, (_, index) => index);
+  await (await openFormat1()).write(keys.map((key) => [encodeNumber(key), encodeNumber(key + 1000)]));
+  return keys;
+}
+
+/** Deletes every entry within the reach of those releases, as 0.3.0 does with all that it cannot decode, and returns their number. */
+async function deleteFormat1Entries(): Promise<number> {
+  const format1 = await openFormat1();
+  let count = 0;
+  for await (const page of format1.readPages()) {
+    await format1.write(page.map(([key]) => [key]));
+    count += page.length;
+  }
+  return count;
+}
+
+const restoreKeys = async (): Promise<number[]> => [...new Set((await restoreNumbers('shop')).filter((_, index) => index % 2 === 0))].sort((a, b) => a - b);
+
+test('an open tab of an earlier release can delete neither new entries nor those that were taken over', async () => {
+  const keys = await writeFormat1Entries(600);
+  const store = new HeldStore('shop', onError);
+  await store.restore(() => undefined);
+  store.addChange(encodeNumber(600), encodeNumber(1600));
+  await store.commit();
+  expect(await deleteFormat1Entries()).toBe(600);
+  expect(await restoreKeys()).toEqual([...keys, 600]);
+  expect(onError).not.toHaveBeenCalled();
+});
+
+test.for([0, 255, 300])('a takeover that ends after %i entries, by a crash or a full quota, loses none and is completed later', async (putCount) => {
+  const keys = await writeFormat1Entries(600);
+  const { put } = IDBObjectStore.prototype;
+  const spy = vi.spyOn(IDBObjectStore.prototype, 'put').mockImplementation(function (this: IDBObjectStore, ...parameters) {
+    if (putCount-- <= 0) throw new DOMException('the disk is full', 'QuotaExceededError');
+    return put.apply(this, parameters);
+  });
+  expect(await restoreKeys()).toEqual(keys);
+  spy.mockRestore();
+  expect(await restoreKeys()).toEqual(keys);
+  await deleteFormat1Entries();
+  expect(await restoreKeys()).toEqual(keys);
+});
+
+test('an entry that the core deletes does not return from the database of an earlier release', async () => {
+  await writeFormat1Entries(3);
+  const store = new HeldStore('shop', onError);
+  await store.restore(() => undefined);
+  store.addChange(encodeNumber(1));
+  await store.commit();
+  expect(await restoreKeys()).toEqual([0, 2]);
+});
+
+test('a browser has one device id in the tabs of all releases, whichever starts first', async () => {
+  await (await openFormat1()).addDevice(7);
+  expect(await new HeldStore('shop', onError).readDevice(8)).toBe(7);
+  vi.stubGlobal('indexedDB', new IDBFactory());
+  expect(await new HeldStore('shop', onError).readDevice(8)).toBe(8);
+  expect(await (await openFormat1()).addDevice(9)).toBe(8);
 });

@@ -1,6 +1,7 @@
 import { readFileSync } from 'node:fs';
 import { IDBFactory, IDBKeyRange } from 'fake-indexeddb';
 import { expect, onTestFinished, test, vi } from 'vitest';
+import type { WorkerMessage } from '../src/engine/messages.ts';
 import { Driver } from '../src/worker/driver.ts';
 import { HeldStore } from '../src/worker/held-store.ts';
 import { SiblingWatch } from '../src/worker/sibling-watch.ts';
@@ -28,21 +29,25 @@ class FakeChannel {
 
 const OPTIONS = { namespace: 'shop', trackers: ['ws://tracker.test'], device: 8, isMobile: false, isReceiveOnly: false, hasDirectFallback: false, curveUrl: '', signers: '{}' };
 
-async function startDriver(): Promise<void> {
-  const driver = new Driver(OPTIONS, () => undefined);
+function stubBrowser(): void {
+  for (const [name, value] of Object.entries({ BroadcastChannel: FakeChannel, indexedDB: new IDBFactory(), IDBKeyRange, WebSocket: class { close(): void {} } })) vi.stubGlobal(name, value);
+}
+
+async function startDriver(postMessages: (messages: WorkerMessage[]) => void = () => undefined): Promise<void> {
+  const driver = new Driver(OPTIONS, postMessages);
   onTestFinished(() => driver.handleMessage({ type: 'close' }));
   await driver.start(await WebAssembly.compile(readFileSync(new URL('../../dist/fetchmesh.wasm', import.meta.url))));
 }
 
 test("a Worker starts with the database's device id, and reads the held rows again when a tab that wrote some stops", async () => {
-  for (const [name, value] of Object.entries({ BroadcastChannel: FakeChannel, indexedDB: new IDBFactory(), IDBKeyRange, WebSocket: class { close(): void {} } })) vi.stubGlobal(name, value);
+  stubBrowser();
   vi.useFakeTimers({ toFake: ['setInterval', 'clearInterval'] });
   const [restore, call] = [vi.spyOn(HeldStore.prototype, 'restore'), vi.spyOn(WasmPeer.prototype, 'call')];
   await new HeldStore('shop', () => undefined).readDevice(7);
   await startDriver();
   expect(call.mock.calls.find(([name]) => name === 'start')?.[1][1]).toBe(7);
 
-  const [writer, reader] = [new SiblingWatch('shop', () => undefined), new SiblingWatch('shop', () => undefined)];
+  const [writer, reader] = [new SiblingWatch('shop', vi.fn(), vi.fn()), new SiblingWatch('shop', vi.fn(), vi.fn())];
   writer.reportWrite();
   reader.close();
   vi.advanceTimersByTime(10_000);
@@ -52,6 +57,33 @@ test("a Worker starts with the database's device id, and reads the held rows aga
   expect(restore).toHaveBeenCalledTimes(2);
   vi.advanceTimersByTime(10_000);
   expect(restore).toHaveBeenCalledTimes(2);
+});
+
+test('the entries of an earlier release are copied before its other tabs notice the stop of their writer, which hear of no new writer', () => {
+  stubBrowser();
+  vi.useFakeTimers({ toFake: ['setInterval', 'clearInterval'] });
+  const [onWriterStopped, onFormat1WriterSilent, earlierTab] = [vi.fn(), vi.fn(), new FakeChannel('fetchmesh-holders/shop')];
+  const watch = new SiblingWatch('shop', onWriterStopped, onFormat1WriterSilent);
+  onTestFinished(() => (watch.close(), earlierTab.close()));
+  earlierTab.onmessage = vi.fn();
+  watch.reportWrite();
+  earlierTab.postMessage('writer');
+  vi.advanceTimersByTime(2000);
+  expect([onFormat1WriterSilent.mock.calls.length, onWriterStopped.mock.calls.length]).toEqual([1, 0]);
+  vi.advanceTimersByTime(2000);
+  expect([onFormat1WriterSilent.mock.calls.length, onWriterStopped.mock.calls.length]).toEqual([1, 1]);
+  expect(earlierTab.onmessage).not.toHaveBeenCalled();
+});
+
+test('a held entry that cannot be read is reported, and is not deleted', async () => {
+  stubBrowser();
+  const store = new HeldStore('shop', () => undefined);
+  store.addChange(new Uint8Array(32).fill(1), new Uint8Array(100).fill(2));
+  await store.commit();
+  const [addChange, messages] = [vi.spyOn(HeldStore.prototype, 'addChange'), [] as WorkerMessage[]];
+  await startDriver((posted) => messages.push(...posted));
+  await vi.waitFor(() => expect(messages).toContainEqual({ type: 'error', message: expect.stringContaining('fail their hash or checksum') as string }), 10_000);
+  expect(addChange).not.toHaveBeenCalled();
 });
 
 test('a Worker starts in a browser that blocks site data, and so denies BroadcastChannel and IndexedDB', async () => {

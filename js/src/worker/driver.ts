@@ -55,6 +55,8 @@ export class Driver {
     this.earlyJoin = new EarlyJoin(options, this.peer, (command) => outbox.post(command));
     this.requests = new Requests(outbox, (report) => this.handleMessage(report));
     this.heldStore = new HeldStore(options.namespace, (message) => outbox.post({ type: 'error', message }));
+    // This Worker may replace one of 0.4.0, whose entries an open tab of 0.3.0 deletes within 4 s.
+    if (!options.isReceiveOnly) void this.heldStore.copyFormat1Entries();
   }
 
   /** May precede `start`, while the module loads. */
@@ -78,7 +80,7 @@ export class Driver {
     if (isReceiveOnly) return;
     const restoreHeld = (): void => void this.heldStore.restore((keysAndValues) => this.peer.call('restoreHeld', [], ...keysAndValues));
     // The mesh gives a version to one tab of a browser, so the others take over its rows when it stops.
-    this.siblings = new SiblingWatch(namespace, restoreHeld);
+    this.siblings = new SiblingWatch(namespace, restoreHeld, () => void this.heldStore.copyFormat1Entries());
     restoreHeld();
   }
 
