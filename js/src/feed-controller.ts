@@ -13,6 +13,7 @@ import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
 import { FeedStorage } from './feed-storage.ts';
 import type { TransportDetails } from './inspection.ts';
 import { hasUsableTimes } from './lease/time-bound.ts';
+import type { PageFloors } from './page-floors.ts';
 import type { ReferenceClock } from './reference-clock.ts';
 import type { PolledVersion, RefusedItems } from './refused-items.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
@@ -37,6 +38,7 @@ export interface FeedContext extends PollContext {
   referenceClock: ReferenceClock;
   refusedItems: RefusedItems;
   store: ValueStore;
+  pageFloors: PageFloors;
   startEpoch: StartEpoch;
   /** Set from `pagehide` until the feeds have resumed. */
   hasLeftPage?: boolean;
@@ -91,7 +93,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.feed = feed;
     this.decode = (content, batchedValue) => feed.decode(content, batchedValue);
     this.context = context;
-    this.storage = new FeedStorage(feed, context.store, context.options.namespace, (key, row) => context.engine.appendEntry(key, row));
+    this.storage = new FeedStorage(feed, context.store, context.pageFloors, context.options.namespace, (key, row) => context.engine.appendEntry(key, row));
     this.pollJudge = new PollJudge(feed, context.providers, context.referenceClock, (lease) => this.poller instanceof Poller && this.poller.pollBefore(lease), this.storage.refusedVersions);
     this.display = new FeedDisplay(
       feed,

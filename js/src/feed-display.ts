@@ -303,7 +303,7 @@ export class FeedDisplay<T> {
     const coreEpoch = candidate.polled ? this.coreEpoch : candidate.entry.epoch;
     const confirmedBy = candidate.polled?.sendTime;
     if (isStored) {
-      this.value ??= cached && { ...cached, epoch: this.startEpoch.getEpoch(entry.epoch), origin: candidate.origin };
+      this.value ??= cached && { ...cached, epoch: this.startEpoch.getEpoch(this.storage.recordShown(entry)), origin: candidate.origin };
       this.cached = undefined;
       this.confirmedBy = confirmedBy;
       this.coreEpoch = coreEpoch;
@@ -322,7 +322,8 @@ export class FeedDisplay<T> {
     }
     const firstStoredAt = this.findFirstStoredAt(entry);
     await this.storage.save(entry, firstStoredAt);
-    // A later entry has been restored meanwhile.
+    // The page may have returned from the back-forward cache meanwhile, and a later entry may have been restored.
+    await this.startEpoch.choose();
     if (this.lastEntry !== last) return;
     this.confirmedBy = confirmedBy;
     this.coreEpoch = coreEpoch;
@@ -332,7 +333,7 @@ export class FeedDisplay<T> {
     if (candidate.polled) this.lastPolled = { version: entry.version, storedAt: this.storedAt };
     this.isNewFromMesh = !candidate.polled && firstStoredAt === undefined;
     this.deliveredAt = candidate.polled ? undefined : performance.now();
-    this.value = buildValue({ ...entry, epoch: this.startEpoch.getEpoch(entry.epoch) }, data, candidate.origin);
+    this.value = buildValue({ ...entry, epoch: this.startEpoch.getEpoch(this.storage.recordShown(entry)) }, data, candidate.origin);
     this.cached = undefined;
     this.confirmations = { [candidate.transport]: candidate };
   }

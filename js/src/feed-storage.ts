@@ -1,6 +1,7 @@
 import { isBefore, type Entry, type Row, type StoredEntry } from './entry.ts';
 import { withTimeout } from './errors.ts';
 import { getFloorKey, isLocalStorageDenied, raiseFloor, readFloor } from './floor-store.ts';
+import type { PageFloors } from './page-floors.ts';
 import { RefusedVersions } from './refused-versions.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import { describeRequestSettings } from './sources/request-settings.ts';
@@ -49,7 +50,7 @@ function buildKeys({ storageId, format1Id, options }: FeedDefinition, namespace:
 /** Returns the key in localStorage of the last position under `keys` that an owner has reached or passed. */
 const getPassedKey = ({ floorKey }: EntryKeys): string => `${floorKey}/passed`;
 
-/** The last shown entry of one feed: whole in IndexedDB or in a Worker's log, and its position in localStorage too. */
+/** The last shown entry of one feed: whole in IndexedDB or in a Worker's log, and its position in localStorage and in the page too. */
 export class FeedStorage {
   readonly key: string;
   readonly refusedVersions: RefusedVersions;
@@ -62,12 +63,15 @@ export class FeedStorage {
   private readonly fingerprint: string | undefined;
   /** The last entry that this storage has restored or saved. */
   private lastFloor: StoredEntry | undefined;
+  /** Set if `restore` has found a position in the page that storage lacks. */
+  private isPageFloorOnly = false;
   private readonly isPrivate: boolean;
   private readonly store: ValueStore;
+  private readonly pageFloors: PageFloors;
   private readonly appendToLog: ((key: string, row: Row) => Promise<boolean>) | undefined;
   private isClosed = false;
 
-  constructor(feed: FeedDefinition, store: ValueStore, namespace: string, appendToLog?: FeedStorage['appendToLog']) {
+  constructor(feed: FeedDefinition, store: ValueStore, pageFloors: PageFloors, namespace: string, appendToLog?: FeedStorage['appendToLog']) {
     this.appendToLog = appendToLog;
     const { scope, owner, url, headers, secrets } = feed.options;
     this.isPrivate = scope === 'private';
@@ -77,21 +81,25 @@ export class FeedStorage {
     else if (this.isPrivate) this.fingerprint = hashStorageKey(this.key + describeRequestSettings({ scope, url, headers, secrets })).slice(0, FINGERPRINT_LENGTH);
     this.refusedVersions = new RefusedVersions(this.keys.floorKey);
     this.store = store;
+    this.pageFloors = pageFloors;
   }
 
   /** Returns an entry that precedes none that this storage has seen shown. It lacks its content if only the floor could be read. */
   async restore(): Promise<StoredEntry | undefined> {
-    const entry = (this.lastFloor = await this.restoreEntry(this.keys));
+    const stored = await this.restoreEntry(this.keys);
+    const shown = this.pageFloors.getPosition(this.keys.floorKey);
+    const entry = (this.lastFloor = shown && (!stored || isBefore(stored, shown)) ? shown : stored);
+    this.isPageFloorOnly = entry !== stored;
     if (entry || !this.ownerlessKeys) return entry;
     return (this.inherited = await this.restoreEntry(this.ownerlessKeys));
   }
 
-  /** Reports whether the restored `entry` is probably another user's: it is inherited and another owner has passed it, or it was stored with other credentials. */
+  /** Reports whether the restored `entry` is probably another user's: it is inherited and another owner has passed it, it was stored with other credentials, or it has no owner and storage lacks it, as after a logout. */
   isProbablyForeign(entry: StoredEntry): boolean {
     const passed = this.ownerlessKeys && entry === this.inherited ? readFloor(getPassedKey(this.ownerlessKeys)) : undefined;
     if (passed) return !isBefore(passed, entry);
     const { fingerprint } = entry;
-    return fingerprint !== undefined && this.fingerprint !== undefined && fingerprint !== this.fingerprint;
+    return fingerprint !== undefined && this.fingerprint !== undefined && (fingerprint !== this.fingerprint || this.isPageFloorOnly);
   }
 
   /** Reports whether the floor in localStorage is after `entry`, or unknown. */
@@ -111,6 +119,12 @@ export class FeedStorage {
     raiseFloor(this.keys.floorKey, (this.lastFloor = stored));
     if (this.ownerlessKeys && this.inherited) raiseFloor(getPassedKey(this.ownerlessKeys), this.inherited);
     this.inherited = undefined;
+  }
+
+  /** Records that the page shows `entry`, and returns its count of withdrawals plus the page's offset for the feed. */
+  recordShown(entry: Entry): number {
+    this.pageFloors.raise(this.keys.floorKey, removePrivateData({ ...entry, fingerprint: this.fingerprint }));
+    return entry.epoch + this.pageFloors.getEpochOffset(this.keys.floorKey);
   }
 
   /** Ends the retries of `restore`. */

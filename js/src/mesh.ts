@@ -10,6 +10,7 @@ import { buildValue } from './feed-display.ts';
 import { deleteOldestFloors } from './floor-store.ts';
 import { buildUnconfirmedError, checkGetArguments } from './get.ts';
 import { buildInspection } from './inspection.ts';
+import { PageFloors } from './page-floors.ts';
 import { watchLifecycle } from './page-lifecycle.ts';
 import { ProviderClient } from './provider-client.ts';
 import { ReferenceClock } from './reference-clock.ts';
@@ -104,7 +105,7 @@ class PageMesh implements Mesh {
     };
     const referenceClock = new ReferenceClock(options.clockUrl, handleClockChange, reportError);
     engine.getUtcOffsets = () => referenceClock.getOffsets();
-    this.context = { options, client, caps, engine, emit, referenceClock, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError), startEpoch: new StartEpoch(options.namespace, referenceClock) };
+    this.context = { options, client, caps, engine, emit, referenceClock, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError), pageFloors: new PageFloors(), startEpoch: new StartEpoch(options.namespace, referenceClock) };
     if (typeof document === 'undefined') return;
 
     client.measureOffsets = () => referenceClock.measureOffsets();
@@ -319,7 +320,7 @@ class PageMesh implements Mesh {
   private setSuspended(isSuspended: boolean): void {
     if (isSuspended === this.isSuspended) return;
     // The tab may have shown a later page's epoch, so a return from the back-forward cache is a start.
-    if (!isSuspended && this.context.hasLeftPage && this.context.startEpoch.raiseAboveLaterPages()) {
+    if (!isSuspended && this.context.hasLeftPage && this.context.startEpoch.resetUnlessLastPage()) {
       for (const { controller } of this.subscriptions.values()) controller.restart();
     }
     this.isSuspended = isSuspended;

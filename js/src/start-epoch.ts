@@ -23,7 +23,8 @@ export class StartEpoch {
   choose(): Promise<void> {
     return (this.choosing ??= Promise.resolve(this.clock.waitForSample()).then(() => {
       const offsets = this.clock.getOffsets();
-      this.raise(offsets ? Math.floor(performance.now() + offsets.minOffset) : Date.now());
+      this.epoch = Math.max(offsets ? Math.floor(performance.now() + offsets.minOffset) : Date.now(), this.epoch + 1, this.readStoredEpoch() + 1);
+      writeSetting(this.namespace, 'epoch', String(this.epoch));
     }));
   }
 
@@ -32,16 +33,11 @@ export class StartEpoch {
     return this.epoch + withdrawalCount;
   }
 
-  /** Raises the epoch above that of any page that has started since this one, and reports whether there was one. */
-  raiseAboveLaterPages(): boolean {
-    if (this.epoch === 0 || this.readStoredEpoch() <= this.epoch) return false;
-    this.raise(0);
+  /** Makes `choose` take a new epoch unless storage shows that no page has started since this one, and reports whether it will. */
+  resetUnlessLastPage(): boolean {
+    if (this.epoch === 0 || this.readStoredEpoch() === this.epoch) return false;
+    this.choosing = undefined;
     return true;
-  }
-
-  private raise(minEpoch: number): void {
-    this.epoch = Math.max(minEpoch, this.readStoredEpoch() + 1);
-    writeSetting(this.namespace, 'epoch', String(this.epoch));
   }
 
   private readStoredEpoch(): number {

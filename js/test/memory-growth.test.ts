@@ -2,14 +2,14 @@
 import { expect, test } from 'vitest';
 import { advance, declarePrices, getWorker, openMesh, runTasks, server } from './page.ts';
 
-/** Counts the objects, the elements of collections and the members that `root` keeps alive, apart from closures and the fake database. */
+/** Counts the objects, the elements of collections and the members that `root` keeps alive, apart from closures, the fake database and the floors, whose limit page-floors.test.ts covers. */
 function countRetainedValues(root: object): number {
   const visited = new Set<unknown>([root]);
   let count = 0;
   for (const value of visited) {
     const children: unknown[] = value instanceof Map ? [...value].flat() : value instanceof Set ? [...value] : Object.values(value as object);
     count += children.length;
-    for (const child of children) if (typeof child === 'object' && child !== null && !ArrayBuffer.isView(child) && !/^(FakeWorker|FDB)/.test(child.constructor?.name)) visited.add(child);
+    for (const child of children) if (typeof child === 'object' && child !== null && !ArrayBuffer.isView(child) && !/^(FakeWorker|FDB|PageFloors)/.test(child.constructor?.name)) visited.add(child);
   }
   return count;
 }
