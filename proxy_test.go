@@ -100,7 +100,7 @@ func TestFetchDirectRefusesAnOldCopyBehindAProxy(t *testing.T) {
 	for age, isRefused := range map[int]bool{0: false, 30: true} {
 		document := fmt.Sprintf(`{"key":"k","scope":"public","url":"%s/%d","maxRequestsPerMinute":60,"proxy":{"url":%q,"publicKey":"%x"}}`, providerURL, age, instance.URL, publicKey)
 		instance.restart(t, key, document)
-		if _, err := FetchDirect(t.Context(), mesh, parseFeed(t, document, FeedOptions[int]{})); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "current only until") {
+		if _, err := FetchDirect(t.Context(), mesh, parseFeed(t, document, FeedOptions[int]{})); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "cached copy") {
 			t.Errorf("Age %d: error is %v", age, err)
 		}
 	}

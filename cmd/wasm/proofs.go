@@ -73,17 +73,17 @@ func BuildDirectRequest(_ float64) {
 	}
 }
 
-// VerifyDirectResponse takes the arguments of a successful BuildDirectRequest and then the body.
+// VerifyDirectResponse takes the arguments of a successful BuildDirectRequest and then the Date header and the body.
 // It calls hostDeliverReading or hostFailDirect for each feed, or for none if the body is a stream's message about none.
 //
 //go:wasmexport verifyDirectResponse
 func VerifyDirectResponse(_ float64) {
 	last := len(arguments) - 1
-	feeds, _ := parseFeeds(arguments[:last])
+	feeds, _ := parseFeeds(arguments[:last-1])
 	var batch provider.BatchResult
 	var batchErr error
 	if !feeds[0].Source.IsStream() {
-		batch, batchErr = provider.ParseBatchResponse(feeds, provider.Response{Status: 200, Body: arguments[last]})
+		batch, batchErr = provider.ParseBatchResponse(feeds, provider.Response{Status: 200, Headers: []provider.Header{{Name: "Date", Value: string(arguments[last-1])}}, Body: arguments[last]})
 	} else if batch, batchErr = parseDirectMessage(feeds, arguments[last]); batchErr == nil && len(batch.Items) != len(feeds) {
 		return
 	}
@@ -95,7 +95,8 @@ func VerifyDirectResponse(_ float64) {
 		if err != nil {
 			hostFailDirect(err.Error(), result.Outcome == driver.OutcomeRejected)
 		} else {
-			hostDeliverReading(result.Version, float64(result.PublishedAt), float64(result.AsOf), float64(result.NextAt), viewBytes(result.Content))
+			hostDeliverReading(result.Version, float64(result.PublishedAt), float64(result.AsOf), float64(result.NextAt), float64(result.Date),
+				result.HasAge, float64(result.Age.Milliseconds()), float64(result.AgeBound.Milliseconds()), float64(result.Lag.Milliseconds()), viewBytes(result.Content))
 		}
 	}
 }
@@ -113,7 +114,7 @@ func hostRecoverAddress(digest *[32]byte, signature *[65]byte, address *[20]byte
 func hostDeferCall()
 
 //go:wasmimport fetchmesh deliverReading
-func hostDeliverReading(version uint64, publishedAt, asOf, nextAt float64, content string)
+func hostDeliverReading(version uint64, publishedAt, asOf, nextAt, date float64, hasAge bool, ageMs, ageBoundMs, lagMs float64, content string)
 
 //go:wasmimport fetchmesh failDirect
 func hostFailDirect(message string, isRejected bool)

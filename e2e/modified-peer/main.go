@@ -123,7 +123,7 @@ func (f *modifiedFeed) fetchSubstitute(feed node.Feed) {
 	result, err := feed.Request(context.Background(), driver.FetchRequest{}, nil)
 	exitOnError(err)
 	f.substitute.Store(&core.Record{
-		Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Revision: f.descriptor.GetSignedRevision(result.AsOf),
+		Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Revision: result.Revision,
 		Hash: sha256.Sum256(result.Content), Signature: result.Signature, Content: result.Content,
 	})
 }

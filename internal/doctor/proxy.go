@@ -50,7 +50,8 @@ func (c *check) checkProxyInstance(ctx context.Context, feed *provider.Feed, url
 		}
 		return response, err
 	}}.Request(ctx, driver.FetchRequest{}, nil)
-	date, isSigner := time.UnixMilli(result.Date), feed.Descriptor.Proof.IsProxy()
+	date, dateErr := http.ParseTime(header.Get("Date"))
+	isSigner := feed.Descriptor.Proof.IsProxy()
 	switch {
 	case isSigner && errors.Is(err, proof.ErrNotSigned):
 		c.add(LevelFail, "proxy %s signs with a key that neither proxy.publicKey nor signers names", url)
@@ -60,10 +61,10 @@ func (c *check) checkProxyInstance(ctx context.Context, feed *provider.Feed, url
 		c.add(LevelFail, "proxy %s: a page of %s cannot fetch http://, expected https://", url, options.Origin)
 	case !isOriginAllowed(header, options.Origin):
 		c.add(LevelFail, "proxy %s: CORS does not allow %s", url, options.Origin)
-	case isSigner && result.Date != 0 && (time.Until(date) > maxProxyClockError || sentAt.Sub(date) > maxProxyClockError):
+	case isSigner && dateErr == nil && (time.Until(date) > maxProxyClockError || sentAt.Sub(date) > maxProxyClockError):
 		c.add(LevelFail, "proxy %s: its clock and this machine's differ by %v, and it signs its own time", url, time.Until(date).Abs().Round(time.Second))
 	case isSigner && feed.Source.IsOverdue(&result):
-		c.add(LevelWarn, "proxy %s signs the feed as current only until %v ago: its provider lags or has stalled", url, date.Sub(time.UnixMilli(result.AsOf)).Round(time.Second))
+		c.add(LevelWarn, "proxy %s finds the feed current only until %v ago: its provider lags or has stalled", url, result.Lag.Round(time.Second))
 	default:
 		c.add(LevelOK, "proxy %s answers with a valid signature", url)
 	}

@@ -45,7 +45,7 @@ func TestEachProxyInstanceIsChecked(t *testing.T) {
 		startInstance(proxy.Options{Key: otherKey}, current, 0):                                           "fail: proxy %s signs with a key that neither",
 		startInstance(proxy.Options{Key: key, AllowedOrigins: []string{"http://other.test"}}, current, 0): "fail: proxy %s: proxy: origin is not one of --allow-origin",
 		startInstance(proxy.Options{Key: key}, current, time.Minute):                                      "fail: proxy %s: its clock and this machine's differ",
-		startInstance(proxy.Options{Key: key}, startProvider(time.Minute), 0):                             "warn: proxy %s signs the feed as current only until",
+		startInstance(proxy.Options{Key: key}, startProvider(time.Minute), 0):                             "warn: proxy %s finds the feed current only until",
 		current: "fail: proxy %s: response is not that of a signing proxy",
 	} {
 		urls := fmt.Sprintf("%q", first)

@@ -285,8 +285,8 @@ func (n *Node) FetchDirect(ctx context.Context, feed Feed) (driver.FetchResult, 
 		err = errors.New("response has no content")
 	} else if err == nil && result.AgeBound > driver.FreshnessBound && !n.isCurrentByTimes(&feed.Source.Contract, &result) {
 		err = fmt.Errorf("the response may be a cached copy that is %v old by its Age, Cache-Control or Expires header, expected at most %v or times that show it to be current", result.AgeBound, driver.FreshnessBound)
-	} else if age := feed.Source.GetSignedAge(&result); err == nil && age > driver.FreshnessBound {
-		err = fmt.Errorf("proxy signs the value as current only until %v ago, expected at most %v: its provider lags or answers from a cache", age, driver.FreshnessBound)
+	} else if err == nil && result.Lag > driver.FreshnessBound {
+		err = fmt.Errorf("proxy finds the value current only until %v ago, expected at most %v: its provider lags or has stalled", result.Lag, driver.FreshnessBound)
 	}
 	return result, err
 }

@@ -132,14 +132,13 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 	case len(response.Body) > MaxResponseBytes:
 		result.Outcome, result.ItemError, err = driver.OutcomeFailed, driver.ItemErrorOversized, errors.New("response has more than 2097152 bytes")
 	default:
-		readItem, result.Outcome, err = feeds[0].Source.parseBody(response, feeds)
+		readItem, result.Outcome, err = feeds[0].Source.parseBody(response, feeds, &result.FetchResult)
 		result.ItemError, result.IsUnauthorized = getItemError(err, driver.ItemErrorNone), isUnauthorizedRPCError(err)
 	}
 	if err != nil {
 		result.RetryAfter = parseRetryAfter(response.Headers)
 		return result, err
 	}
-	readCacheHeaders(&result.FetchResult, response.Headers)
 	for index := range feeds {
 		item, err := classifyItem(readItem(index))
 		if err == nil {

@@ -44,11 +44,11 @@ type ethereumFormat struct {
 	chainID  uint64
 	name     string
 	blockTag string
-	// blockTime is set if blocks are so frequent that the source samples them.
-	blockTime time.Duration
-	gasLimit  uint64   // Zero leaves it to the node.
-	addresses []string // In lower case, sorted.
-	batch     callBatch
+	// blockTime is set if blocks are so frequent that the source samples them, and declaredBlockTime whenever it is known.
+	blockTime, declaredBlockTime time.Duration
+	gasLimit                     uint64   // Zero leaves it to the node.
+	addresses                    []string // In lower case, sorted.
+	batch                        callBatch
 	// isolatesTokens makes joinCalls isolate balanceOf too. A signing proxy sets it, because its caller chooses the other feeds of a batch.
 	isolatesTokens bool
 	// lacksOverrides is set once the node has refused or ignored a state override. The feeds built from this one share it.
@@ -71,7 +71,10 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 	if s.Key == "" {
 		s.Key = "ethereum/" + ethereumQueryNames[f.query]
 	}
-	f.blockTime = s.readBlockTiming(root, f.chainID)
+	if f.declaredBlockTime = root.getMilliseconds("blockTimeMs"); f.declaredBlockTime == 0 && f.chainID == 1 {
+		f.declaredBlockTime = 12 * time.Second
+	}
+	f.blockTime = s.readBlockTiming(root, f.declaredBlockTime)
 	s.Contract.HasReorgs, s.Contract.MaxVersionsPerSecond = true, maxBlocksPerSecond
 	if s.Contract.Timing == record.TimingDeclared {
 		// A block's timestamp is the start of its slot.
@@ -97,12 +100,8 @@ func (f *ethereumFormat) getNamePrefix() string {
 }
 
 // readBlockTiming reads timing, or derives it from blockTimeMs. It returns the block time if the derived timing does not hold it.
-func (s *Source) readBlockTiming(root section, chainID uint64) time.Duration {
+func (s *Source) readBlockTiming(root section, blockTime time.Duration) time.Duration {
 	timing := s.readTiming(root)
-	blockTime := root.getMilliseconds("blockTimeMs")
-	if blockTime == 0 && chainID == 1 {
-		blockTime = 12 * time.Second
-	}
 	switch contract := &s.Contract; {
 	case contract.Timing == record.TimingHint || contract.Timing == record.TimingLongPoll:
 		timing.fail("mode", "is not available from an Ethereum node, expected one of: none declared sampled")

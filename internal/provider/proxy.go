@@ -177,8 +177,12 @@ func (s *Source) buildProxiedContract(root section) record.Contract {
 	if contract.IsUnversioned {
 		contract.MaxVersionsPerSecond = 0
 	}
-	// The proxy subtracts MaxLag from AsOf. A relay must not be able to change a field of a signed feed, so none is implied.
-	contract.IsUnversioned, contract.MaxLag, contract.HasMaxLag, contract.AreSlotTimesImplied = false, 0, false, false
+	contract.Proxied = record.ProxiedTerms{IsSet: true, HasSampleVersions: isSample}
+	if chain := s.getEthereumFormat(); chain != nil {
+		contract.Proxied.BlockTime, contract.Proxied.IsDelayed = chain.declaredBlockTime, chain.blockTag != "latest"
+	}
+	// A relay must not be able to change an encoded field of a signed feed, so none is implied.
+	contract.IsUnversioned, contract.AreSlotTimesImplied = false, false
 	return contract
 }
 
@@ -193,6 +197,12 @@ func (s *Source) getPolicy() *proof.Policy {
 // verifyProxySignature is VerifySignature for a feed that a proxy signs.
 func (f *Feed) verifyProxySignature(result *driver.FetchResult, proofs *proof.Verifier) error {
 	d := f.Descriptor
-	statement := record.AppendStatement(nil, d.Source, d.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, result.NextAt)
-	return proofs.VerifyProxy(d.Proof, d.Source, statement, result.Signature)
+	return proofs.VerifyProxy(d.Proof, d.Source, ConvertToRecord(result).BuildProviderStatement(d), result.Signature)
+}
+
+// ConvertToRecord returns the fields of result that a signing proxy signs.
+func ConvertToRecord(result *driver.FetchResult) *record.Record {
+	return &record.Record{
+		Version: result.Version, Revision: result.Revision, Hash: sha256.Sum256(result.Content), PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt,
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/buger/jsonparser"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
@@ -31,6 +32,8 @@ type Upstream struct {
 	Source *Source
 	// Policy is that of the clients' feeds, or nil for an oracle.
 	Policy *proof.Policy
+	// Contract is that of the clients' feeds.
+	Contract record.Contract
 	// Chain is equal for the upstreams that read the same head of a chain from the same node, and empty for the other kinds.
 	Chain string
 	// CapKey is equal for the upstreams that share Source.MaxRequestsPerMinute.
@@ -79,7 +82,7 @@ func (c *ProxyCatalog) Add(document []byte, listed []map[string]string) (bool, e
 	if len(source.ParameterNames) == 0 && len(listed) == 0 {
 		listed = []map[string]string{nil}
 	}
-	own, err := c.addUpstream(source, client.proxy, source.GetCapKey())
+	own, err := c.addUpstream(source, client, source.GetCapKey())
 	if err != nil {
 		return false, err
 	}
@@ -101,7 +104,7 @@ func (c *ProxyCatalog) Add(document []byte, listed []map[string]string) (bool, e
 		other.children = append(other.children, query.children...)
 		sibling, err := parseSourceObject(other)
 		if err == nil {
-			_, err = c.addUpstream(sibling, client.proxy, source.GetCapKey())
+			_, err = c.addUpstream(sibling, client, source.GetCapKey())
 		}
 		if err != nil {
 			return false, err
@@ -144,13 +147,14 @@ func (s *Source) getNamePrefix() string {
 	return ""
 }
 
-func (c *ProxyCatalog) addUpstream(source *Source, settings *proxySettings, capKey string) (*Upstream, error) {
+func (c *ProxyCatalog) addUpstream(source, client *Source, capKey string) (*Upstream, error) {
+	settings := client.proxy
 	index := slices.IndexFunc(c.byKey[source.Key], func(other *Upstream) bool {
 		prefix, otherPrefix := source.getNamePrefix(), other.Source.getNamePrefix()
 		return prefix == otherPrefix || prefix == "" || otherPrefix == ""
 	})
 	if index < 0 {
-		added := &Upstream{Source: source, Policy: settings.policy, CapKey: capKey, listedNames: map[string]bool{}}
+		added := &Upstream{Source: source, Policy: settings.policy, Contract: client.Contract, CapKey: capKey, listedNames: map[string]bool{}}
 		if chain := source.getEthereumFormat(); chain != nil {
 			added.Chain = string(source.AppendCredentials([]byte(strconv.FormatUint(chain.chainID, 10) + chain.blockTag)))
 		}
@@ -322,9 +326,6 @@ func (f *Feed) isAllowedBy(declaration proxyDeclaration) bool {
 		return !rules.allowsValue(value) && (name != batch.parameter || !batch.allowsValue(value))
 	})
 }
-
-// HasPublishTime reports whether the provider's responses say when their content was published.
-func (u *Upstream) HasPublishTime() bool { return u.Source.hasPublishTime() }
 
 // ListSecrets returns the credentials of the upstream that no response to a caller may contain.
 // Unlike Redact it leaves out text that may as well be data, such as an address in the URL's path.

@@ -54,19 +54,10 @@ func (f *ProxyFailover) Demote(url string, now wire.Time) {
 	f.demotedAt[url] = now
 }
 
-// IsOverdue reports whether the proxy could not sign result, or its first item, as current. Its node may lag behind that of another instance.
+// IsOverdue reports whether the proxy has found result, or its first item, to be outdated. Its node may lag behind that of another instance.
 func (s *Source) IsOverdue(result *driver.FetchResult) bool {
 	if len(result.Items) > 0 {
 		result = &result.Items[0]
 	}
-	return s.GetSignedAge(result) > s.Contract.Jitter+ProxyHeaderTimeout
-}
-
-// GetSignedAge returns at least how long before its response the source's proxy last knew result to be current. It is zero if no proxy signs the source.
-func (s *Source) GetSignedAge(result *driver.FetchResult) time.Duration {
-	if !s.getPolicy().IsProxy() || result.AsOf == 0 {
-		return 0
-	}
-	// Date is on the proxy's clock, as AsOf is, and counts whole seconds.
-	return max(time.Duration(result.Date-result.AsOf)*time.Millisecond-s.Contract.PublishDelay, 0)
+	return result.Lag > s.Contract.Jitter+ProxyHeaderTimeout
 }

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"slices"
@@ -141,28 +142,79 @@ func (f *ethereumFormat) encodeQueryMembers() string {
 
 // AppendProxyItem appends the element of a response for a signed result.
 func AppendProxyItem(buffer []byte, result *driver.FetchResult) []byte {
-	const maxOtherBytes = 160
+	const maxOtherBytes = 208
 	buffer = slices.Grow(buffer, maxOtherBytes+base64.StdEncoding.EncodedLen(len(result.Content)+len(result.Signature)))
 	buffer = append(strconv.AppendUint(append(buffer, `{"version":"`...), result.Version, 10), '"')
 	for index, milliseconds := range [...]int64{result.PublishedAt, result.AsOf, result.NextAt} {
 		buffer = strconv.AppendInt(append(appendQuoted(append(buffer, ','), timeKeys[index]), ':'), milliseconds, 10)
 	}
+	buffer = appendDuration(strconv.AppendUint(append(buffer, `,"observedAt":`...), result.Revision, 10), "lagMs", result.Lag)
 	buffer = base64.StdEncoding.AppendEncode(append(buffer, `,"content":"`...), result.Content)
 	return append(base64.StdEncoding.AppendEncode(append(buffer, `","signature":"`...), result.Signature), `"}`...)
 }
 
-// parseBody is format.parseBody, or its counterpart for the response of a signing proxy.
-func (s *Source) parseBody(response Response, feeds []*Feed) (itemReader, driver.Outcome, error) {
-	if !s.getPolicy().IsProxy() {
+// appendDuration appends a further member of an object, unless duration is under a millisecond.
+func appendDuration(buffer []byte, key string, duration time.Duration) []byte {
+	if duration < time.Millisecond {
+		return buffer
+	}
+	return strconv.AppendInt(append(appendQuoted(append(buffer, ','), key), ':'), duration.Milliseconds(), 10)
+}
+
+// readDuration reads what appendDuration has written.
+func readDuration(object *node, key string) time.Duration {
+	milliseconds, _ := strconv.ParseUint(object.findText(key), 10, 64) // An absent value is zero.
+	return time.Duration(min(milliseconds, maxUnixMilliseconds)) * time.Millisecond
+}
+
+// proxyCachePrefix starts each body that AppendProxyCache has begun.
+const proxyCachePrefix = `{"proxyCache":`
+
+// AppendProxyCache begins the body of a response with what the provider's headers have given result. The proxy may send its own headers before it knows them.
+func AppendProxyCache(buffer []byte, result *driver.FetchResult) []byte {
+	buffer = strconv.AppendInt(append(buffer, proxyCachePrefix+`{"date":`...), result.Date, 10)
+	if result.HasAge {
+		buffer = strconv.AppendInt(append(buffer, `,"ageMs":`...), result.Age.Milliseconds(), 10)
+	}
+	return append(appendDuration(appendDuration(buffer, "ageBoundMs", result.AgeBound), "maxAgeMs", result.MaxAge), "},"...)
+}
+
+// AppendCachedOracleBody appends the response to a caller for body, an oracle's response that may be from a cache.
+func AppendCachedOracleBody(buffer []byte, result *driver.FetchResult, body []byte) []byte {
+	return append(base64.StdEncoding.AppendEncode(append(AppendProxyCache(buffer, result), `"body":"`...), body), `"}`...)
+}
+
+// readProxyCache replaces the fields of result that readCacheHeaders has set with those of the provider. document may be nil.
+func readProxyCache(result *driver.FetchResult, document *node) {
+	if cache := document.find("proxyCache"); !cache.isAbsent() {
+		result.Date, result.Age, result.HasAge = readDuration(cache, "date").Milliseconds(), readDuration(cache, "ageMs"), !cache.find("ageMs").isAbsent()
+		result.AgeBound, result.MaxAge = readDuration(cache, "ageBoundMs"), readDuration(cache, "maxAgeMs")
+	}
+}
+
+// parseBody is format.parseBody, or its counterpart for the response of a signing proxy. It sets the fields of whole that the provider's cache headers give.
+func (s *Source) parseBody(response Response, feeds []*Feed, whole *driver.FetchResult) (itemReader, driver.Outcome, error) {
+	readCacheHeaders(whole, response.Headers)
+	isSigned := s.getPolicy().IsProxy()
+	if !isSigned && (s.proxy == nil || !bytes.HasPrefix(response.Body, []byte(proxyCachePrefix))) {
 		return s.format.parseBody(response, feeds)
 	}
-	document, _ := parseJSON(response.Body) // Invalid JSON has no list.
+	document, _ := parseJSON(response.Body) // Invalid JSON has neither a body nor a list.
+	proxyDate := whole.Date
+	if readProxyCache(whole, document); !isSigned {
+		response.Body, _ = decodeBase64(document.findText("body")) // The format reports an empty body.
+		return s.format.parseBody(response, feeds)
+	}
 	list := document.find("feeds")
 	if list == nil || list.kind != jsonparser.Array || len(list.children) != len(feeds) {
 		return nil, driver.OutcomeFailed, errors.New("response is not that of a signing proxy: check proxy.url")
 	}
 	return func(index int) (driver.FetchResult, error) {
 		result, err := readProxyItem(list.children[index])
+		if result.AsOf != 0 {
+			// Date counts whole seconds, so this is a lower bound.
+			result.Lag = max(result.Lag, time.Duration(proxyDate-result.AsOf)*time.Millisecond-s.Contract.PublishDelay)
+		}
 		if format := feeds[index].getEthereumFormat(); format != nil {
 			return format.describeTimestamp(result, err)
 		}
@@ -181,6 +233,8 @@ func readProxyItem(item *node) (result driver.FetchResult, err error) {
 		milliseconds, err := strconv.ParseUint(item.findText(timeKeys[index]), 10, 64)
 		*target, isValid = int64(milliseconds), isValid && err == nil && milliseconds <= maxUnixMilliseconds
 	}
+	// The statement of a result without an observation time has AsOf in its place.
+	result.Revision, result.Lag = uint64(cmp.Or(readDuration(item, "observedAt").Milliseconds(), result.AsOf)), readDuration(item, "lagMs")
 	var hasContent, hasSignature bool
 	result.Content, hasContent = decodeBase64(item.findText("content"))
 	result.Signature, hasSignature = decodeFixedSize(item.findText("signature"), proof.ProxySignatureBytes)

@@ -61,7 +61,7 @@ func TestProxiedOracleKeepsItsFeedIDWithAnEndpointGroup(t *testing.T) {
 }
 
 func TestProxiedSourceWithoutAnOrderIsSampled(t *testing.T) {
-	expected := record.Contract{Timing: record.TimingSampled, Period: 2 * time.Second}
+	expected := record.Contract{Timing: record.TimingSampled, Period: 2 * time.Second, Proxied: record.ProxiedTerms{IsSet: true, HasSampleVersions: true}}
 	if contract := declareProxiedFeed(t, `"key":"k",`+testProxy, nil).Descriptor.Contract; contract != expected {
 		t.Errorf("contract is %+v, expected %+v", contract, expected)
 	}

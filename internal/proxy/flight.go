@@ -35,6 +35,8 @@ type flightResult struct {
 	// items has each feed's element of the response, by its name.
 	items      map[string][]byte
 	oracleBody []byte
+	// cache goes with items, and has the fields that the provider's headers give.
+	cache driver.FetchResult
 	// nextDueAt is the earliest time at which one of items can be replaced. It is long past if that is unknown.
 	nextDueAt time.Time
 	// isOverCap means that the cap has refused a redirect or a check to the flight's first caller. Other callers have shares of their own.
@@ -71,15 +73,27 @@ func (u *upstream) awaitResult(ctx context.Context, feeds []*provider.Feed, from
 			u.runFlight(f, feeds, from)
 			return &f.flightResult
 		}
+		joinedAt := time.Now()
 		select {
 		case <-f.done:
 			if !f.isOverCap {
-				return &f.flightResult
+				return f.buildMergedResult(joinedAt)
 			}
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+// buildMergedResult returns the result of f for a caller that joined it at joinedAt, to whom it is a cached copy.
+func (f *flight) buildMergedResult(joinedAt time.Time) *flightResult {
+	merged := f.flightResult
+	merged.cache.AgeBound += joinedAt.Sub(f.startedAt)
+	if f.startedAt.Sub(time.UnixMilli(merged.cache.Date)) < time.Second {
+		// A fetcher would take a repeated Date for a cache that sends no Age, and doubt the next responses too.
+		merged.cache.Date = 0
+	}
+	return &merged
 }
 
 // joinFlight returns the flight for key. Only a new one counts toward the cap, and the caller must run it.

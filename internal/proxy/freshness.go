@@ -2,23 +2,17 @@ package proxy
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"sync"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
-const (
-	// coveredJitter is how late a version may be while the lease of its predecessor's due time still lasts until it is delivered.
-	coveredJitter = driver.FreshnessBound - time.Second
-	// timeResolution is that of the Date header and of a block's timestamp.
-	timeResolution = time.Second
-	// maxHistoryCount bounds the feeds of one upstream whose history is kept, at twice this number.
-	maxHistoryCount = 1 << 15
-)
+// maxHistoryCount bounds the feeds of one upstream whose history is kept, at twice this number.
+const maxHistoryCount = 1 << 15
 
 // timingError is why the proxy does not sign a valid result. Its text has nothing of the provider's.
 type timingError string
@@ -27,8 +21,7 @@ func (e timingError) Error() string { return string(e) }
 
 const (
 	errNoPublishTime timingError = "response has no value at response.publishedAt, which is the version of a source without response.version"
-	errInFuture      timingError = "provider's publish time is over 5 s ahead of the proxy's clock"
-	errSuperseded    timingError = "provider has returned an older version than before"
+	errInFuture      timingError = "provider's publishedAt or asOf is over 5 s ahead of the proxy's clock"
 	errHeldBack      timingError = "provider's version does not fit the earlier ones, and is held back until another response agrees"
 )
 
@@ -45,89 +38,56 @@ func (u *upstream) listKnownPositions(feeds []*provider.Feed) []versionPosition 
 	return positions
 }
 
-// dateResult sets result's AsOf, and its version if the provider has none. AsOf is the start of the request, or an earlier
-// time if the response may be from a cache, or if a newer version is known or due. known is what listKnownPositions returned then.
-func (u *upstream) dateResult(name string, result *driver.FetchResult, hash [sha256.Size]byte, startedAt time.Time, known versionPosition) error {
-	contract := &u.Source.Contract
-	asOf := getGeneratedAfter(contract, result, startedAt)
-	if contract.IsUnversioned && !u.HasPublishTime() {
-		// The sample is the version.
-		result.Version, result.PublishedAt, result.AsOf = uint64(asOf), asOf, asOf
-		return nil
-	}
-	if contract.IsUnversioned {
+// dateResult sets result's Revision, its Lag, and its version if the provider has none, and returns the record to sign. It changes no time of the provider.
+// Revision is the earliest time at which the provider can have generated the response to a request from startedAt, or an
+// earlier one if a newer version was known then. known is what listKnownPositions returned at that time.
+func (u *upstream) dateResult(name string, result *driver.FetchResult, startedAt time.Time, known versionPosition) (*record.Record, error) {
+	contract, now := &u.Contract, time.Now()
+	if u.Source.Contract.IsUnversioned && !contract.Proxied.HasSampleVersions {
 		if result.Version = uint64(result.PublishedAt); result.PublishedAt == 0 {
-			return errNoPublishTime
+			return nil, errNoPublishTime
 		}
 	}
-	if result.PublishedAt > time.Now().Add(driver.FreshnessBound).UnixMilli() {
+	if max(result.PublishedAt, result.AsOf) > now.Add(driver.FreshnessBound).UnixMilli() {
 		// It would outrank every true record until then.
-		return errInFuture
+		return nil, errInFuture
 	}
-	var verdict record.Verdict
-	position := versionPosition{result.PublishedAt, result.Version}
-	if isBehind := position.compare(known) < 0; u.head == nil {
-		verdict = u.histories.judgeResult(name, *contract, result, hash, startedAt, isBehind)
-	} else if isBehind {
-		verdict = record.VerdictLagging
-	} else {
+	fetched, position := provider.ConvertToRecord(result), versionPosition{result.PublishedAt, result.Version}
+	isBehind := position.compare(known) < 0 && !contract.Proxied.HasSampleVersions
+	if u.head != nil {
+		// All feeds of a chain have one history.
+		name = ""
 		u.head.raisePosition(position)
 	}
-	limit := getCurrentUntil(contract, result, u.head != nil)
-	if verdict == record.VerdictLagging || limit != 0 && asOf > limit+contract.Jitter.Milliseconds()+timeResolution.Milliseconds() {
+	seen := u.histories.addResponse(name, u, result, fetched, startedAt, isBehind)
+	observedAt := max(seen.generatedAfter.UnixMilli(), 1)
+	if result.AsOf != 0 {
+		observedAt = max(observedAt, min(result.AsOf+contract.PublishDelay.Milliseconds(), now.UnixMilli()))
+	}
+	if contract.Proxied.HasSampleVersions {
+		sampledAt := min(cmp.Or(result.AsOf, observedAt), observedAt)
+		fetched.Version, fetched.PublishedAt = uint64(sampledAt), sampledAt
+	}
+	overdueAt := lease.GetOverdueTime(contract, fetched, time.Duration(seen.existedAt.UnixNano()))
+	switch overdueTime := time.Duration(startedAt.UnixNano()) - overdueAt; {
+	case seen.verdict == record.VerdictHeld:
+		return nil, errHeldBack
+	case seen.verdict == record.VerdictLagging:
+		observedAt = min(observedAt, max(result.PublishedAt, 1))
+		result.Lag = max(min(startedAt.Sub(time.UnixMilli(observedAt)), record.MaxContractDuration), time.Millisecond)
+	case overdueAt != 0 && overdueTime > 0 && result.AsOf == 0:
+		result.Lag = overdueTime + contract.Jitter
+	case result.AgeBound == 0:
+		// Only Date can show a cache then.
+		result.Lag = max(time.Duration(startedAt.UnixMilli()-observedAt)*time.Millisecond, 0)
+		result.Lag = min(result.Lag, max(time.Duration(startedAt.UnixNano())-lease.GetContractBound(contract, fetched), 0))
+	}
+	if seen.verdict == record.VerdictLagging || result.Lag > contract.Jitter+time.Second {
 		u.metrics.laggingResults.Inc()
 	}
-	switch {
-	case verdict == record.VerdictHeld:
-		return errHeldBack
-	case verdict == record.VerdictLagging && result.PublishedAt == 0:
-		return errSuperseded
-	case verdict == record.VerdictLagging:
-		limit = result.PublishedAt
-	}
-	result.AsOf = min(asOf, cmp.Or(limit, asOf))
-	return nil
-}
-
-// getGeneratedAfter returns the earliest time of the provider's data that result can show, for a request
-// that began at startedAt. Like every time of a record, it takes effect after contract.PublishDelay.
-func getGeneratedAfter(contract *record.Contract, result *driver.FetchResult, startedAt time.Time) int64 {
-	generatedAt := startedAt.Add(-result.AgeBound)
-	if date := time.UnixMilli(result.Date); result.Date != 0 && startedAt.Sub(date) > 2*timeResolution && date.Before(generatedAt) {
-		// A cache that sends no Age keeps the Date of its copy.
-		generatedAt = date
-	}
-	if result.AsOf != 0 {
-		return min(result.AsOf, startedAt.Add(-contract.PublishDelay).UnixMilli())
-	}
-	return max(generatedAt.Add(-contract.MaxLag-contract.PublishDelay).UnixMilli(), 1)
-}
-
-// getCurrentUntil returns the time from which a node that still returns result may lag, by the contract, or zero if there is none.
-func getCurrentUntil(contract *record.Contract, result *driver.FetchResult, isChain bool) int64 {
-	var interval time.Duration
-	lateness := max(contract.Jitter-coveredJitter, 0)
-	if contract.HasMaxLag {
-		// An unchanged answer then counts until a newer version must exist.
-		lateness = contract.Jitter
-	}
-	switch {
-	case result.IsDelayed || result.AsOf != 0:
-		// A finalized block is old by definition, and a provider's own AsOf shows its lag.
-		return 0
-	case contract.Timing == record.TimingHint && result.NextAt != 0:
-		return result.NextAt + lateness.Milliseconds()
-	case contract.Timing == record.TimingDeclared:
-		interval = contract.Period + lateness
-	case isChain && !contract.HasMaxLag:
-		interval = result.BlockTime + timeResolution
-	case contract.MaxInterval != 0:
-		interval = contract.MaxInterval + contract.Jitter
-	}
-	if interval == 0 || result.PublishedAt == 0 {
-		return 0
-	}
-	return result.PublishedAt + interval.Milliseconds()
+	fetched.Revision = uint64(observedAt)
+	result.Version, result.PublishedAt, result.Revision = fetched.Version, fetched.PublishedAt, fetched.Revision
+	return fetched, nil
 }
 
 // versionPosition orders blocks and versions as peers order signed records: after a reorg a lower number can be the later block.
@@ -160,7 +120,7 @@ func (h *chainHead) raisePosition(position versionPosition) {
 	}
 }
 
-// feedHistories judges the results of an HTTP source's feeds as a fetcher does. Its zero value is ready, and it is safe for concurrent use.
+// feedHistories dates and orders the responses of an upstream's feeds as a fetcher does. Its zero value is ready, and it is safe for concurrent use.
 type feedHistories struct {
 	mutex sync.Mutex
 	// A full current replaces previous, so the feeds that were not requested meanwhile are dropped.
@@ -169,11 +129,20 @@ type feedHistories struct {
 
 type feedHistory struct {
 	record.History
+	clock lease.ResponseClock
 	// origin is zero in the history's clock.
 	origin time.Time
 	known  *record.Record
 	// knownSince is when known was first received.
 	knownSince time.Time
+}
+
+// sighting is what a feed's history says about one response.
+type sighting struct {
+	// verdict is VerdictLagging only for a result that was already replaced when its request began.
+	verdict record.Verdict
+	// The provider generated the response after generatedAfter, and had its content at existedAt.
+	generatedAfter, existedAt time.Time
 }
 
 func (h *feedHistories) getPosition(name string) versionPosition {
@@ -185,11 +154,8 @@ func (h *feedHistories) getPosition(name string) versionPosition {
 	return versionPosition{}
 }
 
-// judgeResult returns VerdictLagging only for a result that was already replaced when its request began at startedAt.
-// isBehind means that result precedes the version that was known then.
-func (h *feedHistories) judgeResult(name string, contract record.Contract, result *driver.FetchResult, hash [sha256.Size]byte, startedAt time.Time, isBehind bool) record.Verdict {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+// openHistory returns the history of the feed name, which it adds if necessary. The caller holds h.mutex.
+func (h *feedHistories) openHistory(name string, startedAt time.Time) *feedHistory {
 	history := cmp.Or(h.current[name], h.previous[name])
 	if history == nil {
 		history = &feedHistory{origin: startedAt.Add(-time.Hour)}
@@ -198,16 +164,40 @@ func (h *feedHistories) judgeResult(name string, contract record.Contract, resul
 		h.current, h.previous = map[string]*feedHistory{}, h.current
 	}
 	h.current[name] = history
-	now := time.Now()
-	receivedAt, fetched := now.Sub(history.origin), &record.Record{Version: result.Version, Hash: hash, PublishedAt: result.PublishedAt, AsOf: result.AsOf}
-	contract.IsUnversioned = false
-	verdict := history.Judge(&contract, history.known, fetched, &record.Response{
-		GeneratedAfter: startedAt.Sub(history.origin), GeneratedBefore: receivedAt, ReceivedAt: receivedAt, WallClock: now.UnixMilli(), MaxTime: record.MaxUnixMilliseconds,
-	})
-	if verdict.IsAccepted() && verdict != record.VerdictSame {
-		history.known, history.knownSince = fetched, now
-	} else if verdict == record.VerdictLagging && startedAt.Before(history.knownSince) && !isBehind {
-		return record.VerdictSame
+	return history
+}
+
+// addResponse takes in result, whose record is fetched, for a request of u that began at startedAt. isBehind means that it precedes the version that was known then.
+func (h *feedHistories) addResponse(name string, u *upstream, result *driver.FetchResult, fetched *record.Record, startedAt time.Time, isBehind bool) sighting {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	history, now := h.openHistory(name, startedAt), time.Now()
+	o := lease.Observation{
+		SentAt: startedAt.Sub(history.origin), ReceivedAt: now.Sub(history.origin), WallClock: now.UnixMilli(),
+		Age: result.Age, AgeBound: result.AgeBound, HasAge: result.HasAge, Date: result.Date,
 	}
-	return verdict
+	generatedAfter := history.clock.BoundGenerationTime(&u.Source.Contract, history.known, fetched, &o)
+	seen := sighting{verdict: record.VerdictSame, generatedAfter: startedAt.Add(generatedAfter - o.SentAt), existedAt: now}
+	// Judge renumbers its argument.
+	judged := *fetched
+	switch {
+	case u.head != nil && isBehind:
+		seen.verdict = record.VerdictLagging
+	case u.head != nil:
+	case !u.Contract.Proxied.HasSampleVersions:
+		seen.verdict = history.Judge(&u.Contract, history.known, &judged, &record.Response{
+			GeneratedAfter: o.SentAt, GeneratedBefore: o.ReceivedAt, ReceivedAt: o.ReceivedAt, WallClock: o.WallClock, MaxTime: record.MaxUnixMilliseconds,
+		})
+	case history.known == nil || history.known.Hash != fetched.Hash:
+		seen.verdict = record.VerdictNew
+	}
+	switch {
+	case seen.verdict == record.VerdictSame && history.known != nil:
+		seen.existedAt = history.knownSince
+	case seen.verdict.IsAccepted() && seen.verdict != record.VerdictSame:
+		history.known, history.knownSince = new(judged), now
+	case seen.verdict == record.VerdictLagging && startedAt.Before(history.knownSince) && !isBehind:
+		seen.verdict = record.VerdictSame
+	}
+	return seen
 }

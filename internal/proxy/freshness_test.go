@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
 // testNode answers every deployless eth_call with one result, in the block number at timestamp.
@@ -29,17 +31,34 @@ func buildCallSource(data, members string) string {
 		`"url":"http://node.test","multicall":"deployless","maxRequestsPerMinute":600,"batch":{"allowedContracts":["` + contract + `"]}` + members + `}`
 }
 
-func requireAsOf(t *testing.T, result driver.FetchResult, origin time.Time, expected time.Duration) {
+func requireObservedAt(t *testing.T, result driver.FetchResult, origin time.Time, expected time.Duration) {
 	t.Helper()
-	if asOf := time.UnixMilli(result.AsOf).Sub(origin); asOf != expected {
-		t.Errorf("asOf is %v after the origin, expected %v", asOf, expected)
+	if observedAt := time.UnixMilli(int64(result.Revision)).Sub(origin); observedAt != expected {
+		t.Errorf("observation time is %v after the origin, expected %v", observedAt, expected)
 	}
+}
+
+// getRelayedLeaseTime returns how long after origin the lease of result starts on a new watcher, whose relay claims that it never ends.
+func getRelayedLeaseTime(feed *provider.Feed, result driver.FetchResult, origin time.Time) time.Duration {
+	const localOrigin = 1000 * time.Hour
+	now, signed := localOrigin+time.Since(origin), provider.ConvertToRecord(&result)
+	signed.Signature = result.Signature
+	var reference lease.ReferenceClock
+	reference.AddSample(now, time.Now(), time.Now())
+	leaseAt := -localOrigin
+	for _, isTimed := range []bool{false, true} {
+		watch, claim := lease.Watch{}, lease.Claim{LeaseAt: now + time.Hour, CheckedAt: now, Basis: lease.Basis{IsTimed: isTimed, Adjustment: time.Hour}}
+		watch.Observe(&feed.Descriptor.Contract, signed, claim, now)
+		leaseAt = max(leaseAt, watch.GetLeaseTime(&feed.Descriptor.Contract, signed, claim, false, &reference, now)-localOrigin)
+	}
+	return leaseAt
 }
 
 func TestStalledNodeIsCurrentOnlyUntilItsNextBlockIsDue(t *testing.T) {
 	for members, expected := range map[string]time.Duration{
 		``: 12 * time.Second, `,"blockTimeMs":250`: 1250 * time.Millisecond,
-		`,"timing":{"mode":"sampled","periodMs":2000}`:                                    time.Second,
+		`,"timing":{"mode":"sampled","periodMs":2000}`:                                    13 * time.Second,
+		`,"blockTimeMs":250,"timing":{"mode":"sampled","periodMs":2000}`:                  1250 * time.Millisecond,
 		`,"timing":{"mode":"sampled","periodMs":2000,"maxLagMs":0}`:                       time.Minute,
 		`,"timing":{"mode":"sampled","periodMs":2000,"maxLagMs":0,"maxIntervalMs":30000}`: 30 * time.Second,
 		`,"blockTag":"finalized","timing":{"mode":"sampled","periodMs":4000}`:             time.Minute,
@@ -47,11 +66,51 @@ func TestStalledNodeIsCurrentOnlyUntilItsNextBlockIsDue(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			origin, document := time.Now(), buildCallSource("0x01", members)
 			node, feed := &testNode{100, origin}, declareFeed(t, document, nil)
-			time.Sleep(time.Second)
-			requireAsOf(t, startTestProxy(t, node.serveCall, document).requireResult(feed), origin, time.Second)
 			// An instance that has seen no other block must not take it for current either.
-			time.Sleep(59 * time.Second)
-			requireAsOf(t, startTestProxy(t, node.serveCall, document).requireResult(feed), origin, expected)
+			time.Sleep(time.Minute)
+			result := startTestProxy(t, node.serveCall, document).requireResult(feed)
+			requireObservedAt(t, result, origin, time.Minute)
+			if leaseAt := getRelayedLeaseTime(feed, result, origin); leaseAt != expected || result.Lag != time.Minute-expected {
+				t.Errorf("%s: lease starts at %v with a lag of %v, expected %v", members, leaseAt, result.Lag, expected)
+			}
+		})
+	}
+}
+
+func TestRelayCannotExtendTheLeaseOfASignedResult(t *testing.T) {
+	const timed, versioned = `"version":"version","publishedAt":"publishedAt"`, `"version":"version"`
+	// The version was published at the origin, and is requested 10 s later.
+	for _, test := range []struct {
+		response, timing, header string
+		expected                 time.Duration
+	}{
+		{timed, `"mode":"declared","periodMs":12000,"jitterMs":4000`, "", 8 * time.Second},
+		{timed, `"mode":"declared","periodMs":12000`, "Cache-Control: max-age=60", 12 * time.Second},
+		{timed, `"mode":"declared","periodMs":12000,"jitterMs":4000,"maxLagMs":500`, "", 9500 * time.Millisecond},
+		{timed, `"maxIntervalMs":4000`, "", 4 * time.Second},
+		{timed, `"maxIntervalMs":60000`, "", 10 * time.Second},
+		{timed, `"maxIntervalMs":60000`, "Age: 6", 3 * time.Second},
+		{timed + `,"asOf":"asOf"`, ``, "", 7 * time.Second},
+		{versioned + `,"asOf":"futureAsOf"`, ``, "", 10 * time.Second},
+		{versioned, ``, "", 10 * time.Second},
+		{versioned, `"maxLagMs":1500`, "", 10 * time.Second},
+		{versioned, `"mode":"declared","periodMs":6000`, "", 16 * time.Second},
+		{``, `"mode":"sampled","periodMs":2000`, "", 10 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			origin, document := time.Now(), buildPricesSource(`"maxRequestsPerMinute":60,"response":{`+test.response+`},"timing":{`+test.timing+`}`)
+			p, feed := startTestProxy(t, func(writer http.ResponseWriter, _ *http.Request) {
+				if name, value, hasHeader := strings.Cut(test.header, ": "); hasHeader {
+					writer.Header().Set(name, value)
+				}
+				writeJSON(writer, map[string]int64{"version": 1, "publishedAt": origin.UnixMilli(), "asOf": origin.UnixMilli() + 7000, "futureAsOf": origin.UnixMilli() + 14_000})
+			}, document), declarePrice(t, document, "eth")
+			time.Sleep(10 * time.Second)
+			result := p.requireResult(feed)
+			time.Sleep(time.Minute)
+			if leaseAt := getRelayedLeaseTime(feed, result, origin); leaseAt != test.expected {
+				t.Errorf("%+v: lease starts at %v", test, leaseAt)
+			}
 		})
 	}
 }
@@ -73,8 +132,8 @@ func TestBlockBehindOneThatAnyFeedHasSeenIsNotCurrent(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			*node = testNode{test.number, origin.Add(test.second * time.Second)}
 			result := p.requireResult(declareFeed(t, buildCallSource(fmt.Sprintf("0x%02x", index), members), nil))
-			if expected := map[bool]int64{true: time.Now().UnixMilli(), false: result.PublishedAt}[test.isCurrent]; result.AsOf != expected || result.Version != test.number {
-				t.Errorf("%s: version %d has asOf %d, expected %d", test.name, result.Version, result.AsOf, expected)
+			if expected := map[bool]int64{true: time.Now().UnixMilli(), false: result.PublishedAt}[test.isCurrent]; int64(result.Revision) != expected || result.Version != test.number {
+				t.Errorf("%s: version %d is observed at %d, expected %d", test.name, result.Version, result.Revision, expected)
 			}
 		}
 	})
@@ -88,19 +147,18 @@ func TestBlockFromTheFutureIsNotSignedAndOutranksNothing(t *testing.T) {
 		requireErrorText(t, err, "ahead of the proxy's clock")
 		*node = testNode{100, time.Now()}
 		time.Sleep(time.Second)
-		requireAsOf(t, p.requireResult(feed), node.timestamp, time.Second)
+		requireObservedAt(t, p.requireResult(feed), node.timestamp, time.Second)
 	})
 }
 
-func TestAsOfAllowsForCachesAndDeclaredDelays(t *testing.T) {
+func TestObservationTimeAllowsForCaches(t *testing.T) {
 	const versioned = `"response":{"version":"version"}`
 	for _, test := range []struct {
 		members, header string
 		age             time.Duration
 	}{
 		{versioned, "", 0}, {versioned, "Age: 7", 8 * time.Second}, {versioned, "Cache-Control: max-age=20", 20 * time.Second},
-		{versioned, "Date: Fri, 31 Dec 1999 23:59:30 GMT", 30 * time.Second}, {versioned + `,"timing":{"maxLagMs":1500}`, "", 1500 * time.Millisecond},
-		{versioned + `,"timing":{"publishDelayMs":2000}`, "", 2 * time.Second}, {`"response":{"version":"version","asOf":"asOf"}`, "", 3 * time.Second},
+		{versioned, "Date: Fri, 31 Dec 1999 23:59:30 GMT", 30 * time.Second}, {`"response":{"version":"version","asOf":"asOf"}`, "Age: 7", 3 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			document := buildPricesSource(`"maxRequestsPerMinute":60,` + test.members)
@@ -110,7 +168,7 @@ func TestAsOfAllowsForCachesAndDeclaredDelays(t *testing.T) {
 				}
 				writeJSON(writer, map[string]int64{"version": 1, "asOf": time.Now().Add(-3 * time.Second).UnixMilli()})
 			}, document)
-			requireAsOf(t, p.requireResult(declarePrice(t, document, "eth")), time.Now(), -test.age)
+			requireObservedAt(t, p.requireResult(declarePrice(t, document, "eth")), time.Now(), -test.age)
 		})
 	}
 }
@@ -133,27 +191,27 @@ func TestInstancesAgreeOnVersionsWithoutSharedState(t *testing.T) {
 	})
 }
 
-func TestOlderAndImplausibleVersionsAreNotSigned(t *testing.T) {
+func TestOlderVersionIsNotCurrentAndImplausibleOneIsNotSigned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		document, version := buildPricesSource(`"maxRequestsPerMinute":600,"response":{"version":"version"}`), ""
 		p := startTestProxy(t, func(writer http.ResponseWriter, _ *http.Request) {
 			writeJSON(writer, map[string]json.Number{"version": json.Number(version)})
 		}, document)
-		for _, step := range [][2]string{{"100"}, {"101"}, {"100", "older version"}, {"900000000", "held back"}, {"102"}} {
+		for _, step := range [][2]string{{"100"}, {"101"}, {"99"}, {"900000000", "held back"}, {"102"}} {
 			time.Sleep(time.Second)
 			version = step[0]
-			if _, err := p.requestFeed(declarePrice(t, document, "eth")); step[1] != "" {
+			if result, err := p.requestFeed(declarePrice(t, document, "eth")); step[1] != "" {
 				requireErrorText(t, err, step[1])
-			} else if err != nil {
-				t.Errorf("version %s: %v", version, err)
+			} else if isOlder := version == "99"; err != nil || (result.Revision == 1) != isOlder || (result.Lag > driver.FreshnessBound) != isOlder {
+				t.Errorf("version %s is observed at %d with a lag of %v and the error %v", version, result.Revision, result.Lag, err)
 			}
 		}
 	})
 }
 
 // A slow request overlaps one for another batch, which returns version 102. Version 101 was known before both.
-func TestSlowResponseIsSignedOnlyIfItWasCurrentAtItsStart(t *testing.T) {
-	for slowVersion, isSigned := range map[int]bool{100: false, 101: true} {
+func TestSlowResponseIsCurrentOnlyIfItWasAtItsStart(t *testing.T) {
+	for slowVersion, isCurrent := range map[int]bool{100: false, 101: true} {
 		synctest.Test(t, func(t *testing.T) {
 			document := buildPricesSource(`"maxRequestsPerMinute":600,"response":{"version":"version","content":"{coin}"},"batch":{"parameter":"coin","limit":2,"allowedPattern":"[a-z]{3}"}`)
 			origin, eth := time.Now(), declarePrice(t, document, "eth")
@@ -169,8 +227,8 @@ func TestSlowResponseIsSignedOnlyIfItWasCurrentAtItsStart(t *testing.T) {
 			time.Sleep(time.Second)
 			time.AfterFunc(time.Second, func() { p.post("192.0.2.2", buildPriceBody("eth")) })
 			result, err := p.requestBatch(eth, declarePrice(t, document, "btc"))
-			if err != nil || (result.ItemErrors[0] == nil) != isSigned {
-				t.Errorf("version %d has the errors %v and %v, expected a signature: %t", slowVersion, err, result.ItemErrors, isSigned)
+			if err != nil || result.ItemErrors[0] != nil || (int64(result.Items[0].Revision) >= origin.UnixMilli()) != isCurrent {
+				t.Errorf("version %d has the error %v and the result %+v, expected it to be current: %t", slowVersion, err, result, isCurrent)
 			}
 		})
 	}

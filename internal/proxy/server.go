@@ -1,8 +1,8 @@
 // Package proxy is the signing proxy: an HTTP server that requests allowed feeds from a provider and signs the results.
 // docs/proxy.md specifies it. It stores nothing, and its instances share only a key.
 //
-// Invariant: a signed statement says that the provider returned that content for that source key and feed name, and
-// that nothing which this instance knows shows it to have been replaced before its AsOf.
+// Invariant: a signed statement says that the provider returned that content and those times for that source key and feed name, at
+// its observation time or later, and that this instance has seen no successor before that time. Peers judge what that proves.
 package proxy
 
 import (
@@ -33,6 +33,8 @@ const (
 	// One caller may have maxLargeRequestCount open requests of over smallRequestBytes. With maxStreamCount
 	// requests on each of its connections, that bounds the memory which it can take.
 	smallRequestBytes, maxLargeRequestCount, maxStreamCount = 4 << 10, 32, 100
+	// maxEnvelopeBytes bounds what a response has besides the elements of its feeds.
+	maxEnvelopeBytes = 160
 	// headerDelay is when a response's headers are sent at the latest, so that a caller can tell a slow provider from a lost instance.
 	headerDelay = provider.ProxyHeaderTimeout / 4
 	// transferTimeout bounds reading a request, and writing a response once it is known.
@@ -223,11 +225,11 @@ func (s *Server) serveParsedRequest(ctx context.Context, writer *responder, pars
 	case u.Policy == nil:
 		writer.writeBody(http.StatusOK, result.oracleBody)
 	default:
-		size := len(`{"feeds":[]}`)
+		size := maxEnvelopeBytes
 		for _, item := range result.items {
 			size += len(item) + len(",")
 		}
-		body := append(make([]byte, 0, size), `{"feeds":[`...)
+		body := append(provider.AppendProxyCache(make([]byte, 0, size), &result.cache), `"feeds":[`...)
 		for index, feed := range parsed.Feeds {
 			if feed == nil {
 				body = append(parsed.Refusals[index].AppendJSON(body), ',')

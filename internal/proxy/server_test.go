@@ -112,8 +112,8 @@ func TestMergedAnswersHaveTheStartOfTheUpstreamRequest(t *testing.T) {
 		for index := range 10 {
 			callers.Go(func() {
 				time.Sleep(time.Duration(index) * 100 * time.Millisecond)
-				if result, err := p.requestFeed(feed); err != nil || result.AsOf != startedAt.UnixMilli() {
-					t.Errorf("caller %d: asOf is %d ms after the start, error %v", index, result.AsOf-startedAt.UnixMilli(), err)
+				if result, err := p.requestFeed(feed); err != nil || int64(result.Revision) != startedAt.UnixMilli() || result.AgeBound != time.Duration(index)*100*time.Millisecond {
+					t.Errorf("caller %d: observed %d ms after the start, age bound %v, error %v", index, int64(result.Revision)-startedAt.UnixMilli(), result.AgeBound, err)
 				}
 			})
 		}
@@ -121,11 +121,9 @@ func TestMergedAnswersHaveTheStartOfTheUpstreamRequest(t *testing.T) {
 			t.Errorf("the provider got %d requests, expected 1", p.countRequests())
 		}
 		delay, startedAt = 0, time.Now()
-		for _, test := range []struct{ at, expectedAsOf time.Duration }{{0, 0}, {mergeWindow - time.Millisecond, 0}, {mergeWindow, mergeWindow}} {
+		for _, test := range []struct{ at, expected time.Duration }{{0, 0}, {mergeWindow - time.Millisecond, 0}, {mergeWindow, mergeWindow}} {
 			time.Sleep(time.Until(startedAt.Add(test.at)))
-			if asOf := p.requireResult(feed).AsOf - startedAt.UnixMilli(); asOf != test.expectedAsOf.Milliseconds() {
-				t.Errorf("at %v asOf is %d ms, expected %v", test.at, asOf, test.expectedAsOf)
-			}
+			requireObservedAt(t, p.requireResult(feed), startedAt, test.expected)
 		}
 	})
 }
@@ -266,6 +264,24 @@ func TestOracleGetsOnlyTheAPIKey(t *testing.T) {
 	}
 	_, err = p.requestFeed(declareID("3"))
 	requireErrorText(t, err, "does not allow")
+}
+
+func TestOracleResponseKeepsItsAgeInACache(t *testing.T) {
+	routes, signers := http.NewServeMux(), mockoracle.Generation(0).ListSigners()["pyth-pro-ed25519"]
+	new(mockoracle.Server).AddRoutes(routes)
+	document := `{"kind":"oracle","scheme":"pyth-pro-ed25519","scope":"public","proxy":{"url":"http://proxy.test"},"signers":{"threshold":1,"keys":["` + signers.Keys[0] + `"]},` +
+		`"url":"http://oracle.test","maxRequestsPerMinute":60}`
+	for header, expected := range map[[2]string]time.Duration{{"Vary", "*"}: 0, {"Age", "20"}: 21 * time.Second, {"Cache-Control", "max-age=60"}: time.Minute} {
+		p := startTestProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+			recorder := httptest.NewRecorder()
+			routes.ServeHTTP(recorder, request)
+			writer.Header().Set(header[0], header[1])
+			fmt.Fprint(writer, recorder.Body)
+		}, document)
+		if result := p.requireResult(declareFeed(t, document, map[string]string{"id": "1"})); result.AgeBound != expected || result.HasAge != (header[0] == "Age") {
+			t.Errorf("%q: result is %+v, expected an age bound of %v", header, result, expected)
+		}
+	}
 }
 
 func TestCompressedOracleResponseIsDecodedAndSearchedForSecrets(t *testing.T) {

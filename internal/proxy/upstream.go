@@ -3,7 +3,6 @@ package proxy
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"net/http"
 	"slices"
@@ -26,7 +25,7 @@ const (
 	// logInterval is the least time between two log lines about one upstream, because callers can cause its errors.
 	logInterval = time.Second
 	// usualStatementBytes fits a source key and a feed name of 70 bytes together.
-	usualStatementBytes = 160
+	usualStatementBytes = 196
 )
 
 var errSecretInContent = errors.New("provider's response contains a credential of the source, so it is withheld: remove that part with response.select or response.omit")
@@ -36,7 +35,7 @@ type upstream struct {
 	*provider.Upstream
 	options *Options
 	cap     *requestCap
-	// head is nil unless the upstream reads a chain. Otherwise histories has what its feeds' earlier results show.
+	// head is nil unless the upstream reads a chain. It then orders the results, and histories only dates them.
 	head      *chainHead
 	histories feedHistories
 	secrets   []string
@@ -111,6 +110,9 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 		u.metrics.upstreamFailures.Inc()
 		return flightResult{failure: u.describeFailure(&result.FetchResult, err, e.status)}
 	case u.Policy == nil:
+		if result.AgeBound > 0 {
+			body = provider.AppendCachedOracleBody(nil, &result.FetchResult, body)
+		}
 		return flightResult{oracleBody: body}
 	}
 	items, nextDueAt := make(map[string][]byte, len(feeds)), int64(record.MaxUnixMilliseconds)
@@ -130,26 +132,28 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 			items[name] = u.describeFailure(item, err, e.status).AppendJSON(nil)
 		}
 	}
-	return flightResult{items: items, nextDueAt: time.UnixMilli(nextDueAt)}
+	cache := result.FetchResult
+	cache.Items = nil
+	return flightResult{items: items, cache: cache, nextDueAt: time.UnixMilli(nextDueAt)}
 }
 
 // signResult sets the version, the times and the signature of a successful result, or makes it an invalid item.
 func (u *upstream) signResult(feed *provider.Feed, result *driver.FetchResult, startedAt time.Time, known versionPosition) error {
-	hash, err := sha256.Sum256(result.Content), error(nil)
+	var signed *record.Record
+	var err error
 	switch {
 	case result.Outcome != driver.OutcomeContent:
 		err = errors.New("response has no content")
 	case u.hasSecret(result.Content):
 		err = errSecretInContent
 	default:
-		err = u.dateResult(feed.Descriptor.Name, result, hash, startedAt, known)
+		signed, err = u.dateResult(feed.Descriptor.Name, result, startedAt, known)
 	}
 	if err != nil {
 		*result = provider.InvalidItem
 		return err
 	}
-	statement := record.AppendStatement(make([]byte, 0, usualStatementBytes), u.Source.Key, feed.Descriptor.Name, result.Version, hash, result.PublishedAt, result.AsOf, result.NextAt)
-	result.Signature = proof.SignAsProxy(u.options.Key, statement)
+	result.Signature = proof.SignAsProxy(u.options.Key, signed.AppendProxyStatement(make([]byte, 0, usualStatementBytes), u.Source.Key, feed.Descriptor.Name))
 	return nil
 }
 

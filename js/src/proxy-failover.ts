@@ -5,12 +5,12 @@ import type { FreshFetcher, FreshRequest } from './fresh-fetch.ts';
 /** A running proxy sends its response headers in a quarter of this time, however slow its provider is. */
 const HEADER_TIMEOUT_MS = 2000;
 const DEMOTION_MS = 300_000;
-/** An `asOf` this far behind `Date` is beyond the jitter of any chain, so the instance's node may lag. */
+/** This lag is beyond the jitter of any chain, so the instance's node may lag. */
 const OVERDUE_MS = 6000;
 
 interface ProxyBody {
   proxyError?: { outcome?: string; cause?: string; message?: string; retryAfterMs?: number };
-  feeds?: { asOf?: number }[];
+  feeds?: { asOf?: number; lagMs?: number }[];
 }
 
 function parseBody(text: string): ProxyBody {
@@ -34,7 +34,8 @@ export function readProxyError(body: Uint8Array): ProviderError | undefined {
 async function isUnhealthy(response: Response): Promise<boolean> {
   const { proxyError, feeds } = parseBody(await response.text());
   if (proxyError) return proxyError.cause === undefined;
-  return !response.ok || Date.parse(response.headers.get('Date') ?? '') - (feeds?.[0]?.asOf ?? Infinity) > OVERDUE_MS;
+  const { asOf = 0, lagMs = 0 } = feeds?.[0] ?? {};
+  return !response.ok || lagMs > OVERDUE_MS || (asOf !== 0 && Date.parse(response.headers.get('Date') ?? '') - asOf > OVERDUE_MS);
 }
 
 /** Sends a request to the instances of its signing proxy in their declared order, with those last that have lately failed. */

@@ -6,6 +6,8 @@ import { afterEach, expect, test, vi } from 'vitest';
 import { fetchReadings } from '../src/direct/fetch-reading.ts';
 import { FreshFetcher } from '../src/fresh-fetch.ts';
 import type * as Package from '../src/index.ts';
+import type { Sample } from '../src/lease/contract.ts';
+import { Evidence } from '../src/lease/evidence.ts';
 import { ProviderClient } from '../src/provider-client.ts';
 import { ProxyFailover } from '../src/proxy-failover.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
@@ -19,17 +21,20 @@ interface ProxyRequest {
   feeds: { name: string; parameters: Record<string, unknown> }[];
 }
 
-function createSigner(): { publicKey: string; signItem(source: string, name: string, text: string): Record<string, unknown> } {
+/** `signItem` signs a result with the provider's `asOf`, or a sample that the proxy has observed `sampleAgeMs` ago. */
+function createSigner(): { publicKey: string; signItem(source: string, name: string, text: string, sampleAgeMs?: number): Record<string, unknown> } {
   const keys = generateKeyPairSync('ed25519');
   const publicKey = keys.publicKey.export({ format: 'der', type: 'spki' }).subarray(-32);
   return {
     publicKey: publicKey.toString('hex'),
-    signItem(source, name, text) {
-      const [now, content, numbers] = [Date.now(), Buffer.from(text), Buffer.alloc(32)];
-      [7, now - 100, now, 0].forEach((value, index) => numbers.writeBigUInt64BE(BigInt(value), 8 * index));
-      const statement = Buffer.concat([Buffer.from('fetchmesh statement 2\0'), numbers, createHash('sha256').update(content).digest(), Buffer.from([0, source.length]), Buffer.from(source + name)]);
+    signItem(source, name, text, sampleAgeMs) {
+      const [now, content, isSample] = [Date.now() - (sampleAgeMs ?? 0), Buffer.from(text), sampleAgeMs !== undefined];
+      const [version, publishedAt, asOf] = isSample ? [now, now, 0] : [7, now - 100, now];
+      const encodeNumbers = (...values: number[]): Buffer => Buffer.from(values.map((value) => value.toString(16).padStart(16, '0')).join(''), 'hex');
+      const prefix = isSample ? [Buffer.from('fetchmesh proxy statement 1\0'), encodeNumbers(now)] : [];
+      const statement = Buffer.concat([...prefix, Buffer.from('fetchmesh statement 2\0'), encodeNumbers(version, publishedAt, asOf, 0), createHash('sha256').update(content).digest(), Buffer.from([0, source.length]), Buffer.from(source + name)]);
       const signature = Buffer.concat([sign(null, statement, keys.privateKey), publicKey]).toString('base64');
-      return { version: '7', publishedAt: now - 100, asOf: now, nextAt: 0, content: content.toString('base64'), signature };
+      return { version: String(version), publishedAt, asOf, nextAt: 0, ...(isSample && { observedAt: now }), content: content.toString('base64'), signature };
     },
   };
 }
@@ -66,6 +71,7 @@ test('fetchDirect sends the proxy only names and parameters, and returns the sig
 test.for([
   ['other content', { ...signer.signItem('prices', 'price/eth', '1'), content: btoa('2') }],
   ['a later asOf', { ...signer.signItem('prices', 'price/eth', '1'), asOf: Date.now() + 1000 }],
+  ['a later observation time', { ...signer.signItem('prices', 'price/eth', '1', 0), observedAt: Date.now() + 1000 }],
   ['another feed', signer.signItem('prices', 'price/btc', '1')],
   ['another source', signer.signItem('volumes', 'price/eth', '1')],
   ['another key', createSigner().signItem('prices', 'price/eth', '1')],
@@ -77,6 +83,31 @@ test('fetchDirect refuses a value that the proxy could not sign as current', { t
   const headers = { Date: new Date(Date.now() + 20_000).toUTCString() };
   const feed = declarePrice(() => Response.json({ feeds: [signer.signItem('prices', 'price/eth', '1')] }, { headers }));
   await expect(openMesh().fetchDirect(feed)).rejects.toThrow('current only until');
+});
+
+test.for([
+  ['no cache', 0, 0, undefined],
+  ['an old copy', 21_000, 0, 'cached copy'],
+  ['a stalled provider', 0, 9000, 'current only until'],
+] as const)("fetchDirect judges the provider's response behind the proxy: %s", { timeout: 30_000 }, async ([, ageBoundMs, lagMs, expectedError]) => {
+  const feed = declarePrice(() => Response.json({ proxyCache: { date: 0, ageBoundMs }, feeds: [{ ...signer.signItem('prices', 'price/eth', '1', ageBoundMs), lagMs }] }));
+  const result = openMesh().fetchDirect(feed);
+  await (expectedError ? expect(result).rejects.toThrow(expectedError) : expect(result).resolves.toMatchObject({ data: 1 }));
+});
+
+test('samples of a stalled provider extend a lease only until maxIntervalMs', () => {
+  const { contract } = getDefinition(httpSource({ key: 'k', scope: 'public', proxy, timing: { mode: 'sampled', periodMs: 2000, maxIntervalMs: 4000 } }) as Package.Feed<unknown>);
+  const [evidence, origin] = [new Evidence(contract), 36e9];
+  let known: Sample | undefined;
+  const observeSample = (elapsed: number, price: number): number => {
+    const wallClock = 18e11 + elapsed;
+    const fetched = { epoch: 0, version: BigInt(wallClock), revision: 0n, content: Uint8Array.of(price), publishedAt: wallClock, asOf: 0, nextAt: 0 };
+    const times = { sentAt: origin + elapsed, receivedAt: origin + elapsed, age: undefined, ageBound: 0, date: 0, wallClock, referenceOffset: undefined };
+    evidence.observe(known, fetched, { ...times, hasLaggingSibling: false, isOutdated: false });
+    known = fetched;
+    return evidence.leaseAt - origin;
+  };
+  expect([1, 1, 1, 1, 1, 2].map((price, index) => observeSample(2000 * index, price))).toEqual([0, 2000, 4000, 4000, 4000, 10_000]);
 });
 
 test('createSharedReads reads through the proxy', { timeout: 30_000 }, async () => {
@@ -143,7 +174,9 @@ test.for([
   ['has the status 502', () => new Response('', { status: 502 }), 'a b b', 0],
   ['sends no headers', (signal: AbortSignal) => new Promise<Response>((_, reject) => signal.addEventListener('abort', () => reject(new Error('aborted')))), 'a b b', 1],
   ['has a failing provider', () => Response.json({ proxyError: { outcome: 'failed' } }), 'a b', 0],
-  ['has a stalled node', () => buildDatedResponse(60_000), 'a b', 0],
+  ['has a provider without asOf', () => Response.json({ feeds: [{ asOf: 0 }] }, { headers: { Date: new Date().toUTCString() } }), 'a a', 0],
+  ['has a provider with an old asOf', () => buildDatedResponse(60_000), 'a b', 0],
+  ['has a stalled node', () => Response.json({ feeds: [{ asOf: 0, lagMs: 60_000 }] }), 'a b', 0],
 ] as const)('two requests fail over if needed when the first instance %s', async ([, respond, expectedHosts, expectedRepeatCount]) => {
   vi.useFakeTimers({ toFake: ['setTimeout', 'clearTimeout', 'performance'] });
   const [failover, hosts, onRepeat] = [new ProxyFailover(new FreshFetcher()), [] as string[], vi.fn()];

@@ -189,8 +189,8 @@ func (f *Feed) isOutdatedUpdate(received *record.Record, n *feed.Notice) bool {
 	if f.Announcement == nil || n.Failure != driver.StatusLive || n.CheckedAt <= f.Notice.CheckedAt+feed.ConfirmationSpacing {
 		return false
 	}
-	order := received.Compare(f.Record)
-	return order < 0 || (order == 0 && received.AsOf != 0 && received.AsOf <= f.Announcement.AsOf)
+	order, confirmedAt := received.Compare(f.Record), received.GetConfirmationTime()
+	return order < 0 || (order == 0 && confirmedAt != 0 && confirmedAt <= f.Announcement.GetConfirmationTime())
 }
 
 // bypassOutdatedParent takes a backup at once, because the parent answers pings. The provider may

@@ -176,7 +176,7 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 		p.recordHop(f, last, record.HasContent || !f.IsLarge())
 	}
 	// A newer version without its content is not delivered yet, and the backup may be the one that was asked for it.
-	isFirst := (order > 0 && record.HasContent) || (order == 0 && f.Announcement != nil && record.AsOf > f.Announcement.AsOf)
+	isFirst := (order > 0 && record.HasContent) || (order == 0 && f.Announcement != nil && record.GetConfirmationTime() > f.Announcement.GetConfirmationTime())
 	if l != f.Standby && !isOutdated && !f.isParentUnderTest(l, record) && (isFirst || (order == 0 && p.Now-f.AcceptedAt < p.GetBackupDelay())) {
 		p.recordDelivery(f, l, isFirst)
 	}
@@ -240,8 +240,8 @@ func (p *Protocol) HandlePull(l *network.Link, r *wire.Reader) {
 // AcceptUpdate takes in a verified record: a newer version with its content, a
 // later confirmation, or news of the next request. It forwards and displays what is new.
 func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, source *network.Link, origin driver.Origin, originAt wire.Time) {
-	order := record.Compare(f.Record)
-	isLater := f.Announcement == nil || record.AsOf > f.Announcement.AsOf || (record.AsOf == 0 && n.CheckedAt > f.Notice.CheckedAt+feed.ConfirmationSpacing)
+	order, confirmedAt := record.Compare(f.Record), record.GetConfirmationTime()
+	isLater := f.Announcement == nil || confirmedAt > f.Announcement.GetConfirmationTime() || (confirmedAt == 0 && n.CheckedAt > f.Notice.CheckedAt+feed.ConfirmationSpacing)
 	previousDueAt := f.Notice.DueAt
 	switch {
 	case order < 0 || (order > 0 && !record.HasContent) || (order == 0 && f.isSimultaneousAnswer(&n, p.Now)):
@@ -250,9 +250,9 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 		f.SetRecord(record, n)
 	case isLater:
 		f.Confirm(record, n)
-	case record.AsOf == f.Announcement.AsOf && n.DueAt > f.Notice.DueAt+2*feed.ConfirmationSpacing && (source == f.Parent || source == nil || f.Notice.DueAt == 0) &&
+	case confirmedAt == f.Announcement.GetConfirmationTime() && n.DueAt > f.Notice.DueAt+2*feed.ConfirmationSpacing && (source == f.Parent || source == nil || f.Notice.DueAt == 0) &&
 		// Without a failure, a later due time needs a later statement; otherwise a replay would postpone the repair forever.
-		(source == nil || f.Notice.DueAt == 0 || record.AsOf == 0 || n.Failure != driver.StatusLive || p.Now < f.Notice.DueAt):
+		(source == nil || f.Notice.DueAt == 0 || confirmedAt == 0 || n.Failure != driver.StatusLive || p.Now < f.Notice.DueAt):
 		f.Reschedule(&n)
 	case p.Now > f.Notice.DueAt && n.Requests.Count() > f.Notice.Requests.Count():
 		// A provider that is stuck repeats its statement.

@@ -173,6 +173,10 @@ type FetchResult struct {
 	PublishedAt int64
 	AsOf        int64 // When Version was last known to be current.
 	NextAt      int64 // Hint: the earliest publish time of the next version.
+	// Revision is the observation time that a signing proxy has signed, or zero.
+	Revision uint64
+	// Lag is for how long that proxy has reason to believe the result outdated, or zero. It is not signed.
+	Lag time.Duration
 	// Signature is the provider's Ed25519 signature of record.AppendStatement's output.
 	// The Peer verifies it.
 	Signature  []byte

@@ -95,7 +95,8 @@ func (p *Protocol) resolveItem(source *Feed, item *batch.Item) *record.Descripto
 	}
 	// The feed's watchers may declare other intervals. They are part of its id.
 	descriptor := *resolved
-	if descriptor.Contract = item.Contract; !batch.IsSameSource(&descriptor, source.Descriptor) || descriptor.ComputeID(p.Options.Namespace) != item.Feed {
+	descriptor.Contract = item.Contract
+	if descriptor.Contract.AdoptProxiedTerms(&resolved.Contract); !batch.IsSameSource(&descriptor, source.Descriptor) || descriptor.ComputeID(p.Options.Namespace) != item.Feed {
 		return nil
 	}
 	return &descriptor

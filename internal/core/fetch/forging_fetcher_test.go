@@ -53,7 +53,7 @@ func checkChainAfterReorg(t *testing.T, rewriteRecord func(core.FeedID, []byte) 
 					PublishedAt: coretest.Epoch + timestamp.Milliseconds(), AsOf: coretest.Epoch + min(n.Now, timestamp+blockTime).Milliseconds(),
 				}
 				statement := record.AppendStatement(nil, chain.descriptor.Source, chain.descriptor.Name, number, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
-				result.Signature = proof.SignAsProxy(coretest.ProviderKey, statement)
+				result.Signature, result.Revision = proof.SignAsProxy(coretest.ProviderKey, statement), uint64(result.AsOf)
 				return result
 			}
 			n.Tabs[3].Peer.SetFaults(driver.Faults{RewriteRecord: rewriteRecord})

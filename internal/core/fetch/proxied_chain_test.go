@@ -1,7 +1,6 @@
 package fetch_test
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
@@ -22,7 +22,7 @@ type proxiedChain struct {
 }
 
 func serveProxiedChain(n *coretest.Network, contract core.Contract, blockTime, maxDelay time.Duration) *proxiedChain {
-	contract.HasReorgs, contract.MaxVersionsPerSecond = true, 16
+	contract.HasReorgs, contract.MaxVersionsPerSecond, contract.Proxied = true, 16, record.ProxiedTerms{IsSet: true, BlockTime: blockTime}
 	descriptor := &core.Descriptor{Source: "chain", Name: "balance", Proof: proof.NewProxyPolicy(coretest.NewDescriptor("").PublicKey), Contract: contract}
 	c := &proxiedChain{network: n, descriptor: descriptor, blockTime: blockTime, maxDelay: maxDelay}
 	n.Respond = func(*core.Descriptor) driver.FetchResult { return c.signHead() }
@@ -39,16 +39,14 @@ func (c *proxiedChain) signHead() driver.FetchResult {
 	if c.getAppearanceTime(number) > now {
 		number--
 	}
-	timestamp, dueAfter := (time.Duration(number) * c.blockTime).Truncate(time.Second), c.blockTime
-	if c.descriptor.Contract.Timing == record.TimingSampled {
-		dueAfter += time.Second
-	}
 	result := driver.FetchResult{
 		Version: number, Content: fmt.Append(nil, "block ", number, " fork ", c.fork), Date: coretest.Epoch + now.Truncate(time.Second).Milliseconds(),
-		PublishedAt: coretest.Epoch + timestamp.Milliseconds(), AsOf: coretest.Epoch + min(now, timestamp+dueAfter).Milliseconds(),
+		PublishedAt: coretest.Epoch + (time.Duration(number) * c.blockTime).Truncate(time.Second).Milliseconds(), Revision: uint64(coretest.Epoch + now.Milliseconds()),
 	}
-	statement := record.AppendStatement(nil, c.descriptor.Source, c.descriptor.Name, number, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
-	result.Signature = proof.SignAsProxy(coretest.ProviderKey, statement)
+	if c.blockTime < 2*time.Second {
+		result.BlockTime = c.blockTime
+	}
+	result.Signature = proof.SignAsProxy(coretest.ProviderKey, provider.ConvertToRecord(&result).BuildProviderStatement(c.descriptor))
 	return result
 }
 

@@ -30,7 +30,7 @@ func (p *Protocol) ParseResult(f *Feed, result *driver.FetchResult) *record.Reco
 	if !f.Descriptor.IsSigned() {
 		return fetched
 	}
-	fetched.Signature, fetched.Revision = result.Signature, f.Descriptor.GetSignedRevision(fetched.AsOf)
+	fetched.Signature, fetched.Revision = result.Signature, result.Revision
 	return p.feeds.VerifyRecord(f.AsFeed(), fetched.Encode(), p.ID)
 }
 
@@ -66,7 +66,7 @@ func (p *Protocol) judgeResult(q *request, item electionItem, result *driver.Fet
 		o.verdict, o.evidence = record.VerdictLagging, previous.evidence
 	}
 	current = previous.Record
-	if o.verdict.IsAccepted() && (o.verdict != record.VerdictSame || fetched.AsOf >= current.AsOf) {
+	if o.verdict.IsAccepted() && (o.verdict != record.VerdictSame || fetched.GetConfirmationTime() >= current.GetConfirmationTime()) {
 		if current = fetched; !f.Descriptor.IsSigned() {
 			if o.verdict == record.VerdictAmended && (!fetched.IsServedAfter(previous.Record) || previous.evidence.History.IsReturningFork(&f.Descriptor.Contract, previous.Record, fetched, p.Now)) {
 				// The watchers would take it for a lagging replica's.

@@ -76,6 +76,9 @@ func addPublishDelay(contract *record.Contract, r *record.Record) *record.Record
 // dropRefutedTimes returns r without the times that its own fields and the contract refute.
 func dropRefutedTimes(contract *record.Contract, r *record.Record) *record.Record {
 	switch {
+	case contract.Proxied.HasSampleVersions:
+		// That publish time only orders the samples.
+		return replaceTimes(r, 0, 0)
 	case isPublishTimeRefuted(r):
 		// The hint is on the same clock.
 		return replaceTimes(r, 0, 0)

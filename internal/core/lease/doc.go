@@ -38,6 +38,10 @@
 //     uncachedCount in a row are current. A Date that stays the same while new versions appear is no evidence. The bound never falls once it has
 //     agreed with UTC.
 //
+// # Behind a signing proxy
+//
+// The same rules apply to the provider's response, which the proxy passes on. proxied.go limits the claim by the time that the proxy has signed.
+//
 // A fetcher without a reference clock takes its wall clock for UTC in these rules, which can only shorten a lease. Only the reference clock can show
 // that a known or stored time is in the future.
 package lease

@@ -191,6 +191,9 @@ func (e *Evidence) carryBounds(contract *record.Contract, known, fetched *record
 	if o.ReceivedAt-e.earlySeenAt > earlinessMemory {
 		e.earliness = 0
 	}
+	if isRepeatedSample(contract, known, fetched) {
+		verdict = record.VerdictSame
+	}
 	switch {
 	case e.isPublishTimeOutdated && known != nil && fetched.PublishedAt != known.PublishedAt:
 		e.forgetClock(contract, o)

@@ -46,6 +46,7 @@ type Watch struct {
 	// replaced is that of the lower version before it.
 	replaced validity
 	slotDelays
+	proxied proxiedContent
 	// stored is nil without a restored record.
 	stored *storedVersion
 }
@@ -55,7 +56,8 @@ func (w *Watch) Observe(contract *record.Contract, current *record.Record, claim
 	if current = dropRefutedTimes(contract, current); w.stored != nil {
 		w.stored.observe(contract, current, claim.CheckedAt)
 	}
-	if reading := getClockReading(current); reading != 0 && reading != w.lastReading {
+	w.proxied.observe(contract, current, now)
+	if reading := max(getClockReading(current), getProxyReading(contract, current)); reading != 0 && reading != w.lastReading {
 		if reading < w.lastReading {
 			// Only a record that has replaced a wrong one has an earlier time.
 			w.clock = ProviderClock{}
@@ -90,6 +92,14 @@ func (w *Watch) GetLeaseTime(contract *record.Contract, current *record.Record, 
 	case isClaimTrusted && !restsOnTimes:
 		return claim.LeaseAt
 	case isClaimTrusted:
+	case current.GetObservationTime() != 0:
+		limit := w.proxied.computeBound(contract, current, w.maxDelay)
+		if bound = min(bound, limit); !restsOnTimes {
+			bound = limit
+		}
+		if maxInterval != 0 && !hasUsableTimes(contract, current, false) {
+			claim.LeaseAt, claim.Slack = min(claim.LeaseAt+claim.Slack, w.proxied.receivedAt+maxInterval), 0
+		}
 	case hasUsableTimes(contract, current, false) || (current.PublishedAt != 0 && maxInterval == 0):
 		bound = min(bound, computeTimeBound(contract, current, w.maxDelay, 0))
 	case current.PublishedAt != 0:

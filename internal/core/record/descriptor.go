@@ -58,6 +58,27 @@ type Contract struct {
 	// MaxVersionsPerSecond bounds how fast the version number grows; a version
 	// beyond it is held back until a second request returns it. Zero means no bound.
 	MaxVersionsPerSecond uint64
+	// Proxied is zero unless this peer has declared the source, with a signing proxy.
+	Proxied ProxiedTerms
+}
+
+// ProxiedTerms is the part of a proxied source's contract that neither its feed ids nor its encoding cover. So are Contract.MaxLag and HasMaxLag.
+// A peer takes all of them from its own declaration, so no relay can change them.
+type ProxiedTerms struct {
+	// BlockTime is the declared interval of a chain's blocks, or zero.
+	BlockTime time.Duration
+	IsSet     bool
+	// IsDelayed means that the source asks for versions long after their publish times.
+	IsDelayed bool
+	// HasSampleVersions means that the provider gives neither a version nor a publish time. The proxy signs the time of the sample as both.
+	HasSampleVersions bool
+}
+
+// AdoptProxiedTerms copies the fields that are not encoded from declared, which is this peer's contract for the same source.
+func (c *Contract) AdoptProxiedTerms(declared *Contract) {
+	if c.Proxied = declared.Proxied; c.Proxied.IsSet {
+		c.MaxLag, c.HasMaxLag = declared.MaxLag, declared.HasMaxLag
+	}
 }
 
 // Descriptor is the public identity of a feed. Its hash is the FeedID, so any
@@ -211,8 +232,9 @@ func (c *Contract) Encode(w *wire.Writer, hasProof bool) {
 	for _, duration := range c.listDurations() {
 		w.PutDuration(*duration)
 	}
-	w.PutFlags(c.IsUnversioned, c.HasReorgs, hasProof, c.HasMaxLag, c.PublishDelay != 0, c.HasSlotTimes, c.AreSlotTimesImplied)
-	if w.PutUvarint(c.MaxVersionsPerSecond); c.HasMaxLag {
+	hasMaxLag := c.HasMaxLag && !c.Proxied.IsSet
+	w.PutFlags(c.IsUnversioned, c.HasReorgs, hasProof, hasMaxLag, c.PublishDelay != 0, c.HasSlotTimes, c.AreSlotTimesImplied)
+	if w.PutUvarint(c.MaxVersionsPerSecond); hasMaxLag {
 		w.PutDuration(c.MaxLag)
 	}
 	if c.PublishDelay != 0 {
@@ -222,7 +244,7 @@ func (c *Contract) Encode(w *wire.Writer, hasProof bool) {
 
 // Decode reads what Encode wrote, without validating it.
 func (c *Contract) Decode(r *wire.Reader) (hasProof bool) {
-	c.Timing = Timing(r.GetByte())
+	c.Timing, c.Proxied = Timing(r.GetByte()), ProxiedTerms{}
 	for _, duration := range c.listDurations() {
 		*duration = r.GetDuration()
 	}

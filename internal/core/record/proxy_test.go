@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"testing"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
@@ -31,6 +32,34 @@ func TestPeerCannotChangeThePositionOfAProxiedRecord(t *testing.T) {
 		if _, err := VerifyProof(proofs, descriptor, changed.Encode()); (err == nil) != (name == "") {
 			t.Errorf("change of %q: error is %v", name, err)
 		}
+	}
+}
+
+func TestProxySignsItsObservationTime(t *testing.T) {
+	descriptor, proofs := newProxiedDescriptor("prices"), proof.NewVerifier(nil)
+	for name, change := range map[string]func(*Record){
+		"": func(*Record) {}, "revision": func(r *Record) { r.Revision++ }, "asOf": func(r *Record) { r.AsOf = 2000 }, "no revision": func(r *Record) { r.Revision = 0 },
+	} {
+		changed := &Record{Version: 7, PublishedAt: 1000, Revision: 2000}
+		changed.Signature = proof.SignAsProxy(statementKey, changed.BuildProviderStatement(descriptor))
+		change(changed)
+		if _, err := VerifyProof(proofs, descriptor, changed.Encode()); (err == nil) != (name == "") {
+			t.Errorf("change of %q: error is %v", name, err)
+		}
+	}
+}
+
+// Release 0.4.0 signed the provider's statement, stored AsOf as the revision, and left MaxLag out of the contract.
+func TestProxiedRecordAndIDOfRelease040AreUnchanged(t *testing.T) {
+	descriptor, declared := newProxiedDescriptor("prices"), newProxiedDescriptor("prices")
+	declared.Contract.AdoptProxiedTerms(&Contract{HasMaxLag: true, MaxLag: 8 * time.Second, Proxied: ProxiedTerms{IsSet: true, BlockTime: time.Second, IsDelayed: true}})
+	if declared.ComputeID("test") != descriptor.ComputeID("test") || declared.Contract.MaxLag == 0 {
+		t.Errorf("contract %+v has another id, or no MaxLag", declared.Contract)
+	}
+	stored := &Record{Version: 7, PublishedAt: 1000, AsOf: 2000, Revision: 2000}
+	stored.Signature = proof.SignAsProxy(statementKey, AppendStatement(nil, "prices", "eth", 7, stored.Hash, 1000, 2000, 0))
+	if _, err := VerifyProof(proof.NewVerifier(nil), declared, stored.Encode()); err != nil {
+		t.Error(err)
 	}
 }
 

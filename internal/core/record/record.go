@@ -41,7 +41,7 @@ type Record struct {
 	Epoch   uint64
 	Version uint64
 	// Revision is the earliest time, on the feed's clock, at which the provider can have served the content to its
-	// fetcher. It orders the contents of one Version. It is AsOf if a signing proxy signed. It is zero if the provider
+	// fetcher. It orders the contents of one Version. A signing proxy is that fetcher, and its clock is UTC. It is zero if the provider
 	// signed, in an unversioned feed, where Version is that time, and in most records of earlier releases.
 	Revision    uint64
 	Hash        [sha256.Size]byte
@@ -217,7 +217,7 @@ func decodeForFeed(descriptor *Descriptor, encoded []byte) (*Record, error) {
 		return nil, err
 	case record.HasContent && sha256.Sum256(record.Content) != record.Hash:
 		return nil, ErrHashMismatch
-	case descriptor.IsSigned() && (record.Epoch != 0 || record.Revision != descriptor.GetSignedRevision(record.AsOf) || len(record.Signer) != 0):
+	case descriptor.IsSigned() && (record.Epoch != 0 || record.Revision > descriptor.getMaxSignedRevision() || len(record.Signer) != 0):
 		return nil, ErrInvalidSignature
 	}
 	return record, nil

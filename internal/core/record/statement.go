@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -33,19 +34,41 @@ func appendStatementHead(buffer []byte, domain string, version uint64, hash [sha
 	return append(w.Bytes, hash[:]...)
 }
 
-// BuildProviderStatement returns the bytes that the provider of descriptor's feed signs for r.
+// BuildProviderStatement returns the bytes that the provider of descriptor's feed, or its signing proxy, signs for r.
 func (r *Record) BuildProviderStatement(descriptor *Descriptor) []byte {
+	if descriptor.Proof.IsProxy() {
+		return r.AppendProxyStatement(nil, descriptor.Source, descriptor.Name)
+	}
 	return AppendStatement(nil, descriptor.Source, descriptor.Name, r.Version, r.Hash, r.PublishedAt, r.AsOf, r.NextAt)
 }
 
-// GetSignedRevision returns the only valid Revision of a signed record of d with asOf. A signing proxy can sign
-// several contents of one version, as in a reorg, and the one that it found to be current last is the later one.
-func (d *Descriptor) GetSignedRevision(asOf int64) uint64 {
+// AppendProxyStatement appends the bytes that a signing proxy signs for r: the text "fetchmesh proxy statement 1", a zero byte, Revision as a
+// big-endian 64-bit integer, and the provider's statement. If Revision equals AsOf, as in each record of release 0.4.0, they are that statement alone.
+func (r *Record) AppendProxyStatement(buffer []byte, source, name string) []byte {
+	if r.Revision != uint64(r.AsOf) {
+		buffer = binary.BigEndian.AppendUint64(append(buffer, "fetchmesh proxy statement 1\x00"...), r.Revision)
+	}
+	return AppendStatement(buffer, source, name, r.Version, r.Hash, r.PublishedAt, r.AsOf, r.NextAt)
+}
+
+// getMaxSignedRevision returns the highest valid Revision of a signed record of d. Only a signing proxy's statement covers that field.
+func (d *Descriptor) getMaxSignedRevision() uint64 {
 	if d.Proof.IsProxy() {
-		return uint64(asOf)
+		return MaxUnixMilliseconds
 	}
 	return 0
 }
+
+// GetObservationTime returns the Revision of a record that a signing proxy has signed, in Unix milliseconds, and otherwise zero.
+func (r *Record) GetObservationTime() int64 {
+	if len(r.Signer) != 0 || len(r.Signature) == 0 {
+		return 0
+	}
+	return int64(r.Revision)
+}
+
+// GetConfirmationTime returns the signed time that orders the announcements of one content, or zero if there is none.
+func (r *Record) GetConfirmationTime() int64 { return cmp.Or(r.AsOf, r.GetObservationTime()) }
 
 // BuildPeerStatement returns the bytes that a fetching peer signs under trustPeers. The feed id covers the source key and the name.
 func (r *Record) BuildPeerStatement(feed wire.FeedID) []byte {

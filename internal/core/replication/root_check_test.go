@@ -180,7 +180,7 @@ func TestRootThatRefusesARecordOfASigningProxyConfirmsNothingForAWhile(t *testin
 	n.Respond = func(*core.Descriptor) driver.FetchResult {
 		result := n.BuildResponse(descriptor)
 		statement := record.AppendStatement(nil, descriptor.Source, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
-		result.Signature = proof.SignAsProxy(coretest.ProviderKey, statement)
+		result.Signature, result.Revision = proof.SignAsProxy(coretest.ProviderKey, statement), uint64(result.AsOf)
 		return result
 	}
 	id := n.SubscribeAll(descriptor)

@@ -25,7 +25,7 @@ export interface PolledResponse {
   /** `sentAt` on both clocks. */
   sendTime: Deadline;
   isRedirected?: boolean;
-  /** Set for a stream's message: the last time at which it is known to have been the provider's latest value. */
+  /** Set for a stream's message, and for a result that a proxy finds outdated: the last time at which it is known to have been the provider's latest value. */
   currentAt?: number;
   /** All readings of its request. */
   batchReadings?: BatchReadings;
@@ -63,14 +63,12 @@ export async function fetchReading<T>(client: ProviderClient, feed: FeedDefiniti
   const outcome = await (await fetchReadings(client, [feed], signal, takeToken, true))[0];
   if (outcome instanceof Error) throw outcome;
   const { reading } = outcome as DirectResult<T>;
-  const { ageBoundMs = 0, date = 0, asOf = 0 } = reading;
+  const { ageBoundMs = 0, lagMs = 0 } = reading;
   if (ageBoundMs > FRESHNESS_BOUND_MS && !(await isCurrentByTimes(client, feed, reading))) {
     throw new ProviderError(`the response may be a cached copy that is ${ageBoundMs} ms old by its Age, Cache-Control or Expires header, expected at most ${FRESHNESS_BOUND_MS} or times that show it to be current`, 'failed');
   }
-  // A proxy accounts for its provider's caches and lag in `asOf`. `Date` is on the same clock.
-  const signedAgeMs = feed.options.proxy?.publicKey === undefined ? 0 : date - asOf - feed.contract.publishDelay;
-  if (signedAgeMs > FRESHNESS_BOUND_MS) {
-    throw new ProviderError(`proxy signs the value as current only until ${signedAgeMs} ms ago, expected at most ${FRESHNESS_BOUND_MS}: its provider lags or answers from a cache`, 'failed');
+  if (lagMs > FRESHNESS_BOUND_MS) {
+    throw new ProviderError(`proxy finds the value current only until ${lagMs} ms ago, expected at most ${FRESHNESS_BOUND_MS}: its provider lags or has stalled`, 'failed');
   }
   return outcome as DirectResult<T>;
 }
@@ -145,7 +143,9 @@ export async function fetchReadings<T>(
       if (reading instanceof Error) throw reading;
       batchReadings.set(feed.id, reading);
       checkContentSize(reading);
-      return { reading, ...times, batchReadings, data: await feed.decode(reading.content) };
+      // The proxy has seen more responses than this tab.
+      const currentAt = reading.lagMs && !reading.asOf ? { currentAt: times.sentAt - reading.lagMs } : undefined;
+      return { reading, ...times, ...currentAt, batchReadings, data: await feed.decode(reading.content) };
     };
     return feeds.map((feed, index) => decodeItem(feed, index).catch(toProviderError));
   } catch (error) {

@@ -12,6 +12,7 @@ export interface Receipt {
 /** Returns the earliest of `receipts` that `fetched` repeats, with the same times. */
 export function findFirstReceipt(contract: Contract, fetched: Sample, receipts: (Receipt | undefined)[]): Receipt | undefined {
   const isRepeated = (sample: Sample): boolean => {
+    if (contract.hasSampleVersions) return sample.content !== undefined && sample.asOf === fetched.asOf && hasSameContent(sample, fetched);
     // Without versions or content, only `asOf` identifies a private feed's stored sample.
     const isSameVersion = contract.isUnversioned ? sample.content !== undefined || sample.asOf !== 0 : sample.version === fetched.version;
     return isSameVersion && sample.publishedAt === fetched.publishedAt && sample.asOf === fetched.asOf && hasSameContent(sample, fetched);

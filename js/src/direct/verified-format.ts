@@ -34,8 +34,9 @@ class VerifierModule {
     const imports: Partial<WasmImports> = {
       ...this.curve.createImports(peer),
       fetch: (_request, _handle, ...slices) => this.outputs.push(peer.readRequest(slices)),
-      deliverReading: (version, publishedAt, asOf, nextAt, ...content) => {
-        this.outputs.push({ version: BigInt.asUintN(64, version), asOf, ...(publishedAt && { publishedAt }), ...(nextAt && { nextAt }), content: peer.viewBytes(...content).slice() });
+      deliverReading: (version, publishedAt, asOf, nextAt, date, hasAge, ageMs, ageBoundMs, lagMs, ...content) => {
+        const times = Object.entries({ publishedAt, asOf, nextAt, date, ageBoundMs, lagMs }).filter(([, value]) => value !== 0);
+        this.outputs.push({ version: BigInt.asUintN(64, version), ...Object.fromEntries(times), ...(hasAge && { ageMs }), content: peer.viewBytes(...content).slice() });
       },
       failDirect: (address, size, isRejected) => this.outputs.push(new ProviderError(peer.readText(address, size), isRejected ? 'rejected' : 'failed')),
     };
@@ -106,9 +107,9 @@ export class VerifiedFormat implements DirectFormat {
     };
   }
 
-  private verifyBody(formats: VerifiedFormat[], body: Uint8Array, signers = '{}'): (Reading | ProviderError)[] {
+  private verifyBody(formats: VerifiedFormat[], body: Uint8Array, signers = '{}', date = ''): (Reading | ProviderError)[] {
     this.module?.call('setSigners', signers);
-    return (this.module?.call('verifyDirectResponse', ...VerifiedFormat.listArguments(formats), body) ?? []) as (Reading | ProviderError)[];
+    return (this.module?.call('verifyDirectResponse', ...VerifiedFormat.listArguments(formats), date, body) ?? []) as (Reading | ProviderError)[];
   }
 
   private buildBatchRequest(formats: VerifiedFormat[]): HttpRequest {
@@ -119,10 +120,13 @@ export class VerifiedFormat implements DirectFormat {
   }
 
   private parseBatchResponse(formats: VerifiedFormat[], body: Uint8Array, headers: Headers, signers?: string): (index: number) => Reading {
-    const outputs = this.verifyBody(formats, body, signers);
+    const outputs = this.verifyBody(formats, body, signers, headers.get('Date') ?? '');
+    // The module gives the Date, and the age that a proxy's body states, which are the provider's.
+    const cache = readCacheHeaders(headers);
+    delete cache.date;
     return (index) => {
       if (outputs[index] instanceof Error) throw outputs[index];
-      return { ...(outputs[index] as Reading), ...readCacheHeaders(headers) };
+      return { ...cache, ...(outputs[index] as Reading) };
     };
   }
 }

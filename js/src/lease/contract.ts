@@ -23,6 +23,8 @@ export interface Contract {
   publishDelay: number;
   /** Set if `publishedAt` is the start of the version's period, and includes no jitter. */
   hasSlotTimes: boolean;
+  /** Set if the provider gives neither a version nor a publish time, and a proxy signs the time of the sample as both. */
+  hasSampleVersions?: true;
 }
 
 /** The timing of an Ethereum source, with what the age of a block says about the node. */

@@ -37,8 +37,8 @@ function isHintRefuted(contract: Contract, sample: Sample, publishedBefore: numb
 
 /** Returns `sample` without the times that its own fields and the contract refute. */
 export function dropRefutedTimes(contract: Contract, sample: Sample): Sample {
-  // The hint is on the same clock.
-  if (isPublishTimeRefuted(sample)) return { ...sample, publishedAt: 0, nextAt: 0 };
+  // The hint is on the same clock. The publish time of a proxy's sample only orders it.
+  if (contract.hasSampleVersions || isPublishTimeRefuted(sample)) return { ...sample, publishedAt: 0, nextAt: 0 };
   return isHintRefuted(contract, sample, sample.publishedAt || sample.asOf) ? { ...sample, nextAt: 0 } : sample;
 }
 

@@ -2,7 +2,7 @@ import { Activity } from './activity.ts';
 import { getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
 import { addPublishDelay, Credibility, getPublishLead, isAsOfRefuted, MAX_PUBLISH_LEAD } from './credible-times.ts';
 import { compareVersions, DateClock } from './date-clock.ts';
-import { History, isAccepted, WALL_CLOCK_TOLERANCE, type ResponseTimes, type Verdict } from './history.ts';
+import { hasSameContent, History, isAccepted, WALL_CLOCK_TOLERANCE, type ResponseTimes, type Verdict } from './history.ts';
 import { Lateness } from './lateness.ts';
 import { getUtc, getUtcOffset, type Observation } from './observation.ts';
 import { agreesWithClock, DRIFT_DIVISOR, RESOLUTION, Shortfall, UNKNOWN_AGE } from './shortfall.ts';
@@ -171,6 +171,7 @@ export class Evidence {
   private carryBounds(known: Sample | undefined, fetched: Sample, verdict: Verdict, observation: Observation): void {
     const { receivedAt } = observation;
     if (receivedAt - this.earlySeenAt > EARLINESS_MEMORY) this.earliness = 0;
+    if (this.contract.hasSampleVersions && known?.content && hasSameContent(known, fetched)) verdict = 'same';
     const isPublishedLater = !!known?.publishedAt && fetched.publishedAt > known.publishedAt;
     if (this.isPublishTimeOutdated && known && fetched.publishedAt !== known.publishedAt) this.forgetClock(receivedAt);
     else if (!known || this.confirmedAt === 0 || (verdict === 'new_epoch' && !isPublishedLater) || fetched.publishedAt < known.publishedAt) this.forgetPhase(receivedAt);

@@ -32,6 +32,8 @@ export interface Reading extends CacheHeaders {
   publishedAt?: number;
   asOf?: number;
   nextAt?: number;
+  /** For how long a signing proxy has reason to believe the reading outdated. */
+  lagMs?: number;
 }
 
 /** A further request that must succeed before a response is used. provider.Check explains why. */
@@ -136,6 +138,7 @@ export interface FeedDeclaration<T> {
   /** What `format1Id` has in place of `identity`. */
   format1Identity: unknown;
   isVersioned: boolean;
+  hasSampleVersions?: boolean;
   format: DirectFormat;
   /** The name of the parameter in which the feeds of a batch differ. */
   batchedParameter?: string | undefined;
@@ -203,6 +206,7 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
   // As in record.Descriptor, the id covers these two only where the application has declared them.
   const { publishDelay, hasSlotTimes, ...schedule } = contract;
   const timeFacts = publishDelay !== 0 || (hasSlotTimes && !isChain) ? [publishDelay, hasSlotTimes] : [];
+  if (declaration.hasSampleVersions) contract.hasSampleVersions = true;
   const dataIdentity = [...label, declaration.identity, declaration.endpoint];
   return {
     id: JSON.stringify([...dataIdentity, options.provider ?? key, Object.values(schedule), contract.hasMaxLag, ...timeFacts, ...(options.owner === undefined ? [] : [options.owner])]),

@@ -78,7 +78,7 @@ export function httpSource<T>(declared: HttpSourceOptions<T> | Proxied<HttpSourc
     const unsigned = new HttpFormat(options, parameters);
     const format = options.proxy ? new VerifiedFormat(document, parameters, unsigned.batch) : unsigned;
     const isVersioned = version !== undefined || options.proxy !== undefined;
-    return defineFeed({ key, parameters, options, timing, document, endpoint, identity: options.feed, format1Identity: version, isVersioned, format, batchedParameter: parameter, parse: parseContent });
+    return defineFeed({ key, parameters, options, timing, document, endpoint, identity: options.feed, format1Identity: version, isVersioned, hasSampleVersions: isSample, format, batchedParameter: parameter, parse: parseContent });
   };
   return { ...(names.length === 0 ? withParameters({}) : { id: key, key, parameters: {} }), withParameters };
 }

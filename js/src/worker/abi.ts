@@ -78,7 +78,7 @@ export interface WasmImports {
   recoverAddress(digestAddress: number, signatureAddress: number, signerAddress: number): boolean;
   /** The current call has done nothing, and must be repeated when the curve is loaded. */
   deferCall(): void;
-  deliverReading(version: bigint, publishedAt: number, asOf: number, nextAt: number, ...content: Slice): void;
+  deliverReading(version: bigint, publishedAt: number, asOf: number, nextAt: number, date: number, hasAge: number, ageMs: number, ageBoundMs: number, lagMs: number, ...content: Slice): void;
   failDirect(...messageAndIsRejected: [...Slice, number]): void;
   /** `nextRequestMs` is NaN if it is unknown, and `parent` zero. */
   reportInspection(handle: number, parent: bigint, isFetcher: number, nextRequestMs: number, versionRequestCount: number, ...ledgerReason: Slice): void;
