@@ -67,13 +67,17 @@ export class ModelNode {
     return returnData;
   }
 
+  protected getIndex(blockNumber: number): number {
+    return blockNumber - FIRST_BLOCK;
+  }
+
   /** It is zero at first, when every unit gives the same number. */
   private getBalance(blockNumber: number): bigint {
     return BigInt(Math.max(blockNumber - FIRST_BLOCK - 6, 0));
   }
 
   private runCall(caller: string, to: string, data: Hex, blockNumber: number): CallResult {
-    const index = blockNumber - FIRST_BLOCK;
+    const index = this.getIndex(blockNumber);
     const name = FUNCTION_NAMES.find((candidate) => toFunctionSelector(`${candidate}()`) === data);
     if (name) return FUNCTIONS[name]?.(caller, index) as CallResult;
     if (to.toLowerCase() !== MULTICALL3 && !data.startsWith('0x82ad56cb')) return { success: true, returnData: '0x' };
@@ -84,5 +88,57 @@ export class ModelNode {
     const result = calls.map(({ target, callData }) => this.runCall(MULTICALL3, target, callData, blockNumber));
     // The isolator reverts with the output of its own aggregate.
     return { success: to.toLowerCase() === MULTICALL3, returnData: encodeFunctionResult({ abi: multicall3Abi, functionName: 'aggregate3', result }) };
+  }
+}
+
+export interface ModelBlock {
+  /** What `getIndex` returns in this block and in no other. */
+  id: number;
+  number: number;
+  timestamp: number;
+}
+
+/** A node whose chain has reorgs. A chain is the list of its blocks from FIRST_BLOCK on. */
+export class ForkingNode extends ModelNode {
+  /** By id, the chain that ends with each block. */
+  readonly chains: ModelBlock[][] = [];
+  private readonly heads: { time: number; chain: ModelBlock[] }[] = [];
+  private answeredChain: ModelBlock[] = [];
+
+  constructor(blockTimeMs: number) {
+    super(blockTimeMs, 1n);
+    this.addBlocks(0, [Math.floor(getUtc() / 1000)]);
+  }
+
+  getChain(lagMs = 0): ModelBlock[] {
+    return (this.heads.findLast(({ time }) => time <= getUtc() - lagMs) ?? this.heads[0])?.chain ?? [];
+  }
+
+  /** Replaces the last `removedCount` blocks. */
+  addBlocks(removedCount: number, timestamps: number[]): void {
+    let chain = this.getChain().slice(0, this.getChain().length - removedCount);
+    for (const timestamp of timestamps) this.chains.push((chain = [...chain, { id: this.chains.length, number: FIRST_BLOCK + chain.length, timestamp }]));
+    this.heads.push({ time: getUtc(), chain });
+  }
+
+  /** Logs, transactions and receipts are in the block `depth` below the head, and have no timestamp. */
+  answerOnChain(call: { method: string; params?: unknown[] }, chain: ModelBlock[], depth = 0): unknown {
+    this.answeredChain = chain;
+    if (call.method === 'eth_call' || call.method === 'eth_blockNumber') return this.answer(call, FIRST_BLOCK + chain.length - 1);
+    const isBlock = call.method === 'eth_getBlockByNumber';
+    const block = isBlock && call.params?.[0] !== 'latest' ? chain[Number(call.params?.[0]) - FIRST_BLOCK] : (chain.at(isBlock ? -1 : -1 - depth) ?? chain[0]);
+    if (!block) return null;
+    const [number, hash] = [numberToHex(block.number), numberToHex(block.id, { size: 32 })];
+    if (isBlock) return { number, hash, timestamp: numberToHex(block.timestamp), transactions: [] };
+    const located = { blockNumber: number, blockHash: hash, topics: [], logs: [], status: '0x1' };
+    return call.method === 'eth_getLogs' ? [located] : located;
+  }
+
+  override getPublishTime(blockNumber: number): number {
+    return (this.answeredChain[blockNumber - FIRST_BLOCK]?.timestamp ?? 0) * 1000;
+  }
+
+  protected override getIndex(blockNumber: number): number {
+    return this.answeredChain[blockNumber - FIRST_BLOCK]?.id ?? 0;
   }
 }

@@ -736,7 +736,8 @@ test.for<[string, number, (client: TestClient) => Promise<unknown>]>([
   timestamp += 12;
   await settle(observeChain(client));
   expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
-  await getWorker().display(101, { ...encodeResults(101, 1), timestamp: timestamp + 12 });
+  [node.startTime, timestamp] = [node.startTime - BLOCK_TIME_MS, timestamp + 12];
+  await getWorker().display(101, { ...encodeResults(101, 1), timestamp });
   expect(await settle(client.readContract(supply))).toBe(101n);
 });
 
@@ -871,4 +872,100 @@ test("shared reads resume after a receipt although the application's transport f
   client.watchBlockNumber({ onBlockNumber: () => undefined });
   await advance(100);
   expect(await settle(client.readContract(supply), READ_TIMEOUT_MS - 1000)).toBe(101n);
+});
+
+/** Returns a client whose provider has `chain.blocks`, the timestamps by height, and whose feed the test drives. Logs and receipts are in `chain.eventBlock`. */
+function openForkingChain(chain: { blocks: Record<number, number>; eventBlock: number }): TestClient {
+  const request = async (call: { method: string; params: [never] }): Promise<unknown> => {
+    const result = await answerProvider(call);
+    const head = Math.max(...Object.keys(chain.blocks).map(Number));
+    if (call.method === 'eth_blockNumber') return numberToHex(head);
+    if (call.method === 'eth_call') return result;
+    const number = Number(call.params[0]) || head;
+    if (call.method === 'eth_getBlockByNumber') return chain.blocks[number] ? { number: numberToHex(number), timestamp: numberToHex(chain.blocks[number]), transactions: [] } : null;
+    const event = { ...(result as object[])[0], status: '0x1', blockNumber: numberToHex(chain.eventBlock) };
+    return Array.isArray(result) ? [event] : event;
+  };
+  return openReads({ mesh: openMesh() }).reads.extend(createPublicClient({ chain: mainnet, batch, cacheTime: 0, transport: custom({ request }) }));
+}
+
+const displayBlock = (blockNumber: number, timestamp: number): Promise<void> => getWorker().display(blockNumber, { ...encodeResults(blockNumber, 1), timestamp });
+
+test.for<[string, Record<number, number>, number, (client: TestClient) => Promise<unknown>]>([
+  ['its own receipt, three blocks down', { 97: 990 }, 97, (client) => client.waitForTransactionReceipt({ hash: toWord(1) })],
+  ["another's receipt, three blocks down", { 97: 1001 }, 97, (client) => client.getTransactionReceipt({ hash: toWord(1) })],
+  ['a log of a fork with earlier timestamps', { 95: 939, 100: 999 }, 95, (client) => client.getLogs()],
+  ['a replacement with an earlier timestamp', { 100: 999 }, 100, (client) => client.getBlock()],
+])("after the application has seen %s, no read is of the feed's fork", async ([, blocks, eventBlock, observeChain]) => {
+  const client = openForkingChain({ blocks, eventBlock });
+  await settle(client.readContract(supply));
+  await displayBlock(100, 1000);
+  await settle(observeChain(client));
+  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
+});
+
+test('an orphan that the feed gets after the receipt of its replacement answers no read', async () => {
+  const client = openForkingChain({ blocks: { 100: 1001 }, eventBlock: 100 });
+  await settle(client.readContract(supply));
+  await displayBlock(99, 988);
+  await settle(client.waitForTransactionReceipt({ hash: toWord(1) }));
+  await displayBlock(100, 1000);
+  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
+});
+
+test('an earlier log from a provider that lags does not stop the sharing', async () => {
+  const client = openForkingChain({ blocks: { 99: 988 }, eventBlock: 50 });
+  await settle(client.readContract(supply));
+  await displayBlock(100, 1000);
+  await settle(client.getLogs());
+  expect(await settle(client.readContract(supply))).toBe(100n);
+});
+
+test.fails("sibling-timestamp: a seen replacement with the orphan's timestamp sends reads to the provider", async () => {
+  const client = openForkingChain({ blocks: { 100: 1000 }, eventBlock: 100 });
+  await settle(client.readContract(supply));
+  await displayBlock(100, 1000);
+  await settle(client.getBlock());
+  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
+});
+
+test('after a receipt and a reload, neither the block number nor a read goes back', async () => {
+  const chain = { blocks: { 100: 1000, 101: 1012 }, eventBlock: 100 };
+  const first = openForkingChain(chain);
+  await settle(first.readContract(supply));
+  await displayBlock(99, 988);
+  await settle(first.waitForTransactionReceipt({ hash: toWord(1) }));
+  expect(await settle(first.getBlockNumber())).toBe(101n);
+  const second = openForkingChain(chain);
+  const early = Promise.all([second.getBlockNumber(), second.readContract(supply)]);
+  await advance(100);
+  await displayBlock(99, 988);
+  expect(await settle(early)).toEqual([101n, PROVIDER_VALUE]);
+});
+
+test("a watcher that starts after a receipt gets the receipt's block, and not the feed's earlier one", async () => {
+  const client = openForkingChain({ blocks: { 102: 1024 }, eventBlock: 102 });
+  await settle(client.readContract(supply));
+  await displayBlock(100, 1000);
+  await settle(client.waitForTransactionReceipt({ hash: toWord(1) }));
+  const onBlockNumber = vi.fn();
+  client.watchBlockNumber({ onBlockNumber });
+  for (const blockNumber of [101, 102, 103]) await displayBlock(blockNumber, 12 * blockNumber);
+  expect(onBlockNumber.mock.calls).toEqual([[102n, undefined], [103n, 102n]]);
+});
+
+test.for(['a new read', 'a read that waits for a seen block'])('the status is not live while %s is overdue or has failed', async (kind) => {
+  const { client, reads } = openReads({ mesh: openMesh() });
+  const { result: mark } = renderHook(() => useReadStatus(reads));
+  await act(() => settle(client.readContract(supply)));
+  await act(() => getWorker().display(99, encodeResults(99, 1), { leaseMs: 60_000 }));
+  if (kind !== 'a new read') await settle(client.getBlockNumber().then(() => client.request({ method: 'eth_blockNumber' })));
+  const read = client.readContract(kind === 'a new read' ? decimals : supply).catch(findStaleError);
+  await act(() => advance(4500));
+  expect(mark.current.status).toBe('live');
+  await act(() => advance(1000));
+  expect(mark.current.status).toBe('stale');
+  expect([await act(() => settle(read, READ_TIMEOUT_MS - 5000)), mark.current.status]).toEqual([expect.any(StaleReadError), 'stale']);
+  await act(() => getWorker().display(100, encodeResults(100, kind === 'a new read' ? 2 : 1)));
+  expect(mark.current.status).toBe('live');
 });

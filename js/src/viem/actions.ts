@@ -19,7 +19,8 @@ import {
 } from 'viem/actions';
 import { decodeFunctionResult, encodeFunctionData, getAction, getContractError } from 'viem/utils';
 import type { Allowlist, ContractRead } from './allowlist.ts';
-import { observeBlocks, observeRequests } from './block-observer.ts';
+import { findBlock, observeBlocks, observeRequests } from './block-observer.ts';
+import type { BlockFetcher } from './fork-check.ts';
 import { ReadRouter, type Outcome, type RouterContext, type SharedItem } from './read-router.ts';
 
 type ActionName =
@@ -80,8 +81,9 @@ export function createSharedClient(client: Client, context: ActionContext): Clie
 function createActions(client: Client, context: ActionContext): SharedActions {
   const { allowlist, calls, barrier } = context;
   const provider = bindProviderActions(client);
-  const fetchTimestamp = async (blockNumber: number): Promise<number> => Number((await provider.getBlock({ blockNumber: BigInt(blockNumber) })).timestamp);
-  const router = new ReadRouter(context, () => provider.getBlockNumber({ cacheTime: 0 }), fetchTimestamp);
+  const fetchLatestBlock = (error: Error): Promise<unknown> => (error.name === 'BlockNotFoundError' ? provider.getBlock({ blockTag: 'latest' }) : Promise.reject(error));
+  const fetchBlock: BlockFetcher = (blockNumber) => provider.getBlock({ blockNumber: BigInt(blockNumber) }).catch(fetchLatestBlock).then(findBlock);
+  const router = new ReadRouter(context, () => provider.getBlockNumber({ cacheTime: 0 }), fetchBlock);
   const observed = observeBlocks(provider, barrier);
   const batch = client.batch?.multicall;
 
@@ -182,7 +184,7 @@ function createActions(client: Client, context: ActionContext): SharedActions {
       // A feed may skip blocks.
       if (parameters.emitMissed) {
         const onBlockNumber = (blockNumber: bigint, previous: bigint | undefined): void => {
-          barrier.addObservedBlock(Number(blockNumber), undefined);
+          barrier.addObservedNumber(Number(blockNumber));
           parameters.onBlockNumber(blockNumber, previous);
         };
         return provider.watchBlockNumber({ ...parameters, onBlockNumber });

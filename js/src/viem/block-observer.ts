@@ -1,5 +1,6 @@
 import type { Client } from 'viem';
 import type { BlockBarrier } from './block-barrier.ts';
+import type { SeenBlock } from './fork-check.ts';
 
 const QUERY_NAMES = ['getBlock', 'getContractEvents', 'getFilterChanges', 'getFilterLogs', 'getLogs', 'getTransaction'] as const;
 /** The callback that receives each watcher's results. */
@@ -7,19 +8,13 @@ const CALLBACK_NAMES = { watchBlocks: 'onBlock', watchContractEvent: 'onLogs', w
 /** Matches the JSON-RPC methods behind those actions. */
 const METHOD_PATTERN = /^eth_get(BlockBy|TransactionBy|Logs$|Filter)/;
 
-interface SeenBlock {
-  blockNumber: number;
-  /** Unix seconds. Only some nodes give it with a log or a transaction. */
-  timestamp: number | undefined;
-}
-
 const NO_BLOCK: SeenBlock = { blockNumber: -1, timestamp: undefined };
 
 type Action = (parameters?: Record<string, unknown>) => unknown;
 type ObservedActions = Record<(typeof QUERY_NAMES)[number] | keyof typeof CALLBACK_NAMES, unknown>;
 
 /** Returns a block, that of a transaction, or the highest of a list of logs. Its number is -1 if there is none. */
-function findBlock(result: unknown): SeenBlock {
+export function findBlock(result: unknown): SeenBlock {
   if (Array.isArray(result)) return result.map(findBlock).reduce((highest, block) => (block.blockNumber > highest.blockNumber ? block : highest), NO_BLOCK);
   const { number, blockNumber = number, timestamp, blockTimestamp = timestamp, removed } = (result ?? {}) as Record<string, unknown>;
   const found = { blockNumber: Number(blockNumber ?? -1), timestamp: Number(blockTimestamp) || undefined };
@@ -46,8 +41,8 @@ function isPending(parameters: unknown): boolean {
 function observeResult<Result>(barrier: BlockBarrier, result: Result, parameters: unknown): Result {
   if (isPending(parameters)) return result;
   const { blockNumber, timestamp } = findBlock(result);
-  barrier.addObservedBlock(blockNumber, timestamp);
   observeForks(barrier, result);
+  barrier.addObservedBlock(blockNumber, timestamp);
   return result;
 }
 

@@ -1,4 +1,5 @@
 import { callListener, toError } from '../errors.ts';
+import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
 import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
 import type { Ethereum, EthereumCall, EthereumCallResults } from '../sources/ethereum.ts';
@@ -34,7 +35,8 @@ interface Member {
   readAt: number;
   /** `CallSet.blockCount` at `readAt`. */
   readAtBlockCount: number;
-  isAnswered: boolean;
+  /** The block that a feed must have for the call, or the status is not `live`. It is undefined until a read has been answered, has failed or is overdue. */
+  requiredBlockNumber: number | undefined;
 }
 
 interface Group {
@@ -90,6 +92,8 @@ export class CallSet {
   /** The pending reads and the block watchers. They keep the feeds subscribed. */
   private readonly readers = new Set<() => void>();
   private readonly statusListeners = new Set<() => void>();
+  /** Set if a read has been answered since the set was empty. */
+  private hasAnswered = false;
   private lastBlockNumber: number | undefined;
   /** Counts changes of the live block number. Unlike time it stops in an outage, when applications do not refetch. */
   private blockCount = 0;
@@ -131,19 +135,22 @@ export class CallSet {
     const key = getCallKey(call);
     const initialBlockNumber = this.getBlockNumber() ?? this.floor.getBlockNumber();
     const { withdrawalCount } = this;
+    const getMinBlockNumber = (): number => Math.max(Math.min(initialBlockNumber, this.getBlockNumber() ?? Infinity), withdrawalCount === this.withdrawalCount ? earliestBlockNumber : 0);
     return new Promise((resolve, reject) => {
       const trySettle = (isTimedOut: boolean): void => {
         const isExcluded = this.isExcluded(call);
-        const minBlockNumber = Math.max(Math.min(initialBlockNumber, this.getBlockNumber() ?? Infinity), withdrawalCount === this.withdrawalCount ? earliestBlockNumber : 0);
-        const answer = isExcluded ? undefined : this.answer(call, minBlockNumber);
+        const answer = isExcluded ? undefined : this.answer(call, getMinBlockNumber());
         const state = this.getCurrentState(key);
         if (!isExcluded && !answer && !isTimedOut && (!state.error || this.regroupTimer !== undefined || this.isControlPending())) return;
         clearTimeout(timer);
+        clearTimeout(overdueTimer);
         removeReader();
-        if (answer || isExcluded) resolve(answer);
-        else reject(new StaleReadError(state));
+        if (answer || isExcluded) return resolve(answer);
+        this.requireAnswer(key, getMinBlockNumber());
+        reject(new StaleReadError(state));
       };
       const timer = setTimeout(() => trySettle(true), timeoutMs);
+      const overdueTimer = setTimeout(() => this.requireAnswer(key, getMinBlockNumber()), FRESHNESS_BOUND_MS);
       const removeReader = this.addReader(() => trySettle(false));
       trySettle(false);
     });
@@ -152,13 +159,11 @@ export class CallSet {
   /**
    * Calls `onBlockNumber` with each new live block number, and `onError` each time that the number stops being live.
    * A lower number is reported too: it begins a new epoch, in which the application must refetch.
-   * Numbers below `getMinBlockNumber` are left out.
+   * `getMinBlockNumber` replaces a lower number: leaving that out would silence the watcher while the provider stays ahead.
    */
   watchBlockNumber(onBlockNumber: (blockNumber: bigint, previous: bigint | undefined) => void, onError: (error: Error) => void, getMinBlockNumber: () => number): () => void {
     let reported: bigint | undefined;
     let hasFailed = false;
-    /** Does not rise while the watcher waits for it, so that a provider that stays ahead cannot silence the watcher. */
-    let minBlockNumber = Infinity;
     const check = (): void => {
       if (!this.readers.has(check)) return;
       const answer = this.answer(undefined, 0);
@@ -166,13 +171,10 @@ export class CallSet {
       const wasFailing = hasFailed;
       hasFailed = !answer && (reported !== undefined || state.error !== undefined);
       if (hasFailed && !wasFailing) onError(new StaleReadError(state));
-      if (!answer || BigInt(answer.blockNumber) === reported) return;
-      minBlockNumber = Math.min(minBlockNumber, getMinBlockNumber());
-      if (answer.blockNumber < minBlockNumber) return;
-      minBlockNumber = Infinity;
+      if (!answer) return;
       const previous = reported;
-      reported = BigInt(answer.blockNumber);
-      onBlockNumber(reported, previous);
+      reported = BigInt(Math.max(answer.blockNumber, getMinBlockNumber()));
+      if (reported !== previous) onBlockNumber(reported, previous);
     };
     queueMicrotask(check);
     return this.addReader(check);
@@ -193,12 +195,23 @@ export class CallSet {
 
   private computeStatus(): ReadStatus {
     if (this.members.size === 0) return { status: 'idle' };
-    const answeredKeys = [...this.members].filter(([, { isAnswered }]) => isAnswered).map(([key]) => key);
-    const staleKey = answeredKeys.find((key) => !this.findAnswer(key));
-    if (answeredKeys.length > 0 && staleKey === undefined) return { status: 'live' };
+    const required = [...this.members].filter(([, { requiredBlockNumber }]) => requiredBlockNumber !== undefined);
+    const [staleKey] = required.find(([key, { requiredBlockNumber = 0 }]) => (this.findAnswer(key)?.blockNumber ?? -1) < requiredBlockNumber) ?? [];
+    if (required.length > 0 && staleKey === undefined) return { status: 'live' };
     const { staleReason, error } = this.getCurrentState(staleKey ?? BLOCK_NUMBER_KEY);
     if (error) return { status: 'error', error };
-    return staleKey === undefined ? { status: 'loading', staleReason } : { status: 'stale', staleReason: staleReason ?? 'unconfirmed' };
+    return staleKey === undefined || !this.hasAnswered ? { status: 'loading', staleReason } : { status: 'stale', staleReason: staleReason ?? 'unconfirmed' };
+  }
+
+  /** Takes in that a read of `key` has failed or is overdue, so that its caller shows an earlier value. */
+  private requireAnswer(key: string, minBlockNumber: number): void {
+    const member = this.members.get(key);
+    if (member) member.requiredBlockNumber = Math.max(minBlockNumber, member.requiredBlockNumber ?? 0);
+    this.notifyStatusListeners();
+  }
+
+  private notifyStatusListeners(): void {
+    for (const listener of [...this.statusListeners]) callListener(listener, undefined);
   }
 
   /** Calls `reader` after each change of a feed. Returns the function that removes it. The set is emptied IDLE_TIMEOUT_MS after its last reader. */
@@ -209,6 +222,7 @@ export class CallSet {
       if (!this.readers.delete(reader) || this.readers.size > 0) return;
       this.idleTimer = setTimeout(() => {
         this.members.clear();
+        this.hasAnswered = false;
         this.regroup();
       }, IDLE_TIMEOUT_MS);
     };
@@ -221,7 +235,8 @@ export class CallSet {
     const answer = found && found.blockNumber >= minBlockNumber ? found : undefined;
     const member = this.members.get(key);
     if (!member) this.scheduleRegroup();
-    this.members.set(key, { call, readAt: performance.now(), readAtBlockCount: this.blockCount, isAnswered: answer !== undefined || member?.isAnswered === true });
+    this.members.set(key, { call, readAt: performance.now(), readAtBlockCount: this.blockCount, requiredBlockNumber: answer ? 0 : member?.requiredBlockNumber });
+    this.hasAnswered ||= answer !== undefined;
     return answer;
   }
 
@@ -235,6 +250,7 @@ export class CallSet {
     if (!this.floor.update(blocks)) return undefined;
     if (this.floor.getBlockNumber() < previousFloor) {
       this.withdrawalCount++;
+      for (const member of this.members.values()) member.requiredBlockNumber &&= 0;
       this.onWithdrawal?.();
     }
     let best: CallAnswer | undefined;
@@ -377,7 +393,7 @@ export class CallSet {
     if (isNewBlock) this.removeIdleMembers(IDLE_BLOCK_COUNT);
     if (hasFailure && isFailureCheck) this.removeIdleMembers(0);
     if (hasFailure) this.scheduleFailureCheck();
-    for (const listener of [...this.statusListeners]) callListener(listener, undefined);
+    this.notifyStatusListeners();
   }
 
   private scheduleFailureCheck(): void {

@@ -2,6 +2,7 @@ import type { EthereumCall } from '../sources/ethereum.ts';
 import type { BlockBarrier } from './block-barrier.ts';
 import { getCallKey, type CallAnswer, type CallSet } from './call-set.ts';
 import type { Comparisons } from './comparisons.ts';
+import type { BlockFetcher } from './fork-check.ts';
 
 /** The selector of OffchainLookup (EIP-3668), a revert that asks the client to continue the call. */
 const OFFCHAIN_LOOKUP_SELECTOR = '0x556f1830';
@@ -40,12 +41,12 @@ export interface RouterContext {
 export class ReadRouter {
   private readonly context: RouterContext;
   private readonly fetchHead: () => Promise<bigint>;
-  private readonly fetchTimestamp: (blockNumber: number) => Promise<number>;
+  private readonly fetchBlock: BlockFetcher;
 
-  constructor(context: RouterContext, fetchHead: () => Promise<bigint>, fetchTimestamp: (blockNumber: number) => Promise<number>) {
+  constructor(context: RouterContext, fetchHead: () => Promise<bigint>, fetchBlock: BlockFetcher) {
     this.context = context;
     this.fetchHead = fetchHead;
-    this.fetchTimestamp = fetchTimestamp;
+    this.fetchBlock = fetchBlock;
   }
 
   async readBlockNumber(): Promise<bigint> {
@@ -70,17 +71,19 @@ export class ReadRouter {
       return outcomes;
     };
 
-    const minTimestamp = await barrier.getMinTimestamp(this.fetchTimestamp);
     for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT && !barrier.isBlocking(); attempt++) {
       if (items.some(({ call }) => calls.isExcluded(call)) || keys.some((key) => comparisons.isUnshared(key))) return readUnshared();
       const settled = await Promise.allSettled(items.map(({ call }) => this.readCall(call)));
       const answers = settled.map((outcome) => (outcome.status === 'fulfilled' ? outcome.value : undefined));
       const outcomes = settled.map((outcome, index) => (outcome.status === 'rejected' ? outcome : decodeResult(items[index] as SharedItem, outcome.value?.result, route)));
       if (!outcomes.every((outcome) => outcome !== undefined)) return readUnshared();
-      if (answers.some((answer) => answer && answer.timestamp < minTimestamp)) break;
       // A call that is new to the tab is answered later than the others.
       const blocks = new Set(answers.flatMap((answer) => (answer ? `${answer.blockNumber} ${answer.timestamp}` : [])));
       if (blocks.size > 1 || barrier.resumeSharedCalls(keys)) continue;
+      const block = answers.find((answer) => answer !== undefined);
+      const nextRoute = block && (await barrier.selectRoute(block, this.fetchBlock));
+      if (nextRoute === 'provider') break;
+      if (nextRoute === 'retry') continue;
       const [answer, key = '', data = ''] = [answers[0], keys[0], answers[0]?.result?.data];
       if (!answer || !isBalance || comparisons.covers(key, data)) return outcomes.map((outcome, index) => (outcome.status === 'rejected' ? { ...outcome, reason: items[index]?.wrapError(outcome.reason) } : outcome));
       const plainOutcomes = await read.readFromProvider(BigInt(answer.blockNumber));

@@ -111,8 +111,8 @@ export class ReceiptObserver {
     if (blockNumber < 0) return result;
     const chainIds = [(result as ReceiptResult).chainId, await getChainId()].map(Number).filter(Boolean);
     if (chainIds.length > 0 && !chainIds.includes(this.chainId)) return result;
-    this.barrier.addReceiptBlock(blockNumber, isWallet || !LOOKUP_PATTERN.test(name));
     observeForks(this.barrier, result);
+    this.barrier.addReceiptBlock(blockNumber, isWallet || !LOOKUP_PATTERN.test(name));
     return result;
   }
 }

@@ -90,8 +90,12 @@ export function createSharedReads(options: SharedReadsOptions | Proxied<SharedRe
   checkRange('timeoutMs', timeoutMs, 0, 86_400_000);
   const calls = new CallSet(mesh, source);
   const allowlist = new Allowlist({ contracts, callerIndependentContracts, addresses, functionsWithPublicArguments });
-  const context = { calls, timeoutMs, allowlist, multicall, reportOtherCaller: createCallerReporter(onWarning), comparisons: new Comparisons(), barrier: new BlockBarrier(() => calls.getBlockNumber()) };
+  const context = { calls, timeoutMs, allowlist, multicall, reportOtherCaller: createCallerReporter(onWarning), comparisons: new Comparisons(), barrier: new BlockBarrier(source.calls([]).id, () => calls.getBlockNumber()) };
   calls.onWithdrawal = () => context.barrier.handleWithdrawal();
+  if (typeof document !== 'undefined') {
+    context.barrier.restore();
+    addEventListener('pageshow', ({ persisted }) => persisted && context.barrier.restore());
+  }
   const observer = new ReceiptObserver(context.barrier, chain.id);
   // wagmi compares clients by identity.
   const extendedClients = new WeakMap<object, unknown>();
