@@ -123,7 +123,7 @@ test.for(SEEDS)('through the reloads and reorgs of seed %d, reads and watchers i
     async () => (await page.client.getTransactionReceipt({ hash: '0x01' })).blockHash,
     async () => (await page.client.waitForTransactionReceipt({ hash: '0x01' })).blockHash,
   ];
-  const actions: Record<string, () => Promise<unknown> | void> = {
+  const actions: Record<string, () => unknown> = {
     async observe() {
       depth = draw([0, 0, 1, 3]);
       seenBlocks.push(node.chains[Number(JSON.parse(await formatOutcome(draw(observers)())))]?.at(-1) as ModelBlock);
