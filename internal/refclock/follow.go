@@ -19,6 +19,8 @@ const (
 	// refreshInterval keeps the drift that the bounds allow for at 60 ms.
 	refreshInterval              = 10 * time.Minute
 	minRetryDelay, maxRetryDelay = time.Second, time.Minute
+	// checkInterval separates the single samples between two series. A paused virtual machine stops both of its clocks, so nothing else shows that.
+	checkInterval = 20 * time.Second
 )
 
 // Options names the servers whose clocks may be used.
@@ -93,11 +95,11 @@ func Follow(ctx context.Context, options Options, readSystemClock func(time.Time
 	// mutex keeps a reading of the system clock from following a server's sample.
 	var mutex sync.Mutex
 	var hasSample, hasWarned bool
-	var width time.Duration
+	var last Bounds
 	reportSample := func(bounds Bounds) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		hasSample, width = true, bounds.Latest.Sub(bounds.Earliest)
+		hasSample, last = true, bounds
 		report(bounds)
 	}
 	reportSystemClock := func(cause error) {
@@ -121,13 +123,32 @@ func Follow(ctx context.Context, options Options, readSystemClock func(time.Time
 		case host == "":
 			reportSystemClock(err)
 			delay, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay)
-		case width > maxFinalWidth:
+		case last.Latest.Sub(last.Earliest) > maxFinalWidth:
 			delay, retryDelay, repeatDelay = repeatDelay, minRetryDelay, min(2*repeatDelay, refreshInterval)
 		default:
 			retryDelay, repeatDelay = minRetryDelay, minRepeatDelay
 		}
-		if !wait(ctx, delay) {
+		if !waitForSeries(ctx, options, delay, last) {
 			return
 		}
 	}
+}
+
+// waitForSeries is wait, but ends early if a server's clock has passed known, which may be zero.
+func waitForSeries(ctx context.Context, options Options, delay time.Duration, known Bounds) bool {
+	end := time.Now().Add(delay)
+	for !known.ReadAt.IsZero() && time.Until(end) > checkInterval && wait(ctx, checkInterval) {
+		var isAhead bool
+		sampleContext, cancel := context.WithCancel(ctx)
+		// A server that does not answer shows nothing.
+		_, _ = Measure(sampleContext, options, func(sample Bounds) {
+			_, latest := known.Convert(sample.ReadAt)
+			isAhead = sample.Earliest.After(latest)
+			cancel()
+		})
+		if cancel(); isAhead {
+			return true
+		}
+	}
+	return ctx.Err() == nil && wait(ctx, time.Until(end))
 }

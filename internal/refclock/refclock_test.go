@@ -202,6 +202,32 @@ func TestBoundsNarrowSoonAfterASlowServerHasRecovered(t *testing.T) {
 	})
 }
 
+func TestBoundsFollowSoonAfterBothLocalClocksHaveStoodStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pause = 3 * time.Second
+		pausedAt := time.Now().Add(2 * time.Minute)
+		network := &fakeNetwork{offset: pause, handlers: map[string]handler{"https://site.test": func(method string, utc time.Time, header http.Header) {
+			if time.Now().Before(pausedAt) {
+				utc = utc.Add(-pause)
+			}
+			sendCurrentDate(method, utc, header)
+		}}}
+		reports := startFollowing(t, network, "https://site.test/")
+		time.Sleep(time.Until(pausedAt))
+		for len(reports) > 0 {
+			if bounds := <-reports; bounds.ReadAt.After(pausedAt.Add(-time.Minute)) {
+				t.Fatal("a series has started although the bounds were right")
+			}
+		}
+		if time.Sleep(checkInterval + 5*time.Second); len(reports) == 0 {
+			t.Fatal("got no sample after the pause")
+		}
+		for len(reports) > 0 {
+			network.checkBounds(t, <-reports)
+		}
+	})
+}
+
 func startFollowing(t *testing.T, network *fakeNetwork, address string) <-chan Bounds {
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(func() {
