@@ -11,6 +11,6 @@ have not been rejected, and renews a feed while it has one. So a rejection shows
 
 **Options.** Renewing at every subscription needs no numbers, but a tab with a revoked key would then spend a request of each feed that it opens.
 
-**Tests.** `TestRenewedCredentialsDoNotWaitForTheBackoffOfTheRejectedOnes`, `TestNewSubscriptionWithAnotherKeyShowsNoEarlierRejection`, `TestCredentialsThatAreRenewedAndRejectedAgainLeaveTheVersionARequest`, and the revoked key of `e2e/shared-peer.test.ts`.
+**Tests.** `TestRenewedCredentialsDoNotWaitForTheBackoffOfTheRejectedOnes`, `TestNewSubscriptionWithAnotherKeyShowsNoEarlierRejection`, `TestCredentialsThatAreRenewedAndRejectedAgainLeaveTheVersionARequest`, `js/test/credentials-numbers.test.ts`, and the revoked key of `e2e/shared-peer.test.ts`.
 
 **Cost.** Each tab with the same revoked key sends it once. After renewed credentials have been rejected too, a version's last two requests keep to the backoff, and the feed is `loading` or `stale` meanwhile.

@@ -93,7 +93,7 @@ export type PageMessage =
   | RequestReport
   /** With `groupName` the Worker also serves the followers of that group. The page has dialed the tracker at `firstTrackerIndex`. */
   | { type: 'start'; wasmUrl: string; options: EngineOptions; groupName: string | undefined; firstTrackerIndex: number }
-  | { type: 'subscribe'; handle: number; tab?: number; document: string; parameters: string; restored: Uint8Array | undefined; restoredEpoch?: number; restoredAgeMs?: number; workerBaseUrl?: string }
+  | { type: 'subscribe'; handle: number; tab?: number; document: string; parameters: string; restored: Uint8Array | undefined; restoredEpoch?: number; restoredAgeMs?: number; credentialsNumber?: number; workerBaseUrl?: string }
   | { type: 'append_entry'; storageKey: string; row: Row }
   | { type: 'unsubscribe'; handle: number }
   | { type: 'get'; handle: number; document: string; parameters: string; version: bigint; hash: string | undefined; elapsedMs: number }

@@ -6,6 +6,7 @@ import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import { readStream } from '../stream-socket.ts';
 import { CredentialMask } from './credential-mask.ts';
+import { CredentialsNumbers } from './credentials-numbers.ts';
 import type { ItemCheck, RequestCommand, RequestReport } from './messages.ts';
 import { describeFailure, reportResponse } from './request-reports.ts';
 
@@ -40,6 +41,7 @@ export class RequestRunner {
   private readonly caps: RequestCaps;
   private readonly post: (report: RequestReport) => void;
   /** Set if the Worker is another tab's, which must get no credential. */
+  private readonly credentialsNumbers = new CredentialsNumbers();
   private readonly masks: WeakMap<object, CredentialMask> | undefined;
 
   constructor(client: ProviderClient, caps: RequestCaps, post: (report: RequestReport) => void, isOwnWorker: boolean) {
@@ -49,11 +51,11 @@ export class RequestRunner {
     this.masks = isOwnWorker ? undefined : new WeakMap();
   }
 
-  /** Returns the source document and the parameters that the Worker gets for the feed of `owner`. */
-  describeFeed(owner: { feed: FeedDefinition }): { document: string; parameters: string } {
+  /** Returns the source document and the parameters that the Worker gets for the feed of `owner`, and the number of its credentials. */
+  describeFeed(owner: { feed: FeedDefinition }): { document: string; parameters: string; credentialsNumber: number } {
     const mask = this.masks && (this.masks.get(owner) ?? new CredentialMask());
     if (mask) this.masks?.set(owner, mask);
-    return { document: mask?.maskDocument(owner.feed) ?? owner.feed.document, parameters: JSON.stringify(owner.feed.parameters) };
+    return { document: mask?.maskDocument(owner.feed) ?? owner.feed.document, parameters: JSON.stringify(owner.feed.parameters), credentialsNumber: this.credentialsNumbers.getNumber(owner.feed) };
   }
 
   start(command: Extract<RequestCommand, { type: 'fetch' }>, owner: RequestOwner | undefined): void {

@@ -29,7 +29,7 @@ export interface WasmCalls {
   handleTrackerMessage: [connection: number, index: number];
   handleWriteResult: [isSuccess: boolean];
   restoreHeld: [];
-  subscribe: [handle: number, tab: number, restoredEpoch: number, restoredAgeMs: number];
+  subscribe: [handle: number, tab: number, restoredEpoch: number, restoredAgeMs: number, credentialsNumber: number];
   unsubscribe: [handle: number];
   get: [handle: number, version: bigint, elapsedMs: number];
   countRedirect: [request: number];

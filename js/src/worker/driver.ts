@@ -93,7 +93,7 @@ export class Driver {
       case 'subscribe':
         this.requests.setBaseUrl(message.handle, message.workerBaseUrl);
         if (this.requests.hasOpenRequest(message.handle)) this.outbox.post({ type: 'request_outdated', handle: message.handle });
-        return peer.call('subscribe', [message.handle, message.tab ?? 0, message.restoredEpoch ?? 0, message.restoredAgeMs ?? 0], message.document, message.parameters, message.restored ?? '');
+        return peer.call('subscribe', [message.handle, message.tab ?? 0, message.restoredEpoch ?? 0, message.restoredAgeMs ?? 0, message.credentialsNumber ?? 0], message.document, message.parameters, message.restored ?? '');
       case 'unsubscribe':
         this.deferredMessages.delete(message.handle);
         this.requests.setBaseUrl(message.handle, undefined);
