@@ -1,8 +1,11 @@
 package provider
 
 import (
+	"encoding/base64"
 	"slices"
 	"strings"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -29,7 +32,10 @@ func (s *Source) listCredentials() (credentials []string) {
 		}
 	}
 	if userInformation, _, hasUser := strings.Cut(getAuthority(url), "@"); hasUser {
-		credentials = append(credentials, strings.Split(userInformation, ":")...)
+		user, password, _ := strings.Cut(userInformation, ":")
+		// An HTTP client sends both in the Authorization header.
+		basic := base64.StdEncoding.EncodeToString([]byte(unescapeComponent(user + ":" + password)))
+		credentials = append(credentials, user, password, unescapeComponent(user), unescapeComponent(password), basic)
 	}
 	for _, token := range strings.FieldsFunc(strings.Join(texts, " "), func(character rune) bool { return strings.ContainsRune(`/?&=:@.{}[]", `, character) }) {
 		if len(token) >= minURLTokenBytes {
@@ -38,6 +44,19 @@ func (s *Source) listCredentials() (credentials []string) {
 	}
 	slices.SortFunc(credentials, func(a, b string) int { return len(b) - len(a) })
 	return slices.DeleteFunc(credentials, func(text string) bool { return len(text) < minCredentialBytes })
+}
+
+// unescapeComponent decodes the percent-encoded bytes of text. The WebAssembly module does not link net/url.
+func unescapeComponent(text string) string {
+	parts := strings.Split(text, "%")
+	for index, part := range parts[1:] {
+		if decoded, isHex := wire.DecodeHex(part[:min(len(part), 2)]); isHex && len(decoded) == 1 {
+			parts[index+1] = string(decoded) + part[2:]
+		} else {
+			parts[index+1] = "%" + part
+		}
+	}
+	return strings.Join(parts, "")
 }
 
 // Redact removes the source's credentials from text that a provider or an HTTP client has written. Providers repeat a key that they refuse.

@@ -1,6 +1,7 @@
 // Every request to a provider, for the remote configuration and for the time goes through this file.
 import { deleteQueryNonceEntries, findNetworkResponse, hasOtherEntry, sendWithFragmentNonce } from './cache-storage.ts';
 import { ProviderError } from './direct/provider-error.ts';
+import { encodeBasicCredentials } from './direct/redact.ts';
 import { isRenderingSignal, toError } from './errors.ts';
 import { HttpCacheBypass, selectCacheMode } from './http-cache.ts';
 import { addQueryNonce, createNonce, hasNonce, removeFragment } from './nonce.ts';
@@ -59,9 +60,7 @@ function moveUserInfo(request: FreshRequest): FreshRequest {
   if (userInfo === undefined) return request;
   const url = `${scheme}${remainder}`;
   if (request.headers.some(([name]) => name.toLowerCase() === 'authorization')) return { ...request, url };
-  const bytes = String.fromCharCode(...new TextEncoder().encode(userInfo.includes(':') ? userInfo : `${userInfo}:`));
-  const credentials = btoa(bytes.replace(/%([0-9a-f]{2})/gi, (_, digits: string) => String.fromCharCode(parseInt(digits, 16))));
-  return { ...request, url, headers: [...request.headers, ['Authorization', `Basic ${credentials}`]] };
+  return { ...request, url, headers: [...request.headers, ['Authorization', `Basic ${encodeBasicCredentials(userInfo)}`]] };
 }
 
 const resolveUrl = (url: string): string => removeFragment(new URL(url, globalThis.document?.baseURI ?? location.href).href);

@@ -1,3 +1,4 @@
+import { redactQuotations } from './direct/redact.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { FeedInspection, FeedState } from './types.ts';
 
@@ -14,7 +15,7 @@ export function buildInspection({ key, parameters }: FeedDefinition, state: Feed
     mode: details.mode ?? null,
     status: state.status,
     staleReason: state.staleReason ?? null,
-    error: state.error?.message ?? null,
+    error: state.error ? redactQuotations(state.error.message) : null,
     epoch: state.epoch ?? null,
     version: state.version?.toString() ?? null,
     origin: state.origin ?? null,
@@ -22,7 +23,7 @@ export function buildInspection({ key, parameters }: FeedDefinition, state: Feed
     leaseEndsAt: details.leaseEndsAt ?? null,
     lastHttpStatus: details.lastHttpStatus ?? null,
     lastResponseAt: details.lastResponseAt ?? null,
-    lastRequestError: details.lastRequestError ?? null,
+    lastRequestError: details.lastRequestError ? redactQuotations(details.lastRequestError) : null,
     nextRequestAt: details.nextRequestAt ?? null,
     parent: details.parent ?? null,
     isFetcher: details.isFetcher ?? false,

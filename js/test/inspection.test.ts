@@ -32,3 +32,22 @@ test("a feed of the mesh reports the core's figures, and the status of a request
   expect(mesh.inspect(feed)).toMatchObject({ ...inspection, mode: 'mesh', lastHttpStatus: 503, lastRequestError: 'provider returned HTTP 503' });
   expect(mesh.inspect(other)).toMatchObject({ lastHttpStatus: null, parent: null });
 });
+
+test.for<[string, object, object]>([
+  ['an error of the provider', { response: { error: 'error' } }, { error: 'invalid credential Bearer SECRET' }],
+  ['a value that does not fit', { response: { version: 'version' } }, { version: 'SECRET' }],
+  ["the error of the source's parser", { decode: () => JSON.parse('SECRET') as unknown }, { version: 1, price: 1 }],
+  ["the error of the source's fetch", { fetch: () => Promise.reject(new Error('cannot refresh SECRET-0123456789')) }, {}],
+])('an inspection does not quote %s', async ([, options, body]) => {
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ fetch: () => Promise.resolve(Response.json(body)), ...options })];
+  await watchFeed(mesh, feed);
+  expect(mesh.inspect(feed).lastRequestError).toContain('[redacted]');
+  expect(JSON.stringify(mesh.inspect(feed))).not.toContain('SECRET');
+});
+
+test("an inspection does not quote the provider's error for a request of the mesh", async () => {
+  const [mesh, feed] = [openMesh(), declarePrices()];
+  await watchFeed(mesh, feed);
+  getWorker().send({ type: 'fetch_sent', request: 1, handle: getWorker().getHandle() }, { type: 'finish_fetch', request: 1, message: 'provider returned the error "\\"bad SECRET\\""' });
+  expect(mesh.inspect(feed).lastRequestError).toBe('provider returned the error [redacted]');
+});

@@ -12,13 +12,37 @@ interface Credentials {
   stream?: { protocols?: readonly string[] | undefined; onOpen?: unknown } | undefined;
 }
 
+/** Returns the credentials of the `Authorization` header for the `user:password` of a URL. */
+export function encodeBasicCredentials(userInfo: string): string {
+  const bytes = String.fromCharCode(...new TextEncoder().encode(userInfo.includes(':') ? userInfo : `${userInfo}:`));
+  return btoa(bytes.replace(/%([0-9a-f]{2})/gi, (_, digits: string) => String.fromCharCode(parseInt(digits, 16))));
+}
+
+function listUserCredentials(userInfo: string): string[] {
+  const basic = encodeBasicCredentials(userInfo);
+  const decoded = new TextDecoder().decode(Uint8Array.from(atob(basic), (character) => character.charCodeAt(0)));
+  return [...userInfo.split(':'), ...decoded.split(':'), basic];
+}
+
+/**
+ * Removes what a message quotes from a response, and every word that may be a token. That covers the credentials
+ * that no declaration has, such as a cookie or a token that a source's `fetch` adds, and content too.
+ */
+export function redactQuotations(message: string): string {
+  return message
+    .replace(/(returned the error) .*/s, '$1 [redacted]')
+    .replace(/(^source "[^"]*")|".*/gs, (_, prefix: string | undefined) => prefix ?? '[redacted]')
+    .replace(new RegExp(`[\\w+/=~-]{${MIN_URL_TOKEN_LENGTH},}`, 'g'), (word) => (/\d/.test(word) ? '[redacted]' : word));
+}
+
 /** Removes a source's credentials from text that its provider has written. Providers repeat a key that they refuse. */
 export function redactCredentials({ url, headers = {}, secrets = {}, stream }: Credentials, text: string): string {
+  const userInfo = /^\w+:\/\/([^/?@]*)@/.exec(url)?.[1];
   return [
     ...Object.values(secrets).flatMap((secret) => [secret, escapeComponent(secret)]),
     ...Object.values(headers).map((value) => expandTemplate(value, secrets).replace(/.* /, '')),
     ...(stream?.protocols ?? []),
-    ...(/^\w+:\/\/([^/?@]*)@/.exec(url)?.[1]?.split(':') ?? []),
+    ...(userInfo === undefined ? [] : listUserCredentials(userInfo)),
     ...`${url} ${JSON.stringify(stream?.onOpen ?? [])}`.split(/[/?&=:@.{}[\]", ]/).filter(({ length }) => length >= MIN_URL_TOKEN_LENGTH),
   ]
     .filter(({ length }) => length >= MIN_CREDENTIAL_LENGTH)
