@@ -14,14 +14,19 @@ import (
 func (s *Source) readSecrets(root section) {
 	secrets := root.getSection("secrets")
 	s.secrets = map[string]string{}
-	for _, name := range secrets.listKeys() {
+	for index, name := range secrets.listKeys() {
 		if !slices.Equal(parseTemplate("{"+name+"}").listNames(), []string{name}) {
-			root.fail("secrets", "has the invalid name "+quote(name))
+			root.fail("secrets", describeInvalidName(index, "letters, digits and _"))
 		}
 		if s.secrets[name] = secrets.getString(name, ""); s.secrets[name] == "" {
 			secrets.fail(name, "is empty")
 		}
 	}
+}
+
+// describeInvalidName omits the name, which may be a whole header line with its credential.
+func describeInvalidName(index int, characters string) string {
+	return "has the invalid name of member " + strconv.Itoa(index+1) + ", expected only " + characters
 }
 
 // readEndpoint reads the URL and the headers.
@@ -66,9 +71,9 @@ func (s *Source) hashEndpoint(root section) [record.EndpointBytes]byte {
 
 func (s *Source) readHeaders(root section) {
 	headers := root.getSection("headers")
-	for _, name := range headers.listKeys() {
+	for index, name := range headers.listKeys() {
 		if !isHeaderName(name) {
-			root.fail("headers", "has the invalid name "+quote(name))
+			root.fail("headers", describeInvalidName(index, "letters, digits and - _ . ~"))
 		}
 		value := parseTemplate(headers.getString(name, "")).bind(s.secrets).String()
 		if strings.ContainsFunc(value, func(character rune) bool { return character < ' ' || character > '~' }) {

@@ -36,6 +36,8 @@ type Upstream struct {
 	Contract record.Contract
 	// Chain is equal for the upstreams that read the same head of a chain from the same node, and empty for the other kinds.
 	Chain string
+	// Secrets has the texts that no response to a caller may contain.
+	Secrets []string
 	// CapKey is equal for the upstreams that share Source.MaxRequestsPerMinute.
 	CapKey string
 
@@ -67,11 +69,10 @@ func (c *ProxyCatalog) Add(document []byte, listed []map[string]string) (bool, e
 		return false, err
 	}
 	object, _ := parseJSON(slices.Clone(document)) // ParseSource has accepted it.
-	if !object.find("owner").isAbsent() {
-		return false, describeSourceError(client.Key, errors.New("owner is set, but the proxy would give that user's data to any caller: remove proxy from the source, or owner if the data is public"))
+	if client.IsPrivate {
+		return false, describeSourceError(client.Key, errors.New(`scope is "private", but the proxy would give that data to any caller: remove proxy from the source, or set "public" if anyone may read it`))
 	}
-	// A caller can be anyone, so the allow lists of a public source apply.
-	object = client.proxy.removeFrom(object).replaceMembers("scope owner", "scope", "public")
+	object = client.proxy.removeFrom(object)
 	source, err := parseSourceObject(object)
 	if err != nil {
 		return false, err
@@ -82,7 +83,7 @@ func (c *ProxyCatalog) Add(document []byte, listed []map[string]string) (bool, e
 	if len(source.ParameterNames) == 0 && len(listed) == 0 {
 		listed = []map[string]string{nil}
 	}
-	own, err := c.addUpstream(source, client, source.GetCapKey())
+	own, err := c.addUpstream(source, object, client, source.GetCapKey())
 	if err != nil {
 		return false, err
 	}
@@ -104,7 +105,7 @@ func (c *ProxyCatalog) Add(document []byte, listed []map[string]string) (bool, e
 		other.children = append(other.children, query.children...)
 		sibling, err := parseSourceObject(other)
 		if err == nil {
-			_, err = c.addUpstream(sibling, client, source.GetCapKey())
+			_, err = c.addUpstream(sibling, other, client, source.GetCapKey())
 		}
 		if err != nil {
 			return false, err
@@ -147,14 +148,15 @@ func (s *Source) getNamePrefix() string {
 	return ""
 }
 
-func (c *ProxyCatalog) addUpstream(source, client *Source, capKey string) (*Upstream, error) {
+// addUpstream adds a declaration of the upstream that source, which is parsed from document, requests.
+func (c *ProxyCatalog) addUpstream(source *Source, document *node, client *Source, capKey string) (*Upstream, error) {
 	settings := client.proxy
 	index := slices.IndexFunc(c.byKey[source.Key], func(other *Upstream) bool {
 		prefix, otherPrefix := source.getNamePrefix(), other.Source.getNamePrefix()
 		return prefix == otherPrefix || prefix == "" || otherPrefix == ""
 	})
 	if index < 0 {
-		added := &Upstream{Source: source, Policy: settings.policy, Contract: client.Contract, CapKey: capKey, listedNames: map[string]bool{}}
+		added := &Upstream{Source: source, Policy: settings.policy, Contract: client.Contract, Secrets: source.listSecrets(document), CapKey: capKey, listedNames: map[string]bool{}}
 		if chain := source.getEthereumFormat(); chain != nil {
 			added.Chain = string(source.AppendCredentials([]byte(strconv.FormatUint(chain.chainID, 10) + chain.blockTag)))
 		}
@@ -325,31 +327,4 @@ func (f *Feed) isAllowedBy(declaration proxyDeclaration) bool {
 		rules, value := declaration.allowedParameters[name], f.parameters[name]
 		return !rules.allowsValue(value) && (name != batch.parameter || !batch.allowsValue(value))
 	})
-}
-
-// ListSecrets returns the credentials of the upstream that no response to a caller may contain.
-// Unlike Redact it leaves out text that may as well be data, such as an address in the URL's path.
-func (u *Upstream) ListSecrets() (secrets []string) {
-	const credentialWords = "auth key token secret pass"
-	s := u.Source
-	for _, secret := range s.secrets {
-		secrets = append(secrets, secret, escapeComponent(secret))
-	}
-	for _, header := range s.headers {
-		if containsAny(header.Name, credentialWords) {
-			secrets = append(secrets, header.Value[strings.LastIndexByte(header.Value, ' ')+1:])
-		}
-	}
-	url := s.url.String()
-	if userInformation, _, hasUser := strings.Cut(getAuthority(url), "@"); hasUser {
-		secrets = append(secrets, userInformation[strings.IndexByte(userInformation, ':')+1:])
-	}
-	_, query, _ := strings.Cut(url, "?")
-	for pair := range strings.SplitSeq(query, "&") {
-		// A parameter called token often names an asset.
-		if name, value, _ := strings.Cut(pair, "="); containsAny(name, "auth key secret pass") && !strings.Contains(value, "{") {
-			secrets = append(secrets, value)
-		}
-	}
-	return slices.DeleteFunc(secrets, func(text string) bool { return len(text) < 2*minCredentialBytes })
 }

@@ -30,9 +30,12 @@ import (
 const (
 	// maxRequestBytes fits 1,000 feeds with parameters of 512 bytes.
 	maxRequestBytes = 1 << 20
-	// One caller may have maxLargeRequestCount open requests of over smallRequestBytes. With maxStreamCount
-	// requests on each of its connections, that bounds the memory which it can take.
-	smallRequestBytes, maxLargeRequestCount, maxStreamCount = 4 << 10, 32, 100
+	// One caller may have maxOpenRequestCount open requests, maxLargeRequestCount of them over smallRequestBytes,
+	// and maxResponseBytesPerCaller of responses that it has not read. That bounds the memory which it can take.
+	maxOpenRequestCount, maxLargeRequestCount    = 2048, 32
+	smallRequestBytes, maxResponseBytesPerCaller = 4 << 10, 32 << 20
+	// maxStreamCount is the number of open requests on one connection.
+	maxStreamCount = 100
 	// maxEnvelopeBytes bounds what a response has besides the elements of its feeds.
 	maxEnvelopeBytes = 160
 	// headerDelay is when a response's headers are sent at the latest, so that a caller can tell a slow provider from a lost instance.
@@ -43,6 +46,12 @@ const (
 	// maxUpstreamConnectionCount connections to one provider carry 5,000 requests a second over HTTP/1.1 if each takes 200 ms.
 	maxUpstreamConnectionCount = 1024
 )
+
+// errOversizedResponse replaces a response that its client would refuse for its size, and has the same effect.
+var errOversizedResponse = &provider.ProxyError{Outcome: driver.OutcomeFailed, Cause: driver.ItemErrorOversized, Message: "response would have more than 2097152 bytes"}
+
+// feedSeparator follows each element of a response but the last, which feedsEnd follows.
+var feedSeparator, feedsEnd = []byte(","), []byte("]}")
 
 // constantHeaders are in each response for feeds, which share their values.
 var constantHeaders = http.Header{"Cache-Control": {"no-store"}, "Content-Type": {"application/json"}, "X-Content-Type-Options": {"nosniff"}}
@@ -72,7 +81,7 @@ type Server struct {
 	metrics   *metrics
 	upstreams map[*provider.Upstream]*upstream
 	// largeRequests has the open requests whose bodies may exceed smallRequestBytes.
-	connections, largeRequests callerCounts
+	connections, openRequests, largeRequests, responseBytes callerCounts
 }
 
 // NewServer returns a server for options.Catalog.
@@ -174,6 +183,11 @@ func (s *Server) serveFeeds(writer *responder, request *http.Request) {
 		return
 	}
 	from := findCaller(request, s.options.ClientAddressHeader)
+	defer s.openRequests.addCount(from, -1)
+	if count, _ := s.openRequests.addCount(from, 1); count > maxOpenRequestCount {
+		refuse(http.StatusTooManyRequests, &provider.ProxyError{Outcome: driver.OutcomeThrottled, RetryAfter: time.Second, Message: "address has 2048 open requests"})
+		return
+	}
 	if request.ContentLength < 0 || request.ContentLength > smallRequestBytes {
 		defer s.largeRequests.addCount(from, -1)
 		if count, _ := s.largeRequests.addCount(from, 1); count > maxLargeRequestCount {
@@ -223,22 +237,43 @@ func (s *Server) serveParsedRequest(ctx context.Context, writer *responder, pars
 		// A status from 500 would send the caller to another instance, and so double the requests of an outage.
 		writer.writeError(http.StatusFailedDependency, result.failure)
 	case u.Policy == nil:
-		writer.writeBody(http.StatusOK, result.oracleBody)
+		s.writeResult(writer, from, [][]byte{result.oracleBody})
 	default:
-		size := maxEnvelopeBytes
-		for _, item := range result.items {
-			size += len(item) + len(",")
-		}
-		body := append(provider.AppendProxyCache(make([]byte, 0, size), &result.cache), `"feeds":[`...)
+		parts := append(make([][]byte, 0, 2*len(parsed.Feeds)+1), append(provider.AppendProxyCache(make([]byte, 0, maxEnvelopeBytes), &result.cache), `"feeds":[`...))
 		for index, feed := range parsed.Feeds {
 			if feed == nil {
-				body = append(parsed.Refusals[index].AppendJSON(body), ',')
+				parts = append(parts, parsed.Refusals[index].AppendJSON(nil), feedSeparator)
 			} else {
-				body = append(append(body, result.items[feed.Descriptor.Name]...), ',')
+				parts = append(parts, result.items[feed.Descriptor.Name], feedSeparator)
 			}
 		}
-		writer.writeBody(http.StatusOK, append(body[:len(body)-1], "]}"...))
+		parts[len(parts)-1] = feedsEnd
+		s.writeResult(writer, from, parts)
 	}
+}
+
+// writeResult writes the parts of a successful response to from, unless they exceed its limits. It copies none, because other callers share them.
+func (s *Server) writeResult(writer *responder, from caller, parts [][]byte) {
+	size := countBytes(parts)
+	if size > provider.MaxResponseBytes {
+		writer.writeError(http.StatusFailedDependency, errOversizedResponse)
+		return
+	}
+	openBytes, _ := s.responseBytes.addCount(from, size)
+	if openBytes > maxResponseBytesPerCaller {
+		s.responseBytes.addCount(from, -size)
+		writer.writeError(http.StatusTooManyRequests, &provider.ProxyError{Outcome: driver.OutcomeThrottled, RetryAfter: time.Second, Message: "address has 33554432 bytes of responses that it has not read"})
+		return
+	}
+	defer s.responseBytes.addCount(from, -size)
+	writer.writeBody(http.StatusOK, parts...)
+}
+
+func countBytes(parts [][]byte) (size int) {
+	for _, part := range parts {
+		size += len(part)
+	}
+	return size
 }
 
 // responder writes one response, whose headers may precede its result.
@@ -272,10 +307,12 @@ func (r *responder) writeError(status int, failure *provider.ProxyError) {
 	r.writeBody(status, failure.AppendJSON(nil))
 }
 
-func (r *responder) writeBody(status int, body []byte) {
+func (r *responder) writeBody(status int, parts ...[]byte) {
 	if !r.hasSentHeaders {
-		r.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		r.Header().Set("Content-Length", strconv.Itoa(countBytes(parts)))
 		r.WriteHeader(status)
 	}
-	_, _ = r.Write(body) // It fails only if the caller has left.
+	for _, part := range parts {
+		_, _ = r.Write(part) // It fails only if the caller has left.
+	}
 }

@@ -245,6 +245,35 @@ func TestNoSecretReachesAResponseOrTheLog(t *testing.T) {
 	}
 }
 
+func TestRepeatedCredentialIsWithheldWhateverItsName(t *testing.T) {
+	const key, address = "c9f1a7e2b4d84f0a9c3e", "0xA0b86991c6218b36c1d19D4a2e9Eb0cE3606eB48"
+	for members, isWithheld := range map[string]bool{
+		`"url":"http://provider.test/?token=` + key + `"`: true, `"url":"http://provider.test/?app_id=a1b2c3d4"`: true, `"url":"http://provider.test/?` + key + `"`: true,
+		`"url":"http://provider.test/?c=qwertyuiopasdfghjkl"`: true, `"url":"http://provider.test/?c=abc%2bdefghijklmnop%3d"`: true,
+		`"url":"http://provider.test/v6/` + key + `/latest"`: true, `"url":"http://` + key + `:@provider.test/"`: true,
+		`"url":"http://provider.test/","headers":{"project_id":"` + key + `"}`:                                          true,
+		`"url":"http://provider.test/","headers":{"Cookie":"a=b; session=` + key + `; c=d"}`:                            true,
+		`"url":"http://provider.test/","headers":{"Authorization":"Basic dXNlcjpwYXNzd29yZA=="}`:                        true,
+		`"url":"http://provider.test/","body":{"params":{"client":["` + key + `"]}}`:                                    true,
+		`"url":"http://provider.test/{k}","secrets":{"k":"ab/cdefghijklmnop<q"}`:                                        true,
+		`"url":"http://provider.test/api/v3/simple-token-prices/` + address + `?token=` + address + `"`:                 false,
+		`"url":"http://provider.test/?token=ethereum&symbol=1000SHIBUSDT&amount=1000000000&from=2024-01-01"`:            false,
+		`"url":"http://provider.test/","headers":{"Accept":"application/vnd.api+json","X-API-Version":"v2024-01-01"}`:   false,
+		`"url":"http://provider.test/","body":{"jsonrpc":"2.0","method":"eth_getBlockByNumber","params":["finalized"]}`: false,
+	} {
+		document := `{"key":"k","scope":"public","proxy":{` + proxyMembers + `},"feed":"f","maxRequestsPerMinute":60,` + members + `}`
+		p := startTestProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+			body, _ := io.ReadAll(request.Body)
+			user, password, _ := request.BasicAuth()
+			request.Header.Del("Authorization")
+			writeJSON(writer, []any{request.URL.Path, request.URL.RawQuery, request.Header, string(body), user, password})
+		}, document)
+		if result, err := p.requestFeed(declareFeed(t, document, nil)); isWithheld != (err != nil) || isWithheld && !strings.Contains(err.Error(), "withheld") {
+			t.Errorf("%s: content is %s and the error %v, expected it to be withheld: %t", members, result.Content, err, isWithheld)
+		}
+	}
+}
+
 func TestOracleGetsOnlyTheAPIKey(t *testing.T) {
 	routes := http.NewServeMux()
 	new(mockoracle.Server).AddRoutes(routes)

@@ -28,7 +28,8 @@ const (
 	usualStatementBytes = 196
 )
 
-var errSecretInContent = errors.New("provider's response contains a credential of the source, so it is withheld: remove that part with response.select or response.omit")
+var errSecretInContent = errors.New("provider's response contains a credential of the source, or a constant of its request that may be one, so it is withheld: " +
+	"remove that part with response.select or response.omit, or make the constant a parameter")
 
 // upstream is the state of one provider.Upstream.
 type upstream struct {
@@ -38,7 +39,6 @@ type upstream struct {
 	// head is nil unless the upstream reads a chain. It then orders the results, and histories only dates them.
 	head      *chainHead
 	histories feedHistories
-	secrets   []string
 	metrics   *sourceMetrics
 	warnings  rate.Sometimes
 
@@ -50,7 +50,7 @@ type upstream struct {
 
 func newUpstream(declared *provider.Upstream, options *Options, sourceCap *requestCap, head *chainHead, metrics *sourceMetrics) *upstream {
 	return &upstream{
-		Upstream: declared, options: options, cap: sourceCap, head: head, secrets: declared.ListSecrets(), metrics: metrics,
+		Upstream: declared, options: options, cap: sourceCap, head: head, metrics: metrics,
 		warnings: rate.Sometimes{Interval: logInterval}, flights: map[string]*flight{},
 	}
 }
@@ -115,7 +115,7 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 		}
 		return flightResult{oracleBody: body}
 	}
-	items, nextDueAt := make(map[string][]byte, len(feeds)), int64(record.MaxUnixMilliseconds)
+	items, nextDueAt, size := make(map[string][]byte, len(feeds)), int64(record.MaxUnixMilliseconds), 0
 	for index, feed := range feeds {
 		item, err := &result.Items[index], result.ItemErrors[index]
 		if err == nil {
@@ -130,6 +130,10 @@ func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt t
 			items[name] = (&provider.ProxyError{Outcome: item.Outcome, Cause: item.ItemError, Message: u.Source.Redact(err.Error())}).AppendJSON(nil)
 		default:
 			items[name] = u.describeFailure(item, err, e.status).AppendJSON(nil)
+		}
+		// The feeds of a batch can all select one part of the provider's response.
+		if size += len(items[feed.Descriptor.Name]); size > provider.MaxResponseBytes {
+			return flightResult{failure: errOversizedResponse}
 		}
 	}
 	cache := result.FetchResult
@@ -158,7 +162,7 @@ func (u *upstream) signResult(feed *provider.Feed, result *driver.FetchResult, s
 }
 
 func (u *upstream) hasSecret(data []byte) bool {
-	return slices.ContainsFunc(u.secrets, func(secret string) bool { return bytes.Contains(data, []byte(secret)) })
+	return slices.ContainsFunc(u.Secrets, func(secret string) bool { return bytes.Contains(data, []byte(secret)) })
 }
 
 // describeFailure logs err, and returns what a caller may learn of it. The text of a provider or an HTTP client

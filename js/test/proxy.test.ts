@@ -160,6 +160,11 @@ test('direct mode polls the feeds of one query together, and fails only the refu
   expect(requests.map((request) => request.feeds.map(({ parameters }) => parameters))).toEqual([[{ addresses: [address], token: address }, { addresses: [address] }]]);
 });
 
+test('the error for a malformed header name does not repeat it', () => {
+  const declare = (): unknown => httpSource({ key: 'k', scope: 'public', trust: 'trustPeers', url: 'https://api.test', headers: { 'Authorization: Bearer SECRET': '' } });
+  expect(declare).toThrow(/^(?!.*SECRET).*headers has the invalid name/);
+});
+
 test('exportConfig has the declaration, and no stand-in for its URL or trust', () => {
   const { feeds } = JSON.parse(exportConfig(MESH_OPTIONS, [ethereum({ chainId: 1, scope: 'public', proxy }).blocks()])) as { feeds: { source: object }[] };
   expect(feeds[0]?.source).toEqual({ kind: 'ethereum', query: 'block', chainId: 1, scope: 'public', proxy: { ...proxy, url: [proxy.url] } });

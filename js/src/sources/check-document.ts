@@ -94,14 +94,17 @@ export function hasSchedule(root: Section): boolean {
   return root.has('timing') && root.getSection('timing').listKeys().join() !== 'publishDelayMs';
 }
 
+/** The message omits the name, which may be a whole header line with its credential. */
+const describeInvalidName = (index: number, characters: string): string => `has the invalid name of member ${index + 1}, expected only ${characters}`;
+
 function checkHeaders(root: Section): void {
   const [secrets, headers] = [root.getSection('secrets'), root.getSection('headers')];
-  for (const name of secrets.listKeys()) {
-    if (!/^\w+$/.test(name)) root.fail('secrets', `has the invalid name ${quote(name)}`);
+  for (const [index, name] of secrets.listKeys().entries()) {
+    if (!/^\w+$/.test(name)) root.fail('secrets', describeInvalidName(index, 'letters, digits and _'));
     if (secrets.getString(name) === '') secrets.fail(name, 'is empty');
   }
-  for (const name of headers.listKeys()) {
-    if (!HEADER_NAME.test(name)) root.fail('headers', `has the invalid name ${quote(name)}`);
+  for (const [index, name] of headers.listKeys().entries()) {
+    if (!HEADER_NAME.test(name)) root.fail('headers', describeInvalidName(index, 'letters, digits and - _ . ~'));
     const value = expandTemplate(headers.getString(name), secrets.members as Record<string, string>);
     if (/[^ -~]/.test(value)) headers.fail(name, 'has a line break or another character outside printable ASCII');
   }
