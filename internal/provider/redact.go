@@ -4,8 +4,6 @@ import (
 	"encoding/base64"
 	"slices"
 	"strings"
-
-	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -44,19 +42,6 @@ func (s *Source) listCredentials() (credentials []string) {
 	}
 	slices.SortFunc(credentials, func(a, b string) int { return len(b) - len(a) })
 	return slices.DeleteFunc(credentials, func(text string) bool { return len(text) < minCredentialBytes })
-}
-
-// unescapeComponent decodes the percent-encoded bytes of text. The WebAssembly module does not link net/url.
-func unescapeComponent(text string) string {
-	parts := strings.Split(text, "%")
-	for index, part := range parts[1:] {
-		if decoded, isHex := wire.DecodeHex(part[:min(len(part), 2)]); isHex && len(decoded) == 1 {
-			parts[index+1] = string(decoded) + part[2:]
-		} else {
-			parts[index+1] = "%" + part
-		}
-	}
-	return strings.Join(parts, "")
 }
 
 // Redact removes the source's credentials from text that a provider or an HTTP client has written. Providers repeat a key that they refuse.
