@@ -17,7 +17,7 @@ func TestPrivateSubscriptionDoesNotRestoreAnotherUsersValue(t *testing.T) {
 	t.Parallel()
 	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		user := request.Header.Get("User")
-		fmt.Fprintf(writer, `{"version":%d,"content":%q}`, len(user), user)
+		fmt.Fprintf(writer, `{"version":%d,"content":%q}`, len(user)*len(user)*len(user), user)
 	}))
 	for kind, declare := range map[string]func(user string) *Feed[string]{
 		"header": func(user string) *Feed[string] {
@@ -143,4 +143,32 @@ func TestInvalidValueOfAPeerDoesNotReplaceTheStoredOne(t *testing.T) {
 	accepting := parseFeed(t, document, FeedOptions[int]{})
 	waitForStatus(t, subscribeFeed(t, mesh, accepting), StatusLive)
 	restartAndCheck(accepting, 1)
+}
+
+func TestRenewedTokenKeepsTheFloorAgainstALaggingReplica(t *testing.T) {
+	t.Parallel()
+	runConcurrently(t, map[string]string{"directory": t.TempDir(), "memory": ""}, func(t *testing.T, directory string) {
+		var version, requestCount atomic.Int64
+		url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(writer, `{"version":%d,"content":"balance"}`, version.Load())
+			requestCount.Add(1)
+		}))
+		mesh := startMesh(t, Options{StateDirectory: directory})
+		subscribeWith := func(token string) *Subscription[string] {
+			return subscribeFeed(t, mesh, parseFeed(t, `{`+sampledSource+`,"scope":"private","url":"`+url+`","headers":{"Authorization":"`+token+`"}}`, FeedOptions[string]{}))
+		}
+		version.Store(501)
+		subscription := subscribeWith("first")
+		waitForVersion(t, subscription, 501)
+		subscription.Close()
+		version.Store(491)
+		requestCount.Store(0)
+		subscription = subscribeWith("renewed")
+		meshtest.WaitUntil(t, "three responses have had the lower version", func() bool {
+			requireLoading(t, subscription, 0, 0)
+			return requestCount.Load() >= 3 || t.Failed()
+		})
+		version.Store(501)
+		waitForVersion(t, subscription, 501)
+	})
 }

@@ -47,7 +47,7 @@ func (n *Node) checkPending(w *watch) {
 		// A new subscriber may accept the value.
 		w.pending = new(w.shown)
 	}
-	if w.pending == nil || w.isChecking || w.pending == w.checked.value {
+	if w.pending == nil || w.isChecking || w.pending == w.checked.value || n.isWithheld(w) {
 		return
 	}
 	checked := checkedValue{value: w.pending, subscriptions: w.subscriptions, liveUntil: n.peer.GetStaleTime(w.id), sleepCount: n.sleepCount}

@@ -168,7 +168,55 @@ func TestLoggedHeldVersionsSurviveACrashEvenIfTheDatabaseIsDamaged(t *testing.T)
 	if entries, err := restarted.open(openTestDirectory(t, copied), slog.New(slog.DiscardHandler)); err != nil || len(entries) != 29 {
 		t.Errorf("open on a full disk gave %d entries and error %v, expected 29", len(entries), err)
 	}
-	if count := updateHeldStore(t, copied, "test", nil); count != 29 {
-		t.Errorf("the rebuilt file has %d versions, expected 29", count)
+	if count := updateHeldStore(t, copied, "test", nil); count != 30 {
+		t.Errorf("the rebuilt file has %d versions, expected 30, because without its marker the log deletes none", count)
 	}
 }
+
+func buildVersionWrite(version uint64) storeWrite {
+	encoded := (&core.Record{Version: version, HasContent: true, Content: []byte("content")}).Encode()
+	return storeWrite{values: map[core.FeedID]storedValue{1: {record: encoded}}, startEpoch: version}
+}
+
+func TestLogOfACrashLowersNothingInARestoredCopy(t *testing.T) {
+	const crashedVersion = 503
+	for _, copiedVersion := range []uint64{490, 512} {
+		batch := buildVersionBatch(t, "test", 3)
+		directory, backup := t.TempDir(), t.TempDir()
+		standby := openTestStores(t, backup)
+		requireSuccess(t, errors.Join(standby.values.save(buildVersionWrite(copiedVersion)), standby.held.apply(&held.Batch{Puts: batch.Puts[:2]}), standby.close()))
+		running := openTestStores(t, directory)
+		requireSuccess(t, errors.Join(running.values.save(buildVersionWrite(crashedVersion)), running.held.apply(&held.Batch{Deletes: []held.Key{batch.Puts[0].Key}, Puts: batch.Puts[2:]})))
+		crashed := copyOpenDirectory(t, directory)
+		requireSuccess(t, running.close())
+		for _, name := range []string{databaseName, heldDatabaseName} {
+			requireSuccess(t, os.WriteFile(filepath.Join(crashed, name), readDatabase(t, backup, name), 0o600))
+		}
+		s, err := openStore(crashed)
+		requireSuccess(t, err)
+		expected := buildVersionWrite(max(copiedVersion, crashedVersion))
+		requireStoredValues(t, fmt.Sprint("a copy with version ", copiedVersion), s, expected.values)
+		if count := updateHeldStore(t, crashed, "test", nil); count != 3 || s.getStartEpoch() != expected.startEpoch {
+			t.Errorf("%d versions are held and the start epoch is %d, expected 3 and %d", count, s.getStartEpoch(), expected.startEpoch)
+		}
+		requireSuccess(t, s.close())
+	}
+}
+
+// testStores is the storage of one native peer.
+type testStores struct {
+	values store
+	held   *heldStore
+}
+
+func openTestStores(t *testing.T, path string) testStores {
+	t.Helper()
+	values, err := openStore(path)
+	requireSuccess(t, err)
+	s := testStores{values, newHeldStore("test")}
+	_, err = s.held.open(values.(diskStore).directory, slog.New(slog.DiscardHandler))
+	requireSuccess(t, err)
+	return s
+}
+
+func (s testStores) close() error { return errors.Join(s.held.close(), s.values.close()) }

@@ -14,6 +14,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/boltfile"
 )
 
+// growthBytes is the step by which a file grows.
+const growthBytes = 1 << 20
+
 // database is a bbolt file whose damage gives an error with boltfile.ErrDamaged, and never a panic.
 type database struct {
 	bolt *bbolt.DB
@@ -36,6 +39,7 @@ func openInspectedDatabase(directory *stateDirectory, name string) (*database, e
 	if err != nil {
 		return nil, err
 	}
+	bolt.AllocSize = growthBytes
 	return &database{bolt: bolt, file: file}, nil
 }
 

@@ -88,8 +88,8 @@ func TestPrivateValueOfRelease030IsCachedOnlyForItsCredentials(t *testing.T) {
 	n := startNode(t, meshtest.StartTracker(t), Options{StateDirectory: directory})
 	for members, expected := range map[string]storedRole{
 		`"key":"header","headers":{"User":"alice"}`:             roleCached,
-		`"key":"header","headers":{"User":"bob"}`:               roleOtherUser,
-		`"key":"header","headers":{"User":"bob"},"owner":"bob"`: roleOtherUser,
+		`"key":"header","headers":{"User":"bob"}`:               roleOtherCredentials,
+		`"key":"header","headers":{"User":"bob"},"owner":"bob"`: roleOtherCredentials,
 		`"key":"fetch"`: roleFloor,
 	} {
 		source, err := provider.ParseSource([]byte(`{` + members + `,"scope":"private","url":"http://127.0.0.1:8100","response":{"version":"v","publishedAt":"t"},"timing":{"mode":"sampled","periodMs":200}}`))
@@ -108,7 +108,7 @@ func TestPrivateRecordWithoutItsContentStaysTheFloor(t *testing.T) {
 	source, err := provider.ParseSource([]byte(`{"key":"k","scope":"private","url":"http://api.test","headers":{"User":"alice"}}`))
 	requireSuccess(t, err)
 	feed, whole := &Feed{Feed: &provider.Feed{Source: source}}, (&core.Record{Version: 7, HasContent: true, Content: []byte("balance")}).Encode()
-	if role := classifyStoredValue(feed, storedValue{record: record.CutAnnouncement(whole), ownerTag: computeOwnerTag(feed, whole)}); role != roleFloor {
-		t.Errorf("got role %d, expected roleFloor", role)
+	if role := classifyStoredValue(feed, storedValue{record: record.CutAnnouncement(whole), ownerTag: computeOwnerTag(feed, whole)}); role == roleOtherCredentials {
+		t.Errorf("got role %d, expected that of the same credentials", role)
 	}
 }

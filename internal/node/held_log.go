@@ -2,8 +2,8 @@ package node
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
+	"os"
 	"slices"
 
 	"go.etcd.io/bbolt"
@@ -15,6 +15,9 @@ import (
 
 // heldSegmentBytes bounds the memory of a checkpoint. The larger it is, the more versions of a feed share a written page.
 const heldSegmentBytes = 16 << 20
+
+// maxTransactionBytes bounds the pages that the file needs twice: bbolt copies each page that it changes, and reuses the old one only after the commit.
+const maxTransactionBytes = 2 << 20
 
 // encodeHeldBatch returns a payload of the log: the bucket's name, the number of deleted keys and those keys, and the key and value of each put.
 func encodeHeldBatch(bucketName []byte, batch *held.Batch) []byte {
@@ -52,20 +55,62 @@ func decodeHeldBatches(payloads [][]byte) map[string]map[held.Key][]byte {
 	return buckets
 }
 
-func writeHeldChanges(transaction *bbolt.Tx, bucketName string, changes map[held.Key][]byte) error {
-	bucket, err := transaction.CreateBucketIfNotExists([]byte(bucketName))
-	if err != nil {
-		return err
-	}
-	// bbolt splits a page only at the commit, so keys in random order would take quadratic time.
-	for _, key := range slices.SortedFunc(maps.Keys(changes), func(a, b held.Key) int { return bytes.Compare(a[:], b[:]) }) {
-		if value := changes[key]; value != nil {
-			err = cmp.Or(err, bucket.Put(key[:], value))
-		} else {
-			err = cmp.Or(err, bucket.Delete(key[:]))
+// applyHeldPayloads is writelog.Options.Apply. The marker comes last, so a crash before it repeats all transactions.
+func applyHeldPayloads(database *database, payloads [][]byte, marker uint64) error {
+	for name, changes := range decodeHeldBatches(payloads) {
+		// bbolt splits a page only at the commit, so keys in random order would take quadratic time.
+		keys := slices.SortedFunc(maps.Keys(changes), func(a, b held.Key) int { return bytes.Compare(a[:], b[:]) })
+		for len(keys) > 0 {
+			err := database.Update(func(transaction *bbolt.Tx) (err error) {
+				keys, err = writeHeldChanges(transaction, name, keys, changes)
+				return err
+			})
+			if err != nil {
+				return err
+			}
 		}
 	}
-	return err
+	return database.commitCheckpoint(marker, func(*bbolt.Tx) error { return nil })
+}
+
+// writeHeldChanges applies the changes of the first keys, up to maxTransactionBytes, and returns the others.
+func writeHeldChanges(transaction *bbolt.Tx, bucketName string, keys []held.Key, changes map[held.Key][]byte) ([]held.Key, error) {
+	bucket, err := transaction.CreateBucketIfNotExists([]byte(bucketName))
+	if err != nil {
+		return nil, err
+	}
+	// A feed's versions are appended in order, so the default would leave every page half empty.
+	bucket.FillPercent = 1
+	for size := 0; len(keys) > 0 && size < maxTransactionBytes && err == nil; keys = keys[1:] {
+		key, value := keys[0][:], changes[keys[0]]
+		size += max(os.Getpagesize(), len(value), len(bucket.Get(key)))
+		if value != nil {
+			err = bucket.Put(key, value)
+		} else {
+			err = bucket.Delete(key)
+		}
+	}
+	return keys, err
+}
+
+// selectMissingEntries is writelog.Options.SelectAdditions. It deletes and replaces nothing, and a version that has expired expires again.
+func selectMissingEntries(database *database, payloads [][]byte) (selected [][]byte, err error) {
+	if database == nil {
+		return payloads, nil
+	}
+	err = database.View(func(transaction *bbolt.Tx) error {
+		for name, changes := range decodeHeldBatches(payloads) {
+			bucket, batch := transaction.Bucket([]byte(name)), &held.Batch{}
+			for key, value := range changes {
+				if value != nil && (bucket == nil || bucket.Get(key[:]) == nil) {
+					batch.Puts = append(batch.Puts, held.Entry{Key: key, Value: value})
+				}
+			}
+			selected = append(selected, encodeHeldBatch([]byte(name), batch))
+		}
+		return nil
+	})
+	return selected, err
 }
 
 // openLog opens the log in front of database, which may be nil if the caller only reads the log.
@@ -81,14 +126,8 @@ func (s *heldStore) openLog(database *database) (log *writelog.Log, payloads [][
 		ReportDamage: func(err error) {
 			s.logger.Error("held versions in damaged parts of the log are dropped", "file", heldDatabaseName, "error", err)
 		},
-		Apply: func(payloads [][]byte, marker uint64) error {
-			return database.commitCheckpoint(marker, func(transaction *bbolt.Tx) (err error) {
-				for name, changes := range decodeHeldBatches(payloads) {
-					err = cmp.Or(err, writeHeldChanges(transaction, name, changes))
-				}
-				return err
-			})
-		},
+		SelectAdditions: func(payloads [][]byte) ([][]byte, error) { return selectMissingEntries(database, payloads) },
+		Apply:           func(payloads [][]byte, marker uint64) error { return applyHeldPayloads(database, payloads, marker) },
 	})
 }
 

@@ -12,10 +12,10 @@ import (
 )
 
 // Invariant: a stored value is returned to a feed only if its owner tag proves the same scope and, for a private feed, the same user.
-// It is the feed's version floor unless the tag proves another user.
+// It is the feed's version floor unless the tag proves other credentials: see foreignFloor.
 
 // ownersBucket maps a storage key to the owner tag of its record. Releases 0.1.0 and 0.2.0 wrote none.
-// A tag is a hash of the user and the record, followed by publicSuffix, by nothing for a private feed
+// A tag is a hash of the user and the record's announcement (up to release 0.4.0, the whole record), followed by publicSuffix, by nothing for a private feed
 // whose user the hash identifies, or by any other bytes if a Fetch function may have added credentials.
 var ownersBucket = []byte("owners")
 
@@ -35,8 +35,8 @@ const (
 	roleFloor storedRole = iota
 	// roleCached is a version floor whose content the feed may return as State.Cached.
 	roleCached
-	// roleOtherUser is a value of another user, whose versions are another numbering.
-	roleOtherUser
+	// roleOtherCredentials is a value that may be another user's, whose versions are another numbering.
+	roleOtherCredentials
 )
 
 // computeStorageKey returns id, or a hash of it and the source's owner if it names one.
@@ -55,6 +55,10 @@ func hashUser(user, encoded []byte) []byte {
 
 // computeOwnerTag returns the tag of the record encoded of feed. The declared credentials identify the user of a source that names no owner.
 func computeOwnerTag(feed *Feed, encoded []byte) []byte {
+	return buildOwnerTag(feed, record.CutAnnouncement(encoded))
+}
+
+func buildOwnerTag(feed *Feed, encoded []byte) []byte {
 	if feed.Source.Owner != "" {
 		return hashUser([]byte(feed.Source.Owner), encoded)
 	}
@@ -68,26 +72,33 @@ func computeOwnerTag(feed *Feed, encoded []byte) []byte {
 	return tag
 }
 
+// isPublic reports whether the tag shows that a public feed has stored v.
+func (v storedValue) isPublic() bool {
+	tag := string(v.ownerTag)
+	return tag == legacyPublicTag || tag[min(len(tag), userHashBytes):] == publicSuffix
+}
+
 // classifyStoredValue returns the role of stored, which is under the storage key of feed.
 func classifyStoredValue(feed *Feed, stored storedValue) storedRole {
 	tag := string(stored.ownerTag)
-	if !feed.Source.IsPrivate && (tag == legacyPublicTag || tag[min(len(tag), userHashBytes):] == publicSuffix) {
+	if !feed.Source.IsPrivate && stored.isPublic() {
 		return roleCached
 	}
-	if (feed.Source.Owner != "" || feed.Fetch == nil) && bytes.Equal(stored.ownerTag, computeOwnerTag(feed, stored.record)) {
+	if (feed.Source.Owner != "" || feed.Fetch == nil) && (tag == string(computeOwnerTag(feed, stored.record)) || tag == string(buildOwnerTag(feed, stored.record))) {
 		return roleCached
 	}
 	if feed.Source.Owner == "" && hasOtherCredentials(feed, stored) {
-		return roleOtherUser
+		return roleOtherCredentials
 	}
 	return roleFloor
 }
 
-// hasOtherCredentials reports whether stored, which names no owner, is known to have been requested with other declared credentials than those of feed.
+// hasOtherCredentials reports whether stored, which names no owner, seems to have been requested with other declared credentials than those of feed.
 func hasOtherCredentials(feed *Feed, stored storedValue) bool {
-	// The tag covers the content, which dropUnusedContent may have removed.
-	hasContent := len(record.CutAnnouncement(stored.record)) < len(stored.record)
-	return hasContent && len(stored.ownerTag) >= userHashBytes && !bytes.HasPrefix(stored.ownerTag, hashUser(feed.Source.AppendCredentials(nil), stored.record))
+	credentials := feed.Source.AppendCredentials(nil)
+	return len(stored.ownerTag) >= userHashBytes && !slices.ContainsFunc([][]byte{record.CutAnnouncement(stored.record), stored.record}, func(hashed []byte) bool {
+		return bytes.HasPrefix(stored.ownerTag, hashUser(credentials, hashed))
+	})
 }
 
 // storedFloor is what a new subscription takes from the store.
@@ -115,7 +126,7 @@ func (n *Node) loadFloor(id core.FeedID, feed *Feed) (floor storedFloor, err err
 	case floor.key == id:
 		floor.role = classifyStoredValue(feed, floor.storedValue)
 	case hasOtherCredentials(feed, floor.storedValue):
-		floor.role = roleOtherUser
+		floor.role = roleOtherCredentials
 	default:
 		floor.isInherited = true
 	}
@@ -124,7 +135,7 @@ func (n *Node) loadFloor(id core.FeedID, feed *Feed) (floor storedFloor, err err
 
 // buildSubscribeOptions gives the core the stored position, and never the content.
 func (f *storedFloor) buildSubscribeOptions(feed *Feed) driver.SubscribeOptions {
-	if f.role == roleOtherUser {
+	if f.role == roleOtherCredentials {
 		options := feed.BuildSubscribeOptions(nil)
 		options.RestoredEpoch = f.epoch + 1
 		return options

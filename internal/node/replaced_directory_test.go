@@ -4,29 +4,10 @@ package node
 
 import (
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 )
-
-// testStores is the storage of one native peer.
-type testStores struct {
-	values store
-	held   *heldStore
-}
-
-func openTestStores(t *testing.T, path string) testStores {
-	t.Helper()
-	values, err := openStore(path)
-	requireSuccess(t, err)
-	s := testStores{values, newHeldStore("test")}
-	_, err = s.held.open(values.(diskStore).directory, slog.New(slog.DiscardHandler))
-	requireSuccess(t, err)
-	return s
-}
-
-func (s testStores) close() error { return errors.Join(s.held.close(), s.values.close()) }
 
 // requireWritesAfterCrash writes to s, calls disturb, and checks what a crash would then leave at path.
 func (s testStores) requireWritesAfterCrash(t *testing.T, path string, disturb func()) {

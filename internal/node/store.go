@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -18,6 +16,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/boltfile"
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/writelog"
 )
 
@@ -51,8 +50,18 @@ type storedValue struct {
 	epoch  uint64
 	// ownerTag is nil if a release without tags has written the record.
 	ownerTag []byte
-	// age is the time since the write, or unknownAge. Only diskStore.load sets it.
+	// age is the time since the write, or unknownAge. Only store.load sets it.
 	age time.Duration
+}
+
+// isAfter reports whether v is a higher floor than other. Either may have no record.
+func (v storedValue) isAfter(other storedValue) bool {
+	if v.record == nil || other.record == nil || v.epoch != other.epoch {
+		return v.record != nil && (other.record == nil || v.epoch > other.epoch)
+	}
+	decoded, err := record.Decode(v.record)
+	otherDecoded, otherErr := record.Decode(other.record)
+	return otherErr != nil || (err == nil && cmp.Or(cmp.Compare(decoded.Version, otherDecoded.Version), decoded.Compare(otherDecoded)) > 0)
 }
 
 // storeWrite is one transaction of a store.
@@ -78,7 +87,7 @@ type store interface {
 // openStore locks the directory at path against other processes. With an empty path the store is in memory.
 func openStore(path string) (store, error) {
 	if path == "" {
-		return &memoryStore{records: map[core.FeedID]storedValue{}}, nil
+		return newMemoryStore(), nil
 	}
 	directory, err := openStateDirectory(path)
 	if err != nil {
@@ -280,30 +289,3 @@ func (s diskStore) close() error {
 	logErr := s.log.log.Close()
 	return errors.Join(logErr, s.database.Close(), s.directory.Close())
 }
-
-type memoryStore struct {
-	mutex   sync.Mutex
-	records map[core.FeedID]storedValue
-}
-
-func (s *memoryStore) getDevice() uint32 { return 0 }
-
-func (s *memoryStore) getStartEpoch() uint64 { return 0 }
-
-func (s *memoryStore) load(feed, _ core.FeedID) (storedValue, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.records[feed], nil
-}
-
-func (s *memoryStore) save(write storeWrite) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, key := range write.deletedKeys {
-		delete(s.records, key)
-	}
-	maps.Copy(s.records, write.values)
-	return nil
-}
-
-func (s *memoryStore) close() error { return nil }

@@ -119,7 +119,7 @@ func openValueLog(directory *stateDirectory, database *database) (*valueLog, err
 		return nil, err
 	}
 	log, payloads, err := writelog.Open(writelog.Options{
-		Directory: directory.Root, Name: databaseName, CheckLock: directory.checkLock, SegmentBytes: valueSegmentBytes, Marker: marker, Apply: l.applyPayloads,
+		Directory: directory.Root, Name: databaseName, CheckLock: directory.checkLock, SegmentBytes: valueSegmentBytes, Marker: marker, Apply: l.applyPayloads, SelectAdditions: l.selectLaterValues,
 	})
 	if err != nil {
 		return nil, err
@@ -132,6 +132,25 @@ func openValueLog(directory *stateDirectory, database *database) (*valueLog, err
 	// A full disk must not prevent the start.
 	_ = log.CreateFiles()
 	return l, nil
+}
+
+// selectLaterValues is writelog.Options.SelectAdditions. It lowers no floor, and not the start epoch.
+func (l *valueLog) selectLaterValues(payloads [][]byte) (selected [][]byte, err error) {
+	var logged loggedWrites
+	logged.addPayloads(payloads...)
+	err = l.database.View(func(transaction *bbolt.Tx) error {
+		startEpoch, err := readStartEpoch(transaction)
+		write := storeWrite{startEpoch: max(startEpoch, logged.startEpoch)}
+		selected = append(selected, encodeValueWrite(write, 0, time.Time{}))
+		for key, value := range logged.values {
+			if value.isAfter(readValue(transaction, key)) {
+				write.values = map[core.FeedID]storedValue{key: value.storedValue}
+				selected = append(selected, encodeValueWrite(write, value.sequence, value.savedAt))
+			}
+		}
+		return err
+	})
+	return selected, err
 }
 
 func (l *valueLog) applyPayloads(payloads [][]byte, marker uint64) error {

@@ -53,6 +53,7 @@ type watch struct {
 	// storageKey is the result of computeStorageKey. isFloorInherited is storedFloor.isInherited, until the first write.
 	storageKey       core.FeedID
 	isFloorInherited bool
+	foreignFloor     *foreignFloor
 	cached           *core.Record
 	checked          checkedValue
 	// published is the check of shown.
@@ -294,11 +295,12 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 		w := n.watches[id]
 		if w == nil {
 			if identity, isKnown := n.lastFetches[floor.key]; isKnown && identity != feed.getFetchIdentity() {
-				floor.role = roleOtherUser
+				floor.role = roleOtherCredentials
 			}
 			w = &watch{
 				id: id, feed: feed, credentialsID: n.selectCredentialsID(&feed), storageKey: floor.key, isFloorInherited: floor.isInherited, cached: floor.decodeCachedRecord(),
-				status: driver.StatusUnconfirmed, state: State{Status: driver.StatusUnconfirmed}, hasChanged: make(chan struct{}),
+				foreignFloor: floor.buildForeignFloor(&feed),
+				status:       driver.StatusUnconfirmed, state: State{Status: driver.StatusUnconfirmed}, hasChanged: make(chan struct{}),
 			}
 			w.leaseTimer = time.AfterFunc(time.Hour, func() { n.callInTurn(&n.subscriberQueue, func(core.Time) { n.markChanged(w) }) })
 			n.watches[id] = w

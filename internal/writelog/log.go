@@ -41,6 +41,9 @@ type Options struct {
 	// Apply writes payloads, in order, and marker to the database, atomically and durably. It may
 	// get the same payloads again, before any later ones. It may run concurrently with Append.
 	Apply func(payloads [][]byte, marker uint64) error
+	// SelectAdditions returns payloads that have only those writes of payloads that undo nothing in the database. It is called if the database
+	// has no marker. The files are then applied already, or are from before the database was replaced by an older or a newer copy.
+	SelectAdditions func(payloads [][]byte) ([][]byte, error)
 	// ReportDamage makes the log go on without the writes that damage has taken. If it is nil, damage is an error with ErrDamaged.
 	ReportDamage func(error)
 }
@@ -103,6 +106,11 @@ func Open(options Options) (l *Log, payloads [][]byte, err error) {
 		return nil, nil, err
 	}
 	l.recovered = slices.Concat(older.payloads, newer.payloads)
+	if options.Marker == 0 && len(l.recovered) > 0 {
+		if l.recovered, err = options.SelectAdditions(l.recovered); err != nil {
+			return nil, nil, err
+		}
+	}
 	l.needsRecovery = len(l.recovered) > 0 || options.Marker != 0
 	return l, l.recovered, nil
 }

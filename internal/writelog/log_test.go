@@ -75,7 +75,8 @@ func (d *counterDatabase) setFailing(isFailing bool) {
 }
 
 func (d *counterDatabase) open(reportDamage func(error)) (*Log, [][]byte, error) {
-	return Open(Options{Directory: d.directory, Name: "test.db", CheckLock: acceptLock, SegmentBytes: 500, Marker: d.marker, Apply: d.apply, ReportDamage: reportDamage})
+	return Open(Options{Directory: d.directory, Name: "test.db", CheckLock: acceptLock, SegmentBytes: 500, Marker: d.marker, Apply: d.apply, ReportDamage: reportDamage,
+		SelectAdditions: func(payloads [][]byte) ([][]byte, error) { return payloads, nil }})
 }
 
 func requireSuccess(t *testing.T, err error) {

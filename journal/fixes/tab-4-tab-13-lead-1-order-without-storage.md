@@ -1,6 +1,6 @@
 # tab-4, tab-13, lead-1: a page's order depended on its storage
 
-**Found by** the tab tester (a model). lead-1 was a suspicion from the code, and unit tests confirmed it in both modes.
+**Found by** the tab tester (a model). lead-1 was a suspicion from the code. The page tester (a model) reproduced it in Chromium, also with a full quota (view-3), and unit tests show it in both modes.
 
 **How it showed.** With site data blocked or cleared:
 

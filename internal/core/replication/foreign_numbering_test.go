@@ -66,9 +66,7 @@ func requireLatestBesideOldDisk(t *testing.T, batchLimit int, layout string, old
 	if latest.PublishedAt == 0 || old.PublishedAt > s.PublishedAt {
 		// No publish time shows that these versions are not from a lagging replica, so they must advance for the retention.
 		n.Run(n.Config.Retention + replication.RetentionSlack)
-		s.Publish(1102)
-		n.Run(30 * time.Second)
-		s.Publish(1103)
+		publishBeyondSurplus(s, 1102)
 	}
 	n.Run(30 * time.Second)
 	n.Tabs[0].Call(func(now core.Time) { n.Tabs[0].Peer.Unsubscribe(now, s.ID) })
@@ -77,6 +75,14 @@ func requireLatestBesideOldDisk(t *testing.T, batchLimit int, layout string, old
 		if f := fetch.FeedOf(tab.Peer.Feeds.GetPublic(s.ID)); coretest.FindVersion(f, latest.Version) != nil || coretest.FindVersion(f, old.Version) != nil {
 			t.Errorf("layout %s: tab %d holds version %d or %d after its retention", layout, tab.Index, latest.Version, old.Version)
 		}
+	}
+}
+
+// publishBeyondSurplus publishes more versions than a holder with room keeps of a feed without publish times.
+func publishBeyondSurplus(s *coretest.OrderedSource, first uint64) {
+	for index := range uint64(9) {
+		s.Publish(first + index)
+		s.Network.Run(20 * time.Second)
 	}
 }
 
@@ -190,10 +196,10 @@ func TestRootOfAFetchedFeedKeepsNoExpiredVersionOfAReturningHolder(t *testing.T)
 	n.Run(10 * time.Second)
 	tabs := n.ListClosestTabs(s.ID)
 	s.Subscribe(tabs[:1])
-	s.Publish(520)
-	n.Run(20 * time.Second)
-	s.Publish(521)
+	publishBeyondSurplus(s, 512)
 	n.Run(n.Config.Retention + 2*replication.RetentionSlack)
+	s.Publish(521)
+	n.Run(20 * time.Second)
 	s.Publish(522)
 	n.Run(5 * time.Second)
 	restoreEntries(coretest.GetDisk(tabs[driver.HolderCount]), writeDiskEntries(s, 1, core.Record{Version: 100, Revision: uint64(earlierMeshTime)}, time.Second))

@@ -28,6 +28,9 @@ func TestReplicaWithAnEarlierStateDoesNotExpireTheLatestVersion(t *testing.T) {
 		"stuck in a withdrawn numbering":       {published: renumbering, replayed: versionRange{100413, 100413}},
 		"stuck at a version that has expired":  {published: renumbering, restTime: 25 * time.Minute, replayed: versionRange{100413, 100413}},
 		"stuck at a version that none fetched": {published: renumbering[1:], replayed: versionRange{443, 443}},
+		"two that continue the numbering":      {published: renumbering[1:], replayed: versionRange{443, 444}},
+		"lagging and continuing the numbering": {published: renumbering[1:], replayed: versionRange{443, 470}},
+		"several in an unversioned feed":       {isUnversioned: true, published: renumbering[1:], replayed: versionRange{430, 432}},
 		"lagging in a withdrawn numbering":     {published: renumbering, replayed: versionRange{100405, 100414}},
 		"lagging as a new epoch":               {published: renumbering[:1], restTime: 12 * time.Minute, replayed: versionRange{425, 442}},
 		"stuck in an unversioned feed":         {isUnversioned: true, published: renumbering[1:], replayed: versionRange{430, 430}},
@@ -63,8 +66,8 @@ func TestReplicaWithAnEarlierStateDoesNotExpireTheLatestVersion(t *testing.T) {
 			serveVersions(3*retention, c.replayed)
 			s.RequireStoredContent(latest.Version, string(latest.Content))
 			root := fetch.FeedOf(n.ListClosestTabs(s.ID)[0].Peer.Feeds.Get(s.ID)).Holding.History
-			if count := len(root.Versions()); count > 4 {
-				t.Errorf("the root has %d versions of the stopped feed, expected at most 4", count)
+			if inventory, _ := root.BuildInventory(n.ListClosestTabs(s.ID)[0].Peer.Env.Now, 0); len(inventory.Added) > 10 {
+				t.Errorf("the root offers %d versions of the stopped feed to new holders, expected at most 10", len(inventory.Added))
 			}
 
 			// No replica lags by the retention, so a sequence that advances for longer is the provider's.

@@ -15,7 +15,7 @@ import (
 //
 // The last part of the capacity is kept for feeds that change, which a feed shows with its second version.
 const (
-	// MaxContentCount bounds the contents of one version, MaxVersionCount the contents of one feed, and MaxBytes the records of all feeds.
+	// MaxContentCount bounds the contents of one version, MaxVersionCount the contents of one feed, and MaxBytes the entries of all feeds.
 	MaxContentCount = 16
 	MaxVersionCount = 8192
 	MaxBytes        = 96 << 20
@@ -58,7 +58,7 @@ func (h *History) IsVersionFull(id ID) bool {
 
 // admit makes room for v, which h lacks, and reports whether the store has enough. It removes nothing from h.
 func (h *History) admit(v *Version, now wire.Time) bool {
-	if !h.IsVersionFull(v.ID) && h.store.admitSize(h, v.Record.GetMemoryBytes(), now-v.StoredAt, h.refused != (ID{}) && h.refused != v.ID, now) {
+	if !h.IsVersionFull(v.ID) && h.store.admitSize(h, len(v.Record.Encoded)+h.entryOverhead, now-v.StoredAt, h.refused != (ID{}) && h.refused != v.ID, now) {
 		return true
 	}
 	h.refused = cmp.Or(h.refused, v.ID)
@@ -78,7 +78,7 @@ func (s *Store) MakeRoom(h *History, isIdle bool, now wire.Time) bool {
 	return s.admitSize(h, record.MaxContentBytes+maxAnnouncementBytes, age, false, now)
 }
 
-// maxAnnouncementBytes allows for the part of a record that is not its content.
+// maxAnnouncementBytes allows for the part of an entry that is not its content.
 const maxAnnouncementBytes = 16 << 10
 
 func (s *Store) admitSize(h *History, size int, age time.Duration, hasChanged bool, now wire.Time) bool {

@@ -133,3 +133,27 @@ func TestFullStoreRefusesAnotherContentAndKeepsTheSavedOne(t *testing.T) {
 		t.Errorf("isTaken is %t and isComplete %t with %d contents, expected false, false and the first content", isTaken, isComplete, len(records))
 	}
 }
+
+func TestCapacityDoesNotDependOnCompressedForms(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	digits := make([]byte, 100_000)
+	for index := range digits {
+		digits[index] = "0123456789abcdef"[random.IntN(16)]
+	}
+	plain := decodeWithContent(record.Record{}, string(digits))
+	var counts []int
+	for _, template := range []*record.Record{plain, plain.Compress(nil)} {
+		s := New(Options{Retention: testRetention})
+		histories := fillWithFeeds(s, template, time.Hour, MaxFeedCount)
+		counts = append(counts, len(histories))
+		if err := s.CheckInvariants(); err != nil || s.size+s.packedBytes > MaxBytes+minPackedBytes {
+			t.Errorf("the store has %d bytes in memory, expected at most %d; invariants: %v", s.size+s.packedBytes, MaxBytes+minPackedBytes, err)
+		}
+		if last := histories[len(histories)-1].GetLatest(); last.GetMemoryBytes() != template.GetMemoryBytes() {
+			t.Error("the last version has lost its compressed form")
+		}
+	}
+	if counts[0] != counts[1] {
+		t.Errorf("the store took %d plain versions and %d compressed ones, expected equal", counts[0], counts[1])
+	}
+}

@@ -5,6 +5,6 @@
 // has completed. From then on it stays in memory and in storage, across any
 // number of restarts, until one of these happens:
 //
-//   - a later publication has been known for the retention, measured on monotonic clocks only: see retention.go and latest_candidates.go;
+//   - a later publication has been known for the retention, measured on monotonic clocks only: see retention.go, latest_candidates.go and surplus.go;
 //   - its feed is idle and another needs the room: see capacity.go.
 package store

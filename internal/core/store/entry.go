@@ -9,7 +9,12 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-const checksumBytes = 8
+const (
+	checksumBytes = 8
+	// entryHeaderBytes allows for an entry's key, checksum and times, and for its share of a database's other pages.
+	// A database whose pages are half empty then stays within twice MaxBytes.
+	entryHeaderBytes = 192
+)
 
 // Key is the feed id, epoch, version and digest of an entry, as big-endian integers. A signed publish time takes the place
 // of the epoch, which is zero in such a record. Up to release 0.3.0 the last field was the revision or that time.
@@ -44,15 +49,19 @@ func computeChecksum(key Key, value []byte, held *record.Record) []byte {
 	return sum[:checksumBytes]
 }
 
+func encodeDescriptor(descriptor *record.Descriptor) []byte {
+	var w wire.Writer
+	descriptor.Encode(&w)
+	return w.Bytes
+}
+
 func (h *History) encodeEntry(key Key, v *Version) Entry {
 	written := v.written
 	if !v.IsRestored {
 		// The entries from before a sleep still have their CurrentAt.
 		written = writtenTimes{h.store.run, max(v.StoredAt, h.store.resumedAt), v.CurrentAt}
 	}
-	var descriptor wire.Writer
-	h.descriptor.Encode(&descriptor)
-	w := wire.Writer{Bytes: make([]byte, checksumBytes, 64+len(descriptor.Bytes)+len(v.Record.Encoded))}
+	w := wire.Writer{Bytes: make([]byte, checksumBytes, h.entryOverhead+len(v.Record.Encoded))}
 	w.PutUint64(written.run)
 	w.PutUint64(uint64(written.storedAt))
 	w.PutByte(0)
@@ -60,7 +69,7 @@ func (h *History) encodeEntry(key Key, v *Version) Entry {
 	if w.PutUvarint(uint64(v.SupersededAt)); v.SupersededAt != 0 {
 		w.PutUint64(h.store.run)
 	}
-	w.PutBytes(descriptor.Bytes)
+	w.PutBytes(encodeDescriptor(h.descriptor))
 	w.PutRaw(v.Record.Encoded)
 	copy(w.Bytes, computeChecksum(key, w.Bytes, v.Record))
 	return Entry{key, w.Bytes}

@@ -34,6 +34,7 @@ type Version struct {
 	isFork bool
 	// mayBeLatest means that the versions which supersede it may all be from a replica with an earlier state.
 	mayBeLatest bool
+	surplus     surplusKind
 	// hasRefusedFork means that the history had no room for another content of its number.
 	hasRefusedFork bool
 	// hasUnwrittenSupersession means that a later run could not derive SupersededAt from storage.
@@ -58,7 +59,8 @@ type History struct {
 	feed       wire.FeedID
 	descriptor *record.Descriptor
 	versions   []Version // Ascending by ID.
-	size       int
+	// size is that of the entries, each of which has entryOverhead bytes beside its record.
+	size, entryOverhead int
 	// maxNumber is the highest version number so far.
 	maxNumber uint64
 	// unsupersededCount is the number of versions without Times.SupersededAt.
@@ -177,7 +179,8 @@ func (h *History) merge(index int, other *Version) {
 	if v.otherKeys = append(v.otherKeys, other.otherKeys...); v.Record.Hash != other.Record.Hash {
 		return
 	}
-	if growth := other.Record.GetMemoryBytes() - v.Record.GetMemoryBytes(); other.Record.Revision > v.Record.Revision && h.store.size+growth <= MaxBytes {
+	if growth := len(other.Record.Encoded) - len(v.Record.Encoded); other.Record.Revision > v.Record.Revision && h.store.size+growth <= MaxBytes {
+		h.store.packedBytes += getPackedBytes(other.Record) - getPackedBytes(v.Record)
 		v.Record = other.Record
 		h.addSize(growth)
 	}
@@ -202,7 +205,8 @@ func (h *History) insert(v Version) bool {
 	s.sequence++
 	v.sequence, h.maxNumber = s.sequence, max(h.maxNumber, v.ID.GetVersion())
 	h.versions = slices.Insert(h.versions, index, v)
-	h.addSize(v.Record.GetMemoryBytes())
+	h.addSize(len(v.Record.Encoded) + h.entryOverhead)
+	s.packedBytes += getPackedBytes(v.Record)
 	if h.recordVersion(&v); v.state == statePending {
 		h.markDirty()
 	}
@@ -214,6 +218,7 @@ func (h *History) insert(v Version) bool {
 	if h.versions[index].SupersededAt == 0 {
 		h.ClearSuperseded()
 	}
+	s.limitPackedForms()
 	return true
 }
 
@@ -228,7 +233,8 @@ func (h *History) releaseVersion(v *Version) {
 	if v.SupersededAt == 0 {
 		h.unsupersededCount--
 	}
-	h.addSize(-v.Record.GetMemoryBytes())
+	h.addSize(-len(v.Record.Encoded) - h.entryOverhead)
+	h.store.packedBytes -= getPackedBytes(v.Record)
 	h.store.queueDeletes(v.otherKeys...)
 	h.store.queueDeletes(buildKey(h.feed, v.ID))
 }
@@ -254,8 +260,13 @@ func (h *History) ListDurable(count int) (ids []ID) {
 // Store is the histories of one peer.
 type Store struct {
 	retention time.Duration
-	histories []*History
-	size      int
+	// maxSurplusBytes is that constant, except in tests.
+	maxSurplusBytes int
+	histories       []*History
+	size            int
+	// packedBytes is the size of the compressed forms, which the versions up to unpackedSequence have lost.
+	packedBytes      int
+	unpackedSequence uint64
 	// feedCount is the number of histories that are not empty.
 	feedCount int
 	// firstIdleAt is a time before which none of those is idle, so that a full store does not search them for each version.
@@ -282,7 +293,7 @@ type Options struct {
 
 // New returns an empty store.
 func New(options Options) *Store {
-	return &Store{retention: options.Retention, writer: writer{hasStorage: options.HasStorage, run: options.Run}}
+	return &Store{retention: options.Retention, maxSurplusBytes: maxSurplusBytes, writer: writer{hasStorage: options.HasStorage, run: options.Run}}
 }
 
 // IsEmpty reports whether the store has no version.
@@ -293,7 +304,7 @@ func (s *Store) GetSequence() uint64 { return s.sequence }
 
 // Open returns a new, empty history. The caller keeps one per feed.
 func (s *Store) Open(feed wire.FeedID, descriptor *record.Descriptor) *History {
-	h := &History{store: s, feed: feed, descriptor: descriptor}
+	h := &History{store: s, feed: feed, descriptor: descriptor, entryOverhead: entryHeaderBytes + len(encodeDescriptor(descriptor))}
 	s.histories = append(s.histories, h)
 	return h
 }

@@ -62,7 +62,7 @@ func TestSignedRestartIsOrderedAndStoredByItsPublishTime(t *testing.T) {
 }
 
 func TestInventoryListsOnlyTheAdditionsSinceAnEarlierOne(t *testing.T) {
-	h := New(Options{Retention: testRetention}).Open(1, nil)
+	h := New(Options{Retention: testRetention}).Open(1, &record.Descriptor{})
 	h.addCurrent(newRecord(testID{Version: 5}, 0), time.Hour)
 	h.addCurrent(newRecord(testID{Version: 7}, 0), time.Hour)
 	first, _ := h.BuildInventory(time.Hour, 0)

@@ -6,14 +6,14 @@ import "fmt"
 
 // CheckInvariants returns an error unless the limits hold, and every version is durable or will be written.
 func (s *Store) CheckInvariants() error {
-	size := 0
+	size, packedBytes := 0, 0
 	for _, h := range s.histories {
 		if len(h.versions) > MaxVersionCount && !s.hasRestoredExcess {
 			return fmt.Errorf("feed %x has %d versions, expected at most %d", h.feed, len(h.versions), MaxVersionCount)
 		}
 		unsupersededCount := 0
 		for _, v := range h.versions {
-			if v.SupersededAt == 0 {
+			if packedBytes += getPackedBytes(v.Record); v.SupersededAt == 0 {
 				unsupersededCount++
 			}
 			if (v.state == statePending && !h.isDirty) || (v.state == stateWriting && s.batch == nil) {
@@ -27,6 +27,9 @@ func (s *Store) CheckInvariants() error {
 	}
 	if size != s.size || (size > MaxBytes && !s.hasRestoredExcess) {
 		return fmt.Errorf("the histories have %d bytes and the store counts %d, expected equal and at most %d", size, s.size, MaxBytes)
+	}
+	if packedBytes != s.packedBytes {
+		return fmt.Errorf("the compressed forms have %d bytes and the store counts %d, expected equal", packedBytes, s.packedBytes)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 
 // Inventory describes the versions of a history that are not about to expire.
 type Inventory struct {
-	// MinVersion and MaxVersion bound their version numbers, over all epochs.
+	// MinVersion and MaxVersion bound their version numbers and those of the surplus, over all epochs.
 	MinVersion, MaxVersion uint64
 	// MinUnsupersededVersion is at most the number of any of them that may be the feed's latest.
 	MinUnsupersededVersion uint64
@@ -28,11 +28,13 @@ func (h *History) BuildInventory(until wire.Time, sinceSequence uint64) (invento
 	inventory = Inventory{MinVersion: math.MaxUint64, MinUnsupersededVersion: math.MaxUint64, Sequence: h.store.sequence}
 	for index := range h.versions {
 		v := &h.versions[index]
-		if h.GetExpiry(index) <= until {
+		number, isExpiring := v.ID.GetVersion(), h.GetExpiry(index) <= until
+		if !isExpiring || h.isLocalSurplus(v) {
+			inventory.MinVersion, inventory.MaxVersion = min(inventory.MinVersion, number), max(inventory.MaxVersion, number)
+		}
+		if isExpiring {
 			continue
 		}
-		number := v.ID.GetVersion()
-		inventory.MinVersion, inventory.MaxVersion = min(inventory.MinVersion, number), max(inventory.MaxVersion, number)
 		inventory.Last, inventory.NewestAt, hasVersion = v.ID, max(inventory.NewestAt, v.StoredAt), true
 		if v.SupersededAt == 0 || v.mayBeLatest {
 			inventory.MinUnsupersededVersion = min(inventory.MinUnsupersededVersion, number)

@@ -16,7 +16,7 @@ import (
 //   - the one before the largest gap in the numbers of an epoch, because a lagging replica adds a sequence;
 //   - the one before the last change of epoch, for the same reason.
 
-// markLatestCandidates sets Version.mayBeLatest on all contents of those versions.
+// markLatestCandidates sets Version.mayBeLatest on all contents of those versions, and surplusLocal on all that may be the latest.
 func (h *History) markLatestCandidates() {
 	// previous precedes the last publication, and next is the first version above the one that the loop has reached.
 	var beforeLast, beforeGap, beforeEpoch, previous, next *Version
@@ -29,8 +29,7 @@ func (h *History) markLatestCandidates() {
 		if index+1 < len(h.versions) && h.versions[index+1].ID.CompareVersion(v.ID) != 0 {
 			next = &h.versions[index+1]
 		}
-		publishedAt := v.Record.PublishedAt
-		maxPublishedAt = max(maxPublishedAt, publishedAt)
+		v.surplus, maxPublishedAt = surplusNone, max(maxPublishedAt, v.Record.PublishedAt)
 		if next == nil || h.isSamePublication(v, next) {
 			continue
 		}
@@ -43,10 +42,10 @@ func (h *History) markLatestCandidates() {
 		if advancedAt == 0 {
 			advancedAt = v.StoredAt
 		}
-		if (publishedAt != 0 && publishedAt < maxPublishedAt) || advancedAt-v.SupersededAt >= h.store.retention {
+		if v.isPublishedBefore(maxPublishedAt) || advancedAt-v.SupersededAt >= h.store.retention {
 			continue
 		}
-		if beforeLast == nil && v.isSameVersion(previous) {
+		if v.surplus = surplusLocal; beforeLast == nil && v.isSameVersion(previous) {
 			beforeLast = v
 		}
 		if next.ID[epochIndex] != v.ID[epochIndex] {
@@ -75,7 +74,7 @@ func (h *History) isSamePublication(v, other *Version) bool {
 
 // retainsForks reports whether v may be the latest, and the contents of its number are too few to fill the history.
 func (h *History) retainsForks(v *Version) bool {
-	if !v.mayBeLatest {
+	if !v.mayBeLatest && v.surplus != surplusCopied {
 		return false
 	}
 	records, _ := h.ListRecords(v.ID.GetVersion())

@@ -185,7 +185,7 @@ func (h *History) getOwnExpiry(index int) wire.Time {
 	for next < len(h.versions) && h.versions[next].ID.CompareVersion(v.ID) == 0 {
 		next++
 	}
-	if v.SupersededAt != 0 && next < len(h.versions) && v.ID != h.lastValid && !v.mayBeLatest {
+	if v.SupersededAt != 0 && next < len(h.versions) && v.ID != h.lastValid && !v.mayBeLatest && v.surplus != surplusCopied {
 		supersededAt = max(v.SupersededAt, h.versions[next].StoredAt)
 	} else if supersededAt == 0 {
 		return wire.Never
@@ -196,10 +196,11 @@ func (h *History) getOwnExpiry(index int) wire.Time {
 // DropExpired drops the versions whose retention has ended.
 func (h *History) DropExpired(now wire.Time) {
 	h.markLatestCandidates()
+	h.limitSurplus()
 	h.alignForks()
 	isDropped := false
 	for index := range h.versions {
-		if v := &h.versions[index]; now >= h.GetExpiry(index) {
+		if v := &h.versions[index]; now >= h.GetExpiry(index) && !h.isLocalSurplus(v) {
 			if v.ID.Compare(h.lastExpired) > 0 {
 				h.lastExpired = v.ID
 			}

@@ -41,7 +41,7 @@ func (d fullDisk) runStores(count int, duration time.Duration) (*Store, wire.Tim
 	now := 100 * time.Hour
 	for range count {
 		s := New(Options{Retention: testRetention, HasStorage: true, Run: 2})
-		s.Restore(now, slices.Collect(maps.Values(d)), func(feed wire.FeedID, _ []byte) *History { return s.Open(feed, nil) })
+		s.Restore(now, slices.Collect(maps.Values(d)), func(feed wire.FeedID, _ []byte) *History { return s.Open(feed, &record.Descriptor{}) })
 		stores = append(stores, s)
 	}
 	for end := now + duration; now < end; {

@@ -73,6 +73,8 @@ type testPeer struct {
 	runCount  uint64
 	disk      map[Key][]byte
 	histories map[wire.FeedID]*History
+	// hasRoom is false in the tests of what even a full store keeps.
+	hasRoom bool
 }
 
 func newTestPeer() *testPeer {
@@ -93,6 +95,9 @@ func (p *testPeer) restart(now wire.Time) {
 	p.runCount++
 	p.now, p.histories = now, map[wire.FeedID]*History{}
 	p.Store = New(Options{Retention: testRetention, HasStorage: true, Run: p.runCount})
+	if !p.hasRoom {
+		p.maxSurplusBytes = 0
+	}
 	var entries []Entry
 	for _, key := range slices.SortedFunc(maps.Keys(p.disk), func(a, b Key) int { return bytes.Compare(a[:], b[:]) }) {
 		entries = append(entries, Entry{key, p.disk[key]})

@@ -1,0 +1,15 @@
+# ops-5: the log of a crash was replayed over a newer restored database
+
+**Found by** the operations tester (a model).
+
+**How it showed.** A peer crashed at version 503 and ran on from a standby, whose directory was later copied back over the first. It started with 503 in place of 512, and showed 509 from a lagging replica.
+
+**Cause.** A database without a marker needs no log, but got every frame that was beside it.
+
+**Fix.** Such a log may only add (`writelog.Options.SelectAdditions`): floors and a start epoch that are higher, and held entries that are missing. It deletes and replaces nothing else.
+
+**Options.** Ignoring the log would lose the floors since an older backup, and the last writes to a held database that was rebuilt, which has no marker either.
+
+**Test.** `TestLogOfACrashLowersNothingInARestoredCopy`, with an older and a newer copy.
+
+**Cost.** After such a start, versions that the log had deleted are held until they expire again.
