@@ -14,7 +14,7 @@ import { waitUntil } from './harness/wait.ts';
 
 const VERSIONS = [FIXTURE_VERSION, FIXTURE_VERSION + 1];
 
-for (const release of ['002b095', '6a2397b']) {
+for (const release of ['002b095', '6a2397b', '7296ca5c']) {
   test(`the versions that a tab of ${release} held are retrieved after the upgrade`, async (context) => {
     const [siteUrl, tracker, provider] = await Promise.all([serveSite(context), startTracker(context), startFixtureProvider(context, 'fixture')]);
     const tab = new Tab('tab', await createPage(await launchChromium(context)));

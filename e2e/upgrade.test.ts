@@ -63,7 +63,7 @@ async function checkUpgrade(context: TestContext, release: string): Promise<void
   await Promise.all(subtests);
 }
 
-for (const release of ['0.1.0', '002b095', '6a2397b']) {
+for (const release of ['0.1.0', '002b095', '6a2397b', '7296ca5c']) {
   test(`the values that ${release} stored open with their version floor`, { concurrency: true }, (context) => checkUpgrade(context, release));
 }
 

@@ -29,3 +29,14 @@ export function importHeldEntries(page: Page, entries: HeldEntries): Promise<voi
     return new Promise<void>((resolve) => (request.onsuccess = () => resolve(request.result.close())));
   }, DATABASE_NAME, entries);
 }
+
+/** Deletes every entry that a tab of releases 0.2.0 to 0.4.0 can reach, as 0.3.0 does with all that it cannot decode. */
+export function deleteHeldEntries(page: Page): Promise<void> {
+  return page.evaluate(async (name) => {
+    const request = indexedDB.open(name);
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    const transaction = request.result.transaction('entries', 'readwrite');
+    transaction.objectStore('entries').delete(IDBKeyRange.lowerBound(new Uint8Array()));
+    await new Promise((resolve) => (transaction.oncomplete = resolve));
+  }, DATABASE_NAME);
+}

@@ -15,6 +15,8 @@ export interface DatabaseDump {
   rows: [key: IDBValidKey, value: Record<string, unknown>][];
   /** The items of localStorage, which has a second copy of each floor since 6a2397b. */
   localItems?: [key: string, value: string][];
+  /** The Workers' logs in base64, which have the mesh's last values since 7296ca5c. */
+  logFiles?: string[];
 }
 
 export interface FixtureProvider {
@@ -71,17 +73,27 @@ export function exportDatabase(page: Page, name: string): Promise<DatabaseDump> 
     const indexes = [...store.indexNames].map((index): [string, string] => [index, String(store.index(index).keyPath)]);
     const [keys, values] = await Promise.all([wait(store.getAllKeys()), wait(store.getAll())]);
     const rows = keys.map((key, index): DatabaseDump['rows'][0] => [key, Object.fromEntries(Object.entries(values[index]).map(([field, value]) => [field, encode(value)]))]);
-    return { name, version: database.version, storeName, indexes, rows, localItems: Object.entries<string>(localStorage).sort() };
+    const logFiles: string[] = [];
+    for await (const file of (await (await navigator.storage.getDirectory()).getDirectoryHandle(name, { create: true })).values()) {
+      logFiles.push(btoa(String.fromCharCode(...new Uint8Array(await (await (file as FileSystemFileHandle).getFile()).arrayBuffer()))));
+    }
+    return { name, version: database.version, storeName, indexes, rows, localItems: Object.entries<string>(localStorage).sort(), logFiles };
   }, name);
 }
 
 export function importDatabase(page: Page, dump: DatabaseDump): Promise<void> {
-  return page.evaluate(({ name, version, storeName, indexes, rows, localItems = [] }) => {
+  return page.evaluate(async ({ name, version, storeName, indexes, rows, localItems = [], logFiles = [] }) => {
     for (const item of localItems) localStorage.setItem(...item);
     const decode = (value: unknown): unknown => {
       const { bigint, bytes } = (value ?? {}) as { bigint?: string; bytes?: string };
       return bigint ? BigInt(bigint) : bytes ? Uint8Array.from(atob(bytes), (character) => character.charCodeAt(0)) : (value ?? undefined);
     };
+    for (const [index, bytes] of logFiles.entries()) {
+      const directory = await (await navigator.storage.getDirectory()).getDirectoryHandle(name, { create: true });
+      const writer = await (await directory.getFileHandle(String(index), { create: true })).createWritable();
+      await writer.write(decode({ bytes }) as Uint8Array<ArrayBuffer>);
+      await writer.close();
+    }
     const request = indexedDB.open(name, version);
     request.onupgradeneeded = () => {
       const store = request.result.createObjectStore(storeName);

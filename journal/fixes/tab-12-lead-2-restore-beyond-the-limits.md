@@ -1,6 +1,6 @@
-# tab-12, lead-2: a restore deleted versions within their retention
+# tab-12, lead-2, ops-6: a restore deleted versions within their retention
 
-**Found by** the tab tester (a model). lead-2 was a suspicion from the code, and a unit test confirmed it.
+**Found by** the tab tester (a model). lead-2 was a suspicion from the code. The operations tester (a model) reproduced it as ops-6: after 70 s of write errors and a restart, `GetByHash` found 162 of 248 saved versions.
 
 **How it showed.** Two tabs with different values of `release` held 115 MB together. After one had closed, `get` returned 11 and 0 of 24 versions that were two minutes old.
 
