@@ -49,9 +49,9 @@ type ethereumFormat struct {
 	gasLimit                     uint64   // Zero leaves it to the node.
 	addresses                    []string // In lower case, sorted.
 	batch                        callBatch
-	// isolatesTokens makes joinCalls isolate balanceOf too. A signing proxy sets it, because its caller chooses the other feeds of a batch.
-	isolatesTokens bool
-	// lacksOverrides is set once the node has refused or ignored a state override. The feeds built from this one share it.
+	// isolatesCalls gives each call of the query "calls" its own frame, so that none changes the result of another.
+	isolatesCalls bool
+	// lacksOverrides is set once the node has refused or ignored a state override. All feeds with its URL share it.
 	lacksOverrides *atomic.Bool
 	chain          *chainEvidence
 }
@@ -60,8 +60,8 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 	if !root.has("query") {
 		root.fail("query", "is missing, expected one of: "+strings.Join(ethereumQueryNames, " "))
 	}
-	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...)), lacksOverrides: new(atomic.Bool), chain: new(chainEvidence)}
-	root.checkKeys(commonKeys + "query chainId blockTimeMs blockTag multicall" + [...]string{"", " to data", " addresses token", " calls"}[f.query])
+	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...)), lacksOverrides: getOverrideState(root.object.findText("url")), chain: new(chainEvidence)}
+	root.checkKeys(commonKeys + "query chainId blockTimeMs blockTag multicall" + [...]string{"", " to data", " addresses token", " calls isolatesCalls"}[f.query])
 	if f.chainID = root.getInteger("chainId", 0, 1<<53); f.chainID == 0 {
 		root.fail("chainId", "is missing: it keeps the feeds of different chains apart")
 	}
@@ -184,6 +184,9 @@ func (f *ethereumFormat) readCallList(root section) string {
 	}
 	if len(identity) > maxCallCount || dataBytes > maxCallBytes {
 		root.fail("calls", "has "+strconv.Itoa(len(identity))+" elements and "+strconv.Itoa(dataBytes)+" bytes of data, expected at most 256 and 16384")
+	}
+	if f.isolatesCalls = root.getBool("isolatesCalls"); f.isolatesCalls {
+		identity = append(identity, "isolated")
 	}
 	return strings.Join(identity, ",")
 }

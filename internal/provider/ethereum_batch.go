@@ -4,12 +4,16 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 )
 
 const (
 	// undeclaredGasLimit stands for an absent gasLimit in feed ids. It is not sent, because some nodes refuse more gas than their cap.
 	undeclaredGasLimit = 30_000_000
 	minGasLimit        = 100_000
+	// maxOverrideStateCount bounds the memory for URLs that have a changing token.
+	maxOverrideStateCount = 256
 )
 
 func (f *ethereumFormat) readBatch(root section, s *Source) {
@@ -33,22 +37,48 @@ func (f *ethereumFormat) readBatch(root section, s *Source) {
 	}
 }
 
+// overrideStates has the ethereumFormat.lacksOverrides of each URL. Shared reads declare a new feed whenever their set of calls changes.
+var overrideStates = struct {
+	sync.Mutex
+	byURL map[string]*atomic.Bool
+}{byURL: map[string]*atomic.Bool{}}
+
+func getOverrideState(url string) *atomic.Bool {
+	overrideStates.Lock()
+	defer overrideStates.Unlock()
+	if overrideStates.byURL[url] == nil {
+		if len(overrideStates.byURL) == maxOverrideStateCount {
+			clear(overrideStates.byURL)
+		}
+		overrideStates.byURL[url] = new(atomic.Bool)
+	}
+	return overrideStates.byURL[url]
+}
+
 // joinCalls returns the calls of all feeds, in their order. Those that may write are isolated from the other feeds.
 func (f *ethereumFormat) joinCalls(feeds []*Feed) *callBatch {
-	joined := &callBatch{contract: f.batch.contract}
+	joined := &callBatch{contract: f.batch.contract, isOneFeed: len(feeds) == 1}
 	for _, feed := range feeds {
-		if own := feed.getEthereumFormat(); own.mayWrite() && len(feeds) > 1 {
+		switch own := feed.getEthereumFormat(); {
+		case own.isolatesCalls:
+			for _, call := range own.batch.calls {
+				if !call.isBalance {
+					call = contractCall{isolated: []contractCall{call}}
+				}
+				joined.calls = append(joined.calls, call)
+			}
+		case own.mayWrite() && len(feeds) > 1:
 			joined.calls = append(joined.calls, contractCall{isolated: own.batch.calls})
-		} else {
+		default:
 			joined.calls = append(joined.calls, own.batch.calls...)
 		}
 	}
 	return joined
 }
 
-// mayWrite reports whether f's calls need isolation in a batch.
+// mayWrite reports whether f's calls need isolation in a batch. A token's balanceOf can write too.
 func (f *ethereumFormat) mayWrite() bool {
-	return len(f.batch.calls) > 0 && (f.query != queryBalances || f.isolatesTokens && !f.batch.calls[0].isBalance)
+	return len(f.batch.calls) > 0 && (f.query != queryBalances || !f.batch.calls[0].isBalance)
 }
 
 // convertToCreation returns b for a node without state overrides. Isolated calls still go through Multicall3, so that their caller is the same.

@@ -81,6 +81,8 @@ type callBatch struct {
 	// contract is the address of Multicall3, or nil for a deployless call.
 	contract []byte
 	calls    []contractCall
+	// isOneFeed means that each isolated frame has one call. A frame without output is then that call's failure with no data.
+	isOneFeed bool
 }
 
 type batchOutput struct {
@@ -213,7 +215,11 @@ func (b *callBatch) decodeOutput(encoded []byte) (batchOutput, bool) {
 				*chainState[index] = inner.getInteger(0)
 			case callIndex < len(b.calls) && b.calls[callIndex].isolated != nil:
 				output.lacksIsolator = output.lacksIsolator || result.isSuccess
-				output.results = append(output.results, inner.getAggregateResults(len(b.calls[callIndex].isolated))...)
+				if b.isOneFeed && len(result.data) == 0 {
+					output.results = append(output.results, callResult{})
+				} else {
+					output.results = append(output.results, inner.getAggregateResults(len(b.calls[callIndex].isolated))...)
+				}
 			default:
 				output.results = append(output.results, result)
 			}

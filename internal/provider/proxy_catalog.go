@@ -101,7 +101,7 @@ func (c *ProxyCatalog) Add(document []byte, listed []map[string]string) (bool, e
 		`{"query":"balances","addresses":["` + multicall3Address + `"]}`, `{"query":"calls","calls":[]}`} {
 		// Each request replaces these calls.
 		query, _ := parseJSON([]byte(members))
-		other := object.replaceMembers("query to data addresses token calls")
+		other := object.replaceMembers("query to data addresses token calls isolatesCalls")
 		other.children = append(other.children, query.children...)
 		sibling, err := parseSourceObject(other)
 		if err == nil {
@@ -283,7 +283,7 @@ func (u *Upstream) resolveFeed(element section) (*Feed, *ProxyError) {
 		for _, key := range source.ParameterNames {
 			parameters[key] = members.getString(key, "")
 		}
-	} else if members.checkKeys([...]string{"", "to data", "addresses token", "calls"}[chain.query]); chain.query != queryBlock && err == nil {
+	} else if members.checkKeys([...]string{"", "to data", "addresses token", "calls isolatesCalls"}[chain.query]); chain.query != queryBlock && err == nil {
 		source = source.replaceCalls(members)
 	}
 	var feed *Feed
@@ -304,7 +304,7 @@ func (u *Upstream) resolveFeed(element section) (*Feed, *ProxyError) {
 // replaceCalls returns the Ethereum source that differs from s in the calls that members has. Each feed's calls are isolated from the others'.
 func (s *Source) replaceCalls(members section) *Source {
 	source, format := *s, *s.getEthereumFormat()
-	source.format, format.addresses, format.batch.calls, format.isolatesTokens = &format, nil, nil, true
+	source.format, format.addresses, format.batch.calls = &format, nil, nil
 	format.name = format.getNamePrefix() + "/" + hashName(format.readCalls(members))
 	return &source
 }

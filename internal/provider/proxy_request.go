@@ -129,7 +129,11 @@ func (f *ethereumFormat) encodeQueryMembers() string {
 		for index, call := range f.batch.calls {
 			calls[index] = "{" + encodeCall(call) + "}"
 		}
-		return `"calls":[` + strings.Join(calls, ",") + "]"
+		members := `"calls":[` + strings.Join(calls, ",") + "]"
+		if f.isolatesCalls {
+			members += `,"isolatesCalls":true`
+		}
+		return members
 	case queryBalances:
 		members := `"addresses":["` + strings.Join(f.addresses, `","`) + `"]`
 		if first := f.batch.calls[0]; !first.isBalance {

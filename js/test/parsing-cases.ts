@@ -34,9 +34,9 @@ export const PARSING_CASES = JSON.parse(readFileSync(new URL('../../testdata/par
 /** Declares a case's source through the public functions. */
 export function declareFeed({ kind, ...members }: CaseSource, parameters: FeedParameters = {}): Feed<unknown> {
   if (kind !== 'ethereum') return httpSource({ ...PARSING_CASES.defaults.http, ...members } as unknown as HttpSourceOptions<unknown>).withParameters(parameters);
-  const { query, to, data, addresses, token, calls, ...options } = { ...PARSING_CASES.defaults.ethereum, ...members };
+  const { query, to, data, addresses, token, calls, isolatesCalls, ...options } = { ...PARSING_CASES.defaults.ethereum, ...members };
   const chain = ethereum(options as unknown as EthereumOptions);
   if (query === 'call') return chain.call({ to: to as string, data: data as string });
-  if (query === 'calls') return chain.calls(calls as EthereumCall[]);
+  if (query === 'calls') return chain.calls(calls as EthereumCall[], { isolatesCalls: isolatesCalls as boolean | undefined });
   return query === 'block' ? chain.blocks() : chain.balances(addresses as string[], { token: token as string | undefined });
 }

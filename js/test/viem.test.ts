@@ -969,3 +969,23 @@ test.for(['a new read', 'a read that waits for a seen block'])('the status is no
   await act(() => getWorker().display(100, encodeResults(100, kind === 'a new read' ? 2 : 1)));
   expect(mark.current.status).toBe('live');
 });
+
+test.for(['writes what another reads', 'uses the gas that another needs'])('a read that %s does not change that one', async (effect) => {
+  /** `isUsed` is set once `decimals` has run. A write ends with its frame, and a frame that has lacked gas has no output. */
+  function runCalls(data: Hex, state: { isUsed: boolean }, isFrame: boolean): Hex {
+    const [calls] = decodeFunctionData({ abi: multicall3Abi, data }).args as unknown as [{ callData: Hex }[]];
+    if (isFrame && state.isUsed && effect.includes('gas')) return '0x';
+    const result = calls.map(({ callData }) => {
+      if (callData.startsWith('0x82ad56cb')) return { success: false, returnData: runCalls(callData, effect.includes('gas') ? state : { ...state }, true) };
+      const values: Record<string, bigint | number> = { '0x0f28c97d': node.startTime / 1000, '0x3408e470': 1, [encodeFunctionData(balance)]: state.isUsed ? 0 : 42 };
+      state.isUsed ||= callData === encodeFunctionData(decimals);
+      return { success: true, returnData: toWord(values[callData] ?? getHead()) };
+    });
+    return encodeFunctionResult({ abi: multicall3Abi, functionName: 'aggregate3', result });
+  }
+  // A feed has its calls in the order of their data.
+  const balance = { ...token, functionName: 'balanceOf', args: [TREASURY] } as const;
+  const fetch = (_: string, init: RequestInit): Promise<Response> => Promise.resolve(Response.json({ result: runCalls((JSON.parse(init.body as string) as { params: [{ data: Hex }] }).params[0].data, { isUsed: false }, false) }));
+  const { client } = openReads({ fetch });
+  expect(await settle(Promise.all([client.readContract(decimals), client.readContract(balance)]))).toEqual([100n, effect.includes('gas') ? PROVIDER_VALUE : 42n]);
+});

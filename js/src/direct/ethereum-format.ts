@@ -15,7 +15,7 @@ export type EthereumQuery =
   | { query: 'block' }
   | { query: 'call'; to: string; data: string }
   | { query: 'balances'; addresses: string[]; token: string | undefined }
-  | { query: 'calls'; calls: EthereumCall[] };
+  | { query: 'calls'; calls: EthereumCall[]; isolatesCalls?: true };
 
 export const MULTICALL3_ADDRESS = '0xca11bde05977b3631167028862be2a173976ca11';
 const SELECTOR_BALANCE_OF = '70a08231';
@@ -67,6 +67,8 @@ function listCalls(query: EthereumQuery): ContractCall[] {
   );
 }
 
+const mayWrite = (query: EthereumQuery): boolean => query.query !== 'balances' || query.token !== undefined;
+
 function parseRpcResult(options: EthereumOptions, body: Uint8Array, hasIsolatedCalls = false): JsonNode {
   const document = parseTree(new TextDecoder().decode(body));
   const failure = findNode(document, ['error']);
@@ -100,7 +102,8 @@ export class EthereumFormat implements DirectFormat {
     if (query.query === 'block') return;
     const callBytes = this.calls.reduce((sum, { data = '' }) => sum + 60 + 40 * Math.ceil(data.length / 64), 0);
     // An isolated feed's code is the data of a nested creation.
-    const codeBytes = this.contract || query.query === 'balances' ? callBytes : 20 + 40 * Math.ceil((callBytes + 13) / 32);
+    const frameCount = 'isolatesCalls' in query ? this.calls.length : 1;
+    const codeBytes = this.contract || !mayWrite(query) ? callBytes : 60 * (frameCount - 1) + 20 + 40 * Math.ceil((callBytes + 13 * frameCount) / 32);
     this.batch = {
       // The queries have different default keys, and a cap belongs to a key.
       key: JSON.stringify([options, options.maxRequestsPerMinute !== undefined && (options.key || query.query)]),
@@ -192,9 +195,12 @@ export class EthereumFormat implements DirectFormat {
     return this.buildRpcRequest('eth_call', [{ to: contract, data, gas }, blockTag, ...(contract && calls.some(Array.isArray) ? [ISOLATOR_OVERRIDE] : [])]);
   }
 
-  /** Calls that may write are isolated from the other feeds. */
+  /** Calls that may write, as a token's `balanceOf` can too, are isolated from the other feeds. */
   private joinCalls(formats: EthereumFormat[]): BatchStep[] {
-    return formats.flatMap(({ calls, query }): BatchStep[] => (query.query !== 'balances' && calls.length > 0 && formats.length > 1 ? [calls] : calls));
+    return formats.flatMap(({ calls, query }): BatchStep[] => {
+      if ('isolatesCalls' in query) return calls.map((call) => (call.data === undefined ? call : [call]));
+      return mayWrite(query) && calls.length > 0 && formats.length > 1 ? [calls] : calls;
+    });
   }
 
   private parseCallResponse(formats: EthereumFormat[], body: Uint8Array, headers: Headers): (index: number) => Reading {
@@ -208,7 +214,7 @@ export class EthereumFormat implements DirectFormat {
     if (!/^0x[0-9a-f]*$/.test(encoded)) throw new Error('eth_call result is malformed');
     let output: BatchOutput;
     try {
-      output = decodeOutput(encoded.slice(2), steps, !contract);
+      output = decodeOutput(encoded.slice(2), steps, !contract, formats.length === 1);
     } catch (error) {
       if (error instanceof MissingIsolatorError) urlsWithoutOverrides.add(this.options.url);
       throw hasIsolatedCalls && !(error instanceof MissingIsolatorError) ? new ProviderError(BATCH_LACKS_GAS, 'failed', 0, true) : error;

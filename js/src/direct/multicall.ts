@@ -136,8 +136,8 @@ function decodeCreationOutput(encoded: string, count: number): BatchOutput['resu
 /** The node has ignored the state override, so the isolator had no code. */
 export class MissingIsolatorError extends Error {}
 
-/** Returns one result for each call, with those of isolated calls in their place. */
-export function decodeOutput(encoded: string, steps: BatchStep[], isDeployless: boolean): BatchOutput {
+/** Returns one result for each call, with those of isolated calls in their place. If `isOneFeed`, a frame has one call, which fails with no data if the frame has no output. */
+export function decodeOutput(encoded: string, steps: BatchStep[], isDeployless: boolean, isOneFeed = false): BatchOutput {
   const stateCount = CHAIN_STATE_SELECTORS.length;
   // Isolated calls are sent as a creation to a node without state overrides. Its output starts with a block's number and time.
   const isCreation = steps.some(Array.isArray) && !encoded.startsWith(formatInteger(WORD_BYTES) + formatInteger(stateCount + steps.length + 1));
@@ -146,7 +146,7 @@ export function decodeOutput(encoded: string, steps: BatchStep[], isDeployless: 
     : (isCreation ? decodeCreationOutput : decodeAggregate)(encoded, stateCount + steps.length + 1).flatMap((result, index) => {
         const step = steps[index - stateCount];
         if (Array.isArray(step) && result.isSuccess && !isCreation) throw new MissingIsolatorError('node ignores state overrides, so the next request is deployless');
-        return Array.isArray(step) ? decodeAggregate(result.data, step.length) : [result];
+        return Array.isArray(step) && !(isOneFeed && result.data === '') ? decodeAggregate(result.data, step.length) : [result];
       });
   const [evmNumber = 0, timestamp = 0, chainId = 0] = results.splice(0, stateCount).map(({ data }) => new AbiReader(data).readInteger(0));
   const own = results.pop();

@@ -17,8 +17,8 @@ export type * from './ethereum-types.ts';
 export interface Ethereum {
   blocks(): Feed<EthereumBlock>;
   call(call: { to: string; data: string }): Feed<EthereumCallResult>;
-  /** Up to 256 calls with 16 KiB of data in all, in one request per block. A call that reverts does not fail the feed. */
-  calls(calls: readonly EthereumCall[]): Feed<EthereumCallResults>;
+  /** Up to 256 calls with 16 KiB of data in all, in one request per block. A call that reverts does not fail the feed. With `isolatesCalls`, no call changes another's result. */
+  calls(calls: readonly EthereumCall[], options?: { isolatesCalls?: boolean }): Feed<EthereumCallResults>;
   /** Up to 256 balances of the native currency or of an ERC-20 `token`, in one request per block. */
   balances(addresses: readonly string[], options?: { token?: string }): Feed<EthereumBalances>;
 }
@@ -104,13 +104,14 @@ export function ethereum(declared: EthereumOptions | Proxied<EthereumMembers>): 
       }),
     call: ({ to, data }) =>
       defineQuery({ query: 'call', to: normalizeAddress('to', to), data: normalizeData('data', data) }, (result: EthereumCallResult) => result),
-    calls(list) {
+    calls(list, { isolatesCalls = false } = {}) {
+      if (typeof isolatesCalls !== 'boolean') throw new TypeError(`isolatesCalls has type ${typeof isolatesCalls}, expected boolean`);
       const calls = list.map((call, index) => normalizeCall(`calls[${index}]`, call));
       const dataBytes = calls.reduce((total, call) => total + countDataBytes(call), 0);
       if (calls.length > MAX_CALL_COUNT || dataBytes > MAX_CALL_DATA_BYTES) {
         throw new RangeError(`calls has ${calls.length} elements and ${dataBytes} bytes of data, expected at most ${MAX_CALL_COUNT} and ${MAX_CALL_DATA_BYTES}`);
       }
-      return defineQuery({ query: 'calls', calls }, (results: EthereumCallResults) => results);
+      return defineQuery({ query: 'calls', calls, ...(isolatesCalls && { isolatesCalls }) }, (results: EthereumCallResults) => results);
     },
     balances(list, { token } = {}) {
       const addresses = [...new Set(list.map((address, index) => normalizeAddress(`addresses[${index}]`, address)))].sort();

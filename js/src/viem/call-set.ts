@@ -1,6 +1,5 @@
 import { callListener, toError } from '../errors.ts';
 import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
-import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
 import type { Ethereum, EthereumCall, EthereumCallResults } from '../sources/ethereum.ts';
 import type { Feed, FeedState, Mesh } from '../types.ts';
@@ -103,10 +102,13 @@ export class CallSet {
   private failureTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly mesh: Mesh;
   private readonly source: Ethereum;
+  /** The most calls of one feed. */
+  private readonly maxCallCount: number;
 
-  constructor(mesh: Mesh, source: Ethereum) {
+  constructor(mesh: Mesh, source: Ethereum, maxCallCount: number) {
     this.mesh = mesh;
     this.source = source;
+    this.maxCallCount = maxCallCount;
     this.floor = new BlockFloor(source.calls([]).id);
   }
 
@@ -290,7 +292,7 @@ export class CallSet {
     for (const key of [...this.members.keys()].sort()) {
       const call = this.members.get(key)?.call;
       if (!call) continue;
-      if (calls.length === MAX_CALL_COUNT || dataBytes + countDataBytes(call) > MAX_CALL_DATA_BYTES) {
+      if (calls.length === this.maxCallCount || dataBytes + countDataBytes(call) > MAX_CALL_DATA_BYTES) {
         lists.push((calls = []));
         dataBytes = 0;
       }
@@ -305,7 +307,8 @@ export class CallSet {
     this.regroupTimer = undefined;
     const groups = [...this.currentGroups, ...this.previousGroups];
     this.currentGroups = this.splitCalls().map((calls) => {
-      const feed = this.source.calls(calls);
+      // A call could otherwise write what another reads, or leave it too little gas.
+      const feed = this.source.calls(calls, { isolatesCalls: calls.length > 1 && calls.some((call) => 'data' in call) });
       return groups.find((group) => group.feed.id === feed.id) ?? { feed, indexes: new Map(calls.map((call, index) => [getCallKey(call), index])) };
     });
     this.previousGroups = groups.filter((group) => !this.currentGroups.includes(group));

@@ -1,6 +1,7 @@
 import type { Chain, Client } from 'viem';
 import { callListener, checkKeys, checkRange } from '../errors.ts';
 import { ethereum } from '../index.ts';
+import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import type { Proxied } from '../sources/common-options.ts';
 import type { EthereumMembers } from '../sources/ethereum.ts';
 import type { Mesh } from '../types.ts';
@@ -14,6 +15,8 @@ import { ReceiptObserver, type WagmiConnector } from './receipt-observer.ts';
 
 /** The default of viem's HTTP transport. A read waits a block longer, because a feed whose lease ends early is live again with the next block. */
 const REQUEST_TIMEOUT_MS = 10_000;
+/** With 16 KiB of call data, this many isolated calls fit into the 49,152 bytes of creation code that EIP-3860 allows. */
+const MAX_DEPLOYLESS_CALL_COUNT = 96;
 
 const OPTION_KEYS =
   'mesh chain url trust proxy contracts callerIndependentContracts addresses functionsWithPublicArguments timeoutMs onWarning ' +
@@ -88,7 +91,7 @@ export function createSharedReads(options: SharedReadsOptions | Proxied<SharedRe
   });
   const timeoutMs = declaredTimeoutMs ?? REQUEST_TIMEOUT_MS + (blockTimeMs ?? 0);
   checkRange('timeoutMs', timeoutMs, 0, 86_400_000);
-  const calls = new CallSet(mesh, source);
+  const calls = new CallSet(mesh, source, multicall === 'deployless' ? MAX_DEPLOYLESS_CALL_COUNT : MAX_CALL_COUNT);
   const allowlist = new Allowlist({ contracts, callerIndependentContracts, addresses, functionsWithPublicArguments });
   const context = { calls, timeoutMs, allowlist, multicall, reportOtherCaller: createCallerReporter(onWarning), comparisons: new Comparisons(), barrier: new BlockBarrier(source.calls([]).id, () => calls.getBlockNumber()) };
   calls.onWithdrawal = () => context.barrier.handleWithdrawal();
