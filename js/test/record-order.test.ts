@@ -8,6 +8,7 @@ import { getDefinition } from '../src/sources/feed-definition.ts';
 import { ValueStore } from '../src/value-store.ts';
 import { encodeChainState } from './chain-state.ts';
 import { advance, declarePrices, getWorker, openMesh, watchFeed } from './page.ts';
+import { PUBLIC_KEY, signStatement } from './provider-key.ts';
 
 function buildEntry(version: number): Entry {
   return { epoch: 0, version: BigInt(version), revision: 0n, content: new TextEncoder().encode(String(100 + version)), publishedAt: undefined, record: undefined };
@@ -40,7 +41,7 @@ test.for([{ isVersioned: false }, { isVersioned: true }])('a poll that was sent 
 });
 
 test('replayed records of a signed feed do not replace a polled version', async () => {
-  const feed = declarePrices({ trust: { publicKey: '11'.repeat(32) }, response: { version: 'version', content: 'price', signature: 'signature' }, fetch: () => Promise.resolve(Response.json({ version: 5000, price: 5000, signature: '22'.repeat(64) })) });
+  const feed = declarePrices({ trust: { publicKey: PUBLIC_KEY }, response: { version: 'version', content: 'price', signature: 'signature' }, fetch: () => Promise.resolve(Response.json({ version: 5000, price: 5000, signature: signStatement({ version: 5000, content: '5000' }) })) });
   const polling = openMesh({ mode: 'direct' });
   expect((await watchFeed(polling, feed)).at(-1)).toBe('live v5000 5000');
   polling.close();

@@ -1,3 +1,4 @@
+import { decodeBase64 } from '../bytes.ts';
 import { toError } from '../errors.ts';
 import { isWebSocketUrl } from '../sources/endpoint.ts';
 import type { BatchFormat, DirectFormat, HttpRequest, Reading, StreamFormat, StreamReading } from '../sources/feed-definition.ts';
@@ -12,9 +13,10 @@ import { HttpStream, type MessageReader } from './http-stream.ts';
 import { filterNode, findNode, formatNode, parseTree, type JsonNode } from './json.ts';
 import { ProviderError } from './provider-error.ts';
 import { redactCredentials } from './redact.ts';
+import type { SignatureCheck } from './signature-check.ts';
 
 const ENVELOPE: ResponseLayout = {
-  version: 'version', content: 'content', encoding: 'base64', publishedAt: 'published_at', asOf: 'as_of', nextAt: 'next_at', unchanged: 'unchanged',
+  version: 'version', content: 'content', encoding: 'base64', publishedAt: 'published_at', asOf: 'as_of', nextAt: 'next_at', signature: 'signature', unchanged: 'unchanged',
 };
 /** A stream's message has none. */
 const NO_HEADERS = new Headers();
@@ -24,7 +26,7 @@ const REQUEST_WORDS = /limit|key|auth/;
 const MIN_UNIX_MS = 100_000_000_000n;
 const MAX_UNIX_MS = 2n ** 42n;
 
-type Options = Pick<HttpSourceOptions<unknown>, 'url' | 'headers' | 'secrets' | 'method' | 'body' | 'response' | 'trust' | 'batch' | 'stream'>;
+type Options = Pick<HttpSourceOptions<unknown>, 'url' | 'headers' | 'secrets' | 'method' | 'body' | 'response' | 'batch' | 'stream'>;
 
 export function buildHttpRequest({ url, headers = {}, secrets = {}, method, stream }: Omit<Options, 'batch'>, parameters: FeedParameters, body: string | undefined): HttpRequest {
   // An HTTP client decodes only the encodings that it has requested itself.
@@ -98,8 +100,11 @@ export class HttpFormat implements DirectFormat, MessageReader {
   readonly options: Options;
   readonly parameters: FeedParameters;
   private readonly layout: ResponseLayout;
+  /** Set for a source with `trust.publicKey`. */
+  private readonly signatures: SignatureCheck | undefined;
 
-  constructor(options: Options, parameters: FeedParameters) {
+  constructor(options: Options, parameters: FeedParameters, signatures: SignatureCheck | undefined) {
+    this.signatures = signatures;
     this.options = options;
     this.layout = resolveLayout(options.response);
     this.parameters = parameters;
@@ -147,7 +152,7 @@ export class HttpFormat implements DirectFormat, MessageReader {
     const end = content.replaceAll('\\.', '\0').split('.').findIndex((segment) => listPlaceholders(segment).includes(this.options.batch?.parameter ?? '')) + 1;
     if (!findNode(document, this.options.batch?.itemKey === undefined ? this.expandPath(content).slice(0, end) : [])) return undefined;
     if (this.findField(document, NO_HEADERS, unchanged)?.text !== 'true') return this.readDocument(whole, data, NO_HEADERS);
-    return { ...this.mapResponse((field) => this.findField(document, NO_HEADERS, field), new Uint8Array()), isUnchanged: true };
+    return this.verifyReading({ ...this.mapResponse((field) => this.findField(document, NO_HEADERS, field), new Uint8Array()), isUnchanged: true }, document, NO_HEADERS);
   }
 
   /** Returns `whole` without the elements of `batch.items` that are other feeds', or undefined if none is this one's. */
@@ -211,15 +216,22 @@ export class HttpFormat implements DirectFormat, MessageReader {
     const document = this.selectOwnItem(whole);
     this.checkFailure(document, headers);
     if (this.findField(document, headers, this.layout.unchanged)?.text === 'true') throw new ProviderError('response has no content', 'failed');
+    let reading: Reading;
     try {
       if (this.options.batch?.itemKey !== undefined && !document) throw new Error(`response has no element for ${quote(this.getBatchedValue())} at batch.items`);
-      const reading = this.mapResponse((field) => this.findField(document, headers, field), this.isWholeText() ? body : undefined);
-      return { ...reading, ...readCacheHeaders(headers) };
+      reading = this.mapResponse((field) => this.findField(document, headers, field), this.isWholeText() ? body : undefined);
     } catch (error) {
       // The provider reports success, so the mapping does not fit it, and a retry does not help. The members' values could be private.
       const names = whole?.kind === 'object' && whole.children.filter(([, child]) => child.raw !== 'null').map(([name]) => name);
       throw new ProviderError(toError(error).message + (names ? `; the body has the members ${quote(names.join(' '))}` : ''), 'rejected');
     }
+    return this.verifyReading({ ...reading, ...readCacheHeaders(headers) }, document, headers);
+  }
+
+  /** Returns `reading`, or throws if the source is signed and `document` lacks a valid signature on it. */
+  private verifyReading(reading: StreamReading, document: JsonNode | undefined, headers: Headers): StreamReading {
+    this.signatures?.verifyReading(reading, this.findField(document, headers, this.layout.signature)?.text ?? '');
+    return reading;
   }
 
   private mapResponse(findField: (field: ResponseField | undefined) => JsonNode | undefined, wholeText: Uint8Array | undefined): Reading {
@@ -247,19 +259,17 @@ export class HttpFormat implements DirectFormat, MessageReader {
 
   private extractContent(node: JsonNode | undefined): Uint8Array {
     const { encoding = 'json', select = [], omit = [] } = this.layout;
-    const { trust } = this.options;
     const encoder = new TextEncoder();
     if (!node) throw new Error('response has no value at response.content');
     if (encoding !== 'json' && node.kind !== 'string') throw new Error('value at response.content is not a string');
     if (encoding === 'text') return encoder.encode(node.text);
     if (encoding === 'base64') {
-      const digits = /^([\w-]*|[A-Za-z0-9+/]*)=*$/.exec(node.text.replace(/[\r\n]/g, ''))?.[1];
-      if (digits === undefined || digits.length % 4 === 1) throw new Error('value at response.content is not base64');
-      const binary = atob(digits.replaceAll('-', '+').replaceAll('_', '/'));
-      return Uint8Array.from(binary, (character) => character.charCodeAt(0));
+      const bytes = decodeBase64(node.text);
+      if (!bytes) throw new Error('value at response.content is not base64');
+      return bytes;
     }
     // A signature covers the provider's exact bytes.
-    if (typeof trust === 'object' && 'publicKey' in trust) return encoder.encode(node.raw);
+    if (this.signatures) return encoder.encode(node.raw);
     let filtered = node;
     if (select.length > 0) {
       filtered = filterNode(filtered, select.map((path) => this.expandPath(path)), false);

@@ -1,4 +1,5 @@
 // It has the rules of internal/provider/redact.go.
+import { decodeBase64 } from '../bytes.ts';
 import { escapeComponent, expandTemplate } from '../sources/template.ts';
 
 const MIN_CREDENTIAL_LENGTH = 4;
@@ -20,7 +21,7 @@ export function encodeBasicCredentials(userInfo: string): string {
 
 function listUserCredentials(userInfo: string): string[] {
   const basic = encodeBasicCredentials(userInfo);
-  const decoded = new TextDecoder().decode(Uint8Array.from(atob(basic), (character) => character.charCodeAt(0)));
+  const decoded = new TextDecoder().decode(decodeBase64(basic));
   return [...userInfo.split(':'), ...decoded.split(':'), basic];
 }
 

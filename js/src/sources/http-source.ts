@@ -1,5 +1,6 @@
 import { describeLayout, HttpFormat } from '../direct/http-format.ts';
 import { parseJson } from '../direct/json.ts';
+import { SignatureCheck } from '../direct/signature-check.ts';
 import { VerifiedFormat } from '../direct/verified-format.ts';
 import { checkKeys, checkVerdict } from '../errors.ts';
 import type { Feed, FeedParameters, SigningProxy, Source, Timing } from '../types.ts';
@@ -72,10 +73,11 @@ export function httpSource<T>(declared: HttpSourceOptions<T> | Proxied<HttpSourc
     }
     // A name that is too long is hashed, unless the provider signs it.
     const name = expandTemplate(options.feed ?? names.map((each) => `${each}={${each}}`).join('&'), parameters, escapeComponent);
-    if (typeof options.trust === 'object' && 'publicKey' in options.trust && countBytes(name) > MAX_LABEL_BYTES) {
+    const publicKey = typeof options.trust === 'object' && 'publicKey' in options.trust ? options.trust.publicKey : undefined;
+    if (publicKey !== undefined && countBytes(name) > MAX_LABEL_BYTES) {
       throw new TypeError(`source "${key}": Name has ${countBytes(name)} bytes, expected at most ${MAX_LABEL_BYTES}`);
     }
-    const unsigned = new HttpFormat(options, parameters);
+    const unsigned = new HttpFormat(options, parameters, publicKey === undefined ? undefined : new SignatureCheck(publicKey, key, name));
     const format = options.proxy ? new VerifiedFormat(document, parameters, unsigned.batch) : unsigned;
     const isVersioned = version !== undefined || options.proxy !== undefined;
     return defineFeed({ key, parameters, options, timing, document, endpoint, identity: options.feed, format1Identity: version, isVersioned, hasSampleVersions: isSample, format, batchedParameter: parameter, parse: parseContent });
