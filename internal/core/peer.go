@@ -78,6 +78,7 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	if !p.beginCall(now) {
 		return
 	}
+	p.fetch.SuspendLedgers(time.Duration(wallClock.UnixMilli()-p.env.GetWallClock()) * time.Millisecond)
 	p.env.Options.WallClock = wallClock.Add(p.env.StartedAt - p.env.Now)
 	p.display.ForgetReference()
 	p.display.ForgetProviders()

@@ -196,7 +196,7 @@ func (p *Protocol) RebuildRound(f *Feed) Round {
 	claim := f.Notice.GetClaim()
 	claim.CheckedAt = rebuilt.AnsweredAt
 	rebuilt.evidence.Adopt(&f.Descriptor.Contract, f.Election.Record, rebuilt.Record, claim, p.Now)
-	rebuilt.evidence.History.SyncClock(&f.Descriptor.Contract, rebuilt.Record, f.Notice.CheckedAt, f.Notice.RecordAge)
+	p.syncFeedClock(&rebuilt.evidence.History, &f.Descriptor.Contract, rebuilt.Record, f.Notice.CheckedAt, f.Notice.RecordAge)
 	rebuilt.Plan, rebuilt.Failure, rebuilt.isPolling = schedule.Plan{}, driver.StatusLive, false
 	dueAt := f.Notice.DueAt
 	if f.Notice.Failure == driver.StatusLive {

@@ -53,7 +53,7 @@ func (p *Protocol) judgeResult(q *request, item electionItem, result *driver.Fet
 	}
 	if history := &o.evidence.History; f.Announcement != nil && !history.HasClock() {
 		// Another fetcher has had the feed's first response meanwhile.
-		history.SyncClock(&f.Descriptor.Contract, f.Announcement, f.Notice.CheckedAt, f.Notice.RecordAge)
+		p.syncFeedClock(history, &f.Descriptor.Contract, f.Announcement, f.Notice.CheckedAt, f.Notice.RecordAge)
 	}
 	context := p.buildLeaseObservation(q, result)
 	if q.Feed.Election.Shortlist.CountAvailable(p.Now) > 1 {
