@@ -60,6 +60,7 @@ func (p *Protocol) markDirect(f *Feed, n feed.Notice) {
 
 // AcceptAnnouncement is AcceptUpdate for a record whose content may be in the store.
 func (p *Protocol) AcceptAnnouncement(f *Feed, announced *record.Record, n feed.Notice, origin driver.Origin) {
+	p.replication.RenewProof(f.AsReplication(), announced)
 	// A replica that gets fragmented content only from the root is an ordinary child, which is served in the order of its weight.
 	// The content of its own request says nothing about whether other fetchers send it a copy.
 	isDirect := f.Root != nil || (announced.HasContent && announced != f.Record) || !f.IsLarge()

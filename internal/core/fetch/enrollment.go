@@ -174,19 +174,24 @@ func (p *Protocol) enrollItem(m *network.Routed, id wire.FeedID, r *wire.Reader)
 	case item != nil && isFirstHolder:
 		p.sendItemMessage(group, id, p.buildEnrollmentReply(group, item))
 	}
+	hasRecord := false
 	if item != nil && len(state.Bytes) > 0 {
 		lastLevel, requests := state.GetByte(), ledger.DecodeSet(&state, m.Stamp)
 		checkedAt, recordAge := m.Stamp-max(state.GetDuration(), 0), state.GetDuration()
 		if displayed, err := p.Options.VerifyRecord(id, descriptor, state.Bytes); err == nil {
 			if item.Adopt(displayed, descriptor.IsSigned(), requests, checkedAt, p.Now) {
-				item.Evidence.History.SyncClock(&item.Contract, displayed, checkedAt, recordAge)
+				p.syncFeedClock(&item.Evidence.History, &item.Contract, displayed, checkedAt, recordAge)
 				hasChanged = true
 			}
 			if lastLevel != level && lastLevel != 0 {
 				item.RecordOtherGroup()
 			}
 			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.Now)
+			hasRecord = true
 		}
+	}
+	if item != nil && !hasRecord && !isReport && descriptor.Proof != nil {
+		item.RepeatIfMissing(p.Now)
 	}
 	if own := group.Membership; hasChanged && own != nil && own.isIdle {
 		// The attempts of several members may have passed, and they must still be a step apart.

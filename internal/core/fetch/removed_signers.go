@@ -8,16 +8,16 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
-// A signed time in the future outranks every valid record until it has passed, and a leaked key can sign any. After a change of its
-// signer sets a peer therefore drops such records unless they still verify. The next response replaces any other record of a removed set.
+// After a change of its signer sets a peer drops the current records that no longer verify, and their feeds are due. No newcomer accepts such a record,
+// and a leaked key can sign any time: one in the future outranks every valid record until it has passed.
 
 func (p *Protocol) isInFuture(r *record.Record) bool {
 	return r != nil && p.IsInFuture(r.PublishedAt, record.WallClockTolerance)
 }
 
-// isRevoked reports whether r, which may be nil, has a time in the future and no accepted signers.
+// isRevoked reports whether r, which may be nil, has no accepted signers.
 func (p *Protocol) isRevoked(f *Feed, r *record.Record) bool {
-	if !p.isInFuture(r) {
+	if r == nil {
 		return false
 	}
 	_, err := p.Options.VerifyRecord(f.ID, f.Descriptor, r.Encoded)
@@ -38,7 +38,7 @@ func (p *Protocol) DropRevokedRecords() {
 	if !p.replication.AdoptSigners() {
 		return
 	}
-	hasRevoked := false
+	hasFutureTime := false
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)
 		if f.Descriptor.Proof == nil {
@@ -46,18 +46,21 @@ func (p *Protocol) DropRevokedRecords() {
 		}
 		if table := f.GetTable(); table != nil {
 			// A table has no proofs.
-			hasRevoked = hasRevoked || slices.ContainsFunc(table.ListItems(), func(item *batch.Item) bool { return p.isInFuture(item.GetKnown(nil, true)) })
+			hasFutureTime = hasFutureTime || slices.ContainsFunc(table.ListItems(), func(item *batch.Item) bool { return p.isInFuture(item.GetKnown(nil, true)) })
 		}
-		hasRevoked = hasRevoked || (f.Election != nil && p.isRevoked(f, f.Election.Record))
-		if p.isRevoked(f, f.Record) {
-			f.DropRecord()
-			hasRevoked = true
-		}
-		if p.isRevoked(f, f.Displayed) {
+		if p.isInFuture(f.Displayed) && p.isRevoked(f, f.Displayed) {
 			p.display.DemoteDisplayed(f.AsDisplay())
 		}
+		isRoundRevoked, isRecordRevoked := f.Election != nil && p.isRevoked(f, f.Election.Record), p.isRevoked(f, f.Record)
+		hasFutureTime = hasFutureTime || (isRoundRevoked && p.isInFuture(f.Election.Record)) || (isRecordRevoked && p.isInFuture(f.Record))
+		if isRecordRevoked {
+			f.DropRecord()
+		}
+		if isRecordRevoked || (isRoundRevoked && f.Record == nil) {
+			p.restartFeed(f)
+		}
 	}
-	if !hasRevoked {
+	if !hasFutureTime {
 		return
 	}
 	// The rounds and the provider's clock rest on the revoked times.
@@ -69,4 +72,14 @@ func (p *Protocol) DropRevokedRecords() {
 		}
 	}
 	p.handler.RecoverFromPause(0)
+}
+
+// restartFeed makes f, which has no record, start again as after a restart of the peer.
+func (p *Protocol) restartFeed(f *Feed) {
+	if f.Election != nil && !f.IsPrivate && !f.Descriptor.IsBatched() {
+		p.keepLedger(f.ID, &f.Election.Ledger)
+	}
+	p.Resign(f)
+	p.ForgetTimes(f)
+	p.delivery.ReconcileFeed(f.AsDelivery())
 }

@@ -173,7 +173,7 @@ func (h *History) Add(added *record.Record, times Times, now wire.Time) bool {
 	return h.insert(v)
 }
 
-// merge adds what other says to the version at index, which has its id. Storage keeps the record that it has.
+// merge adds what other says to the version at index, which has its id. Storage keeps the record that it has, unless a later one has another key.
 func (h *History) merge(index int, other *Version) {
 	v := &h.versions[index]
 	if v.otherKeys = append(v.otherKeys, other.otherKeys...); v.Record.Hash != other.Record.Hash {
@@ -181,6 +181,10 @@ func (h *History) merge(index int, other *Version) {
 	}
 	if growth := len(other.Record.Encoded) - len(v.Record.Encoded); other.Record.Revision > v.Record.Revision && h.store.size+growth <= MaxBytes {
 		h.store.packedBytes += getPackedBytes(other.Record) - getPackedBytes(v.Record)
+		if h.store.hasStorage && other.Record.HasOtherProxyKey(h.descriptor, v.Record) {
+			v.state = statePending
+			h.markDirty()
+		}
 		v.Record = other.Record
 		h.addSize(growth)
 	}
