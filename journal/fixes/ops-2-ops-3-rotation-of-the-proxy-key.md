@@ -7,7 +7,7 @@ ops-3: a new subscriber of a feed with a period of an hour stayed `loading` unti
 
 **Causes.** A version's identity has no signer, so a holder kept its first signature, and replaced it at most in memory. A peer dropped a record of removed signers only if its time was in the future, and left the others to "the next response".
 
-**Fix.** A holder that gets a later confirmation under another key stores that one. A peer drops every current record that no longer verifies, and starts that feed again with its ledger.
+**Fix.** A holder that gets a later confirmation under another key stores that one. A peer drops a current record that no longer verifies if no request is due within 15 s, and starts that feed again with its ledger. Doing that for fast feeds too made an oracle slower to recover from a rotation that most tabs lack.
 A group requests a slow feed whose root has no valid record, while that version has had under three requests.
 
 **Tests.** `TestHoldersKeepTheCurrentVersionUnderTheProxysNextKey` and `TestSlowFeedIsRequestedAgainWhenItsSignerIsRemoved`, each with and without batches and a restart.

@@ -8,8 +8,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
-// After a change of its signer sets a peer drops the current records that no longer verify, and their feeds are due. No newcomer accepts such a record,
-// and a leaked key can sign any time: one in the future outranks every valid record until it has passed.
+// After a change of its signer sets a peer drops a current record that no longer verifies, unless the next response will soon replace it. No newcomer
+// accepts such a record, and a leaked key can sign any time: one in the future outranks every valid record until it has passed.
 
 func (p *Protocol) isInFuture(r *record.Record) bool {
 	return r != nil && p.IsInFuture(r.PublishedAt, record.WallClockTolerance)
@@ -52,11 +52,12 @@ func (p *Protocol) DropRevokedRecords() {
 			p.display.DemoteDisplayed(f.AsDisplay())
 		}
 		isRoundRevoked, isRecordRevoked := f.Election != nil && p.isRevoked(f, f.Election.Record), p.isRevoked(f, f.Record)
-		hasFutureTime = hasFutureTime || (isRoundRevoked && p.isInFuture(f.Election.Record)) || (isRecordRevoked && p.isInFuture(f.Record))
-		if isRecordRevoked {
+		hasFutureTime = hasFutureTime || (isRoundRevoked && p.isInFuture(f.Election.Record))
+		switch {
+		case isRecordRevoked && p.isInFuture(f.Record):
 			f.DropRecord()
-		}
-		if isRecordRevoked || (isRoundRevoked && f.Record == nil) {
+			hasFutureTime = true
+		case isRecordRevoked && f.Notice.DueAt > p.Now+batch.MaxMissingTime, isRoundRevoked && f.Record == nil && f.Election.GetDueTime() > p.Now+batch.MaxMissingTime:
 			p.restartFeed(f)
 		}
 	}
@@ -74,8 +75,9 @@ func (p *Protocol) DropRevokedRecords() {
 	p.handler.RecoverFromPause(0)
 }
 
-// restartFeed makes f, which has no record, start again as after a restart of the peer.
+// restartFeed makes f start again without its record, as after a restart of the peer.
 func (p *Protocol) restartFeed(f *Feed) {
+	f.DropRecord()
 	if f.Election != nil && !f.IsPrivate && !f.Descriptor.IsBatched() {
 		p.keepLedger(f.ID, &f.Election.Ledger)
 	}
