@@ -21,6 +21,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/fetchmesh/fetchmesh"
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	corefeed "github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
@@ -165,7 +167,27 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 		return nil, err
 	}
 	feeds, err := file.resolveFeeds()
+	if err == nil {
+		err = checkFeedSet(feeds, options.Namespace)
+	}
 	return &peerConfig{options: options, feeds: feeds, rotations: rotations}, err
+}
+
+// checkFeedSet fails if one peer cannot subscribe to all of feeds.
+func checkFeedSet(feeds []configuredFeed, namespace string) error {
+	sources := map[core.FeedID]*provider.Source{}
+	for _, configured := range feeds {
+		id := configured.Descriptor.ComputeID(namespace)
+		if first := sources[id]; first == nil {
+			sources[id] = configured.Source
+		} else if first.IsPrivate != configured.Source.IsPrivate || (first.IsPrivate && !first.HasSameCredentials(configured.Source)) {
+			return fmt.Errorf("source %q, feed %q appears twice, with another scope or other private credentials: expected another key for one of them", first.Key, configured.Descriptor.Name)
+		}
+	}
+	if len(sources) > corefeed.MaxFeedCount {
+		return fmt.Errorf("file has %d feeds, expected at most %d", len(sources), corefeed.MaxFeedCount)
+	}
+	return nil
 }
 
 func decodeConfigFile(input io.Reader) (*configFile, error) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 )
 
 // readExampleConfig returns the configuration in docs/cli.md.
@@ -40,6 +42,25 @@ func TestConfigIsTheSameHoweverItIsSaved(t *testing.T) {
 		got, err := parsePeerConfig(strings.NewReader(variant), "base")
 		if err != nil || !reflect.DeepEqual(got.options, expected.options) || !reflect.DeepEqual(got.feeds[0].Descriptor, expected.feeds[0].Descriptor) {
 			t.Errorf("%s: got %+v, error %v", name, got, err)
+		}
+	}
+}
+
+func TestConfigThatNoPeerCanRunIsRefused(t *testing.T) {
+	buildEntry := func(scope, token string, index int) string {
+		return fmt.Sprintf(`{"source":{"key":"k","scope":%q,"trust":"trustPeers","url":"https://api.test/{id}","headers":{"Authorization":%q}},"parameters":{"id":%d}}`, scope, token, index)
+	}
+	var entries []string
+	for index := range feed.MaxFeedCount {
+		entries = append(entries, buildEntry("private", "a", index))
+	}
+	for last, expected := range map[string]string{
+		buildEntry("private", "a", 0): "<nil>", buildEntry("private", "a", -1): "8193 feeds, expected at most 8192",
+		buildEntry("public", "a", 0): "appears twice", buildEntry("private", "b", 0): "appears twice",
+	} {
+		text := `{"namespace":"n","trackers":["ws://tracker.test"],"feeds":[` + strings.Join(entries, ",") + "," + last + `]}`
+		if _, err := parsePeerConfig(strings.NewReader(text), ""); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("%s: error is %v, expected %q", last, err, expected)
 		}
 	}
 }
