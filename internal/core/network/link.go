@@ -112,6 +112,8 @@ type linkSetup struct {
 	offerID   uint64
 	// isAttachment marks a leaf's offer that this router has accepted.
 	isAttachment bool
+	// offerMayUseTURN is signalHeader.mayUseTURN of that offer.
+	offerMayUseTURN bool
 	// namesFeeds marks a tracker offer that a router has answered whose mesh the newcomer will use at once.
 	namesFeeds bool
 	// signal is the routed message that will carry the local description.

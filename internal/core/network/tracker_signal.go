@@ -18,6 +18,8 @@ type signalHeader struct {
 	isInCrowd, isFromFormerRouter bool
 	// hasSeenOutage is the sender's bootstrap.Tracker.IsRecovering.
 	hasSeenOutage bool
+	// mayUseTURN marks the description of a link that may use a TURN server.
+	mayUseTURN bool
 	// component is present in the signals of routers.
 	component share.Advertisement
 	// answerer is the router that made an answer, if the sender only passed it on.
@@ -33,10 +35,14 @@ type trackerOffer struct {
 }
 
 func (p *Protocol) encodeSignal(answerer wire.PeerID, description []byte) []byte {
+	return p.encodeLinkSignal(answerer, description, false)
+}
+
+func (p *Protocol) encodeLinkSignal(answerer wire.PeerID, description []byte, mayUseTURN bool) []byte {
 	w := NewWriter()
 	w.PutUvarint(uint64(answerer))
 	isWaiting := p.Join.JoinedAt == 0
-	if w.PutFlags(p.Role == RoleRouter, p.Options.IsReceiveOnly, p.Join.Tracker.IsRecovering(p.Now), isWaiting && p.isInCrowd(), isWaiting && p.isFormerRouter()); p.Role == RoleRouter {
+	if w.PutFlags(p.Role == RoleRouter, p.Options.IsReceiveOnly, p.Join.Tracker.IsRecovering(p.Now), isWaiting && p.isInCrowd(), isWaiting && p.isFormerRouter(), mayUseTURN); p.Role == RoleRouter {
 		p.Share.Account.Advertise(p.GetComponentSize()).Encode(&w)
 	}
 	w.PutRaw(description)
@@ -47,7 +53,7 @@ func (p *Protocol) encodeSignal(answerer wire.PeerID, description []byte) []byte
 func (p *Protocol) decodeSignal(signal driver.Signal) (header signalHeader, description []byte) {
 	r := &wire.Reader{Bytes: signal.Payload}
 	header.answerer = wire.PeerID(r.GetUvarint())
-	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly, &header.hasSeenOutage, &header.isInCrowd, &header.isFromFormerRouter); header.isFromRouter {
+	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly, &header.hasSeenOutage, &header.isInCrowd, &header.isFromFormerRouter, &header.mayUseTURN); header.isFromRouter {
 		header.component = share.DecodeAdvertisement(r)
 	}
 	if !p.Join.Tracker.IsConnected() || signal.Peer == 0 || signal.Peer == p.ID || header.answerer == p.ID || r.HasFailed || len(r.Bytes) > driver.MaxDescriptionBytes {
@@ -76,7 +82,7 @@ func (p *Protocol) observeComponent(sender wire.PeerID, header signalHeader) {
 }
 
 func (p *Protocol) sendTrackerDescription(l *Link, description []byte) {
-	signal := driver.Signal{Peer: l.Peer, OfferID: l.Setup.offerID, Payload: p.encodeSignal(0, description)}
+	signal := driver.Signal{Peer: l.Peer, OfferID: l.Setup.offerID, Payload: p.encodeLinkSignal(0, description, slices.Contains(p.Join.turn.links, l))}
 	switch {
 	case p.Join.Tracker.IsDisconnected():
 		p.CloseLink(l)
@@ -110,6 +116,7 @@ func (p *Protocol) sendAnnounce(offers []driver.Signal) {
 func (p *Protocol) HandleTrackerOffer(offer driver.Signal) {
 	if header, description := p.decodeSignal(offer); len(description) > 0 {
 		p.observeComponent(offer.Peer, header)
+		p.answerWaitingOffers()
 		p.acceptTrackerOffer(trackerOffer{offer.Peer, offer.OfferID, header, description, p.Now})
 	}
 }
@@ -140,6 +147,9 @@ func (p *Protocol) acceptTrackerOffer(offer trackerOffer) {
 func (p *Protocol) answerTrackerOffer(offer trackerOffer) {
 	existing := p.Links.GetByPeer(offer.peer)
 	isLinked := existing != nil && (existing.State < LinkReady || (offer.isFromRouter && !existing.IsSilent()))
+	if existing != nil && existing.State < LinkOpen && offer.mayUseTURN && !existing.Setup.offerMayUseTURN {
+		p.addWaitingOffer(offer)
+	}
 	next := p.selectLeastLoadedRouter([]wire.PeerID{offer.peer})
 	// The load counts the links to a router's parents as free, although they are still open.
 	isAccepted := (p.acceptsLeaf(next == nil || offer.isFromRouter) && p.HasLinkCapacity(ReserveEssential)) ||
@@ -149,6 +159,7 @@ func (p *Protocol) answerTrackerOffer(offer trackerOffer) {
 		p.recordAdmission()
 		l := p.AddLink(offer.peer, nil)
 		l.isFromTracker, l.Setup.offerID, l.Setup.isAttachment = true, offer.id, !offer.isFromRouter
+		l.Setup.offerMayUseTURN = offer.mayUseTURN
 		p.considerTURN(l)
 		p.Host.AcceptOffer(l.ID, offer.description)
 	case offer.isFromRouter && p.Role == RoleRouter:
@@ -218,7 +229,8 @@ func (p *Protocol) HandleTrackerAnswer(answer driver.Signal) {
 			p.Join.attempts.RecordAnswer(header.isFromRouter && header.component.Size == 1)
 		}
 		l.Setup.namesFeeds = header.component.Size >= maxTinyRouterCount || (!l.isCrowdLink && !p.isInCrowd() && !p.isFounding())
-		if p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
+		peer := cmp.Or(header.answerer, answer.Peer)
+		if p.closeAbandonedLink(l, peer); p.assignPeer(l, peer) {
 			p.acceptAnswer(l, description)
 		}
 	case header.isFromRouter:

@@ -22,12 +22,14 @@ type turnState struct {
 	// stalledAt is the time since which a direct connection has always been in setup, and none has worked. It is zero otherwise.
 	stalledAt wire.Time
 	links     []*Link
+	// waitingOffers may use TURN, and are from peers to which a link was still in setup.
+	waitingOffers []trackerOffer
 }
 
 // updateTURN runs once per tick, and sends the first offers that may use TURN.
 func (p *Protocol) updateTURN() {
 	t := &p.Join.turn
-	if p.Options.AllowTURN == nil {
+	if p.answerWaitingOffers(); p.Options.AllowTURN == nil {
 		return
 	}
 	t.links = slices.DeleteFunc(t.links, func(l *Link) bool { return l.State == LinkClosed })
@@ -61,5 +63,40 @@ func (p *Protocol) considerTURN(l *Link) {
 	if t.isNeeded && count < overlay.AttachmentCount {
 		t.links = append(t.links, l)
 		p.Options.AllowTURN(l.ID)
+	}
+}
+
+// addWaitingOffer keeps offer until the link in setup to its peer has failed. In a small mesh every router has such a link, so no other would answer.
+// The offer does not replace that link at once, which may only be slow.
+func (p *Protocol) addWaitingOffer(offer trackerOffer) {
+	offer.description = slices.Clone(offer.description)
+	p.Join.turn.waitingOffers = driver.AppendBounded(p.Join.turn.waitingOffers, offer, maxHeldOffers)
+}
+
+func (p *Protocol) answerWaitingOffers() {
+	t := &p.Join.turn
+	offers := t.waitingOffers
+	t.waitingOffers = nil
+	for _, offer := range offers {
+		switch existing := p.Links.GetByPeer(offer.peer); {
+		case p.Now-offer.receivedAt >= heldOfferTimeout || !p.Join.Tracker.IsConnected():
+		case existing == nil:
+			p.answerTrackerOffer(offer)
+		case existing.State >= LinkOpen || existing.Setup.offerMayUseTURN:
+		case p.Now-offer.receivedAt >= connectTimeout && p.Transport.GetTypicalRoundTrip() == 0:
+			// Without a measured round trip, that link would outlast the offer.
+			p.CloseLink(existing)
+			p.answerTrackerOffer(offer)
+		default:
+			t.waitingOffers = append(t.waitingOffers, offer)
+		}
+	}
+}
+
+// closeAbandonedLink closes the direct link in setup to peer, which has answered l. It answers only once it has given up its own end of that link.
+func (p *Protocol) closeAbandonedLink(l *Link, peer wire.PeerID) {
+	links := p.Join.turn.links
+	if existing := p.Links.GetByPeer(peer); existing != nil && existing.IsOfferer && existing.State == LinkConnecting && slices.Contains(links, l) && !slices.Contains(links, existing) {
+		p.CloseLink(existing)
 	}
 }

@@ -38,6 +38,38 @@ func TestTURNIsAllowedOnlyAfterDirectLinksHaveFailedAndForTwoLinks(t *testing.T)
 	}
 }
 
+// symmetricHost is a tab behind a NAT through which only the links that may use TURN open.
+type symmetricHost struct {
+	*coretest.Tab
+	allowed map[driver.LinkID]bool
+}
+
+func (h symmetricHost) AcceptAnswer(link driver.LinkID, answer []byte) {
+	if h.allowed[link] {
+		h.Tab.AcceptAnswer(link, answer)
+	}
+}
+
+// In a small mesh, every router has a direct link to the tab in setup when its offers with TURN arrive.
+func TestTabBehindASymmetricNATJoinsASmallMeshThroughTURN(t *testing.T) {
+	for routerCount := 1; routerCount <= 6; routerCount++ {
+		t.Run(fmt.Sprint(routerCount, " routers"), func(t *testing.T) {
+			t.Parallel()
+			n, allowed := coretest.NewNetwork(t, routerCount), map[driver.LinkID]bool{}
+			n.Loss = 0
+			tab := n.AddTab(driver.Options{AllowTURN: func(link driver.LinkID) { allowed[link] = true }})
+			tab.Peer.Env.Host = symmetricHost{tab, allowed}
+			startedAt := n.Now
+			for !tab.Peer.GetStats().IsJoined && n.Now < startedAt+2*time.Minute {
+				n.Run(100 * time.Millisecond)
+			}
+			if elapsed := n.Now - startedAt; elapsed > 10*time.Second {
+				t.Errorf("the tab has waited for %v, expected at most 10 s", elapsed)
+			}
+		})
+	}
+}
+
 func TestDirectFallbackLastsUntilALinkExists(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
