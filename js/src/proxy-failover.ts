@@ -10,7 +10,7 @@ const OVERDUE_MS = 6000;
 
 interface ProxyBody {
   proxyError?: { outcome?: string; cause?: string; message?: string; retryAfterMs?: number };
-  feeds?: { asOf?: number; lagMs?: number }[];
+  feeds?: { asOf?: number; lagMs?: number; proxyError?: ProxyBody['proxyError'] }[];
 }
 
 function parseBody(text: string): ProxyBody {
@@ -34,6 +34,7 @@ export function readProxyError(body: Uint8Array): ProviderError | undefined {
 async function isUnhealthy(response: Response): Promise<boolean> {
   const { proxyError, feeds } = parseBody(await response.text());
   if (proxyError) return proxyError.cause === undefined;
+  if (feeds?.every(({ proxyError: failure }) => failure?.outcome === 'failed' && failure.cause === 'invalid_item')) return true;
   const { asOf = 0, lagMs = 0 } = feeds?.[0] ?? {};
   return !response.ok || lagMs > OVERDUE_MS || (asOf !== 0 && Date.parse(response.headers.get('Date') ?? '') - asOf > OVERDUE_MS);
 }
@@ -59,23 +60,22 @@ export class ProxyFailover {
       const attempt = new AbortController();
       const timer = setTimeout(() => attempt.abort(), HEADER_TIMEOUT_MS);
       signal.addEventListener('abort', () => attempt.abort(signal.reason));
-      const response = await this.sendToInstance({ ...request, url }, attempt.signal).catch(() => undefined);
+      const response = await this.fetcher.send({ ...request, url }, attempt.signal).catch(() => undefined);
       clearTimeout(timer);
-      if (response && response.status < 500) return response;
+      if (response && response.status < 500) return this.judgeInstance(url, response);
       signal.throwIfAborted();
       this.demote(url);
       if (attempt.signal.aborted) request.onRepeat?.();
       attempt.abort();
     }
-    return this.sendToInstance({ ...request, url: lastUrl }, signal);
+    return this.judgeInstance(lastUrl, await this.fetcher.send({ ...request, url: lastUrl }, signal));
   }
 
-  private async sendToInstance(request: FreshRequest, signal: AbortSignal): Promise<Response> {
-    const response = await this.fetcher.send(request, signal);
+  /** Returns `response` once its body has arrived. A caller aborts a failed request at once, which would end the read of a copy too. */
+  private async judgeInstance(url: string, response: Response): Promise<Response> {
     const sentHeadersAt = performance.now();
     // A body that is canceled late is that of a provider that hangs.
-    const verdict = isUnhealthy(response.clone()).catch(() => performance.now() - sentHeadersAt > HEADER_TIMEOUT_MS);
-    void verdict.then((isDemoted) => isDemoted && this.demote(request.url));
+    if (await isUnhealthy(response.clone()).catch(() => performance.now() - sentHeadersAt > HEADER_TIMEOUT_MS)) this.demote(url);
     return response;
   }
 

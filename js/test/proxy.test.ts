@@ -4,13 +4,15 @@ import { createPublicClient, custom } from 'viem';
 import { mainnet } from 'viem/chains';
 import { afterEach, expect, test, vi } from 'vitest';
 import { fetchReadings } from '../src/direct/fetch-reading.ts';
+import { ProviderError } from '../src/direct/provider-error.ts';
+import { RetryDelays } from '../src/direct/retry-after.ts';
 import { FreshFetcher } from '../src/fresh-fetch.ts';
 import type * as Package from '../src/index.ts';
 import type { Sample } from '../src/lease/contract.ts';
 import { Evidence } from '../src/lease/evidence.ts';
 import { ProviderClient } from '../src/provider-client.ts';
 import { ProxyFailover } from '../src/proxy-failover.ts';
-import { getDefinition } from '../src/sources/feed-definition.ts';
+import { getDefinition, type FeedDefinition } from '../src/sources/feed-definition.ts';
 import type * as Viem from '../src/viem/index.ts';
 
 const { createMesh, ethereum, exportConfig, httpSource } = (await import(new URL('../../dist/index.js', import.meta.url).href)) as typeof Package;
@@ -179,6 +181,8 @@ test.for([
   ['has the status 502', () => new Response('', { status: 502 }), 'a b b', 0],
   ['sends no headers', (signal: AbortSignal) => new Promise<Response>((_, reject) => signal.addEventListener('abort', () => reject(new Error('aborted')))), 'a b b', 1],
   ['has a failing provider', () => Response.json({ proxyError: { outcome: 'failed' } }), 'a b', 0],
+  ['has only failed items', () => Response.json({ feeds: [{ proxyError: { outcome: 'failed', cause: 'invalid_item' } }] }), 'a b', 0],
+  ['has an item that the provider lacks', () => Response.json({ feeds: [{ proxyError: { outcome: 'rejected', cause: 'unknown_item' } }] }), 'a a', 0],
   ['has a provider without asOf', () => Response.json({ feeds: [{ asOf: 0 }] }, { headers: { Date: new Date().toUTCString() } }), 'a a', 0],
   ['has a provider with an old asOf', () => buildDatedResponse(60_000), 'a b', 0],
   ['has a stalled node', () => Response.json({ feeds: [{ asOf: 0, lagMs: 60_000 }] }), 'a b', 0],
@@ -200,4 +204,31 @@ test.for([
   hosts.length = 0;
   await send();
   expect(hosts[0]).toBe('a');
+});
+
+test('an instance is demoted although its caller aborts the request as soon as it has the response', async () => {
+  const [failover, hosts] = [new ProxyFailover(new FreshFetcher()), [] as string[]];
+  // As in a browser, the abort fails every copy of the body that is not read yet.
+  const fetch = (url: string, { signal }: RequestInit): Promise<Response> => {
+    hosts.push(new URL(url).host);
+    const start = (controller: ReadableStreamDefaultController<Uint8Array>): void => {
+      controller.enqueue(new TextEncoder().encode('{"proxyError":{"outcome":"failed"}}'));
+      const timer = setTimeout(() => controller.close(), 10);
+      signal?.addEventListener('abort', () => (clearTimeout(timer), controller.error(new Error('aborted'))));
+    };
+    return Promise.resolve(new Response(new ReadableStream({ start }), { status: 424 }));
+  };
+  for (const controller of [new AbortController(), new AbortController()]) {
+    await failover.send({ method: 'POST', url: 'https://a', instanceUrls: ['https://a', 'https://b'], headers: [], body: '', fetch }, controller.signal);
+    controller.abort();
+  }
+  expect(hosts).toEqual(['a', 'b']);
+});
+
+test("one source's throttle does not delay another source of the same proxy", () => {
+  const declare = (key: string, coin: string): FeedDefinition => getDefinition(httpSource({ key, scope: 'public', proxy, feed: '{coin}' }).withParameters({ coin }));
+  const declareChain = (chainId: number): FeedDefinition => getDefinition(ethereum({ chainId, blockTimeMs: 2000, scope: 'public', proxy }).blocks());
+  const delays = new RetryDelays();
+  for (const feed of [declare('a', 'eth'), declareChain(1)]) delays.add(feed, new ProviderError('over the cap', 'throttled', 600_000));
+  expect([declare('a', 'btc'), declare('b', 'eth'), declareChain(1), declareChain(10)].map((feed) => delays.get(feed)?.kind)).toEqual(['throttled', undefined, 'throttled', undefined]);
 });

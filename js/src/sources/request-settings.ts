@@ -12,9 +12,11 @@ const functionIds = new WeakMap<object, number>();
 let functionCount = 0;
 
 /** Returns the options besides `fetch` in which the requests for one feed id can differ. The result contains credentials. */
-export function describeRequestSettings({ url, headers = {}, secrets = {}, pollIntervalMs, maxRequestsPerMinute, stream }: CommonSourceOptions & { stream?: unknown }): string {
+export function describeRequestSettings({ url, headers = {}, secrets = {}, pollIntervalMs, maxRequestsPerMinute, stream, proxy, key, chainId }: CommonSourceOptions & { stream?: unknown; key?: string | undefined; chainId?: number }): string {
   const normalizedHeaders = Object.fromEntries(Object.entries(headers).map(([name, value]) => [name.toLowerCase(), value]));
-  return JSON.stringify([url, normalizedHeaders, secrets, pollIntervalMs, maxRequestsPerMinute, ...(stream ? [stream] : [])], sortMembers);
+  // A proxy has one URL for all providers, and chooses by the source.
+  const upstream = proxy ? [key, chainId] : [];
+  return JSON.stringify([url, normalizedHeaders, secrets, pollIntervalMs, maxRequestsPerMinute, ...(stream ? [stream] : []), ...upstream], sortMembers);
 }
 
 /**
