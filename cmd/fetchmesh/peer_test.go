@@ -122,6 +122,7 @@ func TestDoctorAndTrackerExitStatus(t *testing.T) {
 		{[]string{"doctor", valid + ".missing"}, exitBadInput},
 		{[]string{"doctor"}, exitBadInput},
 		{[]string{"tracker", "--max-connections=0"}, exitBadInput},
+		{[]string{"tracker", "--listen=127.0.0.1:0", "--stun-listen=127.0.0.1:0", "--stun-host=tracker.example:3478"}, exitBadInput},
 		{[]string{"tracker", "--tls-cert=chain.pem"}, exitBadInput},
 		{[]string{"tracker", "--log-format=xml"}, exitBadInput},
 		{[]string{"unknown"}, exitBadInput},

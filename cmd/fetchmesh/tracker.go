@@ -12,6 +12,9 @@ import (
 
 func init() { commands = append(commands, newTrackerCommand) }
 
+// By default one address may have one in addressShareDivisor of the connections, and at least minConnectionsPerAddress.
+const addressShareDivisor, minConnectionsPerAddress = 10, 100
+
 type trackerFlags struct {
 	listenFlags
 	server tracker.ServerOptions
@@ -32,7 +35,7 @@ func newTrackerCommand() *cobra.Command {
 	flags.addFlags(command, "127.0.0.1:8080")
 	set, limits := command.Flags(), &flags.server
 	set.IntVar(&limits.MaxConnectionCount, "max-connections", limits.MaxConnectionCount, "connections beyond this get HTTP 503")
-	set.IntVar(&limits.MaxConnectionsPerAddress, "max-connections-per-address", 0, "the same for one IP address; 0 for no limit")
+	set.IntVar(&limits.MaxConnectionsPerAddress, "max-connections-per-address", 0, "the same for one IP address; 0 for no limit; default a tenth of --max-connections, and at least 100")
 	set.Float64Var(&limits.MessagesPerSecond, "messages-per-second", limits.MessagesPerSecond, "limit for one connection, with a burst of 5 seconds")
 	flags.relay.addFlags(command)
 	return command
@@ -46,6 +49,10 @@ func (f *trackerFlags) runTracker(command *cobra.Command, _ []string) error {
 		return newBadInputError(err)
 	}
 	f.server.MaxConnectionCount = fitConnectionLimit(f.server.MaxConnectionCount, f.relay.reserveDescriptors(getDescriptorLimit()))
+	if !command.Flags().Changed("max-connections-per-address") {
+		// The default of 2,000 fits a carrier's NAT, which puts up to about a thousand subscribers behind one address.
+		f.server.MaxConnectionsPerAddress = max(f.server.MaxConnectionCount/addressShareDivisor, minConnectionsPerAddress)
+	}
 	registry, metrics := newMetricsRegistry()
 	f.server.Metrics = metrics
 	listener, err := f.openListener(command, registry, trackerMetricPrefix)

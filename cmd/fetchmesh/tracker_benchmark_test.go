@@ -44,7 +44,7 @@ func startTLSTrackers(b *testing.B, trackerCount int) tracker.ClientOptions {
 	options := tracker.ClientOptions{Logger: slog.New(slog.DiscardHandler), HTTPClient: writeCertificate(b, directory, time.Now().Add(time.Hour))}
 	for range trackerCount {
 		command := exec.CommandContext(b.Context(), os.Args[0], "-test.run", "^TestTrackerProcess$")
-		command.Env = append(os.Environ(), "GOMAXPROCS=1", fmt.Sprintf("%s=--tls-cert %s --tls-key %s", trackerProcessVariable, filepath.Join(directory, "chain"), filepath.Join(directory, "key")))
+		command.Env = append(os.Environ(), "GOMAXPROCS=1", fmt.Sprintf("%s=--max-connections-per-address 0 --tls-cert %s --tls-key %s", trackerProcessVariable, filepath.Join(directory, "chain"), filepath.Join(directory, "key")))
 		output, err := command.StdoutPipe()
 		if err != nil || command.Start() != nil {
 			b.Fatalf("start a tracker: %v", err)

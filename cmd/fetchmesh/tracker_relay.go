@@ -49,6 +49,9 @@ func (f *relayFlags) completeFlags(command *cobra.Command, listen *listenFlags) 
 			err = fmt.Errorf("--%s is set, expected --turn-address with it", flag.Name)
 		}
 	})
+	if _, addressErr := netip.ParseAddr(o.Host); err == nil && addressErr != nil && strings.ContainsAny(o.Host, ":/[] ") {
+		return fmt.Errorf("--stun-host is %q, expected a host name or an IP address, with no scheme, brackets or port: the port is that of --stun-listen", o.Host)
+	}
 	if err != nil || f.publicAddress == "" {
 		return err
 	}

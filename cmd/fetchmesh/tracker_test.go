@@ -81,6 +81,25 @@ func fetchText(t *testing.T, client *http.Client, url string) string {
 	return string(body)
 }
 
+func TestOneAddressCannotFillTheTrackerByDefault(t *testing.T) {
+	address, _ := startTracker(t, 1024, "--max-connections 200")
+	dial := func(client string) error {
+		socket, _, err := websocket.Dial(t.Context(), "ws://"+address, &websocket.DialOptions{HTTPHeader: http.Header{"X-Forwarded-For": {client}}})
+		if err == nil {
+			t.Cleanup(func() { _ = socket.CloseNow() })
+		}
+		return err
+	}
+	for index := range minConnectionsPerAddress + 1 {
+		if err := dial("203.0.113.1"); (err != nil) != (index == minConnectionsPerAddress) {
+			t.Fatalf("connection %d has the error %v", index, err)
+		}
+	}
+	if err := dial("203.0.113.2"); err != nil {
+		t.Errorf("another address has the error %v", err)
+	}
+}
+
 func TestTrackerAnswersAndWarnsAtItsDescriptorLimit(t *testing.T) {
 	const descriptorLimit, allowedCount = 64, 32
 	address, logPath := startTracker(t, descriptorLimit, "")

@@ -1,38 +1,24 @@
 package proxy
 
 import (
+	"container/list"
 	"net"
 	"net/http"
-	"net/netip"
-	"strings"
 	"sync"
+
+	"github.com/fetchmesh/fetchmesh/internal/clientaddress"
 )
 
-// siteBits is the usual size of one customer's IPv6 allocation, within which a caller can choose any address.
-const siteBits = 48
-
-// caller is an IPv4 address, or the first siteBits of an IPv6 address. All callers without a valid address are the zero value.
+// caller is a result of clientaddress.MaskAddress without a pointer. All callers without a valid address are the zero value.
 type caller [16]byte
 
 // parseCaller accepts an address with or without a port.
 func parseCaller(text string) caller {
-	if host, _, err := net.SplitHostPort(text); err == nil {
-		text = host
-	}
-	address, _ := netip.ParseAddr(text) // An invalid one is the zero value.
-	if address = address.Unmap(); address.Is6() {
-		address = netip.PrefixFrom(address, siteBits).Masked().Addr()
-	}
-	return address.As16()
+	return clientaddress.MaskAddress(clientaddress.ParseAddress(text)).As16()
 }
 
-// findCaller takes only the last element of the header addressHeader, because a load balancer appends to what the caller has sent.
 func findCaller(request *http.Request, addressHeader string) caller {
-	if values := request.Header.Values(addressHeader); len(values) > 0 {
-		last := values[len(values)-1]
-		return parseCaller(strings.TrimSpace(last[strings.LastIndexByte(last, ',')+1:]))
-	}
-	return parseCaller(request.RemoteAddr)
+	return clientaddress.MaskAddress(clientaddress.FindAddress(request, addressHeader)).As16()
 }
 
 // callerCounts counts something that callers have open. Its zero value is ready, and it is safe for concurrent use.
@@ -56,20 +42,67 @@ func (c *callerCounts) addCount(from caller, change int) (own, total int) {
 	return own, c.total
 }
 
-// limitConnections is an http.Server.ConnState. It closes the connections beyond the limits, so that one caller
-// cannot take all file descriptors. A refused connection also ends with StateClosed.
+// limitConnections is an http.Server.ConnState. It closes the connections beyond the limits, so that one caller cannot take all file descriptors.
+// One beyond the total replaces the oldest idle one: each member of each feed keeps a connection, and uses it seldom. A closed connection also ends with StateClosed.
 func (s *Server) limitConnections(connection net.Conn, state http.ConnState) {
 	switch state {
+	case http.StateIdle:
+		s.idle.addConnection(connection)
+	case http.StateActive, http.StateHijacked:
+		s.idle.removeConnection(connection)
 	case http.StateClosed:
+		s.idle.removeConnection(connection)
 		s.connections.addCount(parseCaller(connection.RemoteAddr().String()), -1)
 		s.metrics.connections.Dec()
 	case http.StateNew:
 		own, total := s.connections.addCount(parseCaller(connection.RemoteAddr().String()), 1)
 		s.metrics.connections.Inc()
-		if maxTotal, maxOwn := s.options.MaxConnectionCount, s.options.MaxConnectionsPerAddress; maxTotal > 0 && total > maxTotal || maxOwn > 0 && own > maxOwn {
+		maxTotal, maxOwn := s.options.MaxConnectionCount, s.options.MaxConnectionsPerAddress
+		if maxOwn > 0 && own > maxOwn || maxTotal > 0 && total > maxTotal && !s.idle.closeOldest() {
 			s.metrics.refusedConnections.Inc()
 			connection.Close()
 		}
-	default:
 	}
+}
+
+// idleConnections has the connections that have served a request and have no open one. Its zero value is ready, and it is safe for concurrent use.
+type idleConnections struct {
+	mutex sync.Mutex
+	// queue has the oldest first.
+	queue    list.List
+	elements map[net.Conn]*list.Element
+}
+
+func (c *idleConnections) addConnection(connection net.Conn) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.elements == nil {
+		c.elements = map[net.Conn]*list.Element{}
+	}
+	if c.elements[connection] == nil {
+		c.elements[connection] = c.queue.PushBack(connection)
+	}
+}
+
+func (c *idleConnections) removeConnection(connection net.Conn) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if element := c.elements[connection]; element != nil {
+		c.queue.Remove(element)
+		delete(c.elements, connection)
+	}
+}
+
+// closeOldest reports false if no connection is idle.
+func (c *idleConnections) closeOldest() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queue.Len() == 0 {
+		return false
+	}
+	oldest, _ := c.queue.Remove(c.queue.Front()).(net.Conn) // The queue has nothing else.
+	delete(c.elements, oldest)
+	// TLS writes an alert, which must not block the listener.
+	go oldest.Close()
+	return true
 }

@@ -82,6 +82,7 @@ type Server struct {
 	upstreams map[*provider.Upstream]*upstream
 	// largeRequests has the open requests whose bodies may exceed smallRequestBytes.
 	connections, openRequests, largeRequests, responseBytes callerCounts
+	idle                                                    idleConnections
 }
 
 // NewServer returns a server for options.Catalog.

@@ -413,6 +413,28 @@ func TestConnectionsOfOneAddressAreLimited(t *testing.T) {
 	meshtest.WaitUntil(t, "a connection is served", isServed)
 }
 
+func TestNewConnectionReplacesAnIdleOneAtTheLimit(t *testing.T) {
+	p := startTestProxy(t, servePrice, buildPricesSource(sampledMembers))
+	p.options.MaxConnectionCount = 2
+	address := p.serveOnLoopback()
+	for index := range 5 {
+		meshtest.WaitUntil(t, "every connection is idle", func() bool {
+			p.idle.mutex.Lock()
+			defer p.idle.mutex.Unlock()
+			_, total := p.connections.addCount(caller{}, 0)
+			return total == min(index, 2) && p.idle.queue.Len() == total
+		})
+		transport := &http.Transport{}
+		t.Cleanup(transport.CloseIdleConnections)
+		response, err := (&http.Client{Transport: transport}).Get("http://" + address + "/healthz")
+		if err != nil {
+			t.Fatalf("connection %d: %v", index, err)
+		}
+		_, _ = io.Copy(io.Discard, response.Body) // The status is enough.
+		response.Body.Close()
+	}
+}
+
 func TestBodyWithTooManyValuesIsRefusedBeforeItIsParsed(t *testing.T) {
 	document := buildPricesSource(sampledMembers + `,"response":{"content":"{coin}"},"batch":{"parameter":"coin","limit":1000,"allowedPattern":"[0-9]{1,3}"}`)
 	p := startTestProxy(t, servePrice, document)

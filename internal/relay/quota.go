@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/clientaddress"
 )
 
 const (
@@ -13,8 +15,6 @@ const (
 	idleTimeout = time.Minute
 	// acceptRetryDelay follows a lack of file descriptors, at which the TURN server would stop accepting for good.
 	acceptRetryDelay = 100 * time.Millisecond
-	// siteBits is the usual size of one customer's IPv6 allocation, within which a client can choose any address.
-	siteBits = 48
 )
 
 // addressCounts counts something that clients have open. Its zero value is ready, and it is safe for concurrent use.
@@ -25,11 +25,7 @@ type addressCounts struct {
 }
 
 func getQuotaKey(client net.Addr) netip.Addr {
-	address := parseAddress(client).Addr()
-	if address.Is6() {
-		return netip.PrefixFrom(address, siteBits).Masked().Addr()
-	}
-	return address
+	return clientaddress.MaskAddress(parseAddress(client).Addr())
 }
 
 func (c *addressCounts) add(client net.Addr, change int) {

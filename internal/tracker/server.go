@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -18,17 +19,21 @@ import (
 	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
 
+	"github.com/fetchmesh/fetchmesh/internal/clientaddress"
 	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
 )
 
-// maxRequestTime is the longest that a client may take to send an HTTP request.
-const maxRequestTime = 10 * time.Second
+const (
+	// maxRequestTime is the longest that a client may take to send an HTTP request.
+	maxRequestTime = 10 * time.Second
+	// minPlainConnectionCount leaves room for a browser's requests for the clock and for ICE servers, whatever the limit of WebSockets.
+	minPlainConnectionCount = 16
+)
 
 // ServerOptions holds the limits of a Server.
 type ServerOptions struct {
 	MaxConnectionCount int
-	// MaxConnectionsPerAddress limits one IP address. Zero, the default, means no
-	// limit, because a reverse proxy or a carrier's NAT puts many peers behind one.
+	// MaxConnectionsPerAddress limits the WebSockets of one IP address, and separately its other connections. Zero means no limit.
 	MaxConnectionsPerAddress int
 	// MessagesPerSecond limits what one connection sends, with a burst of five seconds.
 	MessagesPerSecond float64
@@ -78,14 +83,16 @@ type Server struct {
 
 	mutex         sync.Mutex
 	swarms        map[string]*swarm
-	addressCounts map[string]int
-	stats         ServerStats
+	addressCounts map[netip.Addr]int
+	// plainCounts has the connections that are no WebSocket yet, by the address of their socket.
+	plainCounts map[netip.Addr]int
+	stats       ServerStats
 }
 
 // NewServer returns a server with valid options.
 func NewServer(options ServerOptions) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Server{options: options, ctx: ctx, cancel: cancel, swarms: map[string]*swarm{}, addressCounts: map[string]int{}}
+	return &Server{options: options, ctx: ctx, cancel: cancel, swarms: map[string]*swarm{}, addressCounts: map[netip.Addr]int{}, plainCounts: map[netip.Addr]int{}}
 }
 
 // Close ends all WebSocket connections, which http.Server.Close does not.
@@ -94,9 +101,9 @@ func (s *Server) Close() { s.cancel() }
 // Serve accepts connections on listener until ctx ends, and then closes s.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.Close()
-	// No limit counts a plain HTTP request, so each of its stages must end by itself. An upgrade clears these deadlines.
+	// MaxConnectionCount does not count a plain HTTP request, so each of its stages must end by itself. An upgrade clears these deadlines.
 	timeout := min(s.options.PingInterval, maxRequestTime)
-	server := &http.Server{Handler: s, ReadTimeout: timeout, WriteTimeout: 2 * timeout, IdleTimeout: timeout, MaxHeaderBytes: 16 << 10}
+	server := &http.Server{Handler: s, ConnState: s.limitPlainConnections, ReadTimeout: timeout, WriteTimeout: 2 * timeout, IdleTimeout: timeout, MaxHeaderBytes: 16 << 10}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -140,7 +147,12 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (s *Server) acceptWebSocket(writer http.ResponseWriter, request *http.Request) {
-	address, _, _ := net.SplitHostPort(request.RemoteAddr)
+	address := clientaddress.ParseAddress(request.RemoteAddr)
+	if address.IsLoopback() || address.IsPrivate() {
+		// It may be a reverse proxy's. No client on the internet can connect from there.
+		address = clientaddress.FindAddress(request, "X-Forwarded-For")
+	}
+	address = clientaddress.MaskAddress(address)
 	if err := s.admitConnection(address); err != nil {
 		writer.Header().Set("Connection", "close") // It frees the file descriptor at once.
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -158,7 +170,26 @@ func (s *Server) acceptWebSocket(writer http.ResponseWriter, request *http.Reque
 	go s.serveConnection(client) // Returning frees the memory of the HTTP request.
 }
 
-func (s *Server) admitConnection(address string) error {
+// limitPlainConnections is an http.Server.ConnState. Without it one address could take all file descriptors with requests that it never completes.
+func (s *Server) limitPlainConnections(socket net.Conn, state http.ConnState) {
+	address := clientaddress.MaskAddress(clientaddress.ParseAddress(socket.RemoteAddr().String()))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch state {
+	case http.StateNew:
+		if s.plainCounts[address]++; s.options.MaxConnectionsPerAddress > 0 && s.plainCounts[address] > max(s.options.MaxConnectionsPerAddress, minPlainConnectionCount) {
+			s.stats.RefusedCount++
+			socket.Close() // StateClosed follows.
+		}
+	case http.StateHijacked, http.StateClosed:
+		if s.plainCounts[address]--; s.plainCounts[address] == 0 {
+			delete(s.plainCounts, address)
+		}
+	default:
+	}
+}
+
+func (s *Server) admitConnection(address netip.Addr) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.stats.ConnectionCount >= s.options.MaxConnectionCount {
@@ -167,7 +198,7 @@ func (s *Server) admitConnection(address string) error {
 	}
 	if limit := s.options.MaxConnectionsPerAddress; limit > 0 && s.addressCounts[address] >= limit {
 		s.stats.RefusedCount++
-		return fmt.Errorf("address has reached its limit of %d connections", limit)
+		return fmt.Errorf("address has reached its limit of %d connections, which is --max-connections-per-address", limit)
 	}
 	s.addressCounts[address]++
 	s.stats.ConnectionCount++

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"unicode/utf8"
 
@@ -21,7 +22,7 @@ const (
 
 // connection is one client of the server. Server.mutex guards members and idlePingCount.
 type connection struct {
-	address       string
+	address       netip.Addr
 	sender        *sender
 	members       []*member
 	idlePingCount int

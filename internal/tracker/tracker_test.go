@@ -5,8 +5,10 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"reflect"
 	"strings"
 	"testing"
@@ -212,6 +214,43 @@ func TestServerLimitsConnectionsAndMessages(t *testing.T) {
 			return strings.Contains(exchangeMessage(t, socket, formatAnnounce(1, 1)), "messages per second")
 		})
 	}
+}
+
+func TestLimitPerAddressCountsTheClientsOfAReverseProxy(t *testing.T) {
+	server := NewServer(ServerOptions{MaxConnectionCount: 9, MaxConnectionsPerAddress: 1, MessagesPerSecond: 1, PingInterval: time.Minute})
+	for _, address := range []string{"203.0.113.1", "2001:db8:1::"} {
+		if err := server.admitConnection(netip.MustParseAddr(address)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for addresses, isRefused := range map[[2]string]bool{
+		{"203.0.113.1:1", "203.0.113.2"}: true, {"[2001:db8:1:2::3]:1", "203.0.113.2"}: true,
+		{"10.0.0.1:1", "203.0.113.2, 203.0.113.1"}: true, {"10.0.0.1:1", "203.0.113.1, 203.0.113.2"}: false,
+	} {
+		request, recorder := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.RemoteAddr = addresses[0]
+		request.Header.Set("X-Forwarded-For", addresses[1])
+		if server.ServeHTTP(recorder, request); (recorder.Code == http.StatusServiceUnavailable) != isRefused {
+			t.Errorf("%q: status is %d, expected a refusal: %t", addresses, recorder.Code, isRefused)
+		}
+	}
+}
+
+func TestConnectionsWithoutARequestAreLimitedPerAddress(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := NewServer(ServerOptions{MaxConnectionCount: 99, MaxConnectionsPerAddress: 1, MessagesPerSecond: 1, PingInterval: time.Minute})
+	go server.Serve(t.Context(), listener) //nolint:errcheck // It ends with the test.
+	for range minPlainConnectionCount + 3 {
+		socket, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { socket.Close() })
+	}
+	waitUntil(t, "3 connections are refused", func() bool { return server.GetStats().RefusedCount == 3 })
 }
 
 func TestServerRemovesAPeerThatDoesNotAnswerPings(t *testing.T) {
