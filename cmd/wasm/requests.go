@@ -55,16 +55,21 @@ func (d *wasmDriver) Fetch(fetch driver.FetchRequest) {
 		}
 		sendRequest(id, w.handle, w.feed.Source, check.Request)
 	case len(r.items) > 0:
-		sendRequest(id, w.handle, w.feed.Source, provider.BuildBatchRequest(r.items, fetch))
+		sendRetry(id, w.handle, w.feed.Source, provider.BuildBatchRequest(r.items, fetch), fetch.RetryCount)
 	default:
-		sendRequest(id, w.handle, w.feed.Source, r.feed.BuildRequest(fetch))
+		sendRetry(id, w.handle, w.feed.Source, r.feed.BuildRequest(fetch), fetch.RetryCount)
 	}
 }
 
 func sendRequest(id, handle uint32, source *provider.Source, built provider.Request) {
-	if urls := source.ListProxyURLs(); urls != nil {
+	sendRetry(id, handle, source, built, 0)
+}
+
+// sendRetry is sendRequest for a request that follows retryCount unsuccessful ones.
+func sendRetry(id, handle uint32, source *provider.Source, built provider.Request, retryCount int) {
+	if urls := source.ListProxyRequestURLs(retryCount); urls != nil {
 		// The host chooses among the instances.
-		built.URL = strings.Join(urls, provider.ProxyPath+" ") + provider.ProxyPath + " "
+		built.URL = strings.Join(urls, " ") + " "
 	}
 	lines := make([]string, 0, 2*len(built.Headers))
 	for _, header := range built.Headers {
@@ -146,7 +151,13 @@ func (d *wasmDriver) sendCheck(r *request, check *provider.Check, finishCheck fu
 	case check == nil:
 		finishCheck(driver.FetchResult{}, nil)
 	case d.peer.AdmitExtraRequest(d.now, r.fetch.ID, check.HasSkippedVersion):
-		r.handleCheckResponse = func(response provider.Response) { finishCheck(check.ParseResponse(response)) }
+		r.handleCheckResponse = func(response provider.Response) {
+			if failure, err := check.ParseResponse(response); check.TakeRetry() {
+				d.sendCheck(r, check, finishCheck)
+			} else {
+				finishCheck(failure, err)
+			}
+		}
 		sendRequest(uint32(r.fetch.ID), r.requester.handle, r.feed.Source, check.Request)
 	default:
 		check.Defer()

@@ -32,7 +32,7 @@ func (f Feed) addFailover() (_ Feed, finish func(*driver.FetchResult, error)) {
 	}
 	var answeredBy string
 	f.Fetch = func(request *http.Request) (response *http.Response, err error) {
-		urls := failover.ListURLs(f.Source, time.Since(failover.origin))
+		urls := failover.ListURLs(f.Source, 0, time.Since(failover.origin))
 		for index, address := range urls {
 			isLast := index == len(urls)-1
 			if response, err = sendToInstance(send, request, address, !isLast); isLast || request.Context().Err() != nil || err == nil && response.StatusCode < 500 {
@@ -49,7 +49,7 @@ func (f Feed) addFailover() (_ Feed, finish func(*driver.FetchResult, error)) {
 		return response, err
 	}
 	return f, func(result *driver.FetchResult, err error) {
-		if hasFailed := err != nil && result.ItemError == driver.ItemErrorNone; answeredBy != "" && (hasFailed || f.Source.IsOverdue(result)) {
+		if hasFailed := err != nil && result.ItemError == driver.ItemErrorNone; answeredBy != "" && (hasFailed || provider.HasOnlyFailedItems(result) || f.Source.IsOverdue(result)) {
 			failover.Demote(answeredBy, time.Since(failover.origin))
 		}
 	}
@@ -120,7 +120,11 @@ func (f Feed) RequestUnverified(ctx context.Context, feeds []*provider.Feed) (re
 	} else if !f.AdmitExtraRequest(check.HasSkippedVersion) {
 		return provider.BatchResult{FetchResult: driver.FetchResult{Outcome: driver.OutcomeThrottled}}, nil, ErrRateLimited
 	}
-	if failure, err := f.sendRequest(ctx, check.Request, nil, check.ParseResponse); err != nil {
+	failure, err := f.sendRequest(ctx, check.Request, nil, check.ParseResponse)
+	if check.TakeRetry() && f.AdmitExtraRequest(false) {
+		failure, err = f.sendRequest(ctx, check.Request, nil, check.ParseResponse)
+	}
+	if err != nil {
 		err = check.FailBatch(&result, failure, err)
 		return result, body, err
 	}

@@ -52,6 +52,18 @@ type Check struct {
 	indexes []int
 	// acceptResult takes in the JSON-RPC result.
 	acceptResult func(*node) (driver.Outcome, error)
+	// mayLackBlock means that a node has answered with an error other than a refusal or a throttle.
+	mayLackBlock, isRetried bool
+}
+
+// TakeRetry follows ParseResponse, and reports once whether Request should be sent again. Behind a load balancer it may have reached a node
+// that lacks the block. A new fetch would name a newer block and, if the nodes answer in turn, reach the same node.
+func (c *Check) TakeRetry() bool {
+	if !c.mayLackBlock || c.isRetried {
+		return false
+	}
+	c.isRetried, c.HasSkippedVersion = true, false
+	return true
 }
 
 // BuildCheck returns the check that results, one for each of the feeds of fetch, still need, or nil.
@@ -122,7 +134,8 @@ func (c *Check) ParseResponse(response Response) (driver.FetchResult, error) {
 	if response.Status/100 == 2 {
 		value, outcome, err = parseRPCResponse(response.Body, c.feed.Source)
 	}
-	if err == nil {
+	_, isRPCError := err.(rpcError) //nolint:errorlint // Nothing wraps it, and errors.As needs reflection.
+	if c.mayLackBlock = isRPCError && outcome == driver.OutcomeFailed; err == nil {
 		chain := c.feed.getEthereumFormat().chain
 		chain.mutex.Lock()
 		defer chain.mutex.Unlock()

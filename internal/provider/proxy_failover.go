@@ -20,20 +20,28 @@ const demotionTime = 5 * time.Minute
 // ProxyFailover remembers which instances of signing proxies have failed a peer. The zero value is ready, and it is safe for concurrent use.
 //
 // A driver sends a request to each URL of ListURLs in turn, until one answers within ProxyHeaderTimeout with a status
-// under 500. It calls Demote for each that did not, and for the one that did if the request failed or IsOverdue.
+// under 500. It calls Demote for each that did not, and for the one that did if the request failed, HasOnlyFailedItems or IsOverdue.
 type ProxyFailover struct {
 	mutex     sync.Mutex
 	demotedAt map[string]wire.Time
 }
 
-// ListURLs returns the values for Request.URL of source's requests, or nil if it has no proxy. They are in the declared order, with the demoted
-// ones last. All peers thus use one instance while it works, which can then merge their requests and knows each block of the chain.
-func (f *ProxyFailover) ListURLs(source *Source, now wire.Time) (urls []string) {
+// ListProxyRequestURLs returns the values for Request.URL of the source's requests, or nil if it has no proxy. They are in the declared order, so all peers
+// use one instance while it works, which can then merge their requests and knows each block of the chain. Each of retryCount retries starts one instance
+// further: the next request is usually another member's, which knows nothing of the instance that has failed.
+func (s *Source) ListProxyRequestURLs(retryCount int) (urls []string) {
+	instances := s.ListProxyURLs()
+	for index := range instances {
+		urls = append(urls, instances[(index+retryCount)%len(instances)]+ProxyPath)
+	}
+	return urls
+}
+
+// ListURLs is Source.ListProxyRequestURLs with the demoted instances last.
+func (f *ProxyFailover) ListURLs(source *Source, retryCount int, now wire.Time) []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, url := range source.ListProxyURLs() {
-		urls = append(urls, url+ProxyPath)
-	}
+	urls := source.ListProxyRequestURLs(retryCount)
 	getRemainingTime := func(url string) time.Duration {
 		if demotedAt, isDemoted := f.demotedAt[url]; isDemoted {
 			return max(demotedAt+demotionTime-now, 0)
@@ -60,4 +68,15 @@ func (s *Source) IsOverdue(result *driver.FetchResult) bool {
 		result = &result.Items[0]
 	}
 	return result.Lag > s.Contract.Jitter+ProxyHeaderTimeout
+}
+
+// HasOnlyFailedItems reports whether the provider has answered for no feed of result, an unbatched feed's or a batch's, although it refuses none.
+func HasOnlyFailedItems(result *driver.FetchResult) bool {
+	isFailure := func(item driver.FetchResult) bool {
+		return item.Outcome == driver.OutcomeFailed && item.ItemError == driver.ItemErrorInvalid
+	}
+	if len(result.Items) == 0 {
+		return isFailure(*result)
+	}
+	return !slices.ContainsFunc(result.Items, func(item driver.FetchResult) bool { return !isFailure(item) })
 }

@@ -177,7 +177,7 @@ func TestFailoverPrefersTheDeclaredOrderAndRetriesADemotedInstance(t *testing.T)
 	source := declareProxiedFeed(t, `"key":"k",`+testProxy, nil).Source
 	requireOrder := func(now time.Duration, expected ...string) {
 		t.Helper()
-		if urls := failover.ListURLs(source, now); !slices.Equal(urls, expected) {
+		if urls := failover.ListURLs(source, 0, now); !slices.Equal(urls, expected) {
 			t.Errorf("at %v the URLs are %q, expected %q", now, urls, expected)
 		}
 	}

@@ -107,6 +107,9 @@ type FetchRequest struct {
 	HasKnownVersion bool
 	// KnownContent is the content of the newest record that the peer has, or nil until the feed has been live in this run. It must not be modified.
 	KnownContent []byte
+	// RetryCount is the number of requests in a row, by any member, that have failed or lacked a version that was due.
+	// A driver with several endpoints for the source starts that many after the first.
+	RetryCount int
 	// Items is set for a batched source, and has 1 to Batch.Limit elements. The request is then for
 	// exactly these feeds. Feed is a watched feed that only identifies the source, and need not be among them.
 	Items []FetchItem

@@ -68,6 +68,9 @@ func (l *FailureLog) Add(failure Failure) (isFeedFailure bool) {
 	return failure.IsProviderWide || weight >= feedFailureWeight || l.count == maxFailureCount
 }
 
+// CountDevices returns the number of devices that have failed since the feed's last successful request, up to maxFailureCount.
+func (l *FailureLog) CountDevices() int { return l.count }
+
 // IsLastUnauthorized reports whether the provider rejected the credentials of the feed's last request.
 func (l *FailureLog) IsLastUnauthorized() bool { return l.isLastUnauthorized }
 

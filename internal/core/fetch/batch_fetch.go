@@ -144,6 +144,7 @@ func (p *Protocol) startBatch(q *request) driver.FetchRequest {
 	fetch := driver.FetchRequest{ID: q.ID, Feed: q.batch.source}
 	for _, item := range q.batch.items {
 		fetch.Items = append(fetch.Items, driver.FetchItem{Feed: item.Feed, Parameter: item.Parameter})
+		fetch.RetryCount = max(fetch.RetryCount, item.Plan.CountRetries(q.Feed.Election.Failures.CountDevices()))
 	}
 	return fetch
 }

@@ -163,6 +163,7 @@ func (p *Protocol) startFetch(f *Feed, rankedAt wire.Time, selected *batchReques
 	if selected != nil {
 		fetch = p.startBatch(q)
 	}
+	fetch.RetryCount = max(fetch.RetryCount, f.Election.Plan.CountRetries(f.Election.Failures.CountDevices()))
 	p.Host.Fetch(fetch)
 }
 

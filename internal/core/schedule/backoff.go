@@ -188,3 +188,9 @@ func (p *Plan) ObserveRetryAfter(servedAt wire.Time, retryAfter time.Duration) {
 	p.retryAt = max(p.retryAt, servedAt+min(retryAfter, MaxRetryAfter)+clockMargin)
 	p.dueAt = max(p.dueAt, p.retryAt)
 }
+
+// CountRetries returns the number of requests since the current version that have failed, or lacked a version that was known or due.
+// failedDeviceCount devices have failed in a row, perhaps without a failure of the feed.
+func (p *Plan) CountRetries(failedDeviceCount int) int {
+	return int(p.lateCount) + int(min(p.confirmationCount, 1)) + max(int(p.failureCount), failedDeviceCount)
+}
