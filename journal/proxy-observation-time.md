@@ -25,7 +25,7 @@ A fetcher's claim is limited by the signed times (`lease/proxied.go`). That limi
 a version show its phase, and the watcher's limit is a period after the first observation that it has of that version. A caller that requests a version late, and reaches a watcher
 before any honest fetcher's record does, gains its own delay, at most a period. In 0.4.0 it gained nothing, and such a feed was stale 60% of the time.
 
-Two ways to close that were not built. The proxy could sign the last request that lacked the version, but once the mesh has found the phase such requests are rare, so an instance that has just started
+The expected failure `late-observation` shows it. Two ways to close that were not built. The proxy could sign the last request that lacked the version, but once the mesh has found the phase such requests are rare, so an instance that has just started
 or taken over would leave the feed stale. Polling often enough for a lease of 5 s costs three requests per update at a period of 12 s.
 
 ## Result

@@ -36,6 +36,7 @@ const (
 	maxCallBytes = 16 << 10
 	// maxBlocksPerSecond is four times the rate of a chain with 250 ms blocks.
 	maxBlocksPerSecond = 16
+	mainnetBlockTime   = 12 * time.Second
 )
 
 // ethereumFormat is the kind "ethereum". The version is the block number.
@@ -72,7 +73,7 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 		s.Key = "ethereum/" + ethereumQueryNames[f.query]
 	}
 	if f.declaredBlockTime = root.getMilliseconds("blockTimeMs"); f.declaredBlockTime == 0 && f.chainID == 1 {
-		f.declaredBlockTime = 12 * time.Second
+		f.declaredBlockTime = mainnetBlockTime
 	}
 	f.blockTime = s.readBlockTiming(root, f.declaredBlockTime)
 	s.Contract.HasReorgs, s.Contract.MaxVersionsPerSecond = true, maxBlocksPerSecond

@@ -179,7 +179,8 @@ func (s *Source) buildProxiedContract(root section) record.Contract {
 	}
 	contract.Proxied = record.ProxiedTerms{IsSet: true, HasSampleVersions: isSample}
 	if chain := s.getEthereumFormat(); chain != nil {
-		contract.Proxied.BlockTime, contract.Proxied.IsDelayed = chain.declaredBlockTime, chain.blockTag != "latest"
+		// Without a block time, a stalled node would have no due time. Few chains are slower than mainnet.
+		contract.Proxied.BlockTime, contract.Proxied.IsDelayed = cmp.Or(chain.declaredBlockTime, mainnetBlockTime), chain.blockTag != "latest"
 	}
 	// A relay must not be able to change an encoded field of a signed feed, so none is implied.
 	contract.IsUnversioned, contract.AreSlotTimesImplied = false, false

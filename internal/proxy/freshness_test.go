@@ -11,7 +11,9 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // testNode answers every deployless eth_call with one result, in the block number at timestamp.
@@ -77,6 +79,14 @@ func TestStalledNodeIsCurrentOnlyUntilItsNextBlockIsDue(t *testing.T) {
 	}
 }
 
+func TestChainWithoutABlockTimeIsDueAsMainnetIs(t *testing.T) {
+	document := strings.Replace(buildCallSource("0x", `,"timing":{"mode":"sampled","periodMs":2000}`), `"chainId":1`, `"chainId":10`, 1)
+	published := &record.Record{PublishedAt: 1000}
+	if overdueAt := lease.GetOverdueTime(&declareFeed(t, document, nil).Descriptor.Contract, published, 0); overdueAt != 14*time.Second {
+		t.Errorf("a block from 1 s is overdue at %v, expected 14 s", overdueAt)
+	}
+}
+
 func TestRelayCannotExtendTheLeaseOfASignedResult(t *testing.T) {
 	const timed, versioned = `"version":"version","publishedAt":"publishedAt"`, `"version":"version"`
 	// The version was published at the origin, and is requested 10 s later.
@@ -113,6 +123,17 @@ func TestRelayCannotExtendTheLeaseOfASignedResult(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRelayCannotUseALateRequestOfASourceWithoutPublishTimes(t *testing.T) {
+	knownbug.ExpectFailure(t, "late-observation", "lease starts after [56]", func(t *testing.T) {
+		// The version is 5 s old, so its successor comes in 1 s.
+		origin, document := time.Now(), buildPricesSource(`"maxRequestsPerMinute":60,"response":{"version":"price"},"timing":{"mode":"declared","periodMs":6000}`)
+		feed := declarePrice(t, document, "eth")
+		if leaseAt := getRelayedLeaseTime(feed, startTestProxy(t, servePrice, document).requireResult(feed), origin); leaseAt > time.Second {
+			t.Errorf("lease starts after %v, expected at most 1 s", leaseAt)
+		}
+	})
 }
 
 func TestBlockBehindOneThatAnyFeedHasSeenIsNotCurrent(t *testing.T) {

@@ -25,4 +25,4 @@ and as the order of forks, and skipped their own rules for responses without it.
 what is stored, and `js/test/proxy.test.ts` the page's rule for samples.
 
 **Cost.** A peer of 0.4.0 refuses the new statement, so the proxy is upgraded last. A value has `asOf` only if its provider gives one. A proxied source without
-times now also has the weaknesses of a direct one: its phase takes some versions to find, and with its own `timing` and neither `blockTimeMs` nor `maxIntervalMs` a chain has no due time.
+times now also has the weaknesses of a direct one: its phase takes some versions to find. A chain with its own `timing` and no `blockTimeMs` is due after 13 s, where it was after 1 s.

@@ -65,7 +65,7 @@ type Contract struct {
 // ProxiedTerms is the part of a proxied source's contract that neither its feed ids nor its encoding cover. So are Contract.MaxLag and HasMaxLag.
 // A peer takes all of them from its own declaration, so no relay can change them.
 type ProxiedTerms struct {
-	// BlockTime is the declared interval of a chain's blocks, or zero.
+	// BlockTime is the interval of a chain's blocks, or zero.
 	BlockTime time.Duration
 	IsSet     bool
 	// IsDelayed means that the source asks for versions long after their publish times.

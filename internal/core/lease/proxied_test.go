@@ -1,0 +1,39 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// A relay requests a stalled provider every 2 s, and claims for each signed result that its lease never ends.
+func TestLaterObservationsOfOneContentExtendALeaseOnlyUntilItIsDue(t *testing.T) {
+	for name, test := range map[string]struct {
+		contract record.Contract
+		// expected has the start of each lease in seconds.
+		expected [5]time.Duration
+	}{
+		"period":           {record.Contract{Timing: record.TimingDeclared, Period: 6 * time.Second}, [...]time.Duration{6, 6, 6, 6, 6}},
+		"longest interval": {record.Contract{MaxInterval: 5 * time.Second}, [...]time.Duration{0, 2, 4, 5, 5}},
+		"samples": {
+			record.Contract{Timing: record.TimingSampled, Period: 2 * time.Second, MaxInterval: 5 * time.Second, Proxied: record.ProxiedTerms{HasSampleVersions: true}},
+			[...]time.Duration{0, 2, 4, 5, 5},
+		},
+	} {
+		var tab testTab
+		for index, expected := range test.expected {
+			elapsed := 2 * time.Duration(index) * time.Second
+			now, observedAt := localOrigin+elapsed, providerOrigin+elapsed.Milliseconds()
+			signed, claim := &record.Record{Version: 1, Revision: uint64(observedAt), Signature: []byte{0}}, Claim{LeaseAt: now + time.Hour, CheckedAt: now}
+			if test.contract.Proxied.HasSampleVersions {
+				signed.Version, signed.PublishedAt = signed.Revision, observedAt
+			}
+			tab.setReference(now, 0, 0)
+			tab.watch.Observe(&test.contract, signed, claim, now)
+			if leaseAt := tab.watch.GetLeaseTime(&test.contract, signed, claim, false, &tab.reference, now) - localOrigin; (leaseAt - expected*time.Second).Abs() > 10*time.Millisecond {
+				t.Errorf("%s: lease starts at %v after %v, expected %d s", name, leaseAt, elapsed, expected)
+			}
+		}
+	}
+}
