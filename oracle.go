@@ -55,8 +55,8 @@ type OracleSource struct {
 	Batch  *OracleBatch `json:"batch,omitempty"`
 	// IsStream reads the oracle's stream in place of polling it. The URL of Pyth Pro must then be that of its WebSocket.
 	IsStream bool `json:"stream,omitempty"`
-	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
-	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
+	// MaxRequestsPerMinute may be a fraction, and zero forbids every request. Nil means no cap.
+	MaxRequestsPerMinute *float64 `json:"maxRequestsPerMinute,omitempty"`
 }
 
 // Price is the content of an oracle's feed. The price is Price * 10^Exponent, and likewise for Confidence.

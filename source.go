@@ -172,9 +172,9 @@ type HTTPSource struct {
 	Batch     *HTTPBatch `json:"batch,omitempty"`
 	// Stream makes URL a WebSocket or a source of server-sent events, whose messages have the layout Response.
 	Stream *HTTPStream `json:"stream,omitempty"`
-	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
-	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
-	MaxVersionsPerSecond uint64  `json:"maxVersionsPerSecond,omitempty"`
+	// MaxRequestsPerMinute may be a fraction, and zero forbids every request. Nil means no cap.
+	MaxRequestsPerMinute *float64 `json:"maxRequestsPerMinute,omitempty"`
+	MaxVersionsPerSecond uint64   `json:"maxVersionsPerSecond,omitempty"`
 }
 
 // EthereumQuery is what an EthereumSource reads.
@@ -230,9 +230,9 @@ type EthereumSource struct {
 	// Addresses and Token belong to QueryBalances. Without Token the balances are in wei.
 	Addresses []string `json:"addresses,omitempty"`
 	Token     string   `json:"token,omitempty"`
-	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
-	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
-	MaxVersionsPerSecond uint64  `json:"maxVersionsPerSecond,omitempty"`
+	// MaxRequestsPerMinute may be a fraction, and zero forbids every request. Nil means no cap.
+	MaxRequestsPerMinute *float64 `json:"maxRequestsPerMinute,omitempty"`
+	MaxVersionsPerSecond uint64   `json:"maxVersionsPerSecond,omitempty"`
 }
 
 // EthereumCall has To and Data for a call of a contract, or BalanceOf for the native balance of that address.
