@@ -26,6 +26,9 @@ import type { ValueStore } from './value-store.ts';
 /** A feed that enters `mesh` mode keeps polling until the mesh is live, but no longer than this. */
 const HANDOVER_TIMEOUT_MS = 10_000;
 
+/** `directFallback` starts when no engine has run for this long, as the core's does without a link. */
+const FALLBACK_DELAY_MS = 10_000;
+
 /** A restart for other credentials costs a request, and an application may compute a header in every render. */
 const MIN_RESTART_INTERVAL_MS = 10_000;
 
@@ -62,6 +65,9 @@ export class FeedController<T> implements EngineSubscriber {
   private notifiedState: FeedState<T> = LOADING_STATE;
   private expiryTimer: ReturnType<typeof setTimeout> | undefined;
   private handoverTimer: ReturnType<typeof setTimeout> | undefined;
+  /** Set while no engine runs for a feed that may fall back. */
+  private fallbackTimer: ReturnType<typeof setTimeout> | undefined;
+  private isEngineOverdue = false;
   private restartTimer: ReturnType<typeof setTimeout> | undefined;
   /** That of the first listener's definition. */
   private readonly decode: FeedDefinition<T>['decode'];
@@ -197,6 +203,7 @@ export class FeedController<T> implements EngineSubscriber {
     const { feed, context } = this;
     const mode = this.isSuspended ? undefined : this.mode === 'mesh' && this.mayFallBack() && lacksWebRtc() ? 'direct' : this.mode;
     if (this.handoverTimer !== undefined && isLive(this.meshCandidate)) return this.endHandover();
+    this.updateFallbackTimer(mode === 'mesh' && this.mayFallBack() && (context.engine.getState() !== 'running' || context.engine.isUnresponsive()));
 
     if (mode === 'direct' || mode === 'shadow' || (mode === 'mesh' && (this.handoverTimer !== undefined || this.isFallingBack()))) {
       this.poller ??= this.createPoller();
@@ -374,9 +381,21 @@ export class FeedController<T> implements EngineSubscriber {
     return Boolean(options.directFallback && !options.receiveOnly && this.feed.options.maxRequestsPerMinute);
   }
 
-  /** Reports whether the page polls in place of an engine that cannot load. A running engine has its own fallback. */
+  private updateFallbackTimer(isEngineMissing: boolean): void {
+    if (!isEngineMissing) {
+      clearTimeout(this.fallbackTimer);
+      [this.fallbackTimer, this.isEngineOverdue] = [undefined, false];
+      return;
+    }
+    this.fallbackTimer ??= setTimeout(() => {
+      this.isEngineOverdue = true;
+      this.update();
+    }, FALLBACK_DELAY_MS);
+  }
+
+  /** Reports whether the page polls in place of an engine that cannot load, or that hangs. A running engine has its own fallback. */
   private isFallingBack(): boolean {
-    return this.mayFallBack() && this.context.engine.loadError !== undefined;
+    return this.mayFallBack() && (this.isEngineOverdue || this.context.engine.loadError !== undefined);
   }
 
   private publishState(): void {

@@ -1,5 +1,6 @@
 // @vitest-environment happy-dom
-import { expect, test, vi } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
+import { ConnectionPool } from '../src/engine/connection-pool.ts';
 import { VerifiedFormat } from '../src/direct/verified-format.ts';
 import { oracle, type RemoteConfig } from '../src/index.ts';
 import { parseRemoteConfig } from '../src/remote-config.ts';
@@ -335,4 +336,23 @@ test("an oracle's fetchDirect and private feed wait for the file, which may repl
   await advance(10);
   expect(prepare).toHaveBeenCalledTimes(2);
   await result;
+});
+
+test.for(['before it has loaded', 'later'])('the capped fallback starts 10 s after the Worker has begun to hang %s, and ends when that runs', async (when) => {
+  vi.spyOn(ConnectionPool.prototype, 'setSpareCount').mockReturnValue();
+  vi.stubGlobal('RTCPeerConnection', vi.fn());
+  onTestFinished(() => void vi.stubGlobal('RTCPeerConnection', undefined));
+  const mesh = openMesh({ directFallback: true });
+  const states: string[] = [];
+  mesh.subscribe(declarePrices({ maxRequestsPerMinute: 60 }), ({ status }) => states.push(status));
+  if (when === 'later') await advance(100);
+  getWorker().isHung = true;
+  // A Worker that has run counts as silent after 3 s.
+  await advance(when === 'later' ? 12_500 : 9500);
+  expect(server.requestTimes).toEqual([]);
+  await advance(1500);
+  expect([server.requestTimes.length, states.at(-1)]).toEqual([1, 'live']);
+  getWorker().isHung = false;
+  await advance(10_000);
+  expect(server.requestTimes).toHaveLength(1);
 });
