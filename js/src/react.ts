@@ -1,5 +1,6 @@
 import { useEffect, useLayoutEffect, useMemo, useReducer, useSyncExternalStore } from 'react';
 import { getDefinition } from './sources/feed-definition.ts';
+import { subscribeUnlessClosed } from './subscribe-unless-closed.ts';
 import type { Feed, FeedState, Mesh } from './types.ts';
 import type { ReadStatus, ReadStatusStore } from './viem/read-status.ts';
 
@@ -30,7 +31,7 @@ interface FeedStore<T> {
 }
 
 function createPublicStore<T>(mesh: Mesh, feed: Feed<T>): FeedStore<T> {
-  return { subscribe: (onChange) => mesh.subscribe(feed, onChange), getState: () => mesh.getState(feed) };
+  return { subscribe: (onChange) => subscribeUnlessClosed(mesh, feed, onChange), getState: () => mesh.getState(feed) };
 }
 
 /**
@@ -48,7 +49,7 @@ function createPrivateStore<T>(mesh: Mesh, feed: Feed<T>, restarts: Restarts): F
       let unsubscribe: (() => void) | undefined;
       const start = (): void => {
         initialState = undefined;
-        unsubscribe = mesh.subscribe(feed, onChange);
+        unsubscribe = subscribeUnlessClosed(mesh, feed, onChange);
       };
       restarts.count++;
       const timer = isUnstable ? setTimeout(start, RESTART_DELAY_MS) : void start();

@@ -343,3 +343,10 @@ test('an item whose new version is invalid does not vouch for a stuck replica', 
   await advance(20_000);
   expect(mesh.getState(source.withParameters({ id: 'coin7' })).status).toBe('stale');
 });
+
+test.for([['public', 1], ['private', 5]] as const)('five %s feeds that each have their own fetch function send %d requests', async ([scope, expectedCount]) => {
+  const mesh = openMesh({ mode: 'direct' });
+  for (const id of listIds(5)) subscribeAll(mesh, declareCoins({ scope, fetch: (url, init) => fetch(url, init) }), [id]);
+  await advance(100);
+  expect(requests).toHaveLength(expectedCount);
+});

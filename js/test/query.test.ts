@@ -149,3 +149,9 @@ test("the client's default placeholder does not make a success of the previous f
   rerender({ feed: declarePrices({ key: 'other' }), enabled: true });
   expect(result.current).toMatchObject({ status: 'pending', data: undefined });
 });
+
+test('a query that mounts after the mesh has closed fails, and does not throw', async () => {
+  mesh.close();
+  const { result } = renderQuery();
+  await waitFor(() => expect(result.current.error?.message).toBe('the mesh is closed'));
+});

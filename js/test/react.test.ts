@@ -127,3 +127,11 @@ test('a read status that Activity reveals is painted with its current value', as
   status = { status: 'stale', staleReason: 'expired' };
   expect(await setMode('visible')).toBe('stale');
 });
+
+test('a hook whose feed is declared in every render keeps its last state after close, and a new one is loading', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const { result } = renderHook(() => useFeed(mesh, declarePrices({ fetch: (url, init) => fetch(url, init) })));
+  await act(() => advance(100));
+  act(() => mesh.close());
+  expect([formatState(result.current), renderHook(() => useFeed(mesh, declarePrices({ key: 'other' }))).result.current.status]).toEqual(['stale suspended v1 100', 'loading']);
+});

@@ -3,6 +3,7 @@ import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
+import { hasEquivalentFetch } from '../sources/request-settings.ts';
 import { Bisection, type BisectionMember } from './bisection.ts';
 import { fetchReadings, type DirectResult } from './fetch-reading.ts';
 import type { ProviderError } from './provider-error.ts';
@@ -176,7 +177,7 @@ export class Poller<T> implements BisectionMember {
     for (const sibling of [...this.siblings].sort((a, b) => a.dueAt - b.dueAt)) {
       if (members.length >= maxFeedCount) break;
       const isThrottled = sibling.failure?.retryAfterMs && sibling.dueAt > Math.max(now, this.dueAt) + 1;
-      if (sibling === this || sibling.request || isThrottled || sibling.feed.options.fetch !== options.fetch || sibling.getMaxFeedCount() !== maxFeedCount) continue;
+      if (sibling === this || sibling.request || isThrottled || !hasEquivalentFetch(options, sibling.feed.options) || sibling.getMaxFeedCount() !== maxFeedCount) continue;
       const nextWeight = weight + (sibling.feed.format.batch?.weight ?? Infinity);
       if (nextWeight > 1 + WEIGHT_TOLERANCE) continue;
       weight = nextWeight;

@@ -1,6 +1,7 @@
 import type { DefaultedQueryObserverOptions, Query, QueryCache, QueryCacheNotifyEvent, QueryKey, QueryObserver, QueryState } from '@tanstack/query-core';
 import { getDefinition } from '../sources/feed-definition.ts';
 import { getSubscriptionKey, hasUnknownUser } from '../sources/request-settings.ts';
+import { subscribeUnlessClosed } from '../subscribe-unless-closed.ts';
 import type { Feed, FeedState, Mesh } from '../types.ts';
 import { hashStorageKey } from '../value-store.ts';
 import { enableRenderGuards, setRenderGuard } from './first-render.ts';
@@ -163,7 +164,7 @@ export class QueryBindings {
     const binding: Binding = previous ?? { feed, query, unsubscribe: undefined, state: LOADING_STATE, observers: new WeakSet(query.observers) };
     const { unsubscribe } = binding;
     this.bindings.set(getId(query), Object.assign(binding, { feed, unsubscribe: (): void => undefined }));
-    binding.unsubscribe = this.mesh.subscribe(feed, () => this.writeState(binding.query));
+    binding.unsubscribe = subscribeUnlessClosed(this.mesh, feed, () => this.writeState(binding.query));
     unsubscribe?.();
     return binding;
   }

@@ -38,3 +38,8 @@ export function getCredentialsKey({ requestSettings, options: { scope, fetch } }
 export function hasUnknownUser({ scope, owner, fetch, headers = {} }: CommonSourceOptions): boolean {
   return scope === 'private' && owner === undefined && (fetch !== undefined || !Object.keys(headers).some((name) => name.toLowerCase() === 'authorization'));
 }
+
+/** Reports whether one feed's `fetch` may request the other, of the same batch. A public feed's data does not depend on it, and an application may declare it in every render. */
+export function hasEquivalentFetch({ scope, fetch }: CommonSourceOptions, other: CommonSourceOptions): boolean {
+  return fetch === other.fetch || (scope === 'public' && fetch !== undefined && other.fetch !== undefined);
+}
