@@ -111,13 +111,18 @@ type storedFloor struct {
 }
 
 // loadFloor reads the stored value of feed. An owner that has none inherits the one that was stored before the source named an owner.
+// A feed with headers in its id inherits the one that was stored before they were part of it.
 func (n *Node) loadFloor(id core.FeedID, feed *Feed) (floor storedFloor, err error) {
 	floor.key = computeStorageKey(id, feed)
-	if floor.key != id {
+	earlier := feed.BuildDescriptorWithoutHeaders()
+	if floor.key != id || earlier != nil {
 		if floor.storedValue, err = n.store.load(floor.key, 0); err != nil || floor.record != nil {
 			floor.role = classifyStoredValue(feed, floor.storedValue)
 			return floor, err
 		}
+	}
+	if earlier != nil {
+		id = earlier.ComputeID(n.options.Peer.Namespace)
 	}
 	if floor.storedValue, err = n.store.load(id, feed.Descriptor.ComputeFormat1ID(n.options.Peer.Namespace)); err != nil || floor.record == nil {
 		return floor, err
@@ -128,7 +133,8 @@ func (n *Node) loadFloor(id core.FeedID, feed *Feed) (floor storedFloor, err err
 	case hasOtherCredentials(feed, floor.storedValue):
 		floor.role = roleOtherCredentials
 	default:
-		floor.isInherited = true
+		// The source without those headers keeps its own value.
+		floor.isInherited = earlier == nil
 	}
 	return floor, nil
 }

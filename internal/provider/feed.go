@@ -29,7 +29,7 @@ const (
 // Feed is a source with values for its parameters. It is immutable.
 type Feed struct {
 	Source *Source
-	// Descriptor is all that other peers learn about the feed. It has a hash of the URL and the body, and no header.
+	// Descriptor is all that other peers learn about the feed. It has one hash of the URL, the body and the headers that may select the data.
 	Descriptor *record.Descriptor
 
 	// parameters also has the source's secrets.

@@ -49,6 +49,8 @@ type Source struct {
 	secrets   map[string]string
 	format    format
 	batch     batchRules
+	// endpointWithoutHeaders is Endpoint before addSelectingHeaders.
+	endpointWithoutHeaders [record.EndpointBytes]byte
 	// proxy is set if requests go to a signing proxy. url and headers are then unused.
 	proxy *proxySettings
 	// stream is set if the provider pushes its versions.
@@ -130,6 +132,7 @@ func parseSourceObject(object *node) (*Source, error) {
 	source.readEndpoint(root)
 	source.format.readBatch(root, source)
 	source.Endpoint = source.hashEndpoint(root)
+	source.addSelectingHeaders(root)
 	source.provider = root.getString("provider", source.Key)
 	for _, key := range [...]string{"key", "provider"} {
 		if size := len(root.getString(key, "")); size > maxNameBytes {

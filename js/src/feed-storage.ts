@@ -3,6 +3,7 @@ import { withTimeout } from './errors.ts';
 import { getFloorKey, isLocalStorageDenied, raiseFloor, readFloor } from './floor-store.ts';
 import type { PageFloors } from './page-floors.ts';
 import { RefusedVersions } from './refused-versions.ts';
+import { removeHeadersFromId } from './sources/endpoint.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import { describeRequestSettings } from './sources/request-settings.ts';
 import { hashStorageKey, STORAGE_TIMEOUT_MS, type ValueStore } from './value-store.ts';
@@ -55,7 +56,7 @@ export class FeedStorage {
   readonly key: string;
   readonly refusedVersions: RefusedVersions;
   private readonly keys: EntryKeys;
-  /** Set for a source with `owner`, whose floor is the entry without an owner until it has its own. */
+  /** Set for a source with `owner`, or with headers in its id. Its floor is the entry without them until it has its own. */
   private readonly ownerlessKeys: EntryKeys | undefined;
   /** That entry, until the first write. It may be any owner's, so none deletes it. */
   private inherited: StoredEntry | undefined;
@@ -77,7 +78,8 @@ export class FeedStorage {
     this.isPrivate = scope === 'private';
     this.keys = buildKeys(feed, namespace, owner);
     this.key = this.keys.rowKey;
-    if (owner !== undefined) this.ownerlessKeys = buildKeys(feed, namespace, undefined);
+    const storageId = removeHeadersFromId(feed.storageId);
+    if (owner !== undefined || storageId !== feed.storageId) this.ownerlessKeys = buildKeys({ ...feed, storageId }, namespace, undefined);
     else if (this.isPrivate) this.fingerprint = hashStorageKey(this.key + describeRequestSettings({ scope, url, headers, secrets })).slice(0, FINGERPRINT_LENGTH);
     this.refusedVersions = new RefusedVersions(this.keys.floorKey);
     this.store = store;
@@ -91,7 +93,9 @@ export class FeedStorage {
     const entry = (this.lastFloor = shown && (!stored || isBefore(stored, shown)) ? shown : stored);
     this.isPageFloorOnly = entry !== stored;
     if (entry || !this.ownerlessKeys) return entry;
-    return (this.inherited = await this.restoreEntry(this.ownerlessKeys));
+    const inherited = await this.restoreEntry(this.ownerlessKeys);
+    // Its content may be that for other headers.
+    return (this.inherited = inherited && { ...inherited, content: undefined, record: undefined });
   }
 
   /** Reports whether the restored `entry` is probably another user's: it is inherited and another owner has passed it, it was stored with other credentials, or it has no owner and storage lacks it, as after a logout. */

@@ -61,3 +61,10 @@ test('a token lasts while its value is declared, and for one more document', () 
   maskUser('carol');
   expect([mask.restoreText(first), new CredentialMask().restoreText(first)]).toEqual([first, first]);
 });
+
+test("a mask keeps the headers that are part of a public feed's id, and hides the others", () => {
+  const headers = { 'X-Currency': 'eur', 'X-Api-Key': 'SECRET', 'X-Magic': 'v1 {key}' };
+  const masked = new CredentialMask().maskDocument(getDefinition(httpSource({ key: 'prices', scope: 'public', trust: 'trustPeers', url: '/prices', headers, secrets })));
+  expect(JSON.parse(masked)).toMatchObject({ headers: { 'X-Currency': 'eur', 'X-Magic': 'v1 {key}' } });
+  expect(masked).not.toContain('SECRET');
+});

@@ -1,6 +1,7 @@
 import { createRandomId } from '../broadcast-channel.ts';
 import { MIN_URL_TOKEN_LENGTH } from '../direct/redact.ts';
 import type { FeedDefinition, HttpRequest } from '../sources/feed-definition.ts';
+import { isCallerHeader } from '../sources/selecting-headers.ts';
 import { escapeComponent, expandTemplate, splitTemplate } from '../sources/template.ts';
 
 /** The members of a source document that are no part of a feed's identity, and can thus hold a credential. */
@@ -55,7 +56,9 @@ export class CredentialMask {
       stream.onOpen = mapStrings(stream.onOpen, (template) => mapLiterals(template, addEscapedToken));
       stream.protocols = mapStrings(stream.protocols, maskHeader);
     }
-    return JSON.stringify({ ...document, url: mapStrings(url, maskUrl), headers: mapStrings(headers, maskHeader), secrets: mapStrings(document.secrets, addEscapedToken) });
+    // The others decide a public feed's id, or keep the placeholder of a secret.
+    const maskedHeaders = headers && Object.fromEntries(Object.entries(headers).map(([name, value]) => [name, feed.options.scope === 'private' || feed.options.proxy || isCallerHeader(name) ? mapStrings(value, maskHeader) : value]));
+    return JSON.stringify({ ...document, url: mapStrings(url, maskUrl), headers: maskedHeaders, secrets: mapStrings(document.secrets, addEscapedToken) });
   }
 
   restoreText(text: string): string {

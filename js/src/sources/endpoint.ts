@@ -1,4 +1,5 @@
 import type { CommonSourceOptions } from './common-options.ts';
+import { listSelectingHeaders } from './selecting-headers.ts';
 
 type Location = Pick<CommonSourceOptions, 'url' | 'endpointGroup' | 'proxy'>;
 
@@ -31,11 +32,21 @@ export function sortMembers(_: string, value: unknown): unknown {
  * Returns a hash of a source's location and of `identity`, which is all else that decides its answers. It separates the
  * same sources as the engine's Descriptor.Endpoint. It stays in this browser, so it is FNV-1a: WebCrypto is asynchronous.
  */
-export function hashEndpoint(location: Location, ...identity: unknown[]): string {
+export function hashEndpoint(location: CommonSourceOptions, ...identity: unknown[]): string {
   const { proxy } = location;
   // Instances of a proxy come and go.
   const url = normalizeUrl(resolveEndpointGroup(location) ?? (proxy ? '' : location.url));
   const text = JSON.stringify([url, ...identity, ...(proxy?.publicKey === undefined ? [] : [proxy.publicKey])], sortMembers);
+  const headers = listSelectingHeaders(location);
+  return headers.length === 0 ? hashText(text) : `${hashText(text)}+${hashText(JSON.stringify(headers))}`;
+}
+
+/** Returns the `storageId` that a feed had up to release 0.4.0, in which no header was part of it. It ends with the result of `hashEndpoint`. */
+export function removeHeadersFromId(storageId: string): string {
+  return storageId.replace(/\+[0-9a-f]+"\]$/, '"]');
+}
+
+function hashText(text: string): string {
   let hash = 0xcbf29ce484222325n;
   for (const byte of new TextEncoder().encode(text)) hash = BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n);
   return hash.toString(16);

@@ -1,0 +1,73 @@
+package provider
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"strings"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// js/src/sources/selecting-headers.ts has the same rules.
+const (
+	// callerWords end the name of a header that says who sends a request, or which request it is.
+	callerWords = " auth authorization authentication bearer jwt password passphrase credential credentials cookie session csrf xsrf sig sign signature nonce timestamp" +
+		" user username agent client device peer process tab project app application origin referer request correlation trace traceparent tracestate baggage "
+	// callerSuffixes do so also as the end of a longer word.
+	callerSuffixes = "key token secret"
+	// neutralHeaders and neutralAcceptValues change no response that a source can read.
+	neutralHeaders      = " accept-encoding cache-control content-type pragma x-requested-with "
+	neutralAcceptValues = " */* application/json text/event-stream "
+)
+
+func containsWord(list, word string) bool { return strings.Contains(list, " "+word+" ") }
+
+// isCallerHeader reports whether the last word of name, before any "id", names a credential or the caller. name is in lower case.
+func isCallerHeader(name string) bool {
+	words := strings.FieldsFunc(name, func(character rune) bool { return strings.ContainsRune("-_.~", character) })
+	if len(words) > 1 && words[len(words)-1] == "id" {
+		words = words[:len(words)-1]
+	}
+	if len(words) == 0 {
+		return false
+	}
+	last := words[len(words)-1]
+	return containsWord(callerWords, last) || slices.ContainsFunc(strings.Fields(callerSuffixes), func(suffix string) bool { return strings.HasSuffix(last, suffix) })
+}
+
+// addSelectingHeaders makes the headers that may select a public source's data, such as a currency, part of s.Endpoint.
+// A private source needs none there, because its subscriptions and stored values are kept apart by all headers.
+func (s *Source) addSelectingHeaders(root section) {
+	headers := root.getSection("headers")
+	var selecting []Header
+	for _, key := range headers.listKeys() {
+		name, value := strings.ToLower(key), strings.Trim(headers.getString(key, ""), " ")
+		hasSecret := slices.ContainsFunc(parseTemplate(value).listNames(), func(name string) bool { return s.secrets[name] != "" })
+		if !hasSecret && !isCallerHeader(name) && !containsWord(neutralHeaders, name) && (name != "accept" || !containsWord(neutralAcceptValues, value)) {
+			selecting = append(selecting, Header{Name: name, Value: value})
+		}
+	}
+	if s.endpointWithoutHeaders = s.Endpoint; s.IsPrivate || len(selecting) == 0 {
+		return
+	}
+	slices.SortFunc(selecting, func(a, b Header) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Value, b.Value)) })
+	identity := slices.Clone(s.Endpoint[:])
+	for _, header := range selecting {
+		identity = appendQuoted(appendQuoted(identity, header.Name), header.Value)
+	}
+	sum := sha256.Sum256(identity)
+	s.Endpoint = [record.EndpointBytes]byte(sum[:record.EndpointBytes])
+}
+
+// BuildDescriptorWithoutHeaders returns the descriptor that f had up to release 0.4.0, or nil if no header is part of its id.
+func (f *Feed) BuildDescriptorWithoutHeaders() *record.Descriptor {
+	if f.Source.Endpoint == f.Source.endpointWithoutHeaders {
+		return nil
+	}
+	source := *f.Source
+	source.Endpoint = source.endpointWithoutHeaders
+	earlier := &Feed{Source: &source, Descriptor: source.buildDescriptor(f.Descriptor.Name), parameters: f.parameters}
+	earlier.setBatch()
+	return earlier.Descriptor
+}

@@ -1,0 +1,29 @@
+// The rules of internal/provider/selecting_headers.go.
+import type { CommonSourceOptions } from './common-options.ts';
+import { listPlaceholders } from './template.ts';
+
+/** These end the name of a header that says who sends a request, or which request it is. */
+const CALLER_WORDS = (
+  'auth authorization authentication bearer jwt password passphrase credential credentials cookie session csrf xsrf sig sign signature nonce timestamp ' +
+  'user username agent client device peer process tab project app application origin referer request correlation trace traceparent tracestate baggage'
+).split(' ');
+const CALLER_SUFFIX = /(key|token|secret)$/;
+/** These change no response that a source can read. */
+const NEUTRAL_HEADERS = ['accept-encoding', 'cache-control', 'content-type', 'pragma', 'x-requested-with'];
+const NEUTRAL_ACCEPT_VALUES = ['*/*', 'application/json', 'text/event-stream'];
+
+/** Reports whether the last word of `name`, before any "id", names a credential or the caller. */
+export function isCallerHeader(name: string): boolean {
+  const words = name.toLowerCase().split(/[-_.~]/).filter(Boolean);
+  const last = words.at(words.length > 1 && words.at(-1) === 'id' ? -2 : -1) ?? '';
+  return CALLER_WORDS.includes(last) || CALLER_SUFFIX.test(last);
+}
+
+/** Returns the headers that may select a public source's data, such as a currency, in a standard form. They are part of its feeds' identity. */
+export function listSelectingHeaders({ scope, headers, secrets }: CommonSourceOptions): string[] {
+  return Object.entries((scope === 'public' && headers) || {}).flatMap(([key, text]) => {
+    const [name, value] = [key.toLowerCase(), String(text ?? '').trim()];
+    const isNeutral = NEUTRAL_HEADERS.includes(name) || (name === 'accept' && NEUTRAL_ACCEPT_VALUES.includes(value));
+    return isNeutral || isCallerHeader(name) || listPlaceholders(value).some((placeholder) => Object.hasOwn(secrets ?? {}, placeholder)) ? [] : `${name}: ${value}`;
+  }).sort();
+}
