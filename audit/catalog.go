@@ -92,7 +92,9 @@ var privateSource = source{key: privateKey, mode: "declared", periodMs: 4000}
 func (s source) buildDocument(baseURL string, publicKey ed25519.PublicKey) map[string]any {
 	document := map[string]any{
 		"key": s.key, "scope": "public", "provider": "audit", "endpointGroup": "audit", "feed": "{name}", "url": baseURL + "/" + s.key + "/{name}",
-		"trust": map[string]string{"publicKey": hex.EncodeToString(publicKey)}, "response": "envelope", "headers": map[string]string{baseURLHeader: baseURL},
+		"trust": map[string]string{"publicKey": hex.EncodeToString(publicKey)}, "response": "envelope",
+		// As a secret, the header's value is no part of the feed id.
+		"headers": map[string]string{baseURLHeader: "{baseUrl}"}, "secrets": map[string]string{"baseUrl": baseURL},
 		"timing": map[string]any{"mode": s.mode, "minIntervalMs": minIntervalMs, "maxIntervalMs": maxIntervalMs},
 	}
 	if s.mode == "declared" {

@@ -42,6 +42,7 @@ func (s source) isBatchedStream() bool { return s.stream == pingStream || s.stre
 func (s source) adjustStreamDocument(document map[string]any, baseURL string) {
 	document["provider"], document["endpointGroup"] = s.key, s.key
 	delete(document, "headers")
+	delete(document, "secrets")
 	stream := map[string]any{"match": map[string]string{"name": "{name}"}}
 	document["stream"] = stream
 	switch s.stream {

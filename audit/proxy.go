@@ -41,6 +41,7 @@ func (s source) adjustProxiedDocument(document map[string]any, publicKey string,
 	} else {
 		delete(document, "url")
 		delete(document, "headers")
+		delete(document, "secrets")
 	}
 }
 
