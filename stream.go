@@ -17,6 +17,8 @@ type HTTPStream struct {
 	Unsubscribe any `json:"unsubscribe,omitempty"`
 	// Match marks a data message.
 	Match Match `json:"match,omitempty"`
+	// Events has the types of the server-sent events with data, with "message" for those without a type.
+	Events []string `json:"events,omitempty"`
 	// OnOpen is sent first, for example to log in. Subscribe waits for a reply that matches Ready, if that is set.
 	OnOpen []any `json:"onOpen,omitempty"`
 	Ready  Match `json:"ready,omitempty"`

@@ -2,9 +2,16 @@ package fetchmesh
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/coder/websocket"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
@@ -72,6 +79,69 @@ func TestStreamUnsubscribesFromFeedWithoutWatcher(t *testing.T) {
 			return feeds[0].RequestCount >= keptCount+3
 		})
 	})
+}
+
+// serveEvents returns the URL of a server that calls write for each connection, and then keeps it open. flush sends what was written.
+func serveEvents(t *testing.T, write func(w io.Writer, flush func())) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/event-stream")
+		write(w, w.(http.Flusher).Flush)
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestFetchDirectSkipsTheReplayOfAStream(t *testing.T) {
+	t.Parallel()
+	url := serveEvents(t, func(w io.Writer, flush func()) {
+		for version, age := range []time.Duration{time.Minute, 30 * time.Second, 0} {
+			_, _ = fmt.Fprintf(w, "data: {\"version\":%d,\"time\":%d}\n\n", version+1, time.Now().Add(-age).UnixMilli())
+			flush()
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	feed := parseFeed(t, `{"key":"replay","scope":"private","url":"`+url+`","stream":{},"response":{"version":"version","publishedAt":"time"},"timing":{"mode":"declared","periodMs":2000}}`, FeedOptions[[]byte]{})
+	if value, err := FetchDirect(context.Background(), startMesh(t, Options{Trackers: []string{meshtest.StartTracker(t)}}), feed); err != nil || value.Version != 3 {
+		t.Errorf("got version %d and the error %v, expected version 3", value.Version, err)
+	}
+}
+
+func TestValidationDoesNotMakeAHeartbeatYounger(t *testing.T) {
+	t.Parallel()
+	var sentAt atomic.Pointer[time.Time]
+	url := serveEvents(t, func(w io.Writer, _ func()) {
+		sentAt.Store(new(time.Now()))
+		_, _ = io.WriteString(w, "data: {\"price\":1}\n\ndata: {\"heartbeat\":true}\n\n")
+	})
+	document := `{"key":"slow","scope":"private","url":"` + url + `","stream":{"heartbeat":{"heartbeat":true},"heartbeatIntervalMs":1000}}`
+	feed := parseFeed(t, document, FeedOptions[[]byte]{Validate: func([]byte) error { time.Sleep(1500 * time.Millisecond); return nil }})
+	state := waitForStatus(t, subscribeFeed(t, startMesh(t, Options{Trackers: []string{meshtest.StartTracker(t)}}), feed), StatusLive)
+	// A heartbeat counts as sent by one interval after the handshake at the latest.
+	if lease := state.LiveUntil.Sub(*sentAt.Load()); lease > 6*time.Second {
+		t.Errorf("the value is live until %v after its heartbeat was sent, expected 5 s", lease)
+	}
+}
+
+func TestPeerEndsAWebSocketWithACloseFrame(t *testing.T) {
+	t.Parallel()
+	statuses := make(chan websocket.StatusCode, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if socket, err := websocket.Accept(w, r, nil); err == nil {
+			_ = socket.Write(r.Context(), websocket.MessageText, []byte(`{"price":1}`))
+			_, _, err = socket.Read(r.Context())
+			statuses <- websocket.CloseStatus(err)
+		}
+	}))
+	defer server.Close()
+	document := `{"key":"close","scope":"private","url":"ws` + strings.TrimPrefix(server.URL, "http") + `","stream":{"match":{"price":1},"heartbeat":{"heartbeat":true},"heartbeatIntervalMs":1000}}`
+	if _, err := FetchDirect(context.Background(), startMesh(t, Options{Trackers: []string{meshtest.StartTracker(t)}}), parseFeed(t, document, FeedOptions[[]byte]{})); err != nil {
+		t.Fatal(err)
+	}
+	if status := <-statuses; status != websocket.StatusNormalClosure {
+		t.Errorf("the close status is %v, expected %v", status, websocket.StatusNormalClosure)
+	}
 }
 
 func TestStreamOfTheDocumentationEqualsItsGoValue(t *testing.T) {

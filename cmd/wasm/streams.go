@@ -23,13 +23,8 @@ type openStream struct {
 	isWebSocket, isOpen bool
 	pingAt              core.Time
 	// queue has the messages that the peer has not got, in order. The page is checking the first checkedCount of them.
-	queue                     []queuedMessage
+	queue                     []provider.Message
 	checkedCount, queuedBytes int
-}
-
-type queuedMessage struct {
-	provider.Message
-	receivedAt core.Time
 }
 
 func (d *wasmDriver) findStream(id driver.RequestID) *openStream {
@@ -149,7 +144,7 @@ func HandleStreamData(nowMs float64, id uint32) {
 			s.pingAt = d.now + s.GetPingInterval()
 		}
 		s.Open(d.now)
-		s.queue = append(s.queue, queuedMessage{receivedAt: d.now})
+		s.queue = append(s.queue, provider.Message{ParsedAt: d.now})
 	case s.isWebSocket:
 		messages = append(messages, s.ParseMessage(d.now, arguments[0]))
 	default:
@@ -161,7 +156,7 @@ func HandleStreamData(nowMs float64, id uint32) {
 			d.endStream(s.id, driver.FetchResult{Outcome: driver.OutcomeFailed}, message.Err.Error())
 			return
 		} else if !message.IsEmpty() {
-			s.queue = append(s.queue, queuedMessage{message, d.now})
+			s.queue = append(s.queue, message)
 		}
 		for _, item := range message.Items {
 			if item.Result.Outcome == driver.OutcomeContent {
@@ -179,7 +174,7 @@ func HandleStreamData(nowMs float64, id uint32) {
 // visitUnchecked calls visit for each content in the first count messages that only the application can check.
 func (s *openStream) visitUnchecked(count int, visit func(message *provider.Message, index int)) {
 	for position := 0; position < count && s.requester.feed.Source.HasApplicationContent(); position++ {
-		message := &s.queue[position].Message
+		message := &s.queue[position]
 		for index, item := range message.Items {
 			if item.Result.Outcome == driver.OutcomeContent {
 				visit(message, index)
@@ -206,7 +201,7 @@ func (d *wasmDriver) checkQueuedMessages(s *openStream) {
 func (d *wasmDriver) deliverCheckedMessages(s *openStream) {
 	d.lastRequesterTab = s.requester.tab
 	for _, message := range s.queue[:s.checkedCount] {
-		message.Age += d.now - message.receivedAt
+		message.Age += d.now - message.ParsedAt
 		d.peer.HandleStreamMessage(d.now, s.id, message.StreamMessage)
 	}
 	s.queue, s.checkedCount = slices.Delete(s.queue, 0, s.checkedCount), 0

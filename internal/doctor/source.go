@@ -65,6 +65,9 @@ func (c *check) checkSource(ctx context.Context, groups [][]*provider.Feed, opti
 			c.Bills = append(c.Bills, bill)
 		}
 	}
+	if feed.Source.IsStream() && !feed.Source.IsPrivate {
+		c.reportConnectionCount(groups)
+	}
 	c.estimateUpload(feed, feedCount, meanGap)
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
@@ -83,6 +84,15 @@ func (c *check) checkStream(ctx context.Context, group []*provider.Feed, options
 	return observed / time.Duration(o.updateCount)
 }
 
+// reportConnectionCount tells how many connections the mesh needs for groups, each of which has the feeds that can share one.
+func (c *check) reportConnectionCount(groups [][]*provider.Feed) {
+	capacity, connectionCount := batch.GetCapacity(batch.DescribeGroup(groups[0][0].Descriptor, 0, batch.TopLevel)).FeedCount, 0
+	for _, group := range groups {
+		connectionCount += (len(group) + capacity - 1) / capacity
+	}
+	c.add(LevelOK, "a connection of the mesh has at most %d feeds, so the provider must allow at least %d at once for these, and twice that for hand-overs without a gap", capacity, connectionCount)
+}
+
 func (c *check) reportStreamFaults(o *streamObservation, group []*provider.Feed, err error) {
 	if errors.Is(err, errCapReached) {
 		c.add(LevelWarn, "observation ended: %v, so a tab with that cap cannot hold the connection", err)
@@ -148,7 +158,8 @@ func (o *streamObservation) checkProgress(duration time.Duration) (isDone bool, 
 	o.Lock()
 	defer o.Unlock()
 	if o.hasValue[0] {
-		o.longestAge = max(o.longestAge, o.getTime()-o.connection.Items[0].CurrentAt)
+		item := o.connection.Items[0]
+		o.longestAge = max(o.longestAge, o.getTime()-item.GetLeaseTime(&item.Descriptor.Contract, &o.reference, o.getTime()))
 	}
 	if deadline, fault := o.connection.GetDeadline(); o.getTime() >= deadline {
 		return true, errors.New(fault.String())

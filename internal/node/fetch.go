@@ -90,9 +90,6 @@ func RemoveURL(err error) error {
 // Request sends one paid request with f.Fetch, which must be set, and then a provider.Check if the response needs one. It passes
 // each heartbeat to handleHeartbeat. The error explains an unsuccessful Outcome of the final result.
 func (f Feed) Request(ctx context.Context, fetch driver.FetchRequest, handleHeartbeat func(driver.FetchResult)) (driver.FetchResult, error) {
-	if f.Source.IsStream() {
-		return f.requestFirstValue(ctx)
-	}
 	if len(fetch.Items) > 0 {
 		result, err := f.requestBatch(ctx, fetch)
 		return result.FetchResult, err
@@ -280,6 +277,9 @@ func (n *Node) FetchDirect(ctx context.Context, feed Feed) (driver.FetchResult, 
 	ctx, cancel := context.WithTimeout(ctx, directTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
+	if feed.Source.IsStream() {
+		return n.readCurrentValue(ctx, n.applyDefaultFetch(feed, 0))
+	}
 	result, err := n.applyDefaultFetch(feed, 0).Request(ctx, driver.FetchRequest{}, nil)
 	if err == nil && result.Outcome != driver.OutcomeContent {
 		err = errors.New("response has no content")

@@ -17,7 +17,11 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
-const eventChunkBytes = 32 << 10
+const (
+	eventChunkBytes = 32 << 10
+	// closeTimeout is how long a WebSocket waits for the answer to its Close frame.
+	closeTimeout = time.Second
+)
 
 // Stream is one connection to a provider that pushes its versions. It is safe for concurrent use.
 type Stream struct {
@@ -82,7 +86,7 @@ func (s *Stream) Run(ctx context.Context, handle func(*provider.Message)) (drive
 		for index := range messages {
 			if message := &messages[index]; message.Err != nil {
 				return driver.FetchResult{Outcome: driver.OutcomeFailed}, message.Err
-			} else if !message.IsEmpty() {
+			} else if !message.IsEmpty() && ctx.Err() == nil {
 				handle(message)
 			}
 		}
@@ -148,9 +152,16 @@ func (s *Stream) openWebSocket(ctx context.Context, request provider.Request) (r
 	}
 	// The library's limit would end the connection for one oversized message.
 	socket.SetReadLimit(-1)
-	go s.writeOutgoing(ctx, socket)
+	// The library drops the connection without a Close frame when the context of a read ends, so that outlasts ctx.
+	readContext, cancelRead := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer cancelRead()
+		s.writeOutgoing(ctx, socket)
+		defer time.AfterFunc(closeTimeout, cancelRead).Stop()
+		_ = socket.Close(websocket.StatusNormalClosure, "")
+	}()
 	return func() (messages []provider.Message, err error) {
-		_, reader, err := socket.Reader(ctx)
+		_, reader, err := socket.Reader(readContext)
 		if err != nil {
 			return nil, fmt.Errorf("read WebSocket: %w", err)
 		}
@@ -168,9 +179,8 @@ func (s *Stream) openWebSocket(ctx context.Context, request provider.Request) (r
 	}, nil, nil
 }
 
-// writeOutgoing sends the subscriptions and the pings, and closes socket when ctx ends or a write fails.
+// writeOutgoing sends the subscriptions and the pings, until ctx ends or a write fails.
 func (s *Stream) writeOutgoing(ctx context.Context, socket *websocket.Conn) {
-	defer func() { _ = socket.CloseNow() }()
 	for pings := time.Tick(s.connection.GetPingInterval()); ; {
 		select {
 		case <-ctx.Done():
@@ -188,26 +198,4 @@ func (s *Stream) writeOutgoing(ctx context.Context, socket *websocket.Conn) {
 			}
 		}
 	}
-}
-
-// requestFirstValue is Request for a stream: it reads a connection until that has f's value.
-func (f Feed) requestFirstValue(ctx context.Context) (driver.FetchResult, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var first *provider.Message
-	result, err := f.PrepareStream(nil).Run(ctx, func(message *provider.Message) {
-		if first == nil && len(message.Items) > 0 && message.Items[0].Result.Outcome != driver.OutcomeUnchanged {
-			first = message
-			cancel()
-		}
-	})
-	if first == nil {
-		return result, err
-	}
-	if result = first.Items[0].Result; result.Outcome == driver.OutcomeContent {
-		if first.FailItem(0, f.VerifySignature(result, f.Proofs)); first.ItemErrors[0] == nil && f.CheckContent != nil {
-			first.FailItem(0, f.CheckContent(result.Content))
-		}
-	}
-	return first.Items[0].Result, first.ItemErrors[0]
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
@@ -63,6 +64,8 @@ func (h host) deliverStreamMessage(id driver.RequestID, message *provider.Messag
 				w.fetchErr = message.ItemErrors[index]
 			}
 		}
+		// The checks, those of earlier messages and the mutex have all taken time.
+		message.Age += time.Since(h.streams[id].startedAt) - message.ParsedAt
 		h.peer.HandleStreamMessage(now, id, message.StreamMessage)
 	})
 }

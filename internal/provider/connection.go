@@ -37,6 +37,8 @@ type Connection struct {
 	isReady                            bool
 	outgoing                           [][]byte
 	events                             eventParser
+	// dataTypes has the types of the events that have had data.
+	dataTypes map[string]bool
 	// pingTimes has the pings without a reply, oldest first.
 	pingTimes []time.Duration
 	// heartbeatAt is the latest time at which the last heartbeat can have arrived if it was not delayed.
@@ -57,6 +59,10 @@ type Message struct {
 	ItemErrors []error
 	// Err is the provider's error for the whole connection, which the driver then closes.
 	Err error
+	// ParsedAt is the time with which the message was parsed, and from which Age counts.
+	ParsedAt time.Duration
+	// isRefusal means that the items are those that an error of the provider names.
+	isRefusal bool
 }
 
 // IsEmpty reports whether m says nothing about the connection or its feeds.
@@ -90,7 +96,7 @@ func (f *Feed) NewConnection(now time.Duration, items []driver.FetchItem) *Conne
 // NewConnection is Feed.NewConnection for feeds that differ only in the batched parameter. Its messages have no feed ids.
 func NewConnection(now time.Duration, feeds []*Feed) *Connection {
 	f := feeds[0]
-	c := &Connection{feed: f, settings: f.Source.stream, createdAt: now}
+	c := &Connection{feed: f, settings: f.Source.stream, createdAt: now, dataTypes: map[string]bool{}}
 	for _, feed := range feeds {
 		c.items = append(c.items, connectionItem{feed: feed})
 	}
@@ -143,9 +149,14 @@ func (c *Connection) Open(now time.Duration) {
 	c.subscribe()
 }
 
-// Extend adds items, which ResolveItem has allowed.
+// Extend adds items, which ResolveItem has allowed. It subscribes again to those that it has.
 func (c *Connection) Extend(items []driver.FetchItem) {
 	for _, item := range items {
+		if index := slices.IndexFunc(c.items, func(other connectionItem) bool { return other.id == item.Feed }); index >= 0 {
+			if c.items = slices.Delete(c.items, index, index+1); index < c.subscribedCount {
+				c.subscribedCount--
+			}
+		}
 		c.items = append(c.items, connectionItem{id: item.Feed, feed: c.feed.ResolveItem(item.Parameter)})
 	}
 	c.subscribe()
@@ -210,15 +221,15 @@ func IsEventStream(response Response) bool {
 
 // ParseEvents is ParseMessage for each event that chunk completes.
 func (c *Connection) ParseEvents(now time.Duration, chunk []byte) (messages []Message) {
-	for _, data := range c.events.parseChunk(chunk) {
-		messages = append(messages, c.ParseMessage(now, data))
+	for _, event := range c.events.parseChunk(chunk) {
+		messages = append(messages, c.filterEvent(event.eventType, c.ParseMessage(now, event.data)))
 	}
 	return messages
 }
 
 // ParseMessage parses a message, of which a driver passes at most MaxResponseBytes + 1 bytes. The result points into data.
 func (c *Connection) ParseMessage(now time.Duration, data []byte) (message Message) {
-	if len(data) > MaxResponseBytes {
+	if message.ParsedAt = now; len(data) > MaxResponseBytes {
 		c.failNamedItems(&message, data, itemError{errors.New("message has more than 2097152 bytes"), driver.ItemErrorOversized})
 		return message
 	}
@@ -302,6 +313,7 @@ func (c *Connection) readHTTPMessage(message *Message, now time.Duration, f *htt
 		if c.failNamedItems(message, document.raw, itemError{describeFailure(source, text), driver.ItemErrorUnknown}); len(message.Items) == 0 || len(c.items) == 1 {
 			*message = Message{Err: describeFailure(source, text)}
 		}
+		message.isRefusal = true
 		return
 	}
 	if list := document.find(f.batch.items...); f.batch.hasItems && list != nil && list.kind == jsonparser.Array {

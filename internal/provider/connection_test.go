@@ -37,6 +37,11 @@ type streamCases struct {
 		Name             string
 		Chunks, Expected []string
 	}
+	TypedEvents []struct {
+		Name             string
+		Source           caseSource
+		Events, Expected []string
+	}
 	EqualStreams   [][]json.RawMessage
 	RefusedSources []struct {
 		Source  caseSource
@@ -168,12 +173,27 @@ func TestEventCases(t *testing.T) {
 		var parser eventParser
 		var events []string
 		for _, chunk := range c.Chunks {
-			for _, data := range parser.parseChunk([]byte(chunk)) {
-				events = append(events, string(data))
+			for _, event := range parser.parseChunk([]byte(chunk)) {
+				events = append(events, strings.TrimPrefix(event.eventType+"="+string(event.data), "="))
 			}
 		}
 		if !slices.Equal(events, c.Expected) {
 			t.Errorf("%s: got %q, expected %q", c.Name, events, c.Expected)
+		}
+	}
+}
+
+func TestOnlyDataEventsAreData(t *testing.T) {
+	cases := loadStreamCases(t)
+	for _, c := range cases.TypedEvents {
+		var items []string
+		for _, message := range cases.newConnection(t, &connectionCase{Source: c.Source, Feeds: []map[string]string{{}}}).ParseEvents(0, []byte(strings.Join(c.Events, "\n\n")+"\n\n")) {
+			for _, text := range describeItems(&message) {
+				items = append(items, strings.TrimPrefix(text, "0 "))
+			}
+		}
+		if !slices.Equal(items, c.Expected) {
+			t.Errorf("%s: got %q, expected %q", c.Name, items, c.Expected)
 		}
 	}
 }

@@ -1,18 +1,34 @@
 package provider
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
 
-// eventParser splits a text/event-stream body into the data of its events (WHATWG HTML, section 9.2.6).
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+)
+
+const defaultEventType, errorEventType = "message", "error"
+
+// eventParser splits a text/event-stream body into its events (WHATWG HTML, section 9.2.6).
 // It keeps at most MaxResponseBytes + 1 bytes of a line and of an event, so an oversized event costs only itself.
 type eventParser struct {
 	line, data []byte
 	hasData    bool
+	eventType  string
 	// followsCarriageReturn means that the last chunk ended with CR, whose LF may start the next.
 	followsCarriageReturn bool
 }
 
-// parseChunk returns the data of the events that chunk completes.
-func (p *eventParser) parseChunk(chunk []byte) (events [][]byte) {
+// serverEvent has an empty eventType for the default one, "message".
+type serverEvent struct {
+	eventType string
+	data      []byte
+}
+
+// parseChunk returns the events that chunk completes.
+func (p *eventParser) parseChunk(chunk []byte) (events []serverEvent) {
 	for len(chunk) > 0 {
 		if p.followsCarriageReturn {
 			chunk, p.followsCarriageReturn = bytes.TrimPrefix(chunk, []byte("\n")), false
@@ -25,8 +41,15 @@ func (p *eventParser) parseChunk(chunk []byte) (events [][]byte) {
 		line := bytes.TrimPrefix(appendLimited(p.line, chunk[:end], len("data: ")), []byte("\ufeff"))
 		chunk, p.followsCarriageReturn, p.line = chunk[end+1:], chunk[end] == '\r', nil
 		switch name, value, _ := bytes.Cut(line, []byte(":")); {
-		case len(line) == 0 && p.hasData:
-			events, p.data, p.hasData = append(events, p.data), nil, false
+		case len(line) == 0:
+			if p.hasData {
+				events = append(events, serverEvent{p.eventType, p.data})
+			}
+			p.eventType, p.data, p.hasData = "", nil, false
+		case string(name) == "event":
+			if p.eventType = string(bytes.TrimPrefix(value, []byte(" "))); p.eventType == defaultEventType {
+				p.eventType = ""
+			}
 		case string(name) == "data":
 			if p.hasData {
 				p.data = appendLimited(p.data, []byte("\n"), 0)
@@ -40,4 +63,37 @@ func (p *eventParser) parseChunk(chunk []byte) (events [][]byte) {
 // appendLimited appends as much of added as keeps the result within MaxResponseBytes + 1 + extraBytes.
 func appendLimited(text, added []byte, extraBytes int) []byte {
 	return append(text, added[:min(len(added), MaxResponseBytes+1+extraBytes-len(text))]...)
+}
+
+// classifyEvent reports whether events of eventType have data, and whether they do if they fit the source's declaration.
+func (c *Connection) classifyEvent(eventType string) (isData, isCandidate bool) {
+	if c.settings.events != nil {
+		return slices.Contains(c.settings.events, cmp.Or(eventType, defaultEventType)), false
+	}
+	f, isHTTP := c.feed.Source.format.(*httpFormat)
+	isSelective := !isHTTP || c.settings.match != nil || f.batch.hasItems || len(f.content) > 0 || f.version != nil || f.times[0] != nil || f.times[1] != nil
+	return eventType == "", isSelective && eventType != errorEventType
+}
+
+// filterEvent keeps of message, which an event of eventType has given, only the heartbeat and the provider's errors, unless that type has data.
+func (c *Connection) filterEvent(eventType string, message Message) Message {
+	isData, isCandidate := c.classifyEvent(eventType)
+	if (isData || isCandidate) && slices.Contains(message.ItemErrors, nil) {
+		c.dataTypes[eventType] = true
+	}
+	if isData || c.dataTypes[eventType] || message.isRefusal {
+		return message
+	}
+	filtered := Message{StreamMessage: message.StreamMessage, Err: message.Err, ParsedAt: message.ParsedAt}
+	filtered.Items = nil
+	for index, item := range message.Items {
+		target, err := &connectionItem{id: item.Feed, feed: message.Feeds[index]}, message.ItemErrors[index]
+		if err != nil && eventType == errorEventType {
+			filtered.addItem(target, item.Result, err)
+		} else if err == nil && eventType != errorEventType && len(c.dataTypes) == 0 {
+			err = errors.New("event has the type " + quote(eventType) + ": list the types that have data in stream.events")
+			filtered.addItem(target, driver.FetchResult{Outcome: driver.OutcomeFailed}, err)
+		}
+	}
+	return filtered
 }

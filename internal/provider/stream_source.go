@@ -9,13 +9,12 @@ import (
 
 	"github.com/buger/jsonparser"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 const (
 	defaultPingInterval = time.Second
-	// maxHeartbeatInterval leaves 3 s of the freshness bound for delivery and for a change of the connection's holder.
-	maxHeartbeatInterval = 2 * time.Second
 	// oracleAuthProtocol precedes the access token in the subprotocols of an oracle's WebSocket.
 	oracleAuthProtocol = "pyth-lazer-auth"
 )
@@ -30,6 +29,8 @@ type streamSettings struct {
 	ready                  matcher
 	// match marks the data messages, and heartbeat those that show that the connection is current.
 	match, heartbeat matcher
+	// events has the types of the server-sent events with data, or is nil.
+	events []string
 	// At most one of these dates a heartbeat.
 	heartbeatTime     *field
 	heartbeatInterval time.Duration
@@ -61,6 +62,12 @@ func (m matcher) hasPlaceholder(name string) bool {
 
 // IsStream reports whether the source pushes its versions over a WebSocket or as server-sent events.
 func (s *Source) IsStream() bool { return s.stream != nil }
+
+// HasStreamTimes reports whether a message of the source's stream can have a time of the provider.
+func (s *Source) HasStreamTimes() bool {
+	f, isHTTP := s.format.(*httpFormat)
+	return !isHTTP || f.times != [len(timeKeys)]*field{} || s.stream.heartbeatTime != nil
+}
 
 func isWebSocketURL(text string) bool {
 	scheme, _, hasScheme := strings.Cut(text, "://")
@@ -100,7 +107,7 @@ func (s *Source) readHTTPStream(root section) {
 		return
 	}
 	block := root.getSection("stream")
-	block.checkKeys("subscribe unsubscribe match onOpen ready protocols heartbeat heartbeatTime heartbeatIntervalMs ping")
+	block.checkKeys("subscribe unsubscribe match events onOpen ready protocols heartbeat heartbeatTime heartbeatIntervalMs ping")
 	ping := block.getSection("ping")
 	ping.checkKeys("send intervalMs")
 	settings := &streamSettings{
@@ -121,6 +128,9 @@ func (s *Source) readHTTPStream(root section) {
 	}
 	for _, protocol := range block.getStrings("protocols") {
 		settings.addProtocol(block, "protocols", parseTemplate(protocol).bind(s.secrets).String())
+	}
+	if settings.events = block.getStrings("events"); block.has("events") && len(settings.events) == 0 {
+		block.fail("events", "is empty, expected the types of the events that have data")
 	}
 	if block.has("ping") && settings.ping == nil {
 		ping.fail("send", "is missing")
@@ -151,7 +161,7 @@ func readHeartbeatInterval(parent section, key string, fallback time.Duration) t
 		return fallback
 	}
 	interval := parent.getMilliseconds(key)
-	if interval < minPeriod || interval > maxHeartbeatInterval {
+	if interval < minPeriod || interval > lease.MaxHeartbeatInterval {
 		parent.fail(key, "is "+strconv.FormatInt(interval.Milliseconds(), 10)+", expected 100 to 2000")
 	}
 	return interval
@@ -179,6 +189,8 @@ func (f *httpFormat) checkHTTPStream(root section, s *Source) {
 	switch {
 	case t.isWebSocket && (len(s.headers) > 0 || f.method != "GET"):
 		root.fail("url", "is a WebSocket, to which a browser can send no headers, method or body: put credentials in stream.protocols, in stream.onOpen, or as secrets in url")
+	case t.isWebSocket && block.has("events"):
+		block.fail("events", "needs server-sent events: the messages of a WebSocket have no type")
 	case t.isWebSocket && t.match == nil && !f.batch.hasItems && !f.content.hasPlaceholder(s.batch.parameter):
 		block.fail("match", "is missing: name paths and values that mark a data message, because a WebSocket also carries replies")
 	case len(s.ResponseHeaderNames) > 0:

@@ -213,7 +213,7 @@ class PageMesh implements Mesh {
     let error: Error | undefined;
     try {
       const { signal } = this.abortController;
-      const result = await (definition.format.stream ? readFirstValue(client, definition, signal) : fetchReading(client, definition, signal, () => caps.takeDirectToken(definition)));
+      const result = await (definition.format.stream ? readFirstValue(client, definition, signal, () => caps.takeDirectToken(definition)) : fetchReading(client, definition, signal, () => caps.takeDirectToken(definition)));
       return deriveValue(feed, buildValue(buildEntry(result, this.getEpoch(definition)), result.data, 'provider'));
     } catch (thrown) {
       error = toError(thrown);

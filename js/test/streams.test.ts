@@ -3,7 +3,9 @@ import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { beforeEach, describe, expect, test, vi } from 'vitest';
 import { EventParser } from '../src/direct/event-parser.ts';
+import { StreamConnection } from '../src/direct/stream-connection.ts';
 import { httpSource, type HttpSourceOptions, type Source } from '../src/index.ts';
+import type { ProviderClient } from '../src/provider-client.ts';
 import { getDefinition, type StreamFormat } from '../src/sources/feed-definition.ts';
 import { advance, getUtc, openMesh, watchFeed } from './page.ts';
 
@@ -24,6 +26,7 @@ const CASES = JSON.parse(readFileSync(join(import.meta.dirname, '../../testdata/
   defaults: object;
   connections: ConnectionCase[];
   events: { name: string; chunks: string[]; expected: string[] }[];
+  typedEvents: { name: string; source: object; events: string[]; expected: string[] }[];
   equalStreams: object[][];
   refusedSources: { source: object; message: string }[];
 };
@@ -45,7 +48,19 @@ test('the spellings of one stream share feeds', () => {
 
 test.for(CASES.events)('server-sent events with $name', ({ chunks, expected }) => {
   const parser = new EventParser();
-  expect(chunks.flatMap((chunk) => parser.parseChunk(encode(chunk))).map(decode)).toEqual(expected);
+  expect(chunks.flatMap((chunk) => parser.parseChunk(encode(chunk))).map(({ type, data }) => (type && `${type}=`) + decode(data))).toEqual(expected);
+});
+
+test.for(CASES.typedEvents)('only data events are data: $name', async ({ source, events, expected }) => {
+  const send = (): Promise<Response> => Promise.resolve(new Response(`${events.join('\n\n')}\n\n`, { headers: { 'Content-Type': 'text/event-stream' } }));
+  const items: string[] = [];
+  await new StreamConnection({ send } as unknown as ProviderClient, [getDefinition(declareSource(source).withParameters({}))], {
+    getOffsets: () => undefined,
+    onVersion: () => undefined,
+    onValue: (_, { reading }) => items.push(decode(reading.content)),
+    onItemError: () => items.push('error'),
+  }).run();
+  expect(items).toEqual(expected);
 });
 
 test.for(CASES.connections)('direct mode reads $name', ({ source, feeds, url, protocols, opening = [], subscriptions = [], ping, messages }) => {
@@ -101,6 +116,10 @@ class FakeSocket {
     this.onclose?.({ code: 1006 });
   }
 }
+
+const EXTENSIBLE_STREAM = {
+  subscribe: { subscribe: ['{symbol}'] }, unsubscribe: { unsubscribe: ['{symbol}'] }, match: { symbol: '{symbol}' }, ping: { send: 'ping' }, heartbeat: { '': 'pong' },
+};
 
 describe('a stream in direct mode', () => {
   const declarePrices = (members: object = {}): Source<number> =>
@@ -159,7 +178,7 @@ describe('a stream in direct mode', () => {
   });
 
   test('loses only the feed that a malformed or oversized message names, until its next value', async () => {
-    const [first, second, third] = await watchSymbols(['BTC', 'ETH', 'SOL']);
+    const [first, second, third] = await watchSymbols(['BTC', 'ETH', 'SOL'], declarePrices({ stream: EXTENSIBLE_STREAM }));
     for (const data of ['<html>', '{"symbol":"ETH","vers', `{"symbol":"SOL","padding":"${'~'.repeat(3 << 20)}"}`]) getSocket().onmessage?.({ data });
     await advance(6000);
     expect([first, second, third].map((states) => states?.at(-1))).toEqual(['live v1 10', 'stale provider_failed v1 10', 'stale provider_failed v1 10']);
@@ -178,6 +197,80 @@ describe('a stream in direct mode', () => {
     expect([states?.filter((state) => state.startsWith('live')).length, states?.at(-1)]).toEqual([4, 'live v21 210']);
   });
 
+  test('shows each version of a declared period when it arrives', async () => {
+    const [states] = await watchSymbols(['BTC'], declarePrices({ timing: { mode: 'declared', periodMs: 12_000 } }));
+    await advance(3000);
+    getSocket().publish('BTC', 2, getUtc());
+    await advance(10);
+    expect(states?.at(-1)).toBe('live v2 20');
+  });
+
+  test('is older by the declared lag', async () => {
+    const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ timing: { mode: 'none', maxLagMs: 7000 } }).withParameters({ symbol: 'BTC' }));
+    await advance(1500);
+    getSocket().publish('BTC', 1);
+    await advance(3000);
+    expect(states.filter((state) => state.includes('v1'))).toEqual(['stale expired v1 10']);
+  });
+
+  test('starts no epoch for one wrong message, however many heartbeats follow it', async () => {
+    const [states] = await watchSymbols(['BTC']);
+    getSocket().publish('BTC', 5, getUtc());
+    await advance(100);
+    getSocket().publish('BTC', 2, getUtc());
+    await advance(3000);
+    expect(states?.at(-1)).toBe('live v5 50');
+  });
+
+  test.for([{ mode: 'none' }, { mode: 'sampled', periodMs: 2000 }])('shows nothing from before a sleep as live with the timing $mode', async (timing) => {
+    const [states = []] = await watchSymbols(['BTC'], declarePrices({ timing }));
+    await advance(600);
+    getSocket().publish('BTC', 2);
+    getSocket().replyDelayMs = 1200;
+    await advance(1000);
+    vi.setSystemTime(Date.now() + 3_600_000);
+    states.length = 0;
+    getSocket().publish('BTC', 3);
+    await advance(4000);
+    expect(states.filter((state) => state.startsWith('live'))).toEqual([]);
+  });
+
+  test('closes at a fractional cap', async () => {
+    await watchSymbols(['BTC'], declarePrices({ maxRequestsPerMinute: 5.5 }));
+    const socket = getSocket();
+    for (let version = 2; version < 9; version++) socket.publish('BTC', version);
+    expect(socket.readyState).toBe(3);
+  });
+
+  test('obeys Retry-After in a later subscription', async () => {
+    const fetch = vi.fn(() => Promise.resolve(new Response('', { status: 429, headers: { 'Retry-After': '600' } })));
+    const [mesh, source] = [openMesh({ mode: 'direct' }), declareSource({ url: 'https://api.test/prices', stream: {}, response: { asOf: 'time' }, fetch })];
+    for (let count = 0; count < 3; count++) {
+      const unsubscribe = mesh.subscribe(source, () => undefined);
+      await advance(2000);
+      expect(mesh.getState(source).staleReason).toBe('provider_throttled');
+      unsubscribe();
+      await advance(5000);
+    }
+    expect(fetch).toHaveBeenCalledOnce();
+  });
+
+  test('requests a feed that never returns at most 8 times in 10 minutes', { timeout: 30_000 }, async () => {
+    await watchSymbols(['BTC'], declarePrices({ stream: EXTENSIBLE_STREAM, timing: { mode: 'declared', periodMs: 2000 } }));
+    await vi.advanceTimersByTimeAsync(450_000);
+    expect(FakeSocket.instances.map(({ sent }) => sent.filter((text) => text.startsWith('{"subscribe')).length)).toEqual([1 + 4]);
+  });
+
+  test('gives fetchDirect no version that the declared period has replaced', async () => {
+    const result = openMesh({ mode: 'direct' }).fetchDirect(declarePrices({ timing: { mode: 'declared', periodMs: 2000 } }).withParameters({ symbol: 'BTC' }));
+    await advance(1500);
+    getSocket().publish('BTC', 1, getUtc() - 60_000);
+    await advance(1200);
+    getSocket().publish('BTC', 31, getUtc());
+    await advance(10);
+    expect((await result).data).toBe(310);
+  });
+
   test('backs off while connections fail', async () => {
     FakeSocket.isRefusing = true;
     const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices().withParameters({ symbol: 'BTC' }));
@@ -190,7 +283,7 @@ describe('a stream in direct mode', () => {
     const result = openMesh({ mode: 'direct' }).fetchDirect(declarePrices().withParameters({ symbol: 'BTC' }));
     await advance(1500);
     getSocket().publish('BTC', 4);
-    await advance(1);
+    await advance(50);
     expect([(await result).data, getSocket().readyState]).toEqual([40, 3]);
   });
 

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -170,9 +171,10 @@ func (p *Protocol) advanceDisplay(f *Feed, isLive bool) bool {
 }
 
 // hasOverlappingRecord reports whether only its request could order f.record, and that began before the displayed record's ended.
-// The provider may have answered the two in either order, so the display waits for the next request.
+// The provider may have answered the two in either order, so the display waits for the next request. One peer's stream has its own order.
 func (f *Feed) hasOverlappingRecord() bool {
-	return f.Displayed != nil && f.Record != nil && f.Notice.CheckedAt < f.servedBefore-overlapMargin && record.IsUnordered(&f.Descriptor.Contract, f.Displayed, f.Record)
+	return f.Displayed != nil && f.Record != nil && f.Notice.CheckedAt < f.servedBefore-overlapMargin && record.IsUnordered(&f.Descriptor.Contract, f.Displayed, f.Record) &&
+		(!f.Descriptor.IsStreamed() || !bytes.Equal(f.Record.Signer, f.Displayed.Signer))
 }
 
 // IsPublishedBeforeDisplayed is false if the displayed record's publish time is in the future.

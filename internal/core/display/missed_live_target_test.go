@@ -8,7 +8,6 @@ import (
 // update, and the others by counting every overtaken version. Each value is the fraction that the test still requires. See journal/excess.md.
 var liveFloorsByTest = map[string]float64{
 	"TestEarlyPublicationShortensLaterLeases/as_of_true":               0.6,
-	"TestLeasesBehindSlowLaggingReplicas/timing_none":                  0.31,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none,_unverified":      0.33,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none,_verified":        0.75,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none,_no_lag_declared": 0.76,

@@ -13,7 +13,7 @@ type StreamHost interface {
 	// message once it is open and then with each message in order, and HandleStreamClosed if it ends. It does not reconnect.
 	// OutcomeUnchanged marks an end that the driver has caused, as for new credentials.
 	OpenStream(request FetchRequest)
-	// ExtendStream subscribes an open connection to further items. It is called only for record.StreamExtensible.
+	// ExtendStream subscribes an open connection to further items, or again to those that the provider has refused. It is called only for record.StreamExtensible.
 	ExtendStream(request RequestID, items []FetchItem)
 	// ReduceStream unsubscribes an open connection from feeds, and reports whether the source can.
 	ReduceStream(request RequestID, feeds []wire.FeedID) bool

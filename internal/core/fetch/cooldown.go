@@ -108,7 +108,7 @@ func (p *Protocol) GetOwnFailure(f *Feed) driver.Status {
 	case p.Now < p.caps.throttledUntil[getThrottleKey(f)] && p.Now >= f.Notice.DueAt:
 		// Another feed's Retry-After keeps this peer from making the request that is due.
 		return driver.StatusProviderThrottled
-	case p.isFirstValueCapped(f):
+	case p.isFirstValueCapped(f) || p.isStreamCapped(f):
 		return driver.StatusRequestCapped
 	}
 	return p.getPacedStatus(f)

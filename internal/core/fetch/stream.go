@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -25,6 +26,8 @@ const (
 	permitSteps = 4
 	// minReplacementGap separates the connections that only change the list of feeds.
 	minReplacementGap = 1500 * time.Millisecond
+	// minChangeGap separates the changes of an open connection's feeds. With the first subscription and the pings, that keeps Binance's limit of 5 messages a second.
+	minChangeGap = 350 * time.Millisecond
 	// maxRemovedCount bounds the feeds that one connection of the mesh removes. It is then replaced.
 	maxRemovedCount = 256
 	// handOverRetryDelay follows a hand-over that no member has answered, or that the ledger could not afford.
@@ -46,10 +49,14 @@ type streamState struct {
 	deliveredAt wire.Time
 	// lastID is the ledger's id of the last connection of another member.
 	lastID uint32
+	// requestedAt is when some member was last known to name feeds to the provider.
+	requestedAt wire.Time
 	// queriedExpiry is the expiry after which this member has asked whether there is a holder that does not list it.
 	queriedExpiry, preparedAt wire.Time
 	// refusedUntil is when the steps start after the ledger has refused a connection, and closedAt when this member's last one ended.
 	refusedUntil, closedAt wire.Time
+	// refusedSince is the first of the refusals in a row.
+	refusedSince wire.Time
 }
 
 type ownStream struct {
@@ -61,18 +68,22 @@ type ownStream struct {
 	// isSent is false while the connection waits for the pace and for permits, which it does until permitDeadline.
 	isSent                            bool
 	permitDeadline, announcedResumeAt wire.Time
-	// isPrepaid means that the balance has allowed the connection for feeds whose permits were late, so that one extension needs no further credit.
+	// isPrepaid means that the balance has allowed the connection for feeds whose permits were late or that wait for a probe, so that adding them needs no further credit.
 	isPrepaid bool
 	// probe is the only feed with which the connection opens, or zero.
 	probe wire.FeedID
 	// removedFeeds are those from which the connection has unsubscribed.
 	removedFeeds []wire.FeedID
+	// provenFeeds are those that the provider has not refused on the connection that this one replaces.
+	provenFeeds  []wire.FeedID
 	requestCount int
 	// gap is the time without any connection that preceded this one.
 	gap time.Duration
 	// termEnd is when to hand over, and retryAt the earliest time for another attempt.
 	termEnd, retryAt                       wire.Time
 	heartbeatAt, shortHeartbeatAt, tableAt wire.Time
+	// storeAt is the time from which the next version has the balance written to storage, and changeAt that from which the feeds may change again.
+	storeAt, changeAt wire.Time
 	// isCapped means that this peer's request cap had no token for one of the connection's requests.
 	hasPublished, hasInvalidSignature, isCapped bool
 }
@@ -96,6 +107,10 @@ func (p *Protocol) getStream(group *Feed) *streamState {
 	g := group.Election.Group
 	if g.stream == nil {
 		g.stream = &streamState{Term: streaming.Term{Group: group.ID, Self: p.ID}, deliveredAt: p.Now}
+		if stored := p.findRestoredLedger(group.ID); stored != nil {
+			// Its balance has no credit for the versions since it was written.
+			g.stream.deliveredAt = stored.expiresAt - ElectionLifetime
+		}
 	}
 	return g.stream
 }
@@ -162,6 +177,9 @@ func (p *Protocol) runStandby(group *Feed, s *streamState) wire.Time {
 	selected := p.selectStreamItems(group, nil)
 	if selected == nil || !p.mayPayForStream(group, len(selected.items), len(selected.items)+1) {
 		// The members ask at different times, and must still be a step apart when the ledger allows a connection.
+		if p.Now > s.refusedUntil+driver.TickInterval {
+			s.refusedSince = p.Now
+		}
 		s.refusedUntil = p.Now + admissionInterval*time.Duration(1+min(rank, 1))
 		return p.Now + admissionInterval
 	}
@@ -174,7 +192,7 @@ func (p *Protocol) runStandby(group *Feed, s *streamState) wire.Time {
 	}
 	ledgerID := p.drawLedgerID()
 	p.acceptDelegatedPermits(group, s, ledgerID)
-	if p.openStream(group, s, ledgerID); s.GetHolder(p.Now) == 0 && !group.IsLocalGroup() && needsProbe(group, s, selected) {
+	if p.openStream(group, s, ledgerID); s.GetHolder(p.Now) == 0 && needsProbe(group, s, selected) {
 		s.own.probe = p.selectProbe(selected)
 	}
 	return p.Now
@@ -197,15 +215,21 @@ func (p *Protocol) drawLedgerID() uint32 { return uint32(p.Random.Uint64()) | 1 
 
 // openStream announces a connection, which runOpening opens unless another outranks it first. It replaces this member's own, if it has one.
 func (p *Protocol) openStream(group *Feed, s *streamState, ledgerID uint32) {
+	var provenFeeds []wire.FeedID
 	if s.own != nil {
 		p.Options.Streams.CloseStream(s.own.id)
+		for _, streamed := range s.own.Items {
+			if !streamed.HasFailed() {
+				provenFeeds = append(provenFeeds, streamed.Feed)
+			}
+		}
 		s.lastID = s.own.ledgerID
 	} else {
 		p.streamedGroups = append(p.streamedGroups, group)
 	}
 	p.removeOverdueMembers(group, s.ListOverdue(p.ID))
 	p.LastRequestID++
-	s.own = &ownStream{Connection: &streaming.Connection{}, id: p.LastRequestID, ledgerID: ledgerID, nextID: p.drawLedgerID(), heartbeatAt: p.Now}
+	s.own = &ownStream{Connection: &streaming.Connection{}, id: p.LastRequestID, ledgerID: ledgerID, nextID: p.drawLedgerID(), heartbeatAt: p.Now, provenFeeds: provenFeeds}
 	s.Open(group.GetTable().ComputeDigest(), p.Now)
 }
 
@@ -237,7 +261,7 @@ func (p *Protocol) sendStream(group *Feed, s *streamState) wire.Time {
 		return min(actAt, own.permitDeadline)
 	}
 	own.Connection, own.isSent, own.gap = streaming.NewConnection(p.Now), true, p.Now-s.deliveredAt
-	own.isPrepaid = len(granted.items) < len(selected.items)
+	own.isPrepaid = len(granted.items) < len(selected.items) || own.probe != 0
 	own.termEnd, own.retryAt = p.Now+p.AddJitter(streaming.TermLength), p.Now+handOverRetryDelay
 	request := driver.FetchRequest{ID: own.id, Feed: granted.source, Items: p.subscribeItems(group, s, granted)}
 	p.useConnection(p.GetConnection(group))
@@ -312,7 +336,12 @@ func (p *Protocol) runHolding(group *Feed, s *streamState) wire.Time {
 		p.openStream(group, s, own.nextID)
 		return p.Now
 	}
-	p.removeStreamItems(group, own)
+	if p.updateSuspects(group, own); p.Now >= own.changeAt {
+		p.removeStreamItems(group, own)
+	}
+	if p.Now < own.changeAt {
+		return own.changeAt
+	}
 	if actAt, isChanging := p.updateStreamItems(group, s); isChanging {
 		return actAt
 	}
@@ -381,8 +410,15 @@ func (p *Protocol) failStream(group *Feed, s *streamState, result *driver.FetchR
 	own := s.own
 	o := Observation{outcome: max(min(result.Outcome, driver.OutcomeRejected), driver.OutcomeThrottled), retryAfter: min(max(result.RetryAfter, 0), maxStreamRetryAfter)}
 	o.hasUnknownSigners = result.HasUnknownSigners
+	p.updateSuspects(group, own)
+	if p.markSuspects(group, own, result, o.getFailureStatus()) {
+		p.settleFailedStream(group, own, ledger.AnswerExempt)
+		s.ForgetFailures()
+		p.endStream(group, s, false, 0)
+		return
+	}
 	p.updateCooldown(&request{Feed: group}, result, &o)
-	p.settleFailedStream(group, own)
+	p.settleFailedStream(group, own, ledger.AnswerFailed)
 	// Other members may have valid credentials, or newer signers.
 	isShared := !o.failure.IsUnauthorized && !o.failure.MayLackSigners
 	p.endStream(group, s, isShared, o.retryAfter)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/streaming"
@@ -43,6 +45,7 @@ func (p *Protocol) buildStreamQuery(group *Feed, feedCount, requestCount int) le
 		switch {
 		case !item.IsWatched():
 			continue
+		case item.IsRestored():
 		case !item.HasKnownVersion():
 			query.NewFeedCount++
 			continue
@@ -62,6 +65,18 @@ func (p *Protocol) mayPayForStream(group *Feed, feedCount, requestCount int) boo
 	// The peer's own clock shows how many versions it can have missed since its last connection.
 	own.OverdueCount = min(query.OverdueCount, feedCount*int((p.Now-p.getStream(group).closedAt)/group.Descriptor.Contract.MinInterval))
 	return e.Ledger.AdmitStream(query).At <= p.Now && e.Group.OwnLedger.AdmitStream(own).At <= p.Now
+}
+
+// isStreamCapped reports whether f has no value because the ledgers keep refusing this peer a connection for it.
+func (p *Protocol) isStreamCapped(f *Feed) bool {
+	return f.IsCatchingUp() && f.Descriptor.IsStreamed() && !p.network.Share.IsSmallSide && slices.ContainsFunc(p.feeds.Entries, func(entry feed.Entry) bool {
+		table := FeedOf(entry.Feed).GetTable()
+		if table == nil || table.Find(f.ID) == nil {
+			return false
+		}
+		s := FeedOf(entry.Feed).Election.Group.stream
+		return s != nil && p.Now <= s.refusedUntil+driver.TickInterval && p.Now-s.refusedSince >= driver.TickInterval
+	})
 }
 
 // mayKeepStream reports whether the balance and this peer's caps allow the further versions of its connection.
@@ -89,9 +104,11 @@ func (p *Protocol) countRemainingItemRequests(group *Feed, item *batch.Item) int
 	return item.Ledger.CountRemainingRequests(p.Now, &item.Contract, p.getElectionShare(group))
 }
 
-// needsProbe reports whether a few connections in a row have failed for one of selected. Two suffice if a probe that succeeds can be extended.
+// needsProbe reports whether a few connections in a row have failed for one of selected. Two suffice if a probe that succeeds
+// can be extended, or if the last has delivered nothing, which one unknown feed can cause.
 func needsProbe(group *Feed, s *streamState, selected *batchRequest) bool {
-	return (s.GetFailureCount() >= 2 && group.Descriptor.Batch.Stream == record.StreamExtensible) ||
+	isRefused := group.GetTable().GetLastAnswerTime() < s.requestedAt
+	return (s.GetFailureCount() >= 2 && (group.Descriptor.Batch.Stream == record.StreamExtensible || isRefused)) ||
 		slices.ContainsFunc(selected.items, func(item *batch.Item) bool { return item.Ledger.GetRetryTime(&item.Contract) != -wire.Never })
 }
 
@@ -106,12 +123,12 @@ func (p *Protocol) canSpareRequest(group *Feed, item *batch.Item) bool {
 }
 
 // mayReplaceStream reports whether a new connection for all watched feeds leaves each version enough requests for a few takeovers.
-// A probe needs only one, because the other feeds wait for it.
+// A probe needs only one, because the other feeds wait for it, and so does a feed that has stalled.
 func (p *Protocol) mayReplaceStream(group *Feed) bool {
 	table, s := group.GetTable(), p.getStream(group)
 	for _, item := range table.ListItems() {
 		if item.IsWatched() && !group.IsLocalGroup() && s.own.Find(item.Feed) != nil && !s.permits.Find(item.Feed).IsGranted(p.Now) &&
-			((s.own.probe == 0 && !p.canSpareRequest(group, item)) || !p.mayRequestStreamItem(group, item)) {
+			((s.own.probe == 0 && !s.own.IsStalled(s.own.Find(item.Feed), p.Now) && !p.canSpareRequest(group, item)) || !p.mayRequestStreamItem(group, item)) {
 			return false
 		}
 	}
@@ -160,7 +177,13 @@ func (p *Protocol) chargeVersion(group *Feed, s *streamState, receipt streaming.
 		}
 		return
 	}
+	if receipt.IsSwapped {
+		// It was an update too, and the ledger has its successor.
+		p.chargeStream(group, s, 1)
+		return
+	}
 	key := ledger.ComputeKey(&item.Contract, &record.Record{Version: result.Version, Hash: sha256.Sum256(result.Content)})
+	hadVersion := item.HasKnownVersion() || item.IsRestored()
 	answer := ledger.Answer{Kind: ledger.AnswerNew, Version: key, UpdateCount: 1, PublishedAfter: p.Now}
 	isNew := key == 0 || key != item.Ledger.GetVersion()
 	if !isNew {
@@ -175,7 +198,7 @@ func (p *Protocol) chargeVersion(group *Feed, s *streamState, receipt streaming.
 				other.Ledger.Resume()
 			}
 		}
-		if isNew && item.HasKnownVersion() {
+		if isNew && hadVersion {
 			age := time.Duration(p.GetUTC()-result.PublishedAt) * time.Millisecond
 			if answer.UpdateCount = int(own.gap / getExpectedInterval(item)); result.PublishedAt != 0 && p.GetUTC() != 0 && age < own.gap {
 				answer.UpdateCount = max(answer.UpdateCount, 1)
@@ -189,14 +212,18 @@ func (p *Protocol) chargeVersion(group *Feed, s *streamState, receipt streaming.
 		answer.Kind = ledger.AnswerKnown
 	}
 	item.Ledger.Settle(own.getRequestID(own.ledgerID, item.Feed), p.Now, answer)
-	p.chargeStream(group, s, answer.UpdateCount)
+	if p.chargeStream(group, s, answer.UpdateCount); p.Now >= own.storeAt {
+		// A later run takes the credit for the versions after this write. Those that it has not paid for are an eighth of this connection's.
+		own.storeAt = p.Now + (p.Now-own.StartedAt)/8
+		p.storeLedger(group)
+	}
 }
 
-// settleFailedStream takes in that a connection has ended. It still counts toward the version of each feed that it has not delivered.
-func (p *Protocol) settleFailedStream(group *Feed, own *ownStream) {
+// settleFailedStream takes in that a connection has ended. kind is its answer for each feed that it has not delivered.
+func (p *Protocol) settleFailedStream(group *Feed, own *ownStream, kind ledger.AnswerKind) {
 	for _, streamed := range own.Items {
 		if item := group.GetTable().Find(streamed.Feed); item != nil {
-			answer := ledger.Answer{Kind: ledger.AnswerFailed}
+			answer := ledger.Answer{Kind: kind}
 			if item.Contract.Timing == record.TimingSampled {
 				answer.Kind = ledger.AnswerExempt
 			}

@@ -179,6 +179,9 @@ func (p *Protocol) HandleHeartbeat(m *network.Routed, r *wire.Reader) {
 		e.Shortlist.Hear(m.Origin, m.Stamp, p.Now)
 		if !h.IsShort {
 			tags := getTags(r)
+			if len(tags) > 0 {
+				s.requestedAt = max(s.requestedAt, m.Stamp)
+			}
 			if s.own != nil && len(tags) > 0 && id != s.own.rivalID {
 				// Balances merge by their maximum, which would drop the cost of one of two connections.
 				s.own.rivalID = id

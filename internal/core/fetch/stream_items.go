@@ -16,14 +16,19 @@ import (
 // selectStreamItems returns the watched feeds that this member may add to connection, which may be nil, or nil if there is none.
 func (p *Protocol) selectStreamItems(group *Feed, connection *streaming.Connection) *batchRequest {
 	selected, table := &batchRequest{share: p.getElectionShare(group)}, group.GetTable()
-	var source *Feed
+	var regular, suspects []*batch.Item
 	for _, item := range table.ListItems() {
-		if !item.IsWatched() || (connection != nil && (item.IsRefused || connection.Find(item.Feed) != nil)) {
-			continue
+		switch {
+		case !item.IsWatched() || (connection != nil && (item.IsRefused || connection.Find(item.Feed) != nil)):
+		case !p.getStream(group).permits.Find(item.Feed).IsGranted(p.Now) && !p.mayRequestStreamItem(group, item):
+		case item.IsStreamSuspect():
+			suspects = append(suspects, item)
+		default:
+			regular = append(regular, item)
 		}
-		if !p.getStream(group).permits.Find(item.Feed).IsGranted(p.Now) && !p.mayRequestStreamItem(group, item) {
-			continue
-		}
+	}
+	var source *Feed
+	for _, item := range append(regular, p.selectSuspects(group, connection, suspects, len(regular))...) {
 		if source == nil {
 			if source = p.findSourceFeed(group); source == nil {
 				return nil
@@ -44,13 +49,15 @@ func (p *Protocol) selectStreamItems(group *Feed, connection *streaming.Connecti
 
 // subscribeItems counts and announces a request for selected, and returns the items for the driver. The announcement leaves first, so that it counts even if this peer crashes.
 func (p *Protocol) subscribeItems(group *Feed, s *streamState, selected *batchRequest) (items []driver.FetchItem) {
+	isTrial := slices.ContainsFunc(selected.items, (*batch.Item).IsStreamSuspect)
 	for index, item := range selected.items {
 		if streamed := s.own.Subscribe(item.Feed, selected.descriptors[index], p.Now); !group.IsLocalGroup() {
-			streamed.Report = &streaming.Report{RequestID: s.own.getRequestID(s.own.ledgerID, item.Feed), Retry: streaming.Retry{RequestAt: p.Now}}
+			streamed.Report = &streaming.Report{RequestID: s.own.getRequestID(s.own.ledgerID, item.Feed), NeedsVersion: isTrial, Retry: streaming.Retry{RequestAt: p.Now}}
 			s.permits.Remove(item.Feed)
 		}
 		items = append(items, driver.FetchItem{Feed: item.Feed, Parameter: item.Parameter})
 	}
+	s.requestedAt = p.Now
 	p.chargeSubscription(group, s, selected)
 	p.sendHeartbeat(group, s, selected.listTags())
 	p.reportStreamItems(group, s)
@@ -66,19 +73,32 @@ func (p *Protocol) removeStreamItems(group *Feed, own *ownStream) {
 			feeds = append(feeds, streamed.Feed)
 		}
 	}
-	if len(feeds) > 0 && len(own.removedFeeds) < maxRemovedCount && p.Options.Streams.ReduceStream(own.id, feeds) {
-		own.Items = slices.DeleteFunc(own.Items, func(streamed *streaming.Item) bool { return !streamed.IsWatched })
-		if !group.IsLocalGroup() {
-			own.removedFeeds = append(own.removedFeeds, feeds...)
-		}
+	if len(feeds) > 0 {
+		p.unsubscribeFeeds(group, own, feeds, false)
 	}
 }
 
+// unsubscribeFeeds reports whether the source can unsubscribe, or need not because the provider has ended the subscriptions.
+func (p *Protocol) unsubscribeFeeds(group *Feed, own *ownStream, feeds []wire.FeedID, isEnded bool) bool {
+	if len(own.removedFeeds) >= maxRemovedCount || (!p.Options.Streams.ReduceStream(own.id, feeds) && !isEnded) {
+		return false
+	}
+	own.changeAt = p.Now + minChangeGap
+	if own.Unsubscribe(feeds); !group.IsLocalGroup() {
+		own.removedFeeds = append(own.removedFeeds, feeds...)
+	}
+	return true
+}
+
 // updateStreamItems adds the feeds that the connection lacks, by a message or else by a new connection. That also
-// follows the first version of a feed that has left and could not be removed. It returns when to look again if a change is due.
+// follows the first version of a feed that has left, and the stall of one, if it could not be removed. It returns when to look again if a change is due.
 func (p *Protocol) updateStreamItems(group *Feed, s *streamState) (actAt wire.Time, isChanging bool) {
+	hasStalledItem := p.removeStalledItems(group, s.own)
+	if p.Now < s.own.changeAt {
+		return s.own.changeAt, true
+	}
 	own, added := s.own, p.selectStreamItems(group, s.own.Connection)
-	hasWaste := slices.ContainsFunc(own.Items, func(streamed *streaming.Item) bool { return !streamed.IsWatched && streamed.IsPending() })
+	hasWaste := hasStalledItem || slices.ContainsFunc(own.Items, func(streamed *streaming.Item) bool { return !streamed.IsWatched && streamed.IsPending() })
 	isExtensible := added != nil && group.Descriptor.Batch.Stream == record.StreamExtensible && len(own.Items)+len(added.items) <= batch.GetRequestLimit(group.Descriptor)
 	switch replaceAt := own.StartedAt + minReplacementGap; {
 	case added == nil && !hasWaste:
@@ -104,7 +124,7 @@ func (p *Protocol) extendStream(group *Feed, s *streamState, added *batchRequest
 	}
 	granted, actAt := p.collectPermits(group, s, added, s.own.ledgerID, streamGatherDelay)
 	if granted != nil {
-		s.own.isPrepaid = false
+		s.own.isPrepaid, s.own.changeAt = s.own.isPrepaid && len(granted.items) < len(added.items), p.Now+minChangeGap
 		p.Options.Streams.ExtendStream(s.own.id, p.subscribeItems(group, s, granted))
 	}
 	return max(actAt, p.Now+time.Millisecond)
@@ -120,10 +140,12 @@ func (p *Protocol) replaceStream(group *Feed, s *streamState, added *batchReques
 	}
 	granted, actAt := p.collectPermits(group, s, p.selectStreamItems(group, nil), own.nextID, p.getStep())
 	if granted == nil || slices.ContainsFunc(own.Items, func(streamed *streaming.Item) bool {
-		return streamed.IsWatched && !slices.Contains(granted.items, group.GetTable().Find(streamed.Feed))
+		item := group.GetTable().Find(streamed.Feed)
+		return streamed.IsWatched && !item.IsStreamSuspect() && !slices.Contains(granted.items, item)
 	}) {
 		return max(actAt, p.Now+time.Millisecond)
 	}
+	p.deferStalledItems(p.listStalledItems(group, own))
 	p.openStream(group, s, own.nextID)
 	return p.Now
 }

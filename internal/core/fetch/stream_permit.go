@@ -110,7 +110,7 @@ func (p *Protocol) acceptDelegatedPermits(group *Feed, s *streamState, ledgerID 
 func (p *Protocol) reportStreamItems(group *Feed, s *streamState) wire.Time {
 	actAt := wire.Never
 	for _, streamed := range s.own.Items {
-		if report := streamed.Report; report != nil && !report.IsDelegable && streamed.IsWatched {
+		if report := streamed.Report; report != nil && !report.IsDelegable && streamed.IsWatched && (!report.NeedsVersion || streamed.HasVersion()) {
 			if report.StartAttempt(p.getStep(), p.Now) {
 				p.sendPermitRequest(group, streamed.Feed, report.RequestID, true)
 			}

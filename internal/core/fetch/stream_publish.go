@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -52,43 +51,40 @@ func (p *Protocol) publishStreamItems(group *Feed, s *streamState) wire.Time {
 	return actAt
 }
 
-// observeStreamItem orders the result of streamed against the feed's last record. A result that is held back is judged again after the next heartbeat.
+// observeStreamItem gives the result of streamed its position and its lease, by the rules for a response.
 func (p *Protocol) observeStreamItem(group *Feed, streamed *streaming.Item, item *batch.Item) itemOutcome {
 	contract := &streamed.Descriptor.Contract
 	opened := p.openTableItem(group, item, streamed.Descriptor, streamed.Result.Content)
 	var fetched *record.Record
 	if !streamed.HasFailed() {
 		if fetched = p.ParseResult(opened.feed, &streamed.Result); fetched == nil {
-			streamed.Fail(driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid})
+			streamed.Fail(driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}, p.Now)
 			p.getStream(group).own.hasInvalidSignature = streamed.Descriptor.IsSigned()
 		}
 	}
 	if fetched == nil {
 		return buildFailedOutcome(item, &streamed.Result)
 	}
-	// The connection orders the contents of a feed without versions, so their times of arrival number them.
-	known, checkedAt := opened.round.Record, cmp.Or(streamed.CurrentAt, p.Now)
-	if contract.IsUnversioned {
-		checkedAt = p.Now
-	}
-	verdict := item.Evidence.History.Judge(contract, known, fetched, &record.Response{
-		GeneratedAfter: checkedAt, GeneratedBefore: checkedAt, ReceivedAt: p.Now,
-		WallClock: p.GetWallClock(), UTC: p.GetUTC(), MaxTime: cmp.Or(p.GetUTC(), p.GetWallClock()) + record.WallClockTolerance.Milliseconds(),
+	known, evidence := opened.round.Record, item.Evidence
+	verdict := evidence.Observe(contract, known, fetched, &lease.Observation{
+		SentAt: streamed.CurrentAt, ReceivedAt: p.Now, Message: streamed.BuildMessage(known),
+		WallClock: p.GetWallClock(), ReferenceOffset: p.display.Reference.EstimateOffset(p.Now),
 	})
 	if !verdict.IsAccepted() {
+		item.Evidence = evidence
+	}
+	if !verdict.IsAccepted() || (!streamed.Descriptor.IsSigned() && !p.reconcileResponse(opened.feed, known, fetched, &evidence)) {
+		streamed.RecordVerdict(nil, true)
 		return itemOutcome{entry: item}
 	}
 	if !streamed.Descriptor.IsSigned() {
 		p.feeds.SignRecord(opened.feed.AsFeed(), fetched)
 		fetched = p.feeds.VerifyRecord(opened.feed.AsFeed(), fetched.Encode(), p.ID)
 	}
-	item.Evidence.CheckedAt, item.Evidence.LeaseAt, item.Evidence.Basis = checkedAt, cmp.Or(streamed.CurrentAt, p.Now-driver.FreshnessBound), lease.Basis{}
-	if fetched.AsOf != 0 {
-		// Each watcher dates it by its own reference clock.
-		item.Evidence.Basis = lease.Basis{IsTimed: true, Slack: min(p.Now-item.Evidence.LeaseAt, driver.FreshnessBound)}
-	}
-	outcome := itemOutcome{entry: item, electionItem: opened, isNew: verdict != record.VerdictSame, isFirst: item.NeedsContent}
-	item.RecordStreamed(fetched, p.Now)
+	streamed.RecordVerdict(fetched, evidence.IsLeaseWithheld())
+	item.Evidence = evidence
+	outcome := itemOutcome{entry: item, electionItem: opened, isNew: verdict != record.VerdictSame || fetched.Compare(known) > 0, isFirst: item.NeedsContent}
+	item.RecordStreamed(fetched, outcome.isNew && streamed.Lag == 0, p.Now)
 	opened.round.Record, opened.round.evidence = fetched, item.Evidence
 	return outcome
 }

@@ -331,6 +331,47 @@ func TestRestartsStayWithinVersionLimitOfStream(t *testing.T) {
 	}
 }
 
+func TestReloadsDoNotStopAStreamThatKeepsChanging(t *testing.T) {
+	for _, runTime := range []time.Duration{3 * time.Second, 6 * time.Second} {
+		n := coretest.NewStreamNetwork(t, 1, 0, coretest.StreamSource{Period: 3 * time.Second, Stream: record.StreamFixed})
+		disks, id, startedAt := coretest.NewDisks(1), n.Describe("coin0").ComputeID("test"), n.Now
+		for load := range 60 {
+			n.RestartStreamTabs(disks)
+			n.Watch(n.ListRunning(), "coin0")
+			for loadedAt := n.Now; disks[0].Tab.Values[id].Record == nil; n.Run(100 * time.Millisecond) {
+				if n.Now > loadedAt+20*time.Second {
+					t.Fatalf("runs of %v: load %d has no value after 20 s", runTime, load)
+				}
+			}
+			n.Run(runTime)
+			// A page that is unloaded writes nothing more.
+			disks[0].Tab.IsStopped = true
+		}
+		if updateCount := int((n.Now - startedAt) / n.Source.Period); n.PaidCount > updateCount*3/2+ledger.MaxRequestsPerVersion {
+			t.Errorf("runs of %v: %d updates cost %d requests", runTime, updateCount, n.PaidCount)
+		}
+	}
+}
+
+func TestStreamWhoseRestartsHaveUsedUpItsRequestsSaysWhyItHasNoValue(t *testing.T) {
+	n := coretest.NewStreamNetwork(t, 1, 0, coretest.StreamSource{Period: time.Hour, Stream: record.StreamFixed})
+	disks, cappedCount := coretest.NewDisks(1), 0
+	for run := range 12 {
+		openedCount := n.OpenedCount
+		n.RestartStreamTabs(disks)
+		n.Watch(n.ListRunning(), "coin0")
+		n.Run(10 * time.Second)
+		if status := disks[0].Tab.Values[n.Describe("coin0").ComputeID("test")].Status; status == driver.StatusRequestCapped {
+			cappedCount++
+		} else if n.OpenedCount == openedCount {
+			t.Errorf("run %d has opened no connection and has the status %v, expected request_capped", run, status)
+		}
+	}
+	if cappedCount == 0 {
+		t.Error("no run was capped, expected the cost limit to stop one")
+	}
+}
+
 func TestStreamStaysWithinEachTabsCap(t *testing.T) {
 	for _, perMinute := range []float64{2, 30} {
 		n := coretest.NewStreamNetwork(t, 1, 3, coretest.StreamSource{Period: time.Second, Stream: record.StreamFixed})

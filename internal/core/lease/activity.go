@@ -8,7 +8,15 @@ import (
 )
 
 // continuousVersionCount versions, each replaced within FreshnessBound, show that a sampled feed does not rest.
-const continuousVersionCount = 8
+// A stream delivers every version of a burst, where polls find one, so it needs continuousMessageCount. That is the most that the encoding has room for.
+const continuousVersionCount, continuousMessageCount = 8, 15
+
+func getContinuousCount(o *Observation) uint8 {
+	if o.Message != nil {
+		return continuousMessageCount
+	}
+	return continuousVersionCount
+}
 
 // activity is how long the versions of a sampled feed have lasted. It stands in for a longest interval, so that a stall is marked.
 type activity struct {
@@ -30,13 +38,13 @@ func (e *Evidence) observeActivity(contract *record.Contract, known, fetched *re
 	case age > FreshnessBound:
 		e.activity = activity{idleUntil: o.ReceivedAt + earlinessMemory}
 	case o.ReceivedAt > e.idleUntil:
-		e.briefVersionCount, e.longestAge = min(e.briefVersionCount+1, continuousVersionCount), max(e.longestAge, age)
+		e.briefVersionCount, e.longestAge = min(e.briefVersionCount+1, getContinuousCount(o)), max(e.longestAge, age)
 	}
 }
 
 // limitByActivity ends the lease of a version that has outlasted all recent ones.
-func (e *Evidence) limitByActivity() {
-	if e.briefVersionCount == continuousVersionCount {
+func (e *Evidence) limitByActivity(o *Observation) {
+	if e.briefVersionCount >= getContinuousCount(o) {
 		e.LeaseAt = min(e.LeaseAt, e.publishedBefore+e.longestAge)
 	}
 }

@@ -42,6 +42,11 @@
 //
 // The same rules apply to the provider's response, which the proxy passes on. proxied.go limits the claim by the time that the proxy has signed.
 //
+// # Streams
+//
+// A message is a response whose time of generation stream.go gives: its own date, or that of the last heartbeat less the lag of the data.
+// message_lease.go replaces the rules that infer a phase or a lag from requests. All other rules apply to both.
+//
 // A fetcher without a reference clock takes its wall clock for UTC in these rules, which can only shorten a lease. Only the reference clock can show
 // that a known or stored time is in the future.
 package lease

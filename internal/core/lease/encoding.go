@@ -134,7 +134,7 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 	if isSet&(1<<15) != 0 {
 		counts := r.GetByte()
-		e.hintCount, e.briefVersionCount, e.longestAge = min(counts>>4, establishingHintCount), min(counts&15, continuousVersionCount), max(r.GetDuration(), 0)
+		e.hintCount, e.briefVersionCount, e.longestAge = min(counts>>4, establishingHintCount), counts&continuousMessageCount, max(r.GetDuration(), 0)
 	}
 	e.Regression, e.Basis = min(Regression(r.GetByte()), RegressionRefuted), DecodeBasis(r)
 	e.History.Decode(r, stamp)

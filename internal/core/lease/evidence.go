@@ -50,6 +50,8 @@ type Observation struct {
 	IsOutdated bool
 	// ValidationTime is how long before ReceivedAt the response arrived, because the application had to check it.
 	ValidationTime time.Duration
+	// Message is nil unless the response is a message of a stream.
+	Message *Message
 }
 
 // getUTCOffset returns UTC minus the local time by the reference clock or, without one, by the wall clock.
@@ -117,7 +119,7 @@ func (e *Evidence) Observe(contract *record.Contract, known, fetched *record.Rec
 	}
 	response := e.describeResponse(contract, known, fetched, o)
 	verdict := e.History.Judge(contract, known, fetched, &response)
-	if verdict == record.VerdictLagging && fetched.AsOf == 0 && !o.HasAge && min(o.SentAt-contract.MaxLag, response.GeneratedAfter) > e.CheckedAt+contract.MaxLag+e.roundTrip {
+	if verdict == record.VerdictLagging && fetched.AsOf == 0 && !o.HasAge && o.Message == nil && min(o.SentAt-contract.MaxLag, response.GeneratedAfter) > e.CheckedAt+contract.MaxLag+e.roundTrip {
 		e.observeOlderResponse(contract, known, o)
 		e.LagSeenAt = o.ReceivedAt
 	}
@@ -151,11 +153,17 @@ func (e *Evidence) Observe(contract *record.Contract, known, fetched *record.Rec
 	}
 	known, fetched = e.reconcileTimes(contract, known, fetched, o)
 	e.carryBounds(contract, known, fetched, verdict, &hit)
-	if hasUsableTimes(contract, fetched, o.BlockTime != 0) {
-		e.extendByTimes(contract, fetched, latest, o)
-	} else {
+	switch {
+	case hasUsableTimes(contract, fetched, o.BlockTime != 0):
+		if e.extendByTimes(contract, fetched, latest, o); o.Message != nil {
+			e.limitByMessage(fetched, o)
+		}
+	case o.Message != nil:
+		e.extendByMessage(contract, addPublishDelay(contract, known), addPublishDelay(contract, fetched), o)
+	default:
+		earlier := Claim{LeaseAt: e.LeaseAt, Basis: e.Basis}
 		e.extendByRequests(contract, addPublishDelay(contract, known), addPublishDelay(contract, fetched), missedAt, o)
-		e.extendByPublishTime(contract, fetched, o)
+		e.applyPublishTime(contract, fetched, earlier, e.mayBeLagging(contract, fetched, verdict, o), o)
 	}
 	// What no lease or plan needs does not travel.
 	_, isPredicted := getMaxInterval(contract, fetched)
@@ -209,6 +217,9 @@ func (e *Evidence) describeResponse(contract *record.Contract, known, fetched *r
 		Fetcher: o.Fetcher, GeneratedAfter: o.SentAt, GeneratedBefore: o.ReceivedAt, ReceivedAt: o.ReceivedAt,
 		WallClock: o.WallClock, UTC: toUTC(o.ReferenceOffset, o.ReceivedAt),
 	}
+	if o.Message != nil {
+		response.IsInOrder, response.IsRepeated = o.Message.IsInOrder, o.Message.IsRepeated
+	}
 	if e.mayHaveBacklog = false; o.IsHeld {
 		response.GeneratedAfter = e.observeHeldReply(contract, known, fetched, o)
 	}
@@ -252,7 +263,10 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 		interval = toDuration(fetched.PublishedAt - known.PublishedAt)
 		carried := e.publishedBefore + interval + interval/driftDivisor
 		e.hasAdvanced = e.hasAdvanced || (interval > 0 && (carried-before).Abs() <= record.WallClockTolerance)
-		before = min(before, carried)
+		if o.Message == nil {
+			// A Stream measures the lag of each message by itself.
+			before = min(before, carried)
+		}
 		e.observeHit(interval, o)
 		if publishedAt := toDuration(fetched.PublishedAt) + e.lateness; publishedAt < getEarliestNext(contract, known, e.maxDelay) {
 			e.recordEarliness(getEarliestNext(contract, known, e.minDelay)-publishedAt, o)

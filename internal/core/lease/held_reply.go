@@ -25,6 +25,11 @@ func (e *Evidence) NeedsCurrentVersion(now wire.Time) bool {
 	return e.mayHaveBacklog && now-e.LeaseAt > FreshnessBound/2
 }
 
+// isAnsweredAtOnce reports whether the reply to a long poll took no longer than one that is not held.
+func (e *Evidence) isAnsweredAtOnce(o *Observation) bool {
+	return o.ReceivedAt-o.ValidationTime-o.SentAt <= e.roundTrip*3/2+resolution/4
+}
+
 // observeHeldReply returns a time until which fetched, a reply to a long poll, was current or did not exist yet.
 func (e *Evidence) observeHeldReply(contract *record.Contract, known, fetched *record.Record, o *Observation) wire.Time {
 	receivedAt := o.ReceivedAt - o.ValidationTime
@@ -52,7 +57,7 @@ func (e *Evidence) observeHeldReply(contract *record.Contract, known, fetched *r
 	if max(fetched.AsOf, fetched.PublishedAt) == 0 && !isUnchanged && (e.heartbeatGap == 0 || silence > minHeartbeatGap+resolution) {
 		sentAt = min(sentAt, e.CheckedAt+max(getMinInterval(contract, e.maxDelay)-e.getAdvance(), 0))
 	}
-	sentAt, e.mayHaveBacklog = max(o.SentAt, sentAt), !isUnchanged && receivedAt-o.SentAt <= e.roundTrip*3/2+resolution/4
+	sentAt, e.mayHaveBacklog = max(o.SentAt, sentAt), !isUnchanged && e.isAnsweredAtOnce(o)
 	switch {
 	case fetched.AsOf != 0 || known == nil || e.confirmedAt == 0:
 	case fetched.IsPublishedAfter(known):

@@ -95,7 +95,7 @@ func (e *Evidence) limitByPublishTime(contract *record.Contract, fetched *record
 	if fetched.PublishedAt == 0 || o.IsDelayed {
 		return
 	}
-	if e.limitByActivity(); o.ReceivedAt <= e.lagUntil {
+	if e.limitByActivity(o); o.ReceivedAt <= e.lagUntil {
 		e.LeaseAt = min(e.LeaseAt, max(e.getExistenceTime(fetched, o)+getMinInterval(contract, e.maxDelay)-e.earliness, e.CheckedAt-e.maxLag))
 	}
 }

@@ -65,11 +65,28 @@ func newTimedBasis(contract *record.Contract, current *record.Record, bound, sla
 	return Basis{IsTimed: true, Adjustment: adjustment, Slack: min(slack, record.MaxContractDuration)}
 }
 
-// extendByPublishTime follows extendByRequests for a response that a cache may have kept for an unknown time. No copy is older than its publish time.
-func (e *Evidence) extendByPublishTime(contract *record.Contract, fetched *record.Record, o *Observation) {
+// mayBeLagging reports whether a response with a publish time and no usable times is too likely to be from a lagging replica for other tabs to rely on.
+func (e *Evidence) mayBeLagging(contract *record.Contract, fetched *record.Record, verdict record.Verdict, o *Observation) bool {
+	switch {
+	case !o.IsShared || contract.HasMaxLag:
+		return false
+	case contract.Timing == record.TimingLongPoll:
+		// Only a request that the provider holds shows that it has no later version.
+		return !o.IsHeld || (verdict == record.VerdictSame && e.isAnsweredAtOnce(o))
+	}
+	// Once some answers lag, two in a row can.
+	return isRefutable(contract, fetched) && (o.Replicas.HasLag(o.ReceivedAt) || isRecentLag(e.LagSeenAt, o.ReceivedAt))
+}
+
+// applyPublishTime follows extendByRequests with the lease that the publish time gives, whichever replica or cache has answered. That extends the lease
+// of a response that a cache may have kept for an unknown time. With mayLag it replaces what the response has added to the earlier lease.
+func (e *Evidence) applyPublishTime(contract *record.Contract, fetched *record.Record, earlier Claim, mayLag bool, o *Observation) {
 	reading := toDuration(fetched.PublishedAt)
-	if o.AgeBound <= 0 || o.HasAge || o.IsDelayed || reading == 0 || o.ReferenceOffset == 0 || reading > o.ReceivedAt+o.ReferenceOffset+maxClockLead {
+	if (!mayLag && (o.AgeBound <= 0 || o.HasAge)) || o.IsDelayed || reading == 0 || o.ReferenceOffset == 0 || reading > o.ReceivedAt+o.ReferenceOffset+maxClockLead {
 		return
+	}
+	if mayLag && earlier.LeaseAt < e.LeaseAt {
+		e.LeaseAt, e.Basis = earlier.LeaseAt, earlier.Basis
 	}
 	bound, providerOffset := computeTimeBound(contract, fetched, e.maxDelay, e.getAdvance()), e.getProviderOffset(contract, reading, 0, o)
 	if leaseAt := bound - max(o.ReferenceOffset, providerOffset); leaseAt > e.LeaseAt {

@@ -64,6 +64,9 @@ type Response struct {
 	WallClock, UTC int64
 	// MaxTime is the latest reading that the provider's clock can have at ReceivedAt.
 	MaxTime int64
+	// IsInOrder means that one subscription has delivered the known record and then this one.
+	// IsRepeated means that the same message was judged before, so it is no second response.
+	IsInOrder, IsRepeated bool
 }
 
 // dispute counts the consecutive responses that contradict the known record in one direction.
@@ -121,7 +124,12 @@ func (h *History) IsKnownInDoubt() bool { return h.isInDoubt || h.dispute.count 
 // Judge compares fetched with known, which may be nil, and adds it to the history. If the verdict is accepted and
 // the provider has not signed fetched, it sets the Epoch, Revision and, in an unversioned feed, Version that order it.
 func (h *History) Judge(contract *Contract, known, fetched *Record, response *Response) Verdict {
-	verdict := h.classify(contract, known, fetched, response)
+	judge := h
+	if response.IsRepeated {
+		judge = new(*h)
+		judge.dispute = dispute{}
+	}
+	verdict := judge.classify(contract, known, fetched, response)
 	if !verdict.IsAccepted() {
 		return verdict
 	}
@@ -271,7 +279,7 @@ func (h *History) mayPrecede(known, fetched *Record, response *Response) bool {
 	case known.AsOf != 0 && fetched.AsOf != 0 && known.AsOf <= response.MaxTime && fetched.AsOf != known.AsOf:
 		return fetched.AsOf < known.AsOf
 	}
-	return h.generatedBefore != 0 && response.GeneratedAfter < h.generatedBefore
+	return !response.IsInOrder && h.generatedBefore != 0 && response.GeneratedAfter < h.generatedBefore
 }
 
 // holdBack returns verdict, unless the response is implausible and no other one agrees with it.

@@ -18,11 +18,9 @@ const (
 	// firstMessageTimeout is how long an open connection without a message stays in StateOpening. Some providers send no current version.
 	firstMessageTimeout = 2 * time.Second
 	// silenceTimeout follows a heartbeat interval of 2 s by the retransmission of a few segments, and leaves a successor time to renew the leases.
-	silenceTimeout = 3500 * time.Millisecond
+	silenceTimeout = lease.MaxHeartbeatInterval + lease.SilenceMargin
 	// maxSilenceTimeout applies to a stream with no heartbeats and no declared interval.
 	maxSilenceTimeout = time.Minute
-	// lagTolerance is the lag of the data that does not date the heartbeats: a retransmission, or times in whole seconds.
-	lagTolerance = time.Second
 	// An unchanged version is published again when its lease is confirmationAge old, if that gains minConfirmationGain.
 	confirmationAge, minConfirmationGain = 2 * time.Second, time.Second
 	// retryInterval is the time after a feed's last publication from which its failure is published. A root that lacks its content waits for a quarter of that.
@@ -33,21 +31,23 @@ const (
 type Item struct {
 	Feed       wire.FeedID
 	Descriptor *record.Descriptor
-	// Result is the last content with the times and the signature of its last confirmation, or the last failure.
+	// Result is the last content with the times and the signature of the provider's last confirmation, or the last failure.
 	Result driver.FetchResult
-	// CurrentAt is a time at which Result was the provider's latest.
-	CurrentAt wire.Time
+	lease.Subscription
 	// IsWatched is false once the feed has left the group. The connection pays for its versions until it is removed.
 	IsWatched bool
 	// Report is nil in a tab's own group.
 	Report *Report
 
-	state        itemState
-	hash         [sha256.Size]byte
-	hasVersion   bool
-	subscribedAt wire.Time
-	// versionAt is the CurrentAt with which the version arrived.
-	versionAt wire.Time
+	state itemState
+	hash  [sha256.Size]byte
+	// isJudged means that Result has been given to the feed's evidence, and accepted is the last record of the connection that this has accepted.
+	isJudged bool
+	accepted record.Position
+	// isUnusable means that the evidence has given Result no lease. hasRefusal means that TakeRefusal has yet to report the failure.
+	isUnusable, hasRefusal bool
+	// failedAt is when the last failure arrived.
+	failedAt wire.Time
 	// sentAt is the time of the last publication, contentSentAt of the last with a new version, and sentCurrentAt is the CurrentAt that was published.
 	sentAt, contentSentAt, sentCurrentAt wire.Time
 	// pacedUntil is the end of the gaps of all published versions, each of which follows the one before.
@@ -76,15 +76,19 @@ func (i *Item) MayDelegate(now wire.Time) bool {
 	return i.IsWatched && i.Report != nil && i.Report.IsDelegable && i.sentAt != 0 && now-i.sentAt <= maxDelegatedAge
 }
 
-// getLongestInterval returns the time within which the contract requires a version, or zero.
-func (i *Item) getLongestInterval() time.Duration {
-	switch contract := &i.Descriptor.Contract; {
-	case contract.Timing == record.TimingDeclared:
-		return contract.Period + contract.Jitter
-	case contract.MaxInterval != 0:
-		return contract.MaxInterval + contract.Jitter
+// HasVersion reports whether the connection has had data for the feed.
+func (i *Item) HasVersion() bool { return i.CurrentAt != 0 }
+
+// BuildMessage describes Result for the feed's evidence, whose record is known or nil. RecordVerdict follows.
+func (i *Item) BuildMessage(known *record.Record) *lease.Message {
+	return &lease.Message{Delivery: i.Delivery, IsInOrder: known != nil && known.GetPosition() == i.accepted, IsRepeated: i.isJudged}
+}
+
+// RecordVerdict takes in the record that Result has become, or nil if it was not accepted.
+func (i *Item) RecordVerdict(accepted *record.Record, isUnusable bool) {
+	if i.isJudged, i.isUnusable = true, isUnusable; accepted != nil {
+		i.accepted = accepted.GetPosition()
 	}
-	return 0
 }
 
 // getVersionGap returns the mean time between published versions. A whole period would never make up for a delay.
@@ -98,16 +102,17 @@ func (i *Item) GetDueTime(needsContent bool, minGap time.Duration) wire.Time {
 	switch {
 	case !i.IsWatched:
 	case i.state == itemPending && i.Descriptor.Contract.Timing == record.TimingSampled:
-		return i.pacedUntil
+		return max(i.pacedUntil, i.ReadyAt)
 	case i.state == itemPending:
-		return i.pacedUntil - i.getVersionGap(minGap)
+		return max(i.pacedUntil-i.getVersionGap(minGap), i.ReadyAt)
 	case i.state == itemFailed:
 		// A feed whose next version follows in time shows no failure.
 		return max(i.sentAt, i.sentCurrentAt) + retryInterval
 	case i.state != itemPublished:
 	case needsContent:
 		return i.sentAt + retryInterval/4
-	case i.CurrentAt-i.sentCurrentAt >= minConfirmationGain:
+	case i.CurrentAt-i.sentCurrentAt >= minConfirmationGain*9/10:
+		// The dates of heartbeats that are minConfirmationGain apart vary a little.
 		return i.sentCurrentAt + confirmationAge
 	}
 	return wire.Never
@@ -124,11 +129,11 @@ func (i *Item) RecordPublication(minGap time.Duration, now wire.Time) {
 }
 
 // Fail makes result, a failure, the item's Result.
-func (i *Item) Fail(result driver.FetchResult) {
+func (i *Item) Fail(result driver.FetchResult, now wire.Time) {
 	if !i.HasFailed() {
 		i.state = itemFailed
 	}
-	i.Result = result
+	i.Result, i.failedAt = result, now
 }
 
 // Connection is one member's stream for a group.
@@ -138,22 +143,32 @@ type Connection struct {
 
 	// openedAt and heardAt are zero before the handshake and the first message.
 	openedAt, heardAt wire.Time
-	hasHeartbeats     bool
-	// currentAt is a time until which the connection has delivered everything. lag is the age of its last dated version on arrival.
-	currentAt wire.Time
-	lag       time.Duration
-	// lastDate is that of the last dated message. isBehind means that it was over the freshness bound old, and later than the one before.
-	lastDate             wire.Time
-	wasCurrent, isBehind bool
+	// subscribedAt is when a feed was last requested, and errorAt when one last failed.
+	subscribedAt, errorAt wire.Time
+	hasHeartbeats         bool
+	stream                lease.Stream
+	// removedFeeds are those that the connection has had and has unsubscribed from.
+	removedFeeds map[wire.FeedID]bool
 }
 
 // NewConnection returns a connection that starts at now.
-func NewConnection(now wire.Time) *Connection { return &Connection{StartedAt: now, currentAt: now} }
+func NewConnection(now wire.Time) *Connection {
+	return &Connection{StartedAt: now, stream: lease.NewStream(now), removedFeeds: map[wire.FeedID]bool{}}
+}
 
 // Subscribe adds a feed that is requested at now, and returns its item.
 func (c *Connection) Subscribe(feed wire.FeedID, descriptor *record.Descriptor, now wire.Time) *Item {
-	c.Items = append(c.Items, &Item{Feed: feed, Descriptor: descriptor, IsWatched: true, subscribedAt: now})
+	c.subscribedAt = now
+	c.Items = append(c.Items, &Item{Feed: feed, Descriptor: descriptor, IsWatched: true, Subscription: c.stream.Subscribe(c.removedFeeds[feed], now)})
 	return c.Items[len(c.Items)-1]
+}
+
+// Unsubscribe removes feeds.
+func (c *Connection) Unsubscribe(feeds []wire.FeedID) {
+	c.Items = slices.DeleteFunc(c.Items, func(i *Item) bool { return slices.Contains(feeds, i.Feed) })
+	for _, feed := range feeds {
+		c.removedFeeds[feed] = true
+	}
 }
 
 // Find returns the item of feed, or nil.
@@ -180,30 +195,24 @@ type Receipt struct {
 	Item *Item
 	// IsFirst marks the item's first version, which an earlier connection may have had too.
 	IsFirst bool
+	// IsSwapped marks one that has arrived after its successor.
+	IsSwapped bool
 }
 
 // Receive takes in a message, and returns the versions in it that the connection did not have.
 func (c *Connection) Receive(message *driver.StreamMessage, reference *lease.ReferenceClock, now wire.Time) (receipts []Receipt) {
 	c.openedAt = cmp.Or(c.openedAt, now)
-	var date wire.Time
 	for index := range message.Items {
 		item, result := c.Find(message.Items[index].Feed), &message.Items[index].Result
 		if item == nil {
 			continue
 		}
-		if result.Outcome > driver.OutcomeUnchanged {
-			item.Fail(*result)
-			continue
+		if isFirst := !item.HasVersion(); result.Outcome > driver.OutcomeUnchanged {
+			item.Fail(*result, now)
+			item.hasRefusal, c.errorAt = result.ItemError == driver.ItemErrorUnknown, now
+		} else if arrival := c.receiveResult(item, result, reference, now); arrival != lease.ArrivalSame && result.Outcome == driver.OutcomeContent {
+			receipts = append(receipts, Receipt{item, isFirst, arrival == lease.ArrivalSwapped})
 		}
-		isFirst := !item.hasVersion
-		isNew, itemDate := c.receiveResult(item, result, reference, now)
-		if date = max(date, itemDate); isNew {
-			receipts = append(receipts, Receipt{item, isFirst})
-		}
-	}
-	if date != 0 {
-		c.lag, c.currentAt = now-date, max(c.currentAt, date)
-		c.recordDate(date, now)
 	}
 	if message.IsHeartbeat {
 		c.receiveHeartbeat(message, reference, now)
@@ -211,87 +220,37 @@ func (c *Connection) Receive(message *driver.StreamMessage, reference *lease.Ref
 	return receipts
 }
 
-func (c *Connection) recordDate(date, now wire.Time) {
-	isOld := now-date > lease.FreshnessBound
-	c.isBehind, c.wasCurrent, c.lastDate = isOld && c.lastDate != 0 && date > c.lastDate, c.wasCurrent || !isOld, date
-}
-
-// convertTime returns the earliest local time that providerTime can stand for, or zero if the reference clock cannot date it.
-// A provider's clock that is ahead could hide any lag.
-func convertTime(providerTime int64, contract *record.Contract, reference *lease.ReferenceClock, now wire.Time) wire.Time {
-	_, offset, hasReference := reference.GetOffsets(now)
-	at := time.Duration(min(providerTime, record.MaxUnixMilliseconds))*time.Millisecond + contract.PublishDelay - offset
-	if providerTime <= 0 || !hasReference || at > now+lagTolerance {
-		return 0
+func (c *Connection) receiveResult(item *Item, result *driver.FetchResult, reference *lease.ReferenceClock, now wire.Time) lease.Arrival {
+	fetched := &record.Record{Version: result.Version, Hash: item.hash, PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt}
+	if c.heardAt = now; result.Outcome == driver.OutcomeContent {
+		fetched.Hash = sha256.Sum256(result.Content)
+	} else if c.hasHeartbeats = true; !item.IsLast(fetched) || item.HasFailed() {
+		// The message with that version was lost.
+		item.Fail(driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}, now)
+		return lease.ArrivalSame
 	}
-	return max(min(at, now), 1)
-}
-
-// receiveResult returns whether result has a new version, and the time at which it shows that the message was sent, or zero.
-func (c *Connection) receiveResult(item *Item, result *driver.FetchResult, reference *lease.ReferenceClock, now wire.Time) (isNew bool, date wire.Time) {
-	contract, hash := &item.Descriptor.Contract, item.hash
-	if result.Outcome == driver.OutcomeContent {
-		hash = sha256.Sum256(result.Content)
-	}
-	isSame := item.hasVersion && hash == item.hash && result.Version == item.Result.Version && !item.HasFailed()
-	if c.heardAt = now; result.Outcome == driver.OutcomeUnchanged {
-		if c.hasHeartbeats = true; !isSame {
-			// The message with that version was lost.
-			item.Fail(driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid})
-			return false, 0
-		}
-	}
-	date = convertTime(cmp.Or(result.AsOf, result.PublishedAt), contract, reference, now)
-	currentAt := date
-	switch {
-	case result.AsOf != 0:
-	case result.PublishedAt == 0:
-		currentAt = max(c.currentAt, item.subscribedAt)
-	case !item.hasVersion || item.HasFailed():
-		// The provider sends the current version at a subscription, however old it is.
-		currentAt, date = max(date, item.subscribedAt), 0
-	case isSame && result.PublishedAt == item.Result.PublishedAt:
-		date = 0
+	arrival := c.stream.Receive(&item.Subscription, &item.Descriptor.Contract, fetched, reference, now)
+	if arrival == lease.ArrivalSwapped {
+		return arrival
 	}
 	content := item.Result.Content
-	if item.Result = *result; isSame {
-		item.Result.Outcome, item.Result.Content, item.CurrentAt = driver.OutcomeContent, content, max(item.CurrentAt, currentAt)
-		return false, date
+	if arrival == lease.ArrivalNew || item.HasFailed() {
+		arrival, content, item.state, item.hash = lease.ArrivalNew, slices.Clone(result.Content), itemPending, fetched.Hash
 	}
-	item.Result.Content = slices.Clone(result.Content)
-	item.state, item.hash, item.hasVersion, item.CurrentAt, item.versionAt = itemPending, hash, true, currentAt, currentAt
-	return true, date
+	item.Result, item.isJudged = *result, false
+	item.Result.Outcome, item.Result.Content = driver.OutcomeContent, content
+	return arrival
 }
 
 func (c *Connection) receiveHeartbeat(message *driver.StreamMessage, reference *lease.ReferenceClock, now wire.Time) {
 	c.heardAt, c.hasHeartbeats = now, true
-	if len(c.Items) == 0 || c.Items[0].Descriptor.IsSigned() {
+	if len(c.Items) == 0 || c.Items[0].Descriptor.IsSigned() || !c.stream.ReceiveHeartbeat(&c.Items[0].Descriptor.Contract, message.SentAt, message.Age, reference, now) {
 		return
 	}
-	date := now - max(message.Age, 0)
-	if message.SentAt != 0 {
-		date = convertTime(message.SentAt, &c.Items[0].Descriptor.Contract, reference, now)
-	}
-	if date == 0 {
-		return
-	}
-	// A gateway can answer while the data behind it lags.
-	date = min(date, now-c.lag+lagTolerance)
-	c.currentAt = max(c.currentAt, date)
-	c.recordDate(date, now)
 	for _, item := range c.Items {
-		confirmedAt := date
-		if longest := item.getLongestInterval(); longest != 0 && message.SentAt == 0 {
-			// A subscription that has ended would look like a feed that has paused.
-			confirmedAt = min(date, item.versionAt+longest)
+		if !item.HasFailed() {
+			c.stream.Confirm(&item.Subscription, &item.Descriptor.Contract)
 		}
-		if !item.hasVersion || item.HasFailed() || confirmedAt <= item.CurrentAt {
-			continue
-		}
-		if item.Result.AsOf != 0 && item.CurrentAt != 0 {
-			item.Result.AsOf += (confirmedAt - item.CurrentAt).Milliseconds()
-		}
-		item.CurrentAt = confirmedAt
 	}
 }
 
@@ -301,7 +260,7 @@ func (c *Connection) getLongestSilence() (silence time.Duration) {
 		return confirmationAge
 	}
 	for _, item := range c.Items {
-		if interval := cmp.Or(item.getLongestInterval(), item.Descriptor.Contract.Period); interval != 0 && (silence == 0 || interval < silence) {
+		if interval := cmp.Or(lease.GetMaxInterval(&item.Descriptor.Contract), item.Descriptor.Contract.Period); interval != 0 && (silence == 0 || interval < silence) {
 			silence = interval
 		}
 	}
@@ -316,11 +275,15 @@ const (
 	FaultHandshake Fault = iota
 	FaultSilence
 	FaultBacklog
+	FaultSlowHeartbeats
 )
 
 // String describes f for an application.
 func (f Fault) String() string {
-	return [...]string{"stream did not open in time", "stream is open, but sent neither data nor a heartbeat in time", "stream is over 5 s behind its provider"}[f]
+	return [...]string{
+		"stream did not open in time", "stream is open, but sent neither data nor a heartbeat in time", "stream is over 5 s behind its provider",
+		"stream has lost heartbeats, or they are too late to keep a feed live",
+	}[f]
 }
 
 // GetDeadline returns when the connection has failed unless a further message arrives, and why.
@@ -328,11 +291,10 @@ func (c *Connection) GetDeadline() (wire.Time, Fault) {
 	switch {
 	case !c.IsOpen():
 		return c.StartedAt + OpenTimeout, FaultHandshake
-	case c.isBehind && c.wasCurrent:
+	case c.stream.IsBehind():
 		return c.heardAt, FaultBacklog
-	case c.isBehind && c.heardAt > c.openedAt+maxSilenceTimeout/2:
-		// One that was never current may only be replaying its way to the present.
-		return c.heardAt, FaultBacklog
+	case c.stream.HasSlowHeartbeats(c.heardAt):
+		return c.heardAt, FaultSlowHeartbeats
 	}
 	timeout := maxSilenceTimeout
 	if silence := c.getLongestSilence(); silence != 0 {
@@ -344,7 +306,7 @@ func (c *Connection) GetDeadline() (wire.Time, Fault) {
 // PredictNextPublication returns the time by which item, which is being published at now, will be published again.
 func (c *Connection) PredictNextPublication(item *Item, now wire.Time) wire.Time {
 	contract := &item.Descriptor.Contract
-	interval, confirmationDelay := cmp.Or(max(item.getLongestInterval(), contract.Period), maxSilenceTimeout), confirmationAge
+	interval, confirmationDelay := cmp.Or(max(lease.GetMaxInterval(contract), contract.Period), maxSilenceTimeout), confirmationAge
 	if item.contentSentAt == now {
 		// The heartbeat that follows a version may gain too little.
 		confirmationDelay += minConfirmationGain

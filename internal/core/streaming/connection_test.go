@@ -64,13 +64,22 @@ func TestCurrentTime(t *testing.T) {
 		{name: "a heartbeat from the future confirms nothing", run: func(c *testConnection) {
 			c.receive(3, driver.StreamMessage{IsHeartbeat: true, SentAt: toProviderTime(60)})
 		}},
-		{name: "a heartbeat lags with the data", expected: 2.5, run: func(c *testConnection) {
+		{name: "a heartbeat lags with the data", expected: 1, run: func(c *testConnection) {
 			c.receiveVersion(9, 2, 1)
 			c.receive(9.5, heartbeat)
 		}},
 		{name: "a heartbeat does not confirm a signed feed", descriptor: record.Descriptor{PublicKey: []byte{1}}, run: func(c *testConnection) { c.receive(3, heartbeat) }},
 		{name: "a heartbeat does not confirm an overdue version", descriptor: record.Descriptor{Contract: record.Contract{Timing: record.TimingDeclared, Period: time.Second}},
-			run: func(c *testConnection) { c.receive(9, heartbeat) }, expected: 1},
+			run: func(c *testConnection) { c.receive(9, heartbeat) }, expected: -59},
+		{name: "a heartbeat with a time does not either", descriptor: record.Descriptor{Contract: record.Contract{MaxInterval: 62 * time.Second}}, expected: 2,
+			run: func(c *testConnection) {
+				c.receive(9, driver.StreamMessage{IsHeartbeat: true, SentAt: toProviderTime(9)})
+			}},
+		{name: "a stall of the whole connection is no lag of the feed", expected: 9, run: func(c *testConnection) {
+			c.receive(1, driver.StreamMessage{IsHeartbeat: true})
+			c.receiveVersion(5, 2, 2.5)
+			c.receive(9.5, heartbeat)
+		}},
 		{name: "a heartbeat does not confirm a feed that has lost a message", run: func(c *testConnection) {
 			c.receiveResult(1, driver.FetchResult{Outcome: driver.OutcomeFailed})
 			c.receive(3, heartbeat)
@@ -144,5 +153,66 @@ func TestDeadline(t *testing.T) {
 	c.receiveVersion(9, 2, 3)
 	if deadline, fault := c.GetDeadline(); deadline != toTime(9) || fault != FaultBacklog {
 		t.Errorf("a connection that is 6 s behind ends at %v with %q", deadline, fault)
+	}
+}
+
+func (c *testConnection) receiveOtherVersion(second float64, version uint64, publishedSecond float64) {
+	c.receive(second, driver.StreamMessage{Items: []driver.StreamItem{{Feed: 1, Result: driver.FetchResult{Version: version, PublishedAt: toProviderTime(publishedSecond)}}}})
+}
+
+func TestLagOfOneFeedIsItsOwn(t *testing.T) {
+	c := openTestConnection(record.Descriptor{})
+	c.receiveVersion(0.1, 1, -600)
+	for second := 1.0; second < 30; second++ {
+		if int(second)%3 == 0 {
+			c.receiveVersion(second-0.2, uint64(second), second-60)
+		}
+		if int(second)%2 == 1 {
+			c.receiveOtherVersion(second-0.1, uint64(second), second-0.1)
+		}
+		c.receive(second, driver.StreamMessage{IsHeartbeat: true})
+		delayed, current := toTime(second)-c.Items[0].CurrentAt, toTime(second)-c.Items[1].CurrentAt
+		if deadline, _ := c.GetDeadline(); (second >= 3 && delayed < 59*time.Second) || current > 2*time.Second || deadline <= toTime(second) {
+			t.Fatalf("at %v s the delayed feed is %v old and the current one %v, and the connection ends at %v", second, delayed, current, deadline)
+		}
+	}
+}
+
+func TestSwappedMessageDoesNotReplaceItsSuccessor(t *testing.T) {
+	for name, test := range map[string]struct {
+		second          float64
+		version         uint64
+		publishedSecond float64
+		expected        uint64
+	}{
+		"swapped":                 {2.01, 12, 1.9, 13},
+		"restarted numbering":     {2.01, 1, 2.01, 1},
+		"from a lagging provider": {4, 12, 1.9, 12},
+	} {
+		c := openTestConnection(record.Descriptor{})
+		c.receiveVersion(2, 13, 2)
+		if receipts := c.receiveVersion(test.second, test.version, test.publishedSecond); c.Items[0].Result.Version != test.expected || len(receipts) != 1 {
+			t.Errorf("%s: the version is %d with %d receipts, expected %d with one", name, c.Items[0].Result.Version, len(receipts), test.expected)
+		}
+	}
+}
+
+func TestHeartbeatKeepsTheAsOfOfTheProvider(t *testing.T) {
+	c := openTestConnection(record.Descriptor{})
+	c.receiveResult(1, driver.FetchResult{Version: 1, AsOf: toProviderTime(1)})
+	if c.receive(3, driver.StreamMessage{IsHeartbeat: true}); c.Items[0].Result.AsOf != toProviderTime(1) {
+		t.Errorf("AsOf is %d, expected %d", c.Items[0].Result.AsOf, toProviderTime(1))
+	}
+}
+
+func TestHeartbeatsThatStayTooOldEndTheConnection(t *testing.T) {
+	for age, isEnded := range map[time.Duration]bool{2 * time.Second: false, 4 * time.Second: true} {
+		c := openTestConnection(record.Descriptor{})
+		for second := 5.0; second <= 12; second++ {
+			c.receive(second, driver.StreamMessage{IsHeartbeat: true, Age: age})
+		}
+		if _, fault := c.GetDeadline(); (fault == FaultSlowHeartbeats) != isEnded {
+			t.Errorf("heartbeats that are %v old lead to %q", age, fault)
+		}
 	}
 }

@@ -39,6 +39,8 @@ type Report struct {
 	RequestID uint32
 	// IsDelegable means that the root has answered, and counts few enough other connections.
 	IsDelegable bool
+	// NeedsVersion marks a request that the provider is likely to refuse, which would count toward no version. The permit covers it until the first arrives.
+	NeedsVersion bool
 	Retry
 }
 

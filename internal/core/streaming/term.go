@@ -290,6 +290,9 @@ func (t *Term) Hold(now wire.Time) {
 	t.holder, t.opener = report{}, report{}
 }
 
+// ForgetFailures takes in that the provider works, and has refused only some feeds of this member's connection.
+func (t *Term) ForgetFailures() { t.own.FailureCount = 0 }
+
 // HandOver enters StateHandingOver.
 func (t *Term) HandOver(now wire.Time) { t.enter(StateHandingOver, now) }
 

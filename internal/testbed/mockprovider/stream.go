@@ -60,7 +60,7 @@ func (s *Stream) GetNextTime() time.Duration {
 }
 
 // TakeNext returns the message of GetNextTime: versions as Items, a heartbeat, or status 503 when an outage ends the stream.
-// The heartbeat of a provider that signs has each feed's confirmation as Items. A reply without items that is no heartbeat is not sent.
+// The heartbeat of a provider that signs or reports its time has each feed's confirmation as Items. A reply without items that is no heartbeat is not sent.
 func (s *Stream) TakeNext() Reply {
 	now := s.GetNextTime()
 	reply := Reply{SentAt: now, Status: http.StatusOK, readAt: now}
@@ -83,7 +83,7 @@ func (s *Stream) TakeNext() Reply {
 	s.heartbeatAt += HeartbeatInterval
 	reply.Status, reply.IsHeartbeat = http.StatusNotModified, true
 	for _, feed := range s.feeds {
-		if s.model.workload.ProviderKey != nil {
+		if s.model.workload.ProviderKey != nil || s.model.workload.Scenario.Provider.ReportsTime {
 			reply.Items = append(reply.Items, Reply{Feed: feed.index, SentAt: now, Status: http.StatusNotModified, Version: feed.sentVersion, readAt: now})
 		}
 	}

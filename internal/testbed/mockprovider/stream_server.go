@@ -178,14 +178,18 @@ func (envelopeDialect) describeError(err error) any { return object{"error": err
 
 func (envelopeDialect) buildMessages(model *Model, reply Reply, first *workload.Feed) []any {
 	message := model.BuildStreamMessage(reply, first)
+	var messages []any
 	if message.IsHeartbeat {
-		return []any{object{"heartbeat": true, "time": message.SentAt}}
+		messages = append(messages, object{"heartbeat": true, "time": message.SentAt})
 	}
 	items := map[string]response{}
 	for index, item := range reply.Items {
 		items[model.workload.Feeds[item.Feed].Descriptor.Name] = buildResponse(&message.Items[index].Result)
 	}
-	return []any{items}
+	if len(items) > 0 || !message.IsHeartbeat {
+		messages = append(messages, items)
+	}
+	return messages
 }
 
 // buildBookMessages returns what build makes of the best bid and ask of each version in reply. The bid's size is the version.

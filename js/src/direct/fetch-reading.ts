@@ -25,7 +25,7 @@ export interface PolledResponse {
   /** `sentAt` on both clocks. */
   sendTime: Deadline;
   isRedirected?: boolean;
-  /** Set for a stream's message, and for a result that a proxy finds outdated: the last time at which it is known to have been the provider's latest value. */
+  /** Set for a result that a proxy finds outdated: the last time at which it is known to have been the provider's latest value. */
   currentAt?: number;
   /** All readings of its request. */
   batchReadings?: BatchReadings;

@@ -1,6 +1,6 @@
 // The messages of an HTTP source's stream, with the results of internal/provider/connection.go.
 import { toError } from '../errors.ts';
-import type { DirectFormat, StreamEvent, StreamFormat, StreamItem, StreamReading } from '../sources/feed-definition.ts';
+import type { DirectFormat, EventRole, StreamEvent, StreamFormat, StreamItem, StreamReading } from '../sources/feed-definition.ts';
 import type { HttpSourceOptions, ResponseField } from '../sources/http-options.ts';
 import { DEFAULT_PING_INTERVAL_MS, type HttpStreamOptions, type StreamMatch, type StreamMessage } from '../sources/stream-options.ts';
 import { expandTemplate, listPlaceholders, listStrings } from '../sources/template.ts';
@@ -12,7 +12,7 @@ import { ProviderError } from './provider-error.ts';
 
 /** The part of one feed's format that reads a parsed message. */
 export interface MessageReader extends DirectFormat {
-  readonly options: Pick<HttpSourceOptions<unknown>, 'url' | 'secrets' | 'batch'>;
+  readonly options: Pick<HttpSourceOptions<unknown>, 'url' | 'secrets' | 'batch' | 'response'>;
   readonly parameters: FeedParameters;
   /** Returns the feed's value of `batch.parameter`, or "" without batches. */
   getBatchedValue(): string;
@@ -63,6 +63,19 @@ export class HttpStream implements StreamFormat {
     return subscribe === undefined || isNamedInUrl ? [] : this.buildMessages(subscribe, formats as MessageReader[]);
   }
 
+  listResubscriptions(format: DirectFormat): string[] | undefined {
+    const { unsubscribe, subscribe } = this.settings;
+    return unsubscribe === undefined || subscribe === undefined ? undefined : [unsubscribe, subscribe].flatMap((message) => this.buildMessages(message, [format as MessageReader]));
+  }
+
+  classifyEvent(type: string): EventRole {
+    const { events, match } = this.settings;
+    if (events) return events.includes(type || 'message') ? 'data' : 'other';
+    const { response = {}, batch } = this.format.options;
+    const isSelective = response === 'envelope' || Boolean(match ?? batch?.itemKey ?? (response.content || (response.version ?? response.publishedAt ?? response.asOf)));
+    return type === '' ? 'data' : isSelective && type !== 'error' ? 'candidate' : 'other';
+  }
+
   parseMessage(directFormats: readonly DirectFormat[], data: Uint8Array): StreamEvent {
     const formats = directFormats as MessageReader[];
     const { ready, heartbeat, heartbeatTime, match } = this.settings;
@@ -86,7 +99,7 @@ export class HttpStream implements StreamFormat {
       // One value that the provider does not know must not end the connection for all.
       const items = failNamedItems(formats, text, error as ProviderError);
       if (items.length === 0 || formats.length === 1) throw error;
-      return { items };
+      return { items, isRefusal: true };
     }
     const { items: listPath = '', itemKey } = this.format.options.batch ?? {};
     const list = findNode(document, this.format.expandPath(listPath));

@@ -5,10 +5,11 @@ import { withTimeout } from '../errors.ts';
 import { getMaxInterval, type Contract, type Sample } from '../lease/contract.ts';
 import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
 import { hasSameContent, isAccepted, isOfHigherMagnitude, WALL_CLOCK_TOLERANCE } from '../lease/history.ts';
+import type { Subscription } from '../lease/stream.ts';
 import { Watch } from '../lease/watch.ts';
 import type { ReferenceClock } from '../reference-clock.ts';
 import type { RefusedVersions } from '../refused-versions.ts';
-import type { FeedDefinition } from '../sources/feed-definition.ts';
+import type { FeedDefinition, Reading } from '../sources/feed-definition.ts';
 import type { FeedValue } from '../types.ts';
 import { STORAGE_TIMEOUT_MS } from '../value-store.ts';
 import { BatchVersions, type BatchReadings } from './batch-versions.ts';
@@ -18,9 +19,20 @@ import { findFirstReceipt, getReceiptLimit, PrivateReceipts, type Receipt } from
 /** Added to the monotonic clock, so that zero means unset and times before the page's start are positive. */
 const CLOCK_BASE_MS = 36e9;
 /** The wall clock gaining this much on the monotonic clock means that the device slept. */
-const SLEEP_THRESHOLD_MS = 1000;
+export const SLEEP_THRESHOLD_MS = 1000;
 /** How long a shown version has no lease after the responses have been behind it for FRESHNESS_BOUND_MS. */
 const LAG_DOUBT_MS = 60_000;
+
+/** How a stream's value has arrived. */
+export interface StreamOrigin {
+  subscription: Subscription;
+  isPushed: boolean;
+  lag: number;
+  /** `isUsable` is unset if the value was not accepted, or the feed's history has withheld its lease. */
+  reportVerdict(isUsable: boolean): void;
+}
+
+type JudgedResponse = PolledResponse & { origin?: StreamOrigin };
 
 /** What the polls of all feeds of one provider have shown since the device last slept. */
 interface ProviderState {
@@ -99,6 +111,9 @@ export class PollJudge {
   private mayBeStuck = false;
   /** Whether the last response's batch was from a lagging replica. */
   private isBatchOutdated = false;
+  /** The reading of the last message of a stream, and the subscription that has delivered `known`. */
+  private lastReading: Reading | undefined;
+  private knownSubscription: Subscription | undefined;
   /** The last arguments of `recordShown`. */
   private noted: { value: FeedValue<unknown>; provider: ProviderState } | undefined;
   private readonly feed: FeedDefinition;
@@ -144,7 +159,15 @@ export class PollJudge {
    * Returns the response as a sample at or after `shown`, or undefined if it must not be shown.
    * `deliveredAt` is the `performance.now()` at which the mesh delivered `shown`, if it did. `storedAt` is the Unix millisecond at which `shown` was stored.
    */
-  judge(shown: StoredEntry | undefined, response: PolledResponse, deliveredAt = -Infinity, storedAt?: number): { sample: Sample; lease: Deadline } | undefined {
+  judge(shown: StoredEntry | undefined, response: JudgedResponse, deliveredAt = -Infinity, storedAt?: number): { sample: Sample; lease: Deadline } | undefined {
+    const judged = this.judgeResponse(shown, response, deliveredAt, storedAt);
+    if (judged) this.knownSubscription = response.origin?.subscription;
+    this.lastReading = response.origin && response.reading;
+    response.origin?.reportVerdict(judged !== undefined && this.evidence?.isLeaseWithheld() === false);
+    return judged;
+  }
+
+  private judgeResponse(shown: StoredEntry | undefined, response: JudgedResponse, deliveredAt: number, storedAt: number | undefined): ReturnType<PollJudge['judge']> {
     const { feed } = this;
     const { contract } = feed;
     const provider = this.providers.get(feed);
@@ -152,7 +175,7 @@ export class PollJudge {
       this.known = shown && toSample(shown);
       this.contradiction = shown && new Contradiction(contract, this.refusedVersions);
       this.provider = provider;
-      this.evidence = this.watch = this.refusals = undefined;
+      this.evidence = this.watch = this.refusals = this.knownSubscription = undefined;
       this.mayBeStuck = false;
     }
     const evidence = (this.evidence ??= new Evidence(contract));
@@ -169,7 +192,9 @@ export class PollJudge {
     const offsets = referenceClock.getOffsets();
     // The estimate errs early if the bounds are over a second apart.
     const referenceOffset = offsets && offsets.minOffset + Math.min(offsets.maxOffset - offsets.minOffset, RESOLUTION) / 2 - CLOCK_BASE_MS;
-    const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, ageBound: ageBoundMs, date, wallClock: response.wallClock, referenceOffset, hasLaggingSibling, isOutdated };
+    const { origin } = response;
+    const message = origin && { isPushed: origin.isPushed, lag: origin.lag, isInOrder: origin.subscription === this.knownSubscription, isRepeated: response.reading === this.lastReading };
+    const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, ageBound: ageBoundMs, date, wallClock: response.wallClock, referenceOffset, hasLaggingSibling, isOutdated, message };
 
     const stored = shown && storedAt !== undefined ? { sample: toSample(shown), receivedAt: receivedAt - (response.wallClock - storedAt) } : undefined;
     // The stored row of such a feed has nothing that identifies its content.
@@ -183,6 +208,7 @@ export class PollJudge {
     if (known && response.sentAt < deliveredAt && isUnordered(contract, known, fetched)) return undefined;
     const isAbandoned = known !== undefined && this.contradiction !== undefined && this.mayPrecede(known, fetched, response);
     if (known && isAbandoned) {
+      if (message?.isRepeated) return undefined;
       this.refusals = { firstAt: this.refusals?.firstAt ?? receivedAt, lastAt: receivedAt };
       if (!this.contradiction?.add(known, { ...fetched, version: contract.isUnversioned ? known.version : version }, shown?.record !== undefined, this.getMaxUtc())) return undefined;
       known = undefined;

@@ -1,58 +1,73 @@
-// One stream of direct mode. It dates messages by the rules of internal/core/streaming and internal/provider/connection.go.
-import { areBytesEqual } from '../bytes.ts';
+// One stream of direct mode, like internal/core/streaming/connection.go and internal/provider/connection.go. `lease/stream.ts` dates its messages.
+import { Deadline } from '../deadline.ts';
 import { toError } from '../errors.ts';
 import type { UtcOffsets } from '../fresh-fetch.ts';
-import { getMaxInterval } from '../lease/contract.ts';
-import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
+import { MAX_HEARTBEAT_INTERVAL } from '../lease/message.ts';
+import { getRequiredInterval, SILENCE_MARGIN, Stream, type Subscription } from '../lease/stream.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import { isWebSocketUrl } from '../sources/endpoint.ts';
 import type { FeedDefinition, Reading, StreamEvent, StreamFormat, StreamReading } from '../sources/feed-definition.ts';
+import { quote } from '../sources/section.ts';
 import { readStream } from '../stream-socket.ts';
-import { EventParser } from './event-parser.ts';
+import { EventParser, type ServerEvent } from './event-parser.ts';
+import type { PolledResponse } from './fetch-reading.ts';
+import { SLEEP_THRESHOLD_MS, type StreamOrigin } from './poll-judge.ts';
 import { classifyStatus, ProviderError } from './provider-error.ts';
 import { parseRetryAfter } from './retry-after.ts';
 
 const OPEN_TIMEOUT_MS = 5000;
-const HEARTBEAT_INTERVAL_MS = 2000;
-/** What a message may be later than its interval. */
-const SILENCE_MARGIN_MS = 1500;
+/** How long a subscription without a reply may still be refused. Some providers send no current version. */
+const FIRST_MESSAGE_TIMEOUT_MS = 2000;
 /** Applies to a stream with no heartbeats and no declared interval. */
 const MAX_SILENCE_MS = 60_000;
-/** The lag of the data that does not date the heartbeats, the most that a provider's clock may be ahead, and the longest transit. */
-const TOLERANCE_MS = 1000;
+const MAX_TRANSIT_MS = 1000;
 const HEARTBEAT_DRIFT_FACTOR = 1.01;
 const MAX_OPEN_PING_COUNT = 64;
+/** The time after a feed's failure in which its next version makes a further request needless. */
+const FAILURE_GRACE_MS = 2000;
+/** The time after an error from which the feeds without a value count as refused with it. */
+const REFUSAL_GRACE_MS = 1000;
 
-/** A feed's latest value, and a `performance.now()` at which it was the provider's latest. */
-export interface StreamValue {
-  reading: Reading;
-  currentAt: number;
+/** A feed's latest value. `sentAt` is a time at which it was the provider's latest, and `reading` stays the same object until further data arrives. */
+export interface StreamValue extends PolledResponse {
+  origin: StreamOrigin;
 }
 
 export interface ConnectionListener {
-  /** `isNew` marks a version that the connection did not have, which is a paid request. It may throw to end the connection. */
   onValue(index: number, value: StreamValue, isNew: boolean): void;
-  onItemError(index: number, error: ProviderError): void;
+  /** Follows each version that the connection did not have, which is a paid request. It may throw to end the connection. */
+  onVersion(index: number): void;
+  /** `isRefusal` marks an error of the provider that names the feed. */
+  onItemError(index: number, error: ProviderError, isRefusal: boolean): void;
   /** Returns the bounds of the reference clock, or undefined without one. */
   getOffsets(): UtcOffsets | undefined;
 }
 
+interface Item {
+  subscription: Subscription;
+  /** Unset before the first value and after a failure, so that no heartbeat confirms the feed. */
+  reading?: Reading | undefined;
+  failedAt?: number | undefined;
+  isUnusable?: boolean;
+}
+
 export class StreamConnection {
-  /** A feed has no entry before its first value and after a failure, so no heartbeat confirms it. */
-  private readonly values = new Map<number, StreamValue & { versionAt: number }>();
+  private items: Item[] = [];
   private readonly controller = new AbortController();
   private readonly pingTimes: number[] = [];
   private startedAt = 0;
-  /** A time until which the connection has delivered everything. */
-  private currentAt = 0;
-  /** The age of the last dated version on arrival. */
-  private lagMs = 0;
-  private lastDate = -Infinity;
-  private wasCurrent = false;
+  private openedAt = Infinity;
+  private dates = new Stream(0);
+  /** The wall clock minus the monotonic clock at the last message. */
+  private wallOffsetMs = 0;
+  /** When a feed last failed. */
+  private errorAt = -Infinity;
   /** The latest time at which the last heartbeat can have arrived if it was not delayed. */
   private heartbeatAt = 0;
   private transitMs = 0;
   private hasHeartbeats = false;
+  /** The types of the events that have had data. */
+  private readonly dataTypes = new Set<string>();
   private isReady = false;
   private send: (text: string) => void = () => undefined;
   private timeout: ReturnType<typeof setTimeout> | undefined;
@@ -80,21 +95,24 @@ export class StreamConnection {
       await Promise.all(this.feeds.map(async (feed) => feed.format.prepare?.(this.client.assets)));
       const request = format.batch?.buildRequest(this.feeds.map((feed) => feed.format)) ?? format.buildRequest();
       const events = isWebSocketUrl(request.url) ? undefined : new EventParser();
-      this.startedAt = this.currentAt = performance.now();
+      this.startedAt = performance.now();
+      [this.dates, this.wallOffsetMs] = [new Stream(this.startedAt), Date.now() - this.startedAt];
+      this.items = this.feeds.map(({ contract }) => ({ subscription: this.dates.subscribe(contract, false, this.startedAt) }));
       this.setTimeout(OPEN_TIMEOUT_MS, 'stream did not open in time');
       const refusal = await readStream(this.client, this.first, request, signal, {
         onOpen: (send) => this.handleOpen(send),
         onData: (data) => {
           try {
-            for (const message of events?.parseChunk(data) ?? [data]) if (!signal.aborted) this.handleEvent(this.stream.parseMessage(this.listFormats(), message, this.client.signers));
+            this.checkSleep();
+            for (const event of events?.parseChunk(data) ?? [{ type: '', data }]) if (!signal.aborted) this.handleEvent(this.parseEvent(event));
           } catch (error) {
             this.close(error);
           }
         },
       });
       if (refusal.ok) return new ProviderError(`provider returned HTTP ${refusal.status} with another Content-Type, expected a WebSocket or text/event-stream`, 'rejected');
-      const { message, kind } = classifyStatus(refusal, new Uint8Array());
-      return new ProviderError(message, kind, parseRetryAfter(refusal.headers));
+      const { message, kind, isDivisible } = classifyStatus(refusal, new Uint8Array());
+      return new ProviderError(message, kind, parseRetryAfter(refusal.headers), isDivisible);
     } catch (thrown) {
       const error: unknown = signal.aborted ? signal.reason : thrown;
       return error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed');
@@ -109,6 +127,64 @@ export class StreamConnection {
     this.controller.abort(reason);
   }
 
+  /** Reports whether the provider has sent a value of the feed at `index` since it was last requested. */
+  hasValue(index: number): boolean {
+    return this.items[index]?.subscription.last !== undefined;
+  }
+
+  hasFailed(index: number): boolean {
+    return this.items[index]?.failedAt !== undefined;
+  }
+
+  /** Reports whether the provider has answered each subscription, or has had the time to refuse it. */
+  isSettled(): boolean {
+    const now = performance.now();
+    return this.openedAt <= now && (now - this.openedAt >= FIRST_MESSAGE_TIMEOUT_MS || this.feeds.every((_, index) => this.hasValue(index)));
+  }
+
+  /** Reports whether only a further request is likely to make the feed at `index` live. */
+  isStalled(index: number): boolean {
+    const item = this.items[index];
+    const now = performance.now();
+    if (!item || now < this.openedAt) return false;
+    const { subscription, failedAt, isUnusable } = item;
+    if (failedAt !== undefined) return now >= failedAt + FAILURE_GRACE_MS;
+    // A provider may ignore a whole list for one value.
+    if (!subscription.last && this.errorAt >= subscription.receivedAt) return now >= this.errorAt + REFUSAL_GRACE_MS;
+    return now >= Math.min(subscription.getOverdueTime(), isUnusable ? subscription.receivedAt + MAX_HEARTBEAT_INTERVAL + SILENCE_MARGIN : Infinity);
+  }
+
+  canResubscribe(): boolean {
+    return this.isReady && this.stream.listResubscriptions?.(this.first.format) !== undefined;
+  }
+
+  /** Ends the subscription of the feed at `index` and makes it again, which is a paid request. It needs `canResubscribe`. */
+  resubscribe(index: number): void {
+    const { format, contract } = this.feeds[index] as FeedDefinition;
+    this.items[index] = { subscription: this.dates.subscribe(contract, true, performance.now()) };
+    this.client.requestCount++;
+    for (const text of this.stream.listResubscriptions?.(format) ?? []) this.send(text);
+  }
+
+  /** The monotonic clock stops during a sleep, so it cannot date the messages that were in transit. */
+  private checkSleep(): void {
+    const previousOffsetMs = this.wallOffsetMs;
+    this.wallOffsetMs = Date.now() - performance.now();
+    if (this.wallOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) throw new ProviderError('stream was open while the device slept', 'failed');
+  }
+
+  /** Of an event whose type has no data, only the heartbeat and the provider's errors count. */
+  private parseEvent({ type, data }: ServerEvent): StreamEvent {
+    const event = this.stream.parseMessage(this.listFormats(), data, this.client.signers);
+    const { items = [] } = event;
+    const role = this.stream.classifyEvent?.(type) ?? (type === '' ? 'data' : 'candidate');
+    if (role !== 'other' && items.some(({ outcome }) => !(outcome instanceof Error))) this.dataTypes.add(type);
+    if (role === 'data' || this.dataTypes.has(type) || event.isRefusal) return event;
+    if (type === 'error') return { ...event, items: items.filter(({ outcome }) => outcome instanceof Error) };
+    const outcome = new ProviderError(`event has the type ${quote(type)}: list the types that have data in stream.events`, 'failed');
+    return { ...event, items: this.dataTypes.size > 0 ? [] : items.flatMap((item) => (item.outcome instanceof Error ? [] : [{ ...item, outcome }])) };
+  }
+
   private listFormats(): FeedDefinition['format'][] {
     return this.feeds.map(({ format }) => format);
   }
@@ -118,19 +194,15 @@ export class StreamConnection {
     if (!this.controller.signal.aborted) this.timeout = setTimeout(() => this.close(new ProviderError(message, 'failed')), delayMs);
   }
 
-  private getLongestInterval(): number {
-    return getMaxInterval(this.first.contract, { epoch: 0, version: 0n, revision: 0n, content: undefined, publishedAt: 0, asOf: 0, nextAt: 0 })[0];
-  }
-
   private restartSilenceTimeout(): void {
-    const intervalMs = this.hasHeartbeats ? HEARTBEAT_INTERVAL_MS : this.getLongestInterval() || this.first.contract.period;
-    this.setTimeout(intervalMs ? Math.max(intervalMs, HEARTBEAT_INTERVAL_MS) + SILENCE_MARGIN_MS : MAX_SILENCE_MS, 'stream is open, but sent neither data nor a heartbeat in time');
+    const intervalMs = this.hasHeartbeats ? MAX_HEARTBEAT_INTERVAL : getRequiredInterval(this.first.contract) || this.first.contract.period;
+    this.setTimeout(intervalMs ? Math.max(intervalMs, MAX_HEARTBEAT_INTERVAL) + SILENCE_MARGIN : MAX_SILENCE_MS, 'stream is open, but sent neither data nor a heartbeat in time');
   }
 
   private handleOpen(send: (text: string) => void): void {
     this.send = send;
-    this.heartbeatAt = performance.now();
-    this.transitMs = Math.min(this.heartbeatAt - this.startedAt, TOLERANCE_MS);
+    this.openedAt = this.heartbeatAt = performance.now();
+    this.transitMs = Math.min(this.heartbeatAt - this.startedAt, MAX_TRANSIT_MS);
     this.restartSilenceTimeout();
     for (const text of this.stream.listOpeningMessages(this.listFormats())) send(text);
     if (!this.stream.needsReady) this.subscribe();
@@ -148,94 +220,66 @@ export class StreamConnection {
     }, ping.intervalMs);
   }
 
-  private handleEvent({ isReady, heartbeat, items = [] }: StreamEvent): void {
+  private handleEvent({ isReady, heartbeat, items = [], isRefusal = false }: StreamEvent): void {
     const now = performance.now();
-    let date = -Infinity;
     if (isReady && !this.isReady) this.subscribe();
     for (const { index, outcome } of items) {
-      if (outcome instanceof Error) this.failItem(index, outcome);
-      else date = Math.max(date, this.handleReading(index, outcome, now));
+      if (outcome instanceof Error) this.failItem(index, outcome, isRefusal, now);
+      else this.handleReading(index, outcome, now);
     }
-    if (date > -Infinity) {
-      this.lagMs = now - date;
-      this.recordDate(date, now);
-    }
-    if (heartbeat) this.handleHeartbeat(heartbeat.sentAt, now);
+    if (heartbeat) this.handleHeartbeat(heartbeat.sentAt ?? 0, now);
     if (heartbeat || items.some(({ outcome }) => !(outcome instanceof Error))) this.restartSilenceTimeout();
+    if (this.dates.hasSlowHeartbeats(now)) throw new ProviderError('stream has lost heartbeats, or they are too late to keep a feed live', 'failed');
+    // The rest of the chunk may reach the present.
+    if (this.dates.isBehind) queueMicrotask(() => this.dates.isBehind && this.close(new ProviderError('stream is over 5 s behind its provider', 'failed')));
   }
 
-  private failItem(index: number, error: ProviderError): void {
-    this.values.delete(index);
-    this.listener.onItemError(index, error);
+  private failItem(index: number, error: ProviderError, isRefusal: boolean, now: number): void {
+    Object.assign(this.items[index] as Item, { reading: undefined, failedAt: now });
+    this.errorAt = now;
+    this.listener.onItemError(index, error, isRefusal);
   }
 
-  private recordDate(date: number, now: number): void {
-    const isOld = now - date > FRESHNESS_BOUND_MS;
-    // One that was never current may only be replaying its way to the present.
-    const mayClose = this.wasCurrent || now - this.startedAt > MAX_SILENCE_MS / 2;
-    if (isOld && mayClose && this.lastDate > -Infinity && date > this.lastDate) throw new ProviderError('stream is over 5 s behind its provider', 'failed');
-    this.wasCurrent ||= !isOld;
-    this.lastDate = date;
-    this.currentAt = Math.max(this.currentAt, date);
-  }
-
-  /** Returns the earliest local time that `providerTime` can stand for, or -Infinity if the reference clock cannot date it. */
-  private convertTime(providerTime: number | undefined, now: number): number {
-    const at = providerTime ? providerTime + this.first.contract.publishDelay - (this.listener.getOffsets()?.maxOffset ?? Infinity) : -Infinity;
-    return at > now + TOLERANCE_MS ? -Infinity : Math.min(at, now);
-  }
-
-  /** Returns the time at which the reading shows that its message was sent, or -Infinity. */
-  private handleReading(index: number, { isUnchanged, ...received }: StreamReading, now: number): number {
-    const known = this.values.get(index);
-    const reading = isUnchanged && known ? { ...received, content: known.reading.content } : received;
-    const isSame = known !== undefined && known.reading.version === reading.version && areBytesEqual(known.reading.content, reading.content);
+  private handleReading(index: number, { isUnchanged, ...received }: StreamReading, now: number): void {
+    const item = this.items[index] as Item;
+    const reading = isUnchanged && item.reading ? { ...received, content: item.reading.content } : received;
+    const { version = 0n, content, publishedAt = 0, asOf = 0, nextAt = 0 } = reading;
+    const fetched = { epoch: 0, version, revision: 0n, content, publishedAt, asOf, nextAt };
     this.hasHeartbeats ||= isUnchanged === true;
-    if (isUnchanged && !isSame) {
-      this.failItem(index, new ProviderError('stream confirms a version that it has not delivered', 'failed'));
-      return -Infinity;
+    if (isUnchanged && !(item.reading && item.subscription.isLast(fetched))) {
+      return this.failItem(index, new ProviderError('stream confirms a version that it has not delivered', 'failed'), false, now);
     }
-    let date = this.convertTime(reading.asOf || reading.publishedAt, now);
-    let currentAt = date;
-    if (!reading.asOf && !reading.publishedAt) {
-      currentAt = this.currentAt;
-    } else if (!reading.asOf && !known) {
-      // The provider sends the current version at a subscription, however old it is.
-      [currentAt, date] = [Math.max(date, this.startedAt), -Infinity];
-    } else if (!reading.asOf && isSame && reading.publishedAt === known.reading.publishedAt) {
-      date = -Infinity;
+    const arrival = this.dates.receive(item.subscription, fetched, this.listener.getOffsets(), now);
+    const isNew = arrival !== 'same' || !item.reading;
+    if (arrival !== 'swapped') {
+      [item.reading, item.failedAt] = [reading, undefined];
+      this.reportValue(index, isNew, now);
     }
-    const value = { reading, currentAt: isSame ? Math.max(known.currentAt, currentAt) : currentAt, versionAt: isSame ? known.versionAt : currentAt };
-    this.values.set(index, value);
-    this.listener.onValue(index, value, !isSame);
-    return date;
+    if (isNew && !isUnchanged) this.listener.onVersion(index);
   }
 
-  private dateHeartbeat(sentAt: number | undefined, now: number): number {
+  private reportValue(index: number, isNew: boolean, now: number): void {
+    const item = this.items[index] as Item;
+    const { subscription } = item;
+    const { currentAt, isPushed, lag } = subscription;
+    const origin = { subscription, isPushed, lag, reportVerdict: (isUsable: boolean): void => void (item.isUnusable = !isUsable) };
+    const sendTime = Deadline.after(currentAt - performance.now());
+    this.listener.onValue(index, { reading: item.reading as Reading, sentAt: currentAt, sendTime, receivedAt: now, wallClock: Math.round(now + this.wallOffsetMs), origin }, isNew);
+  }
+
+  /** Returns the earliest time at which a heartbeat without a time can have been sent, or undefined if it answers no ping. */
+  private dateHeartbeat(now: number): number | undefined {
     const { heartbeatIntervalMs } = this.stream;
-    if (sentAt) return this.convertTime(sentAt, now);
     // A connection delivers in order, so the n-th reply was sent after the n-th ping, and each periodic heartbeat one interval after the last.
-    if (heartbeatIntervalMs === undefined) return this.pingTimes.shift() ?? -Infinity;
+    if (heartbeatIntervalMs === undefined) return this.pingTimes.shift();
     this.heartbeatAt = Math.min(now, this.heartbeatAt + heartbeatIntervalMs * HEARTBEAT_DRIFT_FACTOR);
     return this.heartbeatAt - this.transitMs;
   }
 
-  private handleHeartbeat(sentAt: number | undefined, now: number): void {
-    // A gateway can answer while the data behind it lags.
-    const date = Math.min(this.dateHeartbeat(sentAt, now), now - this.lagMs + TOLERANCE_MS);
+  private handleHeartbeat(sentAt: number, now: number): void {
+    const date = sentAt ? now : this.dateHeartbeat(now);
     this.hasHeartbeats = true;
-    if (date === -Infinity) return;
-    this.recordDate(date, now);
-    // A subscription that has ended would look like a feed that has paused.
-    const longestMs = (!sentAt && this.getLongestInterval()) || Infinity;
-    for (const [index, known] of this.values) {
-      const currentAt = Math.min(date, known.versionAt + longestMs);
-      if (!(currentAt > known.currentAt)) continue;
-      const { asOf } = known.reading;
-      const reading = asOf && known.currentAt > -Infinity ? { ...known.reading, asOf: asOf + Math.floor(currentAt - known.currentAt) } : known.reading;
-      const value = { ...known, reading, currentAt };
-      this.values.set(index, value);
-      this.listener.onValue(index, value, false);
-    }
+    if (date === undefined || !this.dates.receiveHeartbeat(this.first.contract, sentAt, now - date, this.listener.getOffsets(), now)) return;
+    for (const [index, { subscription, reading }] of this.items.entries()) if (reading && this.dates.confirm(subscription)) this.reportValue(index, false, now);
   }
 }

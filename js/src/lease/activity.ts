@@ -2,6 +2,8 @@
 const IDLE_MEMORY = 3_600_000;
 /** This many versions, each replaced within MAX_BRIEF_AGE, show that a sampled feed does not rest. */
 const CONTINUOUS_VERSION_COUNT = 8;
+/** A stream delivers every version of a burst, where polls find one, so it needs more. */
+const CONTINUOUS_MESSAGE_COUNT = 15;
 const MAX_BRIEF_AGE = 5000;
 
 /** lease.activity: how long the versions of a sampled feed have lasted. It stands in for a longest interval, so that a stall is marked. */
@@ -21,7 +23,7 @@ export class Activity {
   }
 
   /** Returns the age from which a version has outlasted all recent ones, or Infinity if they give no limit. */
-  getMaxAge(): number {
-    return this.briefVersionCount >= CONTINUOUS_VERSION_COUNT ? this.longestAge : Infinity;
+  getMaxAge(isStreamed = false): number {
+    return this.briefVersionCount >= (isStreamed ? CONTINUOUS_MESSAGE_COUNT : CONTINUOUS_VERSION_COUNT) ? this.longestAge : Infinity;
   }
 }

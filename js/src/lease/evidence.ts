@@ -4,6 +4,7 @@ import { addPublishDelay, Credibility, getPublishLead, isAsOfRefuted, MAX_PUBLIS
 import { compareVersions, DateClock } from './date-clock.ts';
 import { hasSameContent, History, isAccepted, WALL_CLOCK_TOLERANCE, type ResponseTimes, type Verdict } from './history.ts';
 import { Lateness } from './lateness.ts';
+import { ignoreShortLag, LASTING_LAG_MEMORY, MAX_HEARTBEAT_INTERVAL, type Message } from './message.ts';
 import { getUtc, getUtcOffset, type Observation } from './observation.ts';
 import { agreesWithClock, DRIFT_DIVISOR, RESOLUTION, Shortfall, UNKNOWN_AGE } from './shortfall.ts';
 import { advanceSlot, computeTimeBound, getClockReading, getEarliestNext, hasUsableTimes, type SlotDelays } from './time-bound.ts';
@@ -28,8 +29,6 @@ const MIN_STALL_TIME = 1300;
 const STALL_FACTOR = 3;
 /** The part of a response time that counts as transit. The rest may have passed before the provider read its clock. */
 const MAX_READING_AGE = 200;
-/** How long a series of older responses shortens leases, unless a later version arrives on time. */
-const LASTING_LAG_MEMORY = 60_000;
 
 /** lease.Evidence: what a feed's responses have shown. */
 export class Evidence {
@@ -78,12 +77,12 @@ export class Evidence {
   /** Judges `fetched`, which it may renumber, and updates the lease. `known` is the accepted sample with the latest `asOf`. */
   observe(known: Sample | undefined, fetched: Sample, observation: Observation): Verdict {
     const { contract } = this;
-    const { sentAt, receivedAt, age } = observation;
+    const { sentAt, receivedAt, age, message } = observation;
     if (known && isAsOfRefuted(known, fetched, this.checkedAt, observation)) return 'lagging';
     if (this.dateClock.observe(observation, compareVersions(contract, known, fetched), fetched) && !fetched.asOf && known?.publishedAt) this.isPublishTimeOutdated = true;
     const response = this.describeResponse(known, fetched, observation);
     const verdict = this.history.judge(contract, known, fetched, response);
-    if (known && verdict === 'lagging' && !fetched.asOf && age === undefined && response.generatedAfter > this.checkedAt + contract.maxLag + this.roundTrip) {
+    if (known && verdict === 'lagging' && !fetched.asOf && age === undefined && !message && response.generatedAfter > this.checkedAt + contract.maxLag + this.roundTrip) {
       this.observeOlderResponse(known, observation);
     }
     // The version of a stalled response may have been published long after `sentAt`.
@@ -102,12 +101,21 @@ export class Evidence {
     this.carryBounds(known, fetched, verdict, hasStalled ? { ...observation, sentAt: receivedAt } : observation);
     if (hasUsableTimes(contract, fetched)) {
       this.extendByTimes(fetched, latestAsOf, observation);
+      // The lease starts no later than the connection was heard.
+      if (message) this.leaseAt = Math.min(this.leaseAt, fetched.asOf ? receivedAt : sentAt);
+    } else if (message) {
+      this.extendByMessage(known && addPublishDelay(contract, known), addPublishDelay(contract, fetched), message, observation);
     } else {
       this.extendByRequests(known && addPublishDelay(contract, known), addPublishDelay(contract, fetched), missedAt, observation);
       this.extendByPublishTime(fetched, observation);
     }
     if (!getMaxInterval(contract, fetched)[1] || fetched.asOf) this.hitSentAt = 0;
     return verdict;
+  }
+
+  /** Reports whether the last accepted message has given a shorter lease than its date allows, because of the feed's history. */
+  isLeaseWithheld(): boolean {
+    return this.timeBound === undefined && this.leaseAt < this.checkedAt - MAX_HEARTBEAT_INTERVAL;
   }
 
   /** Takes in that the responses up to `receivedAt` were at least `lag` behind. */
@@ -150,6 +158,8 @@ export class Evidence {
       wallClock,
       utc: observation.referenceOffset === undefined ? undefined : getUtc(observation),
       maxTime: this.getMaxProviderTime(known, fetched, observation),
+      isInOrder: observation.message?.isInOrder,
+      isRepeated: observation.message?.isRepeated,
     };
     this.dateClock.limitResponse(response, observation);
     if (!fetched.asOf) response.generatedAfter -= this.contract.maxLag;
@@ -192,7 +202,7 @@ export class Evidence {
   }
 
   /** Shifts the bounds by the interval from `known` to `fetched`, and adds the requests on either side. */
-  private observePublication(known: Sample, fetched: Sample, { sentAt, receivedAt, date }: Observation): void {
+  private observePublication(known: Sample, fetched: Sample, { sentAt, receivedAt, date, message }: Observation): void {
     const { contract } = this;
     const hasPublishTimes = known.publishedAt !== 0 && fetched.publishedAt !== 0;
     const interval = hasPublishTimes ? fetched.publishedAt - known.publishedAt : getMinInterval(contract, 0);
@@ -200,7 +210,8 @@ export class Evidence {
     if (hasPublishTimes) {
       const carried = this.publishedBefore + interval + interval / DRIFT_DIVISOR;
       this.hasAdvanced ||= interval > 0 && Math.abs(carried - before) <= WALL_CLOCK_TOLERANCE;
-      before = Math.min(before, carried);
+      // A `Stream` measures the lag of each message by itself.
+      if (!message) before = Math.min(before, carried);
       this.observeHit(interval, sentAt);
       this.observePublishTime(known, fetched, receivedAt);
     } else if (contract.timing !== 'sampled' && !fetched.asOf) {
@@ -287,8 +298,7 @@ export class Evidence {
     const { receivedAt } = observation;
     if (this.timeBound !== undefined) [this.leaseAt, this.timeBound] = [receivedAt - UNKNOWN_AGE, undefined];
     if (known?.publishedAt && missedAt !== 0 && fetched.publishedAt > known.publishedAt) {
-      const age = fetched.publishedAt - known.publishedAt - Math.max(this.publishedBefore - missedAt, 0);
-      if (contract.timing === 'sampled' && contract.maxInterval === 0 && !contract.isDelayed) this.activity.observe(age, receivedAt, this.hasRecentLag(receivedAt));
+      this.observeActivity(fetched.publishedAt - known.publishedAt - Math.max(this.publishedBefore - missedAt, 0), receivedAt);
       this.observeArrival(fetched, missedAt, observation);
     }
     if (!this.isOverdue(fetched, observation)) {
@@ -300,6 +310,29 @@ export class Evidence {
     this.leaseAt = Math.min(this.leaseAt, this.publishedBefore + this.activity.getMaxAge());
     const earliestNext = this.getExistenceTime(fetched, observation) + getMinInterval(contract, this.slotDelays.max) - this.earliness;
     if (receivedAt <= this.lag.until) this.leaseAt = Math.min(this.leaseAt, Math.max(earliestNext, this.checkedAt - this.lag.max));
+  }
+
+  /** `extendByRequests` for a stream. A connection misses no version, so no bound needs a second message. */
+  private extendByMessage(known: Sample | undefined, fetched: Sample, message: Message, observation: Observation): void {
+    const { receivedAt } = observation;
+    if (this.timeBound !== undefined) [this.leaseAt, this.timeBound] = [receivedAt - UNKNOWN_AGE, undefined];
+    if (known?.publishedAt && fetched.publishedAt > known.publishedAt) this.observeActivity(fetched.publishedAt - known.publishedAt, receivedAt);
+    if (!this.isOverdue(fetched, observation)) [this.leaseAt, this.confirmedAt] = [Math.max(this.leaseAt, this.checkedAt), Math.max(this.confirmedAt, this.checkedAt)];
+    if (!fetched.publishedAt) return;
+    this.leaseAt = Math.min(this.leaseAt, this.publishedBefore + this.activity.getMaxAge(true));
+    if (message.isPushed && !message.isRepeated) {
+      this.lag = { min: 0, max: message.lag, until: receivedAt + LASTING_LAG_MEMORY };
+    } else if (!message.isPushed && this.lag.max !== 0 && receivedAt <= this.lag.until) {
+      // The provider of a new connection may lag as that of the last did, but by no more than the age of its version.
+      this.lag.max = ignoreShortLag(Math.min(this.lag.max, getUtc(observation) - fetched.publishedAt), 0);
+      this.leaseAt = Math.min(this.leaseAt, this.checkedAt - this.lag.max);
+    }
+  }
+
+  /** Takes in that a version, which has now been replaced, was still current at `age`. */
+  private observeActivity(age: number, receivedAt: number): void {
+    const { timing, maxInterval, isDelayed } = this.contract;
+    if (timing === 'sampled' && maxInterval === 0 && !isDelayed) this.activity.observe(age, receivedAt, this.hasRecentLag(receivedAt));
   }
 
   /** Returns the earliest time of the version after `fetched` by the times of requests. */

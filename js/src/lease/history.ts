@@ -16,7 +16,7 @@ const MAGNITUDE_FACTOR = 1000n;
 /** Added to the elapsed time that bounds a version's growth. */
 const GROWTH_SLACK = 2000;
 /** The lag beyond which an advancing sequence without times is taken for a restart. */
-const MAX_REPLICA_LAG = 600_000;
+export const MAX_REPLICA_LAG = 600_000;
 const DIGEST_COUNT = 8;
 
 /** record.Response: the context of one fetched sample. */
@@ -30,6 +30,10 @@ export interface ResponseTimes {
   utc: number | undefined;
   /** The latest reading that the provider's clock can have at `receivedAt`. */
   maxTime: number;
+  /** Set if one subscription has delivered the known sample and then this one. */
+  isInOrder?: boolean | undefined;
+  /** Set if the same message was judged before, so it is no second response. */
+  isRepeated?: boolean | undefined;
 }
 
 /** The consecutive responses that contradict the known sample in one direction. */
@@ -74,6 +78,15 @@ export function hasSameContent(known: Sample, fetched: Sample): boolean {
   return known.content === undefined || areBytesEqual(fetched.content, known.content);
 }
 
+/** record.IsSwapped: reports whether `next`, which has arrived right after `previous` on one connection, was sent before it. */
+export function isSwapped(contract: Contract, previous: Sample, next: Sample): boolean {
+  const byPublishTime = next.publishedAt && previous.publishedAt && next.publishedAt - previous.publishedAt;
+  const byAsOf = next.asOf && previous.asOf && next.asOf - previous.asOf;
+  const distance = previous.version - next.version;
+  if (contract.isUnversioned || distance === 0n) return (contract.hasReorgs ? byAsOf : byPublishTime || byAsOf) < 0;
+  return distance > 0n && (byPublishTime < 0 || (byPublishTime === 0 && (distance === 1n || distance < next.version)));
+}
+
 /** Returns the FNV-1a hash of the content, plus the version. */
 function computeDigest({ content, version }: Sample): bigint {
   return BigInt(content?.reduce((hash, byte) => Math.imul(hash ^ byte, 16_777_619), 2_166_136_261) ?? 0) + version;
@@ -97,7 +110,10 @@ export class History {
 
   /** Compares `fetched` with `known`, and adds it to the history. If the verdict is accepted, it sets the position of `fetched`. */
   judge(contract: Contract, known: Sample | undefined, fetched: Sample, response: ResponseTimes): Verdict {
+    const { dispute } = this;
+    if (response.isRepeated) this.dispute = undefined;
     const verdict = this.classify(contract, known, fetched, response);
+    if (response.isRepeated) this.dispute = dispute;
     if (!isAccepted(verdict)) return verdict;
     // The known sample precedes the disputed ones, so it may be from a lagging replica. It cancels only one of them.
     if (verdict === 'same' && this.dispute?.isLater && this.dispute.count > 1) this.dispute.count--;
@@ -178,7 +194,7 @@ export class History {
   private mayPrecede(known: Sample, fetched: Sample, response: ResponseTimes): boolean {
     if (known.publishedAt && fetched.publishedAt > known.publishedAt) return false;
     if (known.asOf && fetched.asOf && known.asOf <= response.maxTime && fetched.asOf !== known.asOf) return fetched.asOf < known.asOf;
-    return this.seenAt !== 0 && response.generatedAfter < this.generatedBefore;
+    return !response.isInOrder && this.seenAt !== 0 && response.generatedAfter < this.generatedBefore;
   }
 
   private addDispute(contract: Contract, isLower: boolean, { version }: Sample, response: ResponseTimes): Dispute {

@@ -1,3 +1,5 @@
+import type { Message } from './message.ts';
+
 /** lease.Observation: the context of one response, in the local clock. */
 export interface Observation {
   sentAt: number;
@@ -16,6 +18,8 @@ export interface Observation {
   hasLaggingSibling: boolean;
   /** Set if other items of the response show it to be from a lagging replica. */
   isOutdated: boolean;
+  /** Set for a message of a stream. */
+  message?: Message | undefined;
 }
 
 /** Returns UTC minus the local time by the reference clock or, without one, by the wall clock. */

@@ -77,7 +77,12 @@ export interface StreamEvent {
   isReady?: boolean;
   heartbeat?: { sentAt?: number | undefined };
   items?: StreamItem[];
+  /** Set if the items are those that an error of the provider names. */
+  isRefusal?: boolean;
 }
+
+/** Whether the server-sent events of one type have data. Those of a candidate do if they fit the source's declaration. */
+export type EventRole = 'data' | 'candidate' | 'other';
 
 /** The messages of a connection for `formats`, which have one `BatchFormat.key` if there are several. */
 export interface StreamFormat {
@@ -89,6 +94,10 @@ export interface StreamFormat {
   readonly heartbeatIntervalMs?: number | undefined;
   listOpeningMessages(formats: readonly DirectFormat[]): string[];
   listSubscriptions(formats: readonly DirectFormat[]): string[];
+  /** Returns the messages that end the subscription of one feed and make it again, or undefined if that takes a new connection. */
+  listResubscriptions?(format: DirectFormat): string[] | undefined;
+  /** `type` is empty for the default one. */
+  classifyEvent?(type: string): EventRole;
   /** Throws if the provider reports an error of the whole connection. */
   parseMessage(formats: readonly DirectFormat[], data: Uint8Array, signers?: string): StreamEvent;
 }

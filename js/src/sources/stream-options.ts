@@ -17,6 +17,8 @@ export interface HttpStreamOptions {
   unsubscribe?: StreamMessage;
   /** Marks a data message. */
   match?: StreamMatch;
+  /** The types of the server-sent events that have data, with "message" for those without a type. */
+  events?: readonly string[];
   /** Sent first, for example to log in. */
   onOpen?: readonly StreamMessage[];
   /** Marks the reply to `onOpen` for which `subscribe` waits. */
@@ -72,7 +74,7 @@ export interface StreamNames {
 /** Checks the members of the key `stream`. */
 export function checkStreamKeys(root: Section): StreamNames {
   const stream = root.getSection('stream');
-  stream.checkKeys('subscribe unsubscribe match onOpen ready protocols heartbeat heartbeatTime heartbeatIntervalMs ping');
+  stream.checkKeys('subscribe unsubscribe match events onOpen ready protocols heartbeat heartbeatTime heartbeatIntervalMs ping');
   const ping = stream.getSection('ping');
   ping.checkKeys('send intervalMs');
   const { subscribe, unsubscribe, onOpen, match } = stream.members;
@@ -87,6 +89,7 @@ export function checkStreamKeys(root: Section): StreamNames {
     if (stream.has(key) && conditions.listKeys().length === 0) stream.fail(key, 'is empty, expected paths with the values that mark the message');
     return conditions.members;
   });
+  if (stream.has('events') && stream.getStrings('events').length === 0) stream.fail('events', 'is empty, expected the types of the events that have data');
   checkInterval(stream, 'heartbeatIntervalMs');
   checkInterval(ping, 'intervalMs');
   stream.getValue('onOpen', 'array')?.forEach((message, index) => checkMessage(stream, `onOpen.${index}`, message));
@@ -116,6 +119,7 @@ export function checkStreamRules(root: Section, { isSigned, hasTimes, hasHeaderF
   if (isWebSocket && (root.getSection('headers').listKeys().length > 0 || root.has('body') || root.getString('method', 'GET').toUpperCase() !== 'GET')) {
     root.fail('url', 'is a WebSocket, to which a browser can send no headers, method or body: put credentials in stream.protocols, in stream.onOpen, or as secrets in url');
   }
+  if (isWebSocket && stream.has('events')) stream.fail('events', 'needs server-sent events: the messages of a WebSocket have no type');
   if (isWebSocket && !stream.has('match') && !hasItemPath) stream.fail('match', 'is missing: name paths and values that mark a data message, because a WebSocket also carries replies');
   if (hasHeaderField) root.fail('response', "names a header, and a stream's messages have none");
   if (root.getSection('timing').getString('mode') === 'long_poll') root.fail('stream', 'excludes the timing mode "long_poll"');

@@ -1,0 +1,280 @@
+package lease
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// MaxHeartbeatInterval is the longest that a source may declare. It leaves 3 s of a lease for delivery and for a change of the connection's holder.
+	MaxHeartbeatInterval = 2 * time.Second
+	// SilenceMargin is how much later than its interval a message may arrive: the retransmission of a few segments.
+	SilenceMargin = 1500 * time.Millisecond
+	// lagTolerance is the age of a message that shows no lag: a retransmission, or times in whole seconds.
+	lagTolerance = resolution
+	// swapWindow is how long after a message an earlier one counts as swapped with it.
+	swapWindow = time.Second
+	// A provider may answer a subscription with its recent versions, oldest first: for up to replayWindow, and at most replayGap apart.
+	replayWindow, replayGap = time.Second, 50 * time.Millisecond
+	// maxReplayTime is how long a connection that has never been current may take to replay its way to the present.
+	maxReplayTime = 30 * time.Second
+)
+
+// Stream dates the messages of one connection. It gives each the earliest time at which a response with the same content can have been generated.
+type Stream struct {
+	startedAt wire.Time
+	// currentAt is a time until which the connection has delivered everything. dataAt is the latest date of any data, and heartbeatAt that of the last heartbeat or zero.
+	currentAt, dataAt, heartbeatAt wire.Time
+	// lag is how far the data of all feeds may be behind the heartbeats, as of lagSeenAt.
+	lag       time.Duration
+	lagSeenAt wire.Time
+	// lastDate is that of the last dated message, or zero.
+	lastDate             wire.Time
+	wasCurrent, isBehind bool
+	// slowSince is when the heartbeats without a time became too old to renew a lease, or zero.
+	slowSince wire.Time
+}
+
+// Subscription is what one connection has shown of one feed.
+type Subscription struct {
+	// CurrentAt is a time at which the last version was the provider's latest, or did not exist yet. It is zero before the first.
+	CurrentAt wire.Time
+	// ReceivedAt is when the last data arrived, or else when the feed was requested.
+	ReceivedAt wire.Time
+	// ReadyAt is the time before which the last version must not be used, because only a successor could show that it is part of a replay.
+	ReadyAt wire.Time
+	Delivery
+
+	// last has the version, the hash and the times of the last data, or is nil.
+	last *record.Record
+	// subscribedAt precedes every message. versionAt is the earliest time at which last can have been published, and latestDate that of all data.
+	subscribedAt, versionAt, latestDate wire.Time
+	// firstReceivedAt is when the first data arrived, and hintedAt the time that the last has given for its successor. Both may be zero.
+	firstReceivedAt, hintedAt wire.Time
+	// ownDelay is how far the dates of this feed have been behind those that the connection had delivered for others.
+	ownDelay time.Duration
+}
+
+// Delivery is how a version has arrived.
+type Delivery struct {
+	// IsPushed is false for the version with which the provider answers a subscription, however old that is.
+	IsPushed bool
+	// Lag is how late a pushed version was, if that is over lagTolerance.
+	Lag time.Duration
+}
+
+// Arrival says how a message relates to the last one of its Subscription.
+type Arrival uint8
+
+// The results of Stream.Receive.
+const (
+	ArrivalNew Arrival = iota
+	ArrivalSame
+	// ArrivalSwapped precedes the last message, which stays the feed's latest.
+	ArrivalSwapped
+)
+
+// NewStream returns the Stream of a connection that starts at now.
+func NewStream(now wire.Time) Stream { return Stream{startedAt: now, currentAt: now} }
+
+// Subscribe starts a subscription that is requested at now. isRepeated means that the messages of an earlier one may still be in transit.
+func (s *Stream) Subscribe(isRepeated bool, now wire.Time) Subscription {
+	if isRepeated {
+		return Subscription{ReceivedAt: now, subscribedAt: s.currentAt}
+	}
+	return Subscription{ReceivedAt: now, subscribedAt: now}
+}
+
+// convertTime returns the earliest local time that providerTime can stand for, or zero if the reference clock cannot date it.
+// A provider's clock that is ahead could hide any lag.
+func convertTime(providerTime int64, contract *record.Contract, reference *ReferenceClock, now wire.Time) wire.Time {
+	_, offset, hasReference := reference.GetOffsets(now)
+	at := toDuration(min(providerTime, record.MaxUnixMilliseconds)) + contract.PublishDelay - offset
+	if providerTime <= 0 || !hasReference || at > now+maxClockLead {
+		return 0
+	}
+	return max(min(at, now), 1)
+}
+
+// Receive takes in fetched, the data of a message for u that arrives at now. u keeps fetched.
+func (s *Stream) Receive(u *Subscription, contract *record.Contract, fetched *record.Record, reference *ReferenceClock, now wire.Time) Arrival {
+	last, isSame := u.last, u.IsLast(fetched)
+	if last != nil && now-u.ReceivedAt <= swapWindow && record.IsSwapped(contract, last, fetched) {
+		return ArrivalSwapped
+	}
+	publishedAt, currentAt := convertTime(fetched.PublishedAt, contract, reference, now), max(s.currentAt, u.subscribedAt-s.lag)
+	date := publishedAt
+	if fetched.AsOf != 0 {
+		date = convertTime(fetched.AsOf, contract, reference, now)
+	}
+	if u.firstReceivedAt = cmp.Or(u.firstReceivedAt, now); !isSame {
+		isReplay := last == nil || (!u.IsPushed && now < u.firstReceivedAt+replayWindow && now <= u.ReceivedAt+replayGap)
+		u.IsPushed, u.ReadyAt = !isReplay || date > u.subscribedAt || s.heartbeatAt > u.subscribedAt+FreshnessBound, now
+		if !u.IsPushed && (!hasUsableTimes(contract, fetched, false) || contract.HasMaxLag) {
+			u.ReadyAt += replayGap
+		}
+	}
+	switch isRepetition := isSame && getClockReading(fetched) == getClockReading(last); {
+	case date == 0:
+	case isRepetition:
+		currentAt = 0
+	case u.IsPushed || fetched.AsOf != 0:
+		currentAt = date
+		minOffset, maxOffset, _ := reference.GetOffsets(now)
+		s.observeDate(u, date, maxOffset-minOffset, now)
+	default:
+		currentAt = max(date, u.subscribedAt-s.lag)
+	}
+	if u.last, u.ReceivedAt = fetched, now; !isSame {
+		if u.CurrentAt, u.versionAt = 0, publishedAt; publishedAt == 0 {
+			u.versionAt = currentAt
+		}
+	}
+	if minOffset, _, hasReference := reference.GetOffsets(now); hasReference && hasHint(contract, fetched) {
+		u.hintedAt = max(toDuration(min(fetched.NextAt, record.MaxUnixMilliseconds))+contract.PublishDelay-minOffset, now)
+	} else {
+		u.hintedAt = 0
+	}
+	if fetched.AsOf == 0 {
+		currentAt = u.limitByContract(contract, currentAt)
+	}
+	if u.CurrentAt = max(u.CurrentAt, currentAt); isSame {
+		return ArrivalSame
+	}
+	return ArrivalNew
+}
+
+// observeDate takes in that a message for u was sent at date, or up to uncertainty later.
+func (s *Stream) observeDate(u *Subscription, date wire.Time, uncertainty time.Duration, now wire.Time) {
+	lag := now - date
+	if s.heartbeatAt != 0 {
+		// A stall of the connection has delayed the heartbeats too, and their own dates show that.
+		lag = min(lag, s.heartbeatAt+MaxHeartbeatInterval-date)
+	}
+	if date > u.latestDate {
+		// A connection delivers in order, so a message that is older than another feed's was late before it was sent.
+		u.latestDate, u.ownDelay = date, min(max(u.ownDelay, s.dataAt-date), now-date)
+	}
+	u.Lag, s.lag, s.lagSeenAt, s.dataAt = ignoreShortLag(lag, uncertainty), ignoreShortLag(lag-u.ownDelay, uncertainty), now, max(s.dataAt, date)
+	s.recordDate(date, now)
+}
+
+func ignoreShortLag(lag, uncertainty time.Duration) time.Duration {
+	if lag <= lagTolerance+uncertainty {
+		return 0
+	}
+	return lag
+}
+
+// recordDate takes in that the connection has delivered everything until date.
+func (s *Stream) recordDate(date, now wire.Time) {
+	s.currentAt = max(s.currentAt, date)
+	s.wasCurrent = s.wasCurrent || now-date <= FreshnessBound
+	hasAdvanced := s.isBehind || (s.lastDate != 0 && date > s.lastDate)
+	// Like a silent connection, it is given up in time for a successor to renew the leases.
+	isOld := now-max(date, s.dataAt) > FreshnessBound && now-s.currentAt > MaxHeartbeatInterval+SilenceMargin
+	s.isBehind = isOld && hasAdvanced && (s.wasCurrent || now-s.startedAt > maxReplayTime)
+	s.lastDate = date
+}
+
+// ReceiveHeartbeat takes in a heartbeat that has the provider's time sentAt or, if that is zero, is at most age old. It reports whether it has a date, and Confirm must follow.
+func (s *Stream) ReceiveHeartbeat(contract *record.Contract, sentAt int64, age time.Duration, reference *ReferenceClock, now wire.Time) bool {
+	date := now - max(age, 0)
+	if sentAt != 0 {
+		date = convertTime(sentAt, contract, reference, now)
+	} else if s.heartbeatAt == 0 || now-s.heartbeatAt <= MaxHeartbeatInterval+SilenceMargin {
+		s.slowSince = 0
+	} else if s.slowSince == 0 {
+		s.slowSince = now
+	}
+	if date == 0 {
+		return false
+	}
+	if s.heartbeatAt = date; now-s.lagSeenAt > lastingLagMemory {
+		s.lag = 0
+	}
+	// A gateway can answer while the data behind it lags.
+	s.recordDate(date-s.lag, now)
+	return true
+}
+
+// Confirm applies the last heartbeat to u. The caller knows of no message for u that was lost.
+func (s *Stream) Confirm(u *Subscription, contract *record.Contract) {
+	if u.last != nil {
+		u.CurrentAt = max(u.CurrentAt, u.limitByContract(contract, min(s.currentAt, s.heartbeatAt-u.Lag)))
+	}
+}
+
+// IsBehind reports whether the connection's messages advance, but are over FreshnessBound old.
+func (s *Stream) IsBehind() bool { return s.isBehind }
+
+// HasSlowHeartbeats reports whether the heartbeats have been too old to renew a lease for FreshnessBound. Each lost one ages all later ones.
+func (s *Stream) HasSlowHeartbeats(now wire.Time) bool {
+	return s.slowSince != 0 && now-s.slowSince >= FreshnessBound
+}
+
+// IsLast reports whether the last data had the version and the content of fetched.
+func (u *Subscription) IsLast(fetched *record.Record) bool {
+	return u.last != nil && u.last.Version == fetched.Version && u.last.Hash == fetched.Hash
+}
+
+// limitByContract caps currentAt by the time at which the contract requires a later version. A subscription that has ended would look like a feed that rests.
+func (u *Subscription) limitByContract(contract *record.Contract, currentAt wire.Time) wire.Time {
+	if interval := u.getMaxInterval(contract); interval != 0 {
+		return min(currentAt, u.versionAt+interval)
+	}
+	return currentAt
+}
+
+func (u *Subscription) getMaxInterval(contract *record.Contract) time.Duration {
+	if u.last == nil {
+		return GetMaxInterval(contract)
+	}
+	interval, _ := getMaxInterval(contract, dropRefutedTimes(contract, u.last))
+	return interval
+}
+
+// GetMaxInterval returns the time within which contract requires a version, whatever the last one says, or zero.
+func GetMaxInterval(contract *record.Contract) time.Duration {
+	interval, _ := getMaxInterval(contract, &record.Record{})
+	return interval
+}
+
+// GetOverdueTime returns when the provider must have sent further data for u, or wire.Never. Only data ends a lag that leaves no lease.
+func (u *Subscription) GetOverdueTime(contract *record.Contract) wire.Time {
+	if u.Lag > MaxHeartbeatInterval {
+		return u.ReceivedAt + FreshnessBound
+	}
+	if interval := u.getMaxInterval(contract); interval != 0 {
+		return u.ReceivedAt + interval + SilenceMargin
+	}
+	if u.hintedAt != 0 {
+		return u.hintedAt + contract.Jitter + SilenceMargin
+	}
+	return wire.Never
+}
+
+// GetLeaseTime returns the latest start of a lease that the messages of u allow without any other evidence. u has had data.
+func (u *Subscription) GetLeaseTime(contract *record.Contract, reference *ReferenceClock, now wire.Time) wire.Time {
+	current := dropRefutedTimes(contract, u.last)
+	if !hasUsableTimes(contract, current, false) {
+		return u.CurrentAt - contract.MaxLag
+	}
+	_, offset, _ := reference.GetOffsets(now)
+	return min(GetContractBound(contract, current)-offset, u.CurrentAt)
+}
+
+// IsCurrent reports whether the messages of u, without any other evidence, exclude a later version that is FreshnessBound old at now.
+func (u *Subscription) IsCurrent(contract *record.Contract, reference *ReferenceClock, now wire.Time) bool {
+	if u.last == nil {
+		return false
+	}
+	if current := dropRefutedTimes(contract, u.last); hasUsableTimes(contract, current, false) {
+		_, offset, hasReference := reference.GetOffsets(now)
+		return hasReference && IsCurrentAt(contract, current, (now+offset).Milliseconds())
+	}
+	return now-u.CurrentAt+contract.MaxLag <= FreshnessBound
+}
