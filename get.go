@@ -11,11 +11,11 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
-// UnconfirmedVersionError ends a Get if the version has several contents, as after a reorg,
-// or no holder has confirmed in time that it has one.
+// UnconfirmedVersionError ends a Get if the version number may name several contents, as after a reorg or a restart of the provider's numbering.
 type UnconfirmedVersionError[T any] struct {
 	Version uint64
-	// Values has the contents that were found, in no order. It omits those that the feed's Parse or Validate rejects.
+	// Values has the contents that were found, in no order. A later one can be missing if its holders are not reachable.
+	// It omits those that the feed's Parse or Validate rejects.
 	Values []Value[T]
 }
 
@@ -24,7 +24,7 @@ func (e *UnconfirmedVersionError[T]) Error() string {
 	for index, value := range e.Values {
 		hashes[index] = value.Hash
 	}
-	return fmt.Sprintf("version %d has no confirmed single content: pass one of the hashes %s to GetByHash", e.Version, strings.Join(hashes, ", "))
+	return fmt.Sprintf("version %d may have other contents than those found: use Values, or pass one of the hashes %s to GetByHash", e.Version, strings.Join(hashes, ", "))
 }
 
 // GetByHash asks the holders of a public feed for the content of version that has hash, and never pays.
@@ -41,8 +41,9 @@ func GetByHash[T any](ctx context.Context, mesh *Mesh, feed *Feed[T], version ui
 	return feed.decodeGetResult(version, result)
 }
 
-// Get asks the holders of a public feed for the only content of version, and never pays.
-// Unless they confirm that it has only one, the error is an *UnconfirmedVersionError[T] with the contents that were found.
+// Get asks the holders of a public feed for the contents of version, and never pays. It returns a value for an oracle, for a source
+// without versions, and for a source without reorgs if this peer is live and has shown that version and every later one.
+// Otherwise the error is an *UnconfirmedVersionError[T] with the contents that were found.
 func Get[T any](ctx context.Context, mesh *Mesh, feed *Feed[T], version uint64) (Value[T], error) {
 	result, err := mesh.node.Get(ctx, feed.inner.Feed, version)
 	if err != nil {

@@ -85,11 +85,14 @@ func TestVersionsThatRelease030HeldAreRetrievedByAnotherPeer(t *testing.T) {
 			t.Errorf("GetByHash of version %d returned %s with error %v", version, value.Content, err)
 		}
 	}
-	meshtest.WaitUntil(t, "the restarted holder has caught up and confirms version 1", func() bool {
-		value, err := Get(t.Context(), caller, feed, 1)
-		if _, isUnconfirmed := errors.AsType[*UnconfirmedVersionError[[]byte]](err); !isUnconfirmed && string(value.Content) != `{"v":1}` {
-			t.Fatalf("Get of version 1 returned %s with error %v", value.Content, err)
-		}
-		return err == nil
-	})
+	requireListedContent(t, caller, feed, 1, []byte(`{"v":1}`))
+}
+
+// requireListedContent fails unless a Get by caller, which does not watch feed, ends in an error with only expected.
+func requireListedContent(t *testing.T, caller *Mesh, feed *Feed[[]byte], version uint64, expected []byte) {
+	t.Helper()
+	_, err := Get(t.Context(), caller, feed, version)
+	if unconfirmed, isUnconfirmed := errors.AsType[*UnconfirmedVersionError[[]byte]](err); !isUnconfirmed || len(unconfirmed.Values) != 1 || !bytes.Equal(unconfirmed.Values[0].Data, expected) {
+		t.Errorf("Get of version %d returned the error %v, expected one that lists only %s", version, err, expected)
+	}
 }

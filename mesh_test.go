@@ -130,9 +130,7 @@ func TestPeersShareFetches(t *testing.T) {
 	outsider, feed := startMesh(t, Options{Trackers: trackers}), parseFeed(t, provider.BuildSource(meshtest.DeclaredFeed), FeedOptions[[]byte]{})
 	meshtest.WaitUntil(t, "a version is saved", func() bool { return savedVersion.Load() != 0 })
 	version := savedVersion.Load()
-	if value, err := Get(ctx, outsider, feed, version); err != nil || !bytes.Equal(value.Data, provider.Model.BuildContent(meshtest.DeclaredFeed, version)) {
-		t.Errorf("Get of version %d: got %s, error %v", version, value.Data, err)
-	}
+	requireListedContent(t, outsider, feed, version, provider.Model.BuildContent(meshtest.DeclaredFeed, version))
 	if stats := outsider.Stats(); stats.PaidRequestCount != 0 || stats.LinkCount == 0 {
 		t.Errorf("got %+v, expected links and no paid request", stats)
 	}

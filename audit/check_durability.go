@@ -116,14 +116,14 @@ func checkRetrieval(h *history, r *result) {
 }
 
 // checkLatestContent requires that Get by version does not return a content that a saved one of the same version has replaced, by a reorg
-// or in a later epoch. A call during a partition is exempt, because the later content may be on another side.
+// or in a later epoch.
 func checkLatestContent(h *history, r *result) {
 	events := slices.Concat(h.byEvent["publish"], h.byEvent["saved"], h.byEvent["get"])
 	events = slices.DeleteFunc(events, func(e entry) bool { return !isOrderingFeed(e.Feed) })
 	sortEntries(events)
 	// The keys of numbers are a feed and a hash, and those of savedNumbers have the provider's version. The values are publication numbers.
 	numbers, savedNumbers := map[[2]string]uint64{}, map[versionKey]uint64{}
-	results, cuts := indexGetResults(h), h.listPartitions()
+	results := indexGetResults(h)
 	for _, e := range events {
 		switch key := (versionKey{e.Feed, cmp.Or(e.ProviderVersion, e.Version)}); e.Event {
 		case "publish":
@@ -131,7 +131,7 @@ func checkLatestContent(h *history, r *result) {
 		case "saved":
 			savedNumbers[key] = max(savedNumbers[key], numbers[[2]string{e.Feed, e.Hash}])
 		case "get":
-			if answer := results[e.GetID]; answer.Status == "ok" && !e.IsByHash && !isAnyOverlap(cuts, e.Time, answer.Time) {
+			if answer := results[e.GetID]; answer.Status == "ok" && !e.IsByHash {
 				r.checkCondition(answer.Version >= savedNumbers[key], "%v answers %v after publication %d was saved", answer, e, savedNumbers[key])
 			}
 		}

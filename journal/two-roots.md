@@ -1,5 +1,7 @@
 # Two roots, and a `get` that confirmed a replaced content
 
+The root checks of this page have been [deleted](get-without-a-hash.md).
+
 All figures are simulated.
 
 ## Problem

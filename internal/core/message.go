@@ -53,8 +53,6 @@ func (p *Peer) dispatchMessage(from *network.Link, kind wire.MessageType, body [
 		p.replication.HandleStoreQuery(from, r)
 	case wire.MsgRootCheck:
 		p.replication.HandleRootCheck(from, r)
-	case wire.MsgRootCheckAck:
-		p.replication.HandleRootCheckAck(from, r)
 	default:
 		if kind >= wire.MsgFind && kind < wire.MessageTypeCount {
 			if m := p.network.DecodeRouted(kind, r, from); m != nil {

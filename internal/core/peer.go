@@ -230,8 +230,6 @@ func (p *Peer) runTick() {
 	p.fetch.HoldUnstoredItems()
 	p.fetch.DropRevokedRecords()
 	p.replication.RecordCutOff()
-	p.replication.PollChecks()
-	p.replication.RecordSplit()
 	p.removeIdleFeeds()
 	p.limitRelayState()
 }

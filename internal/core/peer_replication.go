@@ -30,7 +30,7 @@ func (p *Peer) RestoreHeld(now Time, entries []store.Entry) (damagedCount int) {
 	return damagedCount
 }
 
-// Get asks the holders of a public feed for the only content of version, and never pays.
+// Get asks the holders of a public feed for the contents of version, and never pays.
 // Host.CompleteGet is called once, by a later call, unless CancelGet precedes that.
 func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (driver.RequestID, error) {
 	return p.startGet(now, descriptor, version, nil)

@@ -10,7 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
-// Get asks the holders for the only content of version, and never pays.
+// Get asks the holders for the contents of version, and never pays.
 func (n *Node) Get(ctx context.Context, feed *provider.Feed, version uint64) (driver.GetResult, error) {
 	return n.runGet(ctx, feed, func(now core.Time) (driver.RequestID, error) { return n.peer.Get(now, feed.Descriptor, version) })
 }

@@ -4,7 +4,7 @@
 
 **Cause.** The contents that a call has found stay in its peer until the call ends. The next peer needs its join, and then searches for 2.5 s, so that its error does not lack the saved content.
 
-**Open.** Two fixes were considered, and neither was built:
+**[Fixed since](distant-bridge-claimed-share-replaced-content.md)** by shorter calls. Two fixes were considered, and neither was built:
 
 - The Worker passes on each content, and the page rejects with those at 10 s. A call looks for further contents only 5.5 s after its start, when routes have been repaired, so an earlier list can lack the saved one. That replaces a late answer with a wrong one.
 - The Worker passes on the contents after that search. This covers only a loss in the call's last 2 s, and leaves the limit broken for the others.

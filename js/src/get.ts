@@ -1,14 +1,14 @@
 import { checkKeys } from './errors.ts';
 import type { FeedValue, GetOptions } from './types.ts';
 
-/** Ends a `get` without a hash if the version has several contents, as after a reorg, or no holder has confirmed in time that it has one. */
+/** Ends a `get` without a hash if the version number may name several contents, as after a reorg or a restart of the provider's numbering. */
 export class UnconfirmedVersionError<T = unknown> extends Error {
   override readonly name = 'UnconfirmedVersionError';
-  /** The contents that were found, in no order. It omits those that the feed's `parse` or `validate` rejects. */
+  /** The contents that were found, in no order. A later one can be missing if its holders are not reachable. It omits those that the feed's `parse` or `validate` rejects. */
   readonly values: FeedValue<T>[];
 
   constructor(version: bigint, values: FeedValue<T>[]) {
-    super(`version ${version} has no confirmed single content: pass one of the hashes ${values.map(({ hash }) => hash).join(', ')} to get`);
+    super(`version ${version} may have other contents than those found: use values, or pass one of the hashes ${values.map(({ hash }) => hash).join(', ')} to get`);
     this.values = values;
   }
 }

@@ -282,7 +282,8 @@ export interface Mesh {
   getState<T>(feed: Feed<T>): FeedState<T>;
   /**
    * Asks the holders for one version, and never pays. Resolves to undefined if it is not found in 30 s.
-   * Without `hash` it rejects with an `UnconfirmedVersionError` unless the holders confirm that the version has one content.
+   * Without `hash` it rejects with an `UnconfirmedVersionError`, which has the contents found, except for an oracle, a source without versions,
+   * and a source without reorgs if the tab's peer is live and has shown that version and every later one.
    */
   get<T>(feed: Feed<T>, version: bigint | number, options?: GetOptions): Promise<FeedValue<T> | undefined>;
   /** Sends one paid request from this tab, in any mode. */

@@ -39,6 +39,8 @@ type State struct {
 	Floor        *Floor
 	leaseWatch   lease.Watch
 	forks        *displayedForks
+	// sequence has the fingerprints of the publications that directly precede Displayed.
+	sequence []uint32
 }
 
 // StartDisplay begins the catch-up of a new subscription, which is the same with any storage and with none.
@@ -166,6 +168,7 @@ func (p *Protocol) advanceDisplay(f *Feed, isLive bool) bool {
 		f.epoch++
 	}
 	f.recordReplacedFork(next)
+	f.extendSequence(next)
 	f.Displayed, f.DisplayedAt, f.servedBefore, f.Floor = next, p.Now, f.Notice.CheckedAt+f.Notice.CheckSpan, nil
 	return true
 }

@@ -80,9 +80,9 @@ type Host interface {
 
 // GetResult is the end of a Get. Both fields are empty if no content was found in time.
 type GetResult struct {
-	// Record has the requested hash or, in a call without one, the only content of the version.
+	// Record has the requested hash or, in a call without one, the only content that the version can name.
 	Record *record.Record
-	// Unconfirmed has a record for each content that was found, if there are several or no root has confirmed that there is only one.
+	// Unconfirmed has a record for each content that was found, if the version may name others too.
 	Unconfirmed []*record.Record
 }
 

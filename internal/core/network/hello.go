@@ -11,8 +11,11 @@ import (
 // bytes after the last field of a hello, so releases with different sets share one mesh.
 type Features uint64
 
+// FeatureNoRootChecks means that the peer relies on no root check, unlike one of release 0.4.0.
+const FeatureNoRootChecks Features = 1 << 0
+
 // supportedFeatures is the set that this release advertises. An addition takes the next bit, and is used only on links whose Features have it.
-const supportedFeatures Features = 0
+const supportedFeatures = FeatureNoRootChecks
 
 // A newcomer names its feeds in up to maxWatchedListCount hellos, with maxWatchedListBytes in each.
 const (

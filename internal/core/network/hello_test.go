@@ -32,8 +32,9 @@ func TestHelloOfALaterReleaseKeepsTheLink(t *testing.T) {
 	hello[featuresIndex], hello[roleIndex], hello[countIndex] = 0x7f, byte(network.RoleJoining), 0x7f
 	l := receiver.Peer.Network.Links.GetUsable(sender.Peer.ID())
 	receiver.RunAction(func(p *core.Internals) { p.DispatchMessage(l, wire.MsgHello, append(hello, "a later field"...)) })
-	if !l.IsUsable() || l.DeclaredRole != network.RoleJoining || l.Features != 0 {
-		t.Errorf("the link is usable: %t, with role %d and features %b, expected true, %d and 0", l.IsUsable(), l.DeclaredRole, l.Features, network.RoleJoining)
+	if !l.IsUsable() || l.DeclaredRole != network.RoleJoining || l.Features != network.FeatureNoRootChecks {
+		t.Errorf("the link is usable: %t, with role %d and features %b, expected true, %d and %b",
+			l.IsUsable(), l.DeclaredRole, l.Features, network.RoleJoining, network.FeatureNoRootChecks)
 	}
 }
 

@@ -42,7 +42,12 @@ func (p *Protocol) FindStorage(f *feed.Feed) {
 	}
 	responder := routers[s.storageSearchCount%len(routers)]
 	s.storageSearchAt, s.storageSearchCount, s.storageResponder = p.Now+storageSearchInterval, s.storageSearchCount+1, responder.Peer
-	p.SendFind(responder.Link, uint64(f.ID), prefixStorage, 0)
+	key := uint64(f.ID)
+	if s.storageSearchCount%2 == 0 {
+		// An answer has only the routers closest to its key, all of whose disks may fail.
+		key = p.Random.Uint64()
+	}
+	p.SendFind(responder.Link, key, prefixStorage, 0)
 }
 
 // listStorageRouters returns the neighbors with storage other than requester, closest to key first.

@@ -13,7 +13,8 @@ import (
 )
 
 // A content is saved without a holder only while another router is the root. So a router that has been the root, without
-// doubt, for long enough to hear from every holder, and has what they listed, knows every saved content.
+// doubt, for long enough to hear from every holder, and has what they listed, knows the contents of the holders that reach it.
+// That only tells a Get when to stop searching. Silence proves nothing about the others, so no value depends on it.
 //
 // A new root need not wait for that if it or one of its replicas is a witness: a holder that had everything of a caught-up root a
 // moment ago, and has since been one of the three closest routers, without a pause or a cut. Every later save has involved it or the two others.
@@ -76,7 +77,6 @@ func (p *Protocol) countSilentReplicas(replicas [ReplicaCount]Replica) (count in
 // updateSettlement runs on a root with a holding. A side with under a quarter of the share fetches nothing.
 func (p *Protocol) updateSettlement(f *Feed) {
 	h, silentCount := f.Holding, p.countSilentReplicas(f.Root.Replicas)
-	p.followShare(f)
 	if p.mayBeOnSmallSide() || silentCount == ReplicaCount {
 		h.unsettledAt = p.Now
 	} else if silentCount > 0 {
@@ -94,11 +94,11 @@ func (p *Protocol) isSettled(f *Feed) bool {
 	return p.Now-max(f.Holding.unsettledAt, f.Root.StartedAt) >= SettleTime
 }
 
-// isCaughtUp reports whether the peer is a root that has every saved content of the version numbers from first to last.
+// isCaughtUp reports whether the peer is a root that awaits no content of the version numbers from first to last.
 func (p *Protocol) isCaughtUp(f *Feed, first, last uint64) bool {
 	h := f.Holding
 	// A replica reports only to the router that it takes for the root.
-	return p.isSettled(f) && !f.Root.isOutranked && p.Now-h.replicaLostAt >= SettleTime &&
+	return p.isSettled(f) && p.Now-h.replicaLostAt >= SettleTime &&
 		!slices.ContainsFunc(f.Root.Replicas[:], func(r Replica) bool { return r.Link != nil && !r.hasReported }) &&
 		!slices.ContainsFunc(h.awaited, func(a awaitedRange) bool { return a.overlaps(first, last, p.Now) })
 }
@@ -174,7 +174,6 @@ func (p *Protocol) recordInventory(f *Feed, holder wire.PeerID, received *invent
 	if !isUsable || len(requested) > 0 {
 		p.awaitVersions(h, awaited)
 	}
-	f.Root.foundHolders = slices.DeleteFunc(f.Root.foundHolders, func(found wire.PeerID) bool { return found == holder })
 	r := f.Root.findReplica(holder)
 	if r != nil {
 		r.hasReported = r.hasReported || isUsable

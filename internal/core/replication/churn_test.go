@@ -36,14 +36,14 @@ func TestRootThatHasLostOneReplicaConfirms(t *testing.T) {
 			}
 			n.Run(2 * time.Second)
 			request, _ := closest[0].StartGets(n.descriptor, version, nil)
-			if n.Run(replication.SettleTime / 2); closest[0].Gets[request] == nil {
-				t.Errorf("Get has no confirmed content after %v", replication.SettleTime/2)
+			if n.Run(replication.SettleTime / 2); len(closest[0].ListFound(request)) == 0 {
+				t.Errorf("Get has not ended with a content after %v", replication.SettleTime/2)
 			}
 		})
 	}
 }
 
-func TestUnconfirmedCallSearchesADamagedMeshOnceAndLate(t *testing.T) {
+func TestUnconfirmedCallFloodsADamagedMeshOnceAndEndsPromptly(t *testing.T) {
 	t.Parallel()
 	n := newSavedNetwork(t, 1, 30, false, 300)
 	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
@@ -57,22 +57,14 @@ func TestUnconfirmedCallSearchesADamagedMeshOnceAndLate(t *testing.T) {
 		return closest[0].Peer.Network.GetRecordedShare() < 0.75 && caller.Peer.Network.GetRecordedShare() < 0.75
 	})
 	n.Run(5 * time.Second)
-	startedAt := n.Now
 	var request driver.RequestID
 	caller.Call(func(now core.Time) { request, _ = caller.Peer.Get(now, n.descriptor, version) })
-	searchCount := 0
-	for range replication.GetTimeLimit / time.Second {
-		before := countSentPackets(n.Tabs, wire.MsgGet)
-		if n.Run(time.Second); countSentPackets(n.Tabs, wire.MsgGet)-before > 16 {
-			searchCount++
-		}
-		// Most calls are confirmed within SettleTime, and need no search.
-		if searchCount > 0 && n.Now-startedAt < replication.SettleTime-time.Second {
-			t.Fatalf("the call has searched after %v", n.Now-startedAt)
-		}
-	}
-	if caller.Gets[request] != nil || len(caller.ListFound(request)) != 1 || searchCount != 1 {
-		t.Errorf("Get found %d contents with %d searches, expected one unconfirmed content and one search", len(caller.ListFound(request)), searchCount)
+	// A flood has up to 128 messages, and reaches the 17 running tabs with fewer.
+	const maxPacketCount = 128
+	before := countSentPackets(n.Tabs, wire.MsgGet)
+	n.Run(4 * time.Second)
+	if count := countSentPackets(n.Tabs, wire.MsgGet) - before; len(caller.Unconfirmed[request]) != 1 || count < 16 || count > maxPacketCount {
+		t.Errorf("Get listed %d contents after %d packets, expected 1 after 16 to %d", len(caller.Unconfirmed[request]), count, maxPacketCount)
 	}
 }
 
@@ -147,15 +139,17 @@ func TestNoConfirmationWhileAHolderLinksToACloserRouter(t *testing.T) {
 			t.Parallel()
 			n := newSavedNetwork(t, 1, 8, false, 300)
 			version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
+			closest[5].Call(func(now core.Time) { closest[5].Peer.Unsubscribe(now, n.id) })
 			var pending *network.Link
 			closest[holderIndex].RunAction(func(p *core.Internals) { pending = p.Network.AddLink(core.PeerID(n.id), nil) })
 			request, _ := closest[5].StartGets(n.descriptor, version, nil)
-			if n.Run(3 * time.Second); closest[5].Gets[request] != nil {
-				t.Fatal("Get was confirmed while the link was being set up")
+			if n.Run(2 * replication.GetRetryInterval); len(closest[5].ListFound(request)) > 0 {
+				t.Fatal("Get has ended without a search while the link was being set up")
 			}
 			closest[holderIndex].RunAction(func(p *core.Internals) { p.Network.RemoveLink(pending) })
-			if n.Run(4 * time.Second); closest[5].Gets[request] == nil {
-				t.Error("Get is not confirmed 4 s after the link has failed")
+			request, _ = closest[5].StartGets(n.descriptor, version, nil)
+			if n.Run(2 * replication.GetRetryInterval); len(closest[5].ListFound(request)) == 0 {
+				t.Error("Get is not confirmed after the link has failed")
 			}
 		})
 	}

@@ -10,17 +10,13 @@ import (
 // maxAddedRouterCount bounds the routers that a confirmation visits beside the replicas.
 const maxAddedRouterCount = 3
 
-// confirmation tells the caller of a Get which contents its version has. The root starts it, and each replica
-// adds its own: a content can be saved without the root during a pause or a cut that is too short for the root to notice.
+// confirmation tells the caller of a Get which contents the current holders have, so that it can end its search. It never makes a content the call's value.
+// The root starts it, and each replica adds its own: a content can be saved without the root during a pause or a cut that is too short for the root to notice.
 type confirmation struct {
 	// digests is empty until a peer on the way has the version.
 	digests []uint64
 	// isWitnessed means that the root is caught up, or that a witness with the version has added its contents.
 	isWitnessed bool
-	// isReplaced means that a peer on the way knows of several contents.
-	isReplaced bool
-	// isMeshChecked means that the zone of the root's check was the whole mesh.
-	isMeshChecked bool
 	// replicas are those that have yet to add theirs, and the routers that one of them has added.
 	replicas []wire.PeerID
 	// closest has the root, and its neighbors that are no further from the feed than its replicas, and those routers.
@@ -30,7 +26,7 @@ type confirmation struct {
 
 func (c *confirmation) encode(w *wire.Writer) {
 	putDigests(w, c.digests)
-	w.PutFlags(c.isWitnessed, c.isReplaced, c.isMeshChecked)
+	w.PutFlags(c.isWitnessed)
 	w.PutPeers(c.replicas)
 	w.PutPeers(c.closest)
 	w.PutUvarint(uint64(c.addedCount))
@@ -38,7 +34,7 @@ func (c *confirmation) encode(w *wire.Writer) {
 
 func decodeConfirmation(r *wire.Reader) *confirmation {
 	c := &confirmation{digests: readDigests(r)}
-	r.GetFlags(&c.isWitnessed, &c.isReplaced, &c.isMeshChecked)
+	r.GetFlags(&c.isWitnessed)
 	c.replicas, c.closest = r.GetPeers(ReplicaCount+maxAddedRouterCount), r.GetPeers(1+maxReplicaCandidates+maxAddedRouterCount)
 	c.addedCount = r.GetCount(maxAddedRouterCount)
 	return c
@@ -54,10 +50,10 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 	if isCaughtUp = len(own) > 0 && p.isCaughtUp(f, q.Version, q.Version); !isCaughtUp && (m.Mode != network.RouteToKey || !p.mayAskWitness(f, q.Version)) {
 		return false
 	}
-	if !p.admitConfirmation(f) {
+	if !q.isAdvisory {
 		return isCaughtUp
 	}
-	c := &confirmation{closest: []wire.PeerID{p.ID}, isMeshChecked: f.Root.checkedZoneBits == 0}
+	c := &confirmation{closest: []wire.PeerID{p.ID}}
 	if len(own) > 0 {
 		c.digests, c.isWitnessed = mergeDigests(nil, own), isCaughtUp || p.isSettled(f) || p.updateWitness(f)
 	}
@@ -73,15 +69,14 @@ func (p *Protocol) startConfirmation(m *network.Routed, q GetQuery) (isCaughtUp 
 		}
 	}
 	q.confirmation, q.reached = c, nil
-	p.passConfirmation(m, q)
-	return isCaughtUp
+	return p.passConfirmation(m, q) && isCaughtUp
 }
 
 // updateConfirmation passes a confirmation on, unless this replica has refused a content. A router that is closer than a replica, and that the root
 // does not know, may be a second root or a holder that reports to one, so the confirmation visits it too. A second root starts its own instead.
 func (p *Protocol) updateConfirmation(m *network.Routed, q GetQuery) {
 	c := q.confirmation
-	if len(c.replicas) == 0 || c.replicas[0] != p.ID || len(c.closest) == 0 || p.owesCheck(c.closest[0], m.Feed) {
+	if !q.isAdvisory || len(c.replicas) == 0 || c.replicas[0] != p.ID || len(c.closest) == 0 {
 		return
 	}
 	if p.network.SelectNextHop(uint64(m.Feed), 0) == nil {
@@ -118,19 +113,18 @@ func (p *Protocol) updateConfirmation(m *network.Routed, q GetQuery) {
 	p.passConfirmation(m, q)
 }
 
-func (p *Protocol) passConfirmation(m *network.Routed, q GetQuery) {
+// passConfirmation sends q to the next replica or to the requester, and reports false if it has withdrawn the confirmation instead.
+func (p *Protocol) passConfirmation(m *network.Routed, q GetQuery) bool {
 	c := q.confirmation
-	// A router that is closer than the root, and has no link to it or its replicas yet, saves contents on other peers.
-	if len(c.closest) == 0 || (!c.isMeshChecked && p.hasAbsentRouters()) || p.network.IsLinkingCloser(uint64(m.Feed), uint64(c.closest[0])^uint64(m.Feed)) {
-		return
-	}
-	if c.isReplaced = c.isReplaced || p.isReplaced(m.Feed, q.Version); len(c.replicas) == 0 {
-		if c.closest = nil; c.isWitnessed && (!c.isReplaced || len(c.digests) > 1) {
-			p.sendAnswer(m, q, nil, true)
-		}
-		return
+	// A router that is closer than the root, and has no link to it or its replicas, saves contents on other peers.
+	hasSecondRoot := p.network.MayMissCloserRouter(uint64(m.Feed), uint64(c.closest[0])^uint64(m.Feed))
+	if hasSecondRoot || len(c.replicas) == 0 {
+		q.confirmation = &confirmation{digests: c.digests, isWitnessed: c.isWitnessed && !hasSecondRoot}
+		p.sendAnswer(m, q, nil, nil, true)
+		return !hasSecondRoot
 	}
 	next := *m
 	next.Payload, next.Excluded = q.Encode(), 0
 	p.network.ForwardRouted(next.AddressTo(wire.Address{Peer: c.replicas[0], Gateway: c.replicas[0]}))
+	return true
 }

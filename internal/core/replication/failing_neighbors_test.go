@@ -8,7 +8,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // oracle-2.
@@ -24,7 +23,7 @@ func TestRootDialsPeersWithStorageWhenItsNeighborsDisksFail(t *testing.T) {
 // calls-2. A neighbor names its 8 closest routers with storage, and does not know whose storage fails.
 func TestRootFindsThreeWorkingDisksAmongManyThatFail(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "calls-2", "saved 0 versions", func(t *testing.T) { requireSavesBesideFailingDisks(t, 0, 28) })
+	requireSavesBesideFailingDisks(t, 0, 28)
 }
 
 // requireSavesBesideFailingDisks breaks the disks of all but HolderCount of tabCount tabs.

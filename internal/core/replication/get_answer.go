@@ -73,7 +73,7 @@ func (p *Protocol) answerGet(m *network.Routed, q GetQuery) bool {
 	p.recordRetry(q)
 	for _, found := range contents {
 		if !slices.Contains(q.knownDigests, store.GetDigest(found.Hash)) && p.admitAnswer(q, found) {
-			p.sendAnswer(m, q, p.feeds.GetPublic(m.Feed).PackWhole(found, found), EstimateTransferTime(found) < GetRetryInterval/2)
+			p.sendAnswer(m, q, contents, p.feeds.GetPublic(m.Feed).PackWhole(found, found), EstimateTransferTime(found) < GetRetryInterval/2)
 		}
 	}
 	return true
@@ -98,8 +98,12 @@ func (p *Protocol) admitAnswer(q GetQuery, found *record.Record) bool {
 	return true
 }
 
-func (p *Protocol) sendAnswer(m *network.Routed, q GetQuery, encoded []byte, isSmall bool) {
+// sendAnswer sends encoded, and names the contents that the holder has for q if there are several.
+func (p *Protocol) sendAnswer(m *network.Routed, q GetQuery, contents []*record.Record, encoded []byte, isSmall bool) {
 	q.reached, q.knownDigests, q.digest = nil, nil, 0
+	if len(contents) > 1 {
+		q.knownDigests = mergeDigests(nil, contents)
+	}
 	reply := p.network.NewReply(m, wire.MsgGot, q.Encode())
 	reply.Record, reply.IsScattered = encoded, m.IsScattered
 	p.ForwardAnswer(reply)
@@ -163,7 +167,12 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 	// A root that is caught up has nobody else to ask, unless an earlier attempt has failed.
 	isAnswered := isFound
 	if q.needsConfirmation {
-		isAnswered = p.startConfirmation(m, q)
+		if isAnswered = p.startConfirmation(m, q); !isAnswered && len(q.knownDigests) > 0 && q.isAdvisory && m.Mode == network.RouteToKey {
+			// The requester may lack no content, and would take the silence for a broken route.
+			unwitnessed := q
+			unwitnessed.confirmation = &confirmation{}
+			p.sendAnswer(m, unwitnessed, nil, nil, false)
+		}
 	}
 	if q.skipsSearch {
 		return
@@ -171,7 +180,7 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 	if m.Mode != network.RouteToKey {
 		if !isAnswered && q.budget > 0 {
 			p.floodGet(*m, q)
-		} else if !isFound && !q.isFinal {
+		} else if (!isFound || (q.needsConfirmation && !isAnswered)) && !q.isFinal {
 			// This peer may have been the root, or may be the root to which the holders report.
 			p.askKnownHolders(*m, q)
 		}

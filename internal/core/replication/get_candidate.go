@@ -16,10 +16,12 @@ import (
 type getCandidate struct {
 	// Contents has one record for each content, and at most store.MaxContentCount.
 	Contents []*record.Record
-	// confirmedDigests are those of the last confirmation, or nil.
-	confirmedDigests []uint64
-	hasOwnRecord     bool
-	settleAt         wire.Time
+	// listedDigests are those that confirmations and holders have named.
+	listedDigests []uint64
+	// isAnswered means that a holder or the root has answered, and isConfirmed that the root has no reason to expect other contents.
+	isAnswered, isConfirmed bool
+	hasOwnRecord            bool
+	settleAt                wire.Time
 }
 
 // appendContent appends added unless contents has its hash, or store.MaxContentCount elements.
@@ -46,7 +48,13 @@ func (get *pendingGet) AddRecord(answer *record.Record) {
 	}
 }
 
-// needsConfirmation is false if the first valid answer ends get.
+// hasOneContentPerVersion is true if no provider can assign a number twice: an oracle's version is its signed time,
+// and the mesh numbers a source without versions by the times of its requests.
+func hasOneContentPerVersion(descriptor *record.Descriptor) bool {
+	return descriptor.Contract.IsUnversioned || (descriptor.Proof != nil && !descriptor.Proof.IsProxy())
+}
+
+// needsConfirmation is false if the arguments of get name one content, so that the first holder's answer ends it.
 func (get *pendingGet) needsConfirmation() bool {
 	return get.hash == nil && !hasOneContentPerVersion(get.descriptor)
 }
@@ -126,19 +134,50 @@ func (p *Protocol) addOwnCandidate(get *pendingGet) {
 	}
 }
 
-// completeGet reports whether get has ended.
+// lacksListedContent reports whether a holder has named a content that has not arrived.
+func (get *pendingGet) lacksListedContent() bool {
+	return len(mergeDigests(get.listedDigests, get.Contents)) > len(get.Contents)
+}
+
+// getSequenceEnd returns the time until which the peer's own display shows that get's version names its only content, or zero.
+func (p *Protocol) getSequenceEnd(get *pendingGet) wire.Time {
+	if f := FeedOf(p.feeds.GetPublic(get.feed)); f != nil && len(get.Contents) == 1 && !get.lacksListedContent() && f.IsInSequence(get.Contents[0]) {
+		return f.GetLeaseStart()
+	}
+	return 0
+}
+
+// completeGet reports whether get has ended. Its result is a value only if its arguments or the peer's own display name one content.
+// No answer can show that, because the holders of another content may be crashed or cut off.
 func (p *Protocol) completeGet(get *pendingGet) bool {
-	isComplete := len(get.Contents) > 0 && (!get.needsConfirmation() ||
-		(len(get.confirmedDigests) > 0 && len(get.Contents) >= len(mergeDigests(get.confirmedDigests, get.Contents))))
+	isComplete := len(get.Contents) > 0 && !get.lacksListedContent() && (get.isConfirmed || !get.needsConfirmation())
+	sequenceEnd := p.getSequenceEnd(get)
 	switch {
-	case isComplete && len(get.Contents) == 1:
+	case (isComplete && len(get.Contents) == 1 && !get.needsConfirmation()) || sequenceEnd >= get.startedAt:
 		p.Host.CompleteGet(get.id, driver.GetResult{Record: get.Contents[0]})
+	case sequenceEnd != 0 && p.Now < get.settleAt:
+		// Within the freshness bound the lease is renewed or expires.
+		p.getAt = min(p.getAt, p.Now+getPollInterval)
+		return false
 	case isComplete || (len(get.Contents) > 0 && p.Now >= get.settleAt) || p.Now-get.startedAt >= GetTimeout:
 		p.Host.CompleteGet(get.id, driver.GetResult{Unconfirmed: get.Contents})
 	default:
 		return false
 	}
 	return true
+}
+
+// awaitListedContents follows an answer that names digests. An error without one of them would hide a content that is known to exist.
+func (p *Protocol) awaitListedContents(get *pendingGet, digests []uint64) {
+	for _, digest := range digests {
+		if get.hash == nil && len(get.listedDigests) < store.MaxContentCount && !slices.Contains(get.listedDigests, digest) {
+			get.listedDigests = append(get.listedDigests, digest)
+		}
+	}
+	if len(digests) > 0 && get.lacksListedContent() {
+		p.extendSettleTime(get, GetTimeLimit)
+		get.settleAt = max(get.settleAt, p.Now+slowGetRetryInterval+GetRetryInterval)
+	}
 }
 
 // HandleGot verifies an answer once, and only if a call waits for its version.
@@ -152,13 +191,12 @@ func (p *Protocol) HandleGot(m *network.Routed) {
 	if q.confirmation != nil {
 		p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
 			// A confirmation says nothing about a content that was saved between its attempt and a later call.
-			if !isWaiting(get) || get.id > q.lastCall || !q.confirmation.isWitnessed {
+			if !isWaiting(get) || get.id > q.lastCall {
 				return false
 			}
-			get.confirmedDigests = q.confirmation.digests
-			// The listed contents may be in transit.
-			p.extendSettleTime(get, GetTimeLimit)
+			get.isAnswered, get.isConfirmed = true, get.isConfirmed || q.confirmation.isWitnessed
 			p.addOwnCandidate(get)
+			p.awaitListedContents(get, q.confirmation.digests)
 			return p.completeGet(get)
 		})
 		return
@@ -182,8 +220,15 @@ func (p *Protocol) HandleGot(m *network.Routed) {
 			}
 			p.getAt = min(p.getAt, max(get.settleAt, p.Now))
 		}
+		if limitAt := get.startedAt + GetTimeLimit - GetRetryInterval/4; !get.isAnswered && p.Now < limitAt {
+			// A call that has waited for the join can still end in time.
+			get.settleAt = min(get.settleAt, limitAt)
+			p.getAt = min(p.getAt, get.settleAt)
+		}
+		get.isAnswered = true
 		get.AddRecord(answer)
 		p.addOwnCandidate(get)
+		p.awaitListedContents(get, q.knownDigests)
 		return p.completeGet(get)
 	})
 }

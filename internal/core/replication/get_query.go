@@ -16,7 +16,7 @@ type GetQuery struct {
 	firstCall, lastCall driver.RequestID
 	// digest is the store.GetDigest of the requested content, or zero for all contents of version.
 	digest uint64
-	// knownDigests are those of the contents that the requester has or is being sent.
+	// knownDigests are those of the contents that the requester has or is being sent. In an answer they are those that the holder has.
 	knownDigests []uint64
 	// confirmation is set on the way from a root through its replicas to the requester.
 	confirmation *confirmation
@@ -28,8 +28,10 @@ type GetQuery struct {
 	isHedge bool
 	// skipsSearch marks the retry of a call that has a content. It only asks the root for a confirmation.
 	skipsSearch bool
-	// needsConfirmation is false if any one answer ends the call.
+	// needsConfirmation is false if the contents of any one holder end the call.
 	needsConfirmation bool
+	// isAdvisory means that a confirmation only ends the search. A requester of release 0.4.0 would return the content as the only one, and so gets none.
+	isAdvisory bool
 	// budget is the number of messages that may follow from a flooded copy, and reached has the low bits of the ids of peers that have one.
 	budget  int
 	reached []uint16
@@ -41,7 +43,7 @@ func (q GetQuery) Encode() []byte {
 	w.PutUint64(uint64(q.Requester))
 	w.PutUvarint(q.Version)
 	w.PutByte(byte(q.AttemptCount))
-	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsConfirmation, q.isHedge, q.skipsSearch)
+	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsConfirmation, q.isHedge, q.skipsSearch, q.isAdvisory)
 	w.PutUvarint(uint64(q.firstCall))
 	w.PutUvarint(uint64(q.lastCall))
 	w.PutUvarint(q.digest)
@@ -61,7 +63,7 @@ func decodeGetQuery(m *network.Routed) (q GetQuery, isValid bool) {
 	r := wire.Reader{Bytes: m.Payload}
 	q = GetQuery{Requester: wire.PeerID(r.GetUint64()), Version: r.GetUvarint(), AttemptCount: int(r.GetByte())}
 	var hasConfirmation bool
-	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsConfirmation, &q.isHedge, &q.skipsSearch)
+	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsConfirmation, &q.isHedge, &q.skipsSearch, &q.isAdvisory)
 	q.firstCall, q.lastCall = driver.RequestID(r.GetUvarint()), driver.RequestID(r.GetUvarint())
 	q.digest, q.knownDigests = r.GetUvarint(), readDigests(&r)
 	q.budget = int(min(r.GetUvarint(), floodBudget))

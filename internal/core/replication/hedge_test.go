@@ -39,9 +39,9 @@ func TestOnlyASmallContentInALargeMeshIsHedged(t *testing.T) {
 		caller.Peer.SetFaults(driver.Faults{EstimateFactor: test.estimateFactor})
 		caller.Call(func(now core.Time) { request, _ = caller.Peer.Get(now, n.descriptor, version) })
 		n.Run(replication.GetRetryInterval - time.Millisecond)
-		hasContent := caller.Gets[request] != nil || len(caller.Peer.Replication.Gets[0].Contents) > 0
-		if n.Run(replication.GetTimeLimit); hasContent != test.isHedged || caller.Gets[request] == nil {
-			t.Errorf("%+v: the content had arrived before the first retry: %t, and Get returned %v", test, hasContent, caller.Gets[request])
+		hasContent := len(caller.ListFound(request)) > 0 || len(caller.Peer.Replication.Gets[0].Contents) > 0
+		if n.Run(replication.GetTimeLimit); hasContent != test.isHedged || len(caller.ListFound(request)) != 1 {
+			t.Errorf("%+v: the content had arrived before the first retry: %t, and Get found %d contents", test, hasContent, len(caller.ListFound(request)))
 		}
 	}
 }
@@ -75,15 +75,15 @@ func checkConfirmationOfAHiddenRouter(t *testing.T, cutRanks ...int) {
 	if root.Peer.Network.Links.GetUsable(hidden.Peer.Env.ID) != nil {
 		t.Fatal("the root has a link to the third closest router")
 	}
-	getContents := func() (contents []*core.Record, isConfirmed bool) {
+	getContents := func() []*core.Record {
 		var request driver.RequestID
 		caller.Call(func(now core.Time) { request, _ = caller.Peer.Get(now, n.descriptor, version) })
 		n.Run(replication.GetTimeLimit)
-		return caller.ListFound(request), caller.Gets[request] != nil
+		return caller.Unconfirmed[request]
 	}
-	contents, isConfirmed := getContents()
-	if !isConfirmed {
-		t.Fatalf("Get listed %d contents, expected a confirmed one", len(contents))
+	contents := getContents()
+	if len(contents) != 1 {
+		t.Fatalf("Get listed %d contents, expected 1", len(contents))
 	}
 	// Only that router has this content, and it sends no inventory.
 	hidden.RunAction(func(p *core.Internals) {
@@ -92,7 +92,7 @@ func checkConfirmationOfAHiddenRouter(t *testing.T, cutRanks ...int) {
 		p.Replication.StoreRecord(f.AsReplication(), p.Feeds.VerifyRecord(f.AsFeed(), fork.Encode(), p.Env.ID), store.Times{StoredAt: p.Env.Now})
 		f.Holding.MaintainAt = wire.Never
 	})
-	if contents, isConfirmed = getContents(); isConfirmed || !slices.Contains(coretest.ListContentTexts(contents), "fork") {
-		t.Errorf("Get found %d contents and confirmed one: %t, expected an error with both", len(contents), isConfirmed)
+	if contents = getContents(); len(contents) != 2 || !slices.Contains(coretest.ListContentTexts(contents), "fork") {
+		t.Errorf("Get listed %d contents, expected both", len(contents))
 	}
 }

@@ -23,7 +23,6 @@ type RootState struct {
 	Replicas  [ReplicaCount]Replica
 	// ReachedFirstHopRelays are the first-hop relays that the last fetcher sent to.
 	ReachedFirstHopRelays []wire.PeerID
-	checkState
 }
 
 const (
@@ -94,8 +93,11 @@ func (p *Protocol) HoldRecord(f *Feed, held *record.Record, checkedAt wire.Time,
 		h.publisher, h.published = publisher, id
 	}
 	if p.StoreRecord(f, held, store.Times{StoredAt: p.Now, CurrentAt: checkedAt}) {
-		if f.Root != nil && f.Root.isOutranked {
-			h.RequestInventory(p.Now)
+		if f.Root != nil && p.mayBeSecondRoot(f) {
+			// The other root would list only the contents that it has.
+			if contents, _ := f.ListContents(held.Version, 0); len(contents) > 1 {
+				h.RequestInventory(p.Now)
+			}
 		}
 		p.Replicate(f)
 	}

@@ -86,14 +86,19 @@ func (p *Protocol) ResendInventories() {
 	}
 }
 
-// sendDueInventory also runs on a root to which no holder reports, with a route around itself: a router
+// mayBeSecondRoot reports whether a router that is closer to f may run without a link to this one.
+func (p *Protocol) mayBeSecondRoot(f *Feed) bool {
+	return p.network.MayMissCloserRouter(uint64(f.ID), uint64(p.ID)^uint64(f.ID))
+}
+
+// sendDueInventory also runs on a root to which no holder reports, or that may be a second one, with a route around itself: a router
 // that cannot link to the closer ones takes itself for the root, and may be a version's last holder.
 func (p *Protocol) sendDueInventory(f *Feed) {
 	h, next := f.Holding, p.network.SelectNextHop(uint64(f.ID), 0)
 	if next == nil && f.Root == nil {
 		p.handler.ReconcileFeed(f)
 	}
-	if next == nil && (f.Root == nil || !f.Root.isOutranked) && h.reportedAt != 0 && p.Now-h.reportedAt <= knownHolderLifetime {
+	if next == nil && h.reportedAt != 0 && p.Now-h.reportedAt <= knownHolderLifetime && !p.mayBeSecondRoot(f) {
 		return
 	}
 	interval := h.inventoryDelay
@@ -229,7 +234,7 @@ func (p *Protocol) HandleInventory(m *network.Routed) {
 		p.sendWant(m, want{isBehind, isUsable, p.isReplicaCaughtUp(f, m.Origin.Peer), h.token, received.Sequence, requested[max(0, len(requested)-maxCopyCount):]})
 	}
 	if !isReplica {
-		// A former holder may outlive the others, and would then take its content for the only one.
+		// A former holder may outlive the others, and would then list only its own content.
 		p.sendCopies(f, m.Origin, h.History.ListForks(received.Added))
 	}
 }

@@ -14,7 +14,6 @@ import (
 
 // A root that lacks an oracle's new signers can neither hold a version nor count its holders. It tells the fetcher, which then
 // sends the version to its own neighbors until enough of them have acknowledged it. The root still hears from those holders, and passes a Get to them.
-// An oracle's Get needs no confirmation by that root, because it signs one content per version. For a signing proxy only a Get by hash succeeds then.
 
 // maxOwnSaveCount bounds the versions of one feed that a fetcher replicates at a time.
 const maxOwnSaveCount = 16
@@ -39,7 +38,7 @@ type ownSaveState struct {
 func (p *Protocol) ReportUnverified(f *Feed, m *network.Routed) {
 	if f.Descriptor.Proof != nil && (m.Mode == network.RouteToKey || m.Kind == wire.MsgCopy) && p.feeds.PrepareVerifier(f.AsFeed()) && !p.network.IsCongested() {
 		if h := f.Holding; h != nil && !hasOneContentPerVersion(f.Descriptor) {
-			// The sender then saves the record without a root check, and its inventory may arrive later.
+			// The sender then saves the record without this root, and its inventory may arrive later.
 			p.awaitVersions(h, awaitedRange{last: math.MaxUint64, expiresAt: p.Now + awaitedLifetime})
 		}
 		p.network.SendToPeer(m.Origin, wire.MsgUnverified, f.ID, nil, nil)

@@ -28,15 +28,9 @@ type Protocol struct {
 	unanswered      []unansweredAttempt
 	recentAnswers   []recentAnswer
 
-	// checks are the root checks that the peer has lately started or passed on.
-	checks      []*rootCheck
-	lastCheckID uint64
-	// split is the last one that the peer has seen as a router.
-	split splitPeriod
-	// replaced has the versions with several contents that checks have named.
-	replaced []knownRange
-	// checksStartedAt is the time of the peer's last own check. startChecksAt and pollChecksAt are when startDueChecks and PollChecks are due.
-	checksStartedAt, startChecksAt, pollChecksAt wire.Time
+	// checkedFeeds wait for sendRootChecks.
+	checkedFeeds []wire.FeedID
+	lastCheckID  uint64
 }
 
 // Init connects p to the other parts of its peer. It calls none of them.
@@ -47,16 +41,13 @@ func (p *Protocol) Init(env *driver.Env, feeds *feed.Table, network *network.Pro
 // Start opens the store. It follows Init, once the peer has its id.
 func (p *Protocol) Start() {
 	p.Store = store.New(store.Options{Retention: p.Options.Config.Retention + RetentionSlack, HasStorage: p.Options.Storage != nil, Run: uint64(p.ID)})
-	p.getAt, p.startChecksAt, p.pollChecksAt = wire.Never, wire.Never, wire.Never
+	p.getAt = wire.Never
 }
 
-// RunTimers continues the root checks and repeats the pending Gets if that is due.
+// RunTimers sends the queued root checks, and repeats the pending Gets if that is due.
 func (p *Protocol) RunTimers() {
-	if p.Now >= p.pollChecksAt {
-		p.PollChecks()
-	}
-	if p.Now >= p.startChecksAt {
-		p.startDueChecks()
+	if len(p.checkedFeeds) > 0 {
+		p.sendRootChecks()
 	}
 	if p.Now >= p.getAt {
 		p.retryGets()
@@ -65,5 +56,8 @@ func (p *Protocol) RunTimers() {
 
 // GetDeadline returns the time at which RunTimers or StartDueWrite is due.
 func (p *Protocol) GetDeadline() wire.Time {
-	return min(p.getAt, p.startChecksAt, p.pollChecksAt, p.Store.GetWriteTime())
+	if len(p.checkedFeeds) > 0 {
+		return p.Now
+	}
+	return min(p.getAt, p.Store.GetWriteTime())
 }

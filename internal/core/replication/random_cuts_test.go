@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,10 +46,6 @@ func drawCut(random *rand.Rand, tabCount int) (cut cutMatrix, shape string) {
 			groups[rank] = driver.CompareBools(random.Float64() < probability, false)
 		}
 		bridge := random.IntN(tabCount)
-		if tabCount > 20 {
-			// A small group with a bridge outside the feed's zone is the open bug distant-bridge.
-			bridge %= 6
-		}
 		isCut = func(a, b int) bool {
 			return groups[a] != groups[b] && (shape == "split" || (a != bridge && b != bridge))
 		}
@@ -68,23 +64,7 @@ func drawCut(random *rand.Rand, tabCount int) (cut cutMatrix, shape string) {
 	return cut, shape
 }
 
-// listConnected returns the running tabs to which working links lead from origin, without passing excluded.
-func (n *savedNetwork) listConnected(origin, excluded *coretest.Tab) []*coretest.Tab {
-	connected := []*coretest.Tab{origin}
-	for index := 0; index < len(connected); index++ {
-		from := connected[index]
-		for link, remote := range from.Remotes {
-			to := remote.Tab
-			isOpen := to.Remotes[remote.Link] == coretest.End{Tab: from, Link: link}
-			if isOpen && to != excluded && !to.IsStopped && (n.IsCut == nil || (!n.IsCut(from, to) && !n.IsCut(to, from))) && !slices.Contains(connected, to) {
-				connected = append(connected, to)
-			}
-		}
-	}
-	return connected
-}
-
-// cutRun is one run of TestGetConfirmsNoReplacedContentUnderRandomCuts.
+// cutRun is one run of TestGetReturnsNoReplacedContentUnderRandomCuts.
 type cutRun struct {
 	*savedNetwork
 	random *rand.Rand
@@ -93,6 +73,8 @@ type cutRun struct {
 	ranked []*coretest.Disk
 	// liar withholds every record. It may be nil.
 	liar *coretest.Tab
+	// callCount counts the calls of startGet, and valueCount those that have returned a value.
+	callCount, valueCount int
 }
 
 func (r *cutRun) drawDuration(limit time.Duration) time.Duration {
@@ -132,26 +114,28 @@ func (r *cutRun) scheduleStops() {
 	}
 }
 
-// startGet fails the test if a Get by caller returns a replaced content while an honest holder of its saved replacement is connected to caller.
+// startGet fails the test if a Get by caller returns a content that the provider had replaced when the call began,
+// whether or not the replacement was fetched, saved or reachable.
 func (r *cutRun) startGet(caller *coretest.Tab, version uint64) {
 	if caller.IsStopped || caller == r.liar {
 		return
 	}
-	expected, startedAt := r.savedIndexes[version], r.Now
-	isHolder := func(tab *coretest.Tab) bool { return r.hasPublication(coretest.GetDisk(tab), expected) }
-	var request driver.RequestID
-	caller.Call(func(now core.Time) { request, _ = caller.Peer.Get(now, r.descriptor, version) })
-	var checkResult func()
-	checkResult = func() {
-		found, isComplete := caller.Gets[request]
-		if !isComplete && r.Now < startedAt+replication.GetTimeLimit {
-			r.After(50*time.Millisecond, checkResult)
-		} else if found != nil && r.findPublication(found.Content) < expected && slices.ContainsFunc(r.listConnected(caller, r.liar), isHolder) {
-			r.T.Errorf("%s, %d tabs: Get of version %d by tab %d from %v to %v returned publication %d, expected %d",
-				r.shape, len(r.ranked), version, caller.Index, startedAt, r.Now, r.findPublication(found.Content), expected)
+	expected, startedAt := 0, r.Now
+	for index, publication := range r.publications {
+		if publication.Version == version {
+			expected = index
 		}
 	}
-	r.After(0, checkResult)
+	var request driver.RequestID
+	caller.Call(func(now core.Time) { request, _ = caller.Peer.Get(now, r.descriptor, version) })
+	r.callCount++
+	r.After(replication.GetTimeout, func() {
+		found := caller.Gets[request]
+		if r.valueCount += driver.CompareBools(found != nil, false); found != nil && r.findPublication(found.Content) < expected {
+			r.T.Errorf("%s, %d tabs: Get of version %d by tab %d at %v returned publication %d, expected %d",
+				r.shape, len(r.ranked), version, caller.Index, startedAt, r.findPublication(found.Content), expected)
+		}
+	})
 }
 
 // findRouteEnd returns the tab at which a message from tab to the feed's id ends.
@@ -180,10 +164,22 @@ func (r *cutRun) restrictFetchers() {
 	}
 }
 
-// runRandomCut replaces a version at a random time before or during a cut, and calls Get from the moment at which the replacement is saved.
-func runRandomCut(t *testing.T, seed uint64) {
+// drawSource returns a source with reorgs, or one without that is signed or not, periodic or not, and with or without times.
+func drawSource(random *rand.Rand) savedSource {
+	source := savedSource{descriptor: coretest.NewDescriptor("eth")}
+	if random.IntN(4) == 0 {
+		source.descriptor.Contract = core.Contract{MinInterval: 2 * time.Second, MaxInterval: 4 * time.Second}
+	}
+	if random.IntN(3) > 0 {
+		source.descriptor.PublicKey, source.descriptor.Contract.HasReorgs, source.omitsTimes = nil, random.IntN(4) == 0, random.IntN(3) == 0
+	}
+	return source
+}
+
+// runRandomCut replaces a version or restarts the numbering, at a random time before or during a cut, and calls Get from then on.
+func runRandomCut(t *testing.T, seed uint64) (callCount, valueCount int) {
 	random := rand.New(rand.NewPCG(seed, 5))
-	r := &cutRun{savedNetwork: newSavedNetwork(t, seed, [...]int{6, 9, 14, 14, 20, 40}[random.IntN(6)], random.IntN(4) == 0, 300), random: random}
+	r := &cutRun{savedNetwork: startSavedNetwork(t, seed, [...]int{6, 9, 14, 14, 20, 40}[random.IntN(6)], drawSource(random), 300), random: random}
 	// With few watchers, most routers learn of a content only as its holders.
 	unwatchedFraction := [...]float64{0, 0, 0.6}[random.IntN(3)]
 	for _, tab := range r.ListClosestTabs(r.id) {
@@ -212,42 +208,43 @@ func runRandomCut(t *testing.T, seed uint64) {
 		r.restrictFetchers()
 		r.Run(r.drawDuration([...]time.Duration{time.Second, 12 * time.Second}[random.IntN(2)]))
 	}
-	version := r.getLatestVersion() - [...]uint64{0, 0, 0, 1, 5}[random.IntN(5)]
-	r.nextVersion = version
-	replacement := len(r.publications)
-	for r.nextVersion != 0 {
+	latest := r.getLatestVersion()
+	version := latest - [...]uint64{0, 0, 0, 1, 2, 5, latest - 1}[random.IntN(7)]
+	for r.nextVersion = version; r.nextVersion != 0; {
 		r.Run(20 * time.Millisecond)
 	}
-	r.isHalted = true
-	for end := r.Now + 30*time.Second; !r.isSaved[replacement]; r.Run(10 * time.Millisecond) {
-		if r.Now >= end {
-			t.Skip("the replacement is not saved")
-		}
+	if r.isHalted = random.IntN(4) == 0; random.IntN(4) == 0 {
+		// The next number hides the replacement from a watcher that misses it.
+		r.nextVersion = latest + 1 + random.Uint64N(2)
 	}
-	r.isHalted = random.IntN(2) == 0
-	for range 60 {
+	for range 100 {
 		r.startGet(r.ranked[random.IntN(5)].Tab, version)
 		r.startGet(r.ranked[random.IntN(len(r.ranked))].Tab, version)
+		r.startGet(r.ranked[random.IntN(len(r.ranked))].Tab, max(max(latest, r.getLatestVersion()), 5)-random.Uint64N(5))
 		r.Run(250 * time.Millisecond)
 	}
-	r.Run(replication.GetTimeLimit)
+	r.Run(replication.GetTimeout)
+	return r.callCount, r.valueCount
 }
 
-// FETCHMESH_CUT_SEED_COUNT sets the number of seeds. journal/two-roots.md has the results of thousands.
-func TestGetConfirmsNoReplacedContentUnderRandomCuts(t *testing.T) {
-	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("FETCHMESH_CUT_SEED_COUNT"), "24"), 10, 64)
+// FETCHMESH_CUT_SEED_COUNT sets the number of seeds. journal/get-without-a-hash.md has the results of thousands.
+func TestGetReturnsNoReplacedContentUnderRandomCuts(t *testing.T) {
+	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("FETCHMESH_CUT_SEED_COUNT"), "32"), 10, 64)
 	if err != nil {
 		t.Fatalf("FETCHMESH_CUT_SEED_COUNT: %v", err)
 	}
-	// Without root checks, these seeds and seed 1 returned a replaced content.
-	seeds := slices.DeleteFunc([]uint64{42, 142, 145, 170, 204, 478, 810, 856}, func(seed uint64) bool { return seed < seedCount })
+	var callCount, valueCount atomic.Int64
+	t.Cleanup(func() {
+		if t.Logf("%d of %d calls returned a value", valueCount.Load(), callCount.Load()); valueCount.Load() == 0 && !testing.Short() {
+			t.Error("no call returned a value, so none was checked")
+		}
+	})
 	for seed := range seedCount {
-		seeds = append(seeds, seed)
-	}
-	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomCut(t, seed)
+			calls, values := runRandomCut(t, seed)
+			callCount.Add(int64(calls))
+			valueCount.Add(int64(values))
 		})
 	}
 }

@@ -127,10 +127,13 @@ func (f *Feed) listReplicas() []*Replica {
 // listReplicaCandidates returns up to count neighbors, closest to the feed first, each on another device.
 func (p *Protocol) listReplicaCandidates(f *Feed, count int, allowsVolatile bool) (links []*network.Link) {
 	devices := []uint32{p.Options.Device}
-	// Volatile neighbors do not use up the candidates for spares.
+	// Neighbors whose storage is missing or fails do not use up the candidates for spares.
 	limit := maxReplicaCandidates
 	if !allowsVolatile {
 		limit += p.network.CountVolatileRouters()
+		if f.Root != nil {
+			limit += p.countFailingHolders(f)
+		}
 	}
 	for _, r := range p.network.Table.ListClosest(uint64(f.ID), limit) {
 		if len(links) < count && (allowsVolatile || !r.Link.IsVolatile) && (r.Link.Device == 0 || !slices.Contains(devices, r.Link.Device)) && (p.Now >= r.Link.DistrustedUntil || !r.Link.HasForged) {
@@ -155,12 +158,14 @@ func (p *Protocol) SelectReplicas(f *Feed) (hasChanged bool) {
 		}
 		hasChanged = hasChanged || l != previous[index].Link
 	}
+	if hasChanged {
+		p.queueRootCheck(f)
+	}
 	if hasChanged && f.Holding != nil {
 		f.Holding.spares = nil
 		// A silent replica may have become the root in this one's place, and a first one may come from another mesh.
 		if silentCount := p.countSilentReplicas(previous); silentCount == ReplicaCount || previous[ReplicaCount-1].Link == nil {
 			f.Holding.unsettledAt = p.Now
-			f.Root.suspendSaves()
 		} else if silentCount > 0 {
 			f.Holding.replicaLostAt = p.Now
 		}
@@ -382,9 +387,6 @@ func (p *Protocol) AcknowledgeStored(f *Feed, records ...*record.Record) {
 }
 
 func (p *Protocol) sendStoreAck(l *network.Link, id wire.FeedID, stored, missing []store.ID) {
-	if p.owesCheck(l.Peer, id) {
-		return
-	}
 	w := network.NewWriter()
 	w.PutUint64(uint64(id))
 	store.PutIDs(&w, stored)
@@ -454,8 +456,7 @@ func (p *Protocol) reportSaved(f *Feed) {
 			h.History.GetExpiry(index) < p.Now+p.Options.Config.Retention+inventoryCutoff {
 			continue
 		}
-		// The check runs while the replicas store the version.
-		if !p.admitSaves(f) || p.countDurableHolders(v, replicas) < driver.HolderCount || !p.admitContent(f, v) {
+		if p.countDurableHolders(v, replicas) < driver.HolderCount {
 			continue
 		}
 		v.IsSaved = true

@@ -36,7 +36,8 @@ const (
 	// and after minSettleTime since the peer joined or its links began to work.
 	confirmationTimeout = SettleTime + 2*GetRetryInterval
 	minSettleTime       = 2500 * time.Millisecond
-	// A call that has a content looks for others once, within searchLeadTime of its end without a confirmation.
+	searchAttemptCount  = 2
+	// A call that has only its own content looks for others once, within searchLeadTime of its end.
 	searchLeadTime = 3500 * time.Millisecond
 	// getPollInterval applies to an attempt that waits for a link or a repair token.
 	getPollInterval   = 200 * time.Millisecond
@@ -87,6 +88,8 @@ type pendingGet struct {
 	proxies []wire.PeerID
 	// hasSearched means that a retry has looked for other contents than those that the call has.
 	hasSearched bool
+	// searchCount counts such retries since a holder has answered.
+	searchCount int
 	// hasSwept means that the call has reached sweepAttempt, which a restart of its attempts does not undo.
 	hasSwept   bool
 	lacksRoute bool
@@ -163,6 +166,8 @@ func (p *Protocol) retryGets() {
 		case isCutOff || (f != nil && f.IsPrivate):
 			// The attempts so far may have reached nobody, so the next one is a first attempt again.
 			get.AttemptCount, get.retryAt = 0, 0
+		case get.isConfirmed && !get.lacksListedContent():
+			// The call only waits for the lease of the displayed record.
 		case p.Now >= get.retryAt && (get.AttemptCount == 0 || p.takeGetToken()):
 			if get.AttemptCount == 0 {
 				p.extendSettleTime(get, minSettleTime)
@@ -208,8 +213,8 @@ func (p *Protocol) scheduleRetry(sent *pendingGet) {
 			continue
 		}
 		get.AttemptCount, get.retryAt = sent.AttemptCount, p.Now+GetRetryInterval
-		if len(get.Contents) > 0 && int(get.AttemptCount) > sweepAttempt {
-			// The call only waits for a root to settle.
+		if len(get.Contents) > 0 && int(get.AttemptCount) > sweepAttempt && !get.isAnswered {
+			// The call only waits for a holder to be reachable.
 			get.retryAt += GetRetryInterval
 		}
 		if get.retryAt >= get.startedAt+GetTimeLimit {
@@ -220,7 +225,7 @@ func (p *Protocol) scheduleRetry(sent *pendingGet) {
 
 // sendGet sends one attempt.
 func (p *Protocol) sendGet(get *pendingGet) {
-	q := GetQuery{Requester: p.ID, Version: get.version, AttemptCount: int(get.AttemptCount), firstCall: get.id, lastCall: p.LastRequestID}
+	q := GetQuery{Requester: p.ID, Version: get.version, AttemptCount: int(get.AttemptCount), firstCall: get.id, lastCall: p.LastRequestID, isAdvisory: true}
 	q.digest, q.needsConfirmation, q.knownDigests = get.getDigest(), get.needsConfirmation(), mergeDigests(nil, get.Contents)
 	for _, other := range p.Gets {
 		if other.sharesAttempts(get) {
@@ -230,8 +235,7 @@ func (p *Protocol) sendGet(get *pendingGet) {
 		}
 	}
 	if len(q.knownDigests) > 0 && q.AttemptCount > 0 {
-		q.skipsSearch = get.hasSearched || p.Now < get.settleAt-searchLeadTime
-		get.hasSearched = get.hasSearched || !q.skipsSearch
+		p.planSearch(get, &q)
 	}
 	m := p.network.NewRouted(wire.MsgGet, get.feed, q.Encode())
 	if q.AttemptCount < sweepAttempt && !q.skipsSearch {
@@ -256,6 +260,25 @@ func (p *Protocol) sendGet(get *pendingGet) {
 	}
 	p.sweepNeighbors(m, q, nil)
 	p.recordRetry(q)
+}
+
+// planSearch sets how widely q, a retry of a call that has a content, looks for others.
+// Once a holder has answered, the call ends after searchAttemptCount searches, whether or not a confirmation arrives.
+func (p *Protocol) planSearch(get *pendingGet, q *GetQuery) {
+	if !get.isAnswered {
+		q.skipsSearch = get.hasSearched || p.Now < get.settleAt-searchLeadTime
+		get.hasSearched = get.hasSearched || !q.skipsSearch
+		return
+	}
+	for _, other := range p.Gets {
+		if other.sharesAttempts(get) && other.isAnswered {
+			if other.searchCount++; other.searchCount >= searchAttemptCount && !other.lacksListedContent() {
+				other.settleAt = min(other.settleAt, p.Now+GetRetryInterval)
+			}
+		}
+	}
+	// Only one of the searches may be flooded.
+	q.isFlooded = get.searchCount != searchAttemptCount
 }
 
 // sendHedge repeats the first attempt q at once on the route of a retry, if routes are so long that about one in a hundred meets a crashed router.
@@ -321,7 +344,7 @@ func (p *Protocol) recordRetry(q GetQuery) {
 func (p *Protocol) sweepNeighbors(m *network.Routed, q GetQuery, asked []wire.Address) []wire.Address {
 	attemptCount := q.AttemptCount
 	isRepeated := attemptCount >= sweepAttempt+minSweepPeriod
-	if attemptCount < sweepAttempt || p.network.IsCongested() || (isRepeated && p.hasCompleteTable()) || len(q.knownDigests) > 0 {
+	if attemptCount < sweepAttempt || p.network.IsCongested() || (isRepeated && p.hasCompleteTable()) || q.skipsSearch {
 		return asked
 	}
 	links := slices.DeleteFunc(slices.Clone(p.network.Links.All), func(l *network.Link) bool { return !l.IsUsable() })

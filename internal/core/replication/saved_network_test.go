@@ -22,9 +22,9 @@ import (
 // It checks every EventSaved against the disks, and every Get against the saved publications.
 type savedNetwork struct {
 	*coretest.Network
-	descriptor *core.Descriptor
-	id         core.FeedID
-	disks      []*coretest.Disk
+	savedSource
+	id    core.FeedID
+	disks []*coretest.Disk
 	// publications are in the order in which the provider served them. A content ends with its index.
 	publications []driver.FetchResult
 	// nextVersion, unless it is zero, replaces the number of the next publication.
@@ -49,12 +49,24 @@ func (h savedHost) ReportEvent(event driver.Event) {
 }
 
 func newSavedNetwork(t *testing.T, seed uint64, tabCount int, isSigned bool, contentBytes int) *savedNetwork {
-	n := &savedNetwork{
-		Network: coretest.NewSeededNetwork(t, seed, 0), descriptor: coretest.NewDescriptor("eth"),
-		savedIndexes: map[uint64]int{}, isSaved: map[int]bool{}, verified: map[string]*core.Record{},
+	descriptor := coretest.NewDescriptor("eth")
+	if descriptor.Contract.HasReorgs = !isSigned; !isSigned {
+		descriptor.PublicKey = nil
 	}
-	if n.descriptor.Contract.HasReorgs = !isSigned; !isSigned {
-		n.descriptor.PublicKey = nil
+	return startSavedNetwork(t, seed, tabCount, savedSource{descriptor: descriptor}, contentBytes)
+}
+
+// savedSource is the provider of a savedNetwork. It publishes as descriptor declares.
+type savedSource struct {
+	descriptor *core.Descriptor
+	// omitsTimes leaves the provider's times out of the responses.
+	omitsTimes bool
+}
+
+func startSavedNetwork(t *testing.T, seed uint64, tabCount int, source savedSource, contentBytes int) *savedNetwork {
+	n := &savedNetwork{
+		Network: coretest.NewSeededNetwork(t, seed, 0), savedSource: source,
+		savedIndexes: map[uint64]int{}, isSaved: map[int]bool{}, verified: map[string]*core.Record{},
 	}
 	n.id, n.AllowsNewEpochs, n.ContentBytes, n.nextVersion = n.descriptor.ComputeID("test"), true, contentBytes, 1
 	n.Respond = n.serveLatest
@@ -78,7 +90,12 @@ func (n *savedNetwork) publish() {
 		n.publications = append(n.publications, driver.FetchResult{Version: n.nextVersion, Content: content, PublishedAt: coretest.Epoch + n.Now.Milliseconds()})
 		n.nextVersion = 0
 	}
-	n.After(n.descriptor.Contract.Period, n.publish)
+	contract := &n.descriptor.Contract
+	if contract.Timing == record.TimingDeclared {
+		n.After(contract.Period, n.publish)
+	} else {
+		n.After(contract.MinInterval+time.Duration(n.Random.Int64N(int64(contract.MaxInterval-contract.MinInterval))), n.publish)
+	}
 }
 
 func (n *savedNetwork) getLatestVersion() uint64 {
@@ -87,7 +104,9 @@ func (n *savedNetwork) getLatestVersion() uint64 {
 
 func (n *savedNetwork) serveLatest(*core.Descriptor) driver.FetchResult {
 	result := n.publications[len(n.publications)-1]
-	result.AsOf = coretest.Epoch + n.Now.Milliseconds()
+	if result.AsOf = coretest.Epoch + n.Now.Milliseconds(); n.omitsTimes {
+		result.PublishedAt, result.AsOf = 0, 0
+	}
 	statement := record.AppendStatement(nil, n.descriptor.Source, n.descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
 	result.Signature = ed25519.Sign(coretest.ProviderKey, statement)
 	return result

@@ -151,7 +151,8 @@ func TestScenariosHoldThePromises(t *testing.T) {
 				checkAtLeast(t, "retrieval_probes", float64(report.RetrievalProbes), 1)
 				if name == "peak" {
 					checkAtLeast(t, "by_version_probes", float64(report.VersionProbes), float64(report.RetrievalProbes)/3)
-					checkAtMost(t, "unconfirmed_probes", float64(report.UnconfirmedProbes), float64(report.VersionProbes)/100)
+					// A call that gets no confirmation takes over 3 s.
+					checkAtMost(t, "by_version_retrieval_ms p99", report.VersionRetrievalMilliseconds.P99, 3000)
 					checkAtMost(t, "stale_time_fraction", report.StaleTimeFraction, maxStaleFraction)
 				}
 			})

@@ -82,15 +82,15 @@ func (n *Network) StartWatchers(descriptor *core.Descriptor, count int) (id core
 	return id, holders, watchers
 }
 
-// RequireGet fails the test unless requester retrieves version within timeout.
+// RequireGet fails the test unless requester retrieves version within timeout, as the value or in the error.
 func (n *Network) RequireGet(requester *Tab, descriptor *core.Descriptor, version uint64, timeout time.Duration) {
 	n.T.Helper()
 	var request driver.RequestID
 	requester.Call(func(now core.Time) { request, _ = requester.Peer.Get(now, descriptor, version) })
 	n.Run(timeout)
 	found := ListContentTexts(requester.ListFound(request))
-	if !slices.Contains(found, string(n.SignResponse(descriptor, version, 0).Content)) || (len(found) == 1) != (requester.Gets[request] != nil) {
-		n.T.Errorf("Get returned %v after %v and found %d contents, expected version %d, confirmed or among several", requester.Gets[request], timeout, len(found), version)
+	if !slices.Contains(found, string(n.SignResponse(descriptor, version, 0).Content)) {
+		n.T.Errorf("Get returned %v after %v and found %d contents, expected version %d among them", requester.Gets[request], timeout, len(found), version)
 	}
 }
 

@@ -18,7 +18,7 @@ func (n *Network) LimitUplinks(bytesPerSecond int) {
 }
 
 // RequireRetrievedContent fails unless, on every tab and within the time limit, GetByHash returns the expected content of version,
-// and Get returns it too or lists it among several.
+// and Get returns it too or lists it in its error.
 func (s *OrderedSource) RequireRetrievedContent(version uint64, expected string) {
 	n := s.Network
 	n.T.Helper()
@@ -27,8 +27,8 @@ func (s *OrderedSource) RequireRetrievedContent(version uint64, expected string)
 		if n.Run(replication.GetTimeLimit); tab.Gets[byHash] == nil || string(tab.Gets[byHash].Content) != expected {
 			n.T.Fatalf("GetByHash of version %d returned %q on tab %d, expected %q", version, ListContentTexts(tab.ListFound(byHash)), tab.Index, expected)
 		}
-		if found := ListContentTexts(tab.ListFound(byVersion)); !slices.Contains(found, expected) || (len(found) == 1) != (tab.Gets[byVersion] != nil) {
-			n.T.Fatalf("Get of version %d found %q on tab %d, expected %q alone and confirmed, or among several", version, found, tab.Index, expected)
+		if found := ListContentTexts(tab.ListFound(byVersion)); !slices.Contains(found, expected) {
+			n.T.Fatalf("Get of version %d found %q on tab %d, expected %q among them", version, found, tab.Index, expected)
 		}
 	}
 }

@@ -205,7 +205,7 @@ export class Engine {
     return new Promise((resolve) => session.pendingAppends.push(resolve));
   }
 
-  /** Resolves to an array if the version has no confirmed single content. */
+  /** Resolves to an array if the version may name other contents than those found. */
   get(feed: FeedDefinition, version: bigint, hash: string | undefined): Promise<Entry | Entry[] | undefined> {
     return new Promise((resolve, reject) => {
       const handle = this.nextHandle++;

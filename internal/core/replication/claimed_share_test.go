@@ -8,17 +8,14 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-// A minority claims the whole share and saves a replacement, while the majority keeps enough of its own to confirm the first content.
+// claimed-share. A minority claims the whole share and saves a replacement, while the majority keeps enough of its own to have confirmed the first content.
 func TestGetConfirmsNoReplacedContentJustAfterASplitInWhichBothSidesHadAShare(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "claimed-share", `returned publication \d+, expected`, func(t *testing.T) {
-		for seed := uint64(0); seed < 12 && !t.Failed(); seed++ {
-			checkGetsAfterAClaim(t, seed)
-		}
-	})
+	for seed := range uint64(12) {
+		checkGetsAfterAClaim(t, seed)
+	}
 }
 
 // checkGetsAfterAClaim splits off three routers, which alone reach the tracker and the provider, until they have saved a replacement.
@@ -42,5 +39,5 @@ func checkGetsAfterAClaim(t *testing.T, seed uint64) {
 		r.startGet(majority[5], version)
 		r.Run(250 * time.Millisecond)
 	}
-	r.Run(replication.GetTimeLimit)
+	r.Run(replication.GetTimeout)
 }

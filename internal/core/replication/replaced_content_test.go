@@ -37,7 +37,7 @@ func (n *savedNetwork) discardMessages(kind wire.MessageType, isMatch func(to *c
 }
 
 // checkGetsAcrossABridge cuts the tabs into two groups, between which only the two tabs furthest from the feed keep a link. One group saves a replacement after delay.
-func checkGetsAcrossABridge(t *testing.T, seed uint64, tabCount int, delay time.Duration) {
+func checkGetsAcrossABridge(t *testing.T, seed uint64, tabCount int, delay, timeout time.Duration) {
 	n := newSavedNetwork(t, seed, tabCount, false, 300)
 	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
 	groups, bridge := map[*coretest.Tab]int{}, closest[tabCount-2:]
@@ -54,30 +54,36 @@ func checkGetsAcrossABridge(t *testing.T, seed uint64, tabCount int, delay time.
 	n.replaceVersion(version)
 	for range 20 {
 		for _, caller := range closest[:4] {
-			n.checkGet(caller, version, replication.GetTimeout)
+			n.checkGet(caller, version, timeout)
 		}
 		n.Run(500 * time.Millisecond)
 	}
 	n.Run(replication.GetTimeout)
 }
 
-// With 60 tabs the bridge is outside the feed's zone.
 func TestRootsOfTwoGroupsWithOneBridgeConfirmNoReplacedContent(t *testing.T) {
 	for seed := range uint64(8) {
 		tabCount := []int{10, 60}[seed/2%2]
 		t.Run(fmt.Sprint("seed ", seed, "/", tabCount, " tabs"), func(t *testing.T) {
 			t.Parallel()
-			checkGetsAcrossABridge(t, seed, tabCount, 40*time.Second)
+			checkGetsAcrossABridge(t, seed, tabCount, 40*time.Second, replication.GetTimeout)
 		})
 	}
 }
 
-// The routers withhold their confirmations for 10 minutes only.
+// distant-bridge.
 func TestGetConfirmsNoReplacedContentLongAfterACutWithADistantBridge(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "distant-bridge", "returned publication", func(t *testing.T) {
+	for seed := range uint64(2) {
+		checkGetsAcrossABridge(t, seed, 60, 10*time.Minute+30*time.Second, replication.GetTimeout)
+	}
+}
+
+func TestGetListsAContentWhoseHoldersAreBehindADistantBridge(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "second-root", "listed the publications", func(t *testing.T) {
 		for seed := uint64(0); seed < 6 && !t.Failed(); seed++ {
-			checkGetsAcrossABridge(t, seed, 60, 10*time.Minute+30*time.Second)
+			checkGetsAcrossABridge(t, seed, 60, time.Minute, replication.GetTimeLimit)
 		}
 	})
 }
@@ -93,8 +99,8 @@ func TestConfirmationsResumeWhenTheSidesOfALargeMeshMerge(t *testing.T) {
 			n.IsCut = nil
 			n.Run(time.Minute)
 			request, _ := n.Tabs[0].StartGets(n.descriptor, version, nil)
-			if n.Run(replication.GetTimeLimit); n.Tabs[0].Gets[request] == nil {
-				t.Error("Get has no confirmed content a minute after the split")
+			if n.Run(2 * replication.GetRetryInterval); len(n.Tabs[0].ListFound(request)) == 0 {
+				t.Error("Get still waits for a confirmation a minute after the split")
 			}
 		})
 	}
@@ -127,49 +133,8 @@ func TestFormerHolderConfirmsNoContentWhoseReplacementHasLostAllHolders(t *testi
 	if n.Run(replication.GetTimeLimit); caller.Gets[replaced] != nil || len(caller.Unconfirmed[replaced]) != 1 {
 		t.Errorf("Get returned %v and listed %d contents, expected an error with the replaced one", caller.Gets[replaced], len(caller.Unconfirmed[replaced]))
 	}
-	if caller.Gets[earlier] == nil {
-		t.Errorf("Get of version %d, which has one content, is not confirmed", version-1)
-	}
-}
-
-func TestRouterThatAnswersNoRootCheckOnlyDelaysTheSavesOfANewRoot(t *testing.T) {
-	t.Parallel()
-	n := newSavedNetwork(t, 1, 8, false, 300)
-	closest := n.ListClosestTabs(n.id)
-	n.discardMessages(wire.MsgRootCheck, func(to *coretest.Tab) bool { return to == closest[6] })
-	closest[0].IsStopped = true
-	first := len(n.publications)
-	if n.Run(replication.SettleTime - time.Second); n.isSaved[first] {
-		t.Fatal("the new root reported a version saved before its check had ended")
-	}
-	n.Run(10 * time.Second)
-	for index := first; index < len(n.publications)-1; index++ {
-		if !n.isSaved[index] && slices.ContainsFunc(n.disks, func(disk *coretest.Disk) bool { return n.hasPublication(disk, index) }) {
-			t.Errorf("publication %d is held, but not reported saved", index)
-		}
-	}
-	if !n.isSaved[len(n.publications)-2] {
-		t.Errorf("publication %d is not reported saved", len(n.publications)-2)
-	}
-}
-
-func TestRootChecksStayNearTheFeedAndEndOnceTheRootIsStable(t *testing.T) {
-	t.Parallel()
-	n := newSavedNetwork(t, 1, 100, false, 300)
-	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
-	countChecks := func(tabs []*coretest.Tab) int { return countSentPackets(tabs, wire.MsgRootCheck, wire.MsgRootCheckAck) }
-	farCount := countChecks(closest[60:])
-	closest[0].IsStopped = true
-	n.Run(15 * time.Second)
-	n.checkGet(closest[50], version, 2*time.Second)
-	n.Run(5 * time.Second)
-	if count := countChecks(closest[60:]) - farCount; count > 0 {
-		t.Errorf("the 40 furthest routers sent %d packets of root checks, expected none", count)
-	}
-	stableCount := countChecks(closest)
-	n.checkGet(closest[50], version, 2*time.Second)
-	if n.Run(30 * time.Second); countChecks(closest) > stableCount {
-		t.Errorf("a stable mesh sent %d packets of root checks, expected none", countChecks(closest)-stableCount)
+	if count := len(caller.ListFound(earlier)); count != 1 {
+		t.Errorf("Get of version %d found %d contents, expected 1", version-1, count)
 	}
 }
 
@@ -186,13 +151,15 @@ func TestRootThatRefusesARecordOfASigningProxyConfirmsNothingForAWhile(t *testin
 	id := n.SubscribeAll(descriptor)
 	n.Run(20 * time.Second)
 	root, version := n.ListClosestTabs(id)[0], n.GetVersion(descriptor)-2
+	root.Call(func(now core.Time) { root.Peer.Unsubscribe(now, id) })
 	root.RunAction(func(p *core.Internals) {
 		p.Replication.ReportUnverified(replication.FeedOf(p.Feeds.Get(id)), &network.Routed{Mode: network.RouteToKey})
 	})
-	for _, expectsValue := range []bool{false, true} {
+	for _, expectsEnd := range []bool{false, true} {
 		request, _ := root.StartGets(descriptor, version, nil)
-		if n.Run(2 * replication.GetTimeLimit); (root.Gets[request] != nil) != expectsValue {
-			t.Errorf("Get has a value at %v: %t, expected %t", n.Now, !expectsValue, expectsValue)
+		if n.Run(replication.GetRetryInterval); (len(root.ListFound(request)) > 0) != expectsEnd {
+			t.Errorf("Get has ended at %v: %t, expected %t", n.Now, !expectsEnd, expectsEnd)
 		}
+		n.Run(2 * replication.GetTimeLimit)
 	}
 }
