@@ -18,7 +18,7 @@ import type { ReferenceClock } from './reference-clock.ts';
 import type { PolledVersion, RefusedItems } from './refused-items.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
-import { getSubscriptionKey } from './sources/request-settings.ts';
+import { getSubscriptionKey, hasUnknownUser } from './sources/request-settings.ts';
 import type { StartEpoch } from './start-epoch.ts';
 import type { FeedState, MeshEvent, MeshOptions, Mode, Origin, StaleReason } from './types.ts';
 import type { ValueStore } from './value-store.ts';
@@ -99,6 +99,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.feed = feed;
     this.decode = (content, batchedValue) => feed.decode(content, batchedValue);
     this.context = context;
+    if (hasUnknownUser(feed.options)) context.client.resetUnknownUser();
     this.storage = new FeedStorage(feed, context.store, context.pageFloors, context.options.namespace, (key, row) => context.engine.appendEntry(key, row));
     this.pollJudge = new PollJudge(feed, context.providers, context.referenceClock, (lease) => this.poller instanceof Poller && this.poller.pollBefore(lease), this.storage.refusedVersions);
     this.display = new FeedDisplay(

@@ -1,10 +1,12 @@
 // Every request to a provider, for the remote configuration and for the time goes through this file.
 import { deleteQueryNonceEntries, findNetworkResponse, hasOtherEntry, sendWithFragmentNonce } from './cache-storage.ts';
+import { readCacheHeaders } from './direct/headers.ts';
 import { ProviderError } from './direct/provider-error.ts';
 import { encodeBasicCredentials } from './direct/redact.ts';
 import { isRenderingSignal, toError } from './errors.ts';
 import { HttpCacheBypass, selectCacheMode } from './http-cache.ts';
 import { addQueryNonce, createNonce, hasNonce, removeFragment } from './nonce.ts';
+import { PrivateDates } from './private-dates.ts';
 import { RedirectMemory, splitQuery } from './redirects.ts';
 import { hasCurrentDate, isConstructedResponse, isPageControlled } from './service-worker.ts';
 import type { HttpRequest } from './sources/feed-definition.ts';
@@ -12,6 +14,8 @@ import type { HttpRequest } from './sources/feed-definition.ts';
 /** The statuses with which providers refuse an unknown parameter, or a signed URL that has changed. */
 const REFUSAL_STATUSES = [400, 401, 403, 404, 422];
 const MAX_PATH_COUNT = 4096;
+/** After this time the server has another `Date`. */
+const DATE_STEP_MS = 1100;
 
 const STORED_MESSAGE = "a cache in the browser has answered with the response to an earlier request: exclude this URL from the service worker's routes";
 const CONSTRUCTED_MESSAGE = 'a service worker has constructed the response: exclude this URL from its routes';
@@ -40,6 +44,8 @@ export function getWallOffsets(): UtcOffsets {
 export interface FreshRequest extends HttpRequest {
   isStream?: boolean;
   isPrivate?: boolean;
+  /** Set for a private request. It differs for requests that may be different users'. */
+  user?: string | undefined;
   /** Set if only the headers are read, of a response with any status. */
   isStatusIgnored?: boolean | undefined;
   /** Replaces the global `fetch`. */
@@ -89,6 +95,7 @@ interface Attempt {
  */
 export class FreshFetcher {
   private readonly httpCache = new HttpCacheBypass();
+  private readonly privateDates = new PrivateDates();
   private readonly redirects = new RedirectMemory();
   /** Whether the provider accepts the nonce, by URL without its query, once a request has succeeded. */
   private readonly isNonceAccepted = new Map<string, boolean>();
@@ -102,6 +109,22 @@ export class FreshFetcher {
   /** The message of its error has no URL, which can hold credentials. */
   async send(declared: FreshRequest, signal: AbortSignal): Promise<Response> {
     const request = moveUserInfo(declared);
+    const first = await this.sendPastCaches(request, signal);
+    if (!this.mayBeOtherUsersCopy(request, first)) return first;
+    first.body?.cancel().catch(() => undefined);
+    await new Promise((resolve) => setTimeout(resolve, DATE_STEP_MS));
+    signal.throwIfAborted();
+    request.onRepeat?.();
+    const second = await this.sendPastCaches(request, signal);
+    return this.mayBeOtherUsersCopy(request, second) ? refuseResponse(second, DATE_MESSAGE) : second;
+  }
+
+  private mayBeOtherUsersCopy({ url, user, cacheBusting }: FreshRequest, { ok, type, headers }: Response): boolean {
+    if (user === undefined || cacheBusting === false || !ok || type !== 'basic' || !isPageControlled()) return false;
+    return !this.privateDates.acceptDate(splitQuery(url)[0], user, readCacheHeaders(headers).date ?? 0);
+  }
+
+  private async sendPastCaches(request: FreshRequest, signal: AbortSignal): Promise<Response> {
     // The HTTP cache keeps no response to a POST.
     const isIntercepted = request.needsNonce || isPageControlled() || (request.fetch !== undefined && request.method !== 'POST');
     if (!isIntercepted || request.cacheBusting === false) return this.sendToUrl(request, request.url, signal);

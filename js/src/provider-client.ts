@@ -1,11 +1,12 @@
 import type { AssetOptions } from './asset-urls.ts';
+import { createRandomId } from './broadcast-channel.ts';
 import { ChainCheck } from './direct/chain-check.ts';
 import { ProviderError } from './direct/provider-error.ts';
 import { RetryDelays } from './direct/retry-after.ts';
 import { FreshFetcher, getWallOffsets, type OffsetSource } from './fresh-fetch.ts';
 import { ProxyFailover } from './proxy-failover.ts';
 import type { FeedDefinition, HttpRequest } from './sources/feed-definition.ts';
-import { getCredentialsKey } from './sources/request-settings.ts';
+import { getCredentialsKey, hasUnknownUser } from './sources/request-settings.ts';
 
 const MAX_RESPONSE_BYTES = 2 << 20;
 const MAX_CHAIN_CHECK_COUNT = 64;
@@ -26,6 +27,8 @@ export class ProviderClient {
   private readonly fetcher = new ProxyFailover(new FreshFetcher(() => this.measureOffsets()));
   /** In the order of their last use. */
   private readonly chainChecks = new Map<string, ChainCheck>();
+  /** Stands for the user of the private feeds that name none. */
+  private unknownUser: string | undefined;
   /** Where the verifier of oracles and signing proxies is loaded from. */
   readonly assets: AssetOptions;
 
@@ -43,6 +46,16 @@ export class ProviderClient {
     return check;
   }
 
+  /** Takes in that a private feed which names no user has a new subscriber, who may be another. */
+  resetUnknownUser(): void {
+    this.unknownUser = undefined;
+  }
+
+  private identifyUser({ options }: FeedDefinition): string | undefined {
+    if (options.scope === 'public') return undefined;
+    return options.owner ?? JSON.stringify([options.headers, options.secrets, hasUnknownUser(options) && (this.unknownUser ??= createRandomId())]);
+  }
+
   /** `reportExtraRequest` is called for each paid request after the first. */
   async send(feed: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false, reportExtraRequest?: () => void): Promise<Response> {
     const { scope, fetch, cacheBusting } = feed.options;
@@ -52,7 +65,7 @@ export class ProviderClient {
       reportExtraRequest?.();
     };
     this.requestCount++;
-    const response = await this.fetcher.send({ ...request, isStream, isPrivate: scope === 'private', fetch, cacheBusting, onRepeat: countExtraRequest }, signal);
+    const response = await this.fetcher.send({ ...request, isStream, isPrivate: scope === 'private', user: this.identifyUser(feed), fetch, cacheBusting, onRepeat: countExtraRequest }, signal);
     if (response.redirected) countExtraRequest();
     this.onResponse?.(feed, response.status);
     return response;

@@ -1,0 +1,79 @@
+// @vitest-environment happy-dom
+// A service worker, or a source's fetch, answers the next user with a copy of the previous user's response.
+import { beforeEach, expect, onTestFinished, test, vi } from 'vitest';
+import type { Feed, HttpSourceOptions } from '../src/index.ts';
+import { advance, declarePrices, getUtc, openMesh, watchFeed } from './page.ts';
+
+const declareAccount = (options: Partial<HttpSourceOptions<number>> = {}): Feed<number> => declarePrices({ scope: 'private', url: '/account', response: undefined, ...options });
+/** The balance of the user whose cookie the browser has. */
+let balance: number;
+let requestCount: number;
+
+beforeEach(async () => {
+  [balance, requestCount] = [1, 0];
+  await advance(1000 - (getUtc() % 1000));
+});
+
+/** Answers each request through `respond`, as a service worker that stores nothing in Cache Storage. */
+function installServiceWorker(type: ResponseType, respond: (url: string) => Response): void {
+  Object.defineProperty(navigator, 'serviceWorker', { value: { controller: {} }, configurable: true });
+  Object.defineProperty(navigator, 'locks', { value: { request: (_: string, __: object, run: () => unknown) => run() }, configurable: true });
+  onTestFinished(() => ['serviceWorker', 'locks'].forEach((name) => Reflect.deleteProperty(navigator, name)));
+  vi.stubGlobal('caches', { keys: () => Promise.resolve([]) });
+  vi.stubGlobal('fetch', (url: string) => {
+    requestCount++;
+    return Promise.resolve(Object.defineProperties(respond(url), { type: { value: type }, url: { value: new URL(url.replace(/#.*/, ''), location.href).href } }));
+  });
+}
+
+/** It ignores the query, and constructs its responses from a copy that it keeps for `lifetimeMs`. */
+function installCopyingWorker(lifetimeMs: number): void {
+  let copy = { balance, time: -Infinity };
+  installServiceWorker('basic', () => {
+    if (getUtc() - copy.time >= lifetimeMs) copy = { balance, time: getUtc() };
+    return Response.json(copy.balance, { headers: { Date: new Date(copy.time).toUTCString() } });
+  });
+}
+
+/** Returns the values that the second user is shown, who signs in just after the first one's response. */
+async function listSecondUsersValues(declareFor: (user: string) => Feed<number>, isNewPage = false): Promise<number[]> {
+  const mesh = openMesh({ mode: 'direct' });
+  const unsubscribe = mesh.subscribe(declareFor('alice'), () => undefined);
+  await advance(100);
+  expect(mesh.getState(declareFor('alice')).data).toBe(1);
+  unsubscribe();
+  balance = 2;
+  const values = new Set<number>();
+  (isNewPage ? openMesh({ mode: 'direct' }) : mesh).subscribe(declareFor('bob'), ({ data }) => data !== undefined && values.add(data));
+  await advance(10_000);
+  return [...values];
+}
+
+const DECLARATIONS: Record<string, (user: string) => Feed<number>> = {
+  'a cookie': () => declareAccount(),
+  'an owner': (owner) => declareAccount({ owner }),
+  'a header': (user) => declareAccount({ headers: { Authorization: user } }),
+};
+
+test.for(Object.keys(DECLARATIONS).flatMap((name) => [false, true].map((isNewPage) => ({ name, isNewPage }))))("a service worker's copy of the last seconds does not reach the next user: %j", async ({ name, isNewPage }) => {
+  installCopyingWorker(2000);
+  expect(await listSecondUsersValues(DECLARATIONS[name] as never, isNewPage)).toEqual([2]);
+});
+
+test.for([['an owner', 2], ['a cookie', 3]] as const)('behind a service worker that keeps no copy, two subscriptions in one second with %s cost %d requests', async ([name, expectedCount]) => {
+  installCopyingWorker(0);
+  await watchFeed(openMesh({ mode: 'direct' }), DECLARATIONS[name]?.('alice') as Feed<number>);
+  const states = await watchFeed(openMesh({ mode: 'direct' }), DECLARATIONS[name]?.('alice') as Feed<number>);
+  await advance(1200);
+  expect([states.at(-1), requestCount]).toEqual([expect.stringMatching(/^live /), expectedCount]);
+});
+
+test.fails('private-copy: a service worker that forces the HTTP cache, before a provider that refuses the nonce, gives the next user no copy', async () => {
+  installServiceWorker('cors', (url) => (url.includes('?_fetchmesh') ? new Response('', { status: 400 }) : Response.json(1)));
+  expect(await listSecondUsersValues((owner) => declareAccount({ owner, url: 'https://api.test/account' }))).toEqual([]);
+});
+
+test.fails('private-copy: a fetch function that constructs its response from a copy gives the next user none', async () => {
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json(1));
+  expect(await listSecondUsersValues((owner) => declareAccount({ owner, fetch }))).toEqual([]);
+});
