@@ -29,8 +29,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/webrtc"
 )
 
-// sleepThreshold is the advance of the wall clock over the monotonic clock that counts as a sleep.
-const sleepThreshold = time.Second
+// sleepThreshold is the advance of the wall clock over the monotonic clock that counts as a sleep. A lease's margin covers a shorter one.
+const sleepThreshold = 100 * time.Millisecond
 
 // maxRequestCap is the limit of Options.MaxRequestsPerMinute, and that of a source's cap.
 const maxRequestCap = 1 << 20
@@ -99,18 +99,20 @@ type Node struct {
 	isClosed bool
 	timer    *time.Timer
 	// now and wallClock come from readAt, the one reading of the clock in the latest call.
-	readAt       time.Time
-	now          core.Time
-	wallClock    time.Time
-	tracker      *tracker.Client
-	links        map[driver.LinkID]*webrtc.Link
-	fetches      map[driver.RequestID]openFetch
-	streams      map[driver.RequestID]*openStream
-	gets         map[driver.RequestID]chan driver.GetResult
-	watches      map[core.FeedID]*watch
-	requestTimes map[string][]core.Time
-	directCount  uint64
-	sleepCount   int
+	readAt    time.Time
+	now       core.Time
+	wallClock time.Time
+	// wallClockLoss is how far the wall clock fell behind the monotonic one in that call. It is not positive.
+	wallClockLoss time.Duration
+	tracker       *tracker.Client
+	links         map[driver.LinkID]*webrtc.Link
+	fetches       map[driver.RequestID]openFetch
+	streams       map[driver.RequestID]*openStream
+	gets          map[driver.RequestID]chan driver.GetResult
+	watches       map[core.FeedID]*watch
+	requestTimes  map[string][]core.Time
+	directCount   uint64
+	sleepCount    int
 	// changedWatches are refreshed at the end of the current call. checkedWatches have a checked value that is not stored yet.
 	changedWatches []*watch
 	checkedWatches map[*watch]struct{}
@@ -220,8 +222,10 @@ func (n *Node) call(action func(now core.Time)) bool {
 	}
 	n.readAt = time.Now()
 	now, wallClock := n.readAt.Sub(n.startedAt), n.options.readWallClock(n.readAt)
-	hasSlept := wallClock.Sub(n.wallClock)-(now-n.now) > sleepThreshold
-	n.now, n.wallClock = now, wallClock
+	// A thread that is preempted between its readings of the two clocks shows a loss, and then an equal gain.
+	gain := wallClock.Sub(n.wallClock) - (now - n.now)
+	hasSlept := gain+n.wallClockLoss > sleepThreshold
+	n.now, n.wallClock, n.wallClockLoss = now, wallClock, min(gain, 0)
 	if hasSlept {
 		n.sleepCount++
 		n.peer.HandleSleep(now, wallClock)

@@ -180,11 +180,13 @@ func TestSleepMakesFeedsStaleAtTheNextRead(t *testing.T) {
 	n := startNode(t, meshtest.StartTracker(t), Options{GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }})
 	subscription, _ := subscribeDocument(t, n, mock.BuildSource(meshtest.DeclaredFeed))
 	before := waitUntilLive(t, subscription, 1)
-	offset.Store(int64(time.Hour))
-	if state := subscription.GetState(); state.Status == driver.StatusLive && state.Record == before.Record {
-		t.Errorf("got %+v after a sleep", state)
+	for _, duration := range []time.Duration{time.Hour, 300 * time.Millisecond} {
+		offset.Add(int64(duration))
+		if state := subscription.GetState(); state.Status == driver.StatusLive && state.Record == before.Record {
+			t.Errorf("got %+v after a sleep of %v", state, duration)
+		}
+		before = waitUntilLive(t, subscription, before.Record.Version+1)
 	}
-	waitUntilLive(t, subscription, before.Record.Version+1)
 }
 
 func TestStateDirectoryRefusesWhatItCannotRead(t *testing.T) {
