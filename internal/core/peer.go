@@ -12,6 +12,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 const (
@@ -81,6 +82,19 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	p.fetch.SuspendLedgers(time.Duration(wallClock.UnixMilli()-p.env.GetWallClock()) * time.Millisecond)
 	p.env.Options.WallClock = wallClock.Add(p.env.StartedAt - p.env.Now)
 	p.display.ForgetReference()
+	p.forgetTimes()
+	p.finishCall()
+}
+
+// recoverFromClockStop is HandleSleep for a stop that only the links have shown. The driver has no new samples for it.
+func (p *Peer) recoverFromClockStop(stop transport.ClockStop) {
+	p.fetch.SuspendLedgers(0)
+	p.display.Reference.AddLostTime(stop.Min, stop.Max)
+	p.forgetTimes()
+}
+
+// forgetTimes discards all that rests on the monotonic clock.
+func (p *Peer) forgetTimes() {
 	p.display.ForgetProviders()
 	p.fetch.CancelFetches()
 	for _, entry := range p.feeds.Entries {
@@ -89,7 +103,6 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	p.network.Transport.ForgetClocks()
 	p.replication.Store.RecordSleep(p.env.Now)
 	p.recoverFromPause(network.LongPause)
-	p.finishCall()
 }
 
 // SetReferenceClock tells the peer that UTC at now is within [earliest, latest]. Provider times are converted by that bound, so a

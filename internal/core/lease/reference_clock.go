@@ -34,6 +34,11 @@ func (c *ReferenceClock) AddSample(now wire.Time, earliest, latest time.Time) {
 	*c = ReferenceClock{minOffset, maxOffset, now}
 }
 
+// AddLostTime takes in that the monotonic clock has stood still for between minimum and maximum.
+func (c *ReferenceClock) AddLostTime(minimum, maximum time.Duration) {
+	c.minOffset, c.maxOffset = c.minOffset+minimum, c.maxOffset+maximum
+}
+
 // GetOffsets returns the bounds on UTC, as a duration since the Unix epoch, minus the local time now.
 func (c *ReferenceClock) GetOffsets(now wire.Time) (minOffset, maxOffset time.Duration, isKnown bool) {
 	drift := (now - c.sampledAt).Abs() / driftDivisor

@@ -83,7 +83,10 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 // sampleRoundTrip updates the clock offset, the retransmission timeout and the link's grade.
 func (t *Transport) sampleRoundTrip(l *Link, packet *unacknowledged, sentAt wire.Time, ack []byte) {
 	t.witnessedAt = max(t.witnessedAt, sentAt+packet.uplinkDelay)
-	l.clock.addSample(sentAt, t.now, binary.BigEndian.Uint32(ack[headerBytes:]))
+	previous := l.clock
+	if l.clock.addSample(sentAt, t.now, binary.BigEndian.Uint32(ack[headerBytes:])); l.clock.origin != previous.origin {
+		t.observeClockJump(l, &previous)
+	}
 	typical := l.clock.getBaseRoundTrip()
 	for _, other := range [...]time.Duration{t.typicalBaseRoundTrip, time.Duration(ack[9]) * ackRoundTripUnit} {
 		if other != 0 {
@@ -91,7 +94,10 @@ func (t *Transport) sampleRoundTrip(l *Link, packet *unacknowledged, sentAt wire
 		}
 	}
 	l.clockUncertainty = l.clock.getUncertainty(typical)
-	l.clockOffset = l.clock.estimateOffset() + wire.ToStamp(l.clockUncertainty)
+	// The offset from before a neighbor's pause makes none of its times later.
+	if !l.mayHaveStoppedClock(t.now) {
+		l.clockOffset = l.clock.estimateOffset() + wire.ToStamp(l.clockUncertainty)
+	}
 	if sentAt < l.sampledSentAt {
 		return // A later packet has overtaken this one, so its delay has passed.
 	}

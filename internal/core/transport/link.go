@@ -45,6 +45,7 @@ type Link struct {
 	minTimeout       time.Duration
 	sampledSentAt    wire.Time // When the packet of the last sample was sent.
 	clock            clockBounds
+	clockStop        linkClockStop
 	clockUncertainty time.Duration
 	clockOffset      uint32 // Includes clockUncertainty.
 

@@ -67,6 +67,7 @@ type Transport struct {
 	now     wire.Time
 	links   []*Link // In creation order.
 	detector
+	clockStop                 ClockStop
 	deadline                  wire.Time // The earliest retransmission.
 	unacknowledged            []unacknowledged
 	uplinkFreeAt              wire.Time
@@ -169,7 +170,7 @@ func (t *Transport) DiscardQueued() {
 // Each link then accepts only hellos and acknowledgements until its offset has been measured again.
 func (t *Transport) ForgetClocks() {
 	for _, l := range t.links {
-		l.hasClock, l.clock = false, clockBounds{}
+		l.hasClock, l.clock, l.clockStop = false, clockBounds{}, linkClockStop{}
 	}
 }
 

@@ -1,0 +1,74 @@
+package fetch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+)
+
+// One tab watches feeds without times. Its clock stands still for some seconds, and another tab then subscribes.
+func TestStoppedClockOfOnePeerMakesNoLeaseOfAnotherLate(t *testing.T) {
+	t.Parallel()
+	const period = 12 * time.Second
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := coretest.NewSeededNetwork(t, seed, 4)
+			n.Respond = func(*core.Descriptor) driver.FetchResult {
+				return driver.FetchResult{Version: uint64(n.Now/period) + 1, Content: fmt.Append(nil, n.Now/period)}
+			}
+			subscribeAll := func(tab *coretest.Tab) (ids []core.FeedID) {
+				for index := range 6 {
+					descriptor := &core.Descriptor{Source: "prices", Name: fmt.Sprint(index), Contract: core.Contract{Timing: record.TimingDeclared, Period: period}}
+					ids = append(ids, tab.Subscribe(descriptor, driver.SubscribeOptions{}))
+				}
+				return ids
+			}
+			paused, observer, duration := n.Tabs[0], n.Tabs[1], time.Duration(3+seed%6)*time.Second
+			subscribeAll(paused)
+			n.Run(time.Minute + time.Duration(seed)*period/24)
+			paused.Origin += duration
+			n.PauseTabs(duration, paused)
+			n.Run(time.Duration(seed%4) * 300 * time.Millisecond)
+			ids, liveCount, sampleCount := subscribeAll(observer), 0, 0
+			for end := n.Now + 40*time.Second; n.Now < end; n.Run(50 * time.Millisecond) {
+				liveCount, sampleCount = liveCount+countStatuses([]*coretest.Tab{paused, observer}, ids, driver.StatusLive), sampleCount+2*len(ids)
+				for _, id := range ids {
+					if value := observer.Values[id]; value.Record != nil && value.Status == driver.StatusLive {
+						if excess := observer.Peer.GetStaleTime(id) + observer.Origin - time.Duration(value.Record.Version)*period; excess > lease.FreshnessBound {
+							t.Fatalf("at %v a version is live until %v after its successor", n.Now, excess)
+						}
+					}
+				}
+			}
+			// The fetchers must find the phase again, as for a new feed.
+			if liveCount < sampleCount/3 {
+				t.Errorf("%d of %d samples are live, expected at least a third", liveCount, sampleCount)
+			}
+		})
+	}
+}
+
+func TestOneNeighborWhoseClockJumpsAheadMakesNoPeerForgetItsTimes(t *testing.T) {
+	t.Parallel()
+	n, descriptor := coretest.NewNetwork(t, 4), coretest.NewDescriptor("coin")
+	visitor := n.AddVisitor()
+	watchers := n.Tabs[:4]
+	for _, tab := range watchers {
+		tab.Subscribe(descriptor, driver.SubscribeOptions{})
+	}
+	n.Run(20 * time.Second)
+	ids := []core.FeedID{descriptor.ComputeID("test")}
+	for range 200 {
+		visitor.Origin -= 400 * time.Millisecond
+		if n.Run(100 * time.Millisecond); countStatuses(watchers, ids, driver.StatusLive) < len(watchers) {
+			t.Fatalf("a watcher is not live at %v", n.Now)
+		}
+	}
+}
