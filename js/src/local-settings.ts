@@ -9,9 +9,15 @@ export function readSetting(namespace: string, name: string): string | undefined
   }
 }
 
+/** Leaves no item if localStorage is full, because a reader would take the previous value for the last. */
 export function writeSetting(namespace: string, name: string, value: string): void {
+  const key = `fetchmesh/${namespace}/${name}`;
   try {
-    localStorage.setItem(`fetchmesh/${namespace}/${name}`, value);
+    try {
+      localStorage.setItem(key, value);
+    } catch {
+      localStorage.removeItem(key);
+    }
   } catch {
     // See the comment at the top of this file.
   }

@@ -1,3 +1,4 @@
+import { readConfigCopy, writeConfigCopy } from './config-copy.ts';
 import { toError } from './errors.ts';
 import { getDeviceId, readSetting, writeSetting } from './local-settings.ts';
 import { isReleaseBefore } from './release.ts';
@@ -53,7 +54,7 @@ export class RolloutController {
       this.config = buildConfig(options.mode ?? 'mesh');
       return;
     }
-    this.firstReadTimer = setTimeout(() => this.applyFallback(), FIRST_READ_TIMEOUT_MS);
+    this.firstReadTimer = setTimeout(() => void this.applyFallback(), FIRST_READ_TIMEOUT_MS);
     void this.readConfig(options.remoteConfigUrl);
   }
 
@@ -102,27 +103,28 @@ export class RolloutController {
         this.applyConfig(config);
         for (const problem of problems) this.onError(new Error(`remoteConfigUrl ${url} has an invalid field: ${problem}`));
       } else if (this.config && readSetting(this.options.namespace, 'remote-config') === undefined) {
-        // The application has cleared localStorage.
+        // The application has cleared or filled localStorage.
         this.storeConfig(this.config);
         writeSetting(this.options.namespace, 'device', String(this.device));
       }
     } catch (error) {
       if (this.isClosed) return;
       this.onError(new Error(`cannot use remoteConfigUrl ${url}: ${toError(error).message}`, { cause: error }));
-      this.applyFallback();
+      void this.applyFallback();
     }
     if (this.isClosed) return;
     this.readTimer = setTimeout(() => void this.readConfig(url), intervalMs * (0.75 + Math.random() / 2));
   }
 
   /** Starts with the last file that this browser read, so that a missing file does not send every new tab to the provider. */
-  private applyFallback(): void {
-    if (this.config) return;
-    this.applyConfig(this.readStoredConfig() ?? buildConfig(this.options.mode ?? 'direct'));
+  private async applyFallback(): Promise<void> {
+    const copy = (this.config ?? this.readStoredConfig()) ? undefined : await readConfigCopy(this.options.namespace);
+    if (this.config || this.isClosed) return;
+    this.applyConfig(this.readStoredConfig(copy) ?? buildConfig(this.options.mode ?? 'direct'));
   }
 
-  private readStoredConfig(): ResolvedConfig | undefined {
-    const text = readSetting(this.options.namespace, 'remote-config');
+  private readStoredConfig(copy?: string): ResolvedConfig | undefined {
+    const text = readSetting(this.options.namespace, 'remote-config') ?? copy;
     try {
       if (text !== undefined && text !== this.storedText) this.lastConfig = parseRemoteConfig(text, this.lastConfig?.maxRequestsPerMinute, this.lastConfig?.signers, this.lastConfig?.maxTotalRequestsPerMinute).config;
     } catch {
@@ -135,8 +137,11 @@ export class RolloutController {
   /** Stores the resolved fields and not the file, so that the previous value of an invalid field survives a reload. */
   private storeConfig(config: ResolvedConfig): void {
     this.lastConfig = config;
-    writeSetting(this.options.namespace, 'remote-config', JSON.stringify(config));
-    this.storedText = readSetting(this.options.namespace, 'remote-config');
+    const [{ namespace }, text] = [this.options, JSON.stringify(config)];
+    const hadItem = readSetting(namespace, 'remote-config') !== undefined;
+    writeSetting(namespace, 'remote-config', text);
+    this.storedText = readSetting(namespace, 'remote-config');
+    if (this.storedText === undefined || !hadItem) void writeConfigCopy(namespace, this.storedText === undefined ? text : undefined);
   }
 
   private applyConfig(config: ResolvedConfig): void {

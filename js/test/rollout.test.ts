@@ -290,6 +290,28 @@ test('close in a listener ends the requests of every feed', async () => {
   expect(server.requestTimes).toEqual([]);
 });
 
+test('while localStorage is full, a new tab without the file still uses the last one that its browser read', async () => {
+  const readMode = async (remoteConfig: RemoteConfig | undefined): Promise<string | undefined> => {
+    server.remoteConfig = remoteConfig;
+    const mesh = openMesh(REMOTE);
+    await watchFeed(mesh, declarePrices());
+    await advance(100);
+    const mode = mesh.getStats().modes.prices;
+    mesh.close();
+    return mode;
+  };
+  await readMode({ mode: 'shadow' });
+  const setItem = vi.spyOn(localStorage, 'setItem').mockImplementation(() => {
+    throw new DOMException('the quota is full', 'QuotaExceededError');
+  });
+  await readMode({ mode: 'off' });
+  expect(await readMode(undefined)).toBe('off');
+  setItem.mockRestore();
+  await readMode({ mode: 'shadow' });
+  localStorage.clear();
+  expect(await readMode(undefined)).toBe('direct');
+});
+
 test('after a reload, invalid signers and an invalid cap are replaced by those of the last valid file', async () => {
   const buildSigners = (key: string): RemoteConfig['signers'] => ({ pyth: [{ threshold: 1, keys: [key] }] });
   const options = { ...REMOTE, signers: buildSigners('aa'.repeat(32)) };
