@@ -112,3 +112,42 @@ func TestPrivateRecordWithoutItsContentStaysTheFloor(t *testing.T) {
 		t.Errorf("got role %d, expected that of the same credentials", role)
 	}
 }
+
+// Alice's version 50 is older than any replica's lag, and the same Fetch function now adds Bob's credentials.
+func TestOldFloorOfAnUnknownUserYieldsOnlyToAVersionFarBelowIt(t *testing.T) {
+	t.Parallel()
+	subscribeBelowOldFloor := func(nextVersion int64) *Subscription {
+		var version atomic.Int64
+		version.Store(50)
+		source, err := provider.ParseSource([]byte(startVersionServer(t, &version)))
+		requireSuccess(t, err)
+		declared, err := source.NewFeed(nil)
+		requireSuccess(t, err)
+		n, feed := startNode(t, meshtest.StartTracker(t), Options{}), Feed{Feed: declared, Fetch: http.DefaultClient.Do}
+		subscription, err := n.Subscribe(feed)
+		requireSuccess(t, err)
+		waitUntilLive(t, subscription, 50)
+		subscription.Close()
+		stored := n.store.(*memoryStore)
+		stored.mutex.Lock()
+		value := stored.values[subscription.id]
+		value.savedAt = value.savedAt.Add(-record.MaxReplicaLag)
+		stored.values[subscription.id] = value
+		stored.mutex.Unlock()
+		version.Store(nextVersion)
+		subscription, err = n.Subscribe(feed)
+		requireSuccess(t, err)
+		return subscription
+	}
+	near, far := subscribeBelowOldFloor(45), subscribeBelowOldFloor(7)
+	waitUntilLive(t, far, 7)
+	meshtest.WaitUntil(t, "the version just below the floor has been judged", func() (isJudged bool) {
+		near.readLocked(func() { isJudged = near.watch.pending != nil || near.watch.shown.Record != nil })
+		return isJudged
+	})
+	near.readLocked(func() {
+		if near.watch.foreignFloor == nil {
+			t.Error("version 45 has passed the floor 50")
+		}
+	})
+}

@@ -69,6 +69,8 @@ type watch struct {
 	fetchErr, storeErr error
 	// leaseTimer runs while a value is pending, because the core then no longer tracks the lease of shown.
 	leaseTimer *time.Timer
+	// floorTimer is that of limitUnknownFloor, or nil.
+	floorTimer *time.Timer
 	// isChanged means that the watch is in Node.changedWatches.
 	isChanged bool
 
@@ -122,7 +124,9 @@ func (n *Node) refreshChangedWatches() {
 // refreshWatch updates w.state, and wakes its subscribers if that has changed.
 func (n *Node) refreshWatch(w *watch) {
 	if len(w.subscriptions) == 0 {
-		w.leaseTimer.Stop()
+		if w.leaseTimer.Stop(); w.floorTimer != nil {
+			w.floorTimer.Stop()
+		}
 		return
 	}
 	if w.pending == nil {
@@ -314,6 +318,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 			if n.replaceCredentials(&feed) {
 				n.peer.RenewCredentials(now, id)
 			}
+			n.limitUnknownFloor(w, floor)
 		} else if w.feed.Source.IsPrivate != feed.Source.IsPrivate {
 			err = errors.New("feed is already subscribed with the other scope")
 			return

@@ -9,6 +9,9 @@
 **Fix.** The checksum covers the key, the epoch, the record, the tag and the time. The start epoch has its own, which also identifies the entry if its key has changed.
 Entries of earlier releases are told apart by their length, and get the new checksum with their next write.
 
-**Test.** `TestNoChangedByteAltersAFloorOrTheStartEpochWithoutAnError` changes each byte of each key and value.
+A page has two copies of each floor, in IndexedDB and in `localStorage`, and takes the higher, so damage to one lowers nothing. It now ignores and reports a row whose position is malformed.
+A checksum in those items would make them unreadable to the open tabs of earlier releases, which would then overwrite them with lower floors.
+
+**Test.** `TestNoChangedByteAltersAFloorOrTheStartEpochWithoutAnError` changes each byte of each key and value. `js/test/page-floors.test.ts` damages a row.
 
 **Cost.** 24 bytes per feed.

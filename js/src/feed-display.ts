@@ -8,10 +8,11 @@ import { findFirstReceipt, getReceiptLimit } from './direct/first-receipt.ts';
 import { toSample, type PollJudge } from './direct/poll-judge.ts';
 import { isBefore, type Entry, type StoredEntry } from './entry.ts';
 import { toError } from './errors.ts';
-import type { FeedStorage } from './feed-storage.ts';
+import type { FeedStorage, FloorUser } from './feed-storage.ts';
 import { dropRefutedTimes } from './lease/credible-times.ts';
+import { mayBeEarlierState } from './lease/earlier-state.ts';
 import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
-import { WALL_CLOCK_TOLERANCE } from './lease/history.ts';
+import { MAX_REPLICA_LAG } from './lease/history.ts';
 import type { PolledVersion } from './refused-items.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { StartEpoch } from './start-epoch.ts';
@@ -19,7 +20,7 @@ import type { FeedValue, Origin } from './types.ts';
 
 /** The most by which the evidence of a record's first lease is taken to follow the record's arrival. */
 const FIRST_LEASE_TOLERANCE_MS = 1000;
-/** How long a floor holds that is probably another user's, but may be this one's. It is core.catchUpTimeout. */
+/** The least time for which a floor holds that may be another user's. It is core.catchUpTimeout. */
 const FOREIGN_FLOOR_TIMEOUT_MS = 20_000;
 
 export type Transport = 'direct' | 'mesh';
@@ -69,7 +70,8 @@ export class FeedDisplay<T> {
   isPollBelowFloor = false;
   /** The floor: the last entry that this page or an earlier one has shown. */
   private lastEntry: StoredEntry | undefined;
-  /** Set while `lastEntry` is probably another user's: the time after which it is taken for that. */
+  private floorUser: FloorUser = 'same';
+  /** Set while `lastEntry` may be another user's: the time after which it may be taken for that. */
   private floorDeadline: Deadline | undefined;
   /** The Unix millisecond at which `lastEntry`, or an entry that it repeats, was first stored, if that is known. */
   storedAt: number | undefined;
@@ -190,7 +192,8 @@ export class FeedDisplay<T> {
     this.confirmations = {};
     this.isNewFromMesh = false;
     this.lastEntry = row;
-    this.floorDeadline = row && this.storage.isProbablyForeign(row) ? Deadline.after(FOREIGN_FLOOR_TIMEOUT_MS) : undefined;
+    this.floorUser = row ? this.storage.classifyUser(row) : 'same';
+    this.floorDeadline = this.floorUser !== 'same' ? Deadline.after(FOREIGN_FLOOR_TIMEOUT_MS) : undefined;
     this.storedAt = row?.storedAt;
     if (row?.storedAt !== undefined && !row.record) this.lastPolled = { version: row.version, storedAt: row.storedAt };
     this.confirmedBy = Deadline.after(0);
@@ -224,7 +227,7 @@ export class FeedDisplay<T> {
 
   /** Sets the candidate's lease and returns its entry at or after the last one, or undefined if it must not be shown. */
   private orderPoll(candidate: Candidate<T>, polled: DirectResult<T>): Entry | undefined {
-    const foreign = this.floorDeadline?.hasPassed() ? this.lastEntry : undefined;
+    const foreign = this.isFloorOfOtherUser(candidate.entry) ? this.lastEntry : undefined;
     const judged = this.pollJudge.judge(foreign ? undefined : this.lastEntry, polled, this.deliveredAt, this.storedAt);
     this.isPollBelowFloor = !judged && !this.value && this.lastEntry !== undefined;
     if (!judged) return undefined;
@@ -232,6 +235,17 @@ export class FeedDisplay<T> {
     candidate.lease = judged.lease;
     const entry = { ...candidate.entry, epoch: foreign?.epoch ?? epoch, version, revision };
     return foreign && isBefore(entry, foreign) ? { ...entry, epoch: entry.epoch + 1 } : entry;
+  }
+
+  /** Reports whether `lastEntry` may be another user's, and no lagging replica explains the polled `entry`. */
+  private isFloorOfOtherUser(entry: Entry): boolean {
+    const { lastEntry: last, floorDeadline, storedAt } = this;
+    if (!last || !floorDeadline?.hasPassed()) return false;
+    const ageMs = Math.max(Date.now() - (storedAt ?? Infinity), FOREIGN_FLOOR_TIMEOUT_MS - floorDeadline.getRemainingMs());
+    const maxUtc = this.pollJudge.getMaxUtc();
+    const isExplained = (lagMs: number): boolean => mayBeEarlierState(this.feed.contract, toSample(last), toSample(entry), lagMs, maxUtc < Infinity ? maxUtc : Date.now());
+    // With no sign of another user, a version just below the floor is a stuck replica's at any age.
+    return this.floorUser === 'other' ? !isExplained(ageMs) : this.isPollBelowFloor && ageMs >= MAX_REPLICA_LAG && !isExplained(0);
   }
 
   /** Returns the entry of a record at or after the last one, or undefined if it may be older. The core knows no value that was polled. */
@@ -285,10 +299,11 @@ export class FeedDisplay<T> {
     return (proxy !== undefined || (typeof trust === 'object' && 'publicKey' in trust)) && publishedAt <= lastTime && !this.pollJudge.isInFuture(lastTime);
   }
 
-  /** Without the provider's versions, a version is a time on its fetcher's clock, and does not order a record after a poll of this browser. */
+  /** Without the provider's versions, a version is a time on the feed's clock, which can be wrong by any amount, and does not order a record after a poll of this browser. */
   private isVersionReliable(candidate: Candidate<T>, last: StoredEntry): boolean {
     if (this.feed.isVersioned || last.record) return true;
-    return candidate.entry.version - last.version > WALL_CLOCK_TOLERANCE || getEvidenceTime(candidate) >= Math.min(Number(last.version), this.getConfirmationTime());
+    const isLaterByProvider = (['publishedAt', 'asOf'] as const).some((name) => (candidate.entry[name] ?? 0) > (last[name] || Infinity));
+    return isLaterByProvider || getEvidenceTime(candidate) >= Math.min(Number(last.version), this.getConfirmationTime());
   }
 
   private getConfirmationTime(): number {

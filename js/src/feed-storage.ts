@@ -5,7 +5,7 @@ import type { PageFloors } from './page-floors.ts';
 import { RefusedVersions } from './refused-versions.ts';
 import { removeHeadersFromId } from './sources/endpoint.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
-import { describeRequestSettings } from './sources/request-settings.ts';
+import { describeRequestSettings, hasUnknownUser } from './sources/request-settings.ts';
 import { hashStorageKey, STORAGE_TIMEOUT_MS, type ValueStore } from './value-store.ts';
 
 /** How long a feed waits for a database that does not open or, if its floor is unknown, that fails. */
@@ -30,6 +30,9 @@ function isStorageDenied(error: unknown): boolean {
 function removePrivateData({ epoch, version, revision, publishedAt, asOf, fingerprint }: StoredEntry): StoredEntry {
   return { epoch, version, revision, content: undefined, publishedAt, asOf, record: undefined, fingerprint };
 }
+
+/** Whose a floor is: this user's, probably another's, or either's. */
+export type FloorUser = 'same' | 'other' | 'unknown';
 
 /** The keys of one entry. */
 interface EntryKeys {
@@ -62,6 +65,7 @@ export class FeedStorage {
   private inherited: StoredEntry | undefined;
   /** Set for a private source without `owner`, whose users differ only in the credentials that it declares. */
   private readonly fingerprint: string | undefined;
+  private readonly hasUnknownUser: boolean;
   /** The last entry that this storage has restored or saved. */
   private lastFloor: StoredEntry | undefined;
   /** Set if `restore` has found a position in the page that storage lacks. */
@@ -76,6 +80,7 @@ export class FeedStorage {
     this.appendToLog = appendToLog;
     const { scope, owner, url, headers, secrets } = feed.options;
     this.isPrivate = scope === 'private';
+    this.hasUnknownUser = hasUnknownUser(feed.options);
     this.keys = buildKeys(feed, namespace, owner);
     this.key = this.keys.rowKey;
     const storageId = removeHeadersFromId(feed.storageId);
@@ -98,12 +103,19 @@ export class FeedStorage {
     return (this.inherited = inherited && { ...inherited, content: undefined, record: undefined });
   }
 
-  /** Reports whether the restored `entry` is probably another user's: it is inherited and another owner has passed it, it was stored with other credentials, or it has no owner and storage lacks it, as after a logout. */
-  isProbablyForeign(entry: StoredEntry): boolean {
-    const passed = this.ownerlessKeys && entry === this.inherited ? readFloor(getPassedKey(this.ownerlessKeys)) : undefined;
-    if (passed) return !isBefore(passed, entry);
-    const { fingerprint } = entry;
-    return fingerprint !== undefined && this.fingerprint !== undefined && (fingerprint !== this.fingerprint || this.isPageFloorOnly);
+  /**
+   * Returns whose the restored `entry` is. It is probably another user's if it is inherited and another owner has passed
+   * it, if it was stored with other credentials, or if it has no owner and storage lacks it, as after a logout.
+   */
+  classifyUser(entry: StoredEntry): FloorUser {
+    if (this.ownerlessKeys && entry === this.inherited) {
+      const passed = readFloor(getPassedKey(this.ownerlessKeys));
+      return passed && !isBefore(passed, entry) ? 'other' : 'unknown';
+    }
+    if (this.fingerprint === undefined) return 'same';
+    if (entry.fingerprint === undefined) return 'unknown';
+    if (entry.fingerprint !== this.fingerprint || this.isPageFloorOnly) return 'other';
+    return this.hasUnknownUser ? 'unknown' : 'same';
   }
 
   /** Reports whether the floor in localStorage is after `entry`, or unknown. */

@@ -59,7 +59,7 @@ export class ValueStore {
       // An array sorts after every string, so the range covers all versions of the feed.
       const readRows = (key: string): Promise<Row[]> => waitForRequest(store.getAll(IDBKeyRange.bound([key], [key, []])) as IDBRequest<Row[]>);
       const addLoggedRows = (stored: Row[]): Row[] => [...stored, ...loggedRows].sort((a, b) => Number(isBefore(b, a)) - Number(isBefore(a, b)));
-      return Promise.all([readRows(feed).then(addLoggedRows), format1Feed === undefined ? [] : readRows(format1Feed)]);
+      return Promise.all([readRows(feed).then((stored) => addLoggedRows(this.omitDamagedRows(stored))), format1Feed === undefined ? [] : readRows(format1Feed)]);
     });
     this.isUnavailable = false;
     const [highest, format1Row] = [rows.at(-1), format1Rows.at(-1)];
@@ -125,6 +125,13 @@ export class ValueStore {
     if (this.hasReportedError) return;
     this.hasReportedError = true;
     this.onError(new Error(`IndexedDB failed, so values may not survive a reload: ${toError(error).message}`, { cause: error }));
+  }
+
+  /** The floor in localStorage stands in for a row whose position cannot be compared. */
+  private omitDamagedRows(rows: (Partial<Row> | null)[]): Row[] {
+    const intact = rows.filter((row): row is Row => Number.isSafeInteger(row?.epoch) && typeof row?.version === 'bigint' && typeof row.revision === 'bigint');
+    if (intact.length < rows.length) this.reportError(new Error('a stored value is damaged'));
+    return intact;
   }
 
   private readLogs(): Promise<LoggedRows[]> {

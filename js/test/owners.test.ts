@@ -1,7 +1,10 @@
 // @vitest-environment happy-dom
 // The floors of private feeds in a browser with several users.
-import { expect, test } from 'vitest';
+import { expect, test, vi } from 'vitest';
+import earlierStateCases from '../../testdata/earlier-state-cases.json' with { type: 'json' };
 import type { Feed, HttpSourceOptions } from '../src/index.ts';
+import type { Sample } from '../src/lease/contract.ts';
+import { mayBeEarlierState } from '../src/lease/earlier-state.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
 import { hashStorageKey, ValueStore } from '../src/value-store.ts';
 import { advance, declarePrices, openMesh, server, watchFeed } from './page.ts';
@@ -50,11 +53,47 @@ test.for([{}, { version: 'version' }])('without an owner, a user with other head
   expect((await runPage(declareFor('bob'), 7)).at(-1)).toMatch(expected);
 });
 
-test('without an owner, a new token keeps the floor against a replica that lags by under 20 s, and the same one for good', async () => {
+test('without an owner, a new token keeps the floor against a lagging replica, and the same one for good', async () => {
   await runPage(declareAccount({ headers: { Authorization: 'first' } }), 50);
-  expect(await runPage(declareAccount({ headers: { Authorization: 'second' } }), 49, 19_000)).toEqual(BELOW_FLOOR);
+  expect(await runPage(declareAccount({ headers: { Authorization: 'second' } }), 49, 120_000)).toEqual(BELOW_FLOOR);
   expect(await runPage(declareAccount({ headers: { Authorization: 'second' } }), 50)).toEqual(['live v50 50']);
   expect(await runPage(declareAccount({ headers: { authorization: 'second' } }), 49, 120_000)).toEqual(BELOW_FLOOR);
+});
+
+test('without an owner, a user with other headers whose version is just below loads once no replica can lag that long', async () => {
+  await runPage(declareAccount({ headers: { Authorization: 'alice' } }), 50);
+  vi.setSystemTime(Date.now() + 570_000);
+  expect(await runPage(declareAccount({ headers: { Authorization: 'bob' } }), 45, 25_000)).toEqual(BELOW_FLOOR);
+  expect(await runPage(declareAccount({ headers: { Authorization: 'bob' } }), 45, 21_000)).toEqual([...BELOW_FLOOR, 'live e1 v45 45']);
+});
+
+test.for([{}, { version: 'version' }])('without an owner, the next user of a cookie loads once the stored version is older than any lag (%j)', async (layout) => {
+  const feed = declareAccount({ response: { ...layout, content: 'price', publishedAt: { header: 'Updated-At' } } });
+  server.headers = { 'Updated-At': String(Date.now() - DAY_MS) };
+  await runPage(feed, 50);
+  server.headers = { 'Updated-At': String(Date.now() - 2 * DAY_MS) };
+  vi.setSystemTime(Date.now() + 570_000);
+  expect(await runPage(feed, 7, 25_000)).toEqual(BELOW_FLOOR);
+  expect((await runPage(feed, 7, 21_000)).at(-1)).toMatch(/^live .*v\d+ 7$/);
+});
+
+test('an old floor still holds against a version just below it, and for the same token against any', async () => {
+  const withToken = declareAccount({ key: 'token', headers: { Authorization: 'alice' } });
+  for (const feed of [declareAccount(), withToken]) await runPage(feed, 50);
+  vi.setSystemTime(Date.now() + DAY_MS);
+  expect(await runPage(declareAccount(), 45, 30_000)).toEqual(BELOW_FLOOR);
+  expect(await runPage(withToken, 7, 30_000)).toEqual(BELOW_FLOOR);
+});
+
+test.fails('open-18: the next user of a cookie loads although their version is just below the stored one', async () => {
+  await runPage(declareAccount(), 50);
+  vi.setSystemTime(Date.now() + DAY_MS);
+  expect((await runPage(declareAccount(), 45, 30_000)).at(-1)).toMatch(/^live/);
+});
+
+test.for(earlierStateCases)('record.MayBeEarlierState: $name', ({ isUnversioned, shown, fetched, ageMs, utc, expected }) => {
+  const buildSample = (fields: { version: number }): Sample => ({ epoch: 0, revision: 0n, content: undefined, publishedAt: 0, asOf: 0, nextAt: 0, ...fields, version: BigInt(fields.version) });
+  expect(mayBeEarlierState({ ...getDefinition(declareAccount()).contract, isUnversioned }, buildSample(shown), buildSample(fetched), ageMs, utc)).toBe(expected);
 });
 
 const EARLIER_KEYS: Record<string, (feed: Feed<number>) => string> = {
@@ -108,4 +147,18 @@ test('owner must be a nonempty string, of a private source', () => {
   expect(() => declareAccount({ owner: '' })).toThrow('source "prices": owner is empty');
   expect(() => declareAccount({ owner: 7 as unknown as string })).toThrow('owner has type number, expected string');
   expect(() => declareAccount({ owner: 'alice', scope: 'public' })).toThrow('owner is set in a public source');
+});
+
+test.for([true, false])('a lagging first response does not keep its replaced content live in a private feed (hasReorgs: %s)', async (hasReorgs) => {
+  const response = { price: 20, lagMs: 0 };
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 100, price: response.price, asOf: Date.now() - response.lagMs }));
+  const feed = declareAccount({ owner: 'alice', hasReorgs, fetch, response: { version: 'version', content: 'price', asOf: 'asOf' } });
+  await runPage(feed, 100, 1000);
+  Object.assign(response, { price: 10, lagMs: 4000 });
+  const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
+  await advance(500);
+  Object.assign(response, { price: 20, lagMs: 0 });
+  await advance(5000);
+  expect(states.at(-1)).toBe('live v100 20');
+  if (hasReorgs) expect(states.filter((state) => state.endsWith(' 10'))).toEqual([]);
 });

@@ -92,3 +92,12 @@ test('a feed whose floor has been evicted continues above its last epoch, and th
   for (let index = 0; index < MAX_PAGE_FLOOR_COUNT; index++) floors.raise(String(index), position);
   expect([floors.getPosition('evicted'), floors.getEpochOffset('evicted'), floors.getPosition('0'), floors.getEpochOffset('0')]).toEqual([undefined, 4, position, 0]);
 });
+
+test.for([{ version: 5n }, { version: undefined }, { epoch: 'damaged' }])('a stored row whose position has changed (%#) does not lower the floor', async (damage) => {
+  await runSubscription(openMesh({ mode: 'direct' }), 'direct', [500]);
+  const store = (await waitForRequest(indexedDB.open('fetchmesh-values-1'))).transaction('entries', 'readwrite').objectStore('entries');
+  const [[key], [row]] = await Promise.all([waitForRequest(store.getAllKeys()), waitForRequest(store.getAll() as IDBRequest<object[]>)]);
+  await waitForRequest(store.put({ ...row, ...damage }, key));
+  const states = await runSubscription(openMesh({ mode: 'direct' }), 'direct', [495, 501]);
+  expect(states.map(({ epoch, version }) => [Number.isSafeInteger(epoch), version])).toEqual([[true, 501n]]);
+});

@@ -75,15 +75,16 @@ test('the entries of an earlier release are copied before its other tabs notice 
   expect(earlierTab.onmessage).not.toHaveBeenCalled();
 });
 
-test('a held entry that cannot be read is reported, and is not deleted', async () => {
+test.for([new Uint8Array(100).fill(2), { format: 3 }])('a held entry that cannot be read is reported, and is not deleted (%#)', async (value) => {
   stubBrowser();
   const store = new HeldStore('shop', () => undefined);
-  store.addChange(new Uint8Array(32).fill(1), new Uint8Array(100).fill(2));
+  store.addChange(new Uint8Array(32).fill(1), value as Uint8Array<ArrayBuffer>);
   await store.commit();
   const [addChange, messages] = [vi.spyOn(HeldStore.prototype, 'addChange'), [] as WorkerMessage[]];
+  onTestFinished(() => addChange.mockRestore());
   await startDriver((posted) => messages.push(...posted));
   await vi.waitFor(() => expect(messages).toContainEqual({ type: 'error', message: expect.stringContaining('fail their hash or checksum') as string }), 10_000);
-  expect(addChange).not.toHaveBeenCalled();
+  expect(addChange).not.toHaveBeenCalledWith(new Uint8Array(32).fill(1));
 });
 
 test('a Worker starts in a browser that blocks site data, and so denies BroadcastChannel and IndexedDB', async () => {

@@ -97,7 +97,7 @@ test('a result that is ready after a long task precedes the timeout', async () =
   await expect(result).resolves.toBe('value');
 });
 
-test.for([-800, 800])('after a reload, a sample of the mesh that precedes the last poll is not shown (clock error %i ms)', async (clockErrorMs) => {
+test.for([-800, 800, 3_600_000])('after a reload, a sample of the mesh that precedes the last poll is not shown (clock error %i ms)', async (clockErrorMs) => {
   const feed = declarePrices({ response: { content: 'price' }, pollIntervalMs: 4000 });
   const direct = openMesh({ mode: 'direct' });
   await watchFeed(direct, feed);

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// MaxReplicaLag is the age from which a stored record of an unknown user can yield to a lower one.
+const MaxReplicaLag = maxReplicaLag
+
 // MayBeEarlierState reports whether a lagging replica can have returned fetched to the user of shown, which was stored age ago.
 // Otherwise a lower record that was requested with other credentials is another user's. utc is in Unix milliseconds.
 //

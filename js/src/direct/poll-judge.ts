@@ -103,6 +103,8 @@ export class PollJudge {
   private known: Sample | undefined;
   /** Set while `known` is a shown value that no poll has returned. */
   private contradiction: Contradiction | undefined;
+  /** A Unix millisecond of this device by which that value had been generated. */
+  private shownBy = 0;
   /** When the first and the last response behind that value arrived, until a later one has replaced it. */
   private refusals: { firstAt: number; lastAt: number } | undefined;
   /** The first receipt of the last response's sample. `evidence` lacks it if it was refused or is from storage. */
@@ -175,6 +177,7 @@ export class PollJudge {
       this.known = shown && toSample(shown);
       this.contradiction = shown && new Contradiction(contract, this.refusedVersions);
       this.provider = provider;
+      this.shownBy = Math.min(storedAt ?? Infinity, response.wallClock);
       this.evidence = this.watch = this.refusals = this.knownSubscription = undefined;
       this.mayBeStuck = false;
     }
@@ -206,15 +209,15 @@ export class PollJudge {
     let { known } = this;
     // The request may have been answered before the one whose result the mesh has delivered meanwhile.
     if (known && response.sentAt < deliveredAt && isUnordered(contract, known, fetched)) return undefined;
-    const isAbandoned = known !== undefined && this.contradiction !== undefined && this.mayPrecede(known, fetched, response);
+    const isAbandoned = known !== undefined && this.contradiction !== undefined && this.mayPrecede(known, shown?.record !== undefined, fetched, response);
     if (known && isAbandoned) {
       if (message?.isRepeated) return undefined;
       this.refusals = { firstAt: this.refusals?.firstAt ?? receivedAt, lastAt: receivedAt };
       if (!this.contradiction?.add(known, { ...fetched, version: contract.isUnversioned ? known.version : version }, shown?.record !== undefined, this.getMaxUtc())) return undefined;
       known = undefined;
     }
-    // Content that was not stored cannot be compared, so a source without versions gets a new one.
-    if (known && contract.isUnversioned) known.content ??= new Uint8Array();
+    // Content that was not stored cannot be compared, so it counts as other content unless the version identifies it.
+    if (known && (contract.isUnversioned || contract.hasReorgs)) known.content ??= new Uint8Array();
     const verdict = evidence.observe(known, fetched, observation);
     if (evidence.lagSeenAt !== 0) provider.lagSeenAt.set(feed.id, evidence.lagSeenAt);
     if (!isAccepted(verdict)) return undefined;
@@ -222,6 +225,8 @@ export class PollJudge {
     if (verdict !== 'same') this.mayBeStuck = isAbandoned && shown?.record !== undefined && !isOfHigherMagnitude(shown.version, version);
     // The known sample of a version is the one with the latest `asOf`.
     this.known = verdict === 'same' && known && known.asOf > fetched.asOf ? known : fetched;
+    // Without content it would equal every later response of its version.
+    this.known.content ??= content;
     watch.observe(this.known, receivedAt);
     this.contradiction = undefined;
     if (!this.mayBeStuck) batchVersions?.addPolled(feed.id, fetched, observation.sentAt, isOutdated);
@@ -247,12 +252,14 @@ export class PollJudge {
   }
 
   /** Reports whether `fetched` seems to be older than a shown value for which there is no history. */
-  private mayPrecede(shown: Sample, fetched: Sample, { reading: { ageBoundMs }, wallClock, sentAt, receivedAt }: PolledResponse): boolean {
+  private mayPrecede(shown: Sample, isRecord: boolean, fetched: Sample, { reading: { ageBoundMs }, wallClock, sentAt, receivedAt }: PolledResponse): boolean {
     const isEarlier = fetched.publishedAt !== 0 && fetched.publishedAt < shown.publishedAt;
     if (!this.feed.contract.isUnversioned && fetched.version !== shown.version) return fetched.version < shown.version || (isEarlier && shown.epoch > 0);
     if (hasSameContent(shown, fetched)) return false;
     // Without the provider's versions, the version is the earliest time at which the content can have been generated. The latest is about RESOLUTION and a round trip after that.
     const generatedAfter = wallClock - (receivedAt - sentAt) - (ageBoundMs ?? 0);
-    return isEarlier || (this.feed.contract.isUnversioned && !fetched.publishedAt && ageBoundMs !== undefined && generatedAfter - RESOLUTION - (receivedAt - sentAt) < shown.version);
+    // A record's version is on the feed's clock, and a polled version can continue one.
+    const shownAt = isRecord ? this.shownBy : Math.min(Number(shown.version), this.shownBy);
+    return isEarlier || (this.feed.contract.isUnversioned && !fetched.publishedAt && ageBoundMs !== undefined && generatedAfter - RESOLUTION - (receivedAt - sentAt) < shownAt);
   }
 }

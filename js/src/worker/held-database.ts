@@ -51,8 +51,9 @@ export class HeldDatabase {
       const store = transaction.objectStore(STORE_NAME);
       const reading = Promise.all([waitForRequest(store.getAllKeys(range, PAGE_ENTRY_COUNT)), waitForRequest(store.getAll(range, PAGE_ENTRY_COUNT))]);
       transaction.commit();
-      const [keys, values] = (await reading) as [ArrayBuffer[], Bytes[]];
-      if (keys.length > 0) yield values.map((value, index) => [new Uint8Array(keys[index] ?? []), value]);
+      const [keys, values] = (await reading) as [ArrayBuffer[], unknown[]];
+      // The core reports an empty value as unreadable, and leaves its row alone.
+      if (keys.length > 0) yield values.map((value, index) => [new Uint8Array(keys[index] ?? []), ArrayBuffer.isView(value) ? (value as Bytes) : new Uint8Array()]);
       if (keys.length < PAGE_ENTRY_COUNT) return;
       range = IDBKeyRange.lowerBound(keys.at(-1), true);
     }
