@@ -316,16 +316,39 @@ func (c *Connection) readHTTPMessage(message *Message, now time.Duration, f *htt
 		message.isRefusal = true
 		return
 	}
-	if list := document.find(f.batch.items...); f.batch.hasItems && list != nil && list.kind == jsonparser.Array {
-		// A message can have several events of one feed, of which the last is its latest value.
-		slices.Reverse(list.children)
+	list := document.find(f.batch.items...)
+	if !f.batch.hasItems || list == nil || list.kind != jsonparser.Array {
+		list = &node{}
 	}
+	// A message can have several events of one feed, of which the last is its latest value unless they are swapped.
+	slices.Reverse(list.children)
 	for index := range c.items {
 		if item := &c.items[index]; t.match.matches(document, item.feed.parameters) && f.hasItem(document, item.feed) {
-			result, err := f.parseItem(Response{Body: document.raw}, document, item.feed)
+			result, err := f.parseLatestEvent(document, list, item.feed)
 			message.addItem(item, result, err)
 		}
 	}
+}
+
+// parseLatestEvent is parseItem for the latest event of feed in list, a part of document that has the last event first.
+func (f *httpFormat) parseLatestEvent(document, list *node, feed *Feed) (driver.FetchResult, error) {
+	events, response := list.children, Response{Body: document.raw}
+	latest, err := f.parseItem(response, document, feed)
+	for index := 1; index < len(events) && err == nil; index++ {
+		if list.children = events[index : index+1]; !f.hasItem(document, feed) {
+			continue
+		}
+		if earlier, err := f.parseItem(response, document, feed); err == nil && record.IsSwapped(&feed.Source.Contract, getOrder(&earlier), getOrder(&latest)) {
+			latest = earlier
+		}
+	}
+	list.children = events
+	return latest, err
+}
+
+// getOrder returns the fields of result that order it.
+func getOrder(result *driver.FetchResult) *record.Record {
+	return &record.Record{Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf}
 }
 
 // hasItem reports whether a data message is about feed.

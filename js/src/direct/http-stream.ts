@@ -1,5 +1,7 @@
 // The messages of an HTTP source's stream, with the results of internal/provider/connection.go.
 import { toError } from '../errors.ts';
+import { isSwapped } from '../lease/history.ts';
+import { toSample } from '../lease/stream.ts';
 import type { DirectFormat, EventRole, StreamEvent, StreamFormat, StreamItem, StreamReading } from '../sources/feed-definition.ts';
 import type { HttpSourceOptions, ResponseField } from '../sources/http-options.ts';
 import { DEFAULT_PING_INTERVAL_MS, type HttpStreamOptions, type StreamMatch, type StreamMessage } from '../sources/stream-options.ts';
@@ -12,7 +14,7 @@ import { ProviderError } from './provider-error.ts';
 
 /** The part of one feed's format that reads a parsed message. */
 export interface MessageReader extends DirectFormat {
-  readonly options: Pick<HttpSourceOptions<unknown>, 'url' | 'secrets' | 'batch' | 'response'>;
+  readonly options: Pick<HttpSourceOptions<unknown>, 'url' | 'secrets' | 'batch' | 'response' | 'hasReorgs'>;
   readonly parameters: FeedParameters;
   /** Returns the feed's value of `batch.parameter`, or "" without batches. */
   getBatchedValue(): string;
@@ -102,18 +104,38 @@ export class HttpStream implements StreamFormat {
       return { items, isRefusal: true };
     }
     const { items: listPath = '', itemKey } = this.format.options.batch ?? {};
-    const list = findNode(document, this.format.expandPath(listPath));
-    // A message can have several events of one feed, of which the last is its latest value.
-    if (itemKey !== undefined && list?.kind === 'array') list.children.reverse();
+    const found = findNode(document, this.format.expandPath(listPath));
+    const list = itemKey !== undefined && found?.kind === 'array' ? found : undefined;
+    // A message can have several events of one feed, of which the last is its latest value unless they are swapped.
+    list?.children.reverse();
     const items = formats.flatMap((format, index): StreamItem[] => {
       try {
-        const outcome = this.matches(match ?? {}, document, format) ? format.readMessageItem(document, data) : undefined;
+        const outcome = this.matches(match ?? {}, document, format) ? this.readLatestEvent(format, document, list, data) : undefined;
         return outcome ? [{ index, outcome }] : [];
       } catch (error) {
         return [{ index, outcome: error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed') }];
       }
     });
     return { items };
+  }
+
+  /** Reads the latest event of one feed in `list`, a part of `document` that has the last event first. */
+  private readLatestEvent(format: MessageReader, document: JsonNode, list: JsonNode | undefined, data: Uint8Array): StreamReading | undefined {
+    let latest = format.readMessageItem(document, data);
+    if (!list || !latest) return latest;
+    const events = list.children;
+    const contract = { isUnversioned: latest.version === undefined, hasReorgs: this.format.options.hasReorgs === true };
+    for (const event of events.slice(1)) {
+      list.children = [event];
+      try {
+        const earlier = format.readMessageItem(document, data);
+        if (earlier && isSwapped(contract, toSample(earlier), toSample(latest))) latest = earlier;
+      } catch {
+        // A later event has replaced the invalid one.
+      }
+    }
+    list.children = events;
+    return latest;
   }
 
   private matches(conditions: StreamMatch, document: JsonNode, format: MessageReader): boolean {

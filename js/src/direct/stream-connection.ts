@@ -3,7 +3,7 @@ import { Deadline } from '../deadline.ts';
 import { toError } from '../errors.ts';
 import type { UtcOffsets } from '../fresh-fetch.ts';
 import { MAX_HEARTBEAT_INTERVAL } from '../lease/message.ts';
-import { getRequiredInterval, SILENCE_MARGIN, Stream, type Subscription } from '../lease/stream.ts';
+import { getRequiredInterval, SILENCE_MARGIN, Stream, toSample, type Subscription } from '../lease/stream.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import { isWebSocketUrl } from '../sources/endpoint.ts';
 import type { FeedDefinition, Reading, StreamEvent, StreamFormat, StreamReading } from '../sources/feed-definition.ts';
@@ -243,8 +243,7 @@ export class StreamConnection {
   private handleReading(index: number, { isUnchanged, ...received }: StreamReading, now: number): void {
     const item = this.items[index] as Item;
     const reading = isUnchanged && item.reading ? { ...received, content: item.reading.content } : received;
-    const { version = 0n, content, publishedAt = 0, asOf = 0, nextAt = 0 } = reading;
-    const fetched = { epoch: 0, version, revision: 0n, content, publishedAt, asOf, nextAt };
+    const fetched = toSample(reading);
     this.hasHeartbeats ||= isUnchanged === true;
     if (isUnchanged && !(item.reading && item.subscription.isLast(fetched))) {
       return this.failItem(index, new ProviderError('stream confirms a version that it has not delivered', 'failed'), false, now);

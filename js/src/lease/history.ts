@@ -79,7 +79,7 @@ export function hasSameContent(known: Sample, fetched: Sample): boolean {
 }
 
 /** record.IsSwapped: reports whether `next`, which has arrived right after `previous` on one connection, was sent before it. */
-export function isSwapped(contract: Contract, previous: Sample, next: Sample): boolean {
+export function isSwapped(contract: Pick<Contract, 'isUnversioned' | 'hasReorgs'>, previous: Sample, next: Sample): boolean {
   const byPublishTime = next.publishedAt && previous.publishedAt && next.publishedAt - previous.publishedAt;
   const byAsOf = next.asOf && previous.asOf && next.asOf - previous.asOf;
   const distance = previous.version - next.version;

@@ -18,13 +18,17 @@ const REPLAY_WINDOW = 1000;
 const REPLAY_GAP = 50;
 /** How long a connection that has never been current may take to replay its way to the present. */
 const MAX_REPLAY_TIME = 30_000;
-const EMPTY_SAMPLE: Sample = { epoch: 0, version: 0n, revision: 0n, content: undefined, publishedAt: 0, asOf: 0, nextAt: 0 };
 
 /** How a message relates to the last one of its subscription. A swapped one precedes it, and is ignored. */
 export type Arrival = 'new' | 'same' | 'swapped';
 
+/** Returns the data of a message as a sample without a position. */
+export function toSample({ version = 0n, content, publishedAt = 0, asOf = 0, nextAt = 0 }: { [Key in keyof Sample]?: Sample[Key] | undefined }): Sample {
+  return { epoch: 0, version, revision: 0n, content, publishedAt, asOf, nextAt };
+}
+
 /** Returns the time within which `contract` requires a version after `last`, or zero. */
-export function getRequiredInterval(contract: Contract, last = EMPTY_SAMPLE): number {
+export function getRequiredInterval(contract: Contract, last = toSample({})): number {
   return getMaxInterval(contract, dropRefutedTimes(contract, last))[0];
 }
 
