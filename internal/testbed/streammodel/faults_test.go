@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // buildSequence returns feedCount feeds without faults that change every periodMs, on a WebSocket with pings. response has the optional keys.
@@ -71,11 +72,23 @@ func TestOneDelistedSymbolOfTwentyFailsAlone(t *testing.T) {
 	}
 }
 
-func TestFeedsWithinTheBatchLimitShareOneConnection(t *testing.T) {
-	m, watchers := startModel(t, buildSequence(20, 1000, object{"version": "version"}), 1, 3)
-	if m.runChecks(watchers, 20_000); len(m.sockets) != 1 || len(m.sockets[0].symbols) != 20 {
-		t.Errorf("%d connections are open, expected one with all feeds", len(m.sockets))
-	}
+func runWithOneConnection(t *testing.T, feedCount int) {
+	s := buildSequence(feedCount, 1000, object{"version": "version"})
+	s.Source["batch"].(object)["limit"] = feedCount
+	m, watchers := startModel(t, s, 1, 3)
+	m.allowsOneConnection = true
+	m.runChecks(watchers, durationMs)
+	m.requireRecovery(watchers)
+}
+
+func TestTwentyFeedsShareOneConnection(t *testing.T) {
+	t.Parallel()
+	runWithOneConnection(t, 20)
+}
+
+func TestAllFeedsWithinTheBatchLimitShareOneConnection(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "report-10", "as live for", func(t *testing.T) { runWithOneConnection(t, 26) })
 }
 
 func TestFeedThatStopsCostsAtMostEightRequests(t *testing.T) {

@@ -25,6 +25,8 @@ type model struct {
 	feed      *provider.Feed
 	sockets   []*socket
 	delisted  string
+	// allowsOneConnection makes the provider close any further one.
+	allowsOneConnection bool
 	// paidCount counts connections, subscriptions and the versions that were sent.
 	paidCount int
 }
@@ -221,6 +223,9 @@ type streamHost struct {
 func (h *streamHost) OpenStream(request driver.FetchRequest) {
 	s := &socket{Connection: h.feed.NewConnection(h.Now, request.Items), tab: h.tab, id: request.ID, symbols: map[string]bool{}}
 	h.streams[s.id], h.sockets, h.paidCount = s, append(h.sockets, s), h.paidCount+1
+	if h.allowsOneConnection && len(h.sockets) > 1 {
+		h.closeSocket(s)
+	}
 	h.tab.CallAfter(2*coretest.Latency, func(now core.Time) {
 		if s.isClosed {
 			return
