@@ -10,9 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
 func TestPeerFailsOverBetweenInstances(t *testing.T) {
@@ -33,8 +35,9 @@ func TestPeerFailsOverBetweenInstances(t *testing.T) {
 			<-request.Context().Done()
 			return nil, request.Context().Err()
 		}},
-		"healthy":      {hosts: "a a", provider: func() http.HandlerFunc { return (&testNode{100, time.Now()}).serveCall }},
-		"stalled node": {hosts: "a b", provider: func() http.HandlerFunc { return (&testNode{90, time.Now().Add(-time.Minute)}).serveCall }},
+		"healthy":                  {hosts: "a a", provider: func() http.HandlerFunc { return (&testNode{100, time.Now()}).serveCall }},
+		"stalled node":             {hosts: "a b", provider: func() http.HandlerFunc { return (&testNode{90, time.Now().Add(-time.Minute)}).serveCall }},
+		"node that fails the item": {hosts: "a b", isFirstLost: true, provider: func() http.HandlerFunc { return (&testNode{100, time.Now().Add(time.Hour)}).serveCall }},
 		"failing node": {hosts: "a b", isFirstLost: true, provider: func() http.HandlerFunc {
 			return func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) }
 		}},
@@ -61,5 +64,59 @@ func TestPeerFailsOverBetweenInstances(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// observedHost gives the test each request of a tab before the network answers it.
+type observedHost struct {
+	*coretest.Tab
+	onFetch func(driver.FetchRequest)
+}
+
+func (h observedHost) Fetch(request driver.FetchRequest) {
+	h.onFetch(request)
+	h.Tab.Fetch(request)
+}
+
+// No tab remembers an instance here, as if each request were another member's.
+func TestRetryReachesTheSecondInstanceWhicheverMemberSendsIt(t *testing.T) {
+	for _, fault := range []string{"stall", "failure"} {
+		for _, isBatched := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				healthy := &providerHistory{timingForm: timingForms["declared"]}
+				faulty := &providerHistory{timingForm: healthy.timingForm, fault: fault}
+				serveFaulty := func(writer http.ResponseWriter, request *http.Request) {
+					if fault == "failure" && time.Since(time.UnixMilli(coretest.Epoch)) > faultStart {
+						writer.WriteHeader(http.StatusServiceUnavailable)
+					}
+					faulty.ServeHTTP(writer, request)
+				}
+				document := `{"proxy":{` + strings.Replace(proxyMembers, `"http://proxy.test"`, `["http://a","http://b"]`, 1) + `,"allowedParameters":{"coin":["eth"]}},` +
+					buildDifferentialSource(healthy.timingForm, "version publishedAt", isBatched) + `}`
+				instances := map[string]*testProxy{"a": startTestProxy(t, serveFaulty, document), "b": startTestProxy(t, healthy.ServeHTTP, document)}
+				n, feed := coretest.NewNetwork(t, 6), declarePrice(t, document, "eth")
+				var pending []driver.FetchRequest
+				n.RespondToBatch = func([]driver.FetchItem) driver.FetchResult {
+					time.Sleep(time.Until(time.UnixMilli(coretest.Epoch).Add(n.Now)))
+					requester := node.Feed{Feed: feed, Proofs: proof.NewVerifier(nil), Failover: node.NewProxyFailover()}
+					requester.Fetch = func(request *http.Request) (*http.Response, error) { return instances[request.URL.Host].fetch(request) }
+					result, _ := requester.Request(t.Context(), pending[0], nil) // The result has the outcome.
+					pending = pending[1:]
+					return result
+				}
+				n.Respond = func(*core.Descriptor) driver.FetchResult { return n.RespondToBatch(nil) }
+				for _, tab := range n.Tabs {
+					tab.Peer.Env.Host = observedHost{tab, func(request driver.FetchRequest) { pending = append(pending, request) }}
+					tab.Subscribe(feed.Descriptor, feed.BuildSubscribeOptions(nil))
+				}
+				n.Run(faultStart - n.Now)
+				earlierCount := instances["b"].countRequests()
+				n.Run(healthy.getPublishTime(healthy.getVersion(faultStart)+1) + driver.FreshnessBound - n.Now)
+				value := n.Tabs[5].Values[feed.Descriptor.ComputeID("test")]
+				if value.Status != driver.StatusLive || int(value.Record.Version) != healthy.getVersion(n.Now) || earlierCount > instances["a"].countRequests()/4 {
+					t.Errorf("%s, batched %t: a tab shows %+v, expected version %d; the second instance had %d requests before the fault", fault, isBatched, value, healthy.getVersion(n.Now), earlierCount)
+				}
+			})
+		}
 	}
 }

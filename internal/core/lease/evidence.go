@@ -268,14 +268,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 			before = min(before, carried)
 		}
 		e.observeHit(interval, o)
-		if publishedAt := toDuration(fetched.PublishedAt) + e.lateness; publishedAt < getEarliestNext(contract, known, e.maxDelay) {
-			e.recordEarliness(getEarliestNext(contract, known, e.minDelay)-publishedAt, o)
-		}
-		e.observeLateness(contract, interval)
-		if e.advanceSlot(contract, interval, toDuration(fetched.PublishedAt-known.AsOf)); e.earliness != 0 {
-			// The intervals around an early version say nothing about the slots.
-			e.slotDelays = slotDelays{0, contract.Jitter}
-		}
+		e.observePublishTime(contract, known, fetched, o)
 	} else if contract.Timing != record.TimingSampled && fetched.AsOf == 0 {
 		e.recordEarliness(e.publishedAfter[0]+getMinInterval(contract, e.maxDelay)-o.ReceivedAt, o)
 		slotCount = e.observeUntimedHit(contract, fetched.Version-known.Version, o)
@@ -302,6 +295,24 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 		case after > limit+tolerance && fetched.PublishedAt != 0 && fetched.AsOf == 0:
 			e.LagSeenAt = o.ReceivedAt
 		}
+	}
+}
+
+// observePublishTime compares the interval between two publish times with the contract.
+func (e *Evidence) observePublishTime(contract *record.Contract, known, fetched *record.Record, o *Observation) {
+	interval := toDuration(fetched.PublishedAt - known.PublishedAt)
+	if publishedAt := toDuration(fetched.PublishedAt) + e.lateness; publishedAt < getEarliestNext(contract, known, e.maxDelay) {
+		if contract.HasReorgs && contract.Timing == record.TimingDeclared && fetched.Version == known.Version {
+			// It replaces the content of its slot, and is no early successor.
+			e.lateness += interval
+			return
+		}
+		e.recordEarliness(getEarliestNext(contract, known, e.minDelay)-publishedAt, o)
+	}
+	e.observeLateness(contract, interval)
+	if e.advanceSlot(contract, interval, toDuration(fetched.PublishedAt-known.AsOf)); e.earliness != 0 {
+		// The intervals around an early version say nothing about the slots.
+		e.slotDelays = slotDelays{0, contract.Jitter}
 	}
 }
 

@@ -239,7 +239,14 @@ export class Evidence {
     const { contract, slotDelays } = this;
     const interval = fetched.publishedAt - known.publishedAt;
     const publishedAt = fetched.publishedAt + this.lateness.duration;
-    if (publishedAt < getEarliestNext(contract, known, slotDelays.max)) this.recordEarliness(getEarliestNext(contract, known, slotDelays.min) - publishedAt, receivedAt);
+    if (publishedAt < getEarliestNext(contract, known, slotDelays.max)) {
+      if (contract.hasReorgs && contract.timing === 'declared' && fetched.version === known.version) {
+        // It replaces the content of its slot, and is no early successor.
+        this.lateness.duration += interval;
+        return;
+      }
+      this.recordEarliness(getEarliestNext(contract, known, slotDelays.min) - publishedAt, receivedAt);
+    }
     this.lateness.observe(contract, interval, slotDelays.min, slotDelays.max);
     // The intervals around an early version say nothing about the slots.
     this.slotDelays = this.earliness === 0 ? advanceSlot(contract, slotDelays, interval, fetched.publishedAt - known.asOf) : { min: 0, max: contract.jitter };
