@@ -13,7 +13,7 @@ func (f Feed) requestBatch(ctx context.Context, fetch driver.FetchRequest) (prov
 	feeds := f.ResolveItems(fetch)
 	var result provider.BatchResult
 	var err error
-	f, finish := f.addFailover()
+	f, finish := f.addFailover(fetch.RetryCount)
 	defer func() { finish(&result.FetchResult, err) }()
 	if check := f.TakeDeferredCheck(); check != nil {
 		result.FetchResult, err = f.sendRequest(ctx, check.Request, nil, func(response provider.Response) (driver.FetchResult, error) {

@@ -94,7 +94,7 @@ func (f Feed) Request(ctx context.Context, fetch driver.FetchRequest, handleHear
 		result, err := f.requestBatch(ctx, fetch)
 		return result.FetchResult, err
 	}
-	f, finish := f.addFailover()
+	f, finish := f.addFailover(fetch.RetryCount)
 	result, err := f.requestSingle(ctx, fetch, handleHeartbeat)
 	finish(&result, err)
 	return result, err
@@ -135,7 +135,11 @@ func (f Feed) sendCheck(ctx context.Context, check *provider.Check) (driver.Fetc
 		check.Defer()
 		return driver.FetchResult{Outcome: driver.OutcomeFailed}, fmt.Errorf("response needs a second request as a check: %w", ErrRateLimited)
 	}
-	return f.sendRequest(ctx, check.Request, nil, check.ParseResponse)
+	failure, err := f.sendRequest(ctx, check.Request, nil, check.ParseResponse)
+	if check.TakeRetry() {
+		return f.sendCheck(ctx, check)
+	}
+	return failure, err
 }
 
 // sendRequest passes a complete response to parse, and each heartbeat of a stream to handleHeartbeat.

@@ -25,14 +25,14 @@ type ProxyFailover struct {
 func NewProxyFailover() *ProxyFailover { return &ProxyFailover{origin: time.Now()} }
 
 // addFailover returns f with a Fetch that tries the instances of its signing proxy in turn. The caller passes the final result to finish.
-func (f Feed) addFailover() (_ Feed, finish func(*driver.FetchResult, error)) {
+func (f Feed) addFailover(retryCount int) (_ Feed, finish func(*driver.FetchResult, error)) {
 	failover, send := f.Failover, f.Fetch
 	if failover == nil || f.Source.ListProxyURLs() == nil {
 		return f, func(*driver.FetchResult, error) {}
 	}
 	var answeredBy string
 	f.Fetch = func(request *http.Request) (response *http.Response, err error) {
-		urls := failover.ListURLs(f.Source, 0, time.Since(failover.origin))
+		urls := failover.ListURLs(f.Source, retryCount, time.Since(failover.origin))
 		for index, address := range urls {
 			isLast := index == len(urls)-1
 			if response, err = sendToInstance(send, request, address, !isLast); isLast || request.Context().Err() != nil || err == nil && response.StatusCode < 500 {

@@ -113,7 +113,7 @@ func TestRetryReachesTheSecondInstanceWhicheverMemberSendsIt(t *testing.T) {
 				earlierCount := instances["b"].countRequests()
 				n.Run(healthy.getPublishTime(healthy.getVersion(faultStart)+1) + driver.FreshnessBound - n.Now)
 				value := n.Tabs[5].Values[feed.Descriptor.ComputeID("test")]
-				if value.Status != driver.StatusLive || int(value.Record.Version) != healthy.getVersion(n.Now) || earlierCount > instances["a"].countRequests()/4 {
+				if value.Status != driver.StatusLive || int(value.Record.Version) != healthy.getVersion(n.Now) || earlierCount > instances["a"].countRequests()/2 {
 					t.Errorf("%s, batched %t: a tab shows %+v, expected version %d; the second instance had %d requests before the fault", fault, isBatched, value, healthy.getVersion(n.Now), earlierCount)
 				}
 			})

@@ -7,7 +7,7 @@ import { readCacheHeaders } from './headers.ts';
 import { buildHttpRequest, parseNumber } from './http-format.ts';
 import { findNode, formatNode, parseJson, parseTree, type JsonNode } from './json.ts';
 import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, ISOLATOR_OVERRIDE, MissingIsolatorError, padAddress, wrapIsolatedCalls, type BatchOutput, type BatchStep, type ContractCall } from './multicall.ts';
-import { ProviderError, type FailureKind } from './provider-error.ts';
+import { ProviderError, RpcError, type FailureKind } from './provider-error.ts';
 import { redactCredentials } from './redact.ts';
 
 /** Addresses and data are lower-case hex with 0x, and `addresses` is sorted. */
@@ -79,7 +79,7 @@ function parseRpcResult(options: EthereumOptions, body: Uint8Array, hasIsolatedC
     const isDivisible = isCreationRefused || (kind !== 'throttled' && DIVISIBLE_MESSAGE.test(text));
     const lacksOverrides = hasIsolatedCalls && kind !== 'throttled' && !isDivisible && /override|argument|param/i.test(text);
     if (lacksOverrides) urlsWithoutOverrides.add(options.url);
-    throw new ProviderError(`node returned the error ${quote(redactCredentials(options, text))}`, lacksOverrides ? 'failed' : kind, 0, isDivisible);
+    throw new RpcError(`node returned the error ${quote(redactCredentials(options, text))}`, lacksOverrides ? 'failed' : kind, 0, isDivisible);
   }
   const result = findNode(document, ['result']);
   if (!result) throw new Error('response has no JSON-RPC result');

@@ -8,7 +8,7 @@ import { readProxyError } from '../proxy-failover.ts';
 import type { FeedDefinition, Reading, ResponseCheck } from '../sources/feed-definition.ts';
 import type { BatchReadings } from './batch-versions.ts';
 import type { ChainCheck } from './chain-check.ts';
-import { classifyStatus, ProviderError } from './provider-error.ts';
+import { classifyStatus, ProviderError, RpcError } from './provider-error.ts';
 import { parseRetryAfter } from './retry-after.ts';
 
 export const REQUEST_TIMEOUT_MS = 15_000;
@@ -124,12 +124,17 @@ export async function fetchReadings<T>(
     const unchecked = deferred ?? (await requestItems());
     const { items, times, check } = unchecked;
     if (chain && check) {
-      controller.signal.throwIfAborted();
-      deferredResponses.set(chain, unchecked);
-      if (!deferred) takeToken?.();
-      deferredResponses.delete(chain);
-      response = await client.send(first, check.request, controller.signal);
-      const failure = await readCheck(check, response).then(() => undefined, toProviderError);
+      const sendCheck = async (hasToken: boolean): Promise<ProviderError | undefined> => {
+        controller.signal.throwIfAborted();
+        deferredResponses.set(chain, unchecked);
+        if (!hasToken) takeToken?.();
+        deferredResponses.delete(chain);
+        response = await client.send(first, check.request, controller.signal);
+        return readCheck(check, response).then(() => undefined, toProviderError);
+      };
+      let failure = await sendCheck(deferred !== undefined);
+      // provider.Check.TakeRetry: behind a load balancer the check may have reached a node that lacks the block.
+      if (!deferred && failure instanceof RpcError && failure.kind === 'failed') failure = await sendCheck(false);
       // A rejection fails only the feeds that depend on the check.
       if (failure && (failure.kind !== 'rejected' || items.length === 1)) throw failure;
       if (failure) for (const index of check.indexes) items[index] = failure;
@@ -171,7 +176,7 @@ async function readCheck(check: ResponseCheck, response: Response): Promise<void
     check.acceptResponse(body);
   } catch (error) {
     const { message, kind } = toProviderError(error);
-    throw new ProviderError(`cannot confirm ${check.subject}: ${message}`, kind);
+    throw new (error instanceof RpcError ? RpcError : ProviderError)(`cannot confirm ${check.subject}: ${message}`, kind);
   }
 }
 

@@ -20,6 +20,9 @@ export class ProviderError extends Error {
   }
 }
 
+/** The `error` of a JSON-RPC response. */
+export class RpcError extends ProviderError {}
+
 /** Returns the error of a response whose status is not 2xx. */
 export function classifyStatus({ status }: Response, body: Uint8Array): ProviderError {
   // Binance answers 418 to clients that ignore 429.
