@@ -2,6 +2,7 @@ package replication
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -35,13 +36,21 @@ func takeBatch(h *Holding, ids []store.ID) (batch []*store.Version, rest []store
 	return batch, ids
 }
 
+// packHeld is PackWhole for a record that may be held, which then keeps its compressed form. The newest keeps its delta for the replicas instead.
+func (f *Feed) packHeld(held *record.Record) []byte {
+	if id := store.GetID(held); held.NeedsCompression() && f.Holding != nil && id != f.Holding.newest && f.Holding.History.Get(id) != nil {
+		held = f.Holding.History.CompressRecord(id)
+	}
+	return f.PackWhole(held, held)
+}
+
 // putCopies writes batch, except for the record of its first version.
 func (p *Protocol) putCopies(w *wire.Writer, f *Feed, batch []*store.Version) {
 	store.EncodeTimes(w, batch[0].Times, p.Now)
 	w.PutUvarint(uint64(len(batch) - 1))
 	for _, v := range batch[1:] {
 		store.EncodeTimes(w, v.Times, p.Now)
-		w.PutBytes(p.network.RewriteRecord(f.ID, f.PackWhole(v.Record, v.Record)))
+		w.PutBytes(p.network.RewriteRecord(f.ID, f.packHeld(v.Record)))
 	}
 }
 

@@ -7,15 +7,16 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // recentAnswer is an answer of several packets, or to a flood, that may still be on its way until expiresAt.
 type recentAnswer struct {
-	requester wire.PeerID
-	call      driver.RequestID
-	record    *record.Record
-	expiresAt wire.Time
+	requester       wire.PeerID
+	call            driver.RequestID
+	version, digest uint64
+	expiresAt       wire.Time
 }
 
 // unansweredAttempt is a Get that waits for a holder's inventory until expiresAt.
@@ -64,20 +65,44 @@ func (p *Protocol) listRequested(m *network.Routed, q GetQuery) []*record.Record
 	return contents
 }
 
-// answerGet sends the requester the requested contents that it lacks, and reports whether the peer has any of the requested ones.
-func (p *Protocol) answerGet(m *network.Routed, q GetQuery) bool {
+// answerGet sends the requester the requested contents that it lacks, and reports whether the peer has any of the requested ones,
+// and whether it has left one to the other holders.
+func (p *Protocol) answerGet(m *network.Routed, q GetQuery) (isFound, isRefused bool) {
 	contents := p.listRequested(m, q)
 	if len(contents) == 0 || q.Requester == p.ID {
-		return len(contents) > 0 // retryGets takes the peer's own records.
+		return len(contents) > 0, false // retryGets takes the peer's own records.
 	}
 	p.recordRetry(q)
 	for _, found := range contents {
-		if !slices.Contains(q.knownDigests, store.GetDigest(found.Hash)) && p.admitAnswer(q, found) {
-			p.sendAnswer(m, q, contents, p.feeds.GetPublic(m.Feed).PackWhole(found, found), EstimateTransferTime(found) < GetRetryInterval/2)
+		if slices.Contains(q.knownDigests, store.GetDigest(found.Hash)) {
+			continue
+		}
+		if isRefused = isRefused || p.refuseAnswer(m, found); !isRefused && p.admitAnswer(q, found) {
+			isSmall := found.GetWholeBytes() <= network.MaxBodyBytes || (EstimateTransferTime(found) < GetRetryInterval/2 && !p.isOverloaded())
+			p.sendAnswer(m, q, contents, FeedOf(p.feeds.GetPublic(m.Feed)).packHeld(found), isSmall)
 		}
 	}
-	return true
+	return true, isRefused
 }
+
+// refuseAnswer reports whether found has several packets, and other answers wait. The retries of the call are then its queue.
+func (p *Protocol) refuseAnswer(m *network.Routed, found *record.Record) bool {
+	if found.GetWholeBytes() <= network.MaxBodyBytes {
+		return false
+	}
+	var link *transport.Link
+	if next, _ := p.network.SelectRoute(p.network.NewReply(m, wire.MsgGot, nil)); next != nil {
+		link = &next.Link
+	}
+	isRefused := p.network.Transport.HasInteractiveBacklog(link)
+	if isRefused {
+		p.refusedAt = p.Now
+	}
+	return isRefused
+}
+
+// isOverloaded reports whether the peer has lately refused an answer. A retry then shows that refusal and no loss, so one answer to it is enough.
+func (p *Protocol) isOverloaded() bool { return p.Now-p.refusedAt < GetTimeLimit }
 
 // admitAnswer reports whether to send found, which is not the case while an earlier answer to the same call may be on its way.
 func (p *Protocol) admitAnswer(q GetQuery, found *record.Record) bool {
@@ -87,13 +112,14 @@ func (p *Protocol) admitAnswer(q GetQuery, found *record.Record) bool {
 	if found.GetWholeBytes() <= network.MaxBodyBytes && len(q.reached) == 0 {
 		return true
 	}
+	p.recentAnswers = slices.DeleteFunc(p.recentAnswers, func(a recentAnswer) bool { return p.Now >= a.expiresAt })
 	if slices.ContainsFunc(p.recentAnswers, func(a recentAnswer) bool {
-		return a.requester == q.Requester && a.call >= q.firstCall && a.record == found && p.Now < a.expiresAt
+		return a.requester == q.Requester && a.call >= q.firstCall && a.version == found.Version && a.digest == found.GetDigest()
 	}) {
 		return false
 	}
 	transferTime := EstimateTransferTime(found)
-	answer := recentAnswer{q.Requester, q.lastCall, found, p.Now + transferTime + min(max(3*transferTime, GetRetryInterval/2), 2*GetRetryInterval)}
+	answer := recentAnswer{q.Requester, q.lastCall, found.Version, found.GetDigest(), p.Now + transferTime + min(max(3*transferTime, GetRetryInterval/2), 2*GetRetryInterval)}
 	p.recentAnswers = driver.AppendBounded(p.recentAnswers, answer, maxRecentAnswers)
 	return true
 }
@@ -139,18 +165,28 @@ func (p *Protocol) InterceptGet(m *network.Routed) bool {
 	}
 	switch contents := p.listRequested(m, q); {
 	case m.IsScattered:
-		if !p.answerGet(m, q) && !q.skipsSearch {
+		isFound, isRefused := p.answerGet(m, q)
+		if !isFound && !q.skipsSearch {
 			p.askKnownHolders(*m, q)
+		} else if isFound && !isRefused && p.isOverloaded() {
+			markAnswered(m, &q, contents)
 		}
 	case !q.needsConfirmation:
-		return q.Requester != p.ID && p.answerGet(m, q)
+		isFound, isRefused := p.answerGet(m, q)
+		return q.Requester != p.ID && isFound && !isRefused
 	case len(q.knownDigests) == 0 && len(contents) > 0 && contents[0].GetWholeBytes() > network.MaxBodyBytes:
 		// This peer sends the large content in place of the root, which then only confirms it.
-		p.answerGet(m, q)
-		q.knownDigests = mergeDigests(nil, contents)
-		m.Payload = q.Encode()
+		if _, isRefused := p.answerGet(m, q); !isRefused {
+			markAnswered(m, &q, contents)
+		}
 	}
 	return false
+}
+
+// markAnswered keeps the next holders that get m from sending contents too.
+func markAnswered(m *network.Routed, q *GetQuery, contents []*record.Record) {
+	q.knownDigests = mergeDigests(q.knownDigests, contents)
+	m.Payload = q.Encode()
 }
 
 // HandleGet answers or passes on a Get at the end of its route.
@@ -163,7 +199,7 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 		p.updateConfirmation(m, q)
 		return
 	}
-	isFound := p.answerGet(m, q)
+	isFound, isRefused := p.answerGet(m, q)
 	// A root that is caught up has nobody else to ask, unless an earlier attempt has failed.
 	isAnswered := isFound
 	if q.needsConfirmation {
@@ -186,13 +222,20 @@ func (p *Protocol) HandleGet(m *network.Routed) {
 		}
 		return
 	}
-	if isAnswered && !m.IsScattered {
+	if isRefused {
+		if holders := p.listKnownHolders(m.Feed, q); len(holders) > 0 {
+			q.isFinal = true
+			m.Payload = q.Encode()
+			p.forwardGet(*m, holders[p.DrawIndex(len(holders))])
+			return
+		}
+	}
+	if isAnswered && !isRefused && !m.IsScattered {
 		return
 	}
-	if isFound && !m.IsScattered {
+	if isFound && !isRefused && (!m.IsScattered || p.isOverloaded()) {
 		// Only a holder with other content has to answer too.
-		q.knownDigests = mergeDigests(q.knownDigests, p.listRequested(m, q))
-		m.Payload = q.Encode()
+		markAnswered(m, &q, p.listRequested(m, q))
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
 	asked, askedCount := p.askKnownHolders(*m, q), 1

@@ -343,7 +343,7 @@ func (p *Protocol) sendCopies(f *Feed, to wire.Address, ids []store.ID) {
 		}
 		var w wire.Writer
 		p.putCopies(&w, f, batch)
-		p.network.SendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, f.PackWhole(batch[0].Record, batch[0].Record))
+		p.network.SendToPeer(to, wire.MsgCopy, f.ID, w.Bytes, f.packHeld(batch[0].Record))
 		size += len(w.Bytes) + len(batch[0].Record.Encoded)
 	}
 }

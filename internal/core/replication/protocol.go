@@ -19,6 +19,7 @@ type Protocol struct {
 	getAt              wire.Time     // When retryGets is due.
 	KnownHolders       []KnownHolder // The most recently heard last.
 	getOverdraftAt     wire.Time     // See takeGetToken.
+	refusedAt          wire.Time     // See isOverloaded.
 	linkedAt, cutOffAt wire.Time     // See RecordCutOff.
 	otherMeshSeenAt    wire.Time     // The last RouterSeenAt of a time in which the peer was cut off.
 	Store              *store.Store

@@ -255,11 +255,13 @@ func (p *Protocol) sendStore(f *Feed, r *Replica, class transport.Class, batch .
 	feed.PutDescriptor(&w, f.Descriptor)
 	w.PutUint32(driver.ToStamp(p.Now))
 	p.putCopies(&w, f, batch)
-	pack := f.PackWhole
+	var packed []byte
 	if r.hasBase(f.Holding, v) {
-		pack = f.PackUpdate
+		packed = f.PackUpdate(v.Record, v.Record)
+	} else {
+		packed = f.packHeld(v.Record)
 	}
-	if encoded := p.network.RewriteRecord(f.ID, pack(v.Record, v.Record)); encoded != nil {
+	if encoded := p.network.RewriteRecord(f.ID, packed); encoded != nil {
 		p.network.Transport.Send(&r.Link.Link, network.Message{Kind: wire.MsgStore, Head: w.Bytes, Record: encoded}.ToTransport(), class)
 	}
 }

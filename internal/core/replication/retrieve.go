@@ -59,7 +59,7 @@ const (
 	sweepAttempt   = 2
 	sweepCount     = 6
 	minSweepPeriod = 8
-	// MaxPendingGets bounds the calls of one peer.
+	// MaxPendingGets bounds the pending calls of one peer that are within GetTimeLimit.
 	MaxPendingGets = 256
 	// From minSpreadGets pending calls on, a leaf has the answers sent through all of its routers, because one lossy link carries about 50 KB/s.
 	minSpreadGets = 64
@@ -67,7 +67,7 @@ const (
 	minHedgedTabCount = 2000
 	maxHedgedBytes    = 4 * network.MaxBodyBytes
 	// maxRecentAnswers bounds the answers that a holder remembers.
-	maxRecentAnswers      = 32
+	maxRecentAnswers      = MaxPendingGets
 	maxUnansweredAttempts = 16
 )
 
@@ -103,7 +103,12 @@ func (p *Protocol) ValidateGet(descriptor *record.Descriptor) error {
 	if err := descriptor.Validate(); err != nil {
 		return err
 	}
-	if len(p.Gets) >= MaxPendingGets {
+	// Calls for lost versions wait for all of GetTimeout, and must not use up the room of those that can succeed.
+	recentCount := 0
+	for _, get := range p.Gets {
+		recentCount += driver.CompareBools(p.Now-get.startedAt < GetTimeLimit, false)
+	}
+	if recentCount >= MaxPendingGets || len(p.Gets) >= MaxPendingGets*int(GetTimeout/GetTimeLimit) {
 		return errors.New("the peer already has its limit of " + strconv.Itoa(MaxPendingGets) + " pending gets")
 	}
 	return nil

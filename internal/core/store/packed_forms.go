@@ -8,9 +8,22 @@ const minPackedBytes = 8 << 20
 
 func getPackedBytes(held *record.Record) int { return held.GetMemoryBytes() - len(held.Encoded) }
 
+func (s *Store) getPackedLimit() int { return max(MaxBytes-s.size, 0) + minPackedBytes }
+
+// CompressRecord returns the record of the held version with id, with its deflated form. The version keeps that if there is room.
+func (h *History) CompressRecord(id ID) *record.Record {
+	s, v := h.store, h.Get(id)
+	compressed := v.Record.Compress(nil)
+	if packedBytes := s.packedBytes + getPackedBytes(compressed) - getPackedBytes(v.Record); packedBytes <= s.getPackedLimit() {
+		// limitPackedForms must look at this version again.
+		v.Record, s.packedBytes, s.unpackedSequence = compressed, packedBytes, min(s.unpackedSequence, v.sequence-1)
+	}
+	return compressed
+}
+
 // limitPackedForms drops the forms of the older half of the versions that may have some, until the rest fits.
 func (s *Store) limitPackedForms() {
-	for s.packedBytes > max(MaxBytes-s.size, 0)+minPackedBytes && s.unpackedSequence < s.sequence {
+	for s.packedBytes > s.getPackedLimit() && s.unpackedSequence < s.sequence {
 		s.unpackedSequence += (s.sequence - s.unpackedSequence + 1) / 2
 		for _, h := range s.histories {
 			for index := range h.versions {

@@ -10,7 +10,7 @@ func TestQueuedTransferExpiresWhileAnswersFillTheWindow(t *testing.T) {
 	n, hub := newStar(4, 40*time.Millisecond)
 	hub.bytesPerSecond = AssumedUplinkRate
 	for index := range 400 {
-		hub.ends[index%4].send(make([]byte, 12_000), ClassInteractive)
+		hub.ends[index%4].send(make([]byte, 12_000), [...]Class{ClassInteractive, ClassControl}[index/4%2])
 	}
 	n.run(bulkTimeout + 100*time.Millisecond)
 	if count := hub.GetUsage().TransferCount; count != 0 {

@@ -89,6 +89,7 @@ type Transport struct {
 	repairDeficitUntil        wire.Time
 	gatherUntil               wire.Time
 	watchedFeedCount          int
+	wasInteractive            bool // The last fragment was of an interactive transfer.
 }
 
 // Init prepares t. All times passed to it are later than a minute, so that zero means "unset".
