@@ -24,7 +24,7 @@ Testers found 26 bugs in streams, and the same declarations were right when poll
 ## The model test
 
 `internal/testbed/streammodel` draws a declaration and one or two faults, and runs a mesh of 1 to 5 peers on the real parser. `direct` mode replays the same sequences.
-Of its 48, 0.4.0 fails 30 in the mesh and 29 in `direct` mode. The test itself found the replay without usable times, and that a hint without a publish time never counted as overdue.
+Of the first 48, 0.4.0 fails 30 in the mesh and 29 in `direct` mode. The test itself found the replay without usable times, and that a hint without a publish time never counted as overdue.
 `-sequence-count`, `-sequence-file` and `FETCHMESH_STREAM_SEQUENCES` run more.
 
 [report-10](fixes/report-10-connections-of-a-source.md) has the figures of `streams.yaml`.

@@ -84,7 +84,7 @@ func (m *model) requireRecovery(watchers []*watcher) {
 }
 
 func TestMeshFollowsModelProvider(t *testing.T) {
-	for seed := range *sequenceCount {
+	for _, seed := range listSeeds() {
 		s := generateSequence(seed)
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()

@@ -184,12 +184,15 @@ class SharedStream {
     if (!connection.isSettled()) return;
     for (const [index, { retry }] of members.entries()) if (!connection.hasFailed(index)) retry.suspectLimit = 0;
     const missing = readers.filter((reader) => !members.includes(reader));
-    const stalled = members.filter((reader, index) => this.readers.has(reader) && connection.isStalled(index) && reader.retry.isDue());
+    // A feed that was ignored for a suspect's sake needs no backoff of its own, because the next connection lacks that suspect.
+    const dropsSuspect = !connection.canResubscribe() && members.some(({ retry }) => retry.suspectLimit > 0 && !retry.isDue());
+    const isDue = ({ retry }: StreamReader<unknown>, index: number): boolean => retry.isDue() || (dropsSuspect && !connection.hasValue(index) && !connection.hasFailed(index));
+    const stalled = members.filter((reader, index) => this.readers.has(reader) && connection.isStalled(index) && isDue(reader, index));
     const [first] = stalled;
     if (first && connection.canResubscribe()) {
       this.resubscribe(connection, first);
     } else if (first) {
-      for (const { retry } of stalled) if (retry.suspectLimit === 0) retry.defer(STALL_RETRY_DELAY_MS);
+      for (const { retry } of stalled) if (retry.suspectLimit === 0 && !dropsSuspect) retry.defer(STALL_RETRY_DELAY_MS);
       this.scheduleReplacement();
     }
     if (missing.some(({ retry }) => retry.suspectLimit === 0 || retry.isDue())) this.scheduleReplacement();
