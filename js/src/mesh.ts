@@ -97,6 +97,7 @@ class PageMesh implements Mesh {
     client.signers = JSON.stringify(options.signers);
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide), (feed) => client.retryDelays.get(feed));
     client.onExtraRequest = (feed) => caps.chargeExtraRequest(feed);
+    client.onRequestEnd = (feed, isRedirected) => caps.finishRequest(feed, isRedirected);
     client.onResponse = (feed, status) => this.subscriptions.forEach(({ controller }) => controller.recordResponse(feed, status));
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
     const handleClockChange = (): void => {

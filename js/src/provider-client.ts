@@ -20,6 +20,8 @@ export class ProviderClient {
   readonly retryDelays = new RetryDelays();
   /** Called for the second request that a redirect, a refused nonce or a silent proxy has caused, which has no token. */
   onExtraRequest: ((feed: FeedDefinition) => void) | undefined;
+  /** Called when a request that this page has sent has its headers, or has failed. */
+  onRequestEnd: ((feed: FeedDefinition, isRedirected: boolean | undefined) => void) | undefined;
   /** Called with the HTTP status of each response to this tab, also if the Worker has sent the request. */
   onResponse: ((feed: FeedDefinition, status: number) => void) | undefined;
   /** Measures UTC by the reference clock. On a server the system's clock replaces that. */
@@ -65,10 +67,15 @@ export class ProviderClient {
       reportExtraRequest?.();
     };
     this.requestCount++;
-    const response = await this.fetcher.send({ ...request, isStream, isPrivate: scope === 'private', user: this.identifyUser(feed), fetch, cacheBusting, onRepeat: countExtraRequest }, signal);
-    if (response.redirected) countExtraRequest();
-    this.onResponse?.(feed, response.status);
-    return response;
+    let response: Response | undefined;
+    try {
+      response = await this.fetcher.send({ ...request, isStream, isPrivate: scope === 'private', user: this.identifyUser(feed), fetch, cacheBusting, onRepeat: countExtraRequest }, signal);
+      if (response.redirected) countExtraRequest();
+      this.onResponse?.(feed, response.status);
+      return response;
+    } finally {
+      this.onRequestEnd?.(feed, response?.redirected);
+    }
   }
 }
 

@@ -4,6 +4,8 @@ import type { FeedDefinition } from './sources/feed-definition.ts';
 const WINDOW_MS = 60_000;
 /** A longer delay overflows setTimeout. */
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+/** A token that is kept for a redirect is free again after the timeout of its request. */
+const REDIRECT_TIMEOUT_MS = 15_000;
 
 /**
  * Allows `perMinute` requests a minute, on average over many tabs, as core.requestCap does. The whole part is
@@ -12,6 +14,8 @@ const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
  */
 export class RequestCap {
   perMinute = Infinity;
+  /** The open requests that may be redirected. The browser follows a redirect by itself, so each keeps a whole token. */
+  openCount = 0;
   /** The requests of the last minute that the whole part paid for. */
   private readonly sendTimes: number[] = [];
   /** The other requests of the last minute. */
@@ -49,9 +53,14 @@ export class RequestCap {
     }
   }
 
-  /** Reports whether the last minute has as many requests as the whole part and one extra token allow. */
-  isWindowFull(): boolean {
-    return removeExpiredTimes(this.sendTimes).length + removeExpiredTimes(this.extraSendTimes).length >= Math.ceil(this.perMinute);
+  /** Returns how many more requests the whole part of `perMinute` and one extra token allow in the last minute. */
+  countFreeTokens(perMinute = this.perMinute): number {
+    return Math.ceil(perMinute) - removeExpiredTimes(this.sendTimes).length - removeExpiredTimes(this.extraSendTimes).length;
+  }
+
+  /** Returns the tokens that a request leaves for its own redirect, besides `reservedCount`. A cap that could never pay for both still lets it start. */
+  countRedirectTokens(isRedirected: boolean | undefined, reservedCount = 0): number {
+    return Number(isRedirected === true && this.perMinute - reservedCount >= 2);
   }
 
   private getWholeTokenTime(reservedCount: number): number {
@@ -76,6 +85,7 @@ function removeExpiredTimes(times: number[]): number[] {
 export interface CappedFeed {
   readonly key: string;
   readonly options: { readonly scope: 'public' | 'private'; readonly maxRequestsPerMinute?: number; readonly chainId?: number };
+  readonly format?: { readonly stream?: unknown };
 }
 
 /** Returns a key that is equal for the feeds that share a cap, as provider.Source.GetCapKey does. All chains have the same default source keys. */
@@ -87,6 +97,10 @@ interface SourceCap {
   cap: RequestCap;
   /** Until then polls leave the next token to a `fetchDirect` that was refused. */
   heldUntil: number;
+  /** Whether the last response was redirected. Undefined before the first one. */
+  isRedirected?: boolean;
+  /** For each open request that may be redirected, the function that frees its tokens. */
+  readonly releases: Set<() => void>;
 }
 
 interface WaitingPoll<Feed> {
@@ -103,6 +117,8 @@ export class RequestCaps<Feed extends CappedFeed = FeedDefinition> {
   private readonly sources = new Map<string, SourceCap>();
   private readonly waitingPolls = new Set<WaitingPoll<Feed>>();
   private timer: ReturnType<typeof setTimeout> | undefined;
+  /** The requests of the mesh engine that wait to learn whether open ones are redirected. */
+  private readonly meshWaiters: (() => void)[] = [];
   /** Called for each request that the mesh engine did not decide on, and must count too. */
   private readonly onCharge: (key: string, isTabWide: boolean) => void;
   /** Returns the failure whose `Retry-After` has not ended for a feed, with the remaining time. */
@@ -146,12 +162,27 @@ export class RequestCaps<Feed extends CappedFeed = FeedDefinition> {
   /**
    * Counts one request of the mesh engine, or throws. The engine applies the same caps, and its extra tokens have
    * another phase than the page's, so this refuses only what a new Worker does not know of the last minute.
+   * `tabWideLimit` is the engine's, which another tab may have read from a later remote configuration.
    */
-  takeMeshToken(feed: CappedFeed): void {
-    const caps = this.listCaps(feed);
-    const reached = caps.find((cap) => cap.isWindowFull());
+  takeMeshToken(feed: CappedFeed, tabWideLimit?: number): void {
+    const reached = this.listCaps(feed).find((cap) => this.countMeshTokens(feed, cap, tabWideLimit) <= 0);
     if (reached) throw buildCapError(feed, reached);
-    for (const cap of caps) cap.charge(performance.now());
+    for (const cap of this.listCaps(feed)) cap.charge(performance.now());
+    this.reserveRedirect(feed);
+  }
+
+  /** Returns a promise if the tokens for a request of the mesh engine are kept for the redirects of open requests. It resolves when one of those ends. */
+  waitForRedirects(feed: CappedFeed, tabWideLimit?: number): Promise<void> | undefined {
+    const isWaiting = this.listCaps(feed).some((cap) => cap.openCount > 0 && this.countMeshTokens(feed, cap, tabWideLimit) <= cap.openCount);
+    return isWaiting ? new Promise((resolve) => this.meshWaiters.push(resolve)) : undefined;
+  }
+
+  /** Takes in the end of a request, after its redirect has been counted. `isRedirected` is undefined if it had no response. */
+  finishRequest(feed: CappedFeed, isRedirected: boolean | undefined): void {
+    const source = this.getSource(feed);
+    source.isRedirected = isRedirected ?? source.isRedirected;
+    const [release] = source.releases;
+    release?.();
   }
 
   /** Counts the second request of a poll, or throws. */
@@ -174,6 +205,27 @@ export class RequestCaps<Feed extends CappedFeed = FeedDefinition> {
     this.reportCharge(feed, true);
   }
 
+  private countMeshTokens(feed: CappedFeed, cap: RequestCap, tabWideLimit: number | undefined): number {
+    return cap.countFreeTokens(cap === this.tabWide ? tabWideLimit : undefined) - cap.countRedirectTokens(this.getSource(feed).isRedirected);
+  }
+
+  /** Keeps a token of each cap for a request that starts, unless its source is known to answer without a redirect. */
+  private reserveRedirect(feed: CappedFeed): void {
+    const { isRedirected, releases } = this.getSource(feed);
+    const caps = this.listCaps(feed).filter(({ perMinute }) => perMinute < Infinity);
+    if (isRedirected === false || feed.format?.stream || caps.length === 0) return;
+    const release = (): void => {
+      releases.delete(release);
+      clearTimeout(timer);
+      for (const cap of caps) cap.openCount--;
+      for (const resolve of this.meshWaiters.splice(0)) resolve();
+      this.startPolls();
+    };
+    const timer = setTimeout(release, REDIRECT_TIMEOUT_MS);
+    releases.add(release);
+    for (const cap of caps) cap.openCount++;
+  }
+
   private findCapError(feed: CappedFeed): Error | undefined {
     const now = performance.now();
     const reached = this.listCaps(feed).find((cap) => cap.getTokenTime(now - WINDOW_MS) > now);
@@ -182,7 +234,7 @@ export class RequestCaps<Feed extends CappedFeed = FeedDefinition> {
 
   private getSource(feed: CappedFeed): SourceCap {
     const key = getCapKey(feed);
-    const source = this.sources.get(key) ?? { cap: new RequestCap(feed.options.maxRequestsPerMinute), heldUntil: 0 };
+    const source = this.sources.get(key) ?? { cap: new RequestCap(feed.options.maxRequestsPerMinute), heldUntil: 0, releases: new Set() };
     this.sources.set(key, source);
     return source;
   }
@@ -209,14 +261,16 @@ export class RequestCaps<Feed extends CappedFeed = FeedDefinition> {
         onDelay(delay);
         continue;
       }
-      const { cap, heldUntil } = this.getSource(feed);
-      const tabWideTime = feed.options.scope === 'public' ? this.tabWide.getTokenTime(since) : 0;
-      const tokenTime = Math.max(cap.getTokenTime(since, countReservedTokens(cap)), heldUntil, tabWideTime, now + (delay?.retryAfterMs ?? 0));
+      const { cap, heldUntil, isRedirected } = this.getSource(feed);
+      const getTokenTime = (limited: RequestCap, reservedCount: number): number => limited.getTokenTime(since, reservedCount + limited.openCount + limited.countRedirectTokens(isRedirected, reservedCount));
+      const tabWideTime = feed.options.scope === 'public' ? getTokenTime(this.tabWide, 0) : 0;
+      const tokenTime = Math.max(getTokenTime(cap, countReservedTokens(cap)), heldUntil, tabWideTime, now + (delay?.retryAfterMs ?? 0));
       if (tokenTime > now) {
         nextTime = Math.min(nextTime, tokenTime);
         continue;
       }
       for (const charged of this.listCaps(feed)) charged.charge(since);
+      this.reserveRedirect(feed);
       this.reportCharge(feed, true);
       this.waitingPolls.delete(poll);
       // It may cancel the waits of other polls, whose feeds it requests too.

@@ -210,3 +210,11 @@ test('the setting that a tab has learned last applies while that tab runs', asyn
   await vi.waitUntil(() => listCaps().length === 3, TIMEOUT);
   expect(listCaps()).toEqual([20, 30, 20]);
 });
+
+test('a request names the cap that the Worker applies', async () => {
+  const follower = await addFollower();
+  follower.post({ type: 'set_request_cap', perMinute: 0, changedAt: 1000 });
+  leader.post({ type: 'set_request_cap', perMinute: 20, changedAt: 2000 });
+  follower.subscribe('alice');
+  expect((await follower.take('fetch')).requestCap).toBe(20);
+});

@@ -98,7 +98,8 @@ test('a redirect to a trailing slash is paid once', async () => {
 });
 
 test('a redirect to another path is followed each time, counted and capped', async () => {
-  expect(await countRedirectedRequests('/versions/1', 10)).toEqual([10, 10]);
+  // One token stays for fetchDirect, and one is too few for a poll.
+  expect(await countRedirectedRequests('/versions/1', 10)).toEqual([8, 8]);
 });
 
 test('a redirect to another path costs at most 1.5 requests per sample', async () => {
@@ -123,4 +124,42 @@ test('polls that wait for a cap obey a Retry-After that arrives meanwhile', asyn
   await advance(130_000);
   expect(server.requestTimes).toHaveLength(refusedCount);
   for (const list of states) expect(list.at(-1)).toContain('provider_throttled');
+});
+
+/** Stubs a provider that answers after 80 ms, and returns the list of the times of its requests. */
+function stubProvider(isRedirected: boolean): number[] {
+  const times: number[] = [];
+  vi.stubGlobal('fetch', async () => {
+    times.push(performance.now(), ...(isRedirected ? [performance.now() + 80] : []));
+    await new Promise((resolve) => setTimeout(resolve, 80));
+    return Object.defineProperty(Response.json({ version: 1, price: 100 }), 'redirected', { value: isRedirected });
+  });
+  return times;
+}
+
+test.for([true, false])('the polls of 20 feeds use a cap of 20, and keep to it (isRedirected: %s)', async (isRedirected) => {
+  const [mesh, times] = [openMesh({ mode: 'direct' }), stubProvider(isRedirected)];
+  for (let id = 0; id < 20; id++) mesh.subscribe(declarePrices({ url: '/prices/{id}', maxRequestsPerMinute: 20 }).withParameters({ id }), () => undefined);
+  await advance(500);
+  expect(times).toHaveLength(18);
+  await advance(150_000);
+  expect(times.length).toBeGreaterThanOrEqual(50);
+  expect(Math.max(...times.map((start) => times.filter((time) => time >= start && time < start + 59_000).length))).toBeLessThanOrEqual(20);
+});
+
+test.for([[true, 20, 8], [false, 18, 0]] as const)('18 requests of the mesh at once keep to a cap of 20 (isRedirected: %s)', async ([isRedirected, expectedCount, expectedFailureCount]) => {
+  await watchFeed(openMesh(), declarePrices({ maxRequestsPerMinute: 20 }));
+  const [worker, times] = [getWorker(), stubProvider(isRedirected)];
+  for (let request = 1; request <= 18; request++) worker.send({ type: 'fetch', request, handle: worker.getHandle(), httpRequest: HTTP_REQUEST, isStream: false });
+  await advance(500);
+  expect([times.length, worker.findMessages('request_failed').length]).toEqual([expectedCount, expectedFailureCount]);
+});
+
+test("a request of the mesh passes the cap that the Worker has from another tab's later configuration", async () => {
+  server.remoteConfig = { mode: 'mesh', maxRequestsPerMinute: 0 };
+  await watchFeed(openMesh({ remoteConfigUrl: '/mesh.json' }), prices);
+  await advance(100);
+  for (const [request, requestCap] of [0, Infinity].entries()) getWorker().send({ type: 'fetch', request, handle: getWorker().getHandle(), httpRequest: HTTP_REQUEST, isStream: false, requestCap });
+  await advance(1);
+  expect([getWorker().findMessages('request_failed').map(({ request }) => request), server.requestTimes.length]).toEqual([[0], 1]);
 });

@@ -4,6 +4,7 @@ import type { ProviderClient } from '../provider-client.ts';
 import type { ReferenceClock } from '../reference-clock.ts';
 import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition, Reading } from '../sources/feed-definition.ts';
+import { hasEquivalentFetch } from '../sources/request-settings.ts';
 import { checkContentSize, REQUEST_TIMEOUT_MS, type DirectResult } from './fetch-reading.ts';
 import type { PollListener } from './poller.ts';
 import { ProviderError } from './provider-error.ts';
@@ -105,7 +106,7 @@ class SharedStream {
 
   accepts({ format: { batch }, options }: FeedDefinition): boolean {
     const [first] = this.readers;
-    const isSameRequest = batch && first?.feed.format.batch?.key === batch.key && first.feed.options.fetch === options.fetch;
+    const isSameRequest = batch && first?.feed.format.batch?.key === batch.key && hasEquivalentFetch(options, first.feed.options);
     return isSameRequest === true && (this.readers.size + 1) * (batch?.weight ?? 1) <= 1 + WEIGHT_TOLERANCE;
   }
 

@@ -72,7 +72,8 @@ export interface ItemCheck {
 }
 
 export type RequestCommand =
-  | { type: 'fetch'; request: number; handle: number; httpRequest: HttpRequest; isStream: boolean }
+  /** `requestCap` is the `perMinute` of the last `set_request_cap` that the Worker has applied. */
+  | { type: 'fetch'; request: number; handle: number; httpRequest: HttpRequest; isStream: boolean; requestCap?: number | undefined }
   | { type: 'fetch_sent'; request: number; handle: number }
   | { type: 'stream_send'; request: number; text: string }
   | { type: 'check_content'; request: number; content: Bytes }

@@ -106,18 +106,19 @@ export class RequestRunner {
     this.requests.clear();
   }
 
-  private async run({ request, httpRequest: maskedRequest, isStream }: Extract<RequestCommand, { type: 'fetch' }>, owner: RequestOwner): Promise<void> {
+  private async run({ request, httpRequest: maskedRequest, isStream, requestCap }: Extract<RequestCommand, { type: 'fetch' }>, owner: RequestOwner): Promise<void> {
     const httpRequest = this.masks?.get(owner)?.restoreRequest(maskedRequest) ?? maskedRequest;
     const abortController = new AbortController();
     const open: OpenRequest = { owner, abortController };
     this.requests.set(request, open);
+    for (let wait; (wait = this.caps.waitForRedirects(owner.feed, requestCap)); abortController.signal.throwIfAborted()) await wait;
     const delay = this.client.retryDelays.get(owner.feed);
     if (delay) {
       // A new Worker, or one that did not send the request, learns the rest of the delay from this repetition of the provider's answer.
       const headers = `retry-after\n${Math.ceil(delay.retryAfterMs / 1000)}`;
       return this.post({ type: 'response', request, status: delay.kind === 'throttled' ? 429 : 503, headers, body: new Uint8Array() });
     }
-    this.caps.takeMeshToken(owner.feed);
+    this.caps.takeMeshToken(owner.feed, requestCap);
     open.startedAt = performance.now();
     if (owner.feed.format.stream) {
       const onData = (data: Uint8Array<ArrayBuffer>): void => this.post({ type: 'stream_data', request, data });

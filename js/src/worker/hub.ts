@@ -93,7 +93,9 @@ export class Hub {
     // One tab gets each version at once, and stores it before the hidden ones do.
     const isLeaderUrgent = [...this.followers.values()].every(({ isHidden }) => isHidden);
     const urgentTabs = new Set(isLeaderUrgent ? [this.leader] : []);
+    const cap = this.appliedSettings.get('set_request_cap');
     for (const message of messages) {
+      if (message.type === 'fetch' && cap?.type === 'set_request_cap') message.requestCap = cap.perMinute;
       const call = 'handle' in message ? this.calls.get(message.handle) : undefined;
       const isDeferrable = this.isDeferrable(message, call);
       for (const tab of this.listRecipients(message, call)) {
@@ -179,8 +181,10 @@ export class Hub {
       for (const [type, setting] of settings) if (setting.changedAt > (latest.get(type)?.changedAt ?? -Infinity)) latest.set(type, setting);
     }
     for (const [type, setting] of latest) {
-      if (this.appliedSettings.get(type) !== setting) this.driver.handleMessage(setting);
+      if (this.appliedSettings.get(type) === setting) continue;
+      // The driver may start a request at once.
       this.appliedSettings.set(type, setting);
+      this.driver.handleMessage(setting);
     }
   }
 
