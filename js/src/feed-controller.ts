@@ -77,6 +77,8 @@ export class FeedController<T> implements EngineSubscriber {
 
   private poller: Poller<T> | StreamReader<T> | undefined;
   private pollOutcome: ProviderError | 'succeeded' | undefined;
+  /** Set from a response with a status of 2xx until the outcome of its poll. */
+  private hasSuccessfulStatus = false;
   /** The last response, which may wait for the stored values of its batch, and for the reference clock. */
   private lastResponse: DirectResult<T> | undefined;
   private readonly pollJudge: PollJudge;
@@ -176,7 +178,9 @@ export class FeedController<T> implements EngineSubscriber {
   recordResponse(requested: FeedDefinition, status: number): void {
     const { feed } = this;
     const isIncluded = feed.format.batch ? feed.format.batch.key === requested.format.batch?.key : feed.id === requested.id && getSubscriptionKey(feed) === getSubscriptionKey(requested);
-    if (isIncluded) Object.assign(this.history, { lastHttpStatus: status, lastResponseAt: Date.now() });
+    if (!isIncluded) return;
+    Object.assign(this.history, { lastHttpStatus: status, lastResponseAt: Date.now() });
+    this.hasSuccessfulStatus = status < 300 && !feed.format.stream;
   }
 
   inspectTransports(): TransportDetails {
@@ -344,7 +348,12 @@ export class FeedController<T> implements EngineSubscriber {
 
   private handlePoll(outcome: DirectResult<T> | ProviderError): void {
     this.pollOutcome = outcome instanceof Error ? outcome : 'succeeded';
+    const { hasSuccessfulStatus } = this;
+    this.hasSuccessfulStatus = false;
     if (outcome instanceof Error) {
+      // After a sign-out a provider refuses the request, or answers with a login page or an error in the body.
+      if (outcome.kind === 'rejected') this.display.discardUnknownUsersValue('other');
+      else if (outcome.kind === 'failed' && hasSuccessfulStatus) this.display.discardUnknownUsersValue('unknown');
       this.publishState();
     } else {
       const entry = buildEntry(outcome, 0);

@@ -15,6 +15,7 @@ import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
 import { MAX_REPLICA_LAG } from './lease/history.ts';
 import type { PolledVersion } from './refused-items.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
+import { hasUnknownUser } from './sources/request-settings.ts';
 import type { StartEpoch } from './start-epoch.ts';
 import type { FeedValue, Origin } from './types.ts';
 
@@ -68,6 +69,8 @@ export class FeedDisplay<T> {
   lastPolled: PolledVersion | undefined;
   /** Set if the last poll was refused while there was no `value`, so by the stored entry. */
   isPollBelowFloor = false;
+  /** Set if the last poll was refused, also while there is a value. */
+  private isPollRefused = false;
   /** The floor: the last entry that this page or an earlier one has shown. */
   private lastEntry: StoredEntry | undefined;
   private floorUser: FloorUser = 'same';
@@ -121,6 +124,16 @@ export class FeedDisplay<T> {
     this.confirmations = {};
   }
 
+  /** Discards the value of a private feed that names no user, because that may have changed. The feed then catches up as a new subscription does. */
+  discardUnknownUsersValue(floorUser: FloorUser): void {
+    if (!this.value || !hasUnknownUser(this.feed.options)) return;
+    this.value = undefined;
+    this.confirmations = {};
+    this.floorUser = floorUser;
+    this.floorDeadline = Deadline.after(FOREIGN_FLOOR_TIMEOUT_MS);
+    this.isPollBelowFloor = this.isPollRefused;
+  }
+
   /** Returns what a new subscription of the core starts from. */
   startCoreOrder(): { restored: Uint8Array | undefined; restoredEpoch: number; restoredAgeMs: number } {
     this.coreEpoch = this.lastEntry?.epoch ?? 0;
@@ -158,6 +171,7 @@ export class FeedDisplay<T> {
 
   /** Processes the pending candidates, whose order can depend on leases. */
   reconsider(): void {
+    this.discardRefutedValue();
     this.needsProcessing = this.pending.size > 0;
     if (this.needsProcessing && !this.isProcessing) void this.processCandidates();
   }
@@ -230,11 +244,18 @@ export class FeedDisplay<T> {
     const foreign = this.isFloorOfOtherUser(candidate.entry) ? this.lastEntry : undefined;
     const judged = this.pollJudge.judge(foreign ? undefined : this.lastEntry, polled, this.deliveredAt, this.storedAt);
     this.isPollBelowFloor = !judged && !this.value && this.lastEntry !== undefined;
+    this.isPollRefused = !judged;
+    this.discardRefutedValue();
     if (!judged) return undefined;
     const { epoch, version, revision } = judged.sample;
     candidate.lease = judged.lease;
     const entry = { ...candidate.entry, epoch: foreign?.epoch ?? epoch, version, revision };
     return foreign && isBefore(entry, foreign) ? { ...entry, epoch: entry.epoch + 1 } : entry;
+  }
+
+  /** A single response of a lagging replica ends no lease, and so discards nothing. */
+  private discardRefutedValue(): void {
+    if (this.isPollRefused && this.getRemainingLeaseMs() <= 0) this.discardUnknownUsersValue('unknown');
   }
 
   /** Reports whether `lastEntry` may be another user's, and no lagging replica explains the polled `entry`. */

@@ -33,3 +33,18 @@ test.for(['direct', 'mesh'] as const)('a page in %s mode keeps nothing of the up
   }
   expect(counts.at(-1)).toBeLessThanOrEqual(counts[7] as number);
 });
+
+test('a page keeps nothing for each token that a batched source has had', { timeout: 60_000 }, async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const counts: number[] = [];
+  for (let index = 0; index < 400; index++) {
+    const batched = { url: '/prices?ids={id}', response: { version: 'version', content: '{id}' }, batch: { parameter: 'id', limit: 9 } };
+    const feed = declarePrices({ scope: 'private', owner: 'alice', headers: { Authorization: `token ${index}` }, ...batched }).withParameters({ id: 'price' });
+    const unsubscribe = mesh.subscribe(feed, () => undefined);
+    await advance(1);
+    expect(mesh.getState(feed).status).toBe('live');
+    unsubscribe();
+    counts.push(countRetainedValues(mesh));
+  }
+  expect(counts.at(-1)).toBeLessThanOrEqual(counts[300] as number);
+});

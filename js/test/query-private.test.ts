@@ -114,3 +114,12 @@ test('fetchQuery leaves no private data in the cache', async () => {
   await advance(500);
   expect([await result, client.getQueryData(queries.getOptions(account).queryKey)]).toEqual(['alice', undefined]);
 });
+
+test.fails('unnamed-user: a render that is suspended when the user changes does not give the next one its response', async () => {
+  const buildPage = (user: string): ReactNode => buildTree(false, createElement(Account, { key: (provider.user = user), user, useData: HOOKS.useSuspenseQuery }));
+  const page = render(buildPage('alice'));
+  await advanceRendering(100);
+  page.rerender(buildPage('bob'));
+  await advanceRendering(1000);
+  expect(commits).not.toContain('bob: alice');
+});

@@ -921,7 +921,7 @@ test('an earlier log from a provider that lags does not stop the sharing', async
   expect(await settle(client.readContract(supply))).toBe(100n);
 });
 
-test.fails("sibling-timestamp: a seen replacement with the orphan's timestamp sends reads to the provider", async () => {
+test.fails('sibling-timestamp: a seen replacement with the timestamp of the orphan sends reads to the provider', async () => {
   const client = openForkingChain({ blocks: { 100: 1000 }, eventBlock: 100 });
   await settle(client.readContract(supply));
   await displayBlock(100, 1000);

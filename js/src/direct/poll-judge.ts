@@ -22,6 +22,8 @@ const CLOCK_BASE_MS = 36e9;
 export const SLEEP_THRESHOLD_MS = 1000;
 /** How long a shown version has no lease after the responses have been behind it for FRESHNESS_BOUND_MS. */
 const LAG_DOUBT_MS = 60_000;
+/** The batches of one provider whose versions are kept. Each new token gives a batch another key. */
+const MAX_BATCH_COUNT = 256;
 
 /** How a stream's value has arrived. */
 export interface StreamOrigin {
@@ -38,7 +40,7 @@ type JudgedResponse = PolledResponse & { origin?: StreamOrigin };
 interface ProviderState {
   /** When each feed last met a lagging replica, by its id. */
   readonly lagSeenAt: Map<string, number>;
-  /** By `BatchFormat.key`. */
+  /** By `BatchFormat.key`, in the order of their last use. */
   readonly batches: Map<string, BatchVersions>;
   readonly privateReceipts: PrivateReceipts;
 }
@@ -47,7 +49,9 @@ interface ProviderState {
 function getBatchVersions({ batches }: ProviderState, { format, contract }: FeedDefinition): BatchVersions | undefined {
   if (!format.batch || contract.isUnversioned) return undefined;
   const versions = batches.get(format.batch.key) ?? new BatchVersions();
-  batches.set(format.batch.key, versions);
+  batches.delete(format.batch.key);
+  const [oldestKey = ''] = batches.set(format.batch.key, versions).keys();
+  if (batches.size > MAX_BATCH_COUNT) batches.delete(oldestKey);
   return versions;
 }
 
