@@ -15,7 +15,7 @@ therefore gets a pending result. If it suspends, React keeps the previous compon
 
 **Test.** `js/test/query-private.test.ts`.
 
-**Cost.** Without `owner` or an `Authorization` header, each new component has one pending render, and each new `useSuspenseQuery` of an
+**Cost.** For a feed that may have its user in a cookie or in `fetch`, each new component has one pending render, and each new `useSuspenseQuery` of an
 observed feed costs a request. `prefetchQuery` of a private feed leaves nothing. The guard wraps `getOptimisticResult` of the application's
 `QueryObserver`, because no option of TanStack Query depends on the observer.
 

@@ -155,3 +155,12 @@ test('a query that mounts after the mesh has closed fails, and does not throw', 
   const { result } = renderQuery();
   await waitFor(() => expect(result.current.error?.message).toBe('the mesh is closed'));
 });
+
+test('a second connection of the same client, as StrictMode makes, does not change the queries of the first', async () => {
+  createFeedQueries(createTestMesh(), client);
+  const { result } = renderQuery();
+  mesh.publish(prices, 100);
+  await waitFor(() => expect(result.current).toMatchObject({ status: 'success', data: 100, isFetching: false }));
+  createFeedQueries(mesh, client);
+  expect(client.getQueryState(queries.getOptions(prices).queryKey)?.status).toBe('success');
+});

@@ -1,7 +1,9 @@
 // @vitest-environment happy-dom
 // The user of a private feed changes while it stays subscribed, by a cookie or a token that the declaration does not have.
 import { expect, test, vi } from 'vitest';
-import type { Feed, HttpSourceOptions } from '../src/index.ts';
+import { ethereum, type Feed, type HttpSourceOptions } from '../src/index.ts';
+import { getDefinition } from '../src/sources/feed-definition.ts';
+import { hasUnknownUser } from '../src/sources/request-settings.ts';
 import { advance, declarePrices, openMesh, server, watchFeed } from './page.ts';
 
 const declareAccount = (options: Partial<HttpSourceOptions<number>> = {}): Feed<number> => declarePrices({ scope: 'private', pollIntervalMs: 1000, ...options });
@@ -16,7 +18,7 @@ async function listLaterStates(feed: Feed<number>, change: () => unknown, durati
   return states;
 }
 
-test.for([{}, { fetch: (url: string, init: RequestInit) => fetch(url, init) }])("the previous user's value ends with its lease when the next one has a lower version: %j", async (options) => {
+test.for([{}, { url: `${location.origin}/me` }, { url: 'https://api.test/me', fetch: (url: string, init: RequestInit) => fetch(url, init) }])("the previous user's value ends with its lease when the next one has a lower version: %j", async (options) => {
   expect(await listLaterStates(declareAccount(options), () => Object.assign(server, { version: 7, price: 1 }), 8000)).toEqual(['loading below_stored_version']);
 });
 
@@ -39,7 +41,7 @@ test('a user who signs in after a sign-out has a value after 20 s, in a new epoc
   expect(states).toEqual(['error provider returned HTTP 401', 'loading below_stored_version', 'live e1 v7 1']);
 });
 
-test.for([{ owner: 'alice' }, { headers: { Authorization: 'alice' } }])('a feed that names its user keeps its value: %j', async (options) => {
+test.for([{ owner: 'alice' }, { headers: { Authorization: 'alice' } }, { url: 'https://api.test/alice' }])('a feed that names its user, or sends no cookie, keeps its value: %j', async (options) => {
   expect(await listLaterStates(declareAccount(options), () => (server.status = 401), 8000)).toEqual(['error provider returned HTTP 401 v5000 100']);
 });
 
@@ -52,4 +54,8 @@ test('one response of a lagging replica discards nothing', async () => {
 
 test.fails('unnamed-user: the value of the previous user ends when the cookie changes', async () => {
   expect(await listLaterStates(declareAccount(), () => (server.price = 1), 500)).not.toEqual([]);
+});
+
+test("a chain's state belongs to no user", () => {
+  expect(hasUnknownUser(getDefinition(ethereum({ url: '/rpc', chainId: 1, scope: 'private', fetch }).blocks()).options)).toBe(false);
 });

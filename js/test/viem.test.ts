@@ -989,3 +989,16 @@ test.for(['writes what another reads', 'uses the gas that another needs'])('a re
   const { client } = openReads({ fetch });
   expect(await settle(Promise.all([client.readContract(decimals), client.readContract(balance)]))).toEqual([100n, effect.includes('gas') ? PROVIDER_VALUE : 42n]);
 });
+
+test('after a reload, reads do not wait for a seen block of a chain that has restarted', async () => {
+  const chain = { blocks: { 100: 1000 } as Record<number, number>, eventBlock: 100 };
+  const first = openForkingChain(chain);
+  await settle(first.readContract(supply));
+  await displayBlock(100, 1000);
+  await settle(first.getBlock());
+  chain.blocks = { 3: 1020 };
+  const read = openForkingChain(chain).readContract(decimals);
+  await advance(100);
+  await displayBlock(3, 1020);
+  expect(await settle(read)).toBe(3n);
+});

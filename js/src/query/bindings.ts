@@ -14,6 +14,9 @@ const SUSPENSE_TIMEOUT_MS = LIVE_VALUE_TIMEOUT_MS + 5000;
 const LOADING_STATE = { status: 'loading' } as const;
 const EMPTY_STATE: Partial<QueryState> = { status: 'pending', data: undefined, dataUpdatedAt: 0, error: null };
 
+/** An application may connect several meshes to one cache, and `StrictMode` connects one twice. */
+const instancesByCache = new WeakMap<QueryCache, Set<QueryBindings>>();
+
 export type FeedQueryKey = readonly ['fetchmesh', key: string, id: string];
 
 export function buildQueryKey(feed: Feed<unknown>): FeedQueryKey {
@@ -61,6 +64,7 @@ export class QueryBindings {
   constructor(mesh: Mesh, cache: QueryCache) {
     this.mesh = mesh;
     this.cache = cache;
+    instancesByCache.set(cache, (instancesByCache.get(cache) ?? new Set<QueryBindings>()).add(this));
     this.stopWatching = cache.subscribe((event) => isFeedQueryKey((event.query as Query).queryKey) && this.handleEvent(event));
     for (const query of cache.getAll()) if (isFeedQueryKey(query.queryKey)) this.writeState(query);
   }
@@ -78,6 +82,7 @@ export class QueryBindings {
 
   close(): void {
     this.stopWatching();
+    instancesByCache.get(this.cache)?.delete(this);
     for (const binding of [...this.bindings.values()]) this.endBinding(binding);
   }
 
@@ -190,6 +195,7 @@ export class QueryBindings {
   /** Gives `query` the status of its feed. A query without data stays pending until the feed has a value or an error. */
   private writeState(query: Query): void {
     const binding = this.bindings.get(getId(query));
+    if (!binding && [...(instancesByCache.get(this.cache) ?? [])].some(({ bindings }) => bindings.has(getId(query)))) return;
     const state: FeedState<unknown> = binding?.unsubscribe ? this.mesh.getState(binding.feed) : LOADING_STATE;
     const hasValue = state.version !== undefined;
     if (binding) [binding.state, binding.retainedData] = [state, hasValue || state.error ? undefined : binding.retainedData];

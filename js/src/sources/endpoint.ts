@@ -17,7 +17,7 @@ export function resolveEndpointGroup({ url, endpointGroup }: Location): string |
 export const isWebSocketUrl = (url: string): boolean => /^wss?:\/\//i.test(url);
 
 /** Removes the user information, and the differences of spelling in the scheme, the host and the port. */
-function normalizeUrl(text: string): string {
+export function normalizeUrl(text: string): string {
   return text.replace(/^(https?|wss?):\/\/(?:[^/?]*@)?([^/?]*)\/?/i, (_, scheme: string, host: string) =>
     `${scheme}://${host.replace(/^(https|wss)$/i.test(scheme) ? /:443$/ : /:80$/, '')}/`.toLowerCase(),
   );

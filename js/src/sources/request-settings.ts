@@ -1,5 +1,5 @@
 import type { CommonSourceOptions } from './common-options.ts';
-import { sortMembers } from './endpoint.ts';
+import { normalizeUrl, sortMembers } from './endpoint.ts';
 
 /** The members of a FeedDefinition that identify its requests. */
 interface RequestIdentity {
@@ -35,8 +35,16 @@ export function getCredentialsKey({ requestSettings, options: { scope, fetch } }
 }
 
 /** Reports whether the user of a private feed can change while its declaration stays equal: by a cookie, or by a token that `fetch` looks up. */
-export function hasUnknownUser({ scope, owner, fetch, headers = {} }: CommonSourceOptions): boolean {
-  return scope === 'private' && owner === undefined && (fetch !== undefined || !Object.keys(headers).some((name) => name.toLowerCase() === 'authorization'));
+export function hasUnknownUser(options: CommonSourceOptions): boolean {
+  const { scope, owner, fetch, url, headers = {} } = options;
+  // A chain and an oracle give every user the same data.
+  if (scope === 'public' || owner !== undefined || 'chainId' in options || 'scheme' in options) return false;
+  return fetch !== undefined || (maySendCookies(url) && !Object.keys(headers).some((name) => name.toLowerCase() === 'authorization'));
+}
+
+/** A page sends its cookies with a request to its own origin, and with the handshake of any WebSocket. */
+function maySendCookies(url: string): boolean {
+  return !/^https?:/i.test(url) || normalizeUrl(url).startsWith(`${globalThis.location?.origin}/`);
 }
 
 /** Reports whether one feed's `fetch` may request the other, of the same batch. A public feed's data does not depend on it, and an application may declare it in every render. */

@@ -17,6 +17,8 @@ export interface LiveBlock {
  * would accept a lagging node. It is in localStorage too, because the next page can read another set.
  */
 export class BlockFloor {
+  /** How often the floor has fallen, also from the one that another page has stored. */
+  withdrawalCount = 0;
   private floor: LiveBlock | undefined;
   private hasLiveBlock = false;
   private readonly key: string;
@@ -39,6 +41,7 @@ export class BlockFloor {
     this.hasLiveBlock = head !== undefined;
     if (!head || !isAllowed(this.floor, head, blocks)) return false;
     if (head.blockNumber !== this.floor?.blockNumber && isAllowed(this.readStoredFloor(), head, blocks)) this.storeFloor(head);
+    if (head.blockNumber < this.getBlockNumber()) this.withdrawalCount++;
     this.floor = head;
     return true;
   }

@@ -77,7 +77,6 @@ function findEmptyFailure({ results }: EthereumCallResults): number {
 export class CallSet {
   /** Called when the live block number has fallen, because the chain has withdrawn the higher one. */
   onWithdrawal: (() => void) | undefined;
-  private withdrawalCount = 0;
   private readonly members = new Map<string, Member>();
   /** The feeds of `members`. */
   private currentGroups: Group[] = [];
@@ -136,8 +135,8 @@ export class CallSet {
   read(call: EthereumCall | undefined, timeoutMs: number, earliestBlockNumber: number): Promise<CallAnswer | undefined> {
     const key = getCallKey(call);
     const initialBlockNumber = this.getBlockNumber() ?? this.floor.getBlockNumber();
-    const { withdrawalCount } = this;
-    const getMinBlockNumber = (): number => Math.max(Math.min(initialBlockNumber, this.getBlockNumber() ?? Infinity), withdrawalCount === this.withdrawalCount ? earliestBlockNumber : 0);
+    const { withdrawalCount } = this.floor;
+    const getMinBlockNumber = (): number => Math.max(Math.min(initialBlockNumber, this.getBlockNumber() ?? Infinity), withdrawalCount === this.floor.withdrawalCount ? earliestBlockNumber : 0);
     return new Promise((resolve, reject) => {
       const trySettle = (isTimedOut: boolean): void => {
         const isExcluded = this.isExcluded(call);
@@ -248,10 +247,9 @@ export class CallSet {
       return data ? [{ group, data }] : [];
     });
     const blocks = liveGroups.map(({ group, data: { blockNumber, timestamp } }) => ({ blockNumber, timestamp, feedId: group.feed.id, epoch: this.getState(group).epoch }));
-    const previousFloor = this.floor.getBlockNumber();
+    const { withdrawalCount } = this.floor;
     if (!this.floor.update(blocks)) return undefined;
-    if (this.floor.getBlockNumber() < previousFloor) {
-      this.withdrawalCount++;
+    if (this.floor.withdrawalCount !== withdrawalCount) {
       for (const member of this.members.values()) member.requiredBlockNumber &&= 0;
       this.onWithdrawal?.();
     }
