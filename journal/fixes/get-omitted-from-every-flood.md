@@ -13,3 +13,5 @@ It was left out with the long poll's fix, because with both `TestRandomSplits` s
 
 The fix is 670c62d, which is reverted: with it one `Get` of `many-splits` at 30 tabs is late or fails. That call was [soak-3](soak-3-busy-caller-that-holds-the-version.md): a holder with 112 pending calls had no receipt, and a token for its third attempt only after 16 s.
 On top of a first version of that bug's fix, the scenario had 25 late or failed calls on 5 of 30 seeds with 670c62d, and 7 on 6 seeds without it. No time was left to run the other acceptance tests with it, so it stays out.
+
+**Second attempt.** Each copy started at a random link, so that the floods would differ. The test still failed on 8 of 30 seeds, where about a third did before, so it was not kept.

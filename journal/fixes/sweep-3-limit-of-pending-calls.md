@@ -8,4 +8,4 @@ Id: sweep-3, from a sweep of random simulations by a tester (a model).
 
 **Fix.** Only calls under 10 s old count toward the limit. Ending the old ones instead would report a version as missing during a partition, where 30 s are promised. A peer can now have 768 calls, whose retries still share one budget.
 
-**Result.** 6 of 15 seeds had a violation, and now none has. `replication.TestOverdueCallsForLostVersionsLeaveRoomForNewCalls` fails without the fix.
+**Result.** 6 of 15 seeds had a violation, and now none has. Of 100 seeds one has a late call, which was not refused and is not traced. `replication.TestOverdueCallsForLostVersionsLeaveRoomForNewCalls` fails without the fix.

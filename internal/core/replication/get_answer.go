@@ -77,16 +77,21 @@ func (p *Protocol) answerGet(m *network.Routed, q GetQuery) (isFound, isRefused 
 		if slices.Contains(q.knownDigests, store.GetDigest(found.Hash)) {
 			continue
 		}
-		if isRefused = isRefused || p.refuseAnswer(m, found); !isRefused && p.admitAnswer(q, found) {
-			isSmall := found.GetWholeBytes() <= network.MaxBodyBytes || (EstimateTransferTime(found) < GetRetryInterval/2 && !p.isOverloaded())
-			p.sendAnswer(m, q, contents, FeedOf(p.feeds.GetPublic(m.Feed)).packHeld(found), isSmall)
+		if isRefused = isRefused || p.refuseAnswer(m, q, found); !isRefused && p.admitAnswer(q, found) && !p.deferAnswer(m, q, contents, found) {
+			p.sendContent(m, q, contents, found)
 		}
 	}
 	return true, isRefused
 }
 
+// sendContent answers q with found, which is one of contents.
+func (p *Protocol) sendContent(m *network.Routed, q GetQuery, contents []*record.Record, found *record.Record) {
+	isSmall := found.GetWholeBytes() <= network.MaxBodyBytes || (EstimateTransferTime(found) < GetRetryInterval/2 && !p.isOverloaded())
+	p.sendAnswer(m, q, contents, FeedOf(p.feeds.GetPublic(m.Feed)).packHeld(found), isSmall)
+}
+
 // refuseAnswer reports whether found has several packets, and other answers wait. The retries of the call are then its queue.
-func (p *Protocol) refuseAnswer(m *network.Routed, found *record.Record) bool {
+func (p *Protocol) refuseAnswer(m *network.Routed, q GetQuery, found *record.Record) bool {
 	if found.GetWholeBytes() <= network.MaxBodyBytes {
 		return false
 	}
@@ -94,7 +99,11 @@ func (p *Protocol) refuseAnswer(m *network.Routed, found *record.Record) bool {
 	if next, _ := p.network.SelectRoute(p.network.NewReply(m, wire.MsgGot, nil)); next != nil {
 		link = &next.Link
 	}
-	isRefused := p.network.Transport.HasInteractiveBacklog(link)
+	maxDelay := maxRetryQueueDelay
+	if q.AttemptCount == 0 {
+		maxDelay = maxFirstQueueDelay
+	}
+	isRefused := p.network.Transport.HasInteractiveBacklog(link, maxDelay) || (len(p.deferredAnswers) > 0 && p.Now-p.deferredAnswers[0].queuedAt > maxDelay)
 	if isRefused {
 		p.refusedAt = p.Now
 	}

@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -87,4 +88,34 @@ func TestOverdueCallsForLostVersionsLeaveRoomForNewCalls(t *testing.T) {
 	n.Run(replication.GetTimeLimit + time.Second)
 	n.checkGet(caller, version, replication.GetTimeLimit)
 	n.Run(replication.GetTimeLimit)
+}
+
+// core-7.
+func TestLoneHolderOfManyFeedsSendsCopiesBesideItsInventories(t *testing.T) {
+	t.Parallel()
+	const feedCount = 2500
+	n := coretest.NewNetwork(t, 12)
+	holder := n.Tabs[0]
+	n.LimitUplinks(100_000)
+	holder.RunAction(func(p *core.Internals) {
+		for index := range feedCount {
+			descriptor := coretest.NewDescriptor(fmt.Sprint("a feed with a name of ordinary length ", index))
+			storeOnlyCopy(n, holder, descriptor)
+			f := p.Feeds.Get(descriptor.ComputeID("test"))
+			replication.FeedOf(f).Holding.RequestInventory(p.Env.Now)
+			p.Feeds.Schedule(f)
+		}
+	})
+	n.Run(time.Minute)
+	copied := map[core.FeedID]bool{}
+	for _, tab := range n.Tabs[1:] {
+		for _, event := range tab.Events {
+			if event.Kind == driver.EventHeld {
+				copied[event.Feed] = true
+			}
+		}
+	}
+	if len(copied) < feedCount*9/10 {
+		t.Errorf("%d of %d feeds have a second holder after a minute, expected 90%%", len(copied), feedCount)
+	}
 }

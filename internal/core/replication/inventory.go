@@ -31,6 +31,8 @@ const (
 	maxCopyBytes = 512 << 10
 	maxCopyCount = 128
 	copyTimeout  = time.Second
+	// deferredInventorySpacing is the mean time between the inventories of all feeds whose copies wait.
+	deferredInventorySpacing = 10 * time.Millisecond
 	// inventoryCutoff leaves out versions that are about to expire.
 	inventoryCutoff = 15 * time.Second
 	// maxUnansweredCount is the number of a restored holding's inventories that take the shortest route although no root answers.
@@ -69,6 +71,9 @@ type inventoryState struct {
 	// copySource is the holder that this root has asked for copies first. copiedAt is the time of that, or of its last new copy.
 	copySource wire.PeerID
 	copiedAt   wire.Time
+	// deferredIDs are those that deferredRoot has requested while the uplink had no room for copies.
+	deferredIDs  []store.ID
+	deferredRoot wire.Address
 }
 
 // RequestInventory makes an inventory due now, and repeats it until a root answers. h may be nil.
@@ -101,6 +106,9 @@ func (p *Protocol) sendDueInventory(f *Feed) {
 	if next == nil && h.reportedAt != 0 && p.Now-h.reportedAt <= knownHolderLifetime && !p.mayBeSecondRoot(f) {
 		return
 	}
+	if len(h.deferredIDs) > 0 && next == h.inventoryLink && p.sendDeferredCopies(f) {
+		return
+	}
 	interval := h.inventoryDelay
 	switch {
 	case next != h.inventoryLink:
@@ -115,6 +123,7 @@ func (p *Protocol) sendDueInventory(f *Feed) {
 	if h.inventoryLink != nil && h.inventoryLink.Peer == h.ConfirmedRoot && next != h.inventoryLink {
 		h.ConfirmedRoot = 0
 	}
+	h.deferredIDs = nil
 	h.inventoryLink, h.InventoryAt, h.inventoryDelay = next, p.Now, min(max(h.inventoryDelay*5/4, holderWatchInterval), inventoryInterval)
 	p.handler.ReportRestoredLedger(f, MinHeldRequestCount)
 	sent, hasVersion := h.History.BuildInventory(p.Now+inventoryCutoff, h.confirmedSequence)
@@ -138,6 +147,18 @@ func (p *Protocol) sendDueInventory(f *Feed) {
 	} else {
 		p.network.ForwardRouted(m)
 	}
+}
+
+// sendDeferredCopies sends them if there is room, and reports whether f's next inventory waits for that.
+// Its answer would request the same, and the inventories of thousands of feeds would leave no room for any copy.
+func (p *Protocol) sendDeferredCopies(f *Feed) bool {
+	h := f.Holding
+	if p.network.Transport.HasBackgroundRoom() {
+		p.sendCopies(f, h.deferredRoot, h.deferredIDs)
+		h.deferredIDs, h.InventoryAt = nil, p.Now
+		return true
+	}
+	return p.Now-h.InventoryAt < min(time.Duration(len(p.feeds.Entries))*deferredInventorySpacing, knownHolderLifetime-inventoryInterval)
 }
 
 // rotateGateway returns the first hop for f's next inventory, or nil for the shortest route. After a reload no router knows
@@ -327,7 +348,11 @@ func (p *Protocol) HandleWant(m *network.Routed, r *wire.Reader) {
 	default:
 		h.ConfirmedRoot, h.confirmedSequence = m.Origin.Peer, max(h.confirmedSequence, sequence)
 	}
-	p.sendCopies(f, m.Origin, p.limitCopies(h, m.Origin.Peer, requested))
+	h.deferredRoot, h.deferredIDs = m.Origin, p.limitCopies(h, m.Origin.Peer, requested)
+	if p.network.Transport.HasBackgroundRoom() {
+		p.sendCopies(f, h.deferredRoot, h.deferredIDs)
+		h.deferredIDs = nil
+	}
 }
 
 // sendCopies sends the newest of the ascending ids, unless earlier copies are still queued.

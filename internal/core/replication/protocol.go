@@ -27,6 +27,8 @@ type Protocol struct {
 	signersRevision uint32
 	loadingIndex    int // See awaitsFirstValues.
 	unanswered      []unansweredAttempt
+	deferredAnswers []deferredAnswer
+	answerAt        wire.Time // When sendDeferredAnswer is due.
 	recentAnswers   []recentAnswer
 
 	// checkedFeeds wait for sendRootChecks.
@@ -42,13 +44,16 @@ func (p *Protocol) Init(env *driver.Env, feeds *feed.Table, network *network.Pro
 // Start opens the store. It follows Init, once the peer has its id.
 func (p *Protocol) Start() {
 	p.Store = store.New(store.Options{Retention: p.Options.Config.Retention + RetentionSlack, HasStorage: p.Options.Storage != nil, Run: uint64(p.ID)})
-	p.getAt = wire.Never
+	p.getAt, p.answerAt = wire.Never, wire.Never
 }
 
-// RunTimers sends the queued root checks, and repeats the pending Gets if that is due.
+// RunTimers sends the queued root checks and answers, and repeats the pending Gets if that is due.
 func (p *Protocol) RunTimers() {
 	if len(p.checkedFeeds) > 0 {
 		p.sendRootChecks()
+	}
+	if p.Now >= p.answerAt {
+		p.sendDeferredAnswer()
 	}
 	if p.Now >= p.getAt {
 		p.retryGets()
@@ -60,5 +65,5 @@ func (p *Protocol) GetDeadline() wire.Time {
 	if len(p.checkedFeeds) > 0 {
 		return p.Now
 	}
-	return min(p.getAt, p.Store.GetWriteTime())
+	return min(p.getAt, p.answerAt, p.Store.GetWriteTime())
 }

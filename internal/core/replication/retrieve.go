@@ -66,6 +66,10 @@ const (
 	// A mesh of minHedgedTabCount has routes of about three hops each way. Several holders answer a hedge, with up to maxHedgedBytes each.
 	minHedgedTabCount = 2000
 	maxHedgedBytes    = 4 * network.MaxBodyBytes
+	// A holder refuses a retry while an answer has waited for maxRetryQueueDelay, because that may be the call's own.
+	// A burst of first attempts adds no copies, and its retries would wait for tokens.
+	maxRetryQueueDelay = 250 * time.Millisecond
+	maxFirstQueueDelay = 4 * time.Second
 	// maxRecentAnswers bounds the answers that a holder remembers.
 	maxRecentAnswers      = MaxPendingGets
 	maxUnansweredAttempts = 16

@@ -13,6 +13,9 @@ func (s *Store) getPackedLimit() int { return max(MaxBytes-s.size, 0) + minPacke
 // CompressRecord returns the record of the held version with id, with its deflated form. The version keeps that if there is room.
 func (h *History) CompressRecord(id ID) *record.Record {
 	s, v := h.store, h.Get(id)
+	if !v.Record.NeedsCompression() {
+		return v.Record
+	}
 	compressed := v.Record.Compress(nil)
 	if packedBytes := s.packedBytes + getPackedBytes(compressed) - getPackedBytes(v.Record); packedBytes <= s.getPackedLimit() {
 		// limitPackedForms must look at this version again.

@@ -73,7 +73,7 @@ func TestBacklogOfRepliesLeavesHalfOfTheUplinkAndExpires(t *testing.T) {
 			hub.ends[index%3].send(make([]byte, replyBytes), ClassInteractive)
 		}
 		n.run(time.Second)
-		if !hub.HasInteractiveBacklog(nil) {
+		if !hub.HasInteractiveBacklog(nil, maxInteractiveDelay) {
 			t.Errorf("replies of %d bytes are no backlog after 1 s", replyBytes)
 		}
 		hub.SendUpdate(&hub.ends[3].Link, Message{Type: testType, Body: make([]byte, 40_000)}, 1)
@@ -81,8 +81,8 @@ func TestBacklogOfRepliesLeavesHalfOfTheUplinkAndExpires(t *testing.T) {
 		if n.run(2 * time.Second); len(hub.ends[3].remote.received) != 2 {
 			t.Errorf("%d messages have passed replies of %d bytes in 2 s, expected 2", len(hub.ends[3].remote.received), replyBytes)
 		}
-		if n.run(queueTimeout - time.Second); hub.GetUsage().TransferCount != 0 {
-			t.Errorf("%d replies of %d bytes are queued after queueTimeout, expected none", hub.GetUsage().TransferCount, replyBytes)
+		if n.run(interactiveTimeout - time.Second); hub.GetUsage().TransferCount != 0 {
+			t.Errorf("%d replies of %d bytes are queued after interactiveTimeout, expected none", hub.GetUsage().TransferCount, replyBytes)
 		}
 	}
 }
