@@ -32,26 +32,16 @@ func TestBatchedFeedsReachTheLargestSideOfASplitInTime(t *testing.T) {
 // A blind batched feed behind lagging replicas has had no request for over 4 minutes after a split.
 func TestBlindBatchedFeedsContinueAfterSplits(t *testing.T) {
 	t.Parallel()
-	// About 1 draw in 200 fails: see journal/what-the-limit-forces.md.
-	const failingSeed = 80
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			if seed == failingSeed {
-				knownbug.ExpectFailure(t, "K21 (blind)", "lacked a version for", func(t *testing.T) { checkBlindBatchedFeeds(t, seed) })
-			} else {
-				checkBlindBatchedFeeds(t, seed)
+			n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingNone, IsBatched: true, IsLagging: true})
+			n.RunFaults()
+			for index, f := range n.Feeds {
+				if f.MaxDelay > 4*time.Minute {
+					t.Errorf("a watcher of feed %d lacked a version for %v, expected at most 4m", index, f.MaxDelay)
+				}
 			}
 		})
-	}
-}
-
-func checkBlindBatchedFeeds(t *testing.T, seed uint64) {
-	n := coretest.NewUnreliableNetwork(t, seed, coretest.UnreliableSource{Timing: record.TimingNone, IsBatched: true, IsLagging: true})
-	n.RunFaults()
-	for index, f := range n.Feeds {
-		if f.MaxDelay > 4*time.Minute {
-			t.Errorf("a watcher of feed %d lacked a version for %v, expected at most 4m", index, f.MaxDelay)
-		}
 	}
 }
