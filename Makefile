@@ -36,8 +36,8 @@ test-short: build-package
 	e2e/isolate.sh go test -short $$(go list ./... | grep -Ev '/testbed/(acceptance|cluster|sim|swarm)$$')
 	npm test
 
-# The namespace has no route to a module proxy, so `go list` downloads the tests' dependencies first.
-test-go:
+# The namespace has no route to a module proxy, so `go list` downloads the tests' dependencies first. Anvil is among the npm packages.
+test-go: $(E2E_PACKAGES)
 	for module in $(GO_MODULES); do \
 		(cd $$module && go list -deps -test ./... >/dev/null && $(CURDIR)/e2e/isolate.sh go test -timeout 25m ./...) || exit 1; \
 	done

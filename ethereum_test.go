@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -17,7 +18,9 @@ import (
 // startAnvil returns the URL of a real Ethereum node that mines on request, and a JSON-RPC client for it.
 func startAnvil(t *testing.T) (string, func(method, parameters string) json.RawMessage) {
 	paths, _ := filepath.Glob("e2e/node_modules/@foundry-rs/anvil-*/bin/anvil")
-	if len(paths) == 0 {
+	if len(paths) == 0 && os.Getenv("CI") != "" {
+		t.Fatal("anvil is not installed: run `npm ci` in e2e")
+	} else if len(paths) == 0 {
 		t.Skip("anvil is not installed: run `npm ci` in e2e")
 	}
 	process := exec.Command(paths[0], "--port", "0", "--no-mining")
