@@ -36,6 +36,8 @@ type State struct {
 	servedBefore wire.Time
 	// catchUpUntil is nonzero until the application has its first value.
 	catchUpUntil wire.Time
+	// hasHadRecord means that some peer has answered the subscription.
+	hasHadRecord bool
 	Floor        *Floor
 	leaseWatch   lease.Watch
 	forks        *displayedForks
@@ -86,8 +88,8 @@ func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 	f.recordHigherVersion()
 	status, changeAt := p.EvaluateLease(f)
 	isLive, isShown := status == driver.StatusLive, false
-	if f.catchUpUntil != 0 && p.mayMissResults(f) {
-		f.catchUpUntil = max(f.catchUpUntil, p.Now+CatchUpTimeout)
+	if f.catchUpUntil != 0 {
+		p.extendCatchUp(f)
 	}
 	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.Now >= f.catchUpUntil {
 		if isShown = p.advanceDisplay(f, isLive); isShown {
@@ -119,6 +121,19 @@ func (p *Protocol) showRecordOrStatus(f *Feed, origin driver.Origin) {
 		p.Stats.SharedDisplayCount++
 	}
 	p.Host.Display(driver.Value{Feed: f.ID, Record: f.Displayed, Epoch: f.epoch, Status: f.Status, Origin: origin, PreviousStaleAt: previousStaleAt})
+}
+
+// extendCatchUp keeps silence from showing that no peer fetches f, while results may be missed or subscriptions are answered late.
+func (p *Protocol) extendCatchUp(f *Feed) {
+	// A record that is not outdated ends the catch-up, unless it is below the floor.
+	isAnswer := f.Record != nil && (!f.hasHadRecord || (!p.isOutdated(f) && f.Record.Compare(f.Displayed) >= 0 && f.Floor == nil))
+	if isAnswer && p.Now > f.DisplayedAt+driver.FreshnessBound && !p.feeds.IsFetchedLocally(f.AsFeed()) {
+		p.lateAnswerAt = p.Now
+	}
+	f.hasHadRecord, f.catchUpUntil = f.hasHadRecord || f.Record != nil, max(f.catchUpUntil, p.lateAnswerAt+CatchUpTimeout)
+	if p.mayMissResults(f) {
+		f.catchUpUntil = p.Now + CatchUpTimeout
+	}
 }
 
 // mayMissResults reports whether f can have fetchers that this peer does not hear from, because it has not joined or the mesh is split.

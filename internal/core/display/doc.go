@@ -11,7 +11,7 @@
 // # The first value
 //
 // It waits for a record whose next request was not yet due when the peer started. While the share is under 1 another side may be ahead, so the
-// record's request or lease must date from after the start. With the whole share the wait ends after CatchUpTimeout.
+// record's request or lease must date from after the start. With the whole share the wait ends after CatchUpTimeout. It starts again whenever a subscription is answered late.
 //
 // A restored record with the provider's signature is replaced only by a later one, unless its time is in the future. Any other record that may be
 // older than the restored one needs a later publish time, or a lease that starts after the restore. A lower version needs that lease in any case, and

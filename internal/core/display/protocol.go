@@ -5,14 +5,17 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/feed"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Protocol is one peer's state of this protocol.
 type Protocol struct {
 	*driver.Env
-	handler Handler
-	feeds   *feed.Table
-	network *network.Protocol
+	// lateAnswerAt is when a new subscription last got a record over FreshnessBound after its start, or zero.
+	lateAnswerAt wire.Time
+	handler      Handler
+	feeds        *feed.Table
+	network      *network.Protocol
 
 	Clocks          []ProviderClock
 	TimerDelay      lease.TimerDelay
