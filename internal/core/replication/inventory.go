@@ -295,7 +295,7 @@ func (p *Protocol) listMissing(f *Feed, received *inventory) (missing []store.ID
 	h := f.Holding
 	needsLatest := !received.isSuperseded && !p.isCurrentHolder(h)
 	for _, id := range received.Added {
-		isOutdated := h.History.HasExpired(id) && id.Compare(h.newest) < 0 && (!needsLatest || id.GetVersion() < received.MinUnsupersededVersion)
+		isOutdated := h.hasOutlived(id) && (!needsLatest || id.GetVersion() < received.MinUnsupersededVersion)
 		if !isOutdated && h.History.Get(id) == nil && !h.History.IsVersionFull(id) {
 			missing = append(missing, id)
 		}

@@ -115,6 +115,11 @@ func (p *Protocol) sendMissing(f *Feed, r *Replica, isSpare bool) {
 	}
 }
 
+// hasOutlived reports whether h has expired id or a later version, and has stored a still later one since. A holder that was stopped offers such versions as young.
+func (h *Holding) hasOutlived(id store.ID) bool {
+	return h.History.HasExpired(id) && id.Compare(h.newest) < 0
+}
+
 // HandleStoreQuery answers with the versions that are durable and those that are missing. The others await their write.
 func (p *Protocol) HandleStoreQuery(l *network.Link, r *wire.Reader) {
 	var needsInventory, isIdle bool
@@ -141,7 +146,7 @@ func (p *Protocol) HandleStoreQuery(l *network.Link, r *wire.Reader) {
 		p.StoreRecord(f, f.Record, store.Times{StoredAt: p.Now, CurrentAt: f.Notice.CheckedAt})
 	}
 	for _, queriedID := range queried {
-		if v := h.History.Get(queriedID); v == nil && !h.History.IsVersionFull(queriedID) {
+		if v := h.History.Get(queriedID); v == nil && !h.History.IsVersionFull(queriedID) && !h.hasOutlived(queriedID) {
 			missing = append(missing, queriedID)
 		} else if v != nil && v.IsDurable() {
 			stored = append(stored, v.ID)

@@ -15,7 +15,8 @@ import (
 // expire nothing and fill up. No wall clock may decide that a saved version is old. Instead each run records how long it has
 // held the entries of earlier ones, and the next continues from there. Concurrent runs overwrite each other's times, and never add them.
 
-const runAgeInterval = 15 * time.Second
+// The time between two writes is an eighth of the time since the first, so that a short run loses little of its time too.
+const minRunAgeInterval, runAgeInterval = time.Second, 15 * time.Second
 
 // runAge relates an earlier run's clock to this one's.
 type runAge struct {
@@ -27,8 +28,8 @@ type runAge struct {
 }
 
 type runAges struct {
-	ages      []runAge // Ascending by run.
-	agesDueAt wire.Time
+	ages                   []runAge // Ascending by run.
+	agesDueAt, firstAgesAt wire.Time
 }
 
 // buildRunAgeKey returns a key that no version has.
@@ -106,12 +107,13 @@ func (s *Store) WriteRunAges(now wire.Time) {
 	if now < s.agesDueAt || (s.size <= largeHistoryBytes && s.feedCount < MaxIdleFeedCount/8) {
 		return
 	}
-	s.agesDueAt = now + runAgeInterval
+	s.firstAgesAt = cmp.Or(s.firstAgesAt, now)
+	s.agesDueAt = now + min(max((now-s.firstAgesAt)/8, minRunAgeInterval), runAgeInterval)
 	if len(s.ages) > 0 && s.batch == nil {
 		s.writeSupersessions()
 	}
 	for index := range s.ages {
-		if a := &s.ages[index]; a.storedAge < s.retention && now-a.reachedAt >= a.storedAge+runAgeInterval {
+		if a := &s.ages[index]; a.storedAge < s.retention && now-a.reachedAt >= a.storedAge+minRunAgeInterval {
 			a.storedAge = now - a.reachedAt
 			s.PutEntry(a.encodeEntry())
 		}

@@ -80,3 +80,13 @@ func TestRunAgeDoesNotApplyToLaterEntriesOfThatRun(t *testing.T) {
 		t.Errorf("the later entry is %v old, expected 0s", now-h.newestAt)
 	}
 }
+
+func TestShortRunsCountTowardTheAge(t *testing.T) {
+	disk := newFullDisk()
+	for range 3 {
+		disk.runStores(1, 12*time.Second)
+	}
+	if s, now := disk.runStores(1, 0); now-s.histories[0].newestAt < 30*time.Second || now-s.histories[0].newestAt > 36*time.Second {
+		t.Errorf("an entry is %v old after three runs of 12 s, expected 30 to 36 s", now-s.histories[0].newestAt)
+	}
+}
