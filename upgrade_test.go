@@ -54,6 +54,17 @@ func listInterruptedUpgrades(t *testing.T, fixture string) map[string]string {
 	return crashes
 }
 
+func TestSnapshotOfRelease040OpensOverACrashOfThisRelease(t *testing.T) {
+	t.Parallel()
+	directory, feed := t.TempDir(), parseRecordedFeed(t, "public", func() int64 { return 1 })
+	waitForVersion(t, subscribeFeed(t, startMesh(t, Options{StateDirectory: directory}), feed), 1)
+	mesh := startMesh(t, Options{StateDirectory: copyFiles(t, copyFiles(t, t.TempDir(), directory, "*.log?"), "testdata/killed-0.4.0", "*")})
+	requireLoading(t, subscribeFeed(t, mesh, feed), 0, recordedVersion)
+	if _, err := GetByHash(t.Context(), mesh, feed, recordedVersion, fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, `{"v":%d}`, recordedVersion)))); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestInterruptedUpgradeLosesNoHeldVersionAndNoFloor(t *testing.T) {
 	t.Parallel()
 	runConcurrently(t, map[string]uint64{"0.1.0": 0, "0.2.0": 5, "0.3.0": 5, "0.4.0": 5}, func(t *testing.T, heldCount uint64) {

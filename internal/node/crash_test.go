@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	held "github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -220,3 +221,20 @@ func openTestStores(t *testing.T, path string) testStores {
 }
 
 func (s testStores) close() error { return errors.Join(s.held.close(), s.values.close()) }
+
+func TestLogOfACrashWithMoreEpochsDoesNotLowerALaterCopy(t *testing.T) {
+	directory, backup, write := t.TempDir(), t.TempDir(), buildVersionWrite(509)
+	write.values[1] = storedValue{record: write.values[1].record, epoch: 1}
+	running := openTestStores(t, directory)
+	requireSuccess(t, running.values.save(write))
+	crashed := copyOpenDirectory(t, directory)
+	// The times of the writes are in milliseconds.
+	time.Sleep(50 * time.Millisecond)
+	standby := openTestStores(t, backup)
+	requireSuccess(t, errors.Join(running.close(), standby.values.save(buildVersionWrite(518)), standby.close()))
+	requireSuccess(t, os.WriteFile(filepath.Join(crashed, databaseName), readDatabase(t, backup, databaseName), 0o600))
+	s, err := openStore(crashed)
+	requireSuccess(t, err)
+	requireStoredValues(t, "the restored copy", s, buildVersionWrite(518).values)
+	requireSuccess(t, s.close())
+}

@@ -56,8 +56,12 @@ type storedValue struct {
 
 // isAfter reports whether v is a higher floor than other. Either may have no record.
 func (v storedValue) isAfter(other storedValue) bool {
-	if v.record == nil || other.record == nil || v.epoch != other.epoch {
-		return v.record != nil && (other.record == nil || v.epoch > other.epoch)
+	if v.record == nil || other.record == nil {
+		return v.record != nil
+	}
+	if v.epoch != other.epoch {
+		// An epoch counts the history of one directory, and the two may be of different ones.
+		return v.age < other.age || (v.age == other.age && v.epoch > other.epoch)
 	}
 	decoded, err := record.Decode(v.record)
 	otherDecoded, otherErr := record.Decode(other.record)

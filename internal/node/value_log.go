@@ -143,7 +143,7 @@ func (l *valueLog) selectLaterValues(payloads [][]byte) (selected [][]byte, err 
 		write := storeWrite{startEpoch: max(startEpoch, logged.startEpoch)}
 		selected = append(selected, encodeValueWrite(write, 0, time.Time{}))
 		for key, value := range logged.values {
-			if value.isAfter(readValue(transaction, key)) {
+			if value.age = computeAge(value.savedAt); value.isAfter(readValue(transaction, key)) {
 				write.values = map[core.FeedID]storedValue{key: value.storedValue}
 				selected = append(selected, encodeValueWrite(write, value.sequence, value.savedAt))
 			}

@@ -41,8 +41,8 @@ type Options struct {
 	// Apply writes payloads, in order, and marker to the database, atomically and durably. It may
 	// get the same payloads again, before any later ones. It may run concurrently with Append.
 	Apply func(payloads [][]byte, marker uint64) error
-	// SelectAdditions returns payloads that have only those writes of payloads that undo nothing in the database. It is called if the database
-	// has no marker. The files are then applied already, or are from before the database was replaced by an older or a newer copy.
+	// SelectAdditions returns payloads that have only those writes of payloads that undo nothing in the database. It is called unless the database
+	// has the files' marker. The files are then applied already, or are from before the database was replaced by an older or a newer copy.
 	SelectAdditions func(payloads [][]byte) ([][]byte, error)
 	// ReportDamage makes the log go on without the writes that damage has taken. If it is nil, damage is an error with ErrDamaged.
 	ReportDamage func(error)
@@ -73,40 +73,25 @@ func listNames(name string) []string { return []string{name + ".log2", name + ".
 // listEarlierNames is listNames for release 0.4.0. It creates and removes those by path, also in the directory of a successor that has taken its path.
 func listEarlierNames(name string) []string { return []string{name + ".log0", name + ".log1"} }
 
-// hasData reports whether one of the files names may have any bytes.
-func hasData(directory *os.Root, names []string) bool {
-	return slices.ContainsFunc(names, func(name string) bool {
-		info, err := directory.Stat(name)
-		return !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size() > 0)
-	})
-}
-
 // Open returns the payloads of a process that did not close the log, which may not have been applied.
 // It writes nothing. The caller holds the database's lock.
 func Open(options Options) (l *Log, payloads [][]byte, err error) {
-	names, otherNames := listNames(options.Name), listEarlierNames(options.Name)
+	names := listNames(options.Name)
 	l = &Log{options: options, active: &segment{name: names[0]}, other: &segment{name: names[1]}}
-	if !hasData(options.Directory, names) && hasData(options.Directory, otherNames) {
-		names, otherNames = otherNames, names
-	}
-	older, olderErr := recoverSegment(options.Directory, names[0], options.Marker)
-	newer, newerErr := recoverSegment(options.Directory, names[1], options.Marker)
-	if err := errors.Join(newerErr, olderErr); err != nil {
+	found, err := recoverLog(options.Directory, names, options.Marker)
+	other, otherErr := recoverLog(options.Directory, listEarlierNames(options.Name), options.Marker)
+	if err := errors.Join(err, otherErr); err != nil {
 		return nil, nil, err
 	}
-	if older.generation > newer.generation {
-		names[0], names[1], newer, older = names[1], names[0], older, newer
+	// A directory has both if a copy from one release was restored over the crash of the other.
+	if other.hasData && (!found.hasData || (other.hasMarker && !found.hasMarker)) {
+		found, other = other, found
 	}
-	l.leftoverNames = slices.Concat(otherNames, names)
-	damage := cmp.Or(newer.damage, older.damage)
-	if damage == nil && options.Marker != 0 && newer.generation-options.Marker > 2 {
-		damage = newDamageError(names[1], "it has generation %d, and its database expects %d to %d", newer.generation, options.Marker, options.Marker+2)
-	}
-	if err := l.handleDamage(damage); err != nil {
+	if err := l.handleDamage(found.damage); err != nil {
 		return nil, nil, err
 	}
-	l.recovered = slices.Concat(older.payloads, newer.payloads)
-	if options.Marker == 0 && len(l.recovered) > 0 {
+	l.leftoverNames, l.recovered = slices.Concat(other.names, found.names), found.payloads
+	if !found.hasMarker && len(l.recovered) > 0 {
 		if l.recovered, err = options.SelectAdditions(l.recovered); err != nil {
 			return nil, nil, err
 		}

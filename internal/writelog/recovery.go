@@ -2,17 +2,47 @@ package writelog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"slices"
 )
+
+// recoveredLog is what a process that did not close its log has left in two files.
+type recoveredLog struct {
+	// names has the older file first.
+	names    []string
+	payloads [][]byte
+	damage   error
+	// hasMarker means that the payloads follow the database's last checkpoint.
+	hasData, hasMarker bool
+}
+
+// recoverLog reads the two files names of directory. marker is Options.Marker.
+func recoverLog(directory *os.Root, names []string, marker uint64) (recoveredLog, error) {
+	older, olderErr := recoverSegment(directory, names[0], marker)
+	newer, newerErr := recoverSegment(directory, names[1], marker)
+	if older.generation > newer.generation {
+		names, newer, older = []string{names[1], names[0]}, older, newer
+	}
+	found := recoveredLog{
+		names: names, payloads: slices.Concat(older.payloads, newer.payloads), damage: cmp.Or(newer.damage, older.damage),
+		hasData: older.hasData || newer.hasData, hasMarker: marker != 0 && newer.generation-marker <= 2,
+	}
+	if found.damage == nil && marker != 0 && !found.hasMarker {
+		found.damage = newDamageError(names[1], "it has generation %d, and its database expects %d to %d", newer.generation, marker, marker+2)
+	}
+	return found, errors.Join(olderErr, newerErr)
+}
 
 // recoveredSegment is what a process that did not close its log has left in one file.
 type recoveredSegment struct {
 	generation uint64
 	payloads   [][]byte
+	hasData    bool
 	// damage has ErrDamaged if a committed frame may be missing from payloads.
 	damage error
 }
@@ -29,9 +59,10 @@ func recoverSegment(directory *os.Root, name string, marker uint64) (found recov
 			found = recoverWithoutHeader(data, marker)
 			found.damage = newDamageError(name, "the file or its header is missing or changed")
 		}
+		found.hasData = len(data) > 0
 		return found, nil
 	}
-	found.generation = binary.BigEndian.Uint64(data[len(magic):])
+	found.hasData, found.generation = true, binary.BigEndian.Uint64(data[len(magic):])
 	switch end := binary.BigEndian.Uint64(data[len(magic)+8:]); string(data[:len(magic)]) {
 	case magic:
 		found.payloads, found.damage = parseCommittedFrames(name, data, found.generation, end)
