@@ -9,8 +9,8 @@ The module also ignored the count of those entries that the core returns.
 
 **Fix.**
 
-- New entries go to `fetchmesh-held-2`, and heartbeats to a new channel, so no earlier tab reads them or is prompted to restore.
-- A Worker copies the entries of `fetchmesh-held-1` as soon as it exists, before its module has loaded, and again after the first heartbeat that a writer of 0.3.0 or 0.4.0 misses. Their other tabs start to delete after the third.
+- New entries go to `fetchmesh-held-2`, where no earlier tab reads them.
+- A Worker copies the entries of `fetchmesh-held-1` as soon as it exists, before its module has loaded, every 10 s while a writer of 0.3.0 or 0.4.0 runs, and after the first heartbeat that one misses. Their other tabs start to delete after the third.
   The originals stay until the core expires them. A crash or a full quota during the copy therefore needs no recovery, and an earlier tab that resumes finds what it wrote.
 - The device id comes from the earlier database, so that tabs of two releases count as one holder.
 - `Store.Restore` deletes an entry only if its checksum holds and its content fails the hash. Any other may be of an unknown format, and so may one whose feed the peer cannot open. Those stay, in native peers too.

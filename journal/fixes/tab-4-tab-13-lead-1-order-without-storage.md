@@ -15,7 +15,7 @@
 **Fix.** The page keeps the last shown position of 10,000 feeds in memory (`PageFloors`), and a subscription starts from the later of that and the stored one. A feed whose position was evicted continues above every evicted epoch.
 A returning page keeps its start epoch only if `localStorage` still has exactly that one. Otherwise it takes a new one from the clock, as a new page does.
 
-For a private source without `owner`, a position that storage lacks is treated like one with other credentials: a logout that clears site data must not hold the next user back for good.
+For a private source whose user is in a cookie or in `fetch`, a position that was cleared from storage is treated like one with other credentials: a logout that clears site data must not hold the next user back for good.
 
 **Test.** `js/test/page-floors.test.ts`.
 

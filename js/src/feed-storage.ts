@@ -105,7 +105,7 @@ export class FeedStorage {
 
   /**
    * Returns whose the restored `entry` is. It is probably another user's if it is inherited and another owner has passed
-   * it, if it was stored with other credentials, or if it has no owner and storage lacks it, as after a logout.
+   * it, if it was stored with other credentials, or if its user is unknown and storage has been cleared, as at a logout.
    */
   classifyUser(entry: StoredEntry): FloorUser {
     if (this.ownerlessKeys && entry === this.inherited) {
@@ -114,8 +114,9 @@ export class FeedStorage {
     }
     if (this.fingerprint === undefined) return 'same';
     if (entry.fingerprint === undefined) return 'unknown';
-    if (entry.fingerprint !== this.fingerprint || this.isPageFloorOnly) return 'other';
-    return this.hasUnknownUser ? 'unknown' : 'same';
+    if (entry.fingerprint !== this.fingerprint) return 'other';
+    if (!this.hasUnknownUser) return 'same';
+    return this.isPageFloorOnly && !isLocalStorageDenied() ? 'other' : 'unknown';
   }
 
   /** Reports whether the floor in localStorage is after `entry`, or unknown. */

@@ -143,3 +143,44 @@ test('a browser has one device id in the tabs of all releases, whichever starts 
   expect(await new HeldStore('shop', onError).readDevice(8)).toBe(8);
   expect(await (await openFormat1()).addDevice(9)).toBe(8);
 });
+
+const listFormat1Keys = async (): Promise<number[]> => [...(await (await openFormat1()).listKeys())].map((key) => parseInt(key, 16));
+
+test('while a tab of an earlier release writes, its database has the new entries too, until the core deletes them', async () => {
+  await writeFormat1Entries(1);
+  const store = new HeldStore('shop', onError);
+  const commitChange = async (key: number, value?: Bytes): Promise<void> => {
+    store.addChange(encodeNumber(key), value);
+    await store.commit();
+  };
+  await commitChange(1, encodeNumber(1));
+  await store.format1.synchronize(false);
+  expect(await listFormat1Keys()).toEqual([0]);
+  await store.format1.synchronize(true);
+  await commitChange(2, encodeNumber(2));
+  expect(await listFormat1Keys()).toEqual([0, 1, 2]);
+  await commitChange(1);
+  expect(await listFormat1Keys()).toEqual([0, 2]);
+
+  // A peer of 0.4.0 would evict saved versions if it restored more than its limit.
+  await commitChange(3, new Uint8Array(33 << 20));
+  await store.format1.synchronize(true);
+  await commitChange(4, encodeNumber(4));
+  expect([await listFormat1Keys(), await restoreKeys()]).toEqual([[0], [0, 2, 3, 4]]);
+});
+
+test('the core gets what an open tab of an earlier release writes, so that the copies expire', async () => {
+  const [store, restorePage] = [new HeldStore('shop', onError), vi.fn()];
+  await store.restore(restorePage);
+  await writeFormat1Entries(1);
+  for (let round = 0; round < 2; round++) await store.format1.synchronize(true);
+  expect(restorePage.mock.calls).toEqual([[[encodeNumber(0), encodeNumber(1000)]]]);
+});
+
+test.fails('keep-3: a tab of an earlier release can read new entries of over 32 MiB', async () => {
+  const store = new HeldStore('shop', onError);
+  store.addChange(encodeNumber(1), new Uint8Array(33 << 20));
+  await store.commit();
+  await store.format1.synchronize(true);
+  expect(await listFormat1Keys()).toEqual([1]);
+});

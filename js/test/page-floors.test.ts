@@ -70,6 +70,18 @@ test('after a logout that clears site data, the next user of a private feed with
   expect((await runSubscription(mesh, 'direct', Array<number>(11).fill(7), account)).at(-1)).toMatchObject({ epoch: (first?.epoch ?? 0) + 1, version: 7n });
 });
 
+test.for([
+  ['blocked', {}],
+  ['blocked', { Authorization: 'alice' }],
+  ['cleared', { Authorization: 'alice' }],
+] as const)('with %s site data a private feed with the same headers (%j) keeps its floor', async ([loss, headers]) => {
+  if (loss === 'blocked') blockSiteData();
+  const [mesh, account] = [openMesh({ mode: 'direct' }), declarePrices({ scope: 'private', pollIntervalMs: 1000, headers })];
+  await runSubscription(mesh, 'direct', [50], account);
+  if (loss === 'cleared') await clearSiteData();
+  expect(await runSubscription(mesh, 'direct', Array<number>(15).fill(7), account)).toEqual([]);
+});
+
 test.for(LOSSES)("with %s site data a page that returns from the back-forward cache is above the next page's epoch", async (loss) => {
   if (loss === 'blocked') blockSiteData();
   const mesh = openMesh({ mode: 'direct' });

@@ -1,6 +1,6 @@
 import { readFileSync } from 'node:fs';
 import { IDBFactory, IDBKeyRange } from 'fake-indexeddb';
-import { expect, onTestFinished, test, vi } from 'vitest';
+import { expect, onTestFinished, test, vi, type Mock } from 'vitest';
 import type { WorkerMessage } from '../src/engine/messages.ts';
 import { Driver } from '../src/worker/driver.ts';
 import { HeldStore } from '../src/worker/held-store.ts';
@@ -29,6 +29,11 @@ class FakeChannel {
 
 const OPTIONS = { namespace: 'shop', trackers: ['ws://tracker.test'], device: 8, isMobile: false, isReceiveOnly: false, hasDirectFallback: false, curveUrl: '', signers: '{}' };
 
+function createBridge(): { isMirroring: boolean; synchronize: Mock<(hasWriter: boolean) => Promise<void>> } {
+  const bridge = { isMirroring: false, synchronize: vi.fn((hasWriter: boolean): Promise<void> => ((bridge.isMirroring = hasWriter), Promise.resolve())) };
+  return bridge;
+}
+
 function stubBrowser(): void {
   for (const [name, value] of Object.entries({ BroadcastChannel: FakeChannel, indexedDB: new IDBFactory(), IDBKeyRange, WebSocket: class { close(): void {} } })) vi.stubGlobal(name, value);
 }
@@ -47,7 +52,7 @@ test("a Worker starts with the database's device id, and reads the held rows aga
   await startDriver();
   expect(call.mock.calls.find(([name]) => name === 'start')?.[1][1]).toBe(7);
 
-  const [writer, reader] = [new SiblingWatch('shop', vi.fn(), vi.fn()), new SiblingWatch('shop', vi.fn(), vi.fn())];
+  const [writer, reader] = [new SiblingWatch('shop', vi.fn(), createBridge()), new SiblingWatch('shop', vi.fn(), createBridge())];
   writer.reportWrite();
   reader.close();
   vi.advanceTimersByTime(10_000);
@@ -59,20 +64,25 @@ test("a Worker starts with the database's device id, and reads the held rows aga
   expect(restore).toHaveBeenCalledTimes(2);
 });
 
-test('the entries of an earlier release are copied before its other tabs notice the stop of their writer, which hear of no new writer', () => {
+test('the entries of an earlier release are copied while their writer runs, and again before its other tabs notice its stop', () => {
   stubBrowser();
   vi.useFakeTimers({ toFake: ['setInterval', 'clearInterval'] });
-  const [onWriterStopped, onFormat1WriterSilent, earlierTab] = [vi.fn(), vi.fn(), new FakeChannel('fetchmesh-holders/shop')];
-  const watch = new SiblingWatch('shop', onWriterStopped, onFormat1WriterSilent);
-  onTestFinished(() => (watch.close(), earlierTab.close()));
+  const [onWriterStopped, format1, earlierTab] = [vi.fn(), createBridge(), new FakeChannel('fetchmesh-holders/shop')];
+  const [watch, otherWatch] = [new SiblingWatch('shop', onWriterStopped, format1), new SiblingWatch('shop', vi.fn(), createBridge())];
+  onTestFinished(() => (watch.close(), otherWatch.close(), earlierTab.close()));
   earlierTab.onmessage = vi.fn();
   watch.reportWrite();
-  earlierTab.postMessage('writer');
-  vi.advanceTimersByTime(2000);
-  expect([onFormat1WriterSilent.mock.calls.length, onWriterStopped.mock.calls.length]).toEqual([1, 0]);
-  vi.advanceTimersByTime(2000);
-  expect([onFormat1WriterSilent.mock.calls.length, onWriterStopped.mock.calls.length]).toEqual([1, 1]);
+  vi.advanceTimersByTime(5000);
   expect(earlierTab.onmessage).not.toHaveBeenCalled();
+  for (let second = 0; second < 15; second++) {
+    earlierTab.postMessage('writer');
+    vi.advanceTimersByTime(1000);
+  }
+  expect(earlierTab.onmessage).toHaveBeenCalled();
+  vi.advanceTimersByTime(1000);
+  expect([format1.synchronize.mock.calls, onWriterStopped.mock.calls]).toEqual([[[true], [true], [true]], []]);
+  vi.advanceTimersByTime(10_000);
+  expect([format1.isMirroring, onWriterStopped.mock.calls]).toEqual([false, [[]]]);
 });
 
 test.for([new Uint8Array(100).fill(2), { format: 3 }])('a held entry that cannot be read is reported, and is not deleted (%#)', async (value) => {

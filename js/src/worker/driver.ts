@@ -56,7 +56,7 @@ export class Driver {
     this.requests = new Requests(outbox, (report) => this.handleMessage(report));
     this.heldStore = new HeldStore(options.namespace, (message) => outbox.post({ type: 'error', message }));
     // This Worker may replace one of 0.4.0, whose entries an open tab of 0.3.0 deletes within 4 s.
-    if (!options.isReceiveOnly) void this.heldStore.copyFormat1Entries();
+    if (!options.isReceiveOnly) void this.heldStore.format1.synchronize(false);
   }
 
   /** May precede `start`, while the module loads. */
@@ -80,7 +80,7 @@ export class Driver {
     if (isReceiveOnly) return;
     const restoreHeld = (): void => void this.heldStore.restore((keysAndValues) => this.peer.call('restoreHeld', [], ...keysAndValues));
     // The mesh gives a version to one tab of a browser, so the others take over its rows when it stops.
-    this.siblings = new SiblingWatch(namespace, restoreHeld, () => void this.heldStore.copyFormat1Entries());
+    this.siblings = new SiblingWatch(namespace, restoreHeld, this.heldStore.format1);
     restoreHeld();
   }
 

@@ -1,3 +1,4 @@
+import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
 import type { Bytes } from '../engine/messages.ts';
 import { toError } from '../errors.ts';
 import { waitForRequest } from '../value-store.ts';
@@ -11,6 +12,13 @@ const PAGE_ENTRY_COUNT = 256;
 /** A put, or without a value a delete. */
 export type Change = [key: Bytes, value?: Bytes];
 export type Page = [key: Bytes, value: Bytes][];
+
+/** The core reports an empty value as unreadable, and leaves its row alone. */
+const toBytes = (value: unknown): Bytes => (ArrayBuffer.isView(value) ? (value as Bytes) : new Uint8Array());
+
+export function splitIntoPages(keys: string[]): string[][] {
+  return Array.from({ length: Math.ceil(keys.length / PAGE_ENTRY_COUNT) }, (_, index) => keys.slice(index * PAGE_ENTRY_COUNT, (index + 1) * PAGE_ENTRY_COUNT));
+}
 
 /** One connection to a database of held entries. No transaction waits for a callback, so a frozen tab cannot block another. */
 export class HeldDatabase {
@@ -52,18 +60,26 @@ export class HeldDatabase {
       const reading = Promise.all([waitForRequest(store.getAllKeys(range, PAGE_ENTRY_COUNT)), waitForRequest(store.getAll(range, PAGE_ENTRY_COUNT))]);
       transaction.commit();
       const [keys, values] = (await reading) as [ArrayBuffer[], unknown[]];
-      // The core reports an empty value as unreadable, and leaves its row alone.
-      if (keys.length > 0) yield values.map((value, index) => [new Uint8Array(keys[index] ?? []), ArrayBuffer.isView(value) ? (value as Bytes) : new Uint8Array()]);
+      if (keys.length > 0) yield values.map((value, index) => [new Uint8Array(keys[index] ?? []), toBytes(value)]);
       if (keys.length < PAGE_ENTRY_COUNT) return;
       range = IDBKeyRange.lowerBound(keys.at(-1), true);
     }
   }
 
-  /** Returns the entries of `page` whose keys the database lacks. */
-  async listMissing(page: Page): Promise<Page> {
+  /** Returns the keys of all entries, in hex. */
+  async listKeys(): Promise<Set<string>> {
+    const keys = await waitForRequest(this.database.transaction(STORE_NAME).objectStore(STORE_NAME).getAllKeys(IDBKeyRange.lowerBound(DEVICE_KEY, true)));
+    return new Set(keys.map((key) => bytesToHex(new Uint8Array(key as ArrayBuffer))));
+  }
+
+  /** Returns the entries with `keys`, which are in hex, as far as they still exist. */
+  async readEntries(keys: string[]): Promise<Page> {
     const store = this.database.transaction(STORE_NAME).objectStore(STORE_NAME);
-    const storedKeys = await Promise.all(page.map(([key]) => waitForRequest(store.getKey(key))));
-    return page.filter((_, index) => storedKeys[index] === undefined);
+    const readEntry = async (key: Bytes): Promise<Page> => {
+      const value = await waitForRequest<unknown>(store.get(key));
+      return value === undefined ? [] : [[key, toBytes(value)]];
+    };
+    return (await Promise.all(keys.map((key) => readEntry(hexToBytes(key))))).flat();
   }
 
   /** Resolves when all changes have reached the disk, or rejects and applies none. */
