@@ -12,6 +12,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 var (
@@ -27,6 +28,8 @@ type rotatingProxy struct {
 	disks      []*coretest.Disk
 	signingKey ed25519.PrivateKey
 	accepted   []ed25519.PrivateKey
+	// editResult, unless it is nil, changes a response before it is signed.
+	editResult func(*driver.FetchResult)
 }
 
 // startRotation returns after the first two steps of a rotation: all tabs accept both keys, and the proxy has signed with the next one for 15 s.
@@ -36,6 +39,9 @@ func startRotation(t *testing.T, contract core.Contract, batchLimit int) *rotati
 	r.descriptor = &core.Descriptor{Source: "chain", Name: "balance", Proof: proof.NewProxyPolicy(coretest.NewDescriptor("").PublicKey), Contract: contract, Batch: record.Batch{Limit: batchLimit}}
 	r.Respond = func(*core.Descriptor) driver.FetchResult {
 		result := driver.FetchResult{Version: 5, Content: restingContent, PublishedAt: coretest.Epoch, Revision: uint64(coretest.Epoch + r.Now.Milliseconds())}
+		if r.editResult != nil {
+			r.editResult(&result)
+		}
 		result.Signature = proof.SignAsProxy(r.signingKey, provider.ConvertToRecord(&result).BuildProviderStatement(r.descriptor))
 		return result
 	}
@@ -127,4 +133,30 @@ func TestSlowFeedIsRequestedAgainWhenItsSignerIsRemoved(t *testing.T) {
 			r.requireRetrieval("after the new request")
 		})
 	}
+}
+
+func TestRestingFeedReturnsToItsTrueVersionWhenALeakedKeyIsRemoved(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "sign-5", "with version 6, expected live with 5", func(t *testing.T) {
+		r := startRotation(t, core.Contract{Timing: record.TimingSampled, Period: 2 * time.Second}, 0)
+		r.AllowsNewEpochs = true
+		for _, tab := range r.Tabs[1:] {
+			tab.Subscribe(r.descriptor, coretest.BuildSubscribeOptions(r.descriptor))
+		}
+		publishedAt := coretest.Epoch + r.Now.Milliseconds()
+		r.signingKey, r.editResult = coretest.ProviderKey, func(result *driver.FetchResult) {
+			result.Version, result.Content, result.PublishedAt = 6, []byte("false"), publishedAt
+		}
+		if r.Run(15 * time.Second); r.Tabs[0].Values[r.id].Record.Version != 6 {
+			t.Fatal("the false version is not displayed")
+		}
+		r.signingKey, r.editResult = nextProxyKey, nil
+		r.removeFirstKey()
+		r.Run(90 * time.Second)
+		for _, tab := range r.Tabs {
+			if value := tab.Values[r.id]; value.Record.Version != 5 || value.Status != driver.StatusLive {
+				t.Errorf("tab %d is %v with version %d, expected live with 5", tab.Index, value.Status, value.Record.Version)
+			}
+		}
+	})
 }
