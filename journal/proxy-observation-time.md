@@ -21,12 +21,15 @@ not encoded: each peer takes them from its own declaration, and no relay can cha
 
 ## What a relay can do
 
-A fetcher's claim is limited by the signed times (`lease/proxied.go`). That limit is exact, except for a source with a period and no publish time. There only requests that lacked
-a version show its phase, and the watcher's limit is a period after the first observation that it has of that version. A caller that requests a version late, and reaches a watcher
-before any honest fetcher's record does, gains its own delay, at most a period. In 0.4.0 it gained nothing, and such a feed was stale 60% of the time.
+A fetcher's claim is limited by the signed times (`lease/proxied.go`). A source with a period and no publish time has none that shows its phase: only the requests that lacked a version do.
 
-The expected failure `late-observation` shows it. Two ways to close that were not built. The proxy could sign the last request that lacked the version, but once the mesh has found the phase such requests are rare, so an instance that has just started
-or taken over would leave the feed stale. Polling often enough for a lease of 5 s costs three requests per update at a period of 12 s.
+| limit for such a source | result |
+| --- | --- |
+| the observation time | as in 0.4.0: safe, and stale 60% of the time at a period of 12 s |
+| a period after the first observation that the watcher has | The first fix, withdrawn. A caller that requested a version late, and reached a watcher before any honest fetcher, gained its own delay. |
+| **the bound that `lease.Evidence` derives from the proxy's own requests, signed as `nextAt`** | Chosen. It holds for any times of requests, as a direct lease does. |
+
+Its price is that an instance which has just started, or has missed a version, gives the first limit until the mesh next probes the phase. The first retry of such a feed stays with its instance, which must see both the probe and the request that follows.
 
 ## Result
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -31,6 +32,10 @@ type ProxyFailover struct {
 // further: the next request is usually another member's, which knows nothing of the instance that has failed.
 func (s *Source) ListProxyRequestURLs(retryCount int) (urls []string) {
 	instances := s.ListProxyURLs()
+	if s.Contract.Timing == record.TimingDeclared && !s.hasPublishTime() {
+		// The first retry may follow a probe of the phase. The instance bounds the next versions only if it sees both.
+		retryCount = max(retryCount-1, 0)
+	}
 	for index := range instances {
 		urls = append(urls, instances[(index+retryCount)%len(instances)]+ProxyPath)
 	}

@@ -38,7 +38,7 @@ func (u *upstream) listKnownPositions(feeds []*provider.Feed) []versionPosition 
 	return positions
 }
 
-// dateResult sets result's Revision, its Lag, and its version if the provider has none, and returns the record to sign. It changes no time of the provider.
+// dateResult sets result's Revision, its Lag, and a version or NextAt that the provider lacks, and returns the record to sign.
 // Revision is the earliest time at which the provider can have generated the response to a request from startedAt, or an
 // earlier one if a newer version was known then. known is what listKnownPositions returned at that time.
 func (u *upstream) dateResult(name string, result *driver.FetchResult, startedAt time.Time, known versionPosition) (*record.Record, error) {
@@ -85,8 +85,10 @@ func (u *upstream) dateResult(name string, result *driver.FetchResult, startedAt
 	if seen.verdict == record.VerdictLagging || result.Lag > contract.Jitter+time.Second {
 		u.metrics.laggingResults.Inc()
 	}
-	fetched.Revision = uint64(observedAt)
-	result.Version, result.PublishedAt, result.Revision = fetched.Version, fetched.PublishedAt, fetched.Revision
+	if fetched.Revision = uint64(observedAt); lease.NeedsObservedBound(contract, fetched) {
+		fetched.NextAt = seen.nextAt
+	}
+	result.Version, result.PublishedAt, result.NextAt, result.Revision = fetched.Version, fetched.PublishedAt, fetched.NextAt, fetched.Revision
 	return fetched, nil
 }
 
@@ -135,6 +137,8 @@ type feedHistory struct {
 	known  *record.Record
 	// knownSince is when known was first received.
 	knownSince time.Time
+	// evidence is nil unless lease.NeedsObservedBound.
+	evidence *lease.Evidence
 }
 
 // sighting is what a feed's history says about one response.
@@ -143,6 +147,8 @@ type sighting struct {
 	verdict record.Verdict
 	// The provider generated the response after generatedAfter, and had its content at existedAt.
 	generatedAfter, existedAt time.Time
+	// nextAt is the Unix millisecond before which the requests so far exclude a successor, or zero.
+	nextAt int64
 }
 
 func (h *feedHistories) getPosition(name string) versionPosition {
@@ -178,6 +184,9 @@ func (h *feedHistories) addResponse(name string, u *upstream, result *driver.Fet
 	}
 	generatedAfter := history.clock.BoundGenerationTime(&u.Source.Contract, history.known, fetched, &o)
 	seen := sighting{verdict: record.VerdictSame, generatedAfter: startedAt.Add(generatedAfter - o.SentAt), existedAt: now}
+	if u.head == nil && lease.NeedsObservedBound(&u.Contract, fetched) {
+		seen.nextAt = history.boundSuccessor(&u.Contract, *fetched, &o)
+	}
 	// Judge renumbers its argument.
 	judged := *fetched
 	switch {
@@ -200,4 +209,15 @@ func (h *feedHistories) addResponse(name string, u *upstream, result *driver.Fet
 		seen.verdict = record.VerdictSame
 	}
 	return seen
+}
+
+// boundSuccessor takes in the response of o before h.known does, and returns sighting.nextAt.
+func (h *feedHistory) boundSuccessor(contract *record.Contract, fetched record.Record, o *lease.Observation) int64 {
+	if h.evidence == nil {
+		h.evidence = &lease.Evidence{}
+	}
+	if !h.evidence.Observe(contract, h.known, &fetched, o).IsAccepted() || h.evidence.LeaseAt <= o.SentAt {
+		return 0
+	}
+	return o.WallClock + (h.evidence.LeaseAt - o.ReceivedAt).Milliseconds()
 }

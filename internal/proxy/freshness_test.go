@@ -3,6 +3,7 @@ package proxy
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // testNode answers every deployless eth_call with one result, in the block number at timestamp.
@@ -103,8 +103,9 @@ func TestRelayCannotExtendTheLeaseOfASignedResult(t *testing.T) {
 		{timed + `,"asOf":"asOf"`, ``, "", 7 * time.Second},
 		{versioned + `,"asOf":"futureAsOf"`, ``, "", 10 * time.Second},
 		{versioned, ``, "", 10 * time.Second},
-		{versioned, `"maxLagMs":1500`, "", 10 * time.Second},
-		{versioned, `"mode":"declared","periodMs":6000`, "", 16 * time.Second},
+		{versioned, `"maxLagMs":1500`, "", 8500 * time.Millisecond},
+		{versioned, `"mode":"declared","periodMs":6000`, "", 10 * time.Second},
+		{versioned + `,"nextAt":"futureAsOf"`, `"mode":"declared","periodMs":6000`, "", 10 * time.Second},
 		{``, `"mode":"sampled","periodMs":2000`, "", 10 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -125,13 +126,35 @@ func TestRelayCannotExtendTheLeaseOfASignedResult(t *testing.T) {
 	}
 }
 
-func TestRelayCannotUseALateRequestOfASourceWithoutPublishTimes(t *testing.T) {
-	knownbug.ExpectFailure(t, "late-observation", "lease starts after [56]", func(t *testing.T) {
-		// The version is 5 s old, so its successor comes in 1 s.
-		origin, document := time.Now(), buildPricesSource(`"maxRequestsPerMinute":60,"response":{"version":"price"},"timing":{"mode":"declared","periodMs":6000}`)
-		feed := declarePrice(t, document, "eth")
-		if leaseAt := getRelayedLeaseTime(feed, startTestProxy(t, servePrice, document).requireResult(feed), origin); leaseAt > time.Second {
-			t.Errorf("lease starts after %v, expected at most 1 s", leaseAt)
+// Versions come every 12 s from the origin, and a caller chooses the times of all requests.
+func TestRequestsOfASourceWithoutPublishTimesBoundItsLease(t *testing.T) {
+	const period = 12 * time.Second
+	document := buildPricesSource(`"maxRequestsPerMinute":600,"response":{"version":"version"},"timing":{"mode":"declared","periodMs":12000}`)
+	requestAt := func(t *testing.T, times []time.Duration) (lastLeaseAt time.Duration) {
+		origin, feed := time.Now(), declarePrice(t, document, "eth")
+		p := startTestProxy(t, func(writer http.ResponseWriter, _ *http.Request) {
+			// The numbers have gaps.
+			writeJSON(writer, map[string]time.Duration{"version": 1000 + 2*(time.Since(origin)/period)})
+		}, document)
+		for _, at := range times {
+			time.Sleep(time.Until(origin.Add(at)))
+			if lastLeaseAt = getRelayedLeaseTime(feed, p.requireResult(feed), origin); lastLeaseAt > at.Truncate(period)+period {
+				t.Fatalf("after the requests at %v, that at %v gives a lease from %v", times, at, lastLeaseAt)
+			}
+		}
+		return lastLeaseAt
+	}
+	for seed := range uint64(40) {
+		random, times := rand.New(rand.NewPCG(seed, 0)), []time.Duration{0}
+		for range 20 {
+			times = append(times, times[len(times)-1]+mergeWindow+time.Duration(random.Int64N(int64(2*period)>>(seed%3))).Truncate(time.Millisecond))
+		}
+		synctest.Test(t, func(t *testing.T) { requestAt(t, times[1:]) })
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const margin = 200 * time.Millisecond
+		if leaseAt := requestAt(t, []time.Duration{period - margin, period + margin, 2*period + margin}); leaseAt < 3*period-2*margin {
+			t.Errorf("lease starts at %v after a request that has shown the phase, expected about %v", leaseAt, 3*period)
 		}
 	})
 }

@@ -11,7 +11,7 @@ func (p *Protocol) buildLeaseObservation(q *request, result *driver.FetchResult)
 	return lease.Observation{
 		SentAt: q.SentAt, ReceivedAt: p.Now, IsHeld: q.isLongPoll, IsShared: !q.Feed.IsPrivate,
 		Age: result.Age, AgeBound: result.AgeBound, HasAge: result.HasAge, Date: result.Date, WallClock: p.GetWallClock(), ReferenceOffset: p.display.Reference.EstimateOffset(p.Now), IsOutdated: result.IsOutdated,
-		BlockTime: max(result.BlockTime, 0), IsDelayed: result.IsDelayed, ValidationTime: min(max(result.ValidationTime, 0), p.Now-q.SentAt),
+		BlockTime: max(result.BlockTime, 0), IsDelayed: result.IsDelayed, ProxyLag: result.Lag, ValidationTime: min(max(result.ValidationTime, 0), p.Now-q.SentAt),
 	}
 }
 

@@ -48,6 +48,8 @@ type Observation struct {
 	IsDelayed bool
 	// IsOutdated means that other items of the response show it to be from a lagging replica.
 	IsOutdated bool
+	// ProxyLag is driver.FetchResult.Lag.
+	ProxyLag time.Duration
 	// ValidationTime is how long before ReceivedAt the response arrived, because the application had to check it.
 	ValidationTime time.Duration
 	// Message is nil unless the response is a message of a stream.
@@ -164,6 +166,7 @@ func (e *Evidence) Observe(contract *record.Contract, known, fetched *record.Rec
 		earlier := Claim{LeaseAt: e.LeaseAt, Basis: e.Basis}
 		e.extendByRequests(contract, addPublishDelay(contract, known), addPublishDelay(contract, fetched), missedAt, o)
 		e.applyPublishTime(contract, fetched, earlier, e.mayBeLagging(contract, fetched, verdict, o), o)
+		e.limitByProxy(o)
 	}
 	// What no lease or plan needs does not travel.
 	_, isPredicted := getMaxInterval(contract, fetched)

@@ -58,18 +58,36 @@ func GetOverdueTime(contract *record.Contract, current *record.Record, existedAt
 	return existedAt + maxInterval
 }
 
-// proxiedContent is when a watcher first had the current publication of a proxied feed.
+// NeedsObservedBound reports whether only the requests for a proxied feed can show when the successor of fetched is due.
+// The proxy then signs, as NextAt, the LeaseAt of the Evidence of its own requests.
+func NeedsObservedBound(contract *record.Contract, fetched *record.Record) bool {
+	return fetched.PublishedAt == 0 && fetched.AsOf == 0 && contract.Timing != record.TimingHint && getMinInterval(contract, contract.Jitter) > 0
+}
+
+// limitByProxy ends a lease that rests on requests when the proxy has found the content replaced or overdue. It may have seen that content before any of this mesh's fetchers.
+func (e *Evidence) limitByProxy(o *Observation) {
+	if o.ProxyLag > 0 && !e.Basis.IsTimed {
+		e.LeaseAt = min(e.LeaseAt, o.SentAt-o.ProxyLag)
+	}
+}
+
+// proxiedContent is what a watcher has had of the current publication of a proxied feed.
 type proxiedContent struct {
 	version, digest uint64
-	// observedAt is the observation time of that first record.
-	observedAt time.Duration
-	receivedAt wire.Time
+	// observedBound is the highest signed bound on its successor, or zero. Another instance may confirm it without one.
+	observedBound time.Duration
+	receivedAt    wire.Time
 }
 
 func (p *proxiedContent) observe(contract *record.Contract, current *record.Record, now wire.Time) {
-	observedAt := toDuration(current.GetObservationTime())
-	if observedAt != 0 && (p.observedAt == 0 || current.GetDigest() != p.digest || (current.Version != p.version && !contract.Proxied.HasSampleVersions)) {
-		*p = proxiedContent{current.Version, current.GetDigest(), observedAt, now}
+	if current.GetObservationTime() == 0 {
+		return
+	}
+	if p.receivedAt == 0 || current.GetDigest() != p.digest || (current.Version != p.version && !contract.Proxied.HasSampleVersions) {
+		*p = proxiedContent{version: current.Version, digest: current.GetDigest(), receivedAt: now}
+	}
+	if NeedsObservedBound(contract, current) {
+		p.observedBound = max(p.observedBound, toDuration(current.NextAt))
 	}
 }
 
@@ -79,12 +97,8 @@ func (p *proxiedContent) computeBound(contract *record.Contract, current *record
 	// A relay could otherwise keep a record whose AsOf is ahead until that time has come.
 	credible.AsOf = min(credible.AsOf, observedAt)
 	bound := computeTimeBound(contract, &credible, slotDelay, 0)
-	switch {
-	case credible.AsOf != 0 || (hasUsableTimes(contract, &credible, false) && !contract.HasMaxLag):
+	if credible.AsOf != 0 || (hasUsableTimes(contract, &credible, false) && !contract.HasMaxLag) {
 		return bound
-	case credible.PublishedAt == 0 && !hasHint(contract, &credible):
-		// Only the fetchers know the phase. It precedes the first observation.
-		bound = p.observedAt + getMinInterval(contract, 0)
 	}
-	return max(bound, min(toDuration(observedAt)-contract.MaxLag, cmp.Or(GetOverdueTime(contract, current, 0), wire.Never)))
+	return max(bound, p.observedBound, min(toDuration(observedAt)-contract.MaxLag, cmp.Or(GetOverdueTime(contract, current, 0), wire.Never)))
 }

@@ -35,10 +35,15 @@ func (w *Watch) ClearFloor() {
 	}
 }
 
+// isIdentifiedByContent reports whether two responses with one content are one publication, whatever their versions.
+func isIdentifiedByContent(contract *record.Contract) bool {
+	return contract.IsUnversioned || contract.Proxied.HasSampleVersions
+}
+
 // observe takes in current, which the provider has served at checkedAt or later.
 func (s *storedVersion) observe(contract *record.Contract, current *record.Record, checkedAt wire.Time) {
 	isBehind := current.Version < s.version
-	if contract.IsUnversioned {
+	if isIdentifiedByContent(contract) {
 		isBehind = current.PublishedAt != 0 && current.PublishedAt < s.publishedAt
 		if !s.isFloor && current.Hash != s.hash {
 			// Content without versions can return to the stored one.
@@ -53,7 +58,7 @@ func (s *storedVersion) observe(contract *record.Contract, current *record.Recor
 // limitLease returns leaseAt, which rests on requests, or an earlier time if current is the stored version and a lagging
 // replica has only just reached it, or the contract has required a newer version since it was stored.
 func (s *storedVersion) limitLease(contract *record.Contract, current *record.Record, leaseAt, checkedAt wire.Time) wire.Time {
-	if (contract.IsUnversioned && current.Hash != s.hash) || (!contract.IsUnversioned && current.Version != s.version) {
+	if byContent := isIdentifiedByContent(contract); (byContent && current.Hash != s.hash) || (!byContent && current.Version != s.version) {
 		return leaseAt
 	}
 	maxInterval, _ := getMaxInterval(contract, current)
