@@ -136,6 +136,8 @@ func (f Feed) RequestUnverified(ctx context.Context, feeds []*provider.Feed) (re
 func NewSingleAttemptTransport(maxConnectionsPerHost int) http.RoundTripper {
 	pool := newWarmTransport().pool
 	pool.MaxConnsPerHost, pool.MaxIdleConnsPerHost = maxConnectionsPerHost, maxConnectionsPerHost
+	// A response that waits for its turn to be read stays with the provider.
+	pool.HTTP2.MaxReceiveBufferPerStream = 256 << 10
 	return singleAttemptTransport{pool}
 }
 

@@ -37,7 +37,7 @@ type Upstream struct {
 	// Chain is equal for the upstreams that read the same head of a chain from the same node, and empty for the other kinds.
 	Chain string
 	// Secrets has the texts that no response to a caller may contain.
-	Secrets []string
+	Secrets []Secret
 	// CapKey is equal for the upstreams that share Source.MaxRequestsPerMinute.
 	CapKey string
 

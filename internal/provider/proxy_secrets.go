@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"slices"
@@ -22,20 +23,34 @@ const (
 	minFragmentBytes = 12
 	// credentialWords in a name make its value a credential, and dataWords make it data otherwise.
 	credentialWords = "auth key secret pass sign session cookie"
-	dataWords       = "symbol pair ticker instrument market currenc asset coin address mint contract ids fields method query time date"
+	dataWords       = "symbol pair ticker instrument market currenc asset coin address mint contract ids fields include select sort method function query time date"
 	// publicHeaders have no credential.
-	publicHeaders = " accept accept-language cache-control content-type origin pragma user-agent "
+	publicHeaders = " accept accept-language cache-control content-type host origin pragma user-agent "
 )
+
+// Secret is a text that no response to a caller may contain.
+type Secret struct {
+	text, memberName []byte
+}
+
+// IsIn reports whether data has s, other than as the name of a JSON member if s may be a field that the request asks for.
+func (s Secret) IsIn(data []byte) bool {
+	if !bytes.Contains(data, s.text) {
+		return false
+	}
+	return s.memberName == nil || bytes.Count(data, s.text) > bytes.Count(data, s.memberName)
+}
 
 // secretList collects the credentials of one source.
 type secretList struct {
-	secrets []string
+	// secrets are declared or named as credentials, and constants only may be.
+	secrets, constants []string
 	// publicText is what the clients' declaration has too.
 	publicText string
 }
 
 // listSecrets returns the texts that no response to a caller may contain. document is that of s.
-func (s *Source) listSecrets(document *node) []string {
+func (s *Source) listSecrets(document *node) (secrets []Secret) {
 	list := secretList{publicText: s.Key + " " + document.findText("feed")}
 	if response := document.find("response"); response != nil {
 		list.publicText += string(response.appendJSON(nil, nil))
@@ -48,21 +63,31 @@ func (s *Source) listSecrets(document *node) []string {
 	}
 	list.addURL(s.url.String())
 	list.addBody("", document.find("body"))
-	slices.Sort(list.secrets)
-	return slices.Compact(list.secrets)
+	for _, text := range slices.Compact(slices.Sorted(slices.Values(list.secrets))) {
+		secrets = append(secrets, Secret{text: []byte(text)})
+	}
+	for _, text := range slices.Compact(slices.Sorted(slices.Values(list.constants))) {
+		secrets = append(secrets, Secret{[]byte(text), []byte(`"` + text + `":`)})
+	}
+	return secrets
 }
 
-// addSecret adds text, and the longest part of it that no encoding for a URL or for JSON changes.
-func (l *secretList) addSecret(text string) {
+// listForms returns text, its form in a URL, and the longest part of it that no encoding for a URL or for JSON changes.
+// Unless isCredential, that part counts only with a digit or in base64, because it may be a plain word.
+func listForms(text string, isCredential bool) []string {
 	if len(text) < minSecretBytes {
-		return
+		return nil
 	}
-	l.secrets = append(l.secrets, text, escapeComponent(text))
+	forms := []string{text, escapeComponent(text)}
 	fragments := strings.FieldsFunc(text, func(character rune) bool { return character >= utf8.RuneSelf || !isAlphanumeric(byte(character)) })
-	if longest := slices.MaxFunc(append(fragments, ""), func(a, b string) int { return len(a) - len(b) }); len(longest) >= minFragmentBytes {
-		l.secrets = append(l.secrets, longest)
+	longest := slices.MaxFunc(append(fragments, ""), func(a, b string) int { return len(a) - len(b) })
+	if len(longest) >= minFragmentBytes && (isCredential || strings.ContainsAny(longest, "0123456789") || strings.ContainsAny(text, "+=")) {
+		forms = append(forms, longest)
 	}
+	return forms
 }
+
+func (l *secretList) addSecret(text string) { l.secrets = append(l.secrets, listForms(text, true)...) }
 
 // addConstant adds the value of a parameter or a member called name, if it may be a credential.
 func (l *secretList) addConstant(name, value string) {
@@ -83,7 +108,7 @@ func (l *secretList) addConstant(name, value string) {
 	case isAddressOrHash || strings.Contains(l.publicText, value):
 	case (isNumber || containsAny(name, dataWords)) && !containsAny(name, "token"):
 	case len(value) >= minOpaqueBytes || strings.ContainsAny(value, "0123456789"):
-		l.addSecret(value)
+		l.constants = append(l.constants, listForms(value, false)...)
 	}
 }
 

@@ -118,5 +118,9 @@ func readBody(response *http.Response, mayDecode bool) ([]byte, error) {
 		}
 		body = decoder
 	}
+	if reader, hasReader := response.Request.Context().Value(bodyReaderKey{}).(*bodyReader); hasReader {
+		reader.startBody(body, response.ContentLength)
+		body = reader
+	}
 	return io.ReadAll(io.LimitReader(body, provider.MaxResponseBytes+1))
 }

@@ -274,6 +274,21 @@ func TestRepeatedCredentialIsWithheldWhateverItsName(t *testing.T) {
 	}
 }
 
+func TestWordOrFieldNameOfARequestIsNotWithheld(t *testing.T) {
+	for _, members := range []string{
+		`"url":"http://provider.test/?columns=marketCapitalization,volume24h"`, `"url":"http://provider.test/?a=marketCapitalization&b=volume24h"`,
+		`"url":"http://provider.test/","headers":{"X-RapidAPI-Host":"cryptocurrency-markets.p.rapidapi.example"}`,
+	} {
+		document := `{"key":"k","scope":"public","proxy":{` + proxyMembers + `},"feed":"f","maxRequestsPerMinute":60,` + members + `}`
+		p := startTestProxy(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, map[string]any{"marketCapitalization": 1, "volume24h": 5, "type": "cryptocurrency"})
+		}, document)
+		if _, err := p.requestFeed(declareFeed(t, document, nil)); err != nil {
+			t.Errorf("%s: %v", members, err)
+		}
+	}
+}
+
 func TestOracleGetsOnlyTheAPIKey(t *testing.T) {
 	routes := http.NewServeMux()
 	new(mockoracle.Server).AddRoutes(routes)

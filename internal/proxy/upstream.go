@@ -1,9 +1,9 @@
 package proxy
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -39,6 +39,7 @@ type upstream struct {
 	// head is nil unless the upstream reads a chain. It then orders the results, and histories only dates them.
 	head      *chainHead
 	histories feedHistories
+	bodies    bodyBudget
 	metrics   *sourceMetrics
 	warnings  rate.Sometimes
 
@@ -50,7 +51,7 @@ type upstream struct {
 
 func newUpstream(declared *provider.Upstream, options *Options, sourceCap *requestCap, head *chainHead, metrics *sourceMetrics) *upstream {
 	return &upstream{
-		Upstream: declared, options: options, cap: sourceCap, head: head, metrics: metrics,
+		Upstream: declared, options: options, cap: sourceCap, head: head, bodies: newBodyBudget(), metrics: metrics,
 		warnings: rate.Sometimes{Interval: logInterval}, flights: map[string]*flight{},
 	}
 }
@@ -61,6 +62,7 @@ type exchange struct {
 	status int
 	// capError is set if the cap has refused a further request.
 	capError *provider.ProxyError
+	reader   bodyReader
 }
 
 // buildRequester returns feed with an HTTP client that counts each request after the first toward from's share of the cap.
@@ -83,11 +85,18 @@ func (u *upstream) buildRequester(feed *provider.Feed, from caller, e *exchange)
 	}}
 	return node.Feed{Feed: feed, AdmitExtraRequest: admitExtraRequest, Fetch: func(request *http.Request) (*http.Response, error) {
 		u.metrics.upstreamRequests.Inc()
+		e.reader.releaseBudget()
 		response, err := client.Do(request)
 		if err != nil {
 			return nil, err
 		}
-		e.status = response.StatusCode
+		if e.status = response.StatusCode; e.reader.body == nil {
+			e.reader.startBody(response.Body, response.ContentLength)
+			response.Body = struct {
+				io.Reader
+				io.Closer
+			}{&e.reader, response.Body}
+		}
 		return response, nil
 	}}
 }
@@ -96,9 +105,10 @@ func (u *upstream) buildRequester(feed *provider.Feed, from caller, e *exchange)
 func (u *upstream) requestFeeds(feeds []*provider.Feed, from caller, startedAt time.Time) flightResult {
 	ctx, cancel := context.WithTimeout(context.Background(), upstreamTimeout)
 	defer cancel()
-	var e exchange
+	e := exchange{reader: bodyReader{ctx: ctx, budget: u.bodies}}
+	defer e.reader.releaseBudget()
 	knownPositions := u.listKnownPositions(feeds)
-	result, body, err := u.buildRequester(feeds[0], from, &e).RequestUnverified(ctx, feeds)
+	result, body, err := u.buildRequester(feeds[0], from, &e).RequestUnverified(context.WithValue(ctx, bodyReaderKey{}, &e.reader), feeds)
 	u.metrics.upstreamDuration.Observe(time.Since(startedAt).Seconds())
 	if err == nil && u.Policy == nil && u.hasSecret(body) {
 		result.FetchResult, err = driver.FetchResult{Outcome: driver.OutcomeRejected}, errSecretInContent
@@ -162,7 +172,7 @@ func (u *upstream) signResult(feed *provider.Feed, result *driver.FetchResult, s
 }
 
 func (u *upstream) hasSecret(data []byte) bool {
-	return slices.ContainsFunc(u.Secrets, func(secret string) bool { return bytes.Contains(data, []byte(secret)) })
+	return slices.ContainsFunc(u.Secrets, func(secret provider.Secret) bool { return secret.IsIn(data) })
 }
 
 // describeFailure logs err, and returns what a caller may learn of it. The text of a provider or an HTTP client
