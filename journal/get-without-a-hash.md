@@ -24,6 +24,7 @@ It has then seen every publication since, so none has reused a number. The call 
 
 `TestGetReturnsNoReplacedContentUnderRandomCuts` draws cuts with a bridge anywhere, pauses, crashes, restarts of peers, reorgs, restarts of the numbering with and without a jump, and sources with and without signatures, times and a period.
 It fails for any value that the provider had replaced when the call began, fetched or not. In 3,000 draws, 74,719 of 843,748 calls returned a value, and none was wrong.
+Without the condition on the time between two records, 8 of 100 draws have a wrong value.
 
 Without publish times, one request per period leaves room for a second publication about every tenth step, so such a sequence stays short. With irregular intervals it is shorter still.
 
@@ -55,8 +56,11 @@ Each probe is a random tab's call for a random saved version, so in a large depl
 | `short-visits`, 300 tabs, 3 seeds | 58%; 5.4 / 9.0 s | 2%; 2.4 / 5.0 s |
 | `short-visits`, 30 tabs, 6 seeds | 38%; 7.7 / 9.0 s | 5%; 2.7 / 5.7 s |
 
+At 30 tabs, where the probes' searches are a large part of the traffic, 12 seeds had 8.6% of stale time before and about 10% after, and saved 93.2% and 94.2% of the versions. The trial that stopped at the first holder had 4.3%.
+
 ## Beside release 0.4.0
 
 Its roots still flood checks. A new router answers at once that the check is incomplete, so such a root saves without the timeout of 7 s and confirms nothing. A root that had passed its check earlier would go on confirming,
 so a new root sends its routers of that release a check when its replicas change. A query has a flag that 0.4.0 lacks, and without it no new peer starts or passes a confirmation.
+On real peers, five of 0.4.0 and two to four new ones, with a crash, all 201 versions were saved, in 0.5 s at the median and 5.3 s at most. None of 540 calls returned a replaced content or lacked a saved one. Most calls of 0.4.0 ended in the error after 9 s.
 A caller of 0.4.0 whose root and replicas are all of 0.4.0 still has that release's two bugs.

@@ -3,6 +3,7 @@ import { sha256 } from '@noble/hashes/sha2.js';
 import { bytesToHex } from '@noble/hashes/utils.js';
 import { deriveState, deriveValue, isDerived } from './derived-feed.ts';
 import { buildInspection } from './inspection.ts';
+import { UnconfirmedVersionError } from './get.ts';
 import { getDefinition } from './sources/feed-definition.ts';
 import { getSubscriptionKey } from './sources/request-settings.ts';
 import type { Feed, FeedState, FeedValue, GetOptions, Mesh, MeshStats, StaleReason } from './types.ts';
@@ -109,8 +110,11 @@ export function createTestMesh(): TestMesh {
     get: <T>(feed: Feed<T>, version: bigint | number, { hash }: GetOptions = {}) =>
       Promise.resolve().then(() => {
         checkOpen();
-        const found = openFeed(feed).values.findLast((value) => value.version === BigInt(version) && (hash === undefined || value.hash === hash));
-        return found && deriveValue(feed, found);
+        const matches = openFeed(feed).values.filter((value) => value.version === BigInt(version) && (hash === undefined || value.hash === hash));
+        const found = [...new Map(matches.map((value) => [value.hash, deriveValue(feed, value)])).values()];
+        const isAmbiguous = found.length > 1 || (found.length > 0 && hash === undefined && getDefinition(feed).contract.hasReorgs);
+        if (isAmbiguous) throw new UnconfirmedVersionError(BigInt(version), found);
+        return found[0];
       }),
     fetchDirect: (feed) =>
       Promise.resolve().then(() => {

@@ -39,6 +39,15 @@ test('a lower version starts an epoch, and get and fetchDirect return published 
   expect(await mesh.fetchDirect(feed)).toMatchObject({ data: 90, origin: 'provider' });
 });
 
+test('get without a hash rejects with the contents of a version that may have several', async () => {
+  const [mesh, feed] = [createTestMesh(), declareFeed('ETH')];
+  const blocks = httpSource<number>({ key: 'blocks', scope: 'public', trust: 'trustPeers', url: '/blocks', hasReorgs: true, response: { version: 'number' } }).withParameters({});
+  const values = [mesh.publish(feed, 100, { version: 10 }), mesh.publish(feed, 90, { version: 10 })];
+  await expect(mesh.get(feed, 10)).rejects.toMatchObject({ name: 'UnconfirmedVersionError', values });
+  const block = mesh.publish(blocks, 1);
+  await expect(mesh.get(blocks, block.version)).rejects.toMatchObject({ values: [block] });
+});
+
 test('close gives listeners a last, stale state', () => {
   const [mesh, feed] = [createTestMesh(), declareFeed('ETH')];
   mesh.publish(feed, 100);

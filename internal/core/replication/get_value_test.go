@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -110,5 +111,26 @@ func TestGetWaitsForAContentThatAHolderHasListed(t *testing.T) {
 	request, _ := caller.StartGets(n.descriptor, version, nil)
 	if n.Run(2 * replication.GetTimeLimit); len(caller.Unconfirmed[request]) != 2 {
 		t.Errorf("Get listed %d contents, expected 2", len(caller.Unconfirmed[request]))
+	}
+}
+
+// lead-14.
+func TestGetEndsPromptlyJustAfterTheOnlyHolderHasRestarted(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := newSavedNetwork(t, seed, 3, false, 300)
+			version, other := n.waitUntilSaved(), n.AddTab(driver.Options{IsReceiveOnly: true})
+			for _, disk := range n.disks {
+				disk.Tab.IsStopped = true
+			}
+			n.Run(time.Second)
+			n.startDisk(n.disks[0])
+			callers := []*coretest.Tab{other, n.disks[0].Tab}
+			n.RunUntil("both have joined", func() bool {
+				return other.Peer.GetStats().IsJoined && callers[1].Peer.GetStats().IsJoined && len(callers[1].Peer.Network.Links.All) > 0
+			})
+			n.requireResult(callers[seed%2], version, 5*time.Second, false)
+		})
 	}
 }
