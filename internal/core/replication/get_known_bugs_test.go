@@ -70,3 +70,21 @@ func TestLostHolderIsReplacedAlthoughTheRootLacksTheSigners(t *testing.T) {
 		}
 	})
 }
+
+func TestShownVersionOutlivesItsFetcher(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "shown-before-saved", "GetByHash returned <nil>", func(t *testing.T) {
+		n, descriptor := coretest.NewNetwork(t, 6), coretest.NewDescriptor("eth")
+		id := descriptor.ComputeID("test")
+		closest := n.ListClosestTabs(id)
+		fetcher := closest[5]
+		fetcher.Subscribe(descriptor, driver.SubscribeOptions{})
+		n.Run(20 * time.Second)
+		// No record leaves the fetcher between its response and its crash.
+		version := n.GetVersion(descriptor) + 1
+		fetcher.Peer.Env.Faults.RewriteRecord = func(core.FeedID, []byte) []byte { return nil }
+		n.RunUntil("the fetcher shows the next version", func() bool { return fetcher.Values[id].Record.Version == version })
+		fetcher.IsStopped = true
+		requireGetByHash(n, closest[4], descriptor, version, replication.GetTimeLimit)
+	})
+}

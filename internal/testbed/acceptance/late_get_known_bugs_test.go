@@ -20,3 +20,14 @@ func TestLeafOnASlowPathGetsAVersionOnTimeAfterItsRoutersCrash(t *testing.T) {
 		}
 	})
 }
+
+// About every second seed fails, which ends the loop.
+func TestThreeTabsWithShortVisitsSaveEveryVersion(t *testing.T) {
+	t.Parallel()
+	const template = `{seed: %d, warmup: 30s, duration: 8m, tabs: {count: 3, session: {median: 30s, p99: 10m}, resubscribe_interval: 20s}, feeds: {groups: [{name: prices, count: 100}]}}`
+	knownbug.ExpectFailure(t, "unsaved-short-visits", "saved_fraction is", func(t *testing.T) {
+		for seed := 1; seed <= 20 && !t.Failed(); seed++ {
+			checkAtLeast(t, "saved_fraction", runScenarioText(t, fmt.Sprintf(template, seed), nil).SavedFraction, 0.99)
+		}
+	})
+}
