@@ -191,10 +191,10 @@ func (p *Protocol) HandleGot(m *network.Routed) {
 	if q.confirmation != nil {
 		p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
 			// A confirmation says nothing about a content that was saved between its attempt and a later call.
-			if !isWaiting(get) || get.id > q.lastCall {
+			if !isWaiting(get) || !get.needsConfirmation() || get.id > q.lastCall {
 				return false
 			}
-			get.isAnswered, get.isConfirmed = true, get.isConfirmed || q.confirmation.isWitnessed
+			get.isAnswered, get.isConfirmed = true, get.isConfirmed || (q.confirmation.isWitnessed && len(q.confirmation.digests) > 0)
 			p.addOwnCandidate(get)
 			p.awaitListedContents(get, q.confirmation.digests)
 			return p.completeGet(get)

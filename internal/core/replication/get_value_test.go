@@ -134,3 +134,20 @@ func TestGetEndsPromptlyJustAfterTheOnlyHolderHasRestarted(t *testing.T) {
 		})
 	}
 }
+
+func TestConfirmationOfAnotherCallDoesNotStopTheRetriesOfACallByHash(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 6, false, 300)
+	caller, version := n.AddTab(driver.Options{IsReceiveOnly: true}), n.waitUntilSaved()
+	n.Run(20 * time.Second)
+	n.Loss = 0
+	caller.StartGets(n.descriptor, version, []byte("a content that no holder has yet"))
+	byVersion, _ := caller.StartGets(n.descriptor, version, n.publications[n.savedIndexes[version]].Content)
+	if n.Run(time.Second); len(caller.ListFound(byVersion)) != 1 {
+		t.Fatal("the call by version has not been confirmed")
+	}
+	n.Run(4 * time.Second)
+	if count := caller.Peer.Replication.Gets[0].AttemptCount; count < 4 {
+		t.Errorf("the call by hash has made %d attempts in 5 s, expected at least 4", count)
+	}
+}
