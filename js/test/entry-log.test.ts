@@ -43,7 +43,10 @@ class FakeFile {
 const directory = {
   values: () => [...files.values()],
   getDirectoryHandle: (): unknown => directory,
-  getFileHandle: (name: string) => files.set(name, new FakeFile(name)).get(name),
+  getFileHandle: (name: string, { create = false } = {}) => {
+    if (create) files.set(name, new FakeFile(name));
+    return files.has(name) ? Promise.resolve(files.get(name)) : rejectWith('NotFoundError');
+  },
   removeEntry: (name: string) => (files.get(name)?.isLocked ? rejectWith('NoModificationAllowedError') : Promise.resolve(files.delete(name))),
 };
 
@@ -195,4 +198,12 @@ test('a file gives its rows up to the first frame that is cut off or damaged', (
     const variants = [second.subarray(0, index), second.with(index, (second[index] ?? 0) ^ 1), second.slice().fill(0, index)];
     for (const damaged of variants) expect(readRows(first, damaged, new Uint8Array(index % 2))).toEqual([['fëed\n', [buildRow(0, 1, 7)]]]);
   }
+});
+
+test('a log that was deleted with the site data is replaced without being closed, from which Chromium would not return', async () => {
+  await openPage();
+  const [deleted] = files.values();
+  files.clear();
+  await advance(120_000);
+  expect([deleted?.isLocked, [...files.values()].map(({ isLocked }) => isLocked)]).toEqual([true, [true]]);
 });

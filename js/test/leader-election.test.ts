@@ -208,3 +208,16 @@ test.for(['leader', 'follower'])('a %s holds no lock, request or channel after p
   await Promise.resolve();
   expect([locks.isHeldByPage, locks.grant, FakeChannel.instances.size]).toEqual([false, undefined, 0]);
 });
+
+test('a leader that another has replaced follows it although the lock is free, until it falls silent', async () => {
+  const { mesh } = await openFollower();
+  locks.grant?.();
+  await advance(1);
+  getWorker().send({ type: 'replaced' });
+  await advance(1);
+  locks.grant?.();
+  sendBatch('b', [STATS]);
+  expect([mesh.getStats().isLeader, FakeWorker.instances.length]).toEqual([false, 1]);
+  await advance(2000);
+  expect(mesh.getStats().isLeader).toBe(true);
+});

@@ -495,7 +495,7 @@ export class Engine {
       case 'ping':
         return this.post({ type: 'pong' });
       case 'replaced':
-        return this.election?.rejoin();
+        return this.election?.yieldToLeader();
       case 'reference_clock_lost':
         return this.reportReferenceClock();
       case 'stats':

@@ -128,6 +128,15 @@ export class LeaderElection {
     this.requestLock();
   }
 
+  /**
+   * Follows the leader whose Worker has replaced this page's, and takes the lock only if that one falls silent.
+   * After site data has been cleared, Chromium grants a lock to the earlier and to the later pages at once, and the two would replace each other without end.
+   */
+  yieldToLeader(): void {
+    this.resign();
+    this.candidacy = new AbortController();
+  }
+
   /** Releases the lock and the channels synchronously, so that the back-forward cache admits the page. */
   close(): void {
     this.candidacy?.abort();

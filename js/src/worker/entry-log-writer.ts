@@ -19,6 +19,7 @@ const lockFile = (file: FileSystemFileHandle): Promise<AccessHandle> => (file as
 /** Appends entries to this Worker's log. A write has reached the operating system when it returns, as a relaxed transaction has. */
 export class EntryLogWriter {
   private handle: AccessHandle | undefined;
+  private fileName = '';
   private size = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private isClosed = false;
@@ -39,15 +40,15 @@ export class EntryLogWriter {
       // The quota is full, or the site's data has been cleared.
     }
     this.size += frame.length;
-    if (!isWritten) this.closeFile();
+    if (!isWritten) void this.closeFile();
     else if (this.size > MAX_FILE_BYTES) void this.rotate();
     return isWritten;
   }
 
   /** Moves the logs that no Worker has open to IndexedDB, and starts a new one. After a failure there is none until the next rotation. */
   async rotate(): Promise<void> {
-    this.closeFile();
     clearTimeout(this.timer);
+    await this.closeFile();
     const directory = await openLogDirectory(true);
     if (!directory || this.isClosed) return;
     try {
@@ -63,14 +64,18 @@ export class EntryLogWriter {
   /** Leaves the log to the next Worker. */
   close(): void {
     this.isClosed = true;
-    this.closeFile();
+    void this.closeFile();
     clearTimeout(this.timer);
     this.store.close();
   }
 
-  private closeFile(): void {
-    this.handle?.close();
+  /** Chromium never returns from closing a file that was deleted with the site's data, so that one is left open. */
+  private async closeFile(): Promise<void> {
+    const { handle, fileName } = this;
+    if (!handle) return;
     this.handle = undefined;
+    const directory = await openLogDirectory(false);
+    if (await directory?.getFileHandle(fileName).catch(() => undefined)) handle.close();
   }
 
   private async moveLog(directory: FileSystemDirectoryHandle, file: FileSystemFileHandle): Promise<void> {
@@ -92,7 +97,7 @@ export class EntryLogWriter {
       handle.write(new Uint8Array(1), { at: 0 });
       // A browser that let no page read a locked file would hide the floors.
       await readLog(file);
-      [this.handle, this.size] = [handle, 0];
+      [this.handle, this.fileName, this.size] = [handle, file.name, 0];
     } catch {
       handle?.close();
       await directory.removeEntry(file.name);
