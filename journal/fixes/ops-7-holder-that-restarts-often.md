@@ -13,3 +13,4 @@
 **Cost.** About 20 more small writes in the first 2 minutes of a run that has restored over 6 MiB.
 
 **What remains.** The time for which a holder is stopped still does not count, because no wall clock may delete a version. One that runs half of the time needs twice the room.
+In the rerun the three other holders stayed at 2,600 versions, and the script passed with 96% saved in its last 90 s. The restarting one still filled up, and in one minute only 65% were saved.
