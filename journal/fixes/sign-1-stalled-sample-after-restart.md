@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**What remains.** If the proxy and every watcher restart within one stall, the content is live for up to `maxIntervalMs` after the last stored sample.
+**What remains.** If the proxy and every watcher restart within one stall, the content is live for up to `maxIntervalMs` after the last stored sample: the expected failure `restarted-sample`.
+Storage would have to keep the time of the first equal sample beside that of the last, which the rules for floors need. That is a change of both stores, and was not tried.
