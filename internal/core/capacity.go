@@ -90,6 +90,7 @@ func (p *Peer) sumRelayBytes() (size int) {
 // limitRelayState runs on each tick. It takes from the neighbor that uses the most, and there from the feeds with the oldest updates.
 func (p *Peer) limitRelayState() {
 	p.replication.Store.WriteRunAges(p.env.Now)
+	p.replication.Store.DeleteDamagedEntries(p.env.Now)
 	p.fetch.LimitConnections()
 	p.delivery.ExpirePublications()
 	if p.feeds.Tick(); len(p.feeds.Entries) < minCheckedFeedCount {

@@ -14,6 +14,7 @@ The module also ignored the count of those entries that the core returns.
   The originals stay until the core expires them. A crash or a full quota during the copy therefore needs no recovery, and an earlier tab that resumes finds what it wrote.
 - The device id comes from the earlier database, so that tabs of two releases count as one holder.
 - `Store.Restore` deletes an entry only if its checksum holds and its content fails the hash. Any other may be of an unknown format, and so may one whose feed the peer cannot open. Those stay, in native peers too.
+  That delete waits a minute, and is omitted if the version is held by then: the tester of these fixes (a model) saw from the code that it also removed an intact copy in the other database (`TestDamagedEntryDoesNotDeleteItsIntactCopy`).
 - The page gets an `error` event for unreadable entries, where a native peer logs one.
 
 **Options.** Raising the version of `fetchmesh-held-1` would lock earlier tabs out with no copy, but they would stop being holders in the middle of a deploy, and a frozen one would block the upgrade.

@@ -118,7 +118,7 @@ func (e Entry) IsOfNamespace(namespace string) bool {
 }
 
 // Restore holds the entries that earlier runs wrote, in any order and in any number of calls, whatever the limits are. It counts those that it cannot
-// read, and deletes one only if its checksum shows that it is a version in a known format whose content is damaged.
+// read, and DeleteDamagedEntries deletes one only if its checksum shows that it is a version in a known format whose content is damaged.
 // openHistory returns the history of a feed from its id and encoded descriptor, or nil if the entry is not this peer's, which leaves it in storage.
 //
 // A version's age is the time from it to the last entry of the same run, plus what later runs have recorded with WriteRunAges.
@@ -137,7 +137,7 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 			}
 		} else {
 			if damagedCount++; decoded.record != nil {
-				s.queueDeletes(entry.Key)
+				s.damaged = append(s.damaged, damagedEntry{entry.Key, decoded.feed, GetID(decoded.record), now + damagedDeleteDelay})
 			}
 		}
 	}

@@ -279,6 +279,8 @@ type Store struct {
 	resumedAt wire.Time
 	// hasRestoredExcess means that Restore has exceeded a limit.
 	hasRestoredExcess bool
+	// damaged is ascending by deleteAt.
+	damaged []damagedEntry
 	runAges
 	// sequence counts the records that have been added.
 	sequence uint64

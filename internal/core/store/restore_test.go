@@ -80,6 +80,7 @@ func TestUnreadableEntryIsDeletedOnlyIfItsFormatIsKnown(t *testing.T) {
 		for _, damaged := range [][]byte{flipped, value[:index]} {
 			p.disk[key] = damaged
 			p.restart(time.Hour)
+			p.DeleteDamagedEntries(p.now + damagedDeleteDelay)
 			p.flush()
 			if ids := p.getHistory(1).ListDurable(MaxVersionCount); !slices.Equal(ids, []ID{testID{Version: 1}.toID()}) {
 				t.Fatalf("with damage at byte %d, versions %v are restored, expected only version 1", index, ids)
@@ -90,6 +91,23 @@ func TestUnreadableEntryIsDeletedOnlyIfItsFormatIsKnown(t *testing.T) {
 			} else if index >= len(value)-len(damagedRecord.Content) && bytes.Equal(damaged, flipped) && isKept {
 				t.Fatalf("an entry with damage at byte %d of its content is kept", index)
 			}
+		}
+	}
+}
+
+func TestDamagedEntryDoesNotDeleteItsIntactCopy(t *testing.T) {
+	for _, damagedIndex := range []int{0, 1} {
+		p := newTestPeer()
+		p.getHistory(1).addCurrent(smallRecord, p.now)
+		intact := p.StartWrite(p.now).Puts[0]
+		copies := []Entry{intact, intact}
+		copies[damagedIndex].Value = append(slices.Clone(intact.Value[:len(intact.Value)-1]), ^intact.Value[len(intact.Value)-1])
+		p.restart(time.Hour)
+		for _, entry := range copies {
+			p.Restore(p.now, []Entry{entry}, func(feed wire.FeedID, _ []byte) *History { return p.getHistory(feed) })
+		}
+		if p.DeleteDamagedEntries(p.now + damagedDeleteDelay); p.GetWriteTime() != wire.Never || p.getHistory(1).GetLatest() == nil {
+			t.Errorf("with damage in copy %d the store has a write or lacks the version, expected the version and no delete", damagedIndex)
 		}
 	}
 }
