@@ -9,6 +9,9 @@
 **Fix.** While a writer of an earlier release is heard, a Worker mirrors its entries to `fetchmesh-held-1`, and sends heartbeats on that release's channel (`Format1Bridge`). Nothing depends on the mirror, so a tab of 0.3.0 may delete it.
 A peer of 0.4.0 evicts saved versions when it restores over 96 MiB (tab-12), and counts up to three times their size. The mirror is therefore removed once that database has over 32 MiB.
 
+**A failed attempt.** At first the heartbeats ended with the mirror. A tab of 0.3.0 took that for a stop, and deleted what a tab of 0.4.0 had written since the last copy: 9 and 12 of 100 saved versions in Firefox.
+They now continue until the Worker ends, and 3 of 3 runs lost none.
+
 **Tests.** `js/test/held-store.test.ts`, `js/test/sibling-watch.test.ts`.
 
 **Cost.** Beside such a tab each entry is written twice, and the Worker lists the keys of both databases every 10 s.

@@ -24,4 +24,5 @@ Moving the entries would take them from a tab of 0.3.0, whose mesh is another.
 
 **Cost.** Entries of earlier releases are stored twice until they expire. An entry with a damaged header stays, and is reported at every start, unless another holder's copy replaces it.
 
-**What no release can prevent.** A tab of 0.3.0 still deletes what a tab of 0.4.0 wrote if no newer tab runs in the seconds between.
+**What no release can prevent.** A tab of 0.3.0 still deletes what a tab of 0.4.0 wrote if no newer tab has read it in the seconds between.
+While the copy still read and wrote page by page, the tester lost 14 of 100 versions that way, in 1 of 7 runs with 75 MB in Firefox. It now reads everything first.

@@ -83,6 +83,9 @@ test('the entries of an earlier release are copied while their writer runs, and 
   expect([format1.synchronize.mock.calls, onWriterStopped.mock.calls]).toEqual([[[true], [true], [true]], []]);
   vi.advanceTimersByTime(10_000);
   expect([format1.isMirroring, onWriterStopped.mock.calls]).toEqual([false, [[]]]);
+  earlierTab.onmessage = vi.fn();
+  vi.advanceTimersByTime(1000);
+  expect(earlierTab.onmessage).toHaveBeenCalled();
 });
 
 test.for([new Uint8Array(100).fill(2), { format: 3 }])('a held entry that cannot be read is reported, and is not deleted (%#)', async (value) => {

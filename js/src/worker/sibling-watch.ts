@@ -14,7 +14,7 @@ export class SiblingWatch {
   private isWriter = false;
   private readonly id = createRandomId();
   private readonly channel: BroadcastChannel | undefined;
-  /** That of releases 0.3.0 and 0.4.0. This peer sends on it only while it mirrors its entries, so that their tabs read those after its stop. */
+  /** That of releases 0.3.0 and 0.4.0. This peer sends on it only once it has mirrored its entries, so that their tabs read those after its stop. */
   private readonly format1Channel: BroadcastChannel | undefined;
   private readonly timer: ReturnType<typeof setInterval>;
 
@@ -26,9 +26,11 @@ export class SiblingWatch {
     if (this.format1Channel) this.format1Channel.onmessage = ({ data }) => String(data).startsWith(MIRROR_PREFIX) || writers.set(data, { missedCount: 0, isFormat1: true });
     /** The heartbeats since a writer of those releases was first heard, or zero if there is none. */
     let format1TickCount = 0;
+    let hasMirrored = false;
     this.timer = setInterval(() => {
       if (this.isWriter) this.channel?.postMessage(this.id);
-      if (format1.isMirroring) this.format1Channel?.postMessage(MIRROR_PREFIX + this.id);
+      // A tab of 0.3.0 would take the end of the heartbeats for a stop, and delete what a tab of 0.4.0 has written since the last copy.
+      if ((hasMirrored ||= format1.isMirroring)) this.format1Channel?.postMessage(MIRROR_PREFIX + this.id);
       const format1Writers = [...writers.values()].filter(({ isFormat1 }) => isFormat1);
       // The first heartbeat that such a writer misses precedes the deletes with which a tab of 0.3.0 answers its stop.
       const isDue = format1Writers.length > 0 ? format1TickCount % SYNCHRONIZATION_TICK_COUNT === 0 || format1Writers.some(({ missedCount }) => missedCount === 1) : format1TickCount > 0;
