@@ -36,6 +36,7 @@ func (n *Node) readCurrentValue(ctx context.Context, feed Feed) (driver.FetchRes
 		n.waitForReference()
 	}
 	d := &directStream{Connection: streaming.NewConnection(driver.ClockBase), feed: feed, startedAt: time.Now()}
+	d.Stream.SetWallClock(d.startedAt.UnixMilli(), driver.ClockBase)
 	n.call(func(core.Time) {
 		if !n.reference.ReadAt.IsZero() {
 			earliest, latest := n.reference.Convert(d.startedAt)

@@ -2,6 +2,7 @@ package provider
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -63,6 +64,8 @@ type Message struct {
 	ParsedAt time.Duration
 	// isRefusal means that the items are those that an error of the provider names.
 	isRefusal bool
+	// isUnreadable means that the text starts like JSON, but is malformed or oversized.
+	isUnreadable bool
 }
 
 // IsEmpty reports whether m says nothing about the connection or its feeds.
@@ -259,9 +262,10 @@ func (m matcher) matchesText(data []byte) bool {
 // failNamedItems fails the feeds of which text may have been a version, so that no heartbeat confirms the version before it.
 func (c *Connection) failNamedItems(message *Message, text []byte, err error) {
 	name, trimmed := c.feed.Source.batch.parameter, bytes.TrimSpace(text)
+	message.isUnreadable = len(trimmed) > 0 && (trimmed[0] == '{' || trimmed[0] == '[')
 	for index := range c.items {
 		item := &c.items[index]
-		if (len(c.items) == 1 && len(trimmed) > 0 && (trimmed[0] == '{' || trimmed[0] == '[')) || containsToken(text, item.feed.parameters[name]) {
+		if (len(c.items) == 1 && message.isUnreadable) || containsToken(text, item.feed.parameters[name]) {
 			message.addItem(item, driver.FetchResult{Outcome: driver.OutcomeFailed}, err)
 		}
 	}
@@ -324,26 +328,29 @@ func (c *Connection) readHTTPMessage(message *Message, now time.Duration, f *htt
 	slices.Reverse(list.children)
 	for index := range c.items {
 		if item := &c.items[index]; t.match.matches(document, item.feed.parameters) && f.hasItem(document, item.feed) {
-			result, err := f.parseLatestEvent(document, list, item.feed)
-			message.addItem(item, result, err)
+			last, err := f.parseItem(Response{Body: document.raw}, document, item.feed)
+			if latest := f.findLaterEvent(document, list, item.feed, &last); err == nil && latest != nil {
+				message.addItem(item, *latest, nil)
+			}
+			message.addItem(item, last, err)
 		}
 	}
 }
 
-// parseLatestEvent is parseItem for the latest event of feed in list, a part of document that has the last event first.
-func (f *httpFormat) parseLatestEvent(document, list *node, feed *Feed) (driver.FetchResult, error) {
-	events, response := list.children, Response{Body: document.raw}
-	latest, err := f.parseItem(response, document, feed)
-	for index := 1; index < len(events) && err == nil; index++ {
+// findLaterEvent returns the latest event of feed that was swapped with last, or nil. list is a part of document, and has the last event first.
+func (f *httpFormat) findLaterEvent(document, list *node, feed *Feed, last *driver.FetchResult) (latest *driver.FetchResult) {
+	events := list.children
+	for index := 1; index < len(events); index++ {
 		if list.children = events[index : index+1]; !f.hasItem(document, feed) {
 			continue
 		}
-		if earlier, err := f.parseItem(response, document, feed); err == nil && record.IsSwapped(&feed.Source.Contract, getOrder(&earlier), getOrder(&latest)) {
-			latest = earlier
+		earlier, err := f.parseItem(Response{Body: document.raw}, document, feed)
+		if err == nil && record.IsSwapped(&feed.Source.Contract, getOrder(&earlier), getOrder(cmp.Or(latest, last))) {
+			latest = &earlier
 		}
 	}
 	list.children = events
-	return latest, err
+	return latest
 }
 
 // getOrder returns the fields of result that order it.

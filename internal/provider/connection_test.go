@@ -40,6 +40,7 @@ type streamCases struct {
 	TypedEvents []struct {
 		Name             string
 		Source           caseSource
+		Parameters       map[string]string
 		Events, Expected []string
 	}
 	EqualStreams   [][]json.RawMessage
@@ -119,7 +120,8 @@ func describeItems(message *Message) map[string]string {
 		} else if item.Result.Outcome != driver.OutcomeContent {
 			text = "error"
 		}
-		items[strconv.Itoa(int(item.Feed))] = text
+		key := strconv.Itoa(int(item.Feed))
+		items[key] = strings.TrimPrefix(items[key]+", "+text, ", ")
 	}
 	return items
 }
@@ -187,7 +189,7 @@ func TestOnlyDataEventsAreData(t *testing.T) {
 	cases := loadStreamCases(t)
 	for _, c := range cases.TypedEvents {
 		var items []string
-		for _, message := range cases.newConnection(t, &connectionCase{Source: c.Source, Feeds: []map[string]string{{}}}).ParseEvents(0, []byte(strings.Join(c.Events, "\n\n")+"\n\n")) {
+		for _, message := range cases.newConnection(t, &connectionCase{Source: c.Source, Feeds: []map[string]string{c.Parameters}}).ParseEvents(0, []byte(strings.Join(c.Events, "\n\n")+"\n\n")) {
 			for _, text := range describeItems(&message) {
 				items = append(items, strings.TrimPrefix(text, "0 "))
 			}
@@ -195,6 +197,15 @@ func TestOnlyDataEventsAreData(t *testing.T) {
 		if !slices.Equal(items, c.Expected) {
 			t.Errorf("%s: got %q, expected %q", c.Name, items, c.Expected)
 		}
+	}
+}
+
+func TestOversizedContentOfANewEventTypeFailsItsFeed(t *testing.T) {
+	cases := loadStreamCases(t)
+	connection := cases.newConnection(t, &connectionCase{Source: cases.TypedEvents[2].Source, Feeds: []map[string]string{{}}})
+	messages := connection.ParseEvents(0, []byte("event: update\ndata: {\"a\":\""+strings.Repeat("~", record.MaxContentBytes)+"\"}\n\n"))
+	if len(messages[0].Items) != 1 || messages[0].Items[0].Result.ItemError != driver.ItemErrorOversized {
+		t.Errorf("got %+v, expected an oversized item", messages[0].Items)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 )
 
-const defaultEventType, errorEventType = "message", "error"
+const defaultEventType, errorEventType, pingEventType = "message", "error", "ping"
 
 // eventParser splits a text/event-stream body into its events (WHATWG HTML, section 9.2.6).
 // It keeps at most MaxResponseBytes + 1 bytes of a line and of an event, so an oversized event costs only itself.
@@ -65,32 +65,41 @@ func appendLimited(text, added []byte, extraBytes int) []byte {
 	return append(text, added[:min(len(added), MaxResponseBytes+1+extraBytes-len(text))]...)
 }
 
-// classifyEvent reports whether events of eventType have data, and whether they do if they fit the source's declaration.
-func (c *Connection) classifyEvent(eventType string) (isData, isCandidate bool) {
-	if c.settings.events != nil {
-		return slices.Contains(c.settings.events, cmp.Or(eventType, defaultEventType)), false
+// isDataEvent reports whether events of eventType have data by the declaration, and whether message, which one has given, shows that they do.
+func (c *Connection) isDataEvent(eventType string, message *Message) (isDeclared, isShown bool) {
+	if isDeclared = eventType == ""; c.settings.events != nil {
+		isDeclared = slices.Contains(c.settings.events, cmp.Or(eventType, defaultEventType))
 	}
+	if !isDeclared && (c.settings.events != nil || eventType == errorEventType || eventType == pingEventType) {
+		return false, false
+	}
+	// A value of match with a placeholder only says which feed an event is about.
 	f, isHTTP := c.feed.Source.format.(*httpFormat)
-	isSelective := !isHTTP || c.settings.match != nil || f.batch.hasItems || len(f.content) > 0 || f.version != nil || f.times[0] != nil || f.times[1] != nil
-	return eventType == "", isSelective && eventType != errorEventType
+	isSelective := isDeclared || !isHTTP || len(f.content) > 0 || f.version != nil ||
+		slices.ContainsFunc(c.settings.match, func(m condition) bool { return len(m.value.listNames()) == 0 })
+	return isDeclared, slices.ContainsFunc(message.Items, func(item driver.StreamItem) bool {
+		return item.Result.Outcome <= driver.OutcomeUnchanged && (isSelective || item.Result.PublishedAt != 0 || item.Result.AsOf != 0)
+	})
 }
 
-// filterEvent keeps of message, which an event of eventType has given, only the heartbeat and the provider's errors, unless that type has data.
+// filterEvent takes the values out of message, which an event of eventType has given, unless that type has data.
 func (c *Connection) filterEvent(eventType string, message Message) Message {
-	isData, isCandidate := c.classifyEvent(eventType)
-	if (isData || isCandidate) && slices.Contains(message.ItemErrors, nil) {
+	isDeclared, isShown := c.isDataEvent(eventType, &message)
+	if isShown {
 		c.dataTypes[eventType] = true
 	}
-	if isData || c.dataTypes[eventType] || message.isRefusal {
+	if isDeclared || c.dataTypes[eventType] || message.isRefusal {
 		return message
 	}
 	filtered := Message{StreamMessage: message.StreamMessage, Err: message.Err, ParsedAt: message.ParsedAt}
 	filtered.Items = nil
+	// Without stream.events, what may have been a version must end the confirmations of the one before.
+	mayBeData := c.settings.events == nil && eventType != errorEventType && eventType != pingEventType
 	for index, item := range message.Items {
 		target, err := &connectionItem{id: item.Feed, feed: message.Feeds[index]}, message.ItemErrors[index]
-		if err != nil && eventType == errorEventType {
+		if err != nil && (eventType == errorEventType || (mayBeData && (message.isUnreadable || item.Result.ItemError == driver.ItemErrorOversized))) {
 			filtered.addItem(target, item.Result, err)
-		} else if err == nil && eventType != errorEventType && len(c.dataTypes) == 0 {
+		} else if err == nil && mayBeData {
 			err = errors.New("event has the type " + quote(eventType) + ": list the types that have data in stream.events")
 			filtered.addItem(target, driver.FetchResult{Outcome: driver.OutcomeFailed}, err)
 		}

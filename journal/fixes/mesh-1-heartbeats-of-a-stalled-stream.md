@@ -11,3 +11,4 @@
 **Test.** `TestMeshFollowsModelProvider`, `stream-model.test.ts`, `TestCurrentTime`, `TestHeartbeatKeepsTheAsOfOfTheProvider`.
 
 **Cost.** A source that maps `asOf` is no longer kept live by heartbeats while it rests. It must map that time as `publishedAt`, or its provider must repeat `asOf`.
+An unsigned simulated stream with `as_of` and bare heartbeats is stale for 23% of the time, in place of none. The mock provider now repeats `as_of` for it, and `TestHeartbeatDoesNotExtendALeaseThatRestsOnAsOf` has the bare heartbeats.

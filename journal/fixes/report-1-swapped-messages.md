@@ -10,4 +10,4 @@
 
 **Test.** `TestSwappedMessageDoesNotReplaceItsSuccessor`, the fault `swap` of the model tests, and the array in `stream-cases.json`.
 
-**Cost.** Without publish times, a restart to a slightly lower number within 1 s of the last version passes for a swap until the next message.
+**Cost.** A swap is a guess, so the feed is requested again: see [flow-1](flow-1-swap-was-a-guess.md).

@@ -10,7 +10,7 @@
 They travel in the fields that a polled bisection uses, so no format changed. Feeds without an answer after an error that names another are requested again.
 
 **Failed attempts.** Early probes after every failure split a group whose connections delivered and then closed, so they need a connection that delivered nothing.
-Counting refused trials toward the versions stopped healthy feeds for 10 minutes, and so did retrying the refused feed on their connection. It now moves to another group.
+Counting refused trials toward the versions stopped healthy feeds for 10 minutes, and so did retrying the refused feed on their connection. It now moves to another group, once it has been refused alone twice: one connection can end by chance.
 
 **Test.** `TestOneDelistedSymbolOfTwentyFailsAlone`, and the fault `delist` of the model tests.
 

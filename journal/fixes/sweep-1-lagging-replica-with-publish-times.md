@@ -7,7 +7,7 @@
 **Cause.** Those are no usable times, so both cases are the lag that U2 excludes: the same bytes come from a current provider whose data rests.
 A long poll relied on one answer that was not held (sweep-1). A polled feed relied on two answers, and two in a row lagged (sweep-2).
 
-**Fix.** The publish time plus the shortest interval is safe behind any replica. A shared feed gets no more than that from a long poll that was not held, or from any answer for 10 minutes after its endpoint has lagged.
+**Fix.** The publish time plus the shortest interval is safe behind any replica. A shared feed gets no more than that from a long poll that was not held, unless that repeats the last answer, or from any answer for 10 minutes after its endpoint has lagged.
 
 | simulated, 100 seeds | late marks before | after |
 | --- | --- | --- |
@@ -20,4 +20,4 @@ A long poll relied on one answer that was not held (sweep-1). A polled feed reli
 
 **Test.** `TestLongPollThatIsNotHeldCountsOnlyByItsPublishTime`, `TestOnlyThePublishTimeCountsOnceAReplicaHasLagged`.
 
-**Cost.** An old first value of such a long poll waits for a heartbeat. Behind a lagging replica, a resting feed without timing is stale until its next version. In sweep-2 the stale time fell from 53% to 45%, because the publish time is often the better bound.
+**Cost.** An old first value of such a long poll waits for a heartbeat, which raised the stale time of three tabs with short visits from 4.3% to 5.0% (5 seeds). Behind a lagging replica, a resting feed without timing is stale until its next version. In sweep-2 the stale time fell from 53% to 45%, because the publish time is often the better bound.

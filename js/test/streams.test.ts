@@ -7,7 +7,7 @@ import { StreamConnection } from '../src/direct/stream-connection.ts';
 import { httpSource, type HttpSourceOptions, type Source } from '../src/index.ts';
 import type { ProviderClient } from '../src/provider-client.ts';
 import { getDefinition, type StreamFormat } from '../src/sources/feed-definition.ts';
-import { advance, getUtc, openMesh, watchFeed } from './page.ts';
+import { advance, getUtc, openMesh, origin, watchFeed } from './page.ts';
 
 interface ConnectionCase {
   name: string;
@@ -26,7 +26,7 @@ const CASES = JSON.parse(readFileSync(join(import.meta.dirname, '../../testdata/
   defaults: object;
   connections: ConnectionCase[];
   events: { name: string; chunks: string[]; expected: string[] }[];
-  typedEvents: { name: string; source: object; events: string[]; expected: string[] }[];
+  typedEvents: { name: string; source: object; parameters?: Record<string, string>; events: string[]; expected: string[] }[];
   equalStreams: object[][];
   refusedSources: { source: object; message: string }[];
 };
@@ -51,10 +51,10 @@ test.for(CASES.events)('server-sent events with $name', ({ chunks, expected }) =
   expect(chunks.flatMap((chunk) => parser.parseChunk(encode(chunk))).map(({ type, data }) => (type && `${type}=`) + decode(data))).toEqual(expected);
 });
 
-test.for(CASES.typedEvents)('only data events are data: $name', async ({ source, events, expected }) => {
+test.for(CASES.typedEvents)('only data events are data: $name', async ({ source, parameters = {}, events, expected }) => {
   const send = (): Promise<Response> => Promise.resolve(new Response(`${events.join('\n\n')}\n\n`, { headers: { 'Content-Type': 'text/event-stream' } }));
   const items: string[] = [];
-  await new StreamConnection({ send } as unknown as ProviderClient, [getDefinition(declareSource(source).withParameters({}))], {
+  await new StreamConnection({ send } as unknown as ProviderClient, [getDefinition(declareSource(source).withParameters(parameters))], {
     getOffsets: () => undefined,
     onVersion: () => undefined,
     onValue: (_, { reading }) => items.push(decode(reading.content)),
@@ -76,8 +76,12 @@ test.for(CASES.connections)('direct mode reads $name', ({ source, feeds, url, pr
       continue;
     }
     const event = stream.parseMessage(formats, encode(text));
-    const described = (event.items ?? []).map(({ index, outcome }) => [index, outcome instanceof Error ? 'error' : `${outcome.version} ${outcome.isUnchanged ? 'unchanged' : decode(outcome.content)}`]);
-    expect([Object.fromEntries(described), event.heartbeat !== undefined, event.isReady === true, event.heartbeat?.sentAt], text).toEqual([items, isHeartbeat, isReady, sentAt]);
+    const described: Record<string, string> = {};
+    for (const { index, outcome } of event.items ?? []) {
+      const text = outcome instanceof Error ? 'error' : `${outcome.version} ${outcome.isUnchanged ? 'unchanged' : decode(outcome.content)}`;
+      described[index] = index in described ? `${described[index]}, ${text}` : text;
+    }
+    expect([described, event.heartbeat !== undefined, event.isReady === true, event.heartbeat?.sentAt], text).toEqual([items, isHeartbeat, isReady, sentAt]);
   }
 });
 
@@ -233,6 +237,50 @@ describe('a stream in direct mode', () => {
     getSocket().publish('BTC', 3);
     await advance(4000);
     expect(states.filter((state) => state.startsWith('live'))).toEqual([]);
+  });
+
+  test('confirms no version after a message that may have replaced it, and subscribes again', async () => {
+    const [states] = await watchSymbols(['BTC'], declarePrices({ stream: EXTENSIBLE_STREAM }));
+    await advance(2000);
+    for (const version of [3, 2]) getSocket().publish('BTC', version);
+    await advance(5500);
+    expect([states?.at(-1), getSocket().sent.length]).toEqual(['stale expired v3 30', 3]);
+  });
+
+  test('is stale while versions arrive 30 s late in a page without a reference clock', async () => {
+    origin.isReachable = false;
+    const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices().withParameters({ symbol: 'BTC' }));
+    await advance(5000);
+    for (let version = 1; version < 6; version++) {
+      getSocket().publish('BTC', version, getUtc() - 30_000);
+      await advance(2000);
+    }
+    expect(states.filter((state) => /^live v[2-5]/.test(state))).toEqual([]);
+    expect(states.at(-1)).toMatch(/^stale .*v\d/);
+  });
+
+  test('allows on a new connection for the lag of the last, until a version refutes it', async () => {
+    const [, quiet] = await watchSymbols(['BTC', 'ETH']);
+    await advance(30_000);
+    getSocket().publish('BTC', 2, getUtc() - 25_000);
+    await advance(7000);
+    getSocket().publish('ETH', 1);
+    await advance(2000);
+    expect([FakeSocket.instances.length, quiet?.at(-1)]).toEqual([2, 'stale expired v1 10']);
+    getSocket().publish('BTC', 3, getUtc());
+    await advance(1500);
+    expect(quiet?.at(-1)).toBe('live v1 10');
+  });
+
+  test.for([[7000], [100, 100, 100]])('takes no old versions that answer a subscription after %j ms for lag', async (delaysMs) => {
+    const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices().withParameters({ symbol: 'BTC' }));
+    await advance(1500);
+    for (const [index, delayMs] of delaysMs.entries()) {
+      await advance(delayMs);
+      getSocket().publish('BTC', index + 1, getUtc() - 600_000 + 10_000 * index);
+    }
+    await advance(15_000);
+    expect([states.at(-1), FakeSocket.instances.length]).toEqual([`live v${delaysMs.length} ${10 * delaysMs.length}`, 1]);
   });
 
   test('closes at a fractional cap', async () => {

@@ -3,17 +3,22 @@ package batch
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// maxStreamRate is the number of versions a second for which a streamed group of the mesh has room. Providers limit the connections,
-// but a smaller group loads its holder's uplink less, and delays fewer versions when that fails. journal/streams.md has the effect of other values.
-const maxStreamRate = 20
+// A streamed group of the mesh has room for maxStreamRate versions a second, or for maxStreamFeedCount feeds that have at most one. Providers limit the connections,
+// but a smaller group loads its holder's uplink less, and delays fewer versions when that fails. journal/fixes/report-10-connections-of-a-source.md has the effect of other values.
+const maxStreamRate, maxStreamFeedCount = 10, 20
 
 // getStreamCapacity returns the capacity of a streamed group of the mesh.
 func getStreamCapacity(group *record.Descriptor) Capacity {
-	feedCount := min(GetRequestLimit(group), max(int(maxStreamRate*group.Contract.MinInterval/time.Second), 1))
+	feedCount := maxStreamFeedCount
+	if group.Contract.MinInterval < time.Second {
+		feedCount = max(int(maxStreamRate*group.Contract.MinInterval/time.Second), 1)
+	}
+	feedCount = min(feedCount, GetRequestLimit(group))
 	return Capacity{FeedCount: feedCount, Load: GroupSize}
 }
 
@@ -36,6 +41,13 @@ func (i *Item) RecordStreamed(published *record.Record, isProgress bool, now wir
 	i.SetStreamSuspect(0, now)
 }
 
+// RecordStreamLag takes in the lag with which the feed's connection has ended.
+func (i *Item) RecordStreamLag(lag lease.StreamLag, now wire.Time) {
+	if i.Evidence.RecordStreamLag(lag) {
+		i.requestID, i.answeredAt = wire.ToStamp(now), now
+	}
+}
+
 // SetStreamSuspect sets suspectLimit. Zero means that the provider does not refuse the feed.
 func (i *Item) SetStreamSuspect(limit int, now wire.Time) {
 	// A table replaces another's state only if their requests differ, and a connection has many results.
@@ -45,8 +57,11 @@ func (i *Item) SetStreamSuspect(limit int, now wire.Time) {
 // IsStreamSuspect reports whether the provider may refuse a connection that names the feed.
 func (i *Item) IsStreamSuspect() bool { return i.suspectLimit > 0 }
 
-// IsIsolatedStreamSuspect reports whether only a request that adds no other suspect may name the feed.
-func (i *Item) IsIsolatedStreamSuspect() bool { return i.suspectLimit == 1 }
+// WasRefusedAlone reports whether an earlier refusal has singled out the feed. One connection can end by chance.
+// If isExtensible, a refusal of several feeds gives each a limit of 1, so the feed also needs a backoff of its own.
+func (i *Item) WasRefusedAlone(isExtensible bool) bool {
+	return i.suspectLimit == 1 && (!isExtensible || i.dueAt-i.readyAt >= RefusalRetryDelay/2)
+}
 
 // IsStreamRetryDue reports whether the wait of the feed's backoff has ended.
 func (i *Item) IsStreamRetryDue(now wire.Time) bool { return now >= i.dueAt }

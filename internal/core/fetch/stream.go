@@ -261,6 +261,9 @@ func (p *Protocol) sendStream(group *Feed, s *streamState) wire.Time {
 		return min(actAt, own.permitDeadline)
 	}
 	own.Connection, own.isSent, own.gap = streaming.NewConnection(p.Now), true, p.Now-s.deliveredAt
+	for _, item := range group.GetTable().ListItems() {
+		own.Stream.InheritLag(item.Evidence.GetStreamLag())
+	}
 	own.isPrepaid = len(granted.items) < len(selected.items) || own.probe != 0
 	own.termEnd, own.retryAt = p.Now+p.AddJitter(streaming.TermLength), p.Now+handOverRetryDelay
 	request := driver.FetchRequest{ID: own.id, Feed: granted.source, Items: p.subscribeItems(group, s, granted)}
@@ -391,6 +394,11 @@ func (p *Protocol) closeStreams() {
 func (p *Protocol) endStream(group *Feed, s *streamState, hasFailed bool, retryAfter time.Duration) {
 	p.streamedGroups = slices.DeleteFunc(p.streamedGroups, func(other *Feed) bool { return other == group })
 	isReplaced := s.GetHolder(p.Now) != 0 && s.State != streaming.StateHolding
+	for _, streamed := range s.own.Items {
+		if item := group.GetTable().Find(streamed.Feed); item != nil {
+			item.RecordStreamLag(s.own.Stream.GetLag(), p.Now)
+		}
+	}
 	p.updateSuccessors(group, s)
 	closed := s.Close(hasFailed, retryAfter, group.GetTable().CountWatched(), p.Now)
 	p.broadcastHeartbeat(group, s, &closed, nil)
@@ -448,6 +456,7 @@ func (p *Protocol) HandleStreamMessage(id driver.RequestID, message *driver.Stre
 	}
 	s := p.getStream(group)
 	p.GetConnection(group).usedAt = p.Now
+	s.own.Stream.SetWallClock(p.GetWallClock(), p.Now)
 	for _, receipt := range s.own.Receive(message, &p.display.Reference, p.Now) {
 		p.chargeVersion(group, s, receipt)
 	}

@@ -82,6 +82,7 @@ func (p *Protocol) observeStreamItem(group *Feed, streamed *streaming.Item, item
 		fetched = p.feeds.VerifyRecord(opened.feed.AsFeed(), fetched.Encode(), p.ID)
 	}
 	streamed.RecordVerdict(fetched, evidence.IsLeaseWithheld())
+	evidence.RecordStreamLag(p.getStream(group).own.Stream.GetLag())
 	item.Evidence = evidence
 	outcome := itemOutcome{entry: item, electionItem: opened, isNew: verdict != record.VerdictSame || fetched.Compare(known) > 0, isFirst: item.NeedsContent}
 	item.RecordStreamed(fetched, outcome.isNew && streamed.Lag == 0, p.Now)

@@ -73,7 +73,7 @@ func (p *Protocol) updateSuspects(group *Feed, own *ownStream) {
 
 // moveRefusedItem sends item on to the next level if the provider has refused it alone before. Each further attempt would cost the other feeds a new connection.
 func (p *Protocol) moveRefusedItem(group *Feed, item *batch.Item) {
-	if item.IsIsolatedStreamSuspect() && !group.IsLocalGroup() && group.Descriptor.Batch.GroupLevel < batch.MaxLevel {
+	if item.WasRefusedAlone(group.Descriptor.Batch.Stream == record.StreamExtensible) && !group.IsLocalGroup() && group.Descriptor.Batch.GroupLevel < batch.MaxLevel {
 		p.moveStreamItem(group, item)
 	}
 }
@@ -135,9 +135,10 @@ func (p *Protocol) markSuspects(group *Feed, own *ownStream, result *driver.Fetc
 		limit = 1
 	}
 	if item := suspects[0]; len(suspects) == 1 {
-		retryDelay := item.DeferStreamRetry(batch.StallRetryDelay, p.Now) + driver.FreshnessBound
-		p.sendItemMessage(group, item.Feed, itemMessage{failure: failure, retryDelay: retryDelay})
 		p.moveRefusedItem(group, item)
+		if retryDelay := item.DeferStreamRetry(batch.StallRetryDelay, p.Now); item.IsWatched() {
+			p.sendItemMessage(group, item.Feed, itemMessage{failure: failure, retryDelay: retryDelay + driver.FreshnessBound})
+		}
 	}
 	for _, item := range suspects {
 		item.SetStreamSuspect(limit, p.Now)

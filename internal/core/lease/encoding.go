@@ -69,7 +69,7 @@ func (e *Evidence) listRareFields() (times [4]*wire.Time, durations [6]*time.Dur
 }
 
 func (e *Evidence) hasRareFields() bool {
-	return e.lateness != 0 || e.maxLag != 0 || e.heardAt != 0 || e.idleUntil != 0 || e.credibility != credibility{}
+	return e.lateness != 0 || e.minLag != 0 || e.maxLag != 0 || e.heardAt != 0 || e.idleUntil != 0 || e.credibility != credibility{}
 }
 
 func (e *Evidence) encodeRareFields(w *wire.Writer, stamp wire.Time) {

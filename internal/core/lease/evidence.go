@@ -154,7 +154,11 @@ func (e *Evidence) Observe(contract *record.Contract, known, fetched *record.Rec
 		latest = known
 	}
 	known, fetched = e.reconcileTimes(contract, known, fetched, o)
-	e.carryBounds(contract, known, fetched, verdict, &hit)
+	isInherited := o.Message != nil && verdict == record.VerdictSame && e.confirmedAt == 0
+	if e.carryBounds(contract, known, fetched, verdict, &hit); isInherited {
+		// A holder of release 0.4.0 passes on only the history.
+		e.publishedBefore = min(e.publishedBefore, e.History.GetSeenTime())
+	}
 	switch {
 	case hasUsableTimes(contract, fetched, o.BlockTime != 0):
 		if e.extendByTimes(contract, fetched, latest, o); o.Message != nil {

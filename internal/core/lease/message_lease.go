@@ -49,6 +49,19 @@ func (e *Evidence) extendByMessage(contract *record.Contract, known, fetched *re
 	}
 }
 
+// RecordStreamLag keeps lag for the feed's next connection, and reports whether that has changed e. A stream has no other use for minLag.
+func (e *Evidence) RecordStreamLag(lag StreamLag) (hasChanged bool) {
+	if hasChanged, e.minLag = lag.Duration != e.minLag, lag.Duration; lag.Duration != 0 {
+		e.lagUntil = max(e.lagUntil, lag.SeenAt+lastingLagMemory)
+	}
+	return hasChanged
+}
+
+// GetStreamLag returns what RecordStreamLag has kept.
+func (e *Evidence) GetStreamLag() StreamLag {
+	return StreamLag{e.minLag, e.lagUntil - lastingLagMemory}
+}
+
 // IsLeaseWithheld reports whether the last accepted message has given a shorter lease than its date allows, because of the feed's history.
 func (e *Evidence) IsLeaseWithheld() bool {
 	return !e.Basis.IsTimed && e.LeaseAt < e.CheckedAt-MaxHeartbeatInterval

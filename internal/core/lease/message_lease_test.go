@@ -103,3 +103,24 @@ func TestLongPollThatIsNotHeldCountsOnlyByItsPublishTime(t *testing.T) {
 	m.observe(14.2, buildTestRecord(1, 0), nil)
 	m.requireLease(t, 13.2)
 }
+
+func TestVersionFromAHolderWithoutEvidenceKeepsItsAge(t *testing.T) {
+	m := messageTest{contract: record.Contract{MaxInterval: 3 * time.Second}, known: &record.Record{Version: 1}}
+	m.History.Judge(&m.contract, nil, m.known, &record.Response{GeneratedAfter: toTestTime(1), GeneratedBefore: toTestTime(1), ReceivedAt: toTestTime(1)})
+	if m.observe(21, record.Record{Version: 1}, &Message{}); m.LeaseAt > toTestTime(4) {
+		t.Errorf("the lease of a version from 1 s starts at %v", m.LeaseAt-messageTestStart)
+	}
+}
+
+func TestWatcherOfASignedFeedEndsATimedLeaseByThePublishTime(t *testing.T) {
+	m := messageTest{contract: record.Contract{Timing: record.TimingLongPoll, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}}
+	m.observe(6, buildTestRecord(1, 0), nil)
+	var reference ReferenceClock
+	reference.AddSample(toTestTime(0), time.UnixMilli(providerOrigin), time.UnixMilli(providerOrigin))
+	var watch Watch
+	claim := Claim{LeaseAt: m.LeaseAt, Basis: m.Basis, CheckedAt: m.CheckedAt}
+	watch.Observe(&m.contract, m.known, claim, toTestTime(6))
+	if leaseAt := watch.GetLeaseTime(&m.contract, m.known, claim, false, &reference, toTestTime(6)); leaseAt > toTestTime(2) {
+		t.Errorf("the lease starts at %v, expected 2 s", leaseAt-messageTestStart)
+	}
+}

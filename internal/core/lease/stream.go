@@ -17,8 +17,9 @@ const (
 	lagTolerance = resolution
 	// swapWindow is how long after a message an earlier one counts as swapped with it.
 	swapWindow = time.Second
-	// A provider may answer a subscription with its recent versions, oldest first: for up to replayWindow, and at most replayGap apart.
-	replayWindow, replayGap = time.Second, 50 * time.Millisecond
+	// A provider may answer a subscription with its recent versions, oldest first, for up to FreshnessBound. They are at most replayGap apart,
+	// or else at most maxReplayGap and replaySpeedup times closer than their publish times.
+	replayGap, maxReplayGap, replaySpeedup = 50 * time.Millisecond, time.Second, 4
 	// maxReplayTime is how long a connection that has never been current may take to replay its way to the present.
 	maxReplayTime = 30 * time.Second
 )
@@ -36,6 +37,8 @@ type Stream struct {
 	wasCurrent, isBehind bool
 	// slowSince is when the heartbeats without a time became too old to renew a lease, or zero.
 	slowSince wire.Time
+	// wallClock stands in for a missing reference clock, only to show that a message is late.
+	wallClock ReferenceClock
 }
 
 // Subscription is what one connection has shown of one feed.
@@ -46,6 +49,8 @@ type Subscription struct {
 	ReceivedAt wire.Time
 	// ReadyAt is the time before which the last version must not be used, because only a successor could show that it is part of a replay.
 	ReadyAt wire.Time
+	// IsInDoubt means that a message was ignored as swapped. It may have been the provider's latest, so no heartbeat confirms the feed until further data.
+	IsInDoubt bool
 	Delivery
 
 	// last has the version, the hash and the times of the last data, or is nil.
@@ -80,6 +85,28 @@ const (
 // NewStream returns the Stream of a connection that starts at now.
 func NewStream(now wire.Time) Stream { return Stream{startedAt: now, currentAt: now} }
 
+// StreamLag is how far the data of all feeds of a connection was behind its heartbeats at SeenAt.
+type StreamLag struct {
+	Duration time.Duration
+	SeenAt   wire.Time
+}
+
+// GetLag returns what the next connection must allow for.
+func (s *Stream) GetLag() StreamLag { return StreamLag{s.lag, s.lagSeenAt} }
+
+// InheritLag takes in the lag of an earlier connection, which counts until the messages of this one refute it. It precedes them.
+func (s *Stream) InheritLag(lag StreamLag) {
+	if s.startedAt-lag.SeenAt <= lastingLagMemory && lag.Duration > s.lag {
+		s.lag, s.lagSeenAt, s.currentAt = lag.Duration, lag.SeenAt, s.startedAt-lag.Duration
+	}
+}
+
+// SetWallClock takes in the device's clock at now, in Unix milliseconds.
+func (s *Stream) SetWallClock(wallClock int64, now wire.Time) {
+	s.wallClock = ReferenceClock{}
+	s.wallClock.AddSample(now, time.UnixMilli(wallClock), time.UnixMilli(wallClock))
+}
+
 // Subscribe starts a subscription that is requested at now. isRepeated means that the messages of an earlier one may still be in transit.
 func (s *Stream) Subscribe(isRepeated bool, now wire.Time) Subscription {
 	if isRepeated {
@@ -103,7 +130,12 @@ func convertTime(providerTime int64, contract *record.Contract, reference *Refer
 func (s *Stream) Receive(u *Subscription, contract *record.Contract, fetched *record.Record, reference *ReferenceClock, now wire.Time) Arrival {
 	last, isSame := u.last, u.IsLast(fetched)
 	if last != nil && now-u.ReceivedAt <= swapWindow && record.IsSwapped(contract, last, fetched) {
+		u.IsInDoubt = true
 		return ArrivalSwapped
+	}
+	_, _, hasReference := reference.GetOffsets(now)
+	if u.IsInDoubt = false; !hasReference {
+		reference = &s.wallClock
 	}
 	publishedAt, currentAt := convertTime(fetched.PublishedAt, contract, reference, now), max(s.currentAt, u.subscribedAt-s.lag)
 	date := publishedAt
@@ -111,12 +143,14 @@ func (s *Stream) Receive(u *Subscription, contract *record.Contract, fetched *re
 		date = convertTime(fetched.AsOf, contract, reference, now)
 	}
 	if u.firstReceivedAt = cmp.Or(u.firstReceivedAt, now); !isSame {
-		isReplay := last == nil || (!u.IsPushed && now < u.firstReceivedAt+replayWindow && now <= u.ReceivedAt+replayGap)
-		u.IsPushed, u.ReadyAt = !isReplay || date > u.subscribedAt || s.heartbeatAt > u.subscribedAt+FreshnessBound, now
+		u.IsPushed, u.ReadyAt = date > u.subscribedAt || !s.mayAnswerSubscription(u, date, now), now
 		if !u.IsPushed && (!hasUsableTimes(contract, fetched, false) || contract.HasMaxLag) {
-			u.ReadyAt += replayGap
+			if u.ReadyAt += replayGap; last != nil {
+				u.ReadyAt += now - u.ReceivedAt
+			}
 		}
 	}
+	undatedAt := currentAt
 	switch isRepetition := isSame && getClockReading(fetched) == getClockReading(last); {
 	case date == 0:
 	case isRepetition:
@@ -126,14 +160,19 @@ func (s *Stream) Receive(u *Subscription, contract *record.Contract, fetched *re
 		minOffset, maxOffset, _ := reference.GetOffsets(now)
 		s.observeDate(u, date, maxOffset-minOffset, now)
 	default:
+		// The provider is no further behind than the age of any version that it has.
+		s.lag = ignoreShortLag(min(s.lag, now-date), 0)
 		currentAt = max(date, u.subscribedAt-s.lag)
+	}
+	if !hasReference {
+		currentAt = min(currentAt, undatedAt)
 	}
 	if u.last, u.ReceivedAt = fetched, now; !isSame {
 		if u.CurrentAt, u.versionAt = 0, publishedAt; publishedAt == 0 {
 			u.versionAt = currentAt
 		}
 	}
-	if minOffset, _, hasReference := reference.GetOffsets(now); hasReference && hasHint(contract, fetched) {
+	if minOffset, _, hasClock := reference.GetOffsets(now); hasClock && hasHint(contract, fetched) {
 		u.hintedAt = max(toDuration(min(fetched.NextAt, record.MaxUnixMilliseconds))+contract.PublishDelay-minOffset, now)
 	} else {
 		u.hintedAt = 0
@@ -145,6 +184,16 @@ func (s *Stream) Receive(u *Subscription, contract *record.Contract, fetched *re
 		return ArrivalSame
 	}
 	return ArrivalNew
+}
+
+// mayAnswerSubscription reports whether a new version from before the subscription u, whose date may be zero, is no sign of lag.
+func (s *Stream) mayAnswerSubscription(u *Subscription, date, now wire.Time) bool {
+	if u.last == nil {
+		// A provider that sends no current version is likelier to lag than to answer late, unless the lag would be long.
+		return s.heartbeatAt <= u.subscribedAt+FreshnessBound || now-date > lastingLagMemory
+	}
+	gap := now - u.ReceivedAt
+	return !u.IsPushed && now < u.firstReceivedAt+FreshnessBound && (gap <= replayGap || (gap <= maxReplayGap && date-u.versionAt > replaySpeedup*gap))
 }
 
 // observeDate takes in that a message for u was sent at date, or up to uncertainty later.
@@ -203,7 +252,7 @@ func (s *Stream) ReceiveHeartbeat(contract *record.Contract, sentAt int64, age t
 
 // Confirm applies the last heartbeat to u. The caller knows of no message for u that was lost.
 func (s *Stream) Confirm(u *Subscription, contract *record.Contract) {
-	if u.last != nil {
+	if u.last != nil && !u.IsInDoubt {
 		u.CurrentAt = max(u.CurrentAt, u.limitByContract(contract, min(s.currentAt, s.heartbeatAt-u.Lag)))
 	}
 }
@@ -245,6 +294,9 @@ func GetMaxInterval(contract *record.Contract) time.Duration {
 
 // GetOverdueTime returns when the provider must have sent further data for u, or wire.Never. Only data ends a lag that leaves no lease.
 func (u *Subscription) GetOverdueTime(contract *record.Contract) wire.Time {
+	if u.IsInDoubt {
+		return u.ReceivedAt + swapWindow
+	}
 	if u.Lag > MaxHeartbeatInterval {
 		return u.ReceivedAt + FreshnessBound
 	}

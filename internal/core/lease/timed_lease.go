@@ -67,15 +67,18 @@ func newTimedBasis(contract *record.Contract, current *record.Record, bound, sla
 
 // mayBeLagging reports whether a response with a publish time and no usable times is too likely to be from a lagging replica for other tabs to rely on.
 func (e *Evidence) mayBeLagging(contract *record.Contract, fetched *record.Record, verdict record.Verdict, o *Observation) bool {
+	hasLag := o.Replicas.HasLag(o.ReceivedAt) || isRecentLag(e.LagSeenAt, o.ReceivedAt)
 	switch {
 	case !o.IsShared || contract.HasMaxLag:
 		return false
-	case contract.Timing == record.TimingLongPoll:
+	case contract.Timing == record.TimingLongPoll && o.IsHeld:
 		// Only a request that the provider holds shows that it has no later version.
-		return !o.IsHeld || (verdict == record.VerdictSame && e.isAnsweredAtOnce(o))
+		return verdict == record.VerdictSame && e.isAnsweredAtOnce(o)
+	case contract.Timing == record.TimingLongPoll:
+		return hasLag || verdict != record.VerdictSame
 	}
 	// Once some answers lag, two in a row can.
-	return isRefutable(contract, fetched) && (o.Replicas.HasLag(o.ReceivedAt) || isRecentLag(e.LagSeenAt, o.ReceivedAt))
+	return hasLag && isRefutable(contract, fetched)
 }
 
 // applyPublishTime follows extendByRequests with the lease that the publish time gives, whichever replica or cache has answered. That extends the lease

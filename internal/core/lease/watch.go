@@ -100,7 +100,7 @@ func (w *Watch) GetLeaseTime(contract *record.Contract, current *record.Record, 
 		if maxInterval != 0 && !hasUsableTimes(contract, current, false) {
 			claim.LeaseAt, claim.Slack = min(claim.LeaseAt+claim.Slack, w.proxied.receivedAt+maxInterval), 0
 		}
-	case hasUsableTimes(contract, current, false) || (current.PublishedAt != 0 && maxInterval == 0):
+	case hasUsableTimes(contract, current, false) || (current.PublishedAt != 0 && (maxInterval == 0 || restsOnTimes)):
 		bound = min(bound, computeTimeBound(contract, current, w.maxDelay, 0))
 	case current.PublishedAt != 0:
 		// Until a newer version must exist, a relay's delay is that of a lagging replica.

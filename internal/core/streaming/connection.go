@@ -146,20 +146,21 @@ type Connection struct {
 	// subscribedAt is when a feed was last requested, and errorAt when one last failed.
 	subscribedAt, errorAt wire.Time
 	hasHeartbeats         bool
-	stream                lease.Stream
+	// Stream dates the messages.
+	Stream lease.Stream
 	// removedFeeds are those that the connection has had and has unsubscribed from.
 	removedFeeds map[wire.FeedID]bool
 }
 
 // NewConnection returns a connection that starts at now.
 func NewConnection(now wire.Time) *Connection {
-	return &Connection{StartedAt: now, stream: lease.NewStream(now), removedFeeds: map[wire.FeedID]bool{}}
+	return &Connection{StartedAt: now, Stream: lease.NewStream(now), removedFeeds: map[wire.FeedID]bool{}}
 }
 
 // Subscribe adds a feed that is requested at now, and returns its item.
 func (c *Connection) Subscribe(feed wire.FeedID, descriptor *record.Descriptor, now wire.Time) *Item {
 	c.subscribedAt = now
-	c.Items = append(c.Items, &Item{Feed: feed, Descriptor: descriptor, IsWatched: true, Subscription: c.stream.Subscribe(c.removedFeeds[feed], now)})
+	c.Items = append(c.Items, &Item{Feed: feed, Descriptor: descriptor, IsWatched: true, Subscription: c.Stream.Subscribe(c.removedFeeds[feed], now)})
 	return c.Items[len(c.Items)-1]
 }
 
@@ -229,7 +230,7 @@ func (c *Connection) receiveResult(item *Item, result *driver.FetchResult, refer
 		item.Fail(driver.FetchResult{Outcome: driver.OutcomeFailed, ItemError: driver.ItemErrorInvalid}, now)
 		return lease.ArrivalSame
 	}
-	arrival := c.stream.Receive(&item.Subscription, &item.Descriptor.Contract, fetched, reference, now)
+	arrival := c.Stream.Receive(&item.Subscription, &item.Descriptor.Contract, fetched, reference, now)
 	if arrival == lease.ArrivalSwapped {
 		return arrival
 	}
@@ -244,12 +245,12 @@ func (c *Connection) receiveResult(item *Item, result *driver.FetchResult, refer
 
 func (c *Connection) receiveHeartbeat(message *driver.StreamMessage, reference *lease.ReferenceClock, now wire.Time) {
 	c.heardAt, c.hasHeartbeats = now, true
-	if len(c.Items) == 0 || c.Items[0].Descriptor.IsSigned() || !c.stream.ReceiveHeartbeat(&c.Items[0].Descriptor.Contract, message.SentAt, message.Age, reference, now) {
+	if len(c.Items) == 0 || c.Items[0].Descriptor.IsSigned() || !c.Stream.ReceiveHeartbeat(&c.Items[0].Descriptor.Contract, message.SentAt, message.Age, reference, now) {
 		return
 	}
 	for _, item := range c.Items {
 		if !item.HasFailed() {
-			c.stream.Confirm(&item.Subscription, &item.Descriptor.Contract)
+			c.Stream.Confirm(&item.Subscription, &item.Descriptor.Contract)
 		}
 	}
 }
@@ -291,9 +292,9 @@ func (c *Connection) GetDeadline() (wire.Time, Fault) {
 	switch {
 	case !c.IsOpen():
 		return c.StartedAt + OpenTimeout, FaultHandshake
-	case c.stream.IsBehind():
+	case c.Stream.IsBehind():
 		return c.heardAt, FaultBacklog
-	case c.stream.HasSlowHeartbeats(c.heardAt):
+	case c.Stream.HasSlowHeartbeats(c.heardAt):
 		return c.heardAt, FaultSlowHeartbeats
 	}
 	timeout := maxSilenceTimeout

@@ -216,3 +216,36 @@ func TestHeartbeatsThatStayTooOldEndTheConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestNoHeartbeatConfirmsAFeedAfterASwappedMessage(t *testing.T) {
+	c := openTestConnection(record.Descriptor{})
+	c.receiveVersion(2, 101, 2)
+	c.receiveVersion(2.5, 100, 1.9)
+	if c.receive(4, driver.StreamMessage{IsHeartbeat: true}); c.Items[0].CurrentAt > toTime(2) || !c.IsStalled(c.Items[0], toTime(4)) {
+		t.Errorf("the feed is current at %v, expected 2 s and a further request", c.Items[0].CurrentAt-startTime)
+	}
+}
+
+func TestWallClockShowsLagWithoutAReferenceClock(t *testing.T) {
+	c := openTestConnection(record.Descriptor{})
+	c.reference = lease.ReferenceClock{}
+	c.Stream.SetWallClock(epochMs, startTime)
+	c.receiveVersion(0.1, 1, -30)
+	c.receiveVersion(2, 2, -28)
+	if c.receive(3, driver.StreamMessage{IsHeartbeat: true}); c.Items[0].CurrentAt > toTime(-26) {
+		t.Errorf("a version that was 30 s late is current at %v", c.Items[0].CurrentAt-startTime)
+	}
+}
+
+func TestOldVersionsThatAnswerASubscriptionAreNoLag(t *testing.T) {
+	for name, seconds := range map[string][]float64{"slow": {7}, "paced replay": {7, 7.1, 7.2}} {
+		c := openTestConnection(record.Descriptor{})
+		c.receive(6, driver.StreamMessage{IsHeartbeat: true})
+		for index, second := range seconds {
+			c.receiveVersion(second, uint64(index+1), float64(10*index-600))
+		}
+		if c.receive(8, driver.StreamMessage{IsHeartbeat: true}); c.Items[0].CurrentAt != toTime(8) {
+			t.Errorf("%s: the feed is current at %v, expected 8 s", name, c.Items[0].CurrentAt-startTime)
+		}
+	}
+}

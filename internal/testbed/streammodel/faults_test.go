@@ -113,3 +113,31 @@ func TestContentsOfOneConnectionDoNotWaitForAHeartbeat(t *testing.T) {
 		}
 	}
 }
+
+func TestQuietFeedIsNotLiveOnTheNextConnectionToALaggingProvider(t *testing.T) {
+	s := buildSequence(2, 2000, object{"version": "version", "publishedAt": "publishedAt"})
+	s.Source["timing"] = object{"mode": "none"}
+	// From 10 s on, the lag grows to 30 s. The quiet feed changes when it is 15 s.
+	s.Feeds[1].Versions = []version{{-600_000, -600_000, 45_000, -600_000}, {40_000, 70_000, unbounded, 40_000}}
+	for index := range s.Feeds[0].Versions {
+		v := &s.Feeds[0].Versions[index]
+		v.SentAtMs, v.LiveUntilMs = min(max(v.SentAtMs+(v.SentAtMs-10_000), v.SentAtMs), max(v.SentAtMs, 70_000)), unbounded
+	}
+	m, watchers := startModel(t, s, 1, 3)
+	m.runChecks(watchers, durationMs)
+	// The late version of the quiet feed shortens its leases for another minute.
+	m.requireRecovery(watchers[:3])
+}
+
+// A stalled provider sends the same heartbeats, and a poll with that asOf would have no lease either.
+func TestHeartbeatDoesNotExtendALeaseThatRestsOnAsOf(t *testing.T) {
+	for key, expectedPercent := range map[string]int{"asOf": 48, "publishedAt": 100} {
+		s := buildSequence(1, 10_000, object{"version": "version", key: key})
+		s.Source["timing"] = object{"mode": "none"}
+		m, watchers := startModel(t, s, 1, 3)
+		m.runChecks(watchers, recoveryMs+10_000)
+		if percent := 100 * watchers[0].liveCount / int(10*time.Second/sampleInterval); percent > expectedPercent || percent < expectedPercent-8 {
+			t.Errorf("with %s a version of 10 s is live for %d%% of that, expected about %d%%", key, percent, expectedPercent)
+		}
+	}
+}

@@ -27,13 +27,15 @@ export interface MessageReader extends DirectFormat {
   readMessageItem(document: JsonNode, data: Uint8Array): StreamReading | undefined;
 }
 
+const JSON_START = /^\s*[[{]/;
+
 function containsToken(text: string, token: string): boolean {
   return token !== '' && new RegExp(`(?<![A-Za-z0-9])${token.replace(/[^A-Za-z0-9]/g, '\\$&')}(?![A-Za-z0-9])`).test(text);
 }
 
 /** Fails the feeds of which `text` may have been a version, so that no heartbeat confirms the version before it. */
 function failNamedItems(formats: readonly MessageReader[], text: string, error: ProviderError): StreamItem[] {
-  return formats.flatMap((format, index) => ((formats.length === 1 && /^\s*[[{]/.test(text)) || containsToken(text, format.getBatchedValue()) ? [{ index, outcome: error }] : []));
+  return formats.flatMap((format, index) => ((formats.length === 1 && JSON_START.test(text)) || containsToken(text, format.getBatchedValue()) ? [{ index, outcome: error }] : []));
 }
 
 export class HttpStream implements StreamFormat {
@@ -73,22 +75,24 @@ export class HttpStream implements StreamFormat {
   classifyEvent(type: string): EventRole {
     const { events, match } = this.settings;
     if (events) return events.includes(type || 'message') ? 'data' : 'other';
-    const { response = {}, batch } = this.format.options;
-    const isSelective = response === 'envelope' || Boolean(match ?? batch?.itemKey ?? (response.content || (response.version ?? response.publishedAt ?? response.asOf)));
-    return type === '' ? 'data' : isSelective && type !== 'error' ? 'candidate' : 'other';
+    if (['', 'error', 'ping'].includes(type)) return type === '' ? 'data' : 'other';
+    const { response = {} } = this.format.options;
+    // A value of `match` with a placeholder only says which feed an event is about.
+    const hasMarker = Object.values(match ?? {}).some((value) => listPlaceholders(String(value)).length === 0);
+    return hasMarker || response === 'envelope' || response.content || response.version ? 'candidate' : 'timed_candidate';
   }
 
   parseMessage(directFormats: readonly DirectFormat[], data: Uint8Array): StreamEvent {
     const formats = directFormats as MessageReader[];
     const { ready, heartbeat, heartbeatTime, match } = this.settings;
     const text = new TextDecoder().decode(data);
-    if (data.length > MAX_MESSAGE_BYTES) return { items: failNamedItems(formats, text, new ProviderError(`message has more than ${MAX_MESSAGE_BYTES} bytes`, 'failed')) };
+    if (data.length > MAX_MESSAGE_BYTES) return { items: failNamedItems(formats, text, new ProviderError(`message has more than ${MAX_MESSAGE_BYTES} bytes`, 'failed')), isUnreadable: true };
     let document: JsonNode;
     try {
       document = parseTree(text);
     } catch {
       const isHeartbeat = heartbeat && this.matches(heartbeat, { kind: 'string', raw: text, text: text.trim(), children: [] }, this.format);
-      return isHeartbeat ? { heartbeat: {} } : { items: failNamedItems(formats, text, new ProviderError('message: text is not valid JSON', 'failed')) };
+      return isHeartbeat ? { heartbeat: {} } : { items: failNamedItems(formats, text, new ProviderError('message: text is not valid JSON', 'failed')), isUnreadable: JSON_START.test(text) };
     }
     if (ready && this.matches(ready, document, this.format)) return { isReady: true };
     if (heartbeat && this.matches(heartbeat, document, this.format)) {
@@ -110,8 +114,9 @@ export class HttpStream implements StreamFormat {
     list?.children.reverse();
     const items = formats.flatMap((format, index): StreamItem[] => {
       try {
-        const outcome = this.matches(match ?? {}, document, format) ? this.readLatestEvent(format, document, list, data) : undefined;
-        return outcome ? [{ index, outcome }] : [];
+        const last = this.matches(match ?? {}, document, format) ? format.readMessageItem(document, data) : undefined;
+        const latest = last && list && this.findLaterEvent(format, document, list, last, data);
+        return [latest, last].flatMap((outcome) => (outcome ? [{ index, outcome }] : []));
       } catch (error) {
         return [{ index, outcome: error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed') }];
       }
@@ -119,17 +124,16 @@ export class HttpStream implements StreamFormat {
     return { items };
   }
 
-  /** Reads the latest event of one feed in `list`, a part of `document` that has the last event first. */
-  private readLatestEvent(format: MessageReader, document: JsonNode, list: JsonNode | undefined, data: Uint8Array): StreamReading | undefined {
-    let latest = format.readMessageItem(document, data);
-    if (!list || !latest) return latest;
+  /** Returns the latest event of one feed that was swapped with `last`. `list` is a part of `document`, and has the last event first. */
+  private findLaterEvent(format: MessageReader, document: JsonNode, list: JsonNode, last: StreamReading, data: Uint8Array): StreamReading | undefined {
+    let latest: StreamReading | undefined;
     const events = list.children;
-    const contract = { isUnversioned: latest.version === undefined, hasReorgs: this.format.options.hasReorgs === true };
+    const contract = { isUnversioned: last.version === undefined, hasReorgs: this.format.options.hasReorgs === true };
     for (const event of events.slice(1)) {
       list.children = [event];
       try {
         const earlier = format.readMessageItem(document, data);
-        if (earlier && isSwapped(contract, toSample(earlier), toSample(latest))) latest = earlier;
+        if (earlier && isSwapped(contract, toSample(earlier), toSample(latest ?? last))) latest = earlier;
       } catch {
         // A later event has replaced the invalid one.
       }

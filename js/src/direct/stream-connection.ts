@@ -57,7 +57,7 @@ export class StreamConnection {
   private readonly pingTimes: number[] = [];
   private startedAt = 0;
   private openedAt = Infinity;
-  private dates = new Stream(0);
+  private dates: Stream;
   /** The wall clock minus the monotonic clock at the last message. */
   private wallOffsetMs = 0;
   /** When a feed last failed. */
@@ -78,8 +78,9 @@ export class StreamConnection {
   private readonly stream: StreamFormat;
   private readonly listener: ConnectionListener;
 
-  /** `feeds` have a stream, and one `BatchFormat.key` if there are several. */
-  constructor(client: ProviderClient, feeds: readonly FeedDefinition[], listener: ConnectionListener) {
+  /** `feeds` have a stream, and one `BatchFormat.key` if there are several. `previous` is the last connection for them. */
+  constructor(client: ProviderClient, feeds: readonly FeedDefinition[], listener: ConnectionListener, previous?: StreamConnection) {
+    this.dates = previous?.dates ?? new Stream(0);
     this.client = client;
     this.feeds = feeds;
     this.first = feeds[0] as FeedDefinition;
@@ -96,7 +97,7 @@ export class StreamConnection {
       const request = format.batch?.buildRequest(this.feeds.map((feed) => feed.format)) ?? format.buildRequest();
       const events = isWebSocketUrl(request.url) ? undefined : new EventParser();
       this.startedAt = performance.now();
-      [this.dates, this.wallOffsetMs] = [new Stream(this.startedAt), Date.now() - this.startedAt];
+      [this.dates, this.wallOffsetMs] = [new Stream(this.startedAt, this.dates), Date.now() - this.startedAt];
       this.items = this.feeds.map(({ contract }) => ({ subscription: this.dates.subscribe(contract, false, this.startedAt) }));
       this.setTimeout(OPEN_TIMEOUT_MS, 'stream did not open in time');
       const refusal = await readStream(this.client, this.first, request, signal, {
@@ -173,16 +174,18 @@ export class StreamConnection {
     if (this.wallOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) throw new ProviderError('stream was open while the device slept', 'failed');
   }
 
-  /** Of an event whose type has no data, only the heartbeat and the provider's errors count. */
+  /** Takes the values out of an event whose type has no data. */
   private parseEvent({ type, data }: ServerEvent): StreamEvent {
     const event = this.stream.parseMessage(this.listFormats(), data, this.client.signers);
     const { items = [] } = event;
     const role = this.stream.classifyEvent?.(type) ?? (type === '' ? 'data' : 'candidate');
-    if (role !== 'other' && items.some(({ outcome }) => !(outcome instanceof Error))) this.dataTypes.add(type);
+    if (role !== 'other' && items.some(({ outcome }) => !(outcome instanceof Error) && (role !== 'timed_candidate' || outcome.publishedAt || outcome.asOf))) this.dataTypes.add(type);
     if (role === 'data' || this.dataTypes.has(type) || event.isRefusal) return event;
     if (type === 'error') return { ...event, items: items.filter(({ outcome }) => outcome instanceof Error) };
+    if (role === 'other') return { ...event, items: [] };
+    // Without `stream.events`, what may have been a version must end the confirmations of the one before.
     const outcome = new ProviderError(`event has the type ${quote(type)}: list the types that have data in stream.events`, 'failed');
-    return { ...event, items: this.dataTypes.size > 0 ? [] : items.flatMap((item) => (item.outcome instanceof Error ? [] : [{ ...item, outcome }])) };
+    return { ...event, items: items.flatMap((item) => (!(item.outcome instanceof Error) ? [{ ...item, outcome }] : event.isUnreadable ? [item] : [])) };
   }
 
   private listFormats(): FeedDefinition['format'][] {

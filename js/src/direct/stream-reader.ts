@@ -86,6 +86,7 @@ export async function readFirstValue<T>(client: ProviderClient, feed: FeedDefini
 class SharedStream {
   private readonly readers = new Set<StreamReader<unknown>>();
   private connection: StreamConnection | undefined;
+  private lastConnection: StreamConnection | undefined;
   /** The readers that the connection has named, by index. */
   private members: StreamReader<unknown>[] = [];
   private timer: ReturnType<typeof setTimeout> | undefined;
@@ -233,8 +234,9 @@ class SharedStream {
         caps.chargeStreamVersion((members[index] as StreamReader<unknown>).feed);
         isCapped = false;
       },
-    });
+    }, this.lastConnection);
     this.disconnect();
+    this.lastConnection = connection;
     [this.connection, this.members, this.dueAt, this.openedAt] = [connection, members, Infinity, performance.now()];
     // A message is dated when it arrives, so the clock must be there before.
     if (members[0]?.feed.format.stream?.hasTimes) await referenceClock.measureOffsets();

@@ -13,9 +13,13 @@ import { MAX_CLOCK_LEAD } from './watch.ts';
 export const SILENCE_MARGIN = 1500;
 /** How long after a message an earlier one counts as swapped with it. */
 const SWAP_WINDOW = 1000;
-/** A provider may answer a subscription with its recent versions, oldest first: for up to REPLAY_WINDOW, and at most REPLAY_GAP apart. */
-const REPLAY_WINDOW = 1000;
+/**
+ * A provider may answer a subscription with its recent versions, oldest first, for up to FRESHNESS_BOUND_MS. They are at most REPLAY_GAP apart,
+ * or else at most MAX_REPLAY_GAP and REPLAY_SPEEDUP times closer than their publish times.
+ */
 const REPLAY_GAP = 50;
+const MAX_REPLAY_GAP = 1000;
+const REPLAY_SPEEDUP = 4;
 /** How long a connection that has never been current may take to replay its way to the present. */
 const MAX_REPLAY_TIME = 30_000;
 
@@ -47,6 +51,8 @@ export class Subscription {
   isPushed = false;
   /** How late a pushed version was, if that is over the tolerance. */
   lag = 0;
+  /** Set if a message was ignored as swapped. It may have been the provider's latest, so no heartbeat confirms the feed until further data. */
+  isInDoubt = false;
   last: Sample | undefined;
   /** The earliest time at which `last` can have been published. */
   versionAt = -Infinity;
@@ -74,6 +80,7 @@ export class Subscription {
 
   /** Returns when the provider must have sent further data, or Infinity. Only data ends a lag that leaves no lease. */
   getOverdueTime(): number {
+    if (this.isInDoubt) return this.receivedAt + SWAP_WINDOW;
     if (this.lag > MAX_HEARTBEAT_INTERVAL) return this.receivedAt + FRESHNESS_BOUND_MS;
     const interval = getRequiredInterval(this.contract, this.last);
     return (interval ? this.receivedAt + interval : this.hintedAt + this.contract.jitter) + SILENCE_MARGIN;
@@ -106,8 +113,10 @@ export class Stream {
   private slowSince = Infinity;
   private readonly startedAt: number;
 
-  constructor(now: number) {
-    this.startedAt = this.currentAt = now;
+  /** The lag of `previous`, the last connection for the same feeds, counts until the messages of this one refute it. */
+  constructor(now: number, previous?: Stream) {
+    if (previous && now - previous.lagSeenAt <= LASTING_LAG_MEMORY) [this.lag, this.lagSeenAt] = [previous.lag, previous.lagSeenAt];
+    [this.startedAt, this.currentAt] = [now, now - this.lag];
   }
 
   /** Starts a subscription that is requested at `now`. `isRepeated` means that the messages of an earlier one may still be in transit. */
@@ -116,29 +125,37 @@ export class Stream {
   }
 
   /** Takes in `fetched`, the data of a message that arrives at `now`. */
-  receive(subscription: Subscription, fetched: Sample, offsets: UtcOffsets | undefined, now: number): Arrival {
+  receive(subscription: Subscription, fetched: Sample, reference: UtcOffsets | undefined, now: number): Arrival {
     const { contract, last, subscribedAt } = subscription;
     const isSame = subscription.isLast(fetched);
-    if (last && now - subscription.receivedAt <= SWAP_WINDOW && isSwapped(contract, last, fetched)) return 'swapped';
+    subscription.isInDoubt = last !== undefined && now - subscription.receivedAt <= SWAP_WINDOW && isSwapped(contract, last, fetched);
+    if (subscription.isInDoubt) return 'swapped';
+    // The wall clock stands in for a missing reference clock, only to show that a message is late.
+    const offsets = reference ?? { minOffset: Date.now() - now, maxOffset: Date.now() - now };
     const publishedAt = convertTime(fetched.publishedAt, contract, offsets, now);
     const date = fetched.asOf ? convertTime(fetched.asOf, contract, offsets, now) : publishedAt;
     subscription.firstReceivedAt = Math.min(subscription.firstReceivedAt, now);
     if (!isSame) {
-      const isReplay = !last || (!subscription.isPushed && now < subscription.firstReceivedAt + REPLAY_WINDOW && now <= subscription.receivedAt + REPLAY_GAP);
-      subscription.isPushed = !isReplay || date > subscribedAt || this.heartbeatAt > subscribedAt + FRESHNESS_BOUND_MS;
-      subscription.readyAt = subscription.isPushed || (hasUsableTimes(contract, fetched) && !contract.hasMaxLag) ? now : now + REPLAY_GAP;
+      subscription.isPushed = date > subscribedAt || !this.mayAnswerSubscription(subscription, date, now);
+      const isReady = subscription.isPushed || (hasUsableTimes(contract, fetched) && !contract.hasMaxLag);
+      subscription.readyAt = isReady ? now : now + REPLAY_GAP + (last ? now - subscription.receivedAt : 0);
     }
-    let currentAt = Math.max(date, subscribedAt - this.lag);
-    if (!offsets || date === -Infinity) {
-      currentAt = Math.max(this.currentAt, currentAt);
+    const undatedAt = Math.max(this.currentAt, subscribedAt - this.lag);
+    let currentAt = date;
+    if (date === -Infinity) {
+      currentAt = undatedAt;
     } else if (last && isSame && getClockReading(fetched) === getClockReading(last)) {
       currentAt = -Infinity;
     } else if (subscription.isPushed || fetched.asOf) {
-      currentAt = date;
       this.observeDate(subscription, date, offsets.maxOffset - offsets.minOffset, now);
+    } else {
+      // The provider is no further behind than the age of any version that it has.
+      this.lag = ignoreShortLag(Math.min(this.lag, now - date), 0);
+      currentAt = Math.max(date, subscribedAt - this.lag);
     }
+    if (!reference) currentAt = Math.min(currentAt, undatedAt);
     [subscription.last, subscription.receivedAt] = [fetched, now];
-    subscription.hintedAt = offsets && hasHint(contract, fetched) ? Math.max(fetched.nextAt + contract.publishDelay - offsets.minOffset, now) : Infinity;
+    subscription.hintedAt = hasHint(contract, fetched) ? Math.max(fetched.nextAt + contract.publishDelay - offsets.minOffset, now) : Infinity;
     if (!isSame) [subscription.currentAt, subscription.versionAt] = [-Infinity, publishedAt === -Infinity ? currentAt : publishedAt];
     subscription.currentAt = Math.max(subscription.currentAt, fetched.asOf ? currentAt : subscription.limitByContract(currentAt));
     return isSame ? 'same' : 'new';
@@ -160,7 +177,7 @@ export class Stream {
   /** Applies the last heartbeat to `subscription`, and reports whether that has advanced it. The caller knows of no message for it that was lost. */
   confirm(subscription: Subscription): boolean {
     const currentAt = subscription.limitByContract(Math.min(this.currentAt, this.heartbeatAt - subscription.lag));
-    if (!subscription.last || currentAt <= subscription.currentAt) return false;
+    if (!subscription.last || subscription.isInDoubt || currentAt <= subscription.currentAt) return false;
     subscription.currentAt = currentAt;
     return true;
   }
@@ -168,6 +185,14 @@ export class Stream {
   /** Reports whether the heartbeats have been too old to renew a lease for FRESHNESS_BOUND_MS. Each lost one ages all later ones. */
   hasSlowHeartbeats(now: number): boolean {
     return now - this.slowSince >= FRESHNESS_BOUND_MS;
+  }
+
+  /** Reports whether a new version from before the subscription is no sign of lag. */
+  private mayAnswerSubscription({ last, isPushed, subscribedAt, firstReceivedAt, receivedAt, versionAt }: Subscription, date: number, now: number): boolean {
+    // A provider that sends no current version is likelier to lag than to answer late, unless the lag would be long.
+    if (!last) return this.heartbeatAt <= subscribedAt + FRESHNESS_BOUND_MS || now - date > LASTING_LAG_MEMORY;
+    const gap = now - receivedAt;
+    return !isPushed && now < firstReceivedAt + FRESHNESS_BOUND_MS && (gap <= REPLAY_GAP || (gap <= MAX_REPLAY_GAP && date - versionAt > REPLAY_SPEEDUP * gap));
   }
 
   /** Takes in that a message was sent at `date`, or up to `uncertainty` later. */

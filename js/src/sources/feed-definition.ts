@@ -79,10 +79,12 @@ export interface StreamEvent {
   items?: StreamItem[];
   /** Set if the items are those that an error of the provider names. */
   isRefusal?: boolean;
+  /** Set if the text starts like JSON, but is malformed or oversized. */
+  isUnreadable?: boolean;
 }
 
-/** Whether the server-sent events of one type have data. Those of a candidate do if they fit the source's declaration. */
-export type EventRole = 'data' | 'candidate' | 'other';
+/** Whether the server-sent events of one type have data. Those of a candidate do if they fit the source's declaration, and those of a timed one if they have a time too. */
+export type EventRole = 'data' | 'candidate' | 'timed_candidate' | 'other';
 
 /** The messages of a connection for `formats`, which have one `BatchFormat.key` if there are several. */
 export interface StreamFormat {
