@@ -123,8 +123,10 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 	switch status := response.Status; {
 	case status < 200 || status > 299:
 		result.Outcome, err = ClassifyErrorStatus(status), errors.New("provider returned HTTP "+strconv.Itoa(status))
-		// Pyth refuses a whole request with "403 Not entitled" for one feed outside the key's plan.
-		if slices.Contains(divisibleStatuses, status) || status == 403 && containsAny(string(response.Body), "entitle") {
+		if recordRefusedOverride(feeds, status) {
+			result.Outcome = driver.OutcomeFailed
+		} else if slices.Contains(divisibleStatuses, status) || status == 403 && containsAny(string(response.Body), "entitle") {
+			// Pyth refuses a whole request with "403 Not entitled" for one feed outside the key's plan.
 			result.ItemError = driver.ItemErrorUnknown
 		} else {
 			result.IsUnauthorized = IsUnauthorizedStatus(status)

@@ -266,7 +266,7 @@ func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader
 			err = itemError{err, driver.ItemErrorReverted}
 		case f.joinCalls(feeds).hasIsolatedCalls() && f.lacksOverrides.Load() && outcome == driver.OutcomeRejected: // A single feed needs no creation either.
 			err = itemError{err, driver.ItemErrorInvalid}
-		case f.joinCalls(feeds).hasIsolatedCalls() && containsAny(failure.text, "override argument param"):
+		case f.joinCalls(feeds).hasIsolatedCalls() && (containsAny(failure.text, "override argument param support") || outcome == driver.OutcomeRejected && !isUnauthorizedRPCError(err)):
 			f.lacksOverrides.Store(true)
 			outcome = driver.OutcomeFailed
 		}

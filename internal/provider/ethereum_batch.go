@@ -55,6 +55,13 @@ func getOverrideState(url string) *atomic.Bool {
 	return overrideStates.byURL[url]
 }
 
+// recordRefusedOverride reports whether the HTTP status may refuse a state override of the request for feeds. The next request is then a creation.
+func recordRefusedOverride(feeds []*Feed, status int) bool {
+	f := feeds[0].getEthereumFormat()
+	mayBeRefusal := f != nil && feeds[0].Source.proxy == nil && (status == 400 || status == 422)
+	return mayBeRefusal && f.batch.contract != nil && f.joinCalls(feeds).hasIsolatedCalls() && !f.lacksOverrides.Swap(true)
+}
+
 // joinCalls returns the calls of all feeds, in their order. Those that may write are isolated from the other feeds.
 func (f *ethereumFormat) joinCalls(feeds []*Feed) *callBatch {
 	joined := &callBatch{contract: f.batch.contract, isOneFeed: len(feeds) == 1}

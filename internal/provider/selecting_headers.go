@@ -11,9 +11,10 @@ import (
 
 // js/src/sources/selecting-headers.ts has the same rules.
 const (
+	// credentialHeaderWords are anywhere in the name of a header that has a credential.
+	credentialHeaderWords = " auth authorization authentication bearer jwt key apikey secret password passphrase credential credentials cookie session csrf xsrf signature "
 	// callerWords end the name of a header that says who sends a request, or which request it is.
-	callerWords = " auth authorization authentication bearer jwt password passphrase credential credentials cookie session csrf xsrf sig sign signature nonce timestamp" +
-		" user username agent client device peer process tab project app application origin referer request correlation trace traceparent tracestate baggage "
+	callerWords = " sig sign nonce timestamp user username agent client device peer process tab project app application origin referer request correlation trace traceparent tracestate baggage "
 	// callerSuffixes do so also as the end of a longer word.
 	callerSuffixes = "key token secret"
 	// neutralHeaders and neutralAcceptValues change no response that a source can read.
@@ -23,17 +24,15 @@ const (
 
 func containsWord(list, word string) bool { return strings.Contains(list, " "+word+" ") }
 
-// isCallerHeader reports whether the last word of name, before any "id", names a credential or the caller. name is in lower case.
+// isCallerHeader reports whether a word of name, without a final "id", names a credential, or its last word the caller. name is in lower case.
 func isCallerHeader(name string) bool {
-	words := strings.FieldsFunc(name, func(character rune) bool { return strings.ContainsRune("-_.~", character) })
-	if len(words) > 1 && words[len(words)-1] == "id" {
-		words = words[:len(words)-1]
-	}
+	words := strings.FieldsFunc(strings.TrimSuffix(name, "id"), func(character rune) bool { return strings.ContainsRune("-_.~", character) })
 	if len(words) == 0 {
 		return false
 	}
 	last := words[len(words)-1]
-	return containsWord(callerWords, last) || slices.ContainsFunc(strings.Fields(callerSuffixes), func(suffix string) bool { return strings.HasSuffix(last, suffix) })
+	return slices.ContainsFunc(words, func(word string) bool { return containsWord(credentialHeaderWords, word) }) ||
+		containsWord(callerWords, last) || slices.ContainsFunc(strings.Fields(callerSuffixes), func(suffix string) bool { return strings.HasSuffix(last, suffix) })
 }
 
 // addSelectingHeaders makes the headers that may select a public source's data, such as a currency, part of s.Endpoint.

@@ -1,4 +1,5 @@
 import { useEffect, useLayoutEffect, useMemo, useReducer, useSyncExternalStore } from 'react';
+import { removeHeadersFromId } from './sources/endpoint.ts';
 import { getDefinition } from './sources/feed-definition.ts';
 import { subscribeUnlessClosed } from './subscribe-unless-closed.ts';
 import type { Feed, FeedState, Mesh } from './types.ts';
@@ -20,9 +21,11 @@ const getLoadingState = (): FeedState<never> => LOADING_STATE;
 const DISABLED_STORE = { subscribe: () => (): void => undefined, getState: getLoadingState };
 const IDLE_STATUS: ReadStatus = { status: 'idle' };
 
-/** Counts the subscriptions of one private feed since a render has shown a result. */
+/** Counts the subscriptions of one feed with other credentials or headers since a render has shown a result. */
 interface Restarts {
   count: number;
+  /** The id of the last subscription. */
+  feedId?: string;
 }
 
 interface FeedStore<T> {
@@ -30,17 +33,25 @@ interface FeedStore<T> {
   getState: () => FeedState<T>;
 }
 
-function createPublicStore<T>(mesh: Mesh, feed: Feed<T>): FeedStore<T> {
-  return { subscribe: (onChange) => subscribeUnlessClosed(mesh, feed, onChange), getState: () => mesh.getState(feed) };
+function createPublicStore<T>(mesh: Mesh, feed: Feed<T>, restarts: Restarts): FeedStore<T> {
+  return {
+    subscribe(onChange) {
+      restarts.feedId = feed.id;
+      return subscribeUnlessClosed(mesh, feed, onChange);
+    },
+    getState: () => mesh.getState(feed),
+  };
 }
 
 /**
- * Other credentials may be another user's, so they always get a new store. If each render has its own, no result can be shown.
+ * Other credentials of a private feed, and other headers of a public one, may give other data, so they always get a new store.
+ * If each render has its own, no result can be shown.
  * The store then reports that, and subscribes only after no render has replaced it for a while, which ends the requests.
  */
-function createPrivateStore<T>(mesh: Mesh, feed: Feed<T>, restarts: Restarts): FeedStore<T> {
+function createRestartingStore<T>(mesh: Mesh, feed: Feed<T>, restarts: Restarts): FeedStore<T> {
   const isUnstable = restarts.count >= MAX_RESTART_COUNT;
-  const message = `private source "${feed.key}" gets another fetch, url, headers or secrets in every render: declare it outside the component or in useMemo, and compute per-request values inside fetch`;
+  const subject = getDefinition(feed).options.scope === 'private' ? `private source "${feed.key}" gets another fetch, url, headers or secrets` : `source "${feed.key}" gets another header that is part of its id`;
+  const message = `${subject} in every render: declare it outside the component or in useMemo, and compute per-request values inside fetch`;
   // Until it unmounts, the component of the previous user keeps the state of a private feed, so none is read before the subscription.
   // The state is a new object, because React discards a render whose state is unchanged, and would keep the previous subscription.
   let initialState: FeedState<T> | undefined = isUnstable ? { status: 'error', error: new TypeError(message) } : { status: 'loading' };
@@ -52,6 +63,7 @@ function createPrivateStore<T>(mesh: Mesh, feed: Feed<T>, restarts: Restarts): F
         unsubscribe = subscribeUnlessClosed(mesh, feed, onChange);
       };
       restarts.count++;
+      restarts.feedId = feed.id;
       const timer = isUnstable ? setTimeout(start, RESTART_DELAY_MS) : void start();
       return () => {
         clearTimeout(timer);
@@ -85,9 +97,9 @@ function useCurrentSnapshot<Snapshot extends { status: string }>(subscribe: (onC
  */
 export function useFeed<T, Selected = T>(mesh: Mesh, feed: Feed<T> | undefined, { select, enabled = true }: UseFeedOptions<T, Selected> = {}): FeedState<Selected> {
   const definition = enabled && feed ? getDefinition(feed) : undefined;
-  const restarts = useMemo((): Restarts => ({ count: 0 }), [mesh, feed?.id, enabled]);
+  const restarts = useMemo((): Restarts => ({ count: 0 }), [mesh, feed && removeHeadersFromId(feed.id), enabled]);
   const { subscribe, getState } = useMemo(
-    () => (!feed || !definition ? DISABLED_STORE : definition.options.scope === 'public' ? createPublicStore(mesh, feed) : createPrivateStore(mesh, feed, restarts)),
+    () => (!feed || !definition ? DISABLED_STORE : (definition.options.scope === 'public' && (restarts.feedId ?? feed.id) === feed.id ? createPublicStore : createRestartingStore)(mesh, feed, restarts)),
     [mesh, feed?.id, restarts, definition?.requestSettings, definition?.options.fetch],
   );
   const state = useCurrentSnapshot<FeedState<T>>(subscribe, getState, getLoadingState);

@@ -2,7 +2,7 @@
 // Private feeds as queries, with React and a mesh that polls. The provider knows the user by a cookie.
 import { QueryClient, useQueries, useQuery, useSuspenseQuery } from '@tanstack/react-query';
 import { act, cleanup, render } from '@testing-library/react';
-import { Component, createElement, Fragment, StrictMode, Suspense, useLayoutEffect, type ReactNode } from 'react';
+import { Component, createElement, Fragment, StrictMode, Suspense, useEffect, useLayoutEffect, useState, type ReactNode } from 'react';
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
 import { httpSource, type Feed, type Mesh } from '../src/index.ts';
 import { createFeedQueries, type FeedQueries } from '../src/query.ts';
@@ -44,6 +44,11 @@ const HOOKS = {
   useQuery: () => useQuery(queries.getOptions(account), client).data,
   useQueries: () => useQueries({ queries: [queries.getOptions(account)] }, client)[0].data,
   useSuspenseQuery: () => useSuspenseQuery(queries.getOptions(account), client).data,
+  'useQuery, enabled after its mount'(user: string) {
+    const [isReady, setReady] = useState(user !== 'alice');
+    useEffect(() => setReady(true), []);
+    return useQuery({ ...queries.getOptions(account), enabled: isReady }, client).data;
+  },
   'useQuery, disabled for a guest': (user: string) => useQuery({ ...queries.getOptions(account), enabled: user !== 'guest' }, client).data,
 };
 
@@ -56,7 +61,8 @@ function Account({ user, useData }: { user: string; useData: (user: string) => s
 const buildTree = (isStrict: boolean, ...children: ReactNode[]): ReactNode =>
   createElement(isStrict ? StrictMode : Fragment, {}, createElement(ErrorBoundary, {}, createElement(Suspense, { fallback: 'fallback' }, ...children)));
 
-const CASES = (Object.keys(HOOKS) as (keyof typeof HOOKS)[]).flatMap((name) => [false, true].flatMap((isStrict) => [100, 2000].map((firstVisitMs) => ({ name, isStrict, firstVisitMs }))));
+// The first case runs before any other has enabled the guard.
+const CASES = (Object.keys(HOOKS) as (keyof typeof HOOKS)[]).sort((a, b) => Number(b.includes('mount')) - Number(a.includes('mount'))).flatMap((name) => [false, true].flatMap((isStrict) => [2000, 100].map((firstVisitMs) => ({ name, isStrict, firstVisitMs }))));
 
 test.for(CASES.filter(({ name, firstVisitMs }) => name !== 'useSuspenseQuery' || firstVisitMs > 100))("with key={user}, no commit has the previous user's data: %j", async ({ name, isStrict, firstVisitMs }) => {
   const buildPage = (user: string): ReactNode => buildTree(isStrict, createElement(Account, { key: (provider.user = user), user, useData: HOOKS[name] }));
@@ -122,4 +128,24 @@ test.fails('unnamed-user: a render that is suspended when the user changes does 
   page.rerender(buildPage('bob'));
   await advanceRendering(1000);
   expect(commits).not.toContain('bob: alice');
+});
+
+test('initialData is the data of a private query, and no success, until its own user has a value', async () => {
+  function useData(): string {
+    const { status, data } = useQuery({ ...queries.getOptions(account), initialData: 'nobody' }, client);
+    return `${status} ${data}`;
+  }
+  const buildPage = (user: string): ReactNode => buildTree(false, createElement(Account, { key: (provider.user = user), user, useData }));
+  const page = render(buildPage('alice'));
+  await advanceRendering(1000);
+  page.rerender(buildPage('bob'));
+  await advanceRendering(1000);
+  expect([...new Set(commits)]).toEqual(['alice: error nobody', 'alice: success alice', 'bob: error nobody', 'bob: success bob']);
+});
+
+test.fails('inline-query: a private query whose fetch is declared in every render stops its requests', async () => {
+  const useData = (): string | undefined => useQuery(queries.getOptions(httpSource<string>({ key: 'account', scope: 'private', url: '/account', fetch: (url, init) => fetch(url, init) })), client).data;
+  render(buildTree(false, createElement(Account, { user: 'alice', useData })));
+  await advanceRendering(8000);
+  expect(provider.requestCount).toBeLessThanOrEqual(10);
 });

@@ -135,3 +135,15 @@ test('a hook whose feed is declared in every render keeps its last state after c
   act(() => mesh.close());
   expect([formatState(result.current), renderHook(() => useFeed(mesh, declarePrices({ key: 'other' }))).result.current.status]).toEqual(['stale suspended v1 100', 'loading']);
 });
+
+test('a public feed whose id has a header that changes in every render is an error, and one whose header changes once loads', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const { result, rerender } = renderHook((currency?: string) => useFeed(mesh, declarePrices({ headers: { 'X-Currency': currency ?? String(Math.random()) } })));
+  for (let step = 0; step < 8; step++) await act(() => advance(100));
+  expect(result.current.error?.message).toContain('source "prices" gets another header that is part of its id in every render');
+  for (const currency of ['usd', 'eur']) {
+    rerender(currency);
+    await act(() => advance(1500));
+    expect(result.current.status).toBe('live');
+  }
+});

@@ -1002,3 +1002,14 @@ test('after a reload, reads do not wait for a seen block of a chain that has res
   await displayBlock(3, 1020);
   expect(await settle(read)).toBe(3n);
 });
+
+test("a watcher does not get the block of a call status that names another chain than its wallet's", async () => {
+  const { client, reads } = openReads();
+  const status = { status: 200, chainId: numberToHex(optimism.id), receipts: [{ blockNumber: numberToHex(300_000_000), gasUsed: '0x1', status: '0x1', logs: [] }] };
+  const wallet = reads.extend(createWalletClient({ account: WALLET, chain: mainnet, transport: custom({ request: () => Promise.resolve(status) }) }));
+  const blockNumbers: bigint[] = [];
+  client.watchBlockNumber({ onBlockNumber: (blockNumber) => blockNumbers.push(blockNumber) });
+  await settle(wallet.getCallsStatus({ id: '0x01' }));
+  await advance(BLOCK_TIME_MS + 4000);
+  expect(blockNumbers).toEqual([100n, 101n]);
+});

@@ -77,7 +77,8 @@ function parseRpcResult(options: EthereumOptions, body: Uint8Array, hasIsolatedC
     // A single feed needs neither a state override nor a creation.
     const isCreationRefused = hasIsolatedCalls && kind === 'rejected' && urlsWithoutOverrides.has(options.url);
     const isDivisible = isCreationRefused || (kind !== 'throttled' && DIVISIBLE_MESSAGE.test(text));
-    const lacksOverrides = hasIsolatedCalls && kind !== 'throttled' && !isDivisible && /override|argument|param/i.test(text);
+    const isRequestRefused = kind === 'rejected' && !['401', '403'].includes(findNode(failure, ['code'])?.text ?? '');
+    const lacksOverrides = hasIsolatedCalls && kind !== 'throttled' && !isDivisible && (/override|argument|param|support/i.test(text) || isRequestRefused);
     if (lacksOverrides) urlsWithoutOverrides.add(options.url);
     throw new RpcError(`node returned the error ${quote(redactCredentials(options, text))}`, lacksOverrides ? 'failed' : kind, 0, isDivisible);
   }
@@ -124,6 +125,14 @@ export class EthereumFormat implements DirectFormat {
 
   parseResponse(body: Uint8Array, headers: Headers): Reading {
     return this.batch ? this.parseCallResponse([this], body, headers)(0) : { ...parseBlock(parseRpcResult(this.options, body)), ...readCacheHeaders(headers) };
+  }
+
+  /** Reports whether the HTTP `status` may refuse a state override of the request for `formats`. The next request is then a creation. */
+  recordRefusedOverride(formats: readonly DirectFormat[], status: number): boolean {
+    const { url } = this.options;
+    if (![400, 422].includes(status) || !this.contract || urlsWithoutOverrides.has(url) || !this.joinCalls(formats as EthereumFormat[]).some(Array.isArray)) return false;
+    urlsWithoutOverrides.add(url);
+    return true;
   }
 
   private buildBlockCheck(chain: ChainCheck, block: EthereumBlock): ResponseCheck | undefined {

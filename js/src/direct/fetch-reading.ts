@@ -8,6 +8,7 @@ import { readProxyError } from '../proxy-failover.ts';
 import type { FeedDefinition, Reading, ResponseCheck } from '../sources/feed-definition.ts';
 import type { BatchReadings } from './batch-versions.ts';
 import type { ChainCheck } from './chain-check.ts';
+import { EthereumFormat } from './ethereum-format.ts';
 import { classifyStatus, ProviderError, RpcError } from './provider-error.ts';
 import { parseRetryAfter } from './retry-after.ts';
 
@@ -101,6 +102,7 @@ export async function fetchReadings<T>(
     if (response.ok || response.status === 403 || first.options.proxy) for await (body of readBody(response, false));
     const proxyError = first.options.proxy && readProxyError(body);
     if (proxyError) throw proxyError;
+    if (first.format instanceof EthereumFormat && first.format.recordRefusedOverride(formats, response.status)) throw new ProviderError(`provider returned HTTP ${response.status}`, 'failed');
     if (!response.ok) throw classifyStatus(response, body);
     const times = { sentAt, sendTime, receivedAt: performance.now(), wallClock: Date.now(), isRedirected: response.redirected };
     const single = batch ? undefined : first.format.parseResponse(body, response.headers, client.signers);

@@ -32,6 +32,11 @@ const getId = ({ queryKey }: Query): string => (queryKey as FeedQueryKey)[2];
 const isPrivate = (query: Query): boolean => getId(query).startsWith(PRIVATE_PREFIX);
 const hasOnlyError = ({ state }: Query): boolean => state.status === 'error' && state.data === undefined;
 
+/** Returns the only data that a private query has without a subscription. TanStack Query would put it back in every render. */
+function getInitialData({ options: { initialData } }: Query): unknown {
+  return typeof initialData === 'function' ? (initialData as () => unknown)() : initialData;
+}
+
 interface Binding {
   feed: Feed<unknown>;
   /** The cache may replace it while a render is suspended. */
@@ -116,13 +121,14 @@ export class QueryBindings {
   }
 
   private handleNewObserver(query: Query, observer: QueryObserver): void {
+    // An observer that is disabled now may be enabled later.
+    const feed = this.feedsByFunction.get(observer.options.queryFn as object);
+    if (feed ? hasUnknownUser(getDefinition(feed).options) : isPrivate(query)) enableRenderGuards(observer);
     const previous = this.bindings.get(getId(query));
     if (previous?.observers.has(observer)) return this.updateBinding(query);
     if (previous && !previous.unsubscribe) this.endBinding(previous);
     this.endHold(query);
-    const binding = this.bindings.get(getId(query));
-    binding?.observers.add(observer);
-    if (binding && hasUnknownUser(getDefinition(binding.feed).options)) enableRenderGuards(observer);
+    this.bindings.get(getId(query))?.observers.add(observer);
   }
 
   /** Reports whether a new observer must get no data before it has subscribed, because it may be another user's. */
@@ -190,6 +196,7 @@ export class QueryBindings {
     // The query's function has a subscription too. A suspended render has yet to throw its error.
     void query.cancel({ silent: true });
     this.runWrite(query, () => query.setState({ ...(!hasOnlyError(query) && EMPTY_STATE), fetchStatus: 'idle' }));
+    if (getInitialData(query) !== undefined) this.writeState(query);
   }
 
   /** Gives `query` the status of its feed. A query without data stays pending until the feed has a value or an error. */
@@ -199,7 +206,7 @@ export class QueryBindings {
     const state: FeedState<unknown> = binding?.unsubscribe ? this.mesh.getState(binding.feed) : LOADING_STATE;
     const hasValue = state.version !== undefined;
     if (binding) [binding.state, binding.retainedData] = [state, hasValue || state.error ? undefined : binding.retainedData];
-    const data = hasValue ? state.data : isPrivate(query) ? binding?.retainedData : query.state.data;
+    const data = hasValue ? state.data : isPrivate(query) ? (binding?.retainedData ?? getInitialData(query)) : query.state.data;
     this.runWrite(query, () => {
       if (state.status === 'live') return query.setData(data, { manual: true });
       if (!hasValue && data === undefined && !state.error) return query.state.data !== undefined && query.setState(EMPTY_STATE);

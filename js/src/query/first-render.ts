@@ -22,6 +22,6 @@ export function enableRenderGuards(observer: QueryObserver): void {
   prototype.getOptimisticResult = function (this: QueryObserver, options) {
     if (this.hasListeners() || !guardsByFunction.get(options.queryFn as object)?.(options)) return getOptimisticResult.call(this, options);
     // The result is that of a query that nothing fills.
-    return getOptimisticResult.call(this, { ...options, queryHash: `${options.queryHash} unsubscribed`, queryKey: ['fetchmesh'], placeholderData: undefined });
+    return getOptimisticResult.call(this, { ...options, queryHash: `${options.queryHash} unsubscribed`, queryKey: [...options.queryKey.slice(0, 2), `${String(options.queryKey[2])} unsubscribed`], placeholderData: undefined });
   };
 }

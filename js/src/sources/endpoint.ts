@@ -41,9 +41,9 @@ export function hashEndpoint(location: CommonSourceOptions, ...identity: unknown
   return headers.length === 0 ? hashText(text) : `${hashText(text)}+${hashText(JSON.stringify(headers))}`;
 }
 
-/** Returns the `storageId` that a feed had up to release 0.4.0, in which no header was part of it. It ends with the result of `hashEndpoint`. */
-export function removeHeadersFromId(storageId: string): string {
-  return storageId.replace(/\+[0-9a-f]+"\]$/, '"]');
+/** Returns a feed's `id` or `storageId` without its headers, as it was up to release 0.4.0. */
+export function removeHeadersFromId(id: string): string {
+  return id.replace(/(,"[0-9a-f]{8,16})\+[0-9a-f]{8,16}"/, '$1"');
 }
 
 function hashText(text: string): string {

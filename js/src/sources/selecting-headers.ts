@@ -2,21 +2,20 @@
 import type { CommonSourceOptions } from './common-options.ts';
 import { listPlaceholders } from './template.ts';
 
+/** These are anywhere in the name of a header that has a credential. */
+const CREDENTIAL_HEADER_WORDS = 'auth authorization authentication bearer jwt key apikey secret password passphrase credential credentials cookie session csrf xsrf signature'.split(' ');
 /** These end the name of a header that says who sends a request, or which request it is. */
-const CALLER_WORDS = (
-  'auth authorization authentication bearer jwt password passphrase credential credentials cookie session csrf xsrf sig sign signature nonce timestamp ' +
-  'user username agent client device peer process tab project app application origin referer request correlation trace traceparent tracestate baggage'
-).split(' ');
+const CALLER_WORDS = 'sig sign nonce timestamp user username agent client device peer process tab project app application origin referer request correlation trace traceparent tracestate baggage'.split(' ');
 const CALLER_SUFFIX = /(key|token|secret)$/;
 /** These change no response that a source can read. */
 const NEUTRAL_HEADERS = ['accept-encoding', 'cache-control', 'content-type', 'pragma', 'x-requested-with'];
 const NEUTRAL_ACCEPT_VALUES = ['*/*', 'application/json', 'text/event-stream'];
 
-/** Reports whether the last word of `name`, before any "id", names a credential or the caller. */
+/** Reports whether a word of `name`, without a final "id", names a credential, or its last word the caller. */
 export function isCallerHeader(name: string): boolean {
-  const words = name.toLowerCase().split(/[-_.~]/).filter(Boolean);
-  const last = words.at(words.length > 1 && words.at(-1) === 'id' ? -2 : -1) ?? '';
-  return CALLER_WORDS.includes(last) || CALLER_SUFFIX.test(last);
+  const words = name.toLowerCase().replace(/id$/, '').split(/[-_.~]/).filter(Boolean);
+  const last = words.at(-1) ?? '';
+  return words.some((word) => CREDENTIAL_HEADER_WORDS.includes(word)) || CALLER_WORDS.includes(last) || CALLER_SUFFIX.test(last);
 }
 
 /** Returns the headers that may select a public source's data, such as a currency, in a standard form. They are part of its feeds' identity. */

@@ -54,10 +54,14 @@ export class BlockBarrier {
    * and must advance first. A page that lists other people's receipts would then never share, so their blocks are compared by timestamp.
    */
   addReceiptBlock(blockNumber: number, isOwnTransaction: boolean): void {
-    const liveBlockNumber = this.getLiveBlockNumber() ?? -1;
-    if (blockNumber > liveBlockNumber || isOwnTransaction) this.bypassBlocks.add(Math.max(blockNumber, liveBlockNumber + 1));
+    if (isOwnTransaction || blockNumber > (this.getLiveBlockNumber() ?? -1)) this.addBypassBlock(blockNumber);
     this.forks.addSeenBlock({ blockNumber, timestamp: undefined }, this.seenHashes.get(blockNumber));
     this.addMinBlock(blockNumber);
+  }
+
+  /** Sends reads to the provider until the feed has advanced, and has `blockNumber`. */
+  addBypassBlock(blockNumber: number): void {
+    this.bypassBlocks.add(Math.max(blockNumber, (this.getLiveBlockNumber() ?? -1) + 1));
   }
 
   /**

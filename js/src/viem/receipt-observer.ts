@@ -104,13 +104,17 @@ export class ReceiptObserver {
     };
   }
 
-  /** A receipt counts unless all that name its chain name another: a wallet's call status can have a wrong `chainId`. Counting it only costs requests. */
+  /** A wallet's call status can have a wrong `chainId`. So a receipt that may be of this chain sends reads to the provider, which only costs requests, and is no seen block. */
   private async observeResult(name: string, response: Promise<unknown>, { getChainId, isWallet }: Origin): Promise<unknown> {
     const result = await response;
     const blockNumber = findReceiptBlock(result);
     if (blockNumber < 0) return result;
     const chainIds = [(result as ReceiptResult).chainId, await getChainId()].map(Number).filter(Boolean);
     if (chainIds.length > 0 && !chainIds.includes(this.chainId)) return result;
+    if (chainIds.some((chainId) => chainId !== this.chainId)) {
+      this.barrier.addBypassBlock(blockNumber);
+      return result;
+    }
     observeForks(this.barrier, result);
     this.barrier.addReceiptBlock(blockNumber, isWallet || !LOOKUP_PATTERN.test(name));
     return result;
