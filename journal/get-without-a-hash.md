@@ -23,7 +23,7 @@ A watcher of a source without reorgs remembers a 32-bit fingerprint of each of i
 It has then seen every publication since, so none has reused a number. The call also waits until the displayed record's lease starts after the call did, so that no publication is still on its way. This rests on the assumptions of the lease, and on no new one.
 
 `TestGetReturnsNoReplacedContentUnderRandomCuts` draws cuts with a bridge anywhere, pauses, crashes, restarts of peers, reorgs, restarts of the numbering with and without a jump, and sources with and without signatures, times and a period.
-It fails for any value that the provider had replaced when the call began, fetched or not. In 3,000 draws, 74,719 of 843,748 calls returned a value, and none was wrong.
+It fails for any value that the provider had replaced when the call began, fetched or not. In 3,000 draws, 74,719 of 843,748 calls returned a value, and none was wrong. Nor was any of 50,954 values in 2,000 further draws on later code.
 Without the condition on the time between two records, 8 of 100 draws have a wrong value.
 
 Without publish times, one request per period leaves room for a second publication about every tenth step, so such a sequence stays short. With irregular intervals it is shorter still.

@@ -10,4 +10,4 @@ Id: core-7, found on real peers by the core tester (a model).
 
 **Cost.** A congested holder of over 600 feeds can report that much later to a new root that is not its neighbor.
 
-**Test.** `replication.TestLoneHolderOfManyFeedsSendsCopiesBesideItsInventories`: 0 of 2,500 feeds were copied in a minute, and now over 90% are.
+**Test.** `replication.TestLoneHolderOfManyFeedsSendsCopiesBesideItsInventories`: 0 of 2,500 feeds were copied in a minute, and now over 90% are. On real peers 6,021 of 7,303 versions had a second holder at the end of the same run.

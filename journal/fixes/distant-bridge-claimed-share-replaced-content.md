@@ -17,8 +17,8 @@ Ids: distant-bridge, claimed-share, open-9, open-41, open-80, open-101, late-con
 | late-confirmation, open-41 | unconfirmed long after a fault | `TestGetFindsItsContentFortySecondsAfterTheTrackerEndsAPartition` |
 | replaced-caller, and probably open-45 | A call that the next leader continued, or that began before the join, was late. A call now lasts about 3 s at most, and one that has waited for the join shortens its search to end in time. | `TestUnconfirmedCallEndsInTimeAlthoughItsPeerIsReplaced` |
 
-**A regression of the first version,** found by reading it again: a confirmation also stopped the retries of a concurrent call by hash for that version. `TestConfirmationOfAnotherCallDoesNotStopTheRetriesOfACallByHash` shows it.
+**pull-1, a regression of the first version,** found by the retrieval tester (a model) on real peers and by reading it again: a confirmation also stopped the retries of a concurrent call by hash for that version. `TestConfirmationOfAnotherCallDoesNotStopTheRetriesOfACallByHash` shows it.
 
 **Cost.** Most calls without a hash now end in the error. A watched feed keeps up to 512 bytes for its sequence.
 
-**Open: second-root.** The error can lack a reachable saved content while two roots have no link to each other, and the search does not cross their bridge. The root check found those within the feed's zone. `TestGetListsAContentWhoseHoldersAreBehindADistantBridge` is expected to fail.
+**Open: second-root.** The error can lack a reachable saved content while two roots have no link to each other, and the search does not cross their bridge. The root check found those within the feed's zone, so this is about ten times as frequent as in 0.4.0. Behind a distant bridge a call by hash fails too, as it did before. `TestGetListsAContentWhoseHoldersAreBehindADistantBridge` is expected to fail.

@@ -36,8 +36,8 @@ func TestRootThatHasLostOneReplicaConfirms(t *testing.T) {
 			}
 			n.Run(2 * time.Second)
 			request, _ := closest[0].StartGets(n.descriptor, version, nil)
-			if n.Run(replication.SettleTime / 2); len(closest[0].ListFound(request)) == 0 {
-				t.Errorf("Get has not ended with a content after %v", replication.SettleTime/2)
+			if n.Run(2 * replication.GetRetryInterval); len(closest[0].ListFound(request)) == 0 {
+				t.Errorf("Get has not ended with a content after %v", 2*replication.GetRetryInterval)
 			}
 		})
 	}

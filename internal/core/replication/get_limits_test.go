@@ -1,6 +1,7 @@
 package replication_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -73,8 +74,11 @@ func TestJoinedCallerOfALargeMajorityRetrievesAfterAPartitionThatEndsWithoutTheT
 // late-confirmation. The share can take 36 s to return, and the root then waits for SettleTime.
 func TestGetFindsItsContentFortySecondsAfterTheTrackerEndsAPartition(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(2); seed < 10; seed++ {
-		requireGetAfterAPartitionWithoutTracker(t, seed, 5, 10*time.Second)
+	for seed := uint64(2); seed < 100; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			requireGetAfterAPartitionWithoutTracker(t, seed, 5, 10*time.Second)
+		})
 	}
 }
 

@@ -74,8 +74,11 @@ func TestRootsOfTwoGroupsWithOneBridgeConfirmNoReplacedContent(t *testing.T) {
 // distant-bridge.
 func TestGetConfirmsNoReplacedContentLongAfterACutWithADistantBridge(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(2) {
-		checkGetsAcrossABridge(t, seed, 60, 10*time.Minute+30*time.Second, replication.GetTimeout)
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			checkGetsAcrossABridge(t, seed, 60, 10*time.Minute+30*time.Second, replication.GetTimeout)
+		})
 	}
 }
 
