@@ -43,6 +43,8 @@ The confirmation remains, but only ends the search. Calls for a replaced version
 | the same, and every search floods | 48,504 | 25 | 3.1 / 6.1 s |
 | **without that flood; a second root reports its forks around itself** | 47,713 | 23 | 3.1 / 6.0 s |
 
+Flooding both searches left 18 of the 41 misses in the nine failing draws of 1,500, at twice the cost, and was not kept.
+
 The rest are two roots without a link to each other (`second-root`). The last change removed one seed's 19 cases, but other draws have others, so its gain is within the noise.
 
 ## Share of the calls that return a value

@@ -22,6 +22,8 @@ func (p *Protocol) ParseResult(f *Feed, result *driver.FetchResult) *record.Reco
 		return nil
 	case result.Outcome == driver.OutcomeContent && len(result.Content) <= record.MaxContentBytes:
 		fetched.Hash = sha256.Sum256(result.Content)
+	case result.Outcome == driver.OutcomeUnchanged && known != nil && isRepublished(f, result):
+		return nil
 	case result.Outcome == driver.OutcomeUnchanged && known != nil && (result.Version == known.Version || f.Descriptor.Contract.IsUnversioned):
 		fetched.Hash, fetched.Content = known.Hash, known.Content
 	default:
@@ -32,6 +34,13 @@ func (p *Protocol) ParseResult(f *Feed, result *driver.FetchResult) *record.Reco
 	}
 	fetched.Signature, fetched.Revision = result.Signature, result.Revision
 	return p.feeds.VerifyRecord(f.AsFeed(), fetched.Encode(), p.ID)
+}
+
+// isRepublished reports whether a long poll's heartbeat has a later publish time than f's record. The provider has then
+// used the number again, and compares only numbers, so the heartbeat says nothing about the known content.
+func isRepublished(f *Feed, heartbeat *driver.FetchResult) bool {
+	publishedAt := max(f.Record.PublishedAt, cmp.Or(f.Announcement, f.Record).PublishedAt)
+	return f.Descriptor.Contract.Timing == record.TimingLongPoll && publishedAt != 0 && heartbeat.PublishedAt > publishedAt
 }
 
 // judgeResult sets o's verdict and evidence from the response to q for item, and returns the record of the next round.
