@@ -17,6 +17,8 @@ const (
 	callerWords = " sig sign nonce timestamp user username agent client device peer process tab project app application origin referer request correlation trace traceparent tracestate baggage "
 	// callerSuffixes do so also as the end of a longer word.
 	callerSuffixes = "key token secret"
+	// assetWords make a token or a key that follows them an asset, as in X-Quote-Token.
+	assetWords = " quote base from to in out input output buy sell pay payment fee collateral asset market pair pool "
 	// neutralHeaders and neutralAcceptValues change no response that a source can read.
 	neutralHeaders      = " accept-encoding cache-control content-type pragma x-requested-with "
 	neutralAcceptValues = " */* application/json text/event-stream "
@@ -24,10 +26,15 @@ const (
 
 func containsWord(list, word string) bool { return strings.Contains(list, " "+word+" ") }
 
+func isAssetName(words []string) bool {
+	last := len(words) - 1
+	return last > 0 && containsWord(" token key ", words[last]) && containsWord(assetWords, words[last-1])
+}
+
 // isCallerHeader reports whether a word of name, without a final "id", names a credential, or its last word the caller. name is in lower case.
 func isCallerHeader(name string) bool {
 	words := strings.FieldsFunc(strings.TrimSuffix(name, "id"), func(character rune) bool { return strings.ContainsRune("-_.~", character) })
-	if len(words) == 0 {
+	if len(words) == 0 || isAssetName(words) {
 		return false
 	}
 	last := words[len(words)-1]

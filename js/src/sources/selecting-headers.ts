@@ -7,6 +7,8 @@ const CREDENTIAL_HEADER_WORDS = 'auth authorization authentication bearer jwt ke
 /** These end the name of a header that says who sends a request, or which request it is. */
 const CALLER_WORDS = 'sig sign nonce timestamp user username agent client device peer process tab project app application origin referer request correlation trace traceparent tracestate baggage'.split(' ');
 const CALLER_SUFFIX = /(key|token|secret)$/;
+/** These make a token or a key that follows them an asset, as in X-Quote-Token. */
+const ASSET_WORDS = 'quote base from to in out input output buy sell pay payment fee collateral asset market pair pool'.split(' ');
 /** These change no response that a source can read. */
 const NEUTRAL_HEADERS = ['accept-encoding', 'cache-control', 'content-type', 'pragma', 'x-requested-with'];
 const NEUTRAL_ACCEPT_VALUES = ['*/*', 'application/json', 'text/event-stream'];
@@ -15,6 +17,7 @@ const NEUTRAL_ACCEPT_VALUES = ['*/*', 'application/json', 'text/event-stream'];
 export function isCallerHeader(name: string): boolean {
   const words = name.toLowerCase().replace(/id$/, '').split(/[-_.~]/).filter(Boolean);
   const last = words.at(-1) ?? '';
+  if (['token', 'key'].includes(last) && ASSET_WORDS.includes(words.at(-2) ?? '')) return false;
   return words.some((word) => CREDENTIAL_HEADER_WORDS.includes(word)) || CALLER_WORDS.includes(last) || CALLER_SUFFIX.test(last);
 }
 
