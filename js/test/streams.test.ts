@@ -283,6 +283,16 @@ describe('a stream in direct mode', () => {
     expect([states.at(-1), FakeSocket.instances.length]).toEqual([`live v${delaysMs.length} ${10 * delaysMs.length}`, 1]);
   });
 
+  test.fails('flow-7: keeps a quiet feed live after one late message of another', async () => {
+    const [, quiet] = await watchSymbols(['BTC', 'ETH']);
+    await advance(10_000);
+    getSocket().publish('BTC', 2, getUtc() - 4800);
+    await advance(20_000);
+    const stateCount = quiet?.length;
+    await advance(5000);
+    expect([quiet?.length, quiet?.at(-1)]).toEqual([stateCount, 'live v1 10']);
+  });
+
   test('closes at a fractional cap', async () => {
     await watchSymbols(['BTC'], declarePrices({ maxRequestsPerMinute: 5.5 }));
     const socket = getSocket();
