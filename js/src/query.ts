@@ -4,6 +4,7 @@ import { buildQueryKey, QueryBindings, type FeedQueryKey } from './query/binding
 import { waitForLiveData } from './query/live-data.ts';
 import { getDefinition } from './sources/feed-definition.ts';
 import type { Feed, Mesh } from './types.ts';
+import { buildUnstableSourceError } from './unstable-source.ts';
 
 export { StaleFeedError } from './query/live-data.ts';
 
@@ -37,6 +38,9 @@ export function createFeedQueries(mesh: Mesh, queryClient: QueryClient): FeedQue
   return {
     getOptions<T>(feed: Feed<T>): FeedQueryOptions<T> {
       const queryKey = buildQueryKey(feed);
+      if (bindings.isUnstable(feed, queryKey)) {
+        return { ...DISABLED_DEFAULTS, queryKey: ['fetchmesh', feed.key, 'unstable'], queryFn: () => Promise.reject(buildUnstableSourceError(feed)), staleTime: () => 0, retry: false, networkMode: 'always' };
+      }
       const queryFn: FeedQueryOptions<T>['queryFn'] = ({ signal }) => waitForLiveData(mesh, feed, signal);
       bindings.registerFunction(queryFn, feed);
       return {

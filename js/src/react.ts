@@ -3,6 +3,7 @@ import { removeHeadersFromId } from './sources/endpoint.ts';
 import { getDefinition } from './sources/feed-definition.ts';
 import { subscribeUnlessClosed } from './subscribe-unless-closed.ts';
 import type { Feed, FeedState, Mesh } from './types.ts';
+import { buildUnstableSourceError, MAX_RESTART_COUNT } from './unstable-source.ts';
 import type { ReadStatus, ReadStatusStore } from './viem/read-status.ts';
 
 export interface UseFeedOptions<T, Selected> {
@@ -12,8 +13,6 @@ export interface UseFeedOptions<T, Selected> {
   enabled?: boolean;
 }
 
-/** This many subscriptions of a private feed without a result come from rendering, and not from changes of user. */
-const MAX_RESTART_COUNT = 5;
 const RESTART_DELAY_MS = 1000;
 
 const LOADING_STATE: FeedState<never> = { status: 'loading' };
@@ -50,11 +49,9 @@ function createPublicStore<T>(mesh: Mesh, feed: Feed<T>, restarts: Restarts): Fe
  */
 function createRestartingStore<T>(mesh: Mesh, feed: Feed<T>, restarts: Restarts): FeedStore<T> {
   const isUnstable = restarts.count >= MAX_RESTART_COUNT;
-  const subject = getDefinition(feed).options.scope === 'private' ? `private source "${feed.key}" gets another fetch, url, headers or secrets` : `source "${feed.key}" gets another header that is part of its id`;
-  const message = `${subject} in every render: declare it outside the component or in useMemo, and compute per-request values inside fetch`;
   // Until it unmounts, the component of the previous user keeps the state of a private feed, so none is read before the subscription.
   // The state is a new object, because React discards a render whose state is unchanged, and would keep the previous subscription.
-  let initialState: FeedState<T> | undefined = isUnstable ? { status: 'error', error: new TypeError(message) } : { status: 'loading' };
+  let initialState: FeedState<T> | undefined = isUnstable ? { status: 'error', error: buildUnstableSourceError(feed) } : { status: 'loading' };
   return {
     subscribe(onChange) {
       let unsubscribe: (() => void) | undefined;

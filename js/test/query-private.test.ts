@@ -143,9 +143,35 @@ test('initialData is the data of a private query, and no success, until its own 
   expect([...new Set(commits)]).toEqual(['alice: error nobody', 'alice: success alice', 'bob: error nobody', 'bob: success bob']);
 });
 
-test.fails('inline-query: a private query whose fetch is declared in every render stops its requests', async () => {
-  const useData = (): string | undefined => useQuery(queries.getOptions(httpSource<string>({ key: 'account', scope: 'private', url: '/account', fetch: (url, init) => fetch(url, init) })), client).data;
-  render(buildTree(false, createElement(Account, { user: 'alice', useData })));
+test.for([false, true])('a private query whose fetch is declared in every render is an error that says so, and loads once that has ended (StrictMode: %s)', async (isStrict) => {
+  const declareInline = (): Feed<string> => httpSource<string>({ key: 'account', scope: 'private', url: '/account', fetch: (url, init) => fetch(url, init) });
+  function buildPage(feed?: Feed<string>): ReactNode {
+    function useData(): string | undefined {
+      const { data, error } = useQuery(queries.getOptions(feed ?? declareInline()), client);
+      return data ?? error?.message;
+    }
+    return buildTree(isStrict, createElement(Account, { user: 'alice', useData }));
+  }
+  const page = render(buildPage());
   await advanceRendering(8000);
-  expect(provider.requestCount).toBeLessThanOrEqual(10);
+  expect(page.container.textContent).toContain('gets another fetch, url, headers or secrets in every render');
+  expect(provider.requestCount).toBeLessThanOrEqual(6);
+  const feed = declareInline();
+  for (let index = 0; index < 2; index++) page.rerender(buildPage(feed));
+  await advanceRendering(1000);
+  expect(page.container.textContent).toBe('alice');
+});
+
+test('a private query with memoized options follows many changes of its token', async () => {
+  function buildPage(token: number): ReactNode {
+    const options = queries.getOptions(httpSource<string>({ key: 'account', scope: 'private', url: '/account', headers: { Authorization: `Bearer ${token}` } }));
+    const useData = (): string | undefined => useQuery(options, client).data;
+    return buildTree(false, createElement(Account, { user: 'alice', useData }));
+  }
+  const page = render(buildPage(0));
+  for (let token = 1; token < 12; token++) {
+    page.rerender(buildPage(token));
+    await advanceRendering(1000);
+    expect(page.container.textContent).toBe('alice');
+  }
 });

@@ -1,8 +1,10 @@
 import type { DefaultedQueryObserverOptions, Query, QueryCache, QueryCacheNotifyEvent, QueryKey, QueryObserver, QueryState } from '@tanstack/query-core';
+import { removeHeadersFromId } from '../sources/endpoint.ts';
 import { getDefinition } from '../sources/feed-definition.ts';
 import { getSubscriptionKey, hasUnknownUser } from '../sources/request-settings.ts';
 import { subscribeUnlessClosed } from '../subscribe-unless-closed.ts';
 import type { Feed, FeedState, Mesh } from '../types.ts';
+import { MAX_RESTART_COUNT } from '../unstable-source.ts';
 import { hashStorageKey } from '../value-store.ts';
 import { enableRenderGuards, setRenderGuard } from './first-render.ts';
 import { LIVE_VALUE_TIMEOUT_MS, StaleFeedError } from './live-data.ts';
@@ -11,6 +13,8 @@ import { LIVE_VALUE_TIMEOUT_MS, StaleFeedError } from './live-data.ts';
 const PRIVATE_PREFIX = 'private ';
 /** A suspended render may wait for another feed before it is repeated. */
 const SUSPENSE_TIMEOUT_MS = LIVE_VALUE_TIMEOUT_MS + 5000;
+/** A render follows a result within this time. */
+const RESTART_WINDOW_MS = 250;
 const LOADING_STATE = { status: 'loading' } as const;
 const EMPTY_STATE: Partial<QueryState> = { status: 'pending', data: undefined, dataUpdatedAt: 0, error: null };
 
@@ -47,6 +51,8 @@ interface Binding {
   state: FeedState<unknown>;
   /** The data of a private query whose own observer has returned, as under React's `StrictMode`. Without it a suspense query would suspend again. */
   retainedData?: unknown;
+  /** The `performance.now()` of the first value or error. */
+  resultAt?: number;
   readonly observers: WeakSet<object>;
   /** Set while a suspended render, which has no observer yet, needs the subscription. */
   suspenseTimer?: ReturnType<typeof setTimeout> | undefined;
@@ -61,6 +67,8 @@ export class QueryBindings {
   private readonly feedsByFunction = new WeakMap<object, Feed<unknown>>();
   /** By the id in the query's key. */
   private readonly bindings = new Map<string, Binding>();
+  /** By the feed's id without headers: its subscriptions in a row that have ended with their first result, and the last key of a render. */
+  private readonly restarts = new Map<string, { count: number; lastId?: string }>();
   private readonly writtenQueries = new Set<Query>();
   private readonly stopWatching: () => void;
   private readonly mesh: Mesh;
@@ -77,6 +85,16 @@ export class QueryBindings {
   registerFunction(queryFn: object, feed: Feed<unknown>): void {
     this.feedsByFunction.set(queryFn, feed);
     if (hasUnknownUser(getDefinition(feed).options)) setRenderGuard(queryFn, (options) => this.handleFirstRender(options));
+  }
+
+  /** Takes in the key that a render has for `feed`. Reports whether every render has had another, so that each result would start a subscription. */
+  isUnstable(feed: Feed<unknown>, [, , id]: FeedQueryKey): boolean {
+    const feedId = removeHeadersFromId(feed.id);
+    const restarts = this.restarts.get(feedId);
+    if (!restarts) return false;
+    if (this.bindings.has(id) || id === restarts.lastId) this.restarts.delete(feedId);
+    restarts.lastId = id;
+    return this.restarts.has(feedId) && restarts.count >= MAX_RESTART_COUNT;
   }
 
   /** Reads the clocks, so the result is right even if timers are late. */
@@ -188,7 +206,17 @@ export class QueryBindings {
     queueMicrotask(() => !binding.unsubscribe && this.bindings.get(getId(binding.query)) === binding && this.endBinding(binding));
   }
 
-  private endBinding({ query, unsubscribe, suspenseTimer }: Binding): void {
+  /** Counts a subscription that the render of its first result may have ended. */
+  private countRestart({ feed, query, resultAt }: Binding): void {
+    const feedId = removeHeadersFromId(feed.id);
+    if (resultAt === undefined || (!isPrivate(query) && feedId === feed.id)) return;
+    if (performance.now() - resultAt > RESTART_WINDOW_MS) this.restarts.delete(feedId);
+    else this.restarts.set(feedId, { count: (this.restarts.get(feedId)?.count ?? 0) + 1, lastId: getId(query) });
+  }
+
+  private endBinding(binding: Binding): void {
+    const { query, unsubscribe, suspenseTimer } = binding;
+    this.countRestart(binding);
     this.bindings.delete(getId(query));
     clearTimeout(suspenseTimer);
     unsubscribe?.();
@@ -206,6 +234,7 @@ export class QueryBindings {
     const state: FeedState<unknown> = binding?.unsubscribe ? this.mesh.getState(binding.feed) : LOADING_STATE;
     const hasValue = state.version !== undefined;
     if (binding) [binding.state, binding.retainedData] = [state, hasValue || state.error ? undefined : binding.retainedData];
+    if (binding && (hasValue || state.error)) binding.resultAt ??= performance.now();
     const data = hasValue ? state.data : isPrivate(query) ? (binding?.retainedData ?? getInitialData(query)) : query.state.data;
     this.runWrite(query, () => {
       if (state.status === 'live') return query.setData(data, { manual: true });
