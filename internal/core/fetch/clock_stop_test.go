@@ -10,48 +10,66 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-// One tab watches feeds without times. Its clock stands still for some seconds, and another tab then subscribes.
 func TestStoppedClockOfOnePeerMakesNoLeaseOfAnotherLate(t *testing.T) {
 	t.Parallel()
-	const period = 12 * time.Second
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			n := coretest.NewSeededNetwork(t, seed, 4)
-			n.Respond = func(*core.Descriptor) driver.FetchResult {
-				return driver.FetchResult{Version: uint64(n.Now/period) + 1, Content: fmt.Append(nil, n.Now/period)}
-			}
-			subscribeAll := func(tab *coretest.Tab) (ids []core.FeedID) {
-				for index := range 6 {
-					descriptor := &core.Descriptor{Source: "prices", Name: fmt.Sprint(index), Contract: core.Contract{Timing: record.TimingDeclared, Period: period}}
-					ids = append(ids, tab.Subscribe(descriptor, driver.SubscribeOptions{}))
-				}
-				return ids
-			}
-			paused, observer, duration := n.Tabs[0], n.Tabs[1], time.Duration(3+seed%6)*time.Second
-			subscribeAll(paused)
-			n.Run(time.Minute + time.Duration(seed)*period/24)
-			paused.Origin += duration
-			n.PauseTabs(duration, paused)
-			n.Run(time.Duration(seed%4) * 300 * time.Millisecond)
-			ids, liveCount, sampleCount := subscribeAll(observer), 0, 0
-			for end := n.Now + 40*time.Second; n.Now < end; n.Run(50 * time.Millisecond) {
-				liveCount, sampleCount = liveCount+countStatuses([]*coretest.Tab{paused, observer}, ids, driver.StatusLive), sampleCount+2*len(ids)
-				for _, id := range ids {
-					if value := observer.Values[id]; value.Record != nil && value.Status == driver.StatusLive {
-						if excess := observer.Peer.GetStaleTime(id) + observer.Origin - time.Duration(value.Record.Version)*period; excess > lease.FreshnessBound {
-							t.Fatalf("at %v a version is live until %v after its successor", n.Now, excess)
-						}
-					}
-				}
-			}
-			// The fetchers must find the phase again, as for a new feed.
-			if liveCount < sampleCount/3 {
-				t.Errorf("%d of %d samples are live, expected at least a third", liveCount, sampleCount)
-			}
+			checkLeasesAfterClockStop(t, seed, 1)
 		})
+	}
+}
+
+// The peers of one virtual machine are paused together. See journal/fixes/cost-2-several-peers-in-a-paused-machine.md.
+func TestStoppedClocksOfMostPeersMakeNoLeaseOfAnotherLate(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "cost-2", "a version is live until", func(t *testing.T) {
+		for seed := range uint64(24) {
+			checkLeasesAfterClockStop(t, seed, 3)
+		}
+	})
+}
+
+// checkLeasesAfterClockStop stops the clocks of stoppedCount of four tabs for some seconds. One of them watches feeds without times, to which another tab then subscribes.
+func checkLeasesAfterClockStop(t *testing.T, seed uint64, stoppedCount int) {
+	const period = 12 * time.Second
+	n := coretest.NewSeededNetwork(t, seed, 4)
+	n.Respond = func(*core.Descriptor) driver.FetchResult {
+		return driver.FetchResult{Version: uint64(n.Now/period) + 1, Content: fmt.Append(nil, n.Now/period)}
+	}
+	subscribeAll := func(tab *coretest.Tab) (ids []core.FeedID) {
+		for index := range 6 {
+			descriptor := &core.Descriptor{Source: "prices", Name: fmt.Sprint(index), Contract: core.Contract{Timing: record.TimingDeclared, Period: period}}
+			ids = append(ids, tab.Subscribe(descriptor, driver.SubscribeOptions{}))
+		}
+		return ids
+	}
+	paused, observer, duration := n.Tabs[0], n.Tabs[1], time.Duration(3+seed%6)*time.Second
+	subscribeAll(paused)
+	n.Run(time.Minute + time.Duration(seed)*period/24)
+	stopped := append([]*coretest.Tab{paused}, n.Tabs[2:1+stoppedCount]...)
+	for _, tab := range stopped {
+		tab.Origin += duration
+	}
+	n.PauseTabs(duration, stopped...)
+	n.Run(time.Duration(seed%4) * 300 * time.Millisecond)
+	ids, liveCount, sampleCount := subscribeAll(observer), 0, 0
+	for end := n.Now + 40*time.Second; n.Now < end; n.Run(50 * time.Millisecond) {
+		liveCount, sampleCount = liveCount+countStatuses([]*coretest.Tab{paused, observer}, ids, driver.StatusLive), sampleCount+2*len(ids)
+		for _, id := range ids {
+			if value := observer.Values[id]; value.Record != nil && value.Status == driver.StatusLive {
+				if excess := observer.Peer.GetStaleTime(id) + observer.Origin - time.Duration(value.Record.Version)*period; excess > lease.FreshnessBound {
+					t.Fatalf("at %v a version is live until %v after its successor", n.Now, excess)
+				}
+			}
+		}
+	}
+	// The fetchers must find the phase again, as for a new feed.
+	if liveCount < sampleCount/3 {
+		t.Errorf("%d of %d samples are live, expected at least a third", liveCount, sampleCount)
 	}
 }
 

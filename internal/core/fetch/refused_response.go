@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"crypto/sha256"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
@@ -24,7 +25,8 @@ func computeRefusedKey(contract *record.Contract, known *record.Record, result *
 // settleRefusedItem precedes the failure of item, whose part of the response has no valid record.
 // It returns the time to which the item must be postponed, or -wire.Never.
 func settleRefusedItem(item *batch.Item, part *driver.FetchResult, answer *batch.Answer) wire.Time {
-	version := computeRefusedKey(&item.Contract, item.GetKnown(nil, true), part)
+	// The failure of an item without a record is exempt, because the provider may never have served it. This response shows that it has.
+	version := computeRefusedKey(&item.Contract, cmp.Or(item.GetKnown(nil, true), &record.Record{}), part)
 	if version == 0 || answer.IsExempt {
 		return -wire.Never
 	}

@@ -101,3 +101,25 @@ func TestRefusedVersionThatStaysKeepsItsLimitAndALateRequest(t *testing.T) {
 		s.requireRecovery(t, ledger.MaxPauseGap)
 	})
 }
+
+func TestItemThatHasNeverBeenValidKeepsTheLimitOfItsVersion(t *testing.T) {
+	t.Parallel()
+	n := coretest.NewBatchNetwork(t, 4)
+	n.StopItem("coin0")
+	respond := n.RespondToItem
+	n.RespondToItem = func(parameter string) driver.FetchResult {
+		result := respond(parameter)
+		if parameter == "coin0" {
+			return result.RefuseItem()
+		}
+		return result
+	}
+	ids := subscribeCoins(n.Tabs, 4, 100)
+	n.Run(9 * time.Minute)
+	if count := n.ParameterCounts["coin0"]; count < 2 || count > ledger.MaxRequestsPerVersion {
+		t.Errorf("the refused version has had %d requests, expected 2 to %d", count, ledger.MaxRequestsPerVersion)
+	}
+	if count := countStatuses(n.Tabs, ids[1:], driver.StatusLive); count < 3*len(n.Tabs) {
+		t.Errorf("%d subscriptions of the other feeds are live, expected %d", count, 3*len(n.Tabs))
+	}
+}
