@@ -97,6 +97,10 @@ func TestContentWithoutProviderVersionsIsRetrievedByItsHashUnderAnyNumber(t *tes
 		shown := n.Tabs[0].Values[id].Record
 		n.Run(10 * time.Second)
 		caller, otherVersion := n.ListClosestTabs(id)[11], shown.Version+1_000_000
+		request, _ := caller.StartGets(descriptor, shown.Version, shown.Content)
+		if n.Run(replication.GetTimeLimit); len(caller.ListFound(request)) != 1 || (caller.Gets[request] != nil) != isUnversioned {
+			t.Errorf("IsUnversioned is %v, and Get found %d contents and returned %+v", isUnversioned, len(caller.ListFound(request)), caller.Gets[request])
+		}
 		byVersion, byHash := caller.StartGets(descriptor, otherVersion, shown.Content)
 		n.Run(replication.GetTimeLimit)
 		if found := caller.Gets[byHash]; (found != nil && found.Hash == shown.Hash) != isUnversioned {

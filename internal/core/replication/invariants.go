@@ -25,8 +25,8 @@ func (p *Protocol) CheckInvariants() error {
 		}
 	}
 	for _, get := range p.Gets {
-		if len(get.Contents) > store.MaxContentCount {
-			return fmt.Errorf("get %d is pending with %d contents, expected at most %d", get.id, len(get.Contents), store.MaxContentCount)
+		if len(get.Contents) > store.MaxContentCount || (len(get.Contents) > 0 && get.hash != nil) {
+			return fmt.Errorf("get %d is pending with %d contents, expected at most %d, and none if it has a hash", get.id, len(get.Contents), store.MaxContentCount)
 		}
 	}
 	return p.Store.CheckInvariants()
