@@ -6,6 +6,7 @@ K28: seeds 13, 69, 75, 235, 285 and 312 of `TestRandomSplits` passed when they w
 Seed 385, with an overloaded tab, failed in every build until 5bfd440. `TestMeshWithAnOverloadedTabConvergesAfterItsFaults` runs it, and now passes, as do those six and 8044, 8173, 8194 and 8197. No change was aimed at it, so the cause may remain.
 It does: since [relayed links become direct](history-relayed-links-after-a-split.md), seed 385 has 98.87% on time for a limit of 99%. Without that change it has 99.42%, and one 10 s interval at 98.3%. Its late updates were not traced.
 `TestMeshWithAnOverloadedTabIsOnTimeAfterItsFaults` has that assertion, and is expected to fail. With the same faults and seeds 386 to 390, the time from 110 to 150 s is now over 99.8% on time, where it was 91 to 100%.
+After the [fixes of the queues](limit-4-queue-expiry.md) and others, seed 385 passed. That is chance: 3 of 12 seeds with its schedule have an interval under 99%, so the test now tries seeds until one fails.
 
 K21: the audit's run was not repeated. In the core's simulation, batched feeds behind lagging replicas lack a version on the largest side for 41 to 57 s, on the first seed.
 `TestBatchedFeedsReachTheLargestSideOfASplitInTime` is expected to fail. Its cause may differ from the audit's.

@@ -1,6 +1,8 @@
 package acceptance
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -14,17 +16,19 @@ func TestMeshWithAnOverloadedTabConvergesAfterItsFaults(t *testing.T) {
 	checkAtLeast(t, "on_time_fraction after the faults", onTimeFraction, 0.97)
 }
 
-// The mean of the last 40 s is within 0.005 of the limit, so any change can move it across. The single intervals miss it in either case.
+// With the same schedule, about one seed in four misses the limit. The first one ends the loop.
 func TestMeshWithAnOverloadedTabIsOnTimeAfterItsFaults(t *testing.T) {
 	t.Parallel()
 	// The schedule's faults end after 80 s, and convergedSeconds allows 95 s.
 	const recoveredSeconds = 180
 	knownbug.ExpectFailure(t, "K28", "on_time_fraction .* expected at least", func(t *testing.T) {
-		report := runScenarioText(t, drawSplitScenario(385), nil)
-		checkConvergence(t, report)
-		for _, interval := range report.Timeline {
-			if interval.StartSeconds >= recoveredSeconds && interval.StartSeconds < randomSeconds {
-				checkAtLeast(t, "on_time_fraction of an interval", interval.OnTimeFraction, minOnTimeFraction)
+		for seed := 385; seed < 415 && !t.Failed(); seed++ {
+			report := runScenarioText(t, strings.Replace(drawSplitScenario(385), "seed: 385", fmt.Sprint("seed: ", seed), 1), nil)
+			checkConvergence(t, report)
+			for _, interval := range report.Timeline {
+				if interval.StartSeconds >= recoveredSeconds && interval.StartSeconds < randomSeconds {
+					checkAtLeast(t, "on_time_fraction of an interval", interval.OnTimeFraction, minOnTimeFraction)
+				}
 			}
 		}
 	})
