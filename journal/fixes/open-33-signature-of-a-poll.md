@@ -11,7 +11,7 @@ response as `live`. A CDN, gateway or mirror in front of the provider could chan
 
 **Test.** `js/test/signatures.test.ts`.
 
-**Cost.** About 11 KB more to download, and a few milliseconds of the main thread for each signed response that a page requests.
+**Cost.** About 6 KB more to download, and a few milliseconds of the main thread for each signed response that a page requests.
 
 **Not chosen.** The WebAssembly module has the check, but `direct` mode is the way out when that cannot load. WebCrypto has no Ed25519 in
 Safari 16.4, or in an insecure context.

@@ -1,11 +1,13 @@
 // The statement is that of record.AppendStatement. The WebAssembly module is not used, because `direct` mode must run without it.
-import { ed25519 } from '@noble/curves/ed25519.js';
-import { sha256 } from '@noble/hashes/sha2.js';
+import { hashes, verify } from '@noble/ed25519';
+import { sha256, sha512 } from '@noble/hashes/sha2.js';
 import { concatBytes, hexToBytes } from '@noble/hashes/utils.js';
 import { decodeBase64 } from '../bytes.ts';
 import type { StreamReading } from '../sources/feed-definition.ts';
 import { quote } from '../sources/section.ts';
 import { ProviderError } from './provider-error.ts';
+
+hashes.sha512 = sha512;
 
 const PUBLIC_KEY_BYTES = 32;
 const SIGNATURE_BYTES = 64;
@@ -38,7 +40,7 @@ export class SignatureCheck {
     if (!signature) throw new ProviderError('value at response.signature is missing or invalid, expected 64 bytes in base64 or hex', 'rejected');
     const { last, sourceKey, feedName } = this;
     const hash = !reading.isUnchanged ? sha256(reading.content) : last?.version === reading.version ? last?.hash : undefined;
-    if (!hash || !ed25519.verify(signature, this.buildStatement(reading, hash), this.publicKey, { zip215: false })) {
+    if (!hash || !verify(signature, this.buildStatement(reading, hash), this.publicKey, { zip215: false })) {
       throw new ProviderError(`response signature does not match trust.publicKey for source ${quote(sourceKey)} and feed ${quote(feedName)}`, 'failed');
     }
     this.last = { version: reading.version, hash };
