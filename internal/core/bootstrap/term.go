@@ -40,9 +40,13 @@ func (t *Term) IsDrawDue(now wire.Time) bool { return now >= t.drawAt }
 // Draw decides on the time until end. ticket is uniform in [0, 1), and hasMoreRoom is true for about half of the routers.
 func (t *Term) Draw(end wire.Time, ticket, routerCount, tabCount float64, hasMoreRoom bool) {
 	t.drawAt, t.ticket = end, ticket
-	if t.IsBootstrapPeer(routerCount) || (hasMoreRoom && ticket*routerCount < 2*countHosts(tabCount)) {
+	if t.IsBootstrapPeer(routerCount) || (hasMoreRoom && t.mayBeHost(routerCount, tabCount)) {
 		t.until = end + termMargin
 	}
+}
+
+func (t *Term) mayBeHost(routerCount, tabCount float64) bool {
+	return t.ticket*routerCount < 2*countHosts(tabCount)
 }
 
 // RequestDraw makes a draw due.
@@ -53,7 +57,9 @@ func (t *Term) IsBootstrapPeer(routerCount float64) bool { return t.ticket*route
 
 // Situation is what a router knows when it reviews its term.
 type Situation struct {
-	RouterCount float64
+	RouterCount, TabCount float64
+	// HasStoppedGrowing means that a crowd on the tracker is not one of newcomers, but of routers that drew their terms in a smaller mesh.
+	HasStoppedGrowing bool
 	// IsDelegate means that the router must represent a component that lacks the whole share.
 	IsDelegate bool
 	// HasRoom means that the router takes another leaf.
@@ -66,6 +72,8 @@ func (t *Term) Review(now wire.Time, tracker *Tracker, at Situation) {
 	case at.IsDelegate || (isCounted && tracker.memberCount <= PeerCount/2):
 		t.until = max(t.until, now+termMargin)
 	case tracker.memberCount > PeerCount && !t.IsBootstrapPeer(at.RouterCount) && !at.HasRoom:
+		t.End()
+	case at.HasStoppedGrowing && IsCrowded(tracker.memberCount, at.TabCount) && !t.IsBootstrapPeer(at.RouterCount) && !t.mayBeHost(at.RouterCount, at.TabCount):
 		t.End()
 	}
 }

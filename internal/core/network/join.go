@@ -122,7 +122,9 @@ func (p *Protocol) updateBootstrapRole() {
 		end, ticket, other := p.Now+p.AddJitter(bootstrap.TermDuration), p.DrawFraction(), p.SelectRandomRouter()
 		j.term.Draw(end, ticket, routerCount, p.EstimateTabCount(), other != nil && load.GetRoom() >= other.load.GetRoom())
 	}
-	j.term.Review(p.Now, &j.Tracker, bootstrap.Situation{RouterCount: routerCount, IsDelegate: p.lacksWholeShare() && p.isDelegate(), HasRoom: load.AcceptsLeaf(false)})
+	j.term.Review(p.Now, &j.Tracker, bootstrap.Situation{
+		RouterCount: routerCount, TabCount: p.EstimateTabCount(), HasStoppedGrowing: !p.IsMeshGrowing(), IsDelegate: p.lacksWholeShare() && p.isDelegate(), HasRoom: load.AcceptsLeaf(false),
+	})
 }
 
 // isDelegate reports whether no neighbor in this router's region has a lower id. Every component
