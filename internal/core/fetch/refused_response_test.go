@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // refusedSource is a signed feed whose responses fail a check until validAt.
@@ -122,4 +123,22 @@ func TestItemThatHasNeverBeenValidKeepsTheLimitOfItsVersion(t *testing.T) {
 	if count := countStatuses(n.Tabs, ids[1:], driver.StatusLive); count < 3*len(n.Tabs) {
 		t.Errorf("%d subscriptions of the other feeds are live, expected %d", count, 3*len(n.Tabs))
 	}
+}
+
+// See journal/fixes/cost-1-refused-item-without-a-record.md.
+func TestRefusedVersionOfAnItemKeepsItsLimitAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "cost-1", "the refused version has had", func(t *testing.T) {
+		n, disks := coretest.NewBatchNetwork(t, 0), coretest.NewDisks(3)
+		n.StopItem("coin0")
+		respond := n.RespondToItem
+		n.RespondToItem = func(parameter string) driver.FetchResult { return new(respond(parameter)).RefuseItem() }
+		for range 5 {
+			n.RestartAll(disks, coretest.NewBatchedDescriptor("coin0"))
+			n.Run(time.Minute)
+		}
+		if count := n.ParameterCounts["coin0"]; count > ledger.MaxRequestsPerVersion {
+			t.Errorf("the refused version has had %d requests, expected at most %d", count, ledger.MaxRequestsPerVersion)
+		}
+	})
 }
