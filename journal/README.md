@@ -34,6 +34,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [resume](resume.md): what a peer may do after a pause.
 - [batches](batches.md): groups of feeds with one election and one ledger.
 - [streams](streams.md): one connection per group, its holder, and what its messages prove.
+- [messages-are-responses](messages-are-responses.md): one owner for the leases and the order of streams, and the model test.
 
 ## Freshness
 
@@ -55,7 +56,8 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [replica-with-an-earlier-state](replica-with-an-earlier-state.md): a later request is not always a later publication.
 - [durability](durability.md): retrieval from any surviving holder, and holders that write to storage. Its first half is **replaced** by its second.
 - [gets-in-small-and-large-meshes](gets-in-small-and-large-meshes.md): detours that congest five tabs, and a hedge for thousands.
-- [two-roots](two-roots.md): the check that keeps a root from confirming a content that another has replaced.
+- [two-roots](two-roots.md): the check that keeps a root from confirming a content that another has replaced. **Replaced** by the next.
+- [get-without-a-hash](get-without-a-hash.md): a value rests on what the caller itself has displayed.
 - [gets-under-churn](gets-under-churn.md): why answers never left a congested holder, and cheaper retries, copies and confirmations.
 - [capacity](capacity.md): what gives way on a full peer.
 - [storage-is-a-floor-native](storage-is-a-floor-native.md): every start catches up, and no code detects a restore.
@@ -71,6 +73,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [absent-confidence](absent-confidence.md): a missing confidence is not 0.
 - [statement-with-the-source-key](statement-with-the-source-key.md): a provider's signature names its source.
 - [signing-proxy](signing-proxy.md): a stateless signer for providers that sign nothing.
+- [proxy-observation-time](proxy-observation-time.md): why the proxy's time is the revision and not `asOf`, and what a relay can still do.
 - [chain-of-a-block](chain-of-a-block.md): which chain a block belongs to, and which unit a balance has.
 - [viem](viem.md): where to intercept a wagmi app's reads.
 - [shared-reads-equal-plain-viem](shared-reads-equal-plain-viem.md): a read that could differ is not shared.
@@ -127,6 +130,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [timing-by-interface](timing-by-interface.md): small and large inputs through TypeScript, Go and the CLI, and the worst gap.
 - [where-the-time-goes](where-the-time-goes.md): the phases of a delivery at full size, beside their limits.
 - [spikes-on-real-sockets](spikes-on-real-sockets.md): 2,250 joins a second on four trackers, and a surge and a reload over WebRTC.
+- [checks-of-0.5.0](checks-of-0.5.0.md): what the testers found in the fixes, what the fixes cost, and the leads that are open.
 - [final-checks-of-0.4.0](final-checks-of-0.4.0.md): every scenario on new seeds, the attempts at a million tabs, and what got worse.
 - [full-size](full-size.md): the trees at 150,000 tabs.
 - [questions-at-full-size](questions-at-full-size.md): what only runs of 150,000 tabs can answer.
