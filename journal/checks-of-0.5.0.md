@@ -33,4 +33,3 @@ With the fixes, seed 92502 of short visits broke a promise: one `get` by version
 - After 56 s of invalid signatures and four restarts, feeds stopped for over 4 minutes.
 - Repeated sleeps of all peers gave gaps of 57 s.
 - A burst of 24 `get` calls for 60 KB each takes 13 s.
-- `TestStreamThatKeepsFailingStaysWithinVersionLimit` failed at 0b1d5e2b, and on 1 of 12 other draws: 10 s after a stream had recovered, two connections were open. No fix was aimed at it; later changes of the draws made it pass.

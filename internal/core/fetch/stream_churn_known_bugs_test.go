@@ -46,3 +46,25 @@ func TestStreamIsTakenOverInASmallMeshWithFrequentFaults(t *testing.T) {
 		}
 	})
 }
+
+// The provider closes every connection for 3 minutes. See journal/fixes/regrouped-stream-after-an-outage.md.
+func TestStreamedFeedsShareOneConnectionAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "regrouped-stream", "three feeds use 2 connections", func(t *testing.T) {
+		for seed := range uint64(200) {
+			m := startStreamMesh(t, seed, 12, coretest.StreamSource{Period: 2 * time.Minute, Stream: record.StreamFixed})
+			for range 180 {
+				for m.Run(time.Second); len(m.Connections) > 0; {
+					m.CloseConnection(m.Connections[0])
+				}
+			}
+			m.Run(5 * time.Minute)
+			if len(m.Connections) > 1 {
+				// A hand-over has two connections for under a second.
+				if m.Run(10 * time.Second); len(m.Connections) > 1 {
+					t.Fatalf("seed %d: three feeds use %d connections", seed, len(m.Connections))
+				}
+			}
+		}
+	})
+}
