@@ -24,7 +24,7 @@ Many of the second group were regressions. No tester ran the fixes of the tracke
 | requests per update | 1.344, 1.353, 1.335 | 1.333, 1.346, 1.337 |
 | stale, % | 4.7, 5.8, 6.0 | 4.8, 5.3, 5.7 |
 
-With the fixes, seed 92502 of short visits broke a promise: one `get` by version took 13.5 s. The other runs kept all. 98930d33 came later; it shortens routers' terms at the tracker, and its effect on a spike or a redeploy is not measured.
+With the fixes, seed 92502 of short visits broke a promise: one `get` by version took 13.5 s. The other runs kept all. [Shorter terms at the tracker](fixes/terms-after-growth.md) came later, and their effect on a spike or a redeploy is not measured.
 
 ## Leads that are not traced
 

@@ -32,6 +32,8 @@ func IsCrowded(memberCount int, tabCount float64) bool {
 type Term struct {
 	until, drawAt wire.Time
 	ticket        float64
+	// routerCount is the estimate at the last draw.
+	routerCount float64
 }
 
 // IsDrawDue reports whether Draw must be called.
@@ -39,7 +41,7 @@ func (t *Term) IsDrawDue(now wire.Time) bool { return now >= t.drawAt }
 
 // Draw decides on the time until end. ticket is uniform in [0, 1), and hasMoreRoom is true for about half of the routers.
 func (t *Term) Draw(end wire.Time, ticket, routerCount, tabCount float64, hasMoreRoom bool) {
-	t.drawAt, t.ticket = end, ticket
+	t.drawAt, t.ticket, t.routerCount = end, ticket, routerCount
 	if t.IsBootstrapPeer(routerCount) || (hasMoreRoom && t.mayBeHost(routerCount, tabCount)) {
 		t.until = end + termMargin
 	}
@@ -73,7 +75,7 @@ func (t *Term) Review(now wire.Time, tracker *Tracker, at Situation) {
 		t.until = max(t.until, now+termMargin)
 	case tracker.memberCount > PeerCount && !t.IsBootstrapPeer(at.RouterCount) && !at.HasRoom:
 		t.End()
-	case at.HasStoppedGrowing && IsCrowded(tracker.memberCount, at.TabCount) && !t.IsBootstrapPeer(at.RouterCount) && !t.mayBeHost(at.RouterCount, at.TabCount):
+	case at.HasStoppedGrowing && at.RouterCount > 2*t.routerCount && IsCrowded(tracker.memberCount, at.TabCount) && !t.IsBootstrapPeer(at.RouterCount) && !t.mayBeHost(at.RouterCount, at.TabCount):
 		t.End()
 	}
 }
