@@ -125,6 +125,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [independent-check](independent-check.md): the promises on real sockets under faults, with streams, the proxy, deltas, second fetchers and browsers.
 - [acceptance-tests](acceptance-tests.md): small scenarios and random fault schedules.
 - [tests-of-known-issues](tests-of-known-issues.md): each row of the known issues names its expected failures, and the attempts to reproduce the rest.
+- [replaced-tests-0.5.0](replaced-tests-0.5.0.md): each changed test and promise of that release, and whether it is as strict.
 - [browser-tests](browser-tests.md): what only real browsers show.
 - [substituted-records](substituted-records.md): results in which a peer has put an old signed record.
 - [timing-by-interface](timing-by-interface.md): small and large inputs through TypeScript, Go and the CLI, and the worst gap.
