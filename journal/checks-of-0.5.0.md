@@ -8,8 +8,9 @@ Each tester was a model that had not written the code. Every find has a file in 
 | --- | --- | --- |
 | pages, operation, core | 0.4.0 | 28: view-1 to 12, ops-1 to 7, core-1 to 9 |
 | storage, streams, proxy, clients, retrieval and cost | the first fixes | 33: keep-1 to 5, flow-1 to 8, sign-1 to 5, read-1 to 11, pull-1 and 2, cost-1 and 2 |
+| one more | the fixes of those finds | 8: again-1 to 8 |
 
-Many of the second group were regressions. No tester ran the fixes of the tracker and the relay, or aimed at those of limit-1, limit-3 and core-8.
+Many of the second group were regressions, and so were six of the last eight, whose own fixes no tester has tried. No tester ran the fixes of the tracker and the relay, or aimed at those of limit-1, limit-3 and core-8.
 
 ## What the fixes cost
 

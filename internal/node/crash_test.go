@@ -222,6 +222,24 @@ func openTestStores(t *testing.T, path string) testStores {
 
 func (s testStores) close() error { return errors.Join(s.held.close(), s.values.close()) }
 
+func TestLaterLogOfACrashWithALowerEpochAndVersionDoesNotLowerACopy(t *testing.T) {
+	directory, backup, write := t.TempDir(), t.TempDir(), buildVersionWrite(509)
+	write.values[1] = storedValue{record: write.values[1].record, epoch: 1}
+	standby := openTestStores(t, backup)
+	requireSuccess(t, errors.Join(standby.values.save(write), standby.close()))
+	// The times of the writes are in milliseconds.
+	time.Sleep(50 * time.Millisecond)
+	running := openTestStores(t, directory)
+	requireSuccess(t, running.values.save(buildVersionWrite(482)))
+	crashed := copyOpenDirectory(t, directory)
+	requireSuccess(t, running.close())
+	requireSuccess(t, os.WriteFile(filepath.Join(crashed, databaseName), readDatabase(t, backup, databaseName), 0o600))
+	s, err := openStore(crashed)
+	requireSuccess(t, err)
+	requireStoredValues(t, "the restored copy", s, write.values)
+	requireSuccess(t, s.close())
+}
+
 func TestLogOfACrashWithMoreEpochsDoesNotLowerALaterCopy(t *testing.T) {
 	directory, backup, write := t.TempDir(), t.TempDir(), buildVersionWrite(509)
 	write.values[1] = storedValue{record: write.values[1].record, epoch: 1}

@@ -59,13 +59,14 @@ func (v storedValue) isAfter(other storedValue) bool {
 	if v.record == nil || other.record == nil {
 		return v.record != nil
 	}
-	if v.epoch != other.epoch {
+	decoded, err := record.Decode(v.record)
+	otherDecoded, otherErr := record.Decode(other.record)
+	isHigher := otherErr != nil || (err == nil && cmp.Or(cmp.Compare(decoded.Version, otherDecoded.Version), decoded.Compare(otherDecoded)) > 0)
+	if v.epoch != other.epoch && isHigher != (v.epoch > other.epoch) {
 		// An epoch counts the history of one directory, and the two may be of different ones.
 		return v.age < other.age || (v.age == other.age && v.epoch > other.epoch)
 	}
-	decoded, err := record.Decode(v.record)
-	otherDecoded, otherErr := record.Decode(other.record)
-	return otherErr != nil || (err == nil && cmp.Or(cmp.Compare(decoded.Version, otherDecoded.Version), decoded.Compare(otherDecoded)) > 0)
+	return isHigher
 }
 
 // storeWrite is one transaction of a store.

@@ -95,9 +95,11 @@ func (c *Connection) filterEvent(eventType string, message Message) Message {
 	filtered.Items = nil
 	// Without stream.events, what may have been a version must end the confirmations of the one before.
 	mayBeData := c.settings.events == nil && eventType != errorEventType && eventType != pingEventType
+	format, isHTTP := c.feed.Source.format.(*httpFormat)
 	for index, item := range message.Items {
+		hasInvalidField := isHTTP && len(format.content) > 0 && item.Result.Outcome == driver.OutcomeRejected && item.Result.ItemError != driver.ItemErrorUnknown
 		target, err := &connectionItem{id: item.Feed, feed: message.Feeds[index]}, message.ItemErrors[index]
-		if err != nil && (eventType == errorEventType || (mayBeData && (message.isUnreadable || item.Result.ItemError == driver.ItemErrorOversized))) {
+		if err != nil && (eventType == errorEventType || (mayBeData && (message.isUnreadable || hasInvalidField || item.Result.ItemError == driver.ItemErrorOversized))) {
 			filtered.addItem(target, item.Result, err)
 		} else if err == nil && mayBeData {
 			err = errors.New("event has the type " + quote(eventType) + ": list the types that have data in stream.events")

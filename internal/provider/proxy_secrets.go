@@ -107,7 +107,10 @@ func (l *secretList) addConstant(name, value string) {
 		l.addSecret(value)
 	case isAddressOrHash || strings.Contains(l.publicText, value):
 	case (isNumber || containsAny(name, dataWords)) && !containsAny(name, "token"):
-	case len(value) >= minOpaqueBytes || strings.ContainsAny(value, "0123456789"):
+	case len(value) < minOpaqueBytes && !strings.ContainsAny(value, "0123456789"):
+	case containsAny(name, "token") && !containsAny(name, dataWords):
+		l.addSecret(value)
+	default:
 		l.constants = append(l.constants, listForms(value, false)...)
 	}
 }

@@ -19,6 +19,8 @@ const (
 	callerSuffixes = "key token secret"
 	// assetWords make a token or a key that follows them an asset, as in X-Quote-Token.
 	assetWords = " quote base from to in out input output buy sell pay payment fee collateral asset market pair pool "
+	// accessWords, like credentialHeaderWords, make it a credential again, as in X-Api-Market-Key.
+	accessWords = " api access sign login "
 	// neutralHeaders and neutralAcceptValues change no response that a source can read.
 	neutralHeaders      = " accept-encoding cache-control content-type pragma x-requested-with "
 	neutralAcceptValues = " */* application/json text/event-stream "
@@ -28,7 +30,8 @@ func containsWord(list, word string) bool { return strings.Contains(list, " "+wo
 
 func isAssetName(words []string) bool {
 	last := len(words) - 1
-	return last > 0 && containsWord(" token key ", words[last]) && containsWord(assetWords, words[last-1])
+	return last > 0 && containsWord(" token key ", words[last]) && containsWord(assetWords, words[last-1]) &&
+		!slices.ContainsFunc(words[:last], func(word string) bool { return containsWord(credentialHeaderWords+accessWords, word) })
 }
 
 // isCallerHeader reports whether a word of name, without a final "id", names a credential, or its last word the caller. name is in lower case.

@@ -289,6 +289,19 @@ func TestWordOrFieldNameOfARequestIsNotWithheld(t *testing.T) {
 	}
 }
 
+func TestTokenAsTheNameOfAMemberIsWithheld(t *testing.T) {
+	const token = "c9f3a07be1d24458"
+	for _, members := range []string{`"url":"http://provider.test/?access_token=` + token + `"`, `"url":"http://provider.test/","method":"POST","body":{"api_token":"` + token + `"}`} {
+		document := `{"key":"k","scope":"public","proxy":{` + proxyMembers + `},"feed":"f","maxRequestsPerMinute":60,` + members + `}`
+		p := startTestProxy(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writeJSON(writer, map[string]any{"usage": map[string]int{token: 17}})
+		}, document)
+		if result, err := p.requestFeed(declareFeed(t, document, nil)); err == nil {
+			t.Errorf("%s: result is %+v, expected an error", members, result)
+		}
+	}
+}
+
 func TestOracleGetsOnlyTheAPIKey(t *testing.T) {
 	routes := http.NewServeMux()
 	new(mockoracle.Server).AddRoutes(routes)

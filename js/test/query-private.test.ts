@@ -162,6 +162,18 @@ test.for([false, true])('a private query whose fetch is declared in every render
   expect(page.container.textContent).toBe('alice');
 });
 
+test('stable queries that differ in a header load again after they have unmounted with their first result', async () => {
+  const feeds = ['a', 'b', 'c', 'd', 'e', 'f'].map((currency) => httpSource<string>({ key: 'account', scope: 'private', url: '/account', headers: { 'X-Currency': currency } }));
+  const rows = feeds.map((feed) => createElement(Account, { user: 'alice', useData: () => useQuery(queries.getOptions(feed), client).data }));
+  for (let mountCount = 0; mountCount < 8; mountCount++) {
+    const page = render(createElement(Fragment, null, ...rows));
+    for (let step = 0; step < 50 && page.container.textContent !== 'alice'.repeat(6); step++) await advanceRendering(100);
+    expect(page.container.textContent).toBe('alice'.repeat(6));
+    page.unmount();
+    await advanceRendering(1000);
+  }
+});
+
 test('a private query with memoized options follows many changes of its token', async () => {
   function buildPage(token: number): ReactNode {
     const options = queries.getOptions(httpSource<string>({ key: 'account', scope: 'private', url: '/account', headers: { Authorization: `Bearer ${token}` } }));

@@ -35,3 +35,11 @@ test.fails('selecting-fetch: a currency that a fetch function adds gives another
   await watchFeed(mesh, declareWithFetch('usd'));
   expect((await watchFeed(mesh, declareWithFetch('eur'))).at(-1)).toBe('live v1 90');
 });
+
+test.fails('again-7: the credential in X-Payment-Token is not part of the feed id', () => {
+  expect(declarePrices({ headers: { 'X-Payment-Token': 'alice' } }).id).toBe(declarePrices({ headers: { 'X-Payment-Token': 'bob' } }).id);
+});
+
+test.fails('again-8: the currency in X-Key-Currency is part of the feed id', () => {
+  expect(declarePrices({ headers: { 'X-Key-Currency': 'usd' } }).id).not.toBe(declarePrices({ headers: { 'X-Key-Currency': 'eur' } }).id);
+});

@@ -146,6 +146,10 @@ export class HttpFormat implements DirectFormat, MessageReader {
     if (!this.hasErrorPerItem()) this.checkFailure(document, NO_HEADERS);
   }
 
+  hasContent(whole: JsonNode): boolean {
+    return !!this.layout.content && !!this.findField(this.selectOwnItem(whole), NO_HEADERS, this.layout.content);
+  }
+
   readMessageItem(whole: JsonNode, data: Uint8Array): StreamReading | undefined {
     const { content = '', unchanged } = this.layout;
     const document = this.selectOwnItem(whole);

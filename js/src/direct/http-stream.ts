@@ -23,6 +23,8 @@ export interface MessageReader extends DirectFormat {
   readOptionalTime(document: JsonNode, field: ResponseField): number | undefined;
   /** Throws if the message has an error that is not one feed's. */
   checkMessageFailure(document: JsonNode): void;
+  /** Reports whether `response.content` is a path, at which the message has a value for the feed. */
+  hasContent(document: JsonNode): boolean;
   /** Returns undefined if the message is not about the feed, and throws if its value is invalid. */
   readMessageItem(document: JsonNode, data: Uint8Array): StreamReading | undefined;
 }
@@ -118,7 +120,8 @@ export class HttpStream implements StreamFormat {
         const latest = last && list && this.findLaterEvent(format, document, list, last, data);
         return [latest, last].flatMap((outcome) => (outcome ? [{ index, outcome }] : []));
       } catch (error) {
-        return [{ index, outcome: error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed') }];
+        const outcome = error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed');
+        return [{ index, outcome, hasInvalidField: outcome.kind === 'rejected' && format.hasContent(document) }];
       }
     });
     return { items };

@@ -185,7 +185,7 @@ export class StreamConnection {
     if (role === 'other') return { ...event, items: [] };
     // Without `stream.events`, what may have been a version must end the confirmations of the one before.
     const outcome = new ProviderError(`event has the type ${quote(type)}: list the types that have data in stream.events`, 'failed');
-    return { ...event, items: items.flatMap((item) => (!(item.outcome instanceof Error) ? [{ ...item, outcome }] : event.isUnreadable ? [item] : [])) };
+    return { ...event, items: items.flatMap((item) => (!(item.outcome instanceof Error) ? [{ ...item, outcome }] : event.isUnreadable || item.hasInvalidField ? [item] : [])) };
   }
 
   private listFormats(): FeedDefinition['format'][] {

@@ -51,6 +51,7 @@ interface Binding {
   state: FeedState<unknown>;
   /** The data of a private query whose own observer has returned, as under React's `StrictMode`. Without it a suspense query would suspend again. */
   retainedData?: unknown;
+  readonly startedAt: number;
   /** The `performance.now()` of the first value or error. */
   resultAt?: number;
   readonly observers: WeakSet<object>;
@@ -67,8 +68,8 @@ export class QueryBindings {
   private readonly feedsByFunction = new WeakMap<object, Feed<unknown>>();
   /** By the id in the query's key. */
   private readonly bindings = new Map<string, Binding>();
-  /** By the feed's id without headers: its subscriptions in a row that have ended with their first result, and the last key of a render. */
-  private readonly restarts = new Map<string, { count: number; lastId?: string }>();
+  /** By the feed's id without headers: its subscriptions in a row that have ended with their first result, the time of the last such result, their keys, and the last key of a render. */
+  private readonly restarts = new Map<string, { count: number; resultAt: number; ids: Set<string>; lastId?: string }>();
   private readonly writtenQueries = new Set<Query>();
   private readonly stopWatching: () => void;
   private readonly mesh: Mesh;
@@ -92,7 +93,7 @@ export class QueryBindings {
     const feedId = removeHeadersFromId(feed.id);
     const restarts = this.restarts.get(feedId);
     if (!restarts) return false;
-    if (this.bindings.has(id) || id === restarts.lastId) this.restarts.delete(feedId);
+    if (this.bindings.has(id) || restarts.ids.has(id) || id === restarts.lastId) this.restarts.delete(feedId);
     restarts.lastId = id;
     return this.restarts.has(feedId) && restarts.count >= MAX_RESTART_COUNT;
   }
@@ -190,7 +191,7 @@ export class QueryBindings {
     const feed = this.feedsByFunction.get(query.options.queryFn as object);
     // The new subscription has the new credentials of a public feed.
     if (!feed || (previous?.unsubscribe && getDefinition(previous.feed).requestSettings === getDefinition(feed).requestSettings)) return previous;
-    const binding: Binding = previous ?? { feed, query, unsubscribe: undefined, state: LOADING_STATE, observers: new WeakSet(query.observers) };
+    const binding: Binding = previous ?? { feed, query, unsubscribe: undefined, state: LOADING_STATE, startedAt: performance.now(), observers: new WeakSet(query.observers) };
     const { unsubscribe } = binding;
     this.bindings.set(getId(query), Object.assign(binding, { feed, unsubscribe: (): void => undefined }));
     binding.unsubscribe = subscribeUnlessClosed(this.mesh, feed, () => this.writeState(binding.query));
@@ -207,11 +208,15 @@ export class QueryBindings {
   }
 
   /** Counts a subscription that the render of its first result may have ended. */
-  private countRestart({ feed, query, resultAt }: Binding): void {
+  private countRestart({ feed, query, startedAt, resultAt }: Binding): void {
     const feedId = removeHeadersFromId(feed.id);
     if (resultAt === undefined || (!isPrivate(query) && feedId === feed.id)) return;
-    if (performance.now() - resultAt > RESTART_WINDOW_MS) this.restarts.delete(feedId);
-    else this.restarts.set(feedId, { count: (this.restarts.get(feedId)?.count ?? 0) + 1, lastId: getId(query) });
+    if (performance.now() - resultAt > RESTART_WINDOW_MS) return void this.restarts.delete(feedId);
+    const restarts = this.restarts.get(feedId) ?? { count: 0, resultAt: -Infinity, ids: new Set<string>() };
+    // One that began before the last counted result ran beside that subscription, and did not follow it.
+    if (startedAt >= restarts.resultAt) [restarts.count, restarts.resultAt] = [restarts.count + 1, resultAt];
+    restarts.ids.add(getId(query));
+    this.restarts.set(feedId, restarts);
   }
 
   private endBinding(binding: Binding): void {

@@ -70,6 +70,8 @@ export interface StreamReading extends Reading {
 export interface StreamItem {
   index: number;
   outcome: StreamReading | ProviderError;
+  /** Set if the message has a value at `response.content`, and does not fit the rest of the mapping. */
+  hasInvalidField?: boolean;
 }
 
 /** A parsed message of a stream. `sentAt` is the provider's time in a heartbeat. */

@@ -9,6 +9,8 @@ const CALLER_WORDS = 'sig sign nonce timestamp user username agent client device
 const CALLER_SUFFIX = /(key|token|secret)$/;
 /** These make a token or a key that follows them an asset, as in X-Quote-Token. */
 const ASSET_WORDS = 'quote base from to in out input output buy sell pay payment fee collateral asset market pair pool'.split(' ');
+/** These, like the words of a credential, make it a credential again, as in X-Api-Market-Key. */
+const ACCESS_WORDS = [...CREDENTIAL_HEADER_WORDS, 'api', 'access', 'sign', 'login'];
 /** These change no response that a source can read. */
 const NEUTRAL_HEADERS = ['accept-encoding', 'cache-control', 'content-type', 'pragma', 'x-requested-with'];
 const NEUTRAL_ACCEPT_VALUES = ['*/*', 'application/json', 'text/event-stream'];
@@ -17,7 +19,7 @@ const NEUTRAL_ACCEPT_VALUES = ['*/*', 'application/json', 'text/event-stream'];
 export function isCallerHeader(name: string): boolean {
   const words = name.toLowerCase().replace(/id$/, '').split(/[-_.~]/).filter(Boolean);
   const last = words.at(-1) ?? '';
-  if (['token', 'key'].includes(last) && ASSET_WORDS.includes(words.at(-2) ?? '')) return false;
+  if (['token', 'key'].includes(last) && ASSET_WORDS.includes(words.at(-2) ?? '') && !words.slice(0, -1).some((word) => ACCESS_WORDS.includes(word))) return false;
   return words.some((word) => CREDENTIAL_HEADER_WORDS.includes(word)) || CALLER_WORDS.includes(last) || CALLER_SUFFIX.test(last);
 }
 
