@@ -12,6 +12,19 @@ Each tester was a model that had not written the code. Every find has a file in 
 
 Many of the second group were regressions, and so were six of the last eight, whose own fixes no tester has tried. No tester ran the fixes of the tracker and the relay, or aimed at those of limit-1, limit-3 and core-8.
 
+## The promises under faults
+
+A model that had not written the code recorded what native peers on real sockets sent and received at 00054ced, and checked the record against each promise. It found no lost data, false content, lower version, late stale mark, crash or broken cost limit.
+
+| faults | seed | peers | values | calls of `get` | violations |
+| --- | --- | --- | --- | --- | --- |
+| the audit's restarts | 770102 | 50 | 88,975 | 7,426 | 0 |
+| mixed | 770101 | 12 | 64,843 | 6,381 | 36: [last-2](fixes/last-2-late-feeds-after-a-total-restart.md) |
+| restarted numberings | 770103 | 12 | 27,428 | 3,685 | 10: [last-1](fixes/last-1-value-after-a-restarted-numbering.md) |
+| forks | 770104 | 12 | 17,810 | 3,921 | 0 |
+
+It did not cover browsers, the proxy, Ethereum, oracles, power loss or clock faults. The fixes of again-2 to 7 and the last change of the tracker's terms came later.
+
 ## What the fixes cost
 
 7296ca5c (0.4.0) and 67d1453b ran alternately on an idle machine, with the seeds 92500 to 92502.
