@@ -66,10 +66,14 @@ New features had taken the module from 1,057 to 1,248 KB with brotli, after the 
 | the same instructions around every call | -91 KB |
 | direct forward jumps, and no conversions without effect | -49 KB |
 | offsets in a stack frame as immediates | -15 KB; -58 KB together with the row above |
+| one return address for all nil checks of a function | -15 KB |
+| no code for plugins or for settings of `GODEBUG`: the FIPS integrity check and generator, bisection, checkmarks, and the traces of the collector and the scheduler | -30 KB |
 
 Go stores a return address before each call, and branches out of all blocks after it. The first has the caller's index, and the second a depth, so no two calls were alike.
 A local for the index and an `if` with a `return` make the module 3% longer. Its speed did not change measurably under Node.
 Go also sends each jump through the function's dispatch. Without that the module is 8% shorter, and tests of the core took 8.4 to 8.7 s of CPU under Node, against 9.4 to 9.9 s.
+A nil check's call never returns, and the runtime reads no stack map at its address. `js/test/nil-check-addresses.test.ts` moves and scans stacks during such panics.
+Double negations before a branch, and a shift in place of each function's base address, gained under 1 KB. Return addresses still cost 48 KB and the dispatch tables 35 KB, of which dense numbering could save a part.
 The next reserve is the project's function names, about 70 KB, without which a panic would name none.
 
 ## Memory

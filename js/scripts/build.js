@@ -10,6 +10,7 @@ import { build } from 'esbuild';
 import { clearFunctionBuckets } from './clear-function-buckets.js';
 import { mergeDataSegments, omitZeroPages } from './data-segments.js';
 import { writeLibraryOverlay } from './library-overlay.js';
+import { mergeNilCheckAddresses } from './merge-nil-check-addresses.js';
 import { normalizeCalls } from './normalize-calls.js';
 import { shortenFunctionNames } from './shorten-function-names.js';
 import { simplifyInstructions } from './simplify-instructions.js';
@@ -33,7 +34,7 @@ try {
 } finally {
   rmSync(overlayDirectory, { recursive: true });
 }
-const passes = [mergeDataSegments, stripTracebackTables, shortenFunctionNames, clearFunctionBuckets, omitZeroPages, simplifyInstructions, normalizeCalls];
+const passes = [mergeDataSegments, mergeNilCheckAddresses, stripTracebackTables, shortenFunctionNames, clearFunctionBuckets, omitZeroPages, simplifyInstructions, normalizeCalls];
 writeFileSync(modulePath, passes.reduce((module, applyPass) => applyPass(module), readFileSync(modulePath)));
 
 const options = { absWorkingDir: root, outdir: 'dist', bundle: true, format: 'esm', target: 'es2022' };

@@ -50,11 +50,11 @@ export function readFunction(body) {
 
 export const encodeLocals = (locals) => [...encodeInteger(locals.length), ...locals.flatMap(([count, type]) => [...encodeInteger(count), type])];
 
-/** Returns `module` with the result of `replaceBody` for each Go function. */
+/** Returns `module` with the result of `replaceBody` for each Go function and its index in the code section. */
 export function replaceFunctions(module, replaceBody) {
   const functions = openSection(module, FUNCTION_SECTION).reader;
   const types = functions.readVector(() => functions.readInteger());
   const { reader, replaceSection } = openSection(module, CODE_SECTION);
-  const bodies = reader.readVector(() => reader.readBytes(reader.readInteger())).map((body, index) => (types[index] === GO_FUNCTION_TYPE ? replaceBody(body) : body));
+  const bodies = reader.readVector(() => reader.readBytes(reader.readInteger())).map((body, index) => (types[index] === GO_FUNCTION_TYPE ? replaceBody(body, index) : body));
   return replaceSection([Buffer.from(encodeInteger(bodies.length)), ...bodies.flatMap((body) => [Buffer.from(encodeInteger(body.length)), body])]);
 }

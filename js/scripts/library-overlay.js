@@ -14,8 +14,17 @@ const EDITS = {
   'runtime/traceruntime.go': [[/return trace\.enabled\n/, 'return false\n'], [/return trace\.enabledWithAllocFree/, 'return false'], [/return tl\.gen != 0/, 'return false']],
   // Only runtime/metrics reads them.
   'runtime/metrics.go': [prependStatement('godebug_registerMetric(', 'return')],
-  // The self-tests run only with GODEBUG=fips140, and the module has no environment.
+  // Only a program with plugins or shared libraries has a second module.
+  'runtime/type.go': [prependStatement('typelinksinit(', 'return')],
+  // The others run only with a setting of GODEBUG, which is not in the module's environment (js/src/worker/wasi.ts).
   'crypto/internal/fips140/cast.go': [prependStatement('CAST(', 'return')],
+  'crypto/internal/fips140/check/check.go': [[/if !fips140\.Enabled {/, 'if true {']],
+  'crypto/internal/fips140/drbg/rand.go': [[/if !fips140\.Enabled {/, 'if true {']],
+  'internal/cpu/cpu.go': [prependStatement('processOptions(', 'return')],
+  'internal/godebug/godebug.go': [[/v\.bisect, _ = .*/, ''], [/if v\.bisect != nil /, 'if false ']],
+  'runtime/mcheckmark.go': [prependStatement('runCheckmark(', 'return'), prependStatement('checkFinalizersAndCleanups(', 'return')],
+  'runtime/mgc.go': [[/debug\.(gctrace|gccheckmark|checkfinalizers) > \d/g, 'false']],
+  'runtime/proc.go': [prependStatement('schedtrace(', 'return')],
 };
 
 /**
