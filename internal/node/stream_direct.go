@@ -89,7 +89,7 @@ func (d *directStream) selectCurrentValue(ctx context.Context, messages <-chan a
 			if ready = nil; item.HasFailed() {
 				return driver.FetchResult{}, cmp.Or(errors.Join(message.ItemErrors...), errors.New("stream confirms a version that it has not delivered"))
 			} else if item.IsCurrent(&d.feed.Source.Contract, &d.reference, d.getTime()) {
-				ready = time.After(item.ReadyAt - d.getTime())
+				ready = time.After(item.GetFinalTime(&d.feed.Source.Contract) - d.getTime())
 			} else if len(receipts) > 0 && !receipts[0].IsFirst {
 				if err := admitVersion(); err != nil {
 					return driver.FetchResult{}, err

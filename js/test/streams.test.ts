@@ -283,6 +283,43 @@ describe('a stream in direct mode', () => {
     expect([states.at(-1), FakeSocket.instances.length]).toEqual([`live v${delaysMs.length} ${10 * delaysMs.length}`, 1]);
   });
 
+  test.for([{ mode: 'none' }, { mode: 'sampled', periodMs: 10_000 }])('ends the lease of the first version of a paced replay with the timing $mode', async (timing) => {
+    const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ timing }).withParameters({ symbol: 'BTC' }));
+    await advance(1500);
+    for (let version = 1; version <= 30; version++) {
+      getSocket().publish('BTC', version, getUtc() - 1000_000 + 30_000 * version);
+      await advance(version % 2 ? 80 : 320);
+      if (version > 1) expect(states.at(-1)).toBe(`stale expired v${version} ${10 * version}`);
+    }
+    await advance(2000);
+    expect([states.at(-1), FakeSocket.instances.length]).toEqual(['live v30 300', 1]);
+  });
+
+  test.for([0, 200])('gives an orphan no new lease from replays with gaps of %d ms, and backs off', async (gapMs) => {
+    const [states = []] = await watchSymbols(['BTC'], declarePrices({ stream: EXTENSIBLE_STREAM }));
+    const socket = getSocket();
+    const send = socket.send.bind(socket);
+    const replay = (): void => [1, 2, 1].forEach((version, index) => setTimeout(() => socket.publish('BTC', version), 20 + index * gapMs));
+    socket.send = (text) => (send(text), text.includes('"subscribe"') && replay());
+    await advance(10_000);
+    for (const version of [2, 1]) socket.publish('BTC', version);
+    await advance(5000);
+    const stateCount = states.length;
+    await advance(30_000);
+    expect([states.slice(stateCount - 1), socket.sent.length]).toEqual([['stale expired v2 20'], 5]);
+  });
+
+  test('gives fetchDirect the last version of a paced replay', async () => {
+    const result = openMesh({ mode: 'direct' }).fetchDirect(declarePrices().withParameters({ symbol: 'BTC' }));
+    await advance(1500);
+    for (let version = 1; version <= 3; version++) {
+      getSocket().publish('BTC', version, getUtc() - 600_000 + 30_000 * version);
+      await advance(300);
+    }
+    await advance(2000);
+    expect((await result).data).toBe(30);
+  });
+
   test.fails('flow-7: keeps a quiet feed live after one late message of another', async () => {
     const [, quiet] = await watchSymbols(['BTC', 'ETH']);
     await advance(10_000);

@@ -66,6 +66,14 @@ func (i *Item) WasRefusedAlone(isExtensible bool) bool {
 // IsStreamRetryDue reports whether the wait of the feed's backoff has ended.
 func (i *Item) IsStreamRetryDue(now wire.Time) bool { return now >= i.dueAt }
 
+// GetStalledRecord returns the known record if the feed was requested again and has had no progress since, or nil.
+func (i *Item) GetStalledRecord() *record.Record {
+	if i.dueAt-i.readyAt < StallRetryDelay/2 {
+		return nil
+	}
+	return i.known
+}
+
 // DeferStreamRetry starts the next wait, of at least minDelay, and returns its length.
 func (i *Item) DeferStreamRetry(minDelay time.Duration, now wire.Time) time.Duration {
 	delay := min(max(streamRetryFactor*min(i.dueAt-i.readyAt, maxStreamRetryDelay), minDelay), maxStreamRetryDelay)

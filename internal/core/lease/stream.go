@@ -17,7 +17,7 @@ const (
 	lagTolerance = resolution
 	// swapWindow is how long after a message an earlier one counts as swapped with it.
 	swapWindow = time.Second
-	// A provider may answer a subscription with its recent versions, oldest first, for up to FreshnessBound. They are at most replayGap apart,
+	// A provider may answer a subscription with its recent versions, oldest first. They are at most replayGap apart for up to FreshnessBound,
 	// or else at most maxReplayGap and replaySpeedup times closer than their publish times.
 	replayGap, maxReplayGap, replaySpeedup = 50 * time.Millisecond, time.Second, 4
 	// maxReplayTime is how long a connection that has never been current may take to replay its way to the present.
@@ -51,6 +51,12 @@ type Subscription struct {
 	ReadyAt wire.Time
 	// IsInDoubt means that a message was ignored as swapped. It may have been the provider's latest, so no heartbeat confirms the feed until further data.
 	IsInDoubt bool
+	// IsPacedReplay means that the answer to the subscription has had a gap of over replayGap. Its versions are used at once, to end
+	// the lease of the one before, and only a heartbeat that follows the last by maxReplayGap confirms that.
+	IsPacedReplay bool
+	// Stalled is the version at which an earlier subscription has stalled, or nil. A replay may repeat the message that followed it, so it waits for that.
+	// It has only the start of its hash.
+	Stalled *record.Record
 	Delivery
 
 	// last has the version, the hash and the times of the last data, or is nil.
@@ -59,6 +65,8 @@ type Subscription struct {
 	subscribedAt, versionAt, latestDate wire.Time
 	// firstReceivedAt is when the first data arrived, and hintedAt the time that the last has given for its successor. Both may be zero.
 	firstReceivedAt, hintedAt wire.Time
+	// unconfirmedAt is the CurrentAt of the last data if that is not the end of the answer to the subscription.
+	unconfirmedAt wire.Time
 	// ownDelay is how far the dates of this feed have been behind those that the connection had delivered for others.
 	ownDelay time.Duration
 }
@@ -130,7 +138,9 @@ func convertTime(providerTime int64, contract *record.Contract, reference *Refer
 func (s *Stream) Receive(u *Subscription, contract *record.Contract, fetched *record.Record, reference *ReferenceClock, now wire.Time) Arrival {
 	last, isSame := u.last, u.IsLast(fetched)
 	if last != nil && now-u.ReceivedAt <= swapWindow && record.IsSwapped(contract, last, fetched) {
-		u.IsInDoubt = true
+		if u.IsInDoubt = true; !u.IsPushed || now < u.ReadyAt {
+			u.CurrentAt = min(u.CurrentAt, u.unconfirmedAt)
+		}
 		return ArrivalSwapped
 	}
 	_, _, hasReference := reference.GetOffsets(now)
@@ -143,12 +153,8 @@ func (s *Stream) Receive(u *Subscription, contract *record.Contract, fetched *re
 		date = convertTime(fetched.AsOf, contract, reference, now)
 	}
 	if u.firstReceivedAt = cmp.Or(u.firstReceivedAt, now); !isSame {
-		u.IsPushed, u.ReadyAt = date > u.subscribedAt || !s.mayAnswerSubscription(u, date, now), now
-		if !u.IsPushed && (!hasUsableTimes(contract, fetched, false) || contract.HasMaxLag) {
-			if u.ReadyAt += replayGap; last != nil {
-				u.ReadyAt += now - u.ReceivedAt
-			}
-		}
+		u.IsPushed = date > u.subscribedAt || !s.mayAnswerSubscription(u, date, now)
+		u.awaitSuccessor(contract, fetched, now)
 	}
 	undatedAt := currentAt
 	switch isRepetition := isSame && getClockReading(fetched) == getClockReading(last); {
@@ -166,6 +172,9 @@ func (s *Stream) Receive(u *Subscription, contract *record.Contract, fetched *re
 	}
 	if !hasReference {
 		currentAt = min(currentAt, undatedAt)
+	}
+	if u.unconfirmedAt = max(date, u.subscribedAt-FreshnessBound); u.IsPacedReplay {
+		currentAt = min(currentAt, u.unconfirmedAt)
 	}
 	if u.last, u.ReceivedAt = fetched, now; !isSame {
 		if u.CurrentAt, u.versionAt = 0, publishedAt; publishedAt == 0 {
@@ -193,7 +202,35 @@ func (s *Stream) mayAnswerSubscription(u *Subscription, date, now wire.Time) boo
 		return s.heartbeatAt <= u.subscribedAt+FreshnessBound || now-date > lastingLagMemory
 	}
 	gap := now - u.ReceivedAt
-	return !u.IsPushed && now < u.firstReceivedAt+FreshnessBound && (gap <= replayGap || (gap <= maxReplayGap && date-u.versionAt > replaySpeedup*gap))
+	isBurst := gap <= replayGap && now < u.firstReceivedAt+FreshnessBound
+	return !u.IsPushed && (isBurst || (gap <= maxReplayGap && date-u.versionAt > replaySpeedup*max(gap, replayGap)))
+}
+
+// mayBeReplaced reports whether only a successor can show that fetched, the latest data of u, was outdated when the provider sent it.
+func (u *Subscription) mayBeReplaced(contract *record.Contract, fetched *record.Record) bool {
+	return !u.IsPushed && (!hasUsableTimes(contract, fetched, false) || contract.HasMaxLag)
+}
+
+// awaitSuccessor sets ReadyAt and IsPacedReplay for fetched, a new version that arrives at now.
+func (u *Subscription) awaitSuccessor(contract *record.Contract, fetched *record.Record, now wire.Time) {
+	mayBeReplaced := u.mayBeReplaced(contract, fetched)
+	u.IsPacedReplay = mayBeReplaced && u.last != nil && (u.IsPacedReplay || now-u.ReceivedAt > replayGap)
+	isStalled := u.Stalled != nil && [2]byte(u.Stalled.Hash[:]) == [2]byte(fetched.Hash[:]) && (contract.IsUnversioned || u.Stalled.Version == fetched.Version)
+	switch u.ReadyAt = now; {
+	case u.IsPacedReplay:
+	case isStalled && now < u.firstReceivedAt+FreshnessBound:
+		u.ReadyAt += maxReplayGap
+	case mayBeReplaced:
+		u.ReadyAt += replayGap
+	}
+}
+
+// GetFinalTime is ReadyAt for a caller that cannot withdraw the last version, which waits for the successor of an old one in a paced replay too.
+func (u *Subscription) GetFinalTime(contract *record.Contract) wire.Time {
+	if u.mayBeReplaced(contract, u.last) && u.versionAt < u.subscribedAt-FreshnessBound {
+		return u.ReceivedAt + maxReplayGap
+	}
+	return u.ReadyAt
 }
 
 // observeDate takes in that a message for u was sent at date, or up to uncertainty later.
@@ -252,7 +289,7 @@ func (s *Stream) ReceiveHeartbeat(contract *record.Contract, sentAt int64, age t
 
 // Confirm applies the last heartbeat to u. The caller knows of no message for u that was lost.
 func (s *Stream) Confirm(u *Subscription, contract *record.Contract) {
-	if u.last != nil && !u.IsInDoubt {
+	if u.last != nil && !u.IsInDoubt && (!u.IsPacedReplay || s.heartbeatAt >= u.ReceivedAt+maxReplayGap) {
 		u.CurrentAt = max(u.CurrentAt, u.limitByContract(contract, min(s.currentAt, s.heartbeatAt-u.Lag)))
 	}
 }

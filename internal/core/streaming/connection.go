@@ -101,6 +101,8 @@ func (i *Item) getVersionGap(minGap time.Duration) time.Duration {
 func (i *Item) GetDueTime(needsContent bool, minGap time.Duration) wire.Time {
 	switch {
 	case !i.IsWatched:
+	case i.state == itemPending && i.IsPacedReplay:
+		return i.contentSentAt + minGap
 	case i.state == itemPending && i.Descriptor.Contract.Timing == record.TimingSampled:
 		return max(i.pacedUntil, i.ReadyAt)
 	case i.state == itemPending:
@@ -122,6 +124,9 @@ func (i *Item) GetDueTime(needsContent bool, minGap time.Duration) wire.Time {
 func (i *Item) RecordPublication(minGap time.Duration, now wire.Time) {
 	switch i.sentAt, i.sentCurrentAt = now, i.CurrentAt; i.state {
 	case itemPending:
+		if i.IsPacedReplay {
+			i.pacedUntil = now
+		}
 		i.state, i.contentSentAt, i.pacedUntil = itemPublished, now, max(i.pacedUntil, now)+i.getVersionGap(minGap)
 	case itemFailed:
 		i.state = itemFailurePublished

@@ -244,8 +244,18 @@ func TestOldVersionsThatAnswerASubscriptionAreNoLag(t *testing.T) {
 		for index, second := range seconds {
 			c.receiveVersion(second, uint64(index+1), float64(10*index-600))
 		}
-		if c.receive(8, driver.StreamMessage{IsHeartbeat: true}); c.Items[0].CurrentAt != toTime(8) {
-			t.Errorf("%s: the feed is current at %v, expected 8 s", name, c.Items[0].CurrentAt-startTime)
+		if c.receive(8.25, driver.StreamMessage{IsHeartbeat: true}); c.Items[0].CurrentAt != toTime(8.25) {
+			t.Errorf("%s: the feed is current at %v, expected 8.25 s", name, c.Items[0].CurrentAt-startTime)
+		}
+	}
+}
+
+func TestOnlyAnOldFirstVersionWaitsForAPacedReplayBeforeItIsFinal(t *testing.T) {
+	for publishedSecond, expected := range map[float64]float64{-600: 2, -1: 1.05} {
+		c := openTestConnection(record.Descriptor{})
+		c.receiveVersion(1, 1, publishedSecond)
+		if finalAt := c.Items[0].GetFinalTime(&record.Contract{}); (finalAt - toTime(expected)).Abs() > time.Millisecond {
+			t.Errorf("a version from %v s is final at %v, expected %v s", publishedSecond, finalAt-startTime, expected)
 		}
 	}
 }

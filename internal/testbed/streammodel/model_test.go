@@ -22,6 +22,11 @@ type watcher struct {
 	shownSequence, liveCount int
 }
 
+func (w *watcher) isLive() bool {
+	value := w.tab.Values[w.id]
+	return value.Record != nil && value.Status == driver.StatusLive
+}
+
 // startModel returns a mesh of tabCount tabs that have just subscribed to all feeds of s.
 func startModel(t *testing.T, s *sequence, seed uint64, tabCount int) (m *model, watchers []*watcher) {
 	document, _ := json.Marshal(s.Source)

@@ -95,7 +95,11 @@ func (m *model) applyEvent(e event) {
 func (m *model) sendVersion(s *socket, feed *modelFeed, index int) {
 	stampedAt, next := m.toUTC(feed.Versions[index].StampedAtMs), feed.Versions[min(index+1, len(feed.Versions)-1)]
 	m.paidCount++
-	m.send(s, object{"symbol": feed.Symbol, "sequence": index + 1, "version": 1000 + index, "publishedAt": stampedAt, "asOf": stampedAt, "nextAt": m.toUTC(next.StampedAtMs)})
+	number := 1000 + index
+	if m.versionNumbers != nil {
+		number = m.versionNumbers[index]
+	}
+	m.send(s, object{"symbol": feed.Symbol, "sequence": index + 1, "version": number, "publishedAt": stampedAt, "asOf": stampedAt, "nextAt": m.toUTC(next.StampedAtMs)})
 }
 
 func (m *model) sendHeartbeat(s *socket) {
@@ -124,8 +128,15 @@ func (m *model) subscribe(s *socket, symbols []string) {
 		for feed.Versions[current].SentAtMs > m.getTimeMs() {
 			current--
 		}
-		for index := max(current-m.ReplayCount, 0); index <= current; index++ {
-			m.sendVersion(s, &feed, index)
+		m.replayVersions(s, &feed, max(current-m.ReplayCount, 0), current)
+	}
+}
+
+func (m *model) replayVersions(s *socket, feed *modelFeed, first, last int) {
+	for index := first; index <= last && s.symbols[feed.Symbol]; index++ {
+		if m.sendVersion(s, feed, index); m.replayGapsMs != nil && m.replayGapsMs[index%len(m.replayGapsMs)] > 0 {
+			m.After(toDuration(m.replayGapsMs[index%len(m.replayGapsMs)]), func() { m.replayVersions(s, feed, index+1, last) })
+			return
 		}
 	}
 }

@@ -69,6 +69,9 @@ type sequence struct {
 	hasVersion, hasPublishedAt, hasAsOf         bool
 	minIntervalMs, maxIntervalMs, declaredMaxMs int64
 	maxLagMs                                    int64
+	// replayGapsMs are the gaps of a replay, repeated, and versionNumbers those of each feed's versions. Both may be nil.
+	replayGapsMs   []int64
+	versionNumbers []int
 }
 
 func (s *sequence) draw(low, high int64) int64 { return low + s.random.Int64N(high-low+1) }

@@ -2,6 +2,7 @@
 import { Deadline } from '../deadline.ts';
 import { toError } from '../errors.ts';
 import type { UtcOffsets } from '../fresh-fetch.ts';
+import type { Sample } from '../lease/contract.ts';
 import { MAX_HEARTBEAT_INTERVAL } from '../lease/message.ts';
 import { getRequiredInterval, SILENCE_MARGIN, Stream, toSample, type Subscription } from '../lease/stream.ts';
 import type { ProviderClient } from '../provider-client.ts';
@@ -41,6 +42,8 @@ export interface ConnectionListener {
   onItemError(index: number, error: ProviderError, isRefusal: boolean): void;
   /** Returns the bounds of the reference clock, or undefined without one. */
   getOffsets(): UtcOffsets | undefined;
+  /** Returns `Subscription.stalled` for the feed at `index`. */
+  getStalled?(index: number): Sample | undefined;
 }
 
 interface Item {
@@ -98,7 +101,7 @@ export class StreamConnection {
       const events = isWebSocketUrl(request.url) ? undefined : new EventParser();
       this.startedAt = performance.now();
       [this.dates, this.wallOffsetMs] = [new Stream(this.startedAt, this.dates), Date.now() - this.startedAt];
-      this.items = this.feeds.map(({ contract }) => ({ subscription: this.dates.subscribe(contract, false, this.startedAt) }));
+      this.items = this.feeds.map((_, index) => this.createItem(index, false, this.startedAt));
       this.setTimeout(OPEN_TIMEOUT_MS, 'stream did not open in time');
       const refusal = await readStream(this.client, this.first, request, signal, {
         onOpen: (send) => this.handleOpen(send),
@@ -161,10 +164,16 @@ export class StreamConnection {
 
   /** Ends the subscription of the feed at `index` and makes it again, which is a paid request. It needs `canResubscribe`. */
   resubscribe(index: number): void {
-    const { format, contract } = this.feeds[index] as FeedDefinition;
-    this.items[index] = { subscription: this.dates.subscribe(contract, true, performance.now()) };
+    const { format } = this.feeds[index] as FeedDefinition;
+    this.items[index] = this.createItem(index, true, performance.now());
     this.client.requestCount++;
     for (const text of this.stream.listResubscriptions?.(format) ?? []) this.send(text);
+  }
+
+  private createItem(index: number, isRepeated: boolean, now: number): Item {
+    const subscription = this.dates.subscribe((this.feeds[index] as FeedDefinition).contract, isRepeated, now);
+    subscription.stalled = this.listener.getStalled?.(index);
+    return { subscription };
   }
 
   /** The monotonic clock stops during a sleep, so it cannot date the messages that were in transit. */
@@ -253,10 +262,9 @@ export class StreamConnection {
     }
     const arrival = this.dates.receive(item.subscription, fetched, this.listener.getOffsets(), now);
     const isNew = arrival !== 'same' || !item.reading;
-    if (arrival !== 'swapped') {
-      [item.reading, item.failedAt] = [reading, undefined];
-      this.reportValue(index, isNew, now);
-    }
+    if (arrival !== 'swapped') [item.reading, item.failedAt] = [reading, undefined];
+    // A swapped message can shorten the lease of a value that still waits.
+    if (item.reading) this.reportValue(index, isNew && arrival !== 'swapped', now);
     if (isNew && !isUnchanged) this.listener.onVersion(index);
   }
 

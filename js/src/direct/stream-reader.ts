@@ -1,9 +1,10 @@
-import { areBytesEqual } from '../bytes.ts';
 import { toError, withTimeout } from '../errors.ts';
+import type { Sample } from '../lease/contract.ts';
+import { isSameVersion, toSample } from '../lease/stream.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import type { ReferenceClock } from '../reference-clock.ts';
 import type { RequestCaps } from '../request-cap.ts';
-import type { FeedDefinition, Reading } from '../sources/feed-definition.ts';
+import type { FeedDefinition } from '../sources/feed-definition.ts';
 import { hasEquivalentFetch } from '../sources/request-settings.ts';
 import { checkContentSize, REQUEST_TIMEOUT_MS, type DirectResult } from './fetch-reading.ts';
 import type { PollListener } from './poller.ts';
@@ -66,7 +67,7 @@ export async function readFirstValue<T>(client: ProviderClient, feed: FeedDefini
       current = value.origin.subscription.isCurrent(offsets, value.receivedAt) ? value : undefined;
       // The rest of the chunk, or of a replay, may have later versions.
       clearTimeout(timer);
-      if (current) timer = setTimeout(() => connection.close(), value.origin.subscription.readyAt - performance.now());
+      if (current) timer = setTimeout(() => connection.close(), value.origin.subscription.getFinalTime() - performance.now());
     },
   });
   const close = (): void => connection.close(signal.reason);
@@ -208,11 +209,11 @@ class SharedStream {
     let isSent = false;
     const cancelWait = this.context.caps.queuePoll(reader.feed, () => {
       isSent = true;
+      if (reader.retry.suspectLimit === 0) reader.retry.defer(STALL_RETRY_DELAY_MS);
       connection.resubscribe(this.members.indexOf(reader));
     });
     // Without a token, a later review tries again.
     if (!isSent) cancelWait();
-    else if (reader.retry.suspectLimit === 0) reader.retry.defer(STALL_RETRY_DELAY_MS);
   }
 
   private async connect(): Promise<void> {
@@ -223,6 +224,7 @@ class SharedStream {
     if (members.length === 0) return void (this.dueAt = Infinity);
     const connection: StreamConnection = new StreamConnection(client, members.map(({ feed }) => feed), {
       getOffsets: () => referenceClock.getOffsets(),
+      getStalled: (index) => (members[index]?.retry.hasStalled() ? members[index].accepted : undefined),
       onItemError: (index, error, isRefusal) => members[index]?.reportItemError(error, isRefusal),
       onValue: (index, value, isNew) => {
         [this.failure, this.refusalCount] = [undefined, 0];
@@ -280,6 +282,8 @@ export class StreamReader<T> {
   feed: FeedDefinition<T>;
   readonly listener: PollListener<T>;
   readonly retry = new StreamRetry();
+  /** The last value that the application could use. */
+  accepted: Sample | undefined;
   private readonly stream: SharedStream;
   private isStopped = false;
   /** The latest value that the application has not been offered. */
@@ -289,7 +293,8 @@ export class StreamReader<T> {
   private hasNewVersion = false;
   private deliveredAt = -Infinity;
   private sampledAt = -Infinity;
-  private lastReading: Reading | undefined;
+  /** Ends the wait of `deliverPending`, whose value has been replaced. */
+  private endWait: (() => void) | undefined;
   private errorTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(context: StreamContext, feed: FeedDefinition<T>, listener: PollListener<T>) {
@@ -326,12 +331,19 @@ export class StreamReader<T> {
   }
 
   reportValue(value: StreamValue, isNew: boolean): void {
-    const { lastReading } = this;
     const { reading, origin } = value;
+    const reportVerdict = (isUsable: boolean): void => {
+      origin.reportVerdict(isUsable);
+      if (!isUsable) return;
+      const sample = toSample(reading);
+      // The earlier versions of a replay are no progress.
+      if (origin.lag === 0 && this.accepted && !isSameVersion(this.accepted, sample)) this.retry.reset();
+      this.accepted = sample;
+    };
     clearTimeout(this.errorTimer);
-    [this.pending, this.errorTimer, this.isCapped, this.lastReading, this.retry.suspectLimit] = [value, undefined, false, reading, 0];
+    [this.pending, this.errorTimer, this.isCapped, this.retry.suspectLimit] = [{ ...value, origin: { ...origin, reportVerdict } }, undefined, false, 0];
     this.hasNewVersion ||= isNew;
-    if (origin.lag === 0 && lastReading && (reading.version !== lastReading.version || !areBytesEqual(reading.content, lastReading.content))) this.retry.reset();
+    this.endWait?.();
     if (!this.isDelivering) void this.deliverPending();
   }
 
@@ -340,10 +352,13 @@ export class StreamReader<T> {
     const { timing, period, jitter } = this.feed.contract;
     this.isDelivering = true;
     while (this.pending && !this.isStopped) {
-      const sampleAt = timing === 'sampled' && this.hasNewVersion ? this.sampledAt + period - jitter : -Infinity;
-      const waitMs = Math.max(sampleAt, this.pending.origin.subscription.readyAt) - performance.now();
+      const { readyAt, isPacedReplay } = this.pending.origin.subscription;
+      const sampleAt = timing === 'sampled' && this.hasNewVersion && !isPacedReplay ? this.sampledAt + period - jitter : -Infinity;
+      const waitMs = Math.max(sampleAt, readyAt) - performance.now();
       if (waitMs >= 1) {
-        await new Promise((resolve) => setTimeout(resolve, waitMs));
+        let timer: ReturnType<typeof setTimeout> | undefined;
+        await new Promise<void>((resolve) => (timer = setTimeout((this.endWait = resolve), waitMs)));
+        clearTimeout(timer);
         continue;
       }
       const value = this.pending;

@@ -17,6 +17,11 @@ export class StreamRetry {
     return performance.now() >= this.retryAt;
   }
 
+  /** Reports whether the feed was requested again, and has had no progress since. */
+  hasStalled(): boolean {
+    return this.delayMs >= STALL_RETRY_DELAY_MS;
+  }
+
   /** Starts the next wait of the backoff. */
   defer(minDelayMs: number): void {
     this.delayMs = Math.min(Math.max(DELAY_FACTOR * this.delayMs, minDelayMs), MAX_RETRY_DELAY_MS);

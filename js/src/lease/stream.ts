@@ -14,7 +14,7 @@ export const SILENCE_MARGIN = 1500;
 /** How long after a message an earlier one counts as swapped with it. */
 const SWAP_WINDOW = 1000;
 /**
- * A provider may answer a subscription with its recent versions, oldest first, for up to FRESHNESS_BOUND_MS. They are at most REPLAY_GAP apart,
+ * A provider may answer a subscription with its recent versions, oldest first. They are at most REPLAY_GAP apart for up to FRESHNESS_BOUND_MS,
  * or else at most MAX_REPLAY_GAP and REPLAY_SPEEDUP times closer than their publish times.
  */
 const REPLAY_GAP = 50;
@@ -29,6 +29,11 @@ export type Arrival = 'new' | 'same' | 'swapped';
 /** Returns the data of a message as a sample without a position. */
 export function toSample({ version = 0n, content, publishedAt = 0, asOf = 0, nextAt = 0 }: { [Key in keyof Sample]?: Sample[Key] | undefined }): Sample {
   return { epoch: 0, version, revision: 0n, content, publishedAt, asOf, nextAt };
+}
+
+/** Reports whether `previous` has the version and the content of `fetched`. */
+export function isSameVersion(previous: Sample | undefined, fetched: Sample): boolean {
+  return previous?.version === fetched.version && hasSameContent(previous, fetched);
 }
 
 /** Returns the time within which `contract` requires a version after `last`, or zero. */
@@ -53,6 +58,12 @@ export class Subscription {
   lag = 0;
   /** Set if a message was ignored as swapped. It may have been the provider's latest, so no heartbeat confirms the feed until further data. */
   isInDoubt = false;
+  /** Set if the answer has had a gap of over REPLAY_GAP. Its versions are used at once, to end the lease of the one before, and only a heartbeat that follows the last by MAX_REPLAY_GAP confirms that. */
+  isPacedReplay = false;
+  /** The version at which an earlier subscription has stalled. A replay may repeat the message that followed it, so it waits for that. */
+  stalled: Sample | undefined;
+  /** The `currentAt` of the last data if that is not the end of the answer to the subscription. */
+  unconfirmedAt = -Infinity;
   last: Sample | undefined;
   /** The earliest time at which `last` can have been published. */
   versionAt = -Infinity;
@@ -69,7 +80,25 @@ export class Subscription {
 
   /** Reports whether the last data had the version and the content of `fetched`. */
   isLast(fetched: Sample): boolean {
-    return this.last?.version === fetched.version && hasSameContent(this.last, fetched);
+    return isSameVersion(this.last, fetched);
+  }
+
+  /** Sets `readyAt` and `isPacedReplay` for `fetched`, a new version that arrives at `now`. */
+  awaitSuccessor(fetched: Sample, now: number): void {
+    const mayBeReplaced = this.mayBeReplaced(fetched);
+    const isStalled = isSameVersion(this.stalled, fetched) && now < this.firstReceivedAt + FRESHNESS_BOUND_MS;
+    this.isPacedReplay = mayBeReplaced && this.last !== undefined && (this.isPacedReplay || now - this.receivedAt > REPLAY_GAP);
+    this.readyAt = now + (this.isPacedReplay ? 0 : isStalled ? MAX_REPLAY_GAP : mayBeReplaced ? REPLAY_GAP : 0);
+  }
+
+  /** `readyAt` for a caller that cannot withdraw the last version, which waits for the successor of an old one in a paced replay too. */
+  getFinalTime(): number {
+    return this.mayBeReplaced(this.last as Sample) && this.versionAt < this.subscribedAt - FRESHNESS_BOUND_MS ? this.receivedAt + MAX_REPLAY_GAP : this.readyAt;
+  }
+
+  /** Reports whether only a successor can show that `fetched`, the latest data, was outdated when the provider sent it. */
+  private mayBeReplaced(fetched: Sample): boolean {
+    return !this.isPushed && (!hasUsableTimes(this.contract, fetched) || this.contract.hasMaxLag);
   }
 
   /** Caps `currentAt` by the time at which the contract requires a later version. A subscription that has ended would look like a feed that rests. */
@@ -129,7 +158,10 @@ export class Stream {
     const { contract, last, subscribedAt } = subscription;
     const isSame = subscription.isLast(fetched);
     subscription.isInDoubt = last !== undefined && now - subscription.receivedAt <= SWAP_WINDOW && isSwapped(contract, last, fetched);
-    if (subscription.isInDoubt) return 'swapped';
+    if (subscription.isInDoubt) {
+      if (!subscription.isPushed || now < subscription.readyAt) subscription.currentAt = Math.min(subscription.currentAt, subscription.unconfirmedAt);
+      return 'swapped';
+    }
     // The wall clock stands in for a missing reference clock, only to show that a message is late.
     const offsets = reference ?? { minOffset: Date.now() - now, maxOffset: Date.now() - now };
     const publishedAt = convertTime(fetched.publishedAt, contract, offsets, now);
@@ -137,8 +169,7 @@ export class Stream {
     subscription.firstReceivedAt = Math.min(subscription.firstReceivedAt, now);
     if (!isSame) {
       subscription.isPushed = date > subscribedAt || !this.mayAnswerSubscription(subscription, date, now);
-      const isReady = subscription.isPushed || (hasUsableTimes(contract, fetched) && !contract.hasMaxLag);
-      subscription.readyAt = isReady ? now : now + REPLAY_GAP + (last ? now - subscription.receivedAt : 0);
+      subscription.awaitSuccessor(fetched, now);
     }
     const undatedAt = Math.max(this.currentAt, subscribedAt - this.lag);
     let currentAt = date;
@@ -154,6 +185,8 @@ export class Stream {
       currentAt = Math.max(date, subscribedAt - this.lag);
     }
     if (!reference) currentAt = Math.min(currentAt, undatedAt);
+    subscription.unconfirmedAt = Math.max(date, subscribedAt - FRESHNESS_BOUND_MS);
+    if (subscription.isPacedReplay) currentAt = Math.min(currentAt, subscription.unconfirmedAt);
     [subscription.last, subscription.receivedAt] = [fetched, now];
     subscription.hintedAt = hasHint(contract, fetched) ? Math.max(fetched.nextAt + contract.publishDelay - offsets.minOffset, now) : Infinity;
     if (!isSame) [subscription.currentAt, subscription.versionAt] = [-Infinity, publishedAt === -Infinity ? currentAt : publishedAt];
@@ -177,7 +210,8 @@ export class Stream {
   /** Applies the last heartbeat to `subscription`, and reports whether that has advanced it. The caller knows of no message for it that was lost. */
   confirm(subscription: Subscription): boolean {
     const currentAt = subscription.limitByContract(Math.min(this.currentAt, this.heartbeatAt - subscription.lag));
-    if (!subscription.last || subscription.isInDoubt || currentAt <= subscription.currentAt) return false;
+    const isReplaying = subscription.isPacedReplay && this.heartbeatAt < subscription.receivedAt + MAX_REPLAY_GAP;
+    if (!subscription.last || subscription.isInDoubt || isReplaying || currentAt <= subscription.currentAt) return false;
     subscription.currentAt = currentAt;
     return true;
   }
@@ -192,7 +226,8 @@ export class Stream {
     // A provider that sends no current version is likelier to lag than to answer late, unless the lag would be long.
     if (!last) return this.heartbeatAt <= subscribedAt + FRESHNESS_BOUND_MS || now - date > LASTING_LAG_MEMORY;
     const gap = now - receivedAt;
-    return !isPushed && now < firstReceivedAt + FRESHNESS_BOUND_MS && (gap <= REPLAY_GAP || (gap <= MAX_REPLAY_GAP && date - versionAt > REPLAY_SPEEDUP * gap));
+    const isBurst = gap <= REPLAY_GAP && now < firstReceivedAt + FRESHNESS_BOUND_MS;
+    return !isPushed && (isBurst || (gap <= MAX_REPLAY_GAP && date - versionAt > REPLAY_SPEEDUP * Math.max(gap, REPLAY_GAP)));
   }
 
   /** Takes in that a message was sent at `date`, or up to `uncertainty` later. */
