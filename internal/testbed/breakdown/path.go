@@ -17,7 +17,8 @@ const earlyRequestWindow = time.Second
 type acquisition struct {
 	feed    wire.FeedID
 	version uint64
-	timeline
+	// timeline is shared by the copies of the log, of which the packets in flight keep several.
+	*timeline
 	// isInherited marks the entry of a predecessor, whose content the tab may have in its storage.
 	isInherited bool
 	// isOutOfOrder means that an earlier entry has a later version.
@@ -130,7 +131,7 @@ func (p *Packet) tracePath(feed wire.FeedID, version uint64) (t timeline, isTrac
 		if source == nil {
 			return t, false
 		}
-		t = source.timeline
+		t = *source.timeline
 	}
 	t.hopCount++
 	hop, waitPhase := t.getHopPhase(), hopTimer

@@ -55,7 +55,7 @@ func (s *Sampler) AddPair(pair check.Pair) {
 	} else if source, _ := findAcquisition(s.getTab(pair.Tab).acquisitions, feed.ID, pair.DisplayedVersion); source != nil {
 		t.extend(skipPhase, pair.DisplayedPublishedAt)
 		skipped := t.microseconds[skipPhase]
-		t = source.timeline
+		t = *source.timeline
 		t.microseconds[skipPhase] = skipped
 		t.extend(phaseDisplay, pair.End)
 	} else {

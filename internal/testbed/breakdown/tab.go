@@ -52,8 +52,9 @@ func getSuffix(body []byte) (suffix [suffixBytes]byte) {
 
 // appendMessage appends added to messages, and removes those older than logRetention.
 func appendMessage(messages []receivedMessage, added receivedMessage) []receivedMessage {
-	if len(messages) == cap(messages) {
-		messages = slices.DeleteFunc(messages, func(old receivedMessage) bool { return added.packet.arrivesAt-old.packet.arrivesAt > logRetention })
+	// Each message keeps its sender's logs in memory, so the expired ones go at once.
+	for len(messages) > 0 && added.packet.arrivesAt-messages[0].packet.arrivesAt > logRetention {
+		messages[0], messages = receivedMessage{}, messages[1:]
 	}
 	return append(messages, added)
 }
@@ -195,7 +196,7 @@ func (t *Tab) AddRecord(now time.Duration, feed wire.FeedID, verified *record.Re
 		path = timeline{end: min(getPublishTime(), now), hopCount: 1}
 		path.extend(phaseUntraced, now)
 	}
-	t.addAcquisition(acquisition{feed: feed, version: verified.Version, timeline: path})
+	t.addAcquisition(acquisition{feed: feed, version: verified.Version, timeline: &path})
 }
 
 // addDelayedRecord handles a record that the peer verifies on a timer. A router does that when the next hop
@@ -207,7 +208,7 @@ func (t *Tab) addDelayedRecord(now time.Duration, feed wire.FeedID, verified *re
 	if source := t.findRouted(getSuffix(verified.Encoded), now); source != nil {
 		if path, isTraced := source.tracePath(feed, verified.Version); isTraced {
 			path.extend(path.getHopPhase()+hopTimer, now)
-			t.addAcquisition(acquisition{feed: feed, version: verified.Version, timeline: path})
+			t.addAcquisition(acquisition{feed: feed, version: verified.Version, timeline: &path})
 		}
 	}
 }
@@ -230,7 +231,8 @@ func (t *Tab) traceReceived(feed wire.FeedID, version uint64) (path timeline, is
 func (t *Tab) AddResponse(now time.Duration, response *Response) {
 	t.join.reachForFeed(response.Feed, joinFirstUpdate, now)
 	if !t.hasVersion(response.Feed, response.Version) {
-		t.addAcquisition(acquisition{feed: response.Feed, version: response.Version, timeline: response.traceFetch(now)})
+		path := response.traceFetch(now)
+		t.addAcquisition(acquisition{feed: response.Feed, version: response.Version, timeline: &path})
 	}
 }
 
