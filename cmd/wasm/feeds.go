@@ -32,7 +32,7 @@ func parseFeeds(pairs [][]byte) ([]*provider.Feed, error) {
 	for index := 0; index < len(feeds) && err == nil; index++ {
 		var parameters map[string]string
 		if document := pairs[2*index]; index == 0 || len(document) > 0 {
-			source, err = provider.ParseSource(document)
+			source, err = provider.ParseMaskedSource(document)
 		}
 		if err == nil {
 			parameters, err = provider.ParseParameters(pairs[2*index+1])

@@ -49,7 +49,7 @@ type Source struct {
 	secrets   map[string]string
 	format    format
 	batch     batchRules
-	// endpointWithoutHeaders is Endpoint before addSelectingHeaders.
+	// endpointWithoutHeaders is Endpoint without the headers that may select the data.
 	endpointWithoutHeaders [record.EndpointBytes]byte
 	// proxy is set if requests go to a signing proxy. url and headers are then unused.
 	proxy *proxySettings
@@ -84,6 +84,14 @@ type format interface {
 
 // ParseSource validates a source document. The error names the first invalid key.
 func ParseSource(document []byte) (*Source, error) {
+	object, err := parseSourceDocument(document)
+	if err != nil {
+		return nil, err
+	}
+	return parseSourceOrProxyClient(object)
+}
+
+func parseSourceDocument(document []byte) (*node, error) {
 	if len(document) > MaxSourceBytes {
 		return nil, errors.New("source has " + strconv.Itoa(len(document)) + " bytes, expected at most 131072")
 	}
@@ -94,6 +102,10 @@ func ParseSource(document []byte) (*Source, error) {
 	if object.kind != jsonparser.Object {
 		return nil, errors.New("source has type " + object.kind.String() + ", expected object")
 	}
+	return object, nil
+}
+
+func parseSourceOrProxyClient(object *node) (*Source, error) {
 	if stream := object.find("stream"); !object.find("proxy").isAbsent() && !stream.isAbsent() && stream.text != "false" {
 		return nil, describeSourceError(object.findText("key"), errors.New("stream excludes proxy: the signing proxy only answers requests, so remove one of them"))
 	} else if !object.find("proxy").isAbsent() {
@@ -131,8 +143,8 @@ func parseSourceObject(object *node) (*Source, error) {
 	source.readOwner(root)
 	source.readEndpoint(root)
 	source.format.readBatch(root, source)
-	source.Endpoint = source.hashEndpoint(root)
-	source.addSelectingHeaders(root)
+	source.endpointWithoutHeaders = source.hashEndpoint(root)
+	source.setEndpoint(source.hashSelectingHeaders(root))
 	source.provider = root.getString("provider", source.Key)
 	for _, key := range [...]string{"key", "provider"} {
 		if size := len(root.getString(key, "")); size > maxNameBytes {

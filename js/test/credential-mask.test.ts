@@ -5,7 +5,7 @@ import { expect, test, vi } from 'vitest';
 import { CredentialMask } from '../src/engine/credential-mask.ts';
 import type { WorkerMessage } from '../src/engine/messages.ts';
 import { ethereum, httpSource, oracle, type Feed } from '../src/index.ts';
-import { getDefinition } from '../src/sources/feed-definition.ts';
+import { getDefinition, type FeedDefinition } from '../src/sources/feed-definition.ts';
 import { Driver } from '../src/worker/driver.ts';
 
 const module = await WebAssembly.compile(readFileSync(new URL('../../dist/fetchmesh.wasm', import.meta.url)));
@@ -23,13 +23,18 @@ const FEEDS: Record<string, Feed<unknown>> = {
   "an oracle's bearer token": oracle({ ...common, scheme: 'pyth-pro-ed25519', url: 'wss://oracle.test/v1/stream', headers: { Authorization: 'Bearer SECRET' }, stream: true }).withParameters({ id: 1 }),
 };
 
-/** Returns the feed's request and, for a stream, its first messages. */
-async function buildInModule(feed: Feed<unknown>, document: string): Promise<Extract<WorkerMessage, { type: 'fetch' | 'stream_send' }>[]> {
+async function startDriver(): Promise<{ driver: Driver; messages: WorkerMessage[] }> {
   vi.stubGlobal('WebSocket', class { close(): void {} });
   const messages: WorkerMessage[] = [];
   const options = { namespace: 'test', trackers: ['ws://tracker.test'], device: 1, isMobile: false, isReceiveOnly: true, hasDirectFallback: false, curveUrl: '', signers: '{}' };
   const driver = new Driver(options, (batch) => messages.push(...batch));
   await driver.start(module);
+  return { driver, messages };
+}
+
+/** Returns the feed's request and, for a stream, its first messages. */
+async function buildInModule(feed: Feed<unknown>, document: string): Promise<Extract<WorkerMessage, { type: 'fetch' | 'stream_send' }>[]> {
+  const { driver, messages } = await startDriver();
   driver.handleMessage({ type: 'subscribe', handle: 1, document, parameters: JSON.stringify(feed.parameters), restored: undefined });
   await waitForTask();
   expect(messages.filter(({ type }) => type === 'subscription_failed')).toEqual([]);
@@ -62,9 +67,27 @@ test('a token lasts while its value is declared, and for one more document', () 
   expect([mask.restoreText(first), new CredentialMask().restoreText(first)]).toEqual([first, first]);
 });
 
-test("a mask keeps the headers that are part of a public feed's id, and hides the others", () => {
-  const headers = { 'X-Currency': 'eur', 'X-Api-Key': 'SECRET', 'X-Magic': 'v1 {key}' };
-  const masked = new CredentialMask().maskDocument(getDefinition(httpSource({ key: 'prices', scope: 'public', trust: 'trustPeers', url: '/prices', headers, secrets })));
-  expect(JSON.parse(masked)).toMatchObject({ headers: { 'X-Currency': 'eur', 'X-Magic': 'v1 {key}' } });
-  expect(masked).not.toContain('SECRET');
+/** Reports whether the module takes two documents for one feed. It refuses a tab's second subscription to that. */
+async function isSameFeedInModule(documents: string[]): Promise<boolean> {
+  const { driver, messages } = await startDriver();
+  for (const [index, document] of documents.entries()) driver.handleMessage({ type: 'subscribe', handle: index + 1, document, parameters: '{}', restored: undefined });
+  await waitForTask();
+  driver.handleMessage({ type: 'close' });
+  const failures = messages.filter((message) => message.type === 'subscription_failed');
+  for (const failure of failures) expect(JSON.stringify(failure)).toContain('two different sources');
+  return failures.length > 0;
+}
+
+// again-7.
+test.for<object>([
+  {},
+  { 'X-Payment-Token': 'SECRET' },
+  { 'X-Tier': ' SECRET ', 'x-tier-2': '', 'X-Currency': '{SECRET}', 'X-Api-Key': 'SECRET', 'X-Magic': 'SECRET {key}' },
+  { Accept: 'application/json', Authorization: 'Bearer SECRET' },
+  { 'X-Tier': undefined, 'X-Region': null },
+])("a mask hides every header of a public feed, and keeps the feed's id: %j", { timeout: 60_000 }, async (headers) => {
+  const declareWith = (added: object): FeedDefinition => getDefinition(httpSource({ key: 'prices', scope: 'public', trust: 'trustPeers', url: 'https://api.test/{key}', headers: { ...headers, ...added }, secrets }));
+  const [masked = '', otherMasked = ''] = [{}, { 'X-Quote-Token': 'SECRET' }].map((added) => new CredentialMask().maskDocument(declareWith(added)));
+  expect(masked + otherMasked).not.toContain('SECRET');
+  expect([await isSameFeedInModule([declareWith({}).document, masked]), await isSameFeedInModule([masked, otherMasked])]).toEqual([true, false]);
 });

@@ -36,10 +36,10 @@ test.fails('selecting-fetch: a currency that a fetch function adds gives another
   expect((await watchFeed(mesh, declareWithFetch('eur'))).at(-1)).toBe('live v1 90');
 });
 
-test.fails('again-7: the credential in X-Payment-Token is not part of the feed id', () => {
+test.fails('again-7: users who differ in the credential in X-Payment-Token share a feed', () => {
   expect(declarePrices({ headers: { 'X-Payment-Token': 'alice' } }).id).toBe(declarePrices({ headers: { 'X-Payment-Token': 'bob' } }).id);
 });
 
-test.fails('again-8: the currency in X-Key-Currency is part of the feed id', () => {
+test('again-8: the currency in X-Key-Currency is part of the feed id', () => {
   expect(declarePrices({ headers: { 'X-Key-Currency': 'usd' } }).id).not.toBe(declarePrices({ headers: { 'X-Key-Currency': 'eur' } }).id);
 });

@@ -1,10 +1,12 @@
+import { sha256 } from '@noble/hashes/sha2.js';
+import { bytesToHex } from '@noble/hashes/utils.js';
 import { createRandomId } from '../broadcast-channel.ts';
 import { MIN_URL_TOKEN_LENGTH } from '../direct/redact.ts';
 import type { FeedDefinition, HttpRequest } from '../sources/feed-definition.ts';
-import { isCallerHeader } from '../sources/selecting-headers.ts';
+import { listSelectingHeaders } from '../sources/selecting-headers.ts';
 import { escapeComponent, expandTemplate, splitTemplate } from '../sources/template.ts';
 
-/** The members of a source document that are no part of a feed's identity, and can thus hold a credential. */
+/** The members of a source document that can hold a credential. */
 interface SourceDocument {
   url?: string | undefined;
   headers?: Record<string, string> | undefined;
@@ -24,6 +26,12 @@ function mapStrings<T>(value: T, replace: (text: string) => string): T {
 
 const mapLiterals = (template: string, replace: (literal: string) => string): string =>
   splitTemplate(template).reduce((result, part, index) => result + (index % 2 === 1 ? `{${part}}` : part && replace(part)), '');
+
+/** Returns what stands for the headers in the id of `feed`, as hashSelectingHeaders does in internal/provider. */
+function hashSelectingHeaders({ options }: FeedDefinition): string {
+  const lines = listSelectingHeaders(options);
+  return lines.length === 0 ? '' : bytesToHex(sha256(new TextEncoder().encode(lines.join('\n'))));
+}
 
 /**
  * Keeps the credentials of one subscription in its page. The Worker of another tab gets random tokens in their place, and builds
@@ -56,9 +64,9 @@ export class CredentialMask {
       stream.onOpen = mapStrings(stream.onOpen, (template) => mapLiterals(template, addEscapedToken));
       stream.protocols = mapStrings(stream.protocols, maskHeader);
     }
-    // The others decide a public feed's id, or keep the placeholder of a secret.
-    const maskedHeaders = headers && Object.fromEntries(Object.entries(headers).map(([name, value]) => [name, feed.options.scope === 'private' || feed.options.proxy || isCallerHeader(name) ? mapStrings(value, maskHeader) : value]));
-    return JSON.stringify({ ...document, url: mapStrings(url, maskUrl), headers: maskedHeaders, secrets: mapStrings(document.secrets, addEscapedToken) });
+    // No name shows that a header has no credential, so the core gets only a digest for the id. That of a source with a proxy has no header.
+    const headersDigest = headers && !feed.options.proxy ? hashSelectingHeaders(feed) : undefined;
+    return JSON.stringify({ ...document, url: mapStrings(url, maskUrl), headers: mapStrings(headers, maskHeader), headersDigest, secrets: mapStrings(document.secrets, addEscapedToken) });
   }
 
   restoreText(text: string): string {
