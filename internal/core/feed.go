@@ -33,7 +33,7 @@ func (p *Peer) reconcileAllFeeds() {
 func (p *Peer) removeIdleFeeds() {
 	p.feeds.RemoveIdle(func(candidate *feed.Feed) bool {
 		f := fetch.FeedOf(candidate)
-		return !f.IsCarried() && f.Parent == nil && f.Holding == nil && (f.Election == nil || (!f.Election.IsHolder && !f.IsGroup()))
+		return !f.IsCarried() && !f.HasChildren() && f.Parent == nil && f.Holding == nil && (f.Election == nil || (!f.Election.IsHolder && !f.IsGroup()))
 	})
 }
 

@@ -30,7 +30,7 @@ func (p *Protocol) refreshLoads() {
 	p.uplinkLoad, p.watchedLoad, p.loadsAt, p.loadsFeedCount = 0, 0, p.Now, len(p.feeds.Entries)
 	for _, entry := range p.feeds.Entries {
 		f := FeedOf(entry.Feed)
-		if copyCount := len(f.Node.ListChildren()) + len(f.standbyChildren); copyCount > 0 {
+		if copyCount := f.Node.CountActive() + len(f.standbyChildren); copyCount > 0 {
 			p.uplinkLoad += float64(copyCount) * max(p.getCopyLoad(f), p.estimateFirstPacketLoad(f))
 		}
 		if f.IsWatched && !f.IsPrivate {

@@ -28,6 +28,9 @@ type Protocol struct {
 	// lastSerial is the number in the last message about a subscription.
 	lastSerial uint64
 
+	// paidChangeCount is the number of changes from failed parents that the last repair token still pays for.
+	paidChangeCount int
+
 	moveLimiter tree.Limiter
 	neighbors   []neighbor
 	// listReceivedAt is when the last feed list arrived.

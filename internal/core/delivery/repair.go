@@ -44,6 +44,8 @@ const (
 	// BackupInterval is how long a backup is kept after it was first to deliver.
 	BackupInterval    = 15 * time.Second
 	maxBackupWinCount = 2
+	// changesPerToken subscriptions fit in one packet.
+	changesPerToken = 8
 	// firstValueRepairCount timeouts pass before a fast-growing mesh repeats the subscription to a feed without a version.
 	firstValueRepairCount = 3
 	distrustInterval      = 60 * time.Second
@@ -86,7 +88,8 @@ func (p *Protocol) scheduleRepair(f *Feed, previousDueAt wire.Time) {
 	}
 	dueAt = min(dueAt, min(max(f.Notice.LeaseAt, p.Now), p.getMaxLeaseTime(f))+2*MaxRepairInterval)
 	f.RepairAt = max(dueAt+f.deliveryDelay, p.Now) + p.getOverdueMargin()
-	if probeAt := dueAt + f.deliveryDelay - p.GetBackupDelay(); probeAt > p.Now {
+	lead := max(p.GetBackupDelay(), 2*(f.Parent.GetRetryTimeout()+p.network.Transport.GetTypicalRoundTrip()))
+	if probeAt := dueAt + f.deliveryDelay - lead; probeAt > p.Now {
 		if f.probeAt = probeAt; f.HasChildren() {
 			// The subtree adds its hops to those of the route, so its top starts earlier if the period allows.
 			f.probeAt = min(max(probeAt-p.GetBackupDelay()/2, p.Now+p.GetBackupDelay()*5/4), probeAt)
@@ -114,7 +117,7 @@ func (p *Protocol) probeQuietParent(f *Feed) {
 		exposedCount = 1
 	}
 	isWorthProbe := silence >= minProbedSilence/time.Duration(exposedCount) || silentCount >= departureSilentCount
-	if silence > p.GetBackupDelay() && isWorthProbe && p.network.Transport.TakeRepairTokens(0, transport.UrgencyLow) {
+	if silence > p.GetBackupDelay() && isWorthProbe {
 		p.network.ProbeLink(f.Parent)
 		f.probeAt = p.Now + f.Parent.GetRetryTimeout()*9/4
 	}
@@ -202,11 +205,19 @@ func (p *Protocol) bypassOutdatedParent(f *Feed) {
 }
 
 // takeParentChangeToken reports whether f may leave its parent now. Leaving one that still works can wait.
+// The feeds of a failed link leave it together, so their subscriptions share packets and tokens.
 func (p *Protocol) takeParentChangeToken(f *Feed) bool {
 	if f.Parent.IsUsable() && !f.Parent.IsAvoided(p.Now) {
 		return p.network.Transport.TakeRepairTokens(1, transport.UrgencyLow)
 	}
-	return p.network.TakeRepairToken()
+	if p.paidChangeCount == 0 {
+		if !p.network.Transport.TakeRepairTokens(1, transport.UrgencyDeadline/2) {
+			return false
+		}
+		p.paidChangeCount = changesPerToken
+	}
+	p.paidChangeCount--
+	return true
 }
 
 // selectBackup starts with the next closest neighbor, and later tries others. One that is

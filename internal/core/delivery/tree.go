@@ -75,8 +75,11 @@ type childFlags struct{ isPlaced, isDirect, isFirstHopRelay, needsRoute, hasStan
 // HasChildren reports whether any neighbor has subscribed to f at this peer.
 func (f *Feed) HasChildren() bool { return len(f.Node.ListChildren()) > 0 }
 
-// IsCarried reports whether this peer needs f's updates, for itself or a child.
-func (f *Feed) IsCarried() bool { return f.IsWatched || f.HasChildren() || f.prefetchUntil != 0 }
+// IsCarried reports whether this peer needs f's updates, for itself or a child. The link of a child that has crashed
+// stays for over half a minute, in which the relays on its route would receive each update for nobody.
+func (f *Feed) IsCarried() bool {
+	return f.IsWatched || f.prefetchUntil != 0 || f.Node.HasActiveChild()
+}
 
 // IsLarge reports whether f's update takes several packets.
 func (f *Feed) IsLarge() bool {

@@ -185,6 +185,19 @@ func (n *Node[L]) SumWeights() (weight uint32) {
 	return weight
 }
 
+// HasActiveChild reports whether the link of some child works.
+func (n *Node[L]) HasActiveChild() bool {
+	return slices.ContainsFunc(n.children, func(c Child[L]) bool { return !c.isSuspended })
+}
+
+// CountActive returns the number of children whose links work.
+func (n *Node[L]) CountActive() (count int) {
+	for range n.iterateActive() {
+		count++
+	}
+	return count
+}
+
 // HasPlacedChild reports whether some child chose this peer by its slot.
 func (n *Node[L]) HasPlacedChild() bool {
 	return slices.ContainsFunc(n.children, func(c Child[L]) bool { return c.IsPlaced })
