@@ -6,7 +6,7 @@ A reviewer that wrote none of the changes compared the tests, test helpers, chec
 | change | verdict | reason |
 | --- | --- | --- |
 | The mock provider's heartbeats confirm each feed of an unsigned stream. | **weaker** | With the earlier heartbeats, such a stream with `asOf` was stale 23% of the time in one simulated run, and never in 0.4.0. A new test asserts what plain heartbeats now give, and the changelog has the upgrade step. |
-| U13 has new limits. | stricter in part, **weaker** in one case | Replicas may now continue the numbering for 7 versions. For a holder that joined later, the wording also excludes 8 versions of another numbering within 11 minutes, which 0.4.0 allowed. |
+| U13 has new limits. | stricter, after a repair | Replicas may now continue the numbering for 7 versions. For a holder that joined later, the wording also excluded 8 versions of another numbering within 11 minutes, which 0.4.0 allowed. Such a holder [now keeps that too](fixes/open-4-latest-version-behind-replicas.md), and the wording of 0.4.0 is back. |
 | The error of `get` lists the saved content. | restored, but **open** | The promise lost its new exception. `second-root` breaks it about ten times as often as in 0.4.0. Its six seeds fail on both releases, also for calls with the hash. |
 | `RequireGet`, `RequireRetrievedContent` and the tests of `get` accept the error in place of a value. | forced, restored | They still require the content in time. No test required a value for a source without versions; one now fails without that rule. Two tests fail without the rule for oracles. |
 | Four tests of confirmations measure when the call ends. | restored | One passed with confirmations disabled. All four now fail then. |

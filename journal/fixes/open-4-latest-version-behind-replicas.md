@@ -20,4 +20,9 @@ A feed that keeps changing has no surplus. Without room the three remain, as bef
 
 **Cost.** A stopped feed without publish times keeps its last 11 minutes on its holders, and a new holder copies up to 10 of its versions in place of 4.
 
-**What remains.** Replicas that supply over 7 publications across over 11 minutes lag by more than any rule allows for, and a bounded store must expire something. U13 now says only that, and what a store without room keeps.
+**A holder that joins later.** The first wording of the new U13 allowed it only 7 versions, where 0.4.0 had allowed any number of another numbering within 11 minutes. The review of the replaced tests (a model) found that.
+A test showed that such a holder kept the latest version only if the step to the other numbering was the history's largest, which is also the rule of 0.4.0. It lost it after a larger jump of the provider, or to a second numbering.
+With room, the versions before the 8 largest steps and changes of epoch are now copied too: at most 8 more for a stopped feed whose numbers have gaps. Copying the version before every gap would copy all of a feed with sparse numbers.
+A step that is below 8 others of the last 11 minutes counts as continuing the numbering. The test is `TestLaterHoldersKeepTheLatestVersionBeforeOtherNumberings`.
+
+**What remains.** Replicas that supply over 7 publications across over 11 minutes lag by more than any rule allows for, and a bounded store must expire something.

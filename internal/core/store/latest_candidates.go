@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -16,12 +17,13 @@ import (
 //   - the one before the largest gap in the numbers of an epoch, because a lagging replica adds a sequence;
 //   - the one before the last change of epoch, for the same reason.
 
-// markLatestCandidates sets Version.mayBeLatest on all contents of those versions, and surplusLocal on all that may be the latest.
+// markLatestCandidates sets Version.mayBeLatest on all contents of those versions, and a surplusKind on all that may be the latest.
 func (h *History) markLatestCandidates() {
 	// previous precedes the last publication, and next is the first version above the one that the loop has reached.
 	var beforeLast, beforeGap, beforeEpoch, previous, next *Version
 	var maxPublishedAt int64
 	maxDistance := uint64(1)
+	var largest discontinuities
 	// advancedAt is the StoredAt of the last superseded version. That of its successor can be the time of any repeated response.
 	var advancedAt wire.Time
 	for index := range slices.Backward(h.versions) {
@@ -49,13 +51,20 @@ func (h *History) markLatestCandidates() {
 			beforeLast = v
 		}
 		if next.ID[epochIndex] != v.ID[epochIndex] {
-			if beforeEpoch == nil {
+			if largest.add(v, math.MaxUint64); beforeEpoch == nil {
 				beforeEpoch = v
 			}
-		} else if distance := max(next.ID.GetVersion(), v.ID.GetVersion()) - v.ID.GetVersion(); distance > maxDistance {
+			continue
+		}
+		distance := max(next.ID.GetVersion(), v.ID.GetVersion()) - v.ID.GetVersion()
+		if distance > maxDistance {
 			beforeGap, maxDistance = v, distance
 		}
+		if distance > 1 && !h.descriptor.Contract.IsUnversioned {
+			largest.add(v, distance)
+		}
 	}
+	largest.markCopied()
 	for index := range h.versions {
 		v := &h.versions[index]
 		v.mayBeLatest = v.isSameVersion(beforeLast) || v.isSameVersion(beforeGap) || v.isSameVersion(beforeEpoch)

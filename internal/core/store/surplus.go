@@ -9,8 +9,8 @@ import "slices"
 //   - those of its last surplusPublicationCount publications, because each stuck replica adds one;
 //   - those whose successors have not advanced for the retention, because a lagging replica adds a sequence.
 //
-// A feed that keeps changing has neither beyond its retention. Only the first kind is copied to new holders, because the
-// second is the whole history of every feed that stops.
+// A feed that keeps changing has neither beyond its retention. The second kind is the whole history of every feed that stops, so new
+// holders copy only those of it after which another numbering most likely begins: see discontinuities.
 const (
 	surplusPublicationCount = 8
 	// A store has room up to maxSurplusBytes, and a history up to maxSurplusVersionCount. The rest takes a burst until the next DropExpired.
@@ -27,7 +27,33 @@ const (
 	surplusCopied
 )
 
-// limitSurplus follows markLatestCandidates, which has given surplusLocal to the second kind. It marks the first, and clears both without room.
+// discontinuities has the versions before the largest steps of a history's numbers, largest first. A change of epoch exceeds any step.
+// A holder that copies only those has larger steps after them, so it selects the same.
+type discontinuities [surplusPublicationCount]struct {
+	before   *Version
+	distance uint64
+}
+
+func (d *discontinuities) add(before *Version, distance uint64) {
+	index := len(d)
+	for index > 0 && d[index-1].distance < distance {
+		index--
+	}
+	if index < len(d) && (index == 0 || !before.isSameVersion(d[index-1].before)) {
+		copy(d[index+1:], d[index:])
+		d[index].before, d[index].distance = before, distance
+	}
+}
+
+func (d *discontinuities) markCopied() {
+	for _, entry := range d {
+		if entry.before != nil {
+			entry.before.surplus = surplusCopied
+		}
+	}
+}
+
+// limitSurplus follows markLatestCandidates, which has marked the second kind. It marks the first, and clears both without room.
 func (h *History) limitSurplus() {
 	hasRoom := h.store.size <= h.store.maxSurplusBytes && len(h.versions) <= maxSurplusVersionCount
 	publications := make([]*Version, 0, surplusPublicationCount)

@@ -84,3 +84,42 @@ func TestVersionWithALaterPublishTimeLeavesNoSurplus(t *testing.T) {
 	p.publish(newSignedRecord(1, 1000, "1"), newSignedRecord(2, 2000, "2"), newSignedRecord(3, 3000, "3"))
 	p.requireContentsAfter(t, testRetention, "3")
 }
+
+// Replicas supply 20 versions of each of some other numberings. Each holder has only what the one before offers after the retention.
+func TestLaterHoldersKeepTheLatestVersionBeforeOtherNumberings(t *testing.T) {
+	type numbering struct{ epoch, first uint64 }
+	for name, numberings := range map[string][]numbering{
+		"higher":               {{0, 1}, {0, 5000}},
+		"new epoch":            {{0, 1000}, {1, 1}},
+		"two higher":           {{0, 1}, {0, 100}, {0, 5000}},
+		"two epochs":           {{0, 1000}, {1, 500}, {2, 1}},
+		"higher, after a jump": {{0, 1}, {0, 9000}, {0, 9100}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPeerWithRoom()
+			var lastRecords []*record.Record
+			for _, n := range numberings {
+				for version := n.first; version < n.first+20; version++ {
+					p.publish(newUnsignedRecord(n.epoch, version, fmt.Sprint(version)))
+				}
+				lastRecords = append(lastRecords, p.getHistory(1).GetLatest())
+			}
+			for range 3 {
+				for _, expected := range lastRecords {
+					p.requireContent(t, expected)
+				}
+				inventory, _ := p.getHistory(1).BuildInventory(p.now, 0)
+				if maxCount := surplusPublicationCount + len(numberings) - 1; len(inventory.Added) > maxCount {
+					t.Fatalf("the inventory offers %d versions, expected at most %d", len(inventory.Added), maxCount)
+				}
+				receiver := newPeerWithRoom()
+				receiver.now = p.now
+				for _, id := range inventory.Added {
+					v := p.getHistory(1).Get(id)
+					receiver.getHistory(1).Add(v.Record, v.Times, p.now)
+				}
+				p = receiver
+			}
+		})
+	}
+}
