@@ -51,6 +51,8 @@ func (p *Peer) dispatchMessage(from *network.Link, kind wire.MessageType, body [
 		p.replication.HandleStoreAck(from, r)
 	case wire.MsgStoreQuery:
 		p.replication.HandleStoreQuery(from, r)
+	case wire.MsgClockStop:
+		p.network.Transport.HandleClockStop(&from.Link, r)
 	case wire.MsgRootCheck:
 		p.replication.HandleRootCheck(from, r)
 	default:

@@ -17,4 +17,6 @@ A neighbor that sees a clock fall behind keeps the old offset for 2 s, which mak
 
 **Cost.** For 2 s after a neighbor's short sleep, what it sends seems older than it is.
 
-**What remains.** [Several peers in one machine](cost-2-several-peers-in-a-paused-machine.md). The paused peer's own reads are late until its neighbors have answered, and for good if it has none, or if the pause has outlasted its links.
+Several peers in one machine needed [a further fix](cost-2-several-peers-in-a-paused-machine.md).
+
+**What remains.** The paused peer's own reads are late until its neighbors have answered, and for good if it has none, or if the pause has outlasted its links.

@@ -10,7 +10,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestStoppedClockOfOnePeerMakesNoLeaseOfAnotherLate(t *testing.T) {
@@ -23,14 +22,15 @@ func TestStoppedClockOfOnePeerMakesNoLeaseOfAnotherLate(t *testing.T) {
 	}
 }
 
-// The peers of one virtual machine are paused together. See journal/fixes/cost-2-several-peers-in-a-paused-machine.md.
+// The peers of one virtual machine are paused together.
 func TestStoppedClocksOfMostPeersMakeNoLeaseOfAnotherLate(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "cost-2", "a version is live until", func(t *testing.T) {
-		for seed := range uint64(24) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			checkLeasesAfterClockStop(t, seed, 3)
-		}
-	})
+		})
+	}
 }
 
 // checkLeasesAfterClockStop stops the clocks of stoppedCount of four tabs for some seconds. One of them watches feeds without times, to which another tab then subscribes.
@@ -48,9 +48,12 @@ func checkLeasesAfterClockStop(t *testing.T, seed uint64, stoppedCount int) {
 		return ids
 	}
 	paused, observer, duration := n.Tabs[0], n.Tabs[1], time.Duration(3+seed%6)*time.Second
+	stopped := append([]*coretest.Tab{paused}, n.Tabs[2:1+stoppedCount]...)
+	for _, tab := range stopped {
+		tab.Machine = 1
+	}
 	subscribeAll(paused)
 	n.Run(time.Minute + time.Duration(seed)*period/24)
-	stopped := append([]*coretest.Tab{paused}, n.Tabs[2:1+stoppedCount]...)
 	for _, tab := range stopped {
 		tab.Origin += duration
 	}

@@ -72,6 +72,8 @@ const (
 	// MsgExtension carries the routed messages of later releases, whose routes cross peers of this one. Those forward it, and
 	// ignore it at its destination. They drop every type from MessageTypeCount on, which therefore suits only a single link.
 	MsgExtension
+	// MsgClockStop travels over one link, and is not acknowledged.
+	MsgClockStop
 	MessageTypeCount
 )
 
@@ -82,7 +84,7 @@ func ListMessageNames() []string {
 		"report", "slot_query", "slot_offer", "feed_list", "standby",
 		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "root_check", "root_check_ack",
 		"usage", "threshold", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "missing_base", "heartbeat", "permit", "extension",
+		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry", "unverified", "missing_base", "heartbeat", "permit", "extension", "clock_stop",
 	}
 }
 

@@ -104,6 +104,8 @@ type Tab struct {
 	nextTimerAt core.Time
 	SendDelay   time.Duration // Added to the latency of this tab's packets.
 	PathDelay   time.Duration // Added to the latency of the packets to and from this tab.
+	// Machine is zero, or equal for the tabs that have 1 ms of latency between them.
+	Machine int
 	// ReferenceError is how far the upper bound of the reference clock is ahead of UTC.
 	ReferenceError time.Duration
 	IsStopped      bool
@@ -338,6 +340,9 @@ func (tab *Tab) Send(link driver.LinkID, packet []byte) {
 		n.OnPacket(tab, remote.Tab, packet)
 	}
 	delay := max(0, Latency+n.ExtraDelay+tab.SendDelay+tab.PathDelay+remote.Tab.PathDelay+time.Duration(n.Random.Int64N(20)-10)*time.Millisecond)
+	if tab.Machine != 0 && tab.Machine == remote.Tab.Machine {
+		delay = time.Millisecond
+	}
 	remote.Tab.CallAfter(delay, func(now core.Time) { remote.Tab.Peer.HandlePacket(now, remote.Link, packet) })
 }
 
