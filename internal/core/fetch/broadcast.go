@@ -111,7 +111,7 @@ func (p *Protocol) openEnvelope(m *network.Routed, r *wire.Reader) (*Feed, Envel
 	if header.IsRelayed {
 		p.setHolderView(f, header.HolderView)
 	} else if header.IsForHolder && f.Membership == nil {
-		e.watcherCount = header.watcherCount
+		e.watcherCount = e.watcherPeak.smoothCount(header.watcherCount, p.Now)
 	}
 	return f, header
 }

@@ -267,7 +267,8 @@ func (p *Protocol) recordClaimedRequest(f *Feed, fetcher wire.PeerID, c *claim, 
 	if !e.isAnnouncedBy(fetcher, c.requestID) {
 		p.countAnnouncedRequest(f, fetcher, c, announcedAt-c.elapsed)
 		if fetcher != p.ID {
-			p.steps.AddSample(p.Now-announcedAt, p.network.Transport.GetTypicalRoundTrip(), p.isLinkedDirectly(fetcher))
+			e.announcementTransit = p.Now - announcedAt
+			p.steps.AddSample(e.announcementTransit, p.network.Transport.GetTypicalRoundTrip(), p.isLinkedDirectly(fetcher))
 		}
 	}
 	if version := e.Ledger.GetVersion(); !c.requests.IsEmpty() && !f.IsGroup() && (version == c.requests.Version || (version == 0 && e.Record == nil)) {

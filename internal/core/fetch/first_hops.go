@@ -26,6 +26,9 @@ type firstHopRelay struct {
 func (p *Protocol) setHolderView(f *Feed, view HolderView) {
 	e := f.Election
 	e.HolderView = view
+	if count := e.watcherPeak.smoothCount(view.watcherCount, p.Now); f.Root == nil {
+		e.watcherCount = count
+	}
 	if f.Membership == nil || len(view.holders) == 0 {
 		return
 	}

@@ -32,8 +32,8 @@ func (p *Protocol) limitsCalls(f *Feed) bool { return !f.IsGroup() && p.network.
 // countVacancies returns the number of volunteers that a root under load calls for.
 func (p *Protocol) countVacancies(f *Feed) int {
 	size := election.ShortlistSize
-	if f.CountWatchers() < delivery.PopularWeight {
-		size = min(reducedShortlistSize, int(f.CountWatchers()))
+	if watcherCount := p.countCalledWatchers(f); watcherCount < delivery.PopularWeight {
+		size = min(reducedShortlistSize, int(watcherCount))
 	}
 	return max(size-f.Election.Shortlist.CountAvailable(p.Now), 0)
 }
@@ -41,14 +41,14 @@ func (p *Protocol) countVacancies(f *Feed) int {
 // runLimitedCalls is runCalls for a root under load. Each call without a volunteer doubles the quota. It returns when to look again.
 func (p *Protocol) runLimitedCalls(f *Feed) wire.Time {
 	e, calls, vacancyCount := f.Election, f.Calls, p.countVacancies(f)
-	if vacancyCount == 0 || !p.isConfirmedRoot(f) {
+	if vacancyCount == 0 || (!p.hasActiveShortlist(f) && !p.isConfirmedRoot(f)) {
 		return p.Now + driver.TickInterval
 	}
 	// In a reload the listed members may have closed, and their resignations have gone to a former root.
 	isReload := p.network.IsReloadLikely() && f.CountWatchers() >= delivery.PopularWeight
 	interval := min(limitedCallSteps*p.getStep(), maxCallInterval)
 	if e.Shortlist.CountAvailable(p.Now) > 0 && calls.limitedCallCount > 0 && !isReload {
-		interval = maxCallInterval << min(calls.limitedCallCount, 3)
+		interval <<= calls.limitedCallCount - 1
 	}
 	if p.Now >= calls.limitedCallAt+interval {
 		p.hastenRootProbe()
@@ -69,7 +69,7 @@ func (p *Protocol) spreadLimitedCall(f *Feed, quota int, failure driver.Status, 
 	for index := range children {
 		weight += getRoom(index)
 	}
-	isSuited := !p.network.IsBusy() && !p.Options.IsMobile && !p.AreTimersThrottled && !p.isSlowFetcher(f) && !p.network.IsIndirectLeaf() &&
+	isSuited := !p.network.IsBusy() && !p.Options.IsMobile && !p.AreTimersThrottled && !p.isSlowFetcher(f) && !p.isOnSlowPath() && !p.network.IsIndirectLeaf() &&
 		(!isReload || p.network.HasJustOpened())
 	if f.Membership == nil && (isSuited || weight < quota) {
 		p.answerCall(f, election.CallEveryone, f.isOverdue(p.Now) && failure == driver.StatusLive && weight == 0)

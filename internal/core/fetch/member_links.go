@@ -6,6 +6,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/delivery"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -62,19 +63,25 @@ func (p *Protocol) getResultStep(f *Feed) time.Duration {
 	if f.Membership == nil || !f.needsFastFailover() || !f.Election.Plan.IsFirstAttempt() || p.countRemainingRequests(f) < minFastFailoverRequests {
 		return p.getStep()
 	}
-	return p.steps.GetDirectStep(p.network.Transport.GetTypicalRoundTrip())
+	// The result takes the route of the announcement, and follows the copies for the first hops.
+	return min(max(p.steps.GetDirectStep(p.network.Transport.GetTypicalRoundTrip()), 2*f.Election.announcementTransit), p.getStep())
 }
 
-// getAttemptStep returns the time between the attempts of f's members. It is getResultStep for one that gets the announcements
-// of all the waiting members ahead twice: over a direct link, and from the root.
+// getAttemptStep returns the time between the attempts of f's members. For one that gets the announcements of all the waiting
+// members ahead twice, over a direct link and from the root, it is getResultStep or the direct step of the slowest of those links.
 func (p *Protocol) getAttemptStep(f *Feed) time.Duration {
+	step := p.getResultStep(f)
 	for _, m := range f.Election.Shortlist.ListMembers() {
 		if m.Peer == p.ID {
-			return p.getResultStep(f)
+			return min(step, p.getStep())
 		}
-		if m.IsWaiting() && !p.isLinkedDirectly(m.Peer) {
+		if !m.IsWaiting() {
+			continue
+		}
+		if !p.isLinkedDirectly(m.Peer) {
 			break
 		}
+		step = max(step, election.ComputeDirectStep(p.network.Links.GetByPeer(m.Peer).GetRoundTrip()))
 	}
 	return p.getStep()
 }

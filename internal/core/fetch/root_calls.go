@@ -124,6 +124,14 @@ func (p *Protocol) mayListFirst(f *Feed) bool {
 	return f.Election.Shortlist.CountAvailable(p.Now) > 0 && !p.network.IsNeighborhoodGrowing()
 }
 
+// hasActiveShortlist reports whether this holder knows members of f and the result of their last request. Its volunteers join those
+// members and start no second shortlist, so it need not be a confirmed root. In a growing mesh several routers may each fill the same vacancies.
+func (p *Protocol) hasActiveShortlist(f *Feed) bool {
+	e := f.Election
+	return e.HasRound() && e.Shortlist.CountAvailable(p.Now) > 0 && f.Record.Compare(e.Record) <= 0 && p.Now < e.GetDueTime()+maxCallInterval &&
+		!p.network.IsNeighborhoodGrowing()
+}
+
 // MayHaveCompetingRoot reports whether a root of a split, merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Protocol) MayHaveCompetingRoot(f *Feed) bool {

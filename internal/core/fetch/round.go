@@ -55,6 +55,9 @@ type ElectionState struct {
 	IsHolder bool
 	// observationIDs and announcedIDs name the last results and announced requests.
 	observationIDs, announcedIDs recentIDs
+	// announcementTransit is the time that the first copy of another member's announcement took to arrive, or zero if this round has had none.
+	announcementTransit time.Duration
+	watcherPeak         watcherPeak
 	// lastPoll is the last long poll that was announced.
 	lastPoll announcedPoll
 	// blockedUntil is the last time at which the ledger or the share was seen to allow no request.
@@ -117,7 +120,7 @@ func (p *Protocol) StartRound(f *Feed, next Round) {
 			f.Membership.missingShare = 0
 		}
 	}
-	e.Round, e.Pending, e.readinessAt = next, nil, p.Now
+	e.Round, e.Pending, e.readinessAt, e.announcementTransit = next, nil, p.Now, 0
 	e.Plan.LimitDueTime(&f.Descriptor.Contract, e.Record.GetHintDelay(cmp.Or(p.GetUTC(), p.GetWallClock())), p.Now)
 	e.Shortlist.StartRound(e.getSeed(f.ID), e.GetDueTime(), p.Now)
 	if e.Failure != driver.StatusLive && e.Ledger.CountPending() == 0 && !p.isExempt(f) {

@@ -15,6 +15,8 @@ import (
 const (
 	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab, and of a slow fetcher.
 	ticketPenalty = 4
+	// From slowRoundTrip on, a member's step exceeds election.ReadinessLead.
+	slowRoundTrip = 360 * time.Millisecond
 	// callInterval is the time after which an unanswered call widens its threshold.
 	callInterval         = 900 * time.Millisecond
 	maxCallInterval      = 5 * time.Second
@@ -57,7 +59,7 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 		return
 	}
 	ticket, threshold := election.NewSeed(watched.ID, watched.Record).DrawTicket(p.ID), level.GetThreshold()
-	if p.AreTimersThrottled || p.Options.IsMobile || p.isSlowFetcher(f) || p.lacksFirstHopLinks(f) {
+	if p.AreTimersThrottled || p.Options.IsMobile || p.isSlowFetcher(f) || p.isOnSlowPath() || p.lacksFirstHopLinks(f) {
 		ticket *= ticketPenalty
 	}
 	if p.delivery.IsSlowFor(f.AsDelivery()) {
@@ -96,6 +98,11 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 func (p *Protocol) isSlowFetcher(f *Feed) bool {
 	return p.delivery.IsSlowFor(f.AsDelivery()) || (p.network.Role == network.RoleRouter && p.network.Roles.TabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks ||
 		(p.network.Role == network.RoleLeaf && !p.network.HasLinkCapacity(network.ReservePinned))
+}
+
+// isOnSlowPath reports whether this peer's messages would lengthen the step of every member behind it.
+func (p *Protocol) isOnSlowPath() bool {
+	return p.network.Transport.GetTypicalRoundTrip() > slowRoundTrip
 }
 
 // isBeingFetched reports whether the tree shows that some peer fetches f on time.
@@ -195,7 +202,7 @@ func (p *Protocol) computeCallLevel(f *Feed) election.CallLevel {
 	if e == nil || p.feeds.IsFetchedLocally(f.AsFeed()) || f.Descriptor.IsBatched() {
 		return 0
 	}
-	level := election.ComputeCallLevel(p.network.DistortEstimate(float64(f.CountWatchers())), e.Shortlist.CountAvailable(p.Now), e.UnansweredCallCount)
+	level := election.ComputeCallLevel(p.network.DistortEstimate(float64(p.countCalledWatchers(f))), e.Shortlist.CountAvailable(p.Now), e.UnansweredCallCount)
 	switch {
 	case p.Faults.IsOverspending:
 		return election.CallEveryone

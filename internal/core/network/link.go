@@ -309,7 +309,7 @@ func (p *Protocol) CloseLink(l *Link) {
 		return
 	}
 	if l.State >= LinkOpen {
-		p.Transport.SendRaw(&l.Link, []byte{byte(wire.MsgBye)}, nil)
+		p.Transport.SendRaw(&l.Link, []byte{byte(wire.MsgBye)}, p.encodeLastClaims(l))
 	}
 	if l.Via == nil {
 		p.Host.CloseLink(l.ID)

@@ -118,6 +118,7 @@ func (h *transportHandler) HandleRawPacket(from *transport.Link, packet []byte) 
 		p.handleRelay(l, kind, packet)
 		return
 	}
+	p.dispatchLastClaims(l, packet[1:])
 	if l.Via == nil {
 		p.Host.CloseLink(l.ID)
 	}
