@@ -38,6 +38,11 @@ func getClass(kind wire.MessageType) transport.Class {
 	switch kind {
 	case wire.MsgFind, wire.MsgFound, wire.MsgOffer, wire.MsgAnswer, wire.MsgSubscribe, wire.MsgUnsubscribe:
 		return transport.ClassOverlay
+	case wire.MsgClaim, wire.MsgRound, wire.MsgPublish, wire.MsgAnnounce, wire.MsgResult, wire.MsgCall, wire.MsgItem, wire.MsgHeartbeat, wire.MsgPermit,
+		wire.MsgPull, wire.MsgChildUpdate, wire.MsgMissingBase:
+		return transport.ClassUrgent
+	case wire.MsgSearch, wire.MsgEntry, wire.MsgInventory, wire.MsgWant, wire.MsgStoreQuery:
+		return transport.ClassDeferrable
 	case wire.MsgGet, wire.MsgGot, wire.MsgTable:
 		return transport.ClassInteractive
 	case wire.MsgCopy:
@@ -107,6 +112,8 @@ func (h *transportHandler) SendPacket(to *transport.Link, packet []byte) {
 	p.Stats.SentPacketsByMessage[kind]++
 	p.Host.Send(l.ID, packet)
 }
+
+func (h *transportHandler) HasThrottledTimers() bool { return h.AreTimersThrottled }
 
 func (h *transportHandler) HandleMessage(from *transport.Link, kind wire.MessageType, body []byte) {
 	(*Protocol)(h).handler.DispatchMessage(getOwner(from), kind, body)

@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
@@ -59,12 +60,26 @@ func TestUnconfirmedCallFloodsADamagedMeshOnceAndEndsPromptly(t *testing.T) {
 	n.Run(5 * time.Second)
 	var request driver.RequestID
 	caller.Call(func(now core.Time) { request, _ = caller.Peer.Get(now, n.descriptor, version) })
-	// A flood has up to 128 messages, and reaches the 17 running tabs with fewer.
+	// A flood has up to 128 messages, and reaches the 17 running tabs with fewer. The routed attempts take about 35.
 	const maxPacketCount = 128
-	before := countSentPackets(n.Tabs, wire.MsgGet)
+	floodCount, routedCount, floodedAttempts := 0, 0, map[int]bool{}
+	n.OnPacket = func(_, to *coretest.Tab, packet []byte) {
+		info, _ := transport.InspectPacket(packet)
+		info.ForEachMessage(func(kind wire.MessageType, body []byte) {
+			if kind != wire.MsgGet {
+				return
+			}
+			if attempt, isInFlood := replication.InspectGet(to.Peer.Network.DecodeRouted(kind, &wire.Reader{Bytes: body}, nil)); isInFlood {
+				floodCount, floodedAttempts[attempt] = floodCount+1, true
+			} else {
+				routedCount++
+			}
+		})
+	}
 	n.Run(4 * time.Second)
-	if count := countSentPackets(n.Tabs, wire.MsgGet) - before; len(caller.Unconfirmed[request]) != 1 || count < 16 || count > maxPacketCount {
-		t.Errorf("Get listed %d contents after %d packets, expected 1 after 16 to %d", len(caller.Unconfirmed[request]), count, maxPacketCount)
+	if len(caller.Unconfirmed[request]) != 1 || len(floodedAttempts) != 1 || floodCount < 16 || max(floodCount, 2*routedCount) > maxPacketCount {
+		t.Errorf("Get listed %d contents after %d floods with %d packets and %d other packets, expected 1 after 1 with 16 to %d, and at most half as many others",
+			len(caller.Unconfirmed[request]), len(floodedAttempts), floodCount, routedCount, maxPacketCount)
 	}
 }
 

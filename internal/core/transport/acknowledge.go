@@ -15,14 +15,17 @@ const (
 	ackRoundTripUnit = 8 * time.Millisecond
 )
 
-func (t *Transport) sendAck(l *Link, header []byte) {
+func (t *Transport) encodeAck(l *Link, header []byte) [ackBytes]byte {
 	ack := [ackBytes]byte{byte(wire.MsgAck), l.encodeAttempt(header[1] & attemptMask), header[2], header[3]}
 	binary.BigEndian.PutUint32(ack[headerBytes:], wire.ToStamp(t.now))
 	ack[8] = byte(max(t.uplinkFreeAt-t.now, 0) / ackDelayUnit)
 	if units := (t.typicalBaseRoundTrip + ackRoundTripUnit - 1) / ackRoundTripUnit; units <= 255 {
 		ack[9] = byte(units)
 	}
-	t.transmit(l, ack[:])
+	if t.isLoaded() {
+		ack[1] |= deferFlag
+	}
+	return ack
 }
 
 func (t *Transport) handleAck(l *Link, ack []byte) {
@@ -30,7 +33,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 		return
 	}
 	attempt, sequence := ack[1]&attemptMask, binary.BigEndian.Uint16(ack[2:])
-	l.remoteDelay = time.Duration(ack[8]) * ackDelayUnit
+	l.remoteDelay, l.isRemoteLoaded = time.Duration(ack[8])*ackDelayUnit, ack[1]&deferFlag != 0
 	if attempt == attemptProbe {
 		// A probe from before a pause does not verify the link.
 		if sentAt := t.now - time.Duration(uint16(wire.ToStamp(t.now))-sequence)*time.Millisecond; l.probedAt != 0 && !l.isUnverified {
@@ -60,8 +63,11 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 	if attempt == packet.attempt && attempt < maxAttempt {
 		sentAt = packet.sentAt
 	}
-	baseRoundTrip := l.clock.getBaseRoundTrip()
-	l.queueDelay = t.now - sentAt - packet.uplinkDelay - l.remoteDelay - baseRoundTrip
+	delay := t.now - sentAt - t.decodeAckDelay(ack, sentAt) - l.clock.getBaseRoundTrip()
+	l.queueDelay = delay - packet.uplinkDelay - l.remoteDelay
+	if sentAt == packet.sentAt && !l.isSlow {
+		t.sampleUnmodelledDelay(l.queueDelay)
+	}
 	l.recordDelivery(packet.attempt - min(attempt, packet.attempt))
 	if attempt == 0 {
 		t.sampleBurst(l, sequence, binary.BigEndian.Uint32(ack[headerBytes:]))
@@ -71,7 +77,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 		t.hastenEarlierFragments(l, sentAt, sequence)
 	}
 	if attempt == 0 || sentAt == packet.sentAt {
-		t.adaptWindow(t.now, packet.getFirstAttemptBytes(), t.now-sentAt-baseRoundTrip)
+		t.adaptWindow(t.now, packet.getFirstAttemptBytes(), delay)
 		t.sampleRoundTrip(l, &packet, sentAt, ack)
 	} else if !l.hasClock {
 		// The time since the first attempt is too long, but it gives valid bounds, and the link can open.
@@ -80,11 +86,17 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 	t.recordAcknowledged(l)
 }
 
+// decodeAckDelay returns how long the neighbor has deferred ack, which is for a packet from sentAt.
+func (t *Transport) decodeAckDelay(ack []byte, sentAt wire.Time) time.Duration {
+	return min(time.Duration(ack[0])*time.Millisecond, (t.now - sentAt).Truncate(time.Millisecond))
+}
+
 // sampleRoundTrip updates the clock offset, the retransmission timeout and the link's grade.
 func (t *Transport) sampleRoundTrip(l *Link, packet *unacknowledged, sentAt wire.Time, ack []byte) {
 	t.witnessedAt = max(t.witnessedAt, sentAt+packet.uplinkDelay)
-	previous := l.clock
-	if l.clock.addSample(sentAt, t.now, binary.BigEndian.Uint32(ack[headerBytes:])); l.clock.origin != previous.origin {
+	// The sample is that of a packet which has left later by the acknowledgement's wait.
+	previous, ackDelay := l.clock, t.decodeAckDelay(ack, sentAt)
+	if l.clock.addSample(sentAt+ackDelay, t.now, binary.BigEndian.Uint32(ack[headerBytes:])); l.clock.origin != previous.origin {
 		t.observeClockJump(l, &previous)
 	}
 	typical := l.clock.getBaseRoundTrip()
@@ -102,7 +114,7 @@ func (t *Transport) sampleRoundTrip(l *Link, packet *unacknowledged, sentAt wire
 		return // A later packet has overtaken this one, so its delay has passed.
 	}
 	l.sampledSentAt = sentAt
-	sample := max(t.now-sentAt-packet.uplinkDelay, l.clock.getBaseRoundTrip())
+	sample := max(t.now-sentAt-ackDelay-packet.uplinkDelay, l.clock.getBaseRoundTrip())
 	t.gradeRoundTrip(l, sample)
 	if !l.hasClock && !l.isSlow {
 		t.recordFirstSample()
@@ -157,7 +169,7 @@ func (t *Transport) retransmitDue() {
 		default:
 			packet.attempt = min(packet.attempt+1, maxAttempt)
 			l.recordTimeout()
-			t.transmitAttempt(packet)
+			t.transmitAttempt(packet, 0)
 		}
 		if l.state == stateReady && l.checkAt == 0 && l.waitingSince != 0 {
 			t.scheduleCheck(l, l.waitingSince+l.GetRetryTimeout())

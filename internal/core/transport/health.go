@@ -46,7 +46,7 @@ type linkHealth struct {
 	isSlow, isReportedSlow bool
 	lateSampleCount        uint8
 	timeoutCount           uint8
-	// waitingSince is when the first packet since the last acknowledgement left, or zero.
+	// waitingSince is when the first packet since the last acknowledgement left, plus the time that its acknowledgement may wait, or zero.
 	waitingSince wire.Time
 	// checkAt is the time of the next probe or grading, or zero while the link has missed no timeout.
 	checkAt                            wire.Time
@@ -128,24 +128,24 @@ func (t *Transport) startProbing(l *Link, urgency Urgency) {
 	}
 }
 
-// sendProbe sends a ping if the window and the repair budget allow. Its sequence
+// sendProbe sends a ping if the window and the probes' budget allow. Its sequence
 // number is its time, so that every answer is a sample of the round trip.
 func (t *Transport) sendProbe(l *Link, urgency Urgency) bool {
 	// A backlog keeps the window full, and only a probe restores a silent link.
-	if (!t.HasRoom() && !(l.isSilent && t.isInFlightBelow(interactiveWindowFactor*t.window))) || !t.TakeRepairTokens(1, urgency) {
+	if (!t.HasRoom() && !(l.isSilent && t.isInFlightBelow(interactiveWindowFactor*t.window))) || !t.takeTokens(&t.probeDeficitUntil, 1/float64(t.getBudgetFactor()), urgency) {
 		return false
 	}
 	header := [headerBytes]byte{byte(wire.MsgPing), l.encodeAttempt(attemptProbe)}
 	binary.BigEndian.PutUint16(header[2:], uint16(wire.ToStamp(t.now)))
-	t.transmit(l, header[:], nil, nil)
+	t.transmitWithAcks(l, header[:])
 	l.probedAt = t.now
-	t.startWaiting(l)
+	t.startWaiting(l, 0)
 	return true
 }
 
-func (t *Transport) startWaiting(l *Link) {
-	if l.waitingSince == 0 {
-		l.waitingSince = t.uplinkFreeAt
+func (t *Transport) startWaiting(l *Link, ackDelay time.Duration) {
+	if at := t.uplinkFreeAt + ackDelay; l.waitingSince == 0 || at < l.waitingSince {
+		l.waitingSince = at
 	}
 }
 

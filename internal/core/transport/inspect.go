@@ -30,6 +30,9 @@ func InspectPacket(packet []byte) (info PacketInfo, isValid bool) {
 			info.IsRelayed, packet = kind == wire.MsgRelayed, packet[MaxEnvelopeBytes:]
 		}
 	}
+	if len(packet) >= headerBytes {
+		packet, _ = splitAcks(packet)
+	}
 	if len(packet) < headerBytes {
 		return info, false
 	}

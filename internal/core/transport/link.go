@@ -34,7 +34,10 @@ type Link struct {
 	state                  linkState
 	hasClock, isUnverified bool
 	envelopeBytes          uint8
-	nextSequence           uint16
+	// isRemoteLoaded means that the neighbor has asked for packets whose acknowledgements may wait.
+	isRemoteLoaded   bool
+	deferredAckCount uint8
+	nextSequence     uint16
 	// newestSequence and received are the window that removes duplicates.
 	newestSequence uint16
 	received       uint64
@@ -57,7 +60,8 @@ type Link struct {
 	inFlightBytes int
 	queueDelay    time.Duration
 
-	burst burstSample
+	burst        burstSample
+	updateSentAt wire.Time
 
 	bulkAckedAt              wire.Time
 	bulkFeed                 wire.FeedID // The feed of the last update sent as fragments.

@@ -37,6 +37,7 @@ type testNode struct {
 	// bytesPerSecond is the uplink, which is unlimited if it is zero.
 	bytesPerSecond float64
 	busyUntil      wire.Time
+	isThrottled    bool
 	// onMessage and onFirstFragment may be nil.
 	onMessage       func(from *testEnd)
 	onFirstFragment func(a *Assembly)
@@ -153,6 +154,8 @@ func (node *testNode) HandleMessage(l *Link, kind wire.MessageType, body []byte)
 		}
 	}
 }
+
+func (node *testNode) HasThrottledTimers() bool { return node.isThrottled }
 
 func (node *testNode) HandleRawPacket(*Link, []byte) {}
 

@@ -71,10 +71,13 @@ func (packet *unacknowledged) getFirstAttemptBytes() int {
 }
 
 // SendNow transmits a one-packet message, whatever the window, until it is acknowledged. It returns its sequence number.
-func (t *Transport) SendNow(l *Link, m Message) uint16 {
+func (t *Transport) SendNow(l *Link, m Message) uint16 { return t.sendReliable(l, m, 0) }
+
+// sendReliable is SendNow for a packet whose acknowledgement may wait for ackDelay, which is zero or maxAckDelay.
+func (t *Transport) sendReliable(l *Link, m Message, ackDelay time.Duration) uint16 {
 	l.nextSequence++
 	packet := unacknowledged{link: l, sequence: l.nextSequence, firstSentAt: t.now, Message: m}
-	t.transmitAttempt(&packet)
+	t.transmitAttempt(&packet, ackDelay)
 	if len(t.unacknowledged) < maxUnacknowledged {
 		packet.windowBytes = uint16(packet.getFirstAttemptBytes())
 		t.inFlightBytes += int(packet.windowBytes)
@@ -97,17 +100,20 @@ func (t *Transport) SendOnce(l *Link, m Message) {
 }
 
 // SendRaw transmits a packet that has no header but its type: wire.MsgBye, wire.MsgRelay or wire.MsgRelayed.
-func (t *Transport) SendRaw(l *Link, head, body []byte) { t.transmit(l, head, body) }
+func (t *Transport) SendRaw(l *Link, head, body []byte) { t.transmit(l, t.joinParts(head, body)) }
 
 // IsUplinkFull reports whether a packet would wait long in the driver's queue.
 func (t *Transport) IsUplinkFull() bool { return t.uplinkFreeAt-t.now >= congestionDelay }
 
-func (t *Transport) transmitAttempt(packet *unacknowledged) {
-	l := packet.link
-	if savedBytes := t.transmitMessage(l, packet.Message, packet.attempt, packet.sequence); packet.attempt == 0 {
+func (t *Transport) transmitAttempt(packet *unacknowledged, ackDelay time.Duration) {
+	l, attempt := packet.link, packet.attempt
+	if ackDelay > 0 {
+		attempt |= deferFlag
+	}
+	if savedBytes := t.transmitMessage(l, packet.Message, attempt, packet.sequence); packet.attempt == 0 {
 		packet.savedBytes = int16(savedBytes)
 	}
-	t.startWaiting(l)
+	t.startWaiting(l, ackDelay)
 	timeout := l.GetRetryTimeout()
 	if t.now-l.heardAt < idleInterval {
 		timeout = max(timeout, l.clock.getBaseRoundTrip()+l.remoteDelay*3/2)
@@ -117,7 +123,7 @@ func (t *Transport) transmitAttempt(packet *unacknowledged) {
 		timeout = max(timeout, min(timeout<<min(packet.attempt-1, 3), maxRetryBackoff))
 	}
 	packet.sentAt, packet.uplinkDelay = t.now, t.uplinkFreeAt-t.now
-	packet.retryAt = t.uplinkFreeAt + timeout
+	packet.retryAt = t.uplinkFreeAt + ackDelay + timeout
 }
 
 // transmitMessage returns by how many bytes the packet's body is shorter than m.
@@ -125,32 +131,42 @@ func (t *Transport) transmitMessage(l *Link, m Message, attempt uint8, sequence 
 	header := [...]byte{byte(m.Type), l.encodeAttempt(attempt), byte(sequence >> 8), byte(sequence)}
 	start, end := m.findProof()
 	if start == end {
-		t.transmit(l, header[:], m.Head, m.Body)
+		t.transmitWithAcks(l, header[:], m.Head, m.Body)
 		return 0
 	}
 	id, size, isSent := l.openProofs().findOrAddSent(m.Body[start:end], sequence, t.now)
 	encoded := proofHeader{id: id, offset: len(m.Head) + start, size: size}.encode()
 	header[1] |= proofFlag
 	// A retransmission is whole, because the earlier attempts may have failed for lack of the proof.
-	if isSent && (attempt == 0 || attempt == attemptUnreliable) {
+	if isSent && (attempt&attemptMask == 0 || attempt == attemptUnreliable) {
 		header[1] |= omittedFlag
-		t.transmit(l, header[:], encoded[:], m.Head, m.Body[:start], m.Body[start+size:])
+		t.transmitWithAcks(l, header[:], encoded[:], m.Head, m.Body[:start], m.Body[start+size:])
 		return size - proofHeaderBytes
 	}
-	t.transmit(l, header[:], encoded[:], m.Head, m.Body)
+	t.transmitWithAcks(l, header[:], encoded[:], m.Head, m.Body)
 	return -proofHeaderBytes
 }
 
-func (t *Transport) transmit(l *Link, parts ...[]byte) {
-	if l.state == stateClosed {
-		return
-	}
+// joinParts returns a packet that is valid until the next call.
+func (t *Transport) joinParts(parts ...[]byte) []byte {
 	t.buffer = t.buffer[:0]
 	for _, part := range parts {
 		t.buffer = append(t.buffer, part...)
 	}
-	t.chargeUplink(len(t.buffer) + int(l.envelopeBytes))
-	t.handler.SendPacket(l, t.buffer)
+	return t.buffer
+}
+
+// transmitWithAcks sends a packet that starts with a header.
+func (t *Transport) transmitWithAcks(l *Link, parts ...[]byte) {
+	t.buffer = t.appendAcks(l, t.joinParts(parts...))
+	t.transmit(l, t.buffer)
+}
+
+func (t *Transport) transmit(l *Link, packet []byte) {
+	if l.state != stateClosed {
+		t.chargeUplink(len(packet) + int(l.envelopeBytes))
+		t.handler.SendPacket(l, packet)
+	}
 }
 
 // chargeUplink adds one packet to the model of the driver's queue.
@@ -161,6 +177,7 @@ func (t *Transport) chargeUplink(packetBytes int) {
 		rate = AssumedUplinkRate * t.window / initialWindow
 	}
 	cost := float64(packetBytes+packetOverheadBytes) * float64(time.Second) / rate
+	t.uplink.busyTime += time.Duration(cost)
 	t.uplinkFreeAt = min(max(t.uplinkFreeAt, t.now)+time.Duration(cost), t.now+maxUplinkDelay)
 }
 
@@ -174,10 +191,19 @@ func (t *Transport) Receive(l *Link, packet []byte) {
 	}
 	kind := wire.MessageType(packet[0])
 	t.recordHeard(l, kind)
-	switch {
-	case kind == wire.MsgBye || kind == wire.MsgRelay || kind == wire.MsgRelayed:
+	if kind == wire.MsgBye || kind == wire.MsgRelay || kind == wire.MsgRelayed {
 		t.handler.HandleRawPacket(l, packet)
-	case len(packet) < headerBytes:
+		return
+	}
+	if len(packet) < headerBytes {
+		return
+	}
+	packet, acks := splitAcks(packet)
+	for ; len(acks) > 0; acks = acks[ackBytes:] {
+		t.handleAck(l, acks)
+	}
+	switch {
+	case len(packet) == 0 || l.state == stateClosed:
 	case kind == wire.MsgAck:
 		l.isReportedSlow = packet[1]&slowFlag != 0
 		t.handleAck(l, packet)
@@ -194,7 +220,7 @@ func (t *Transport) Receive(l *Link, packet []byte) {
 // acceptPacket acknowledges the packet that starts with header, and delivers body unless it is a duplicate.
 func (t *Transport) acceptPacket(l *Link, header, body []byte) {
 	if header[1]&attemptMask != attemptUnreliable {
-		t.sendAck(l, header)
+		t.acknowledge(l, header)
 	}
 	if kind := wire.MessageType(header[0]); kind != wire.MsgPing && l.markReceived(binary.BigEndian.Uint16(header[2:])) {
 		t.deliver(l, kind, body)
@@ -231,8 +257,8 @@ func (t *Transport) Reclaim(l *Link, take func(kind wire.MessageType, body []byt
 			offer(packet.Type, body)
 		}
 	}
-	for _, queue := range [...]*[]queuedMessage{&t.overlay, &t.control} {
-		*queue = slices.DeleteFunc(*queue, func(q queuedMessage) bool { return q.link == l && take(q.Type, slices.Concat(q.Head, q.Body)) })
+	for class, queue := range t.queues[:classUpdate] {
+		t.queues[class] = slices.DeleteFunc(queue, func(q queuedMessage) bool { return q.link == l && take(q.Type, slices.Concat(q.Head, q.Body)) })
 	}
 }
 

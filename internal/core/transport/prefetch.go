@@ -12,7 +12,7 @@ func (t *Transport) Prefetch(maySend bool) {
 	prefetch.Appendable(t.unacknowledged, 1)
 	if maySend {
 		prefetch.Appendable(t.buffer[:0], 512)
-		prefetch.Appendable(t.control, 1)
+		prefetch.Appendable(t.queues[ClassControl], 1)
 		prefetch.Slice(t.links)
 	}
 }

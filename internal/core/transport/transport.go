@@ -4,7 +4,7 @@
 // Invariant: a message that is sent reliably is retransmitted until it is acknowledged,
 // its link is removed or its lifetime ends. Queues and buffers are bounded. A link is
 // blamed for its silence only if another link works or the self-suspicion has run out,
-// and everything sent to find that out is drawn from the repair budget.
+// and everything sent to find that out is drawn from a token bucket.
 package transport
 
 import (
@@ -27,6 +27,8 @@ type Handler interface {
 	HandleFirstFragment(l *Link, kind wire.MessageType, a *Assembly)
 	// HandleLinkEvent reports a change of l.
 	HandleLinkEvent(l *Link, event Event)
+	// HasThrottledTimers reports whether GetDeadline may be missed by up to a second.
+	HasThrottledTimers() bool
 }
 
 // Event is a change of a link.
@@ -67,29 +69,32 @@ type Transport struct {
 	now     wire.Time
 	links   []*Link // In creation order.
 	detector
-	clockStop                 ClockStop
-	deadline                  wire.Time // The earliest retransmission.
-	unacknowledged            []unacknowledged
-	uplinkFreeAt              wire.Time
-	pumpAt                    wire.Time // When the uplink has room for the fragments that wait.
-	idleAt                    wire.Time // When it has room for the messages in idle.
-	uplink                    uplink
-	buffer                    []byte
-	bulk                      []*bulkTransfer
-	overlay, control, updates []queuedMessage
-	idle                      []queuedMessage
-	inFlightBytes             int
-	window                    float64
-	intervalStart             wire.Time
-	intervalBytes             int           // Acknowledged since intervalStart.
-	lowestDelay               time.Duration // Negative in the first interval of a burst.
-	congestedAt               wire.Time
-	completed                 *Assembly // The message being handled, if it came in fragments.
-	assemblyBytes             int
-	repairDeficitUntil        wire.Time
-	gatherUntil               wire.Time
-	watchedFeedCount          int
-	wasInteractive            bool // The last fragment was of an interactive transfer.
+	clockStop                             ClockStop
+	deadline                              wire.Time // The earliest retransmission.
+	unacknowledged                        []unacknowledged
+	deferredAcks                          []deferredAck // In the order of arrival.
+	uplinkFreeAt                          wire.Time
+	pumpAt                                wire.Time // When the uplink has room for the fragments that wait.
+	idleAt                                wire.Time // When it has room for the messages in idle.
+	uplink                                uplink
+	buffer                                []byte
+	bulk                                  []*bulkTransfer
+	queues                                [ClassInteractive][]queuedMessage
+	flushTurn                             int // The position in the current round of Flush.
+	idle                                  []queuedMessage
+	inFlightBytes                         int
+	window                                float64
+	intervalStart                         wire.Time
+	intervalBytes                         int           // Acknowledged since intervalStart.
+	lowestDelay                           time.Duration // Negative in the first interval of a burst.
+	unmodelledDelay                       time.Duration // The smoothed Link.queueDelay of all links.
+	congestedAt                           wire.Time
+	completed                             *Assembly // The message being handled, if it came in fragments.
+	assemblyBytes                         int
+	repairDeficitUntil, probeDeficitUntil wire.Time
+	gatherUntil                           wire.Time
+	watchedFeedCount                      int
+	wasInteractive                        bool // The last fragment was of an interactive transfer.
 }
 
 // Init prepares t. All times passed to it are later than a minute, so that zero means "unset".
@@ -101,7 +106,9 @@ func (t *Transport) Init(handler Handler, now wire.Time) {
 func (t *Transport) SetTime(now wire.Time) { t.now = now }
 
 // GetDeadline returns the time at which RunTimers and Flush are due.
-func (t *Transport) GetDeadline() wire.Time { return min(t.deadline, t.checkAt, t.pumpAt, t.idleAt) }
+func (t *Transport) GetDeadline() wire.Time {
+	return min(t.deadline, t.checkAt, t.pumpAt, t.idleAt, t.getAckDeadline())
+}
 
 // RunTimers retransmits, probes and grades what is due.
 func (t *Transport) RunTimers() {
@@ -116,6 +123,10 @@ func (t *Transport) RunTimers() {
 // Tick is called about once a second.
 func (t *Transport) Tick() {
 	t.checkLinks()
+	// A peer with thousands of feeds would measure its processor.
+	if t.uplink.updateLoad(t.now); t.uplink.rate == 0 && t.IsCongested() && t.getBudgetFactor() == 1 {
+		t.MeasureUplink()
+	}
 	t.expireAllAssemblies(maxAssembliesPerLink)
 	for _, l := range t.links {
 		if l.proofs != nil && !l.proofs.expire(t.now) {
@@ -149,6 +160,7 @@ func (t *Transport) discardLink(l *Link) {
 		t.cancelStream(a)
 	}
 	l.assemblies, l.proofs = nil, nil
+	t.discardAcks(l)
 	for index := len(t.unacknowledged) - 1; index >= 0; index-- {
 		if t.unacknowledged[index].link == l {
 			t.release(index)
@@ -163,7 +175,8 @@ func (t *Transport) DiscardQueued() {
 		t.discardLink(l)
 		l.waitingSince, l.checkAt, l.timeoutCount, l.isSilent = 0, 0, 0, false
 	}
-	t.overlay, t.control, t.updates, t.idle = nil, nil, nil, nil
+	clear(t.queues[:])
+	t.idle = nil
 	t.updateDeadline()
 }
 

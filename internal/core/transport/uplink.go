@@ -43,6 +43,16 @@ type uplink struct {
 	deliveredSince wire.Time
 	// peakThroughput is the highest rate of such an interval if that exceeds maxUplinkRate, and otherwise zero.
 	peakThroughput float64
+	// load is the fraction of the time in which the modelled queue was not empty, up to loadAt. busyTime counts from then.
+	load     float64
+	loadAt   wire.Time
+	busyTime time.Duration
+}
+
+// updateLoad gives each call half the weight of the next.
+func (u *uplink) updateLoad(now wire.Time) {
+	u.load += (min(float64(u.busyTime)/float64(max(now-u.loadAt, idleInterval)), 1) - u.load) / 2
+	u.loadAt, u.busyTime = now, 0
 }
 
 // burstSample is one link's part in the last burst.
@@ -80,19 +90,19 @@ func (t *Transport) sampleThroughput(packet *unacknowledged) {
 // EstimateSendDelay returns how long an update that is sent now would wait for the uplink.
 func (t *Transport) EstimateSendDelay() time.Duration {
 	queuedBytes := 0
-	for index := range t.updates {
-		queuedBytes += t.updates[index].getWireBytes()
+	for index := range t.queues[classUpdate] {
+		queuedBytes += t.queues[classUpdate][index].getWireBytes()
 	}
 	return max(t.uplinkFreeAt-t.now, 0) + time.Duration(float64(queuedBytes)/t.GetUplinkRate()*float64(time.Second))
 }
 
-// MeasureUplink sends one burst, unless the last is recent or too few links are idle.
+// MeasureUplink sends one burst, unless the last is recent, the uplink has a long queue or too few links are idle.
 func (t *Transport) MeasureUplink() {
 	u, interval := &t.uplink, uplinkRateLifetime
 	if len(u.dispersions) < minBurstLinkCount {
 		interval = burstRetryInterval
 	}
-	if (u.burstAt != 0 && t.now-u.burstAt < interval) || t.uplinkFreeAt > t.now || !t.HasRoom() {
+	if (u.burstAt != 0 && t.now-u.burstAt < interval) || t.uplinkFreeAt-t.now > maxPacedDelay {
 		return
 	}
 	links := slices.DeleteFunc(slices.Clone(t.links), func(l *Link) bool {

@@ -83,8 +83,8 @@ func TestFragmentedUpdateOvertakesABacklogOfControlMessages(t *testing.T) {
 	child := hub.ends[1]
 	receivedCount := len(child.remote.received)
 	hub.SendUpdate(&child.Link, Message{Type: testType, Body: make([]byte, 4000)}, 1)
-	if n.run(time.Second); len(hub.control) == 0 || len(child.remote.received) != receivedCount+1 {
-		t.Errorf("after 1 s, %d control messages wait and %d updates have arrived, expected a backlog and 1", len(hub.control), len(child.remote.received)-receivedCount)
+	if n.run(time.Second); len(hub.queues[ClassControl]) == 0 || len(child.remote.received) != receivedCount+1 {
+		t.Errorf("after 1 s, %d control messages wait and %d updates have arrived, expected a backlog and 1", len(hub.queues[ClassControl]), len(child.remote.received)-receivedCount)
 	}
 }
 
