@@ -29,7 +29,7 @@ const (
 // acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
 // A mesh that lacks a third holder saves nothing, so it takes a newcomer even while it is congested.
 func (p *Protocol) acceptsLeaf(isUrgent bool) bool {
-	return p.Role == RoleRouter && (!p.IsCongested() || len(p.Table.ListRouters()) < driver.HolderCount-1) && !p.Transport.IsSlow() &&
+	return p.Role == RoleRouter && (isUrgent || !p.IsUnfit()) && (!p.IsCongested() || len(p.Table.ListRouters()) < driver.HolderCount-1) && !p.Transport.IsSlow() &&
 		p.Roles.AdmissionDeficitUntil-p.Now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.IsMeshGrowing())
 }
 
@@ -69,6 +69,14 @@ func (p *Protocol) CountLinksKeptForLeaves() int {
 	return p.Roles.missingLeafCount
 }
 
+// rateRoom returns the room of l's router. That of an unfit one is only for leaves that have no better choice.
+func (p *Protocol) rateRoom(l *Link) int {
+	if p.isNeighborUnfit(l) {
+		return min(l.load.GetRoom(), 0)
+	}
+	return l.load.GetRoom()
+}
+
 // selectLeastLoadedRouter returns the neighbor with the most room among a few random ones that are not in path, or nil.
 func (p *Protocol) selectLeastLoadedRouter(path []wire.PeerID) (best *Link) {
 	routers, count := p.Table.ListRouters(), 0
@@ -77,7 +85,7 @@ func (p *Protocol) selectLeastLoadedRouter(path []wire.PeerID) (best *Link) {
 	}
 	for offset, index := p.DrawIndex(len(routers)), 0; index < len(routers) && count < walkChoiceCount; index++ {
 		if r := routers[(offset+index)%len(routers)]; !r.IsAvoided && !slices.Contains(path, r.Peer) {
-			if count++; best == nil || r.Link.load.GetRoom() > best.load.GetRoom() {
+			if count++; best == nil || p.rateRoom(r.Link) > p.rateRoom(best) {
 				best = r.Link
 			}
 		}
@@ -104,7 +112,7 @@ func (p *Protocol) routeAttachment(m *Routed, terms OfferTerms) {
 	next := p.selectLeastLoadedRouter(m.Path)
 	isLast := next == nil || m.HopCount >= maxWalkHopCount
 	existing := p.Links.GetByPeer(terms.getOfferer(m))
-	hasBetter := !isLast && m.HopCount < selectiveHopCount && !terms.isUrgent && next.load.HasMoreRoomThan(p.getLoad())
+	hasBetter := !isLast && m.HopCount < selectiveHopCount && !terms.isUrgent && !p.isNeighborUnfit(next) && next.load.HasMoreRoomThan(p.getLoad())
 	switch {
 	case !hasBetter && !isDeclined && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.State == LinkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.HopCount >= selectiveHopCount)):
 		p.recordAdmission()

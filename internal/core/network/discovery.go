@@ -344,6 +344,7 @@ func (p *Protocol) recordLostRouter(l *Link) {
 		if p.Table.LostAt[0] = p.Now; !l.IsSpare {
 			p.Table.NeededLostAt = p.Now
 		}
+		p.Table.lostRouterCount += float64(driver.CompareBools(l.Role == RoleRouter, false))
 	}
 	if l.Role == RoleRouter {
 		p.Table.emptyBuckets.Remove(p.distanceTo(l.Peer))

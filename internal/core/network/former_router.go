@@ -88,6 +88,7 @@ func (p *Protocol) resumeRole() {
 func (p *Protocol) recordRouterClose(l *Link) {
 	if l.State == LinkReady && l.DeclaredRole == RoleRouter && !l.IsSpare {
 		p.Roles.closeCount++
+		p.Table.lostRouterCount++
 	}
 }
 
@@ -115,6 +116,7 @@ func (p *Protocol) updateRouterCloses() {
 		p.advertiseRouteState()
 	}
 	r.closeCount *= closeCountDecay
+	p.Table.lostRouterCount *= lostCountDecay
 }
 
 // InviteSuccessor precedes a router's close. It invites a leaf if the routers are leaving faster than the other tabs. A newcomer is

@@ -120,10 +120,10 @@ func (p *Protocol) updateBootstrapRole() {
 	load := p.getLoad()
 	if j.term.IsDrawDue(p.Now) {
 		end, ticket, other := p.Now+p.AddJitter(bootstrap.TermDuration), p.DrawFraction(), p.SelectRandomRouter()
-		j.term.Draw(end, ticket, routerCount, p.EstimateTabCount(), other != nil && load.GetRoom() >= other.load.GetRoom())
+		j.term.Draw(end, ticket, routerCount, p.EstimateTabCount(), other != nil && !p.IsUnfit() && load.GetRoom() >= p.rateRoom(other))
 	}
 	j.term.Review(p.Now, &j.Tracker, bootstrap.Situation{
-		RouterCount: routerCount, TabCount: p.EstimateTabCount(), HasStoppedGrowing: !p.IsMeshGrowing(), IsDelegate: p.lacksWholeShare() && p.isDelegate(), HasRoom: load.AcceptsLeaf(false),
+		RouterCount: routerCount, TabCount: p.EstimateTabCount(), HasStoppedGrowing: !p.IsMeshGrowing(), IsDelegate: p.lacksWholeShare() && p.isDelegate(), HasRoom: load.AcceptsLeaf(false) && !p.IsUnfit(),
 	})
 }
 

@@ -105,10 +105,12 @@ func (p *Protocol) rankAttachment(l *Link) int {
 	switch {
 	case l.Via != nil || (l.isAskedToMove && !p.IsNeededElsewhere(l)):
 		return 0
+	case p.isNeighborUnfit(l):
+		return 1 + driver.CompareBools(!l.IsSpare, false)
 	case p.IsNeededElsewhere(l):
-		return 3 + driver.CompareBools(!l.IsSpare, false)
+		return 5 + driver.CompareBools(!l.IsSpare, false)
 	}
-	return 1 + driver.CompareBools(!l.IsSpare, false)
+	return 3 + driver.CompareBools(!l.IsSpare, false)
 }
 
 // maintainAttachments closes the spare links to routers, and dials the missing ones.

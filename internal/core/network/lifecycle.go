@@ -51,7 +51,7 @@ func (p *Protocol) VerifyLinksAfterPause(gap time.Duration) {
 
 // TickNetwork runs the periodic work on links, joining, roles, the share and gossip.
 func (p *Protocol) TickNetwork() {
-	p.uplinkMeter.tick(p.Now)
+	p.uplinkMeter.tick(p.Now, p.Transport.GetUplinkRate())
 	p.expireLinks()
 	wasSlow := p.Transport.IsSlow()
 	if p.Transport.Tick(); wasSlow != p.Transport.IsSlow() {

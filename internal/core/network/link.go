@@ -109,7 +109,9 @@ type FirstValue struct {
 // linkSetup is the state of a link that is not ready yet.
 type linkSetup struct {
 	expiresAt wire.Time
-	offerID   uint64
+	// answeredAt is when the answer to this peer's offer arrived, or zero.
+	answeredAt wire.Time
+	offerID    uint64
 	// isAttachment marks a leaf's offer that this router has accepted.
 	isAttachment bool
 	// offerMayUseTURN is signalHeader.mayUseTURN of that offer.
@@ -138,6 +140,7 @@ type linkSet struct {
 	setupCount int
 	// DirectCount counts the links that are connections of the driver.
 	DirectCount int
+	dialTimes
 }
 
 // GetByID returns the link with id, or nil.
@@ -264,6 +267,9 @@ func (p *Protocol) HandleLinkClosed(id driver.LinkID) {
 }
 
 func (p *Protocol) openLink(l *Link) {
+	if l.Setup.answeredAt != 0 {
+		p.Links.recordHandshake(p.Now - l.Setup.answeredAt)
+	}
 	if l.Setup.relayedLink != nil {
 		p.adoptConnection(l)
 		return
@@ -399,6 +405,8 @@ func (p *Protocol) expireLinks() {
 			p.recordFailedDial(l)
 			p.CloseLink(l)
 			p.relayFailedDial(l)
+		} else if l.State == LinkConnecting && l.IsOfferer && p.isLargeMesh() {
+			p.Table.MaintainAt = min(p.Table.MaintainAt, l.Setup.expiresAt)
 		}
 	}
 }

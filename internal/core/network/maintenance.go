@@ -10,6 +10,10 @@ import (
 // maintainTable releases spare links, seeks missing ones and updates the role.
 func (p *Protocol) maintainTable() {
 	p.Table.MaintainAt = p.Now + p.AddJitter(10*time.Second)
+	if p.isLargeMesh() {
+		// See getDialDeadline.
+		p.expireLinks()
+	}
 	if p.Join.JoinedAt == 0 || (p.isFounder() && p.Role == RoleJoining) {
 		return
 	}
@@ -44,6 +48,10 @@ func (p *Protocol) recordJoiningNeighbors() {
 			count++
 		}
 	}
+	if p.estimatePeerCount() >= 2*overlay.MinRouterCount {
+		// Below that, routers whose estimate lags would go on inviting every newcomer.
+		count -= int(replacementFactor*p.Table.lostRouterCount + 0.5)
+	}
 	if count >= growingJoiningCount {
 		p.Table.growingUntil = p.Now + 2*p.getFindTimeout()
 	}
@@ -58,17 +66,17 @@ func (p *Protocol) advertiseLoad() {
 	if !p.IsMeshGrowing() {
 		p.shedLeaves(load)
 	}
-	if isFull := !p.HasLinkCapacity(reserve); isFull != p.Table.isFull || (load.Supersedes(p.Roles.reportedLoad) && !p.IsCongested()) {
-		p.Table.isFull, p.Roles.reportedLoad = isFull, load
+	if isFull := !p.HasLinkCapacity(reserve); isFull != p.Table.isFull || ((load.Supersedes(p.Roles.reportedLoad) || (p.Roles.isLoaded != p.uplinkMeter.isLoaded && p.isLargeMesh())) && !p.IsCongested()) {
+		p.Table.isFull, p.Roles.reportedLoad, p.Roles.isLoaded = isFull, load, p.uplinkMeter.isLoaded
 		for _, r := range p.Table.ListRouters() {
 			p.SendHello(r.Link)
 		}
 	}
 }
 
-// isUnneeded reports whether l leads to a full router that another could replace.
+// isUnneeded reports whether l leads to a full or unfit router that another could replace.
 func (p *Protocol) isUnneeded(l *Link) bool {
-	return l.isFull && l.isRemoteSpare && p.Role == RoleRouter && p.isInLargeBucket(l.Peer)
+	return ((l.isFull && l.isRemoteSpare) || (p.isNeighborUnfit(l) && !p.IsUnfit())) && p.Role == RoleRouter && p.isInLargeBucket(l.Peer)
 }
 
 // mayBeSplit reports whether a spare link may be the last between two parts of the mesh: many links are silent, or one

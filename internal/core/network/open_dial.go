@@ -48,7 +48,10 @@ func (p *Protocol) acceptsNewLink(peer wire.PeerID, hopCount uint8) bool {
 	}
 	// Newcomers of one neighbor all reach the same first routers, which pass on what their own slots cannot use.
 	_, slotLinkCount := p.rateNeed(peer)
-	return slotLinkCount < 2 || hopCount >= scatterHopCount
+	if p.IsUnfit() {
+		hopCount /= 2
+	}
+	return (slotLinkCount < 2 && !p.IsUnfit()) || hopCount >= scatterHopCount
 }
 
 // routeOpenDial answers an open dial or passes it on.
@@ -72,6 +75,9 @@ func (p *Protocol) routeOpenDial(m *Routed) {
 		if overlay.IsInRegion(r.Peer, m.Key, terms.prefixBits) && !r.IsAvoided && !r.Link.isFull && !slices.Contains(m.Path, r.Peer) {
 			candidates = append(candidates, r.Link)
 		}
+	}
+	if fit := slices.DeleteFunc(slices.Clone(candidates), p.isNeighborUnfit); len(fit) > 0 {
+		candidates = fit
 	}
 	switch next, _ := p.SelectRoute(m); {
 	case len(candidates) > 0 && m.HopCount < MaxHops/2:

@@ -58,7 +58,10 @@ type roleState struct {
 	isOverloaded, isDeferring bool
 	// hasDrawnRouter is set by drawCrowdRouter.
 	hasDrawnRouter bool
+	// isLoaded is the uplinkMeter's, as the neighbors were last told.
+	isLoaded bool
 	formerRole
+	fitness
 }
 
 // EstimateTabCount returns the estimated number of tabs in the mesh.
@@ -90,11 +93,22 @@ func (p *Protocol) getLoad() overlay.Load {
 func (p *Protocol) sampleLoads() (sample overlay.Sample) {
 	sample.Add(p.getLoad())
 	for _, l := range p.Links.All {
-		if l.IsUsable() && l.DeclaredRole != RoleLeaf {
+		if l.IsUsable() && l.DeclaredRole != RoleLeaf && !p.isNeighborUnfit(l) {
 			sample.Add(l.load)
 		}
 	}
 	return sample
+}
+
+// getLoadedFraction returns the fraction of the fit neighboring routers whose uplink is loaded. A joining neighbor counts as an idle router.
+func (p *Protocol) getLoadedFraction() float64 {
+	count, loadedCount := 1, 0
+	for _, l := range p.Links.All {
+		if l.IsUsable() && l.DeclaredRole != RoleLeaf && !p.isNeighborUnfit(l) {
+			count, loadedCount = count+1, loadedCount+driver.CompareBools(l.isLoaded && l.DeclaredRole == RoleRouter, false)
+		}
+	}
+	return float64(loadedCount) / float64(count)
 }
 
 func (p *Protocol) getTicket() overlay.Ticket {
@@ -103,7 +117,7 @@ func (p *Protocol) getTicket() overlay.Ticket {
 	}
 	return overlay.Candidate{
 		Age: p.Now - p.StartedAt, FreeLinkCount: p.getLoad().FreeLinkCount, IsMobile: p.Options.IsMobile, FeedCount: p.feeds.CountWatched(),
-		SetupCount: p.Roles.setupCount, FailedSetupCount: p.Roles.failedSetupCount,
+		SetupCount: p.Roles.setupCount, FailedSetupCount: p.Roles.failedSetupCount, UplinkClass: p.getUplinkClass(),
 	}.GetTicket()
 }
 
@@ -120,7 +134,8 @@ func (p *Protocol) encodeLoad(w *wire.Writer) {
 	}
 	load.Encode(w)
 	w.PutByte(byte(p.getTicket()))
-	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing() || p.IsMeshStarting(), p.IsRouteOverloaded(), p.areRoutersClosing())
+	w.PutFlags(p.isNewcomer(), p.IsMeshGrowing() || p.IsMeshStarting(), p.IsRouteOverloaded(), p.areRoutersClosing(), p.uplinkMeter.isLoaded)
+	w.Bytes[len(w.Bytes)-1] |= byte(p.getUplinkClass()) << uplinkClassShift
 	w.PutByte(byte(min(4*p.Roles.TabsPerRouter, 255)))
 }
 
@@ -130,12 +145,19 @@ type loadReport struct {
 	isNewcomer, IsMeshGrowing bool
 	isOverloaded              bool
 	areRoutersClosing         bool
+	isLoaded                  bool
+	uplinkClass               overlay.UplinkClass
 	tabsPerRouter             float64
 }
 
+// uplinkClassShift puts the class in the bits of a load report's flags that release 0.4.0 ignores.
+const uplinkClassShift = 5
+
 func decodeLoadReport(r *wire.Reader) (report loadReport) {
 	report.load, report.ticket = overlay.DecodeLoad(r), overlay.Ticket(r.GetByte())
-	r.GetFlags(&report.isNewcomer, &report.IsMeshGrowing, &report.isOverloaded, &report.areRoutersClosing)
+	flags := r.GetByte()
+	(&wire.Reader{Bytes: []byte{flags}}).GetFlags(&report.isNewcomer, &report.IsMeshGrowing, &report.isOverloaded, &report.areRoutersClosing, &report.isLoaded)
+	report.uplinkClass = overlay.UplinkClass(flags >> uplinkClassShift)
 	report.tabsPerRouter = float64(r.GetByte()) / 4
 	return report
 }
@@ -152,13 +174,15 @@ func (p *Protocol) tickRole() {
 	p.advertiseRouter()
 	p.updateOverload()
 	p.updateRouterCloses()
+	p.updateFitness()
 	if p.Role != RoleRouter || p.isFounding() || p.hasJustFounded() {
 		return
 	}
 	p.Roles.wasRouter = p.Roles.wasRouter && p.Now-p.Roles.ChangedAt < EstablishedAge
 	sample, routerCount := p.sampleLoads(), p.estimateRouterCountForRoles()
 	p.Roles.TabsPerRouter, p.Roles.missingLeafCount = sample.GetTabsPerRouter(), sample.CountMissingLeaves(p.getLoad())
-	if p.lacksWholeShare() {
+	mayBeSide := p.lacksWholeShare() && (!p.isLargeMesh() || !p.IsPresumedWhole())
+	if mayBeSide {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
 	}
@@ -170,18 +194,22 @@ func (p *Protocol) tickRole() {
 	// A table is short for a moment while it is built, and after a neighbor has stepped down.
 	needsPhones := p.Now-max(p.Roles.notTinyAt, p.Roles.ChangedAt) > LongPause
 	rate := sample.GetPromotionRate(routerCount)
+	if p.uplinkMeter.isLoaded && p.isLargeMesh() {
+		rate = max(rate, sample.GetBandwidthRate(p.getLoadedFraction()))
+	}
+	// Routes end at the gaps of a new router's table, which makes it the root of other routers' feeds too.
+	if !mayBeSide && (p.Now-p.Roles.ChangedAt > EstablishedAge || routerCount < overlay.MinRouterCount) {
+		rate = max(rate, overlay.GetReliefRate(p.handler.CountRootedFeeds()))
+	}
 	if usual := &p.Roles.usualTabsPerRouter; p.lacksWholeShare() {
 		rate = max(rate, overlay.GetReplacementRate(p.Roles.TabsPerRouter, *usual))
 	} else {
-		// Routes end at the gaps of a new router's table, which makes it the root of other routers' feeds too.
-		if p.Now-p.Roles.ChangedAt > EstablishedAge || routerCount < overlay.MinRouterCount {
-			rate = max(rate, overlay.GetReliefRate(p.handler.CountRootedFeeds()))
-		}
 		*usual += (p.Roles.TabsPerRouter - *usual) / min(1+(p.Now-p.Roles.ChangedAt).Seconds(), usualSampleCount)
 	}
 	if draw := p.DrawFraction(); draw < rate || (isTiny && draw < 0.25) {
+		takesUnfit := isTiny || draw < rate*unfitInvitationFactor || sample.GetPressure() >= mobilePressure
 		p.inviteLeaf(func(l *Link) bool {
-			return l.ticket > overlay.TicketMobile || (p.Now-l.ReadyAt > LongPause && (needsPhones || sample.GetPressure() >= mobilePressure))
+			return (l.ticket > overlay.TicketMobile && (takesUnfit || !p.isNeighborUnfit(l))) || (p.Now-l.ReadyAt > LongPause && (needsPhones || sample.GetPressure() >= mobilePressure))
 		})
 	} else if p.Now-p.Roles.ChangedAt > EstablishedAge && draw > 1-p.getDemotionRate(sample) {
 		p.setRole(RoleLeaf)
@@ -319,7 +347,10 @@ func (p *Protocol) setRole(value role) {
 	p.Role, p.Roles.ChangedAt, t.hasChanged, t.isFull = value, p.Now, true, false
 	if value == RoleRouter {
 		t.findSelfAt, t.NearChangedAt, t.searches = p.Now+transport.InitialRoundTrip, p.Now, nil
-		p.Roles.reportedLoad = p.getLoad()
+		if p.Roles.reportedLoad = p.getLoad(); !p.areNeighborsGrowing() {
+			// A new router has seen no losses yet, so it relies on its neighbors' judgement.
+			t.lostRouterCount += growingJoiningCount
+		}
 	} else {
 		t.discovery = discovery{startedAt: p.Now, unreachable: t.unreachable}
 		p.Join.term.End()

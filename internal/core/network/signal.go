@@ -98,7 +98,11 @@ func (p *Protocol) recordFailedDial(l *Link) {
 		return
 	}
 	if l.State >= LinkConnecting {
+		p.Links.timedOutDialCount++
 		p.addUnreachable(UnreachablePeer{peer: l.Peer, until: p.Now + unreachableInterval})
+	}
+	if l.State == LinkConnecting && l.Setup.firstHop != nil && p.Role == RoleLeaf && p.isLargeMesh() && p.Links.timedOutDialCount < maxTimedOutDialCount {
+		p.Table.attachAt = min(p.Table.attachAt, p.Now)
 	}
 	if value, _ := p.rateNeed(l.Peer); (value == needEssential && !l.isFromTracker) || len(l.Setup.relayTargets) > 0 {
 		p.askNearRouters()
@@ -330,6 +334,6 @@ func (p *Protocol) acceptAnswer(l *Link, description []byte) {
 		p.CloseLink(l)
 		return
 	}
-	l.State, l.Setup.expiresAt = LinkConnecting, p.Now+p.getConnectTimeout()
+	l.State, l.Setup.answeredAt, l.Setup.expiresAt = LinkConnecting, p.Now, p.getDialDeadline(l)
 	p.Host.AcceptAnswer(l.ID, description)
 }

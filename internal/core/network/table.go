@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// growingJoiningCount joining neighbors at once show that the mesh grows fast.
+	// growingJoiningCount joining neighbors at once show that the mesh grows fast, beyond replacementFactor for each lately lost router.
 	growingJoiningCount = 3
+	replacementFactor   = 1.25
+	// lostCountDecay per tick remembers a lost router for about as long as its successor takes to be invited and to build its table.
+	lostCountDecay = 0.92
 
 	// maintenanceDelay batches the link changes that arrive together.
 	maintenanceDelay = 60 * time.Millisecond
@@ -28,6 +31,8 @@ type table struct {
 	MaintainAt wire.Time
 	// growingUntil follows the last time at which the mesh grew fast.
 	growingUntil wire.Time
+	// lostRouterCount counts the neighboring routers that have closed or fallen silent, and falls by lostCountDecay in each tick.
+	lostRouterCount float64
 	// isFull asks the neighbors whose links this peer does not need to replace them.
 	isFull bool
 	attachment
@@ -43,8 +48,9 @@ func (p *Protocol) RebuildRouters() {
 	t := &p.Table
 	hadRouters := len(t.ListRouters()) > 0
 	t.Rebuild(p.ID, p.Links.All, func(l *Link) (Router, bool) {
-		return Router{Peer: l.Peer, Link: l, IsAvoided: l.IsAvoided(p.Now)}, l.IsUsable() && l.Role == RoleRouter
+		return Router{Peer: l.Peer, Link: l, IsAvoided: l.IsAvoided(p.Now), PenaltyBits: p.getPenaltyBits(l)}, l.IsUsable() && l.Role == RoleRouter
 	})
+	t.RootDistance = uint64(overlay.MaxDistance / max(p.estimatePeerCount()/2, 2))
 	if hadRouters && len(t.ListRouters()) == 0 {
 		t.attachAt, t.attachAttempts = p.Now, 0
 	}

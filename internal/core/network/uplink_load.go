@@ -9,6 +9,10 @@ import (
 const (
 	// busyUplinkLoad is the GetUplinkLoad from which a peer declines work that can wait. Bursts of updates need the rest.
 	busyUplinkLoad = 0.4
+	// An uplink is loaded from a mean of loadedUplinkLoad over about meanLoadTickCount ticks, and until unloadedUplinkLoad.
+	loadedUplinkLoad   = 0.5
+	unloadedUplinkLoad = 0.4
+	meanLoadTickCount  = 5
 	// busyHoldTime keeps a peer under load between the bursts of a surge.
 	busyHoldTime = 10 * time.Second
 	// The driver sends about driverPacketBytes with each packet, and driverHandshakeBytes for each connection.
@@ -26,15 +30,20 @@ type uplinkMeter struct {
 	// peakBytesPerSecond is the highest bytesPerSecond since peakAt, which is at most busyHoldTime ago.
 	peakBytesPerSecond float64
 	peakAt             wire.Time
+	meanLoad           float64
+	isLoaded           bool
 }
 
-func (m *uplinkMeter) tick(now wire.Time) {
+// tick runs once per tick. rate is the capacity of the uplink in bytes per second.
+func (m *uplinkMeter) tick(now wire.Time, rate float64) {
 	if elapsed := now - m.tickAt; elapsed > 0 {
 		m.bytesPerSecond += (float64(m.sentBytes)/elapsed.Seconds() - m.bytesPerSecond) / 2
 	}
 	if m.bytesPerSecond >= m.peakBytesPerSecond || now-m.peakAt > busyHoldTime {
 		m.peakBytesPerSecond, m.peakAt = m.bytesPerSecond, now
 	}
+	m.meanLoad += (m.bytesPerSecond/rate - m.meanLoad) / meanLoadTickCount
+	m.isLoaded = m.meanLoad > loadedUplinkLoad || (m.isLoaded && m.meanLoad > unloadedUplinkLoad)
 	m.sentBytes, m.tickAt = 0, now
 }
 

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -119,6 +120,16 @@ func (s Sample) GetPromotionRate(routerCount float64) float64 {
 	return max(min(pressure*math.Sqrt(pressure)*maxGrowthRate, maxLoadGrowthRate), (1-routerCount/MinRouterCount)*driftRate)
 }
 
+// GetBandwidthRate is GetPromotionRate for a router whose uplink is loaded, as are those of loadedFraction of its neighbors.
+// More routers relieve none that has few leaves left.
+func (s Sample) GetBandwidthRate(loadedFraction float64) float64 {
+	const minLoadedFraction, minLeafCount, gain = 0.3, 5, 0.12
+	if leafCount, _ := s.getMeans(); leafCount < minLeafCount {
+		return 0
+	}
+	return (loadedFraction - minLoadedFraction) * gain
+}
+
 // GetReplacementRate is GetPromotionRate for routers that have lost many neighbors. A split or a departure
 // takes leaves too, so more tabs per router than usual show that only routers were lost.
 func GetReplacementRate(tabsPerRouter, usual float64) float64 {
@@ -165,6 +176,7 @@ type Candidate struct {
 	// Of SetupCount connections whose descriptions were exchanged, FailedSetupCount did not open.
 	SetupCount, FailedSetupCount int
 	IsMobile                     bool
+	UplinkClass                  UplinkClass
 }
 
 // GetTicket returns the logarithm of the tab's age, less penalties. An old tab is likely to stay, and one behind a strict NAT fails to link more often.
@@ -180,5 +192,8 @@ func (c Candidate) GetTicket() Ticket {
 	successRate := 1 - float64(c.FailedSetupCount)/float64(c.SetupCount+priorSetupCount)
 	score := math.Log2(1+c.Age.Seconds()) + failureExponent*math.Log2(successRate) + 2*math.Log2(float64(c.FreeLinkCount)/LinkScale) -
 		feedExponent*math.Log2(float64(max(c.FeedCount, freeFeedCount))/freeFeedCount)
+	// Two classes outweigh any likely difference of age.
+	const classExponent = 3
+	score += classExponent * (float64(cmp.Or(c.UplinkClass, baseUplinkClass)) - float64(baseUplinkClass))
 	return Ticket(min(max(math.MaxInt8+stepsPerDoubling*score, float64(TicketMobile+1)), math.MaxUint8))
 }

@@ -13,7 +13,7 @@ import (
 func newTable(self wire.PeerID, peers []wire.PeerID, avoided wire.PeerID) *Table[wire.PeerID] {
 	t := &Table[wire.PeerID]{}
 	t.Rebuild(self, peers, func(peer wire.PeerID) (Router[wire.PeerID], bool) {
-		return Router[wire.PeerID]{peer, peer, peer == avoided}, true
+		return Router[wire.PeerID]{Peer: peer, Link: peer, IsAvoided: peer == avoided}, true
 	})
 	return t
 }

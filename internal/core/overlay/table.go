@@ -49,12 +49,16 @@ type Router[L comparable] struct {
 	Link L
 	// IsAvoided marks a suspect or distrusted link.
 	IsAvoided bool
+	// PenaltyBits is the progress, in bits of the distance to a key, that a route gives up to go around this router.
+	PenaltyBits uint8
 }
 
 // Table holds the routers to which a peer has links. The zero value is empty.
 type Table[L comparable] struct {
 	self    wire.PeerID
 	routers []Router[L] // Nearest first.
+	// RootDistance is the distance to a key within which a router is likely to be its root.
+	RootDistance uint64
 }
 
 // Rebuild replaces the entries by those of links that getEntry accepts.
@@ -81,15 +85,22 @@ func (t *Table[L]) GetNearDistance() uint64 {
 }
 
 // SelectNextHop returns the link closest to key among those under the distance limit, preferring those that are not avoided, or the zero L.
+// A router's penalty applies unless it is so close to key that the route may end there.
 func (t *Table[L]) SelectNextHop(key, limit uint64, excluded wire.PeerID) L {
 	var best, bestAvoided L
-	distance, avoidedDistance := limit, limit
+	distance, avoidedDistance := math.Inf(1), limit
 	for _, r := range t.routers {
 		switch d := uint64(r.Peer) ^ key; {
-		case r.Peer == excluded:
-		case !r.IsAvoided && d < distance:
-			best, distance = r.Link, d
-		case r.IsAvoided && d < avoidedDistance:
+		case r.Peer == excluded || d >= limit:
+		case !r.IsAvoided:
+			weighted := float64(d)
+			if d > t.RootDistance {
+				weighted *= float64(uint64(1) << r.PenaltyBits)
+			}
+			if weighted < distance {
+				best, distance = r.Link, weighted
+			}
+		case d < avoidedDistance:
 			bestAvoided, avoidedDistance = r.Link, d
 		}
 	}
