@@ -32,14 +32,22 @@ func (s *Shortlist) HasAbsentMember() bool {
 	return slices.ContainsFunc(s.members, func(m Member) bool { return m.isAbsent })
 }
 
-// SkipUnready ranks last those of the first fetcherCount members, except self, that have had a step to report their
-// readiness and have not. Any message from such a member restores its rank. It returns when to call it again.
+// hasReadyMemberBesides reports whether a member other than self has reported its readiness for this round, which shows that self gets messages.
+func (s *Shortlist) hasReadyMemberBesides(self wire.PeerID, step time.Duration) bool {
+	return slices.ContainsFunc(s.members, func(m Member) bool { return m.Peer != self && m.readyUntil+step >= s.dueAt })
+}
+
+// SkipUnready ranks last those of the first fetcherCount members, except self, that have had a step to report their readiness and have not.
+// Once one is absent, all others must report within a step. Any message from such a member restores its rank. It returns when to call it again.
 func (s *Shortlist) SkipUnready(self wire.PeerID, fetcherCount int, step time.Duration, now wire.Time) (nextAt wire.Time) {
 	nextAt = wire.Never
 	var unready []wire.PeerID
-	for _, m := range s.members[:min(fetcherCount, len(s.members))] {
-		switch deadline := max(s.dueAt-ReadinessLead, max(m.movedAt, s.changedAt)+step); {
-		case m.Peer == self || !m.IsRanked || m.isAbsent || m.state != attemptWaiting || m.readyUntil+step >= s.dueAt || max(deadline, now) >= s.dueAt:
+	mustAllReport := s.HasAbsentMember() && s.hasReadyMemberBesides(self, step)
+	for index, m := range s.members {
+		deadline := max(s.dueAt-ReadinessLead, max(m.movedAt, s.changedAt)+step)
+		mustReport := (index < fetcherCount && max(deadline, now) < s.dueAt) || (mustAllReport && m.deferredUntil <= s.dueAt)
+		switch {
+		case !mustReport || m.Peer == self || !m.IsRanked || m.isAbsent || m.state != attemptWaiting || m.readyUntil+step >= s.dueAt:
 		case now < deadline:
 			nextAt = min(nextAt, deadline)
 		default:

@@ -311,6 +311,14 @@ func (s *Shortlist) RemoveUnlisted(listed []Member, addedBefore, now wire.Time) 
 	})
 }
 
+// RemoveOutdated is for a peer that has missed results. It removes the members that the list of a later round omits,
+// unless it has heard from them since heardBefore. Another list may add them again.
+func (s *Shortlist) RemoveOutdated(listed []Member, heardBefore wire.Time) {
+	s.members = slices.DeleteFunc(s.members, func(m Member) bool {
+		return (!m.isHeard || m.heardAt < heardBefore) && !slices.ContainsFunc(listed, func(other Member) bool { return other.Peer == m.Peer })
+	})
+}
+
 // RemoveAvailable removes the members that could have paid, once all their attempts are overdue.
 func (s *Shortlist) RemoveAvailable(self wire.PeerID, now wire.Time) {
 	s.removeMembers(now, func(m Member) bool { return m.Peer != self && m.deferredUntil <= now })

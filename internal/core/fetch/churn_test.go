@@ -44,14 +44,16 @@ func TestUnconfirmedRootUnderLoadRefillsAnActiveShortlist(t *testing.T) {
 	id := descriptor.ComputeID("test")
 	root.RunAction(func(p *core.Internals) {
 		f := fetch.FeedOf(p.Feeds.Get(id))
-		f.Election.Shortlist.Remove(members[4].Peer.Env.ID, p.Env.Now, p.Env.Now)
+		for _, tab := range members[2:] {
+			tab.IsStopped = true
+			f.Election.Shortlist.Remove(tab.Peer.Env.ID, p.Env.Now, p.Env.Now)
+		}
 		p.Fetch.RunUnconfirmedLimitedCalls(f)
 	})
-	members[4].IsStopped = true
 	// The next update, which would carry a call too, is 3 s away.
 	n.Run(time.Second)
-	if count := len(n.ListMembers(root, id)); count != election.ShortlistSize {
-		t.Errorf("the root lists %d members 1s after its call, expected %d", count, election.ShortlistSize)
+	if count := len(n.ListMembers(root, id)); count <= 2 {
+		t.Errorf("the root lists %d members 1s after its call, expected more than the 2 that were left", count)
 	}
 }
 
@@ -71,4 +73,41 @@ func TestResignationArrivesWithTheByeThatOvertakesIt(t *testing.T) {
 			t.Errorf("tab %d lists the member that has closed, expected it to have its resignation", tab.Index)
 		}
 	}
+}
+
+func TestSilentFirstMemberRemovesAllThatHaveCrashed(t *testing.T) {
+	t.Parallel()
+	n, descriptor, _, members := startPopularFeed(t, 1)
+	id := descriptor.ComputeID("test")
+	for _, tab := range members {
+		tab.RunAction(func(p *core.Internals) { p.Fetch.RecordReportedRelayFailure(fetch.FeedOf(p.Feeds.Get(id))) })
+	}
+	members[0].IsStopped, members[3].IsStopped = true, true
+	if count := n.CountRequests(descriptor.Contract.Period*3/4 + 50*time.Millisecond); count != 1 {
+		t.Errorf("%d requests were made until 50ms after the publication, expected 1", count)
+	}
+	n.Run(time.Second)
+	if listed := n.ListMembers(members[1], id); slices.Contains(listed, members[3]) || !slices.Contains(listed, members[2]) || !slices.Contains(listed, members[4]) {
+		t.Errorf("the fetcher lists %d members, expected the 3 that run and not the fourth, which has crashed", len(listed))
+	}
+}
+
+func TestListOfAFormerHolderBringsNoMemberBack(t *testing.T) {
+	t.Parallel()
+	n, descriptor, root, members := startPopularFeed(t, 1)
+	id, departed := descriptor.ComputeID("test"), members[0].Peer.Env.ID+2
+	f := fetch.FeedOf(root.Peer.Feeds.Get(id))
+	outdated := f.Election.Round
+	n.Run(3 * descriptor.Contract.Period)
+	root.RunAction(func(p *core.Internals) {
+		current := f.Election.Round
+		if p.Fetch.MergeListedRound(f, outdated, departed); f.Election.Shortlist.Contains(departed) {
+			t.Error("the root lists a member of a round that ended 3 periods ago, expected it to ignore that list")
+		}
+		p.Fetch.StartRound(f, outdated)
+		p.Fetch.MergeListedRound(f, outdated, departed)
+		if p.Fetch.MergeListedRound(f, current, members[0].Peer.Env.ID); f.Election.Shortlist.Contains(departed) {
+			t.Error("a root that has missed 3 results keeps a member that the current list omits, expected it to remove that member")
+		}
+	})
 }

@@ -409,8 +409,12 @@ func (p *Protocol) MergeReply(f *Feed, reply *RoundReply) {
 	if order > 0 {
 		// The members that seemed overdue were in a later round.
 		e.Shortlist.ForgetRemovals()
+		p.removeOutdatedMembers(f, reply.members)
 	}
-	e.Shortlist.MergeReply(reply.members, p.ID, f.IsConfirmedMember(), p.Now)
+	// A former holder that has missed results still lists the members that have left since.
+	if order >= 0 || !reply.HasRound || !p.isRoundOverdue(&reply.Round) {
+		e.Shortlist.MergeReply(reply.members, p.ID, f.IsConfirmedMember(), p.Now)
+	}
 	if reply.confirmedID != 0 {
 		if own := f.Membership; own != nil && own.Outbox != nil && own.Outbox.ID == reply.confirmedID && own.Outbox.Round.Record.Compare(e.Record) == 0 {
 			p.mergeLedger(f, &reply.ledger)

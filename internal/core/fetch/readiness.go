@@ -30,7 +30,8 @@ func (f *Feed) isDueAtKnownTimes() bool {
 func (p *Protocol) needsReadinessCheck(f *Feed) bool {
 	e := f.Election
 	return f.isDueAtKnownTimes() && f.CountWatchers() >= delivery.PopularWeight &&
-		e.HasRound() && e.Failure == driver.StatusLive && e.GetDueTime()-e.AnsweredAt > election.ReadinessLead+p.getStep() && p.Now < e.GetDueTime()
+		e.HasRound() && e.Failure == driver.StatusLive && e.GetDueTime()-e.AnsweredAt > election.ReadinessLead+p.getStep() &&
+		(p.Now < e.GetDueTime() || e.Shortlist.HasAbsentMember())
 }
 
 // runReadinessCheck skips the first members if they are silent, and reports this peer's readiness if it is among them.
@@ -43,14 +44,14 @@ func (p *Protocol) runReadinessCheck(f *Feed) wire.Time {
 	availableCount := e.Shortlist.CountAvailable(p.Now)
 	nextAt := wire.Never
 	// After a failure of the root's copies this peer may be the one that hears nothing. A step lets the tree show that.
-	if p.Now >= e.relay.directUntil {
+	if p.Now >= e.relay.reportUntil {
 		nextAt = e.Shortlist.SkipUnready(p.ID, f.countFetchers(), step, p.Now)
 	}
 	if own := f.Membership; own != nil && e.Shortlist.CountAvailable(p.Now) != availableCount {
 		own.actAt = p.Now
 	}
 	switch reportAt := e.GetDueTime() - election.ReadinessLead - step; {
-	case !p.isTurnAhead(f) || e.readyUntil+step >= e.GetDueTime():
+	case !p.mustReportReadiness(f) || e.readyUntil+step >= e.GetDueTime():
 	case p.Now < reportAt:
 		nextAt = min(nextAt, reportAt)
 	default:
@@ -59,10 +60,10 @@ func (p *Protocol) runReadinessCheck(f *Feed) wire.Time {
 	return nextAt
 }
 
-// isTurnAhead reports whether this peer will request f at the round's due time.
-func (p *Protocol) isTurnAhead(f *Feed) bool {
+// mustReportReadiness reports whether this peer will request f at the round's due time, or may have to because a member is absent.
+func (p *Protocol) mustReportReadiness(f *Feed) bool {
 	e := f.Election
-	return f.IsConfirmedMember() && p.Now < e.GetDueTime() && e.Shortlist.IsRanked(p.ID) && e.Shortlist.IsAmongFirst(p.ID, f.countFetchers()) &&
+	return f.IsConfirmedMember() && p.Now < e.GetDueTime() && e.Shortlist.IsRanked(p.ID) && (e.Shortlist.IsAmongFirst(p.ID, f.countFetchers()) || e.Shortlist.HasAbsentMember()) &&
 		p.getCooldownEnd(f) <= e.GetDueTime()
 }
 
@@ -79,7 +80,7 @@ func (p *Protocol) recordReadiness(f *Feed, m *network.Routed, header *Envelope,
 		return
 	}
 	e.Shortlist.RecordReadiness(m.Origin.Peer, m.Stamp+min(c.duration, driver.FreshnessBound))
-	if header.isTakeover && p.isTurnAhead(f) && !e.Shortlist.IsAmongFirst(m.Origin.Peer, f.countFetchers()) && (e.relay.isTurnRelayed || e.readyUntil < p.Now) {
+	if header.isTakeover && p.mustReportReadiness(f) && e.Shortlist.IsAmongFirst(p.ID, f.countFetchers()) && !e.Shortlist.IsAmongFirst(m.Origin.Peer, f.countFetchers()) && (e.relay.isTurnRelayed || e.readyUntil < p.Now) {
 		p.reportReadiness(f, false)
 	}
 }

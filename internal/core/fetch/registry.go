@@ -58,3 +58,16 @@ func (p *Protocol) countUnansweredCall(f *Feed, listedCount int) {
 		e.UnansweredCallCount++
 	}
 }
+
+// isRoundOverdue reports whether the result of round's request would have arrived by now at a peer that gets the members' messages.
+func (p *Protocol) isRoundOverdue(round *Round) bool {
+	return p.Now > round.GetDueTime()+maxTransitSteps*p.getStep()
+}
+
+// removeOutdatedMembers precedes a later round with the members in listed. A router that has not been a holder
+// for some rounds has missed resignations too, and each such name would keep a place and cost the others a step.
+func (p *Protocol) removeOutdatedMembers(f *Feed, listed []election.Member) {
+	if e := f.Election; !f.IsConfirmedMember() && e.HasRound() && p.isRoundOverdue(&e.Round) {
+		e.Shortlist.RemoveOutdated(listed, p.Now-maxTransitSteps*p.getStep())
+	}
+}

@@ -357,7 +357,9 @@ func (p *Protocol) applyResult(f *Feed, m *network.Routed, received *Result) {
 		}
 		return
 	}
-	p.sampleObservation(f, current, o)
+	if p.sampleObservation(f, current, o); order > 0 && isAnnounced {
+		p.removeOutdatedMembers(f, received.members)
+	}
 	if e.HasRound() {
 		p.checkDueTime(f, received)
 	} else {
