@@ -36,8 +36,10 @@ func (p *Protocol) SendNow(l *Link, m Message) uint16 {
 
 func getClass(kind wire.MessageType) transport.Class {
 	switch kind {
-	case wire.MsgFind, wire.MsgFound, wire.MsgOffer, wire.MsgAnswer, wire.MsgSubscribe, wire.MsgUnsubscribe:
+	case wire.MsgFind, wire.MsgFound, wire.MsgOffer, wire.MsgAnswer:
 		return transport.ClassOverlay
+	case wire.MsgSubscribe, wire.MsgUnsubscribe:
+		return transport.ClassSubscription
 	case wire.MsgClaim, wire.MsgRound, wire.MsgPublish, wire.MsgAnnounce, wire.MsgResult, wire.MsgCall, wire.MsgItem, wire.MsgHeartbeat, wire.MsgPermit,
 		wire.MsgPull, wire.MsgChildUpdate, wire.MsgMissingBase:
 		return transport.ClassUrgent
@@ -106,7 +108,9 @@ func (h *transportHandler) SendPacket(to *transport.Link, packet []byte) {
 	if l.State == LinkClosed {
 		return
 	}
-	p.uplinkMeter.sentBytes += len(packet) + driverPacketBytes
+	if !p.Transport.IsSendingBackground() {
+		p.uplinkMeter.sentBytes += len(packet) + driverPacketBytes
+	}
 	p.Stats.SentBytes += uint64(len(packet))
 	p.Stats.SentBytesByMessage[kind] += uint64(len(packet))
 	p.Stats.SentPacketsByMessage[kind]++

@@ -64,8 +64,8 @@ func TestCongestedPeerMeasuresItsUplink(t *testing.T) {
 	}
 }
 
-func TestUrgentMessageOvertakesTheBacklogOfAnyClass(t *testing.T) {
-	for _, class := range []Class{ClassOverlay, ClassControl, ClassDeferrable} {
+func TestUrgentMessageOvertakesTheBacklogOfOtherClasses(t *testing.T) {
+	for _, class := range []Class{ClassSubscription, ClassControl, ClassDeferrable} {
 		n, hub := newMeasuredStar(40 * time.Millisecond)
 		for range 400 {
 			hub.ends[0].send(make([]byte, 1000), class)
@@ -80,6 +80,21 @@ func TestUrgentMessageOvertakesTheBacklogOfAnyClass(t *testing.T) {
 		if expected := class != ClassDeferrable; hub.IsCongested() != expected {
 			t.Errorf("class %d: IsCongested is %t, expected %t", class, !expected, expected)
 		}
+	}
+}
+
+func TestOverlayGetsTheWholeUplinkIfItNeedsIt(t *testing.T) {
+	n, hub := newMeasuredStar(40 * time.Millisecond)
+	for range 300 {
+		hub.ends[0].send(make([]byte, 1000), ClassUrgent)
+		hub.ends[1].send(make([]byte, 1000), ClassSubscription)
+	}
+	n.run(500 * time.Millisecond)
+	for range 50 {
+		hub.ends[2].send(make([]byte, 1000), ClassOverlay)
+	}
+	if n.run(900 * time.Millisecond); len(hub.ends[2].remote.received) != 50 {
+		t.Errorf("%d messages have arrived after 900 ms, expected 50", len(hub.ends[2].remote.received))
 	}
 }
 
@@ -126,5 +141,22 @@ func TestRepairBudgetFollowsTheSpareUplink(t *testing.T) {
 	n.runWithLoad(hub, 15*time.Second, 4*time.Millisecond, 500)
 	if count := countRepairTokens(hub); count > 3*MaxRepairTokens/2 {
 		t.Errorf("a full uplink has %d tokens, expected about %d", count, MaxRepairTokens)
+	}
+}
+
+func TestWaitForOneLinkIsNoCongestion(t *testing.T) {
+	n, hub := newMeasuredStar(40 * time.Millisecond)
+	end := hub.ends[0]
+	end.latency = time.Second
+	n.runWithTraffic(3*time.Second, hub.ends...)
+	for range 12 {
+		end.send(make([]byte, 1000), ClassControl)
+	}
+	n.run(testStep)
+	end.latency = 40 * time.Millisecond
+	for range 30 {
+		if n.run(100 * time.Millisecond); hub.IsCongested() {
+			t.Fatal("the hub is congested with an idle uplink")
+		}
 	}
 }

@@ -80,7 +80,8 @@ type Transport struct {
 	buffer                                []byte
 	bulk                                  []*bulkTransfer
 	queues                                [ClassInteractive][]queuedMessage
-	flushTurn                             int // The position in the current round of Flush.
+	wasFull                               bool // The window has ended the last Flush. Otherwise a queued message waits only for its own link.
+	flushTurn                             int  // The position in the current round of Flush.
 	idle                                  []queuedMessage
 	inFlightBytes                         int
 	window                                float64
@@ -94,6 +95,7 @@ type Transport struct {
 	repairDeficitUntil, probeDeficitUntil wire.Time
 	gatherUntil                           wire.Time
 	watchedFeedCount                      int
+	isSendingBackground                   bool
 	wasInteractive                        bool // The last fragment was of an interactive transfer.
 }
 
