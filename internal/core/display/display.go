@@ -43,6 +43,8 @@ type State struct {
 	forks        *displayedForks
 	// sequence has the fingerprints of the publications that directly precede Displayed.
 	sequence []uint32
+	// maxReusedVersion is the highest number that an earlier numbering may have used, or zero if none is known.
+	maxReusedVersion uint64
 }
 
 // StartDisplay begins the catch-up of a new subscription, which is the same with any storage and with none.

@@ -151,3 +151,22 @@ func TestConfirmationOfAnotherCallDoesNotStopTheRetriesOfACallByHash(t *testing.
 		t.Errorf("the call by hash has made %d attempts in 5 s, expected at least 4", count)
 	}
 }
+
+// last-1. The watcher holds nothing, so only its display knows of the earlier content.
+func TestWatcherThatHasShownAReplacementReturnsNoValueForItsNumber(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 6, true, 300)
+	n.Loss = 0
+	watcher := n.AddTab(driver.Options{IsReceiveOnly: true})
+	watcher.Subscribe(n.descriptor, driver.SubscribeOptions{})
+	n.Run(20 * time.Second)
+	version := n.waitUntilSaved()
+	n.replaceVersion(version)
+	n.isHalted = false
+	n.Run(time.Second)
+	request, _ := watcher.StartGets(n.descriptor, version, nil)
+	if n.Run(replication.GetTimeLimit); len(watcher.Unconfirmed[request]) != 2 {
+		t.Errorf("Get returned %v and listed %d contents, expected an error with 2", watcher.Gets[request], len(watcher.Unconfirmed[request]))
+	}
+	n.requireResult(watcher, n.waitUntilSaved(), 3*time.Second, true)
+}
