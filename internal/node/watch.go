@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,8 +56,10 @@ type watch struct {
 	storageKey       core.FeedID
 	isFloorInherited bool
 	foreignFloor     *foreignFloor
-	cached           *core.Record
-	checked          checkedValue
+	// firstSampleHash is that of the content whose first sample is stored, if needsFirstSample.
+	firstSampleHash [sha256.Size]byte
+	cached          *core.Record
+	checked         checkedValue
 	// published is the check of shown.
 	published  checkedValue
 	isChecking bool
@@ -249,7 +253,7 @@ func (n *Node) collectWrites() (map[*watch]checkedValue, storeWrite) {
 		}
 		encoded := write.value.Record.Encoded
 		transaction.values[w.storageKey] = storedValue{record: encoded, epoch: write.value.Epoch, ownerTag: computeOwnerTag(&w.feed, encoded)}
-		if w.isFloorInherited {
+		if transaction.addFirstSample(w, write.value.Record); w.isFloorInherited {
 			// The next owner must not inherit it too.
 			transaction.deletedKeys = append(transaction.deletedKeys, w.id)
 		}
@@ -261,6 +265,7 @@ func (n *Node) collectWrites() (map[*watch]checkedValue, storeWrite) {
 func (n *Node) recordStoredValue(w *watch) {
 	w.stored, w.cached, w.isFloorInherited = w.shown, nil, false
 	w.stored.Epoch += n.startEpoch
+	w.firstSampleHash = w.shown.Record.Hash
 	if source := w.feed.Source; source.IsPrivate && source.Owner == "" {
 		n.lastFetches[w.storageKey] = w.feed.getFetchIdentity()
 	} else {
@@ -288,9 +293,10 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 	n.subscriptionMutex.Lock()
 	defer n.subscriptionMutex.Unlock()
 	floor, err := n.loadFloor(id, &feed)
+	firstSampleHash, sampleErr := n.loadFirstSample(&feed, &floor)
 	if n.ctx.Err() != nil {
 		return nil, ErrClosed
-	} else if err != nil {
+	} else if err = cmp.Or(err, sampleErr); err != nil {
 		return nil, fmt.Errorf("read the state directory: %w", err)
 	}
 	subscription := &Subscription{node: n, id: id, feed: feed}
@@ -303,8 +309,8 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 			}
 			w = &watch{
 				id: id, feed: feed, credentialsID: n.selectCredentialsID(&feed), storageKey: floor.key, isFloorInherited: floor.isInherited, cached: floor.decodeCachedRecord(),
-				foreignFloor: floor.buildForeignFloor(&feed),
-				status:       driver.StatusUnconfirmed, state: State{Status: driver.StatusUnconfirmed}, hasChanged: make(chan struct{}),
+				foreignFloor: floor.buildForeignFloor(&feed), firstSampleHash: firstSampleHash,
+				status: driver.StatusUnconfirmed, state: State{Status: driver.StatusUnconfirmed}, hasChanged: make(chan struct{}),
 			}
 			w.leaseTimer = time.AfterFunc(time.Hour, func() { n.callInTurn(&n.subscriberQueue, func(core.Time) { n.markChanged(w) }) })
 			n.watches[id] = w

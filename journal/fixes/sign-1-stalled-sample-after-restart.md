@@ -12,5 +12,9 @@
 
 **Cost.** None.
 
-**What remains.** If the proxy and every watcher restart within one stall, the content is live for up to `maxIntervalMs` after the last stored sample: the expected failure `restarted-sample`.
-Storage would have to keep the time of the first equal sample beside that of the last, which the rules for floors need. That is a change of both stores, and was not tried.
+**When the proxy restarts too** (`restarted-sample`). If the proxy and every watcher restarted within one stall, the content was live for up to `maxIntervalMs` after the last stored sample.
+A page now stores a repeated sample with the time of the first, as it already did for a repeated poll. A native peer keeps the announcement of the first sample under a second key, whose age it takes for the floor's.
+That needs no new format, and costs one small write for each new content of such a feed. Not storing the repeated samples was rejected, because the floor must have the last displayed version.
+The tests are `TestStalledSampleIsNotLiveAfterTheProxyAndItsWatcherRestart`, and "a stalled sample of a proxy is not live after a reload".
+
+**What remains.** A watcher with empty storage and a new proxy know nothing of the stall (U2).

@@ -192,10 +192,10 @@ export class FeedDisplay<T> {
     return mesh?.entry.publishedAt !== publishedAt || getEvidenceTime(mesh) > (mesh.receivedAt ?? -Infinity) + FIRST_LEASE_TOLERANCE_MS;
   }
 
-  /** Returns `storedAt` if `entry` is the polled or restored entry again, which a private feed or a new round of the mesh stores anew. */
+  /** Returns `storedAt` if `entry` is the polled or restored entry again, which a private feed or a new round of the mesh stores anew, or a further sample of its content. */
   private findFirstStoredAt(entry: Entry): number | undefined {
     const { lastEntry: last, storedAt } = this;
-    if (last?.epoch !== entry.epoch || storedAt === undefined || this.isNewFromMesh) return undefined;
+    if (last?.epoch !== entry.epoch || storedAt === undefined || (this.isNewFromMesh && !this.feed.contract.hasSampleVersions)) return undefined;
     return findFirstReceipt(this.feed.contract, toSample(entry), [{ sample: toSample(last), receivedAt: storedAt }])?.receivedAt;
   }
 

@@ -225,6 +225,25 @@ test.for([
   }
 });
 
+test('a stalled sample of a proxy is not live after a reload, although each of its versions was stored', async () => {
+  const proxy = { url: 'https://proxy.test/', publicKey: 'ab'.repeat(32) };
+  const feed = httpSource<number>({ key: 'k', scope: 'public', proxy, timing: { mode: 'sampled', periodMs: 2000, maxIntervalMs: 4000 } });
+  const mesh = openMesh({ mode: 'mesh' });
+  const displaySample = (price: number, leaseMs = 5000): Promise<void> => getWorker().display(Date.now(), price, { leaseMs, publishedAt: Date.now() });
+  await watchFeed(mesh, feed);
+  for (let elapsedMs = 0; elapsedMs < 20_000; elapsedMs += 2000) {
+    await displaySample(100, Math.min(5000, 9000 - elapsedMs));
+    await advance(2000);
+  }
+  mesh.close();
+  const states = await watchFeed(openMesh({ mode: 'mesh' }), feed);
+  await displaySample(100);
+  expect([listLive(states), states.at(-1)]).toEqual([[], expect.stringMatching(/^stale .* 100$/)]);
+  await advance(2000);
+  await displaySample(101);
+  expect(states.at(-1)).toMatch(/^live .* 101$/);
+});
+
 test('overdue polled content without versions is not live in any later page of the mesh, until it changes', async () => {
   const feed = declarePrices({ response: { content: 'price' }, timing: OVERDUE_TIMING });
   let mesh = openMesh({ mode: 'direct' });

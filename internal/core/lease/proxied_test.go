@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // A relay requests a stalled provider every 2 s, and claims for each signed result that its lease never ends.
@@ -54,20 +53,6 @@ func TestStalledSampleHasNoNewLeaseAfterARestart(t *testing.T) {
 			t.Errorf("stored %t: lease starts at %v, expected -15s", isStored, leaseAt)
 		}
 	}
-}
-
-func TestStalledSampleHasNoNewLeaseAfterTheProxyHasRestartedToo(t *testing.T) {
-	knownbug.ExpectFailure(t, "restarted-sample", "lease starts at 0s", func(t *testing.T) {
-		contract := &record.Contract{Timing: record.TimingSampled, Period: 2 * time.Second, MaxInterval: 10 * time.Second, Proxied: record.ProxiedTerms{HasSampleVersions: true}}
-		// The content is 25 s old. Its last sample was stored 2 s ago, and the new instance reports no lag.
-		var tab testTab
-		tab.setReference(localOrigin, 0, 0)
-		tab.watch.Restore(buildSample(providerOrigin-2000), localOrigin-2*time.Second, localOrigin)
-		tab.observe(contract, buildSample(providerOrigin), &Observation{SentAt: localOrigin, ReceivedAt: localOrigin, WallClock: providerOrigin})
-		if leaseAt := tab.watch.GetLeaseTime(contract, tab.known, tab.getClaim(), false, &tab.reference, localOrigin) - localOrigin; leaseAt > -FreshnessBound {
-			t.Errorf("lease starts at %v, expected it to have ended", leaseAt)
-		}
-	})
 }
 
 func buildSample(observedAt int64) *record.Record {
