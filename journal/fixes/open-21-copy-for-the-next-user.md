@@ -15,12 +15,21 @@ that names no user counts as another user's with each subscription.
 
 **Cost.** Behind a service worker, a new user whose first response is in the same second as the previous one's waits 1.1 s and pays twice.
 
+## Copies without a `Date`
+
+Two setups still gave the next user a copy (`private-copy`). A provider refuses `_fetchmesh`, and a service worker forces the HTTP cache or keeps a copy under another path. Or a `fetch` function constructs its response from its own copy.
+
+**Fix.** For such a response the browser keeps 16-bit fingerprints of the `owner` and the body. Another owner's equal body is an error that names the remedies.
+That would refuse two empty accounts, so it applies only where a copy is possible: behind a service worker without the nonce and without `no-store`, and to a function that has not read `init.signal`, and so has not passed the request on.
+
+**Test.** The second half of `js/test/private-copies.test.ts`.
+
+**Cost.** In those setups the second of two owners with equal data has that error until the data differs, or the source has `cacheBusting: false`.
+
+**Not chosen.** Requiring `no-store` would stop every such source behind an ordinary service worker, which `e2e/service-worker.test.ts` supports. Probing the function with an aborted signal sends an uncounted request if it drops the signal.
+
 **What remains** (`private-copy`).
 
-- A provider refuses `_fetchmesh`, and a service worker forces the HTTP cache or keeps a copy under another path. The page sees the same
-  response as from a service worker that passes the request on. Requiring `no-store` there would stop every such source behind an ordinary
-  service worker, which `e2e/service-worker.test.ts` supports.
-- A `fetch` function constructs its response from its own copy. It looks like any adapter for another HTTP client.
+- The source has no `owner`. An equal body is then also that of a user who has returned or has a new token.
+- The function reads `signal` before it answers from its copy, and ignores the URL's query.
 - The copy is of a response that the page did not get, such as one to a request that the sign-out aborted.
-
-Refusing a body that equals the previous user's would cover these, and would refuse two empty accounts for good.

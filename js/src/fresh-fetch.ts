@@ -6,6 +6,7 @@ import { encodeBasicCredentials } from './direct/redact.ts';
 import { isRenderingSignal, toError } from './errors.ts';
 import { HttpCacheBypass, selectCacheMode } from './http-cache.ts';
 import { addQueryNonce, createNonce, hasNonce, removeFragment } from './nonce.ts';
+import { unprovenResponses } from './private-bodies.ts';
 import { PrivateDates } from './private-dates.ts';
 import { RedirectMemory, splitQuery } from './redirects.ts';
 import { hasCurrentDate, isConstructedResponse, isPageControlled } from './service-worker.ts';
@@ -184,6 +185,9 @@ export class FreshFetcher {
       if (!hasQueryNonce) this.isNonceAccepted.delete(splitQuery(request.url)[0]);
       refuseResponse(verified ?? response, UNPROVEN_MESSAGE);
     }
+    // A service worker can force the HTTP cache, which then answers with any response that it may store.
+    const mayBeForcedCopy = isPageControlled() && !mayHaveNonce && request.method === 'GET' && !/no-store/i.test(verified.headers.get('Cache-Control') ?? '');
+    if (mayBeForcedCopy) unprovenResponses.set(verified, true);
     return verified;
   }
 
@@ -200,11 +204,10 @@ export class FreshFetcher {
   }
 
   private async sendToUrl(request: FreshRequest, declaredUrl: string, signal: AbortSignal): Promise<Response> {
-    const { method, headers, body, fetch: fetchOption } = request;
+    const { fetch: fetchOption } = request;
     const url = this.redirects.resolve(declaredUrl);
     try {
-      // That function may replace the headers, so only the cache mode can bypass the cache.
-      const response = await (fetchOption ? fetchOption(url, { method, headers, body, signal, cache: selectCacheMode(method) }) : this.httpCache.send({ ...request, url }, signal));
+      const response = await (fetchOption ? callFetchOption(fetchOption, { ...request, url }, signal) : this.httpCache.send({ ...request, url }, signal));
       this.redirects.update(removeFragment(declaredUrl), response);
       return response;
     } catch (error) {
@@ -212,6 +215,17 @@ export class FreshFetcher {
       throw message === toError(error).message || isRenderingSignal(error) ? error : new Error(message);
     }
   }
+}
+
+/** A function that constructs a response without reading `signal` has not passed the request on, and may have answered from a copy. */
+async function callFetchOption(fetchOption: NonNullable<FreshRequest['fetch']>, { url, method, headers, body }: FreshRequest, signal: AbortSignal): Promise<Response> {
+  let [isSignalRead, initSignal]: [boolean, RequestInit['signal']] = [false, signal];
+  // The function may replace the headers, so only the cache mode can bypass the cache.
+  const init: RequestInit = { method, headers, body, cache: selectCacheMode(method) };
+  Object.defineProperty(init, 'signal', { get: () => ((isSignalRead = true), initSignal), set: (value: AbortSignal) => (initSignal = value), enumerable: true, configurable: true });
+  const response = await fetchOption(url, init);
+  if (response.url === '') unprovenResponses.set(response, !isSignalRead);
+  return response;
 }
 
 /** Returns the network's response to a request whose `response` lacks the nonce, or undefined if that may be from Cache Storage. */

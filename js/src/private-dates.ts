@@ -6,7 +6,7 @@ import { hashStorageKey } from './value-store.ts';
 /** By then the Date of a copy is too old anyway. */
 const MEMORY_MS = 10_000;
 /** Few enough hex digits that they cannot confirm a guessed password. */
-const FINGERPRINT_LENGTH = 4;
+export const FINGERPRINT_LENGTH = 4;
 const MAX_URL_COUNT = 4096;
 
 /** The Date and the user of the last private response for each URL, in localStorage because a sign-in may load another page. */

@@ -68,12 +68,48 @@ test.for([['an owner', 2], ['a cookie', 3]] as const)('behind a service worker t
   expect([states.at(-1), requestCount]).toEqual([expect.stringMatching(/^live /), expectedCount]);
 });
 
-test.fails('private-copy: a service worker that forces the HTTP cache, before a provider that refuses the nonce, gives the next user no copy', async () => {
-  installServiceWorker('cors', (url) => (url.includes('?_fetchmesh') ? new Response('', { status: 400 }) : Response.json(1)));
-  expect(await listSecondUsersValues((owner) => declareAccount({ owner, url: 'https://api.test/account' }))).toEqual([]);
+/** Its provider refuses the nonce. */
+function installWorkerWithoutNonce(respond: () => Response): void {
+  installServiceWorker('cors', (url) => (url.includes('?_fetchmesh') ? new Response('', { status: 400 }) : respond()));
+}
+
+/** Returns a `fetch` that passes on only its first request. */
+function createCopyingFetch(): NonNullable<HttpSourceOptions<number>['fetch']> {
+  let copy: number | undefined;
+  return (_, init) => Promise.resolve(Response.json((copy ??= init.signal ? balance : 0)));
+}
+
+const declareRemote = (owner: string): Feed<number> => declareAccount({ owner, url: 'https://api.test/account' });
+
+test.for([false, true])('a service worker that forces the HTTP cache, before a provider that refuses the nonce, gives the next owner no copy (new page: %s)', async (isNewPage) => {
+  installWorkerWithoutNonce(() => Response.json(1));
+  expect(await listSecondUsersValues(declareRemote, isNewPage)).toEqual([]);
 });
 
-test.fails('private-copy: a fetch function that constructs its response from a copy gives the next user none', async () => {
-  const fetch = (): Promise<Response> => Promise.resolve(Response.json(1));
+test('a fetch function that constructs its response from a copy gives the next owner an error that names the remedy', async () => {
+  const fetch = createCopyingFetch();
   expect(await listSecondUsersValues((owner) => declareAccount({ owner, fetch }))).toEqual([]);
+  await expect(openMesh({ mode: 'direct' }).fetchDirect(declareAccount({ owner: 'bob', fetch }))).rejects.toThrow(/equals the previous owner's.*cacheBusting/);
+  expect((await openMesh({ mode: 'direct' }).fetchDirect(declareAccount({ owner: 'alice', fetch }))).data).toBe(1);
+});
+
+test.for<[string, () => Response, number]>([
+  ['another body', () => Response.json(balance), 2],
+  ['the same body and no-store', () => Response.json(1, { headers: { 'Cache-Control': 'no-store' } }), 1],
+])('without the nonce, the next owner gets a response with %s', async ([, respond, expected]) => {
+  installWorkerWithoutNonce(respond);
+  expect(await listSecondUsersValues(declareRemote)).toEqual([expected]);
+});
+
+test.for<[string, Partial<HttpSourceOptions<number>>]>([
+  ['passes on the request', { fetch: (_, init) => Promise.resolve(Response.json({ ...init }.signal ? 1 : 0)) }],
+  ['replaces the signal', { fetch: (_, init) => Promise.resolve(Response.json(Object.assign(init, { signal: null }).signal ?? 1)) }],
+  ['is declared to keep no copy', { fetch: () => Promise.resolve(Response.json(1)), cacheBusting: false }],
+])('two owners get equal bodies from a fetch function that %s', async ([, options]) => {
+  expect(await listSecondUsersValues((owner) => declareAccount({ owner, ...options }))).toEqual([1]);
+});
+
+test.fails('private-copy: without an owner, a fetch function that constructs its response from a copy gives the next user none', async () => {
+  const fetch = createCopyingFetch();
+  expect(await listSecondUsersValues(() => declareAccount({ fetch }))).toEqual([]);
 });

@@ -34,11 +34,15 @@ export function getCredentialsKey({ requestSettings, options: { scope, fetch } }
   return `${requestSettings}${functionIds.get(fetch)}`;
 }
 
+/** A chain and an oracle give every user the same data. */
+export function hasUserData(options: CommonSourceOptions): boolean {
+  return options.scope === 'private' && !('chainId' in options) && !('scheme' in options);
+}
+
 /** Reports whether the user of a private feed can change while its declaration stays equal: by a cookie, or by a token that `fetch` looks up. */
 export function hasUnknownUser(options: CommonSourceOptions): boolean {
-  const { scope, owner, fetch, url, headers = {} } = options;
-  // A chain and an oracle give every user the same data.
-  if (scope === 'public' || owner !== undefined || 'chainId' in options || 'scheme' in options) return false;
+  const { owner, fetch, url, headers = {} } = options;
+  if (owner !== undefined || !hasUserData(options)) return false;
   return fetch !== undefined || (maySendCookies(url) && !Object.keys(headers).some((name) => name.toLowerCase() === 'authorization'));
 }
 
