@@ -22,3 +22,7 @@ needed only at the feed's own height.
 **What remains of open-8.** A replacement with the orphan's timestamp is noticed only by a second hash, a removed log or the application's
 own receipt (`sibling-timestamp`). A call cannot read its block's hash, and the parent's hash is equal for siblings. Sending every read
 after a seen block to the provider would end all sharing for pages that watch blocks. A client that is not extended cannot be observed.
+
+That rule was tried for the feed's own height only: a first hash there sends reads to the provider until the feed advances. It is also what every page sees when the feed is the faster source, so
+five tests then found a provider's answer where they expect a shared one. A page that refetches on logs would pay for each refetch, as it does without the mesh.
+No cheaper rule exists. Siblings can agree in every header field that a call can read, so the two cases look the same to the page until a request names the hash. From each tab that ends the sharing, and from the fetcher it makes 2 requests per update, against the limit of 1.5.

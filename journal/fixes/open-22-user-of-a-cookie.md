@@ -19,3 +19,7 @@ and the version stays its floor. After a rejection that floor counts as probably
 cookie, and changes with every other one.
 
 **What remains** (`unnamed-user`). Nothing shows the change before the next response. The Go API keeps its value as before.
+
+A page whose `HttpOnly` cookie has changed sees exactly what it would see without the change, so only refusing the declaration can end this. That was tried as one check in `defineFeed`.
+It refuses every private source of the page's origin that 0.4.0 documents without `owner`, among them `/api/me`, whose user is not known before its first response, and the reproduction of app-1. 41 of the 89 tests that it was run with failed.
+Such a program could only pass a constant `owner`, which has the same fault and loses the guards above.

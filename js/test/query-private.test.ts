@@ -121,7 +121,29 @@ test('fetchQuery leaves no private data in the cache', async () => {
   expect([await result, client.getQueryData(queries.getOptions(account).queryKey)]).toEqual(['alice', undefined]);
 });
 
-test.fails('unnamed-user: a render that is suspended when the user changes does not give the next one its response', async () => {
+// read-1. React renders a suspended component again by itself after 300 ms.
+test.for([false, true])('a render that is suspended when the user changes does not give the next one its response (StrictMode: %s)', async (isStrict) => {
+  provider.responseMs = 800;
+  const page = render(null);
+  for (const [user, durationMs] of [['alice', 400], ['bob', 300], ['bob', 100], ['carol', 2000]] as const) {
+    page.rerender(buildTree(isStrict, createElement(Account, { key: (provider.user = user), user, useData: HOOKS.useSuspenseQuery })));
+    await advanceRendering(durationMs);
+  }
+  expect([...new Set(commits)]).toEqual(['carol: carol']);
+});
+
+test.for([[undefined, 4], ['alice', 1]] as const)('a suspense query with the owner %s, whose parent keeps rendering, loads with %d requests', async ([owner, expectedCount]) => {
+  provider.responseMs = 800;
+  const feed = declareAccount('account', owner);
+  const page = render(null);
+  for (let step = 0; step < 20; step++) {
+    page.rerender(buildTree(false, createElement(Account, { user: 'alice', useData: () => useSuspenseQuery(queries.getOptions(feed), client).data })));
+    await advanceRendering(100);
+  }
+  expect([commits.at(-1), provider.requestCount]).toEqual(['alice: alice', expectedCount]);
+});
+
+test.fails('unnamed-user: a render that has just suspended when the user changes does not give the next one its response', async () => {
   const buildPage = (user: string): ReactNode => buildTree(false, createElement(Account, { key: (provider.user = user), user, useData: HOOKS.useSuspenseQuery }));
   const page = render(buildPage('alice'));
   await advanceRendering(100);

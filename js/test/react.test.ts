@@ -1,10 +1,10 @@
 // @vitest-environment happy-dom
 import { act, cleanup, renderHook } from '@testing-library/react';
-import { Activity, createElement, StrictMode, useLayoutEffect, type ReactNode } from 'react';
-import { createRoot } from 'react-dom/client';
-import { afterEach, expect, onTestFinished, test, vi } from 'vitest';
+import { StrictMode } from 'react';
+import { afterEach, expect, test, vi } from 'vitest';
 import { useFeed, useReadStatus } from '../src/react.ts';
 import type { ReadStatus } from '../src/viem/read-status.ts';
+import { renderInActivity } from './activity.ts';
 import { advance, declarePrices, formatState, getWorker, openMesh, server, watchFeed } from './page.ts';
 
 afterEach(cleanup);
@@ -87,20 +87,6 @@ test('after close the hook keeps its value, stale', async () => {
   act(() => mesh.close());
   expect(result.current).toMatchObject({ status: 'stale', staleReason: 'suspended', data: 100 });
 });
-
-/** Renders `useText` in a memoized child of `<Activity>`. The result sets its mode, and returns the text that the browser would paint first. */
-function renderInActivity(useText: () => string): (mode: 'visible' | 'hidden') => Promise<string | null> {
-  const container = document.createElement('div');
-  const root = createRoot(container);
-  onTestFinished(() => root.unmount());
-  const child = createElement(() => useText());
-  function Parent({ mode, onPaint }: { mode: 'visible' | 'hidden'; onPaint: () => void }): ReactNode {
-    // A microtask runs after the commit and its synchronous updates, and before the passive effects.
-    useLayoutEffect(() => queueMicrotask(onPaint));
-    return createElement(Activity, { mode, children: createElement('p', null, child) });
-  }
-  return (mode) => new Promise((resolve) => root.render(createElement(Parent, { mode, onPaint: () => resolve(container.textContent) })));
-}
 
 // oracle-5.
 test.each(['public', 'private'] as const)('a %s feed that Activity reveals is not painted with its state from before it was hidden', async (scope) => {

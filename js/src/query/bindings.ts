@@ -7,14 +7,19 @@ import type { Feed, FeedState, Mesh } from '../types.ts';
 import { MAX_RESTART_COUNT } from '../unstable-source.ts';
 import { hashStorageKey } from '../value-store.ts';
 import { enableRenderGuards, setRenderGuard } from './first-render.ts';
+import { requestHiddenRender, requestHiddenRenders, trackObserver } from './hidden-observers.ts';
 import { LIVE_VALUE_TIMEOUT_MS, StaleFeedError } from './live-data.ts';
 
 /** Marks the id of a private feed, so that its restored data is known as such before the feed is declared. */
 const PRIVATE_PREFIX = 'private ';
 /** A suspended render may wait for another feed before it is repeated. */
 const SUSPENSE_TIMEOUT_MS = LIVE_VALUE_TIMEOUT_MS + 5000;
-/** A render follows a result within this time. */
+/** A render follows a result, or the start of a subscription, within this time. */
 const RESTART_WINDOW_MS = 250;
+/** React repeats a suspended render within this time. After a restart nothing else is due, because the query's state has not changed. */
+const REPEATED_RENDER_MS = 50;
+/** More restarts would delay a component whose parent keeps rendering. */
+const MAX_SUSPENDED_RESTART_COUNT = 3;
 const LOADING_STATE = { status: 'loading' } as const;
 const EMPTY_STATE: Partial<QueryState> = { status: 'pending', data: undefined, dataUpdatedAt: 0, error: null };
 
@@ -35,6 +40,8 @@ function isFeedQueryKey(key: QueryKey): key is FeedQueryKey {
 const getId = ({ queryKey }: Query): string => (queryKey as FeedQueryKey)[2];
 const isPrivate = (query: Query): boolean => getId(query).startsWith(PRIVATE_PREFIX);
 const hasOnlyError = ({ state }: Query): boolean => state.status === 'error' && state.data === undefined;
+/** A private suspense query has no data without a subscription, so each such render would start one. */
+const canRenderHidden = (query: Query, { suspense }: DefaultedQueryObserverOptions): boolean => !suspense || !isPrivate(query);
 
 /** Returns the only data that a private query has without a subscription. TanStack Query would put it back in every render. */
 function getInitialData({ options: { initialData } }: Query): unknown {
@@ -57,6 +64,8 @@ interface Binding {
   readonly observers: WeakSet<object>;
   /** Set while a suspended render, which has no observer yet, needs the subscription. */
   suspenseTimer?: ReturnType<typeof setTimeout> | undefined;
+  /** How many subscriptions in a row that render has ended before their first result. */
+  suspendedRestartCount?: number;
 }
 
 /**
@@ -126,6 +135,7 @@ export class QueryBindings {
       case 'observerAdded':
         return this.handleNewObserver(query, event.observer as QueryObserver);
       case 'observerRemoved':
+        if (canRenderHidden(query, (event.observer as QueryObserver).options as DefaultedQueryObserverOptions)) requestHiddenRender(event.observer as QueryObserver);
         return binding && isPrivate(query) && query.getObserversCount() === 0 && binding.suspenseTimer === undefined ? this.detachBinding(binding) : this.updateBinding(query);
       case 'observerOptionsUpdated':
         return this.updateBinding(query);
@@ -143,6 +153,10 @@ export class QueryBindings {
     // An observer that is disabled now may be enabled later.
     const feed = this.feedsByFunction.get(observer.options.queryFn as object);
     if (feed ? hasUnknownUser(getDefinition(feed).options) : isPrivate(query)) enableRenderGuards(observer);
+    trackObserver(observer, (options) => {
+      const rendered = this.cache.get(options.queryHash);
+      return rendered && isFeedQueryKey(rendered.queryKey) && canRenderHidden(rendered, options) ? rendered : undefined;
+    });
     const previous = this.bindings.get(getId(query));
     if (previous?.observers.has(observer)) return this.updateBinding(query);
     if (previous && !previous.unsubscribe) this.endBinding(previous);
@@ -157,14 +171,28 @@ export class QueryBindings {
     const isGuarded = binding.suspenseTimer === undefined;
     // React keeps the previous component mounted while the next one is suspended, so the subscription would not end.
     if (suspense && isGuarded) this.endBinding(binding);
-    if (suspense) this.startHold(binding.query);
+    if (suspense) this.renewHold(binding.query);
     return isGuarded;
   }
 
   private holdForSuspense(query: Query): void {
     const isRepeated = this.bindings.get(getId(query))?.suspenseTimer !== undefined && query.getObserversCount() === 0;
     const isSuspending = query.state.fetchStatus === 'fetching' && !query.isActive();
-    if ((query.options as DefaultedQueryObserverOptions).suspense && (isRepeated || isSuspending)) this.startHold(query);
+    if (!(query.options as DefaultedQueryObserverOptions).suspense) return;
+    if (isRepeated) this.renewHold(query);
+    else if (isSuspending) this.startHold(query);
+  }
+
+  /** Takes in a render of a suspense query. If the feed names no user, a late render may be another's than the open request. */
+  private renewHold(query: Query): void {
+    const binding = this.bindings.get(getId(query));
+    const restartCount = binding?.suspendedRestartCount ?? 0;
+    const isRequestOpen = binding && binding.resultAt === undefined && performance.now() - binding.startedAt > (restartCount === 0 ? RESTART_WINDOW_MS : REPEATED_RENDER_MS);
+    const needsRestart = isRequestOpen && restartCount < MAX_SUSPENDED_RESTART_COUNT && hasUnknownUser(getDefinition(binding.feed).options);
+    if (needsRestart) this.endBinding(binding);
+    this.startHold(query);
+    const restarted = needsRestart && this.bindings.get(getId(query));
+    if (restarted) restarted.suspendedRestartCount = restartCount + 1;
   }
 
   private startHold(query: Query): void {
@@ -255,6 +283,7 @@ export class QueryBindings {
     this.writtenQueries.add(query);
     try {
       write();
+      requestHiddenRenders(query);
     } finally {
       if (!isNested) this.writtenQueries.delete(query);
     }
