@@ -29,6 +29,10 @@ const (
 // acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
 // A mesh that lacks a third holder saves nothing, so it takes a newcomer even while it is congested.
 func (p *Protocol) acceptsLeaf(isUrgent bool) bool {
+	if p.isLargeMesh() && p.IsNeighborhoodGrowing() && !p.HasLinkCapacity(reserveGrowth) {
+		// A crowd's leaves can wait behind each other, but only new tables end that wait.
+		return false
+	}
 	return p.Role == RoleRouter && (isUrgent || !p.IsUnfit()) && (!p.IsCongested() || len(p.Table.ListRouters()) < driver.HolderCount-1) && !p.Transport.IsSlow() &&
 		p.Roles.AdmissionDeficitUntil-p.Now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.IsMeshGrowing())
 }

@@ -34,7 +34,7 @@ func (d *dialTimes) recordHandshake(duration time.Duration) {
 // getDialDeadline returns when the dial l, which has just been answered, counts as failed.
 func (p *Protocol) getDialDeadline(l *Link) wire.Time {
 	d, timeout := &p.Links.dialTimes, p.getConnectTimeout()
-	if d.meanHandshakeTime != 0 && d.timedOutDialCount < maxTimedOutDialCount && p.isLargeMesh() && p.hasAlternative(l) {
+	if d.meanHandshakeTime != 0 && d.timedOutDialCount < maxTimedOutDialCount && p.isLargeMesh() && p.hasAlternative(l) && !p.areNeighborsGrowing() {
 		timeout = min(timeout, max(minShortDialTimeout, 2*d.meanHandshakeTime+p.Transport.GetTypicalRoundTrip()))
 		p.Table.MaintainAt = min(p.Table.MaintainAt, p.Now+timeout)
 	}
@@ -42,7 +42,11 @@ func (p *Protocol) getDialDeadline(l *Link) wire.Time {
 }
 
 // isLargeMesh reports whether the mesh has so many routers that a peer can choose among them.
-func (p *Protocol) isLargeMesh() bool { return p.estimatePeerCount() >= overlay.MinRouterCount/2 }
+// In a crowd the estimate of the routers lags far behind.
+func (p *Protocol) isLargeMesh() bool {
+	count := p.estimatePeerCount()
+	return count >= overlay.MinRouterCount/2 || (count >= maxTinyRouterCount && max(p.EstimateTabCount(), float64(p.Join.Tracker.GetMemberCount())) >= overlay.MinRouterCount)
+}
 
 // hasAlternative reports whether another peer would serve as well as that of the dial l, or a neighbor could relay the link.
 func (p *Protocol) hasAlternative(l *Link) bool {

@@ -92,7 +92,7 @@ func (p *Protocol) updateFitness() {
 		return
 	}
 	p.updatePathLength()
-	if p.getTicket() > overlay.TicketMobile && !p.IsUnderLoad() {
+	if p.getTicket() > overlay.TicketMobile && (p.Role == RoleJoining || !p.IsUnderLoad()) {
 		p.Transport.MeasureUplink()
 	}
 	var counts overlay.UplinkCounts

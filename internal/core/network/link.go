@@ -111,7 +111,9 @@ type linkSetup struct {
 	expiresAt wire.Time
 	// answeredAt is when the answer to this peer's offer arrived, or zero.
 	answeredAt wire.Time
-	offerID    uint64
+	// overdueAt is when an answered offer has probably failed to connect, and gives way to new links, or zero.
+	overdueAt wire.Time
+	offerID   uint64
 	// isAttachment marks a leaf's offer that this router has accepted.
 	isAttachment bool
 	// offerMayUseTURN is signalHeader.mayUseTURN of that offer.
@@ -218,7 +220,7 @@ func (p *Protocol) HasLinkCapacity(reserve int) bool {
 }
 
 func (l *Link) isReplaceable(now wire.Time) bool {
-	return l.Via == nil && l.IsOverdue(now)
+	return l.Via == nil && (l.IsOverdue(now) || (l.State == LinkConnecting && l.Setup.overdueAt != 0 && now >= l.Setup.overdueAt))
 }
 
 func (p *Protocol) closeLongestSilentLink() {

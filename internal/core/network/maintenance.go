@@ -48,9 +48,14 @@ func (p *Protocol) recordJoiningNeighbors() {
 			count++
 		}
 	}
-	if p.estimatePeerCount() >= 2*overlay.MinRouterCount {
-		// Below that, routers whose estimate lags would go on inviting every newcomer.
-		count -= int(replacementFactor*p.Table.lostRouterCount + 0.5)
+	// With fewer routers, those whose estimate lags would go on inviting every newcomer. No replacement needs two joining neighbors for three routers.
+	if p.estimatePeerCount() >= 2*overlay.MinRouterCount && 3*count < 2*len(p.Table.ListRouters()) {
+		lostCount := replacementFactor * p.Table.lostRouterCount
+		if p.areNeighborsGrowing() {
+			// The full queues of a surge make links fall silent.
+			lostCount /= 3
+		}
+		count -= int(lostCount + 0.5)
 	}
 	if count >= growingJoiningCount {
 		p.Table.growingUntil = p.Now + 2*p.getFindTimeout()
@@ -76,7 +81,7 @@ func (p *Protocol) advertiseLoad() {
 
 // isUnneeded reports whether l leads to a full or unfit router that another could replace.
 func (p *Protocol) isUnneeded(l *Link) bool {
-	return ((l.isFull && l.isRemoteSpare) || (p.isNeighborUnfit(l) && !p.IsUnfit())) && p.Role == RoleRouter && p.isInLargeBucket(l.Peer)
+	return ((l.isFull && l.isRemoteSpare) || (p.isNeighborUnfit(l) && !p.IsUnfit() && !p.IsMeshGrowing())) && p.Role == RoleRouter && p.isInLargeBucket(l.Peer)
 }
 
 // mayBeSplit reports whether a spare link may be the last between two parts of the mesh: many links are silent, or one

@@ -181,8 +181,7 @@ func (p *Protocol) tickRole() {
 	p.Roles.wasRouter = p.Roles.wasRouter && p.Now-p.Roles.ChangedAt < EstablishedAge
 	sample, routerCount := p.sampleLoads(), p.estimateRouterCountForRoles()
 	p.Roles.TabsPerRouter, p.Roles.missingLeafCount = sample.GetTabsPerRouter(), sample.CountMissingLeaves(p.getLoad())
-	mayBeSide := p.lacksWholeShare() && (!p.isLargeMesh() || !p.IsPresumedWhole())
-	if mayBeSide {
+	if p.lacksWholeShare() {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
 	}
@@ -194,11 +193,12 @@ func (p *Protocol) tickRole() {
 	// A table is short for a moment while it is built, and after a neighbor has stepped down.
 	needsPhones := p.Now-max(p.Roles.notTinyAt, p.Roles.ChangedAt) > LongPause
 	rate := sample.GetPromotionRate(routerCount)
-	if p.uplinkMeter.isLoaded && p.isLargeMesh() {
+	if p.uplinkMeter.isLoaded && p.isLargeMesh() && !p.IsNeighborhoodGrowing() {
 		rate = max(rate, sample.GetBandwidthRate(p.getLoadedFraction()))
 	}
 	// Routes end at the gaps of a new router's table, which makes it the root of other routers' feeds too.
-	if !mayBeSide && (p.Now-p.Roles.ChangedAt > EstablishedAge || routerCount < overlay.MinRouterCount) {
+	mayHaveGaps := p.Now-p.Roles.ChangedAt <= EstablishedAge || p.areNeighborsGrowing()
+	if !p.lacksWholeShare() && (!mayHaveGaps || routerCount < overlay.MinRouterCount) {
 		rate = max(rate, overlay.GetReliefRate(p.handler.CountRootedFeeds()))
 	}
 	if usual := &p.Roles.usualTabsPerRouter; p.lacksWholeShare() {

@@ -20,6 +20,7 @@ const (
 	reserveHysteresis = 5
 	reserveSecondSlot = 20
 	reserveFind       = 12
+	reserveGrowth     = 24
 
 	answerTimeout       = 4 * time.Second
 	unreachableInterval = 60 * time.Second
@@ -223,6 +224,9 @@ func (p *Protocol) sendDescription(l *Link, description []byte) {
 	if l.IsOfferer {
 		l.State, l.Setup.expiresAt = LinkAwaitingAnswer, p.Now+max(answerTimeout, 2*p.getFindTimeout())
 	}
+	if !l.IsOfferer && p.isLargeMesh() {
+		l.Setup.overdueAt = p.Now + p.getFindTimeout()*5/4
+	}
 	if l.Setup.signal == nil {
 		p.sendTrackerDescription(l, description)
 		return
@@ -245,7 +249,9 @@ func (p *Protocol) resolveGlare(peer wire.PeerID) bool {
 		return true
 	}
 	isSimultaneous := existing.State < LinkReady || (existing.Via == nil && p.Now-existing.GetHeardTime() < glareInterval)
-	if isSimultaneous && (!existing.IsOfferer || existing.State == LinkReady || p.ID < peer) {
+	// A peer that offers again has not had the answer in time.
+	isAbandoned := existing.State == LinkConnecting && existing.Setup.overdueAt != 0 && p.Now >= existing.Setup.overdueAt
+	if isSimultaneous && !isAbandoned && (!existing.IsOfferer || existing.State == LinkReady || p.ID < peer) {
 		return false
 	}
 	p.CloseLink(existing)
@@ -277,7 +283,7 @@ func (p *Protocol) HandleOffer(m *Routed, r *wire.Reader) {
 	answer := p.newAnswer(m, terms)
 	if value, _ := p.rateNeed(peer); value == needEssential && terms.Purpose == PurposeRouter {
 		reserve = ReserveEssential
-	} else if reserve == reserveSlot && p.IsMeshGrowing() {
+	} else if reserve == reserveSlot && p.IsMeshGrowing() && (terms.Purpose != PurposeRouter || !p.isLargeMesh()) {
 		reserve = reserveFind
 	}
 	if (p.Role == RoleLeaf && (terms.Purpose != PurposeSlot || !p.handler.MayServeChildren())) || !p.MakeRoom(reserve) {
