@@ -102,7 +102,7 @@ func (p *Protocol) blendLocalEstimate() {
 // recordGrowth raises the estimate at once if a sample of the spacing is too small to be noise.
 // A mesh can double faster than averaging follows.
 func (p *Protocol) recordGrowth(sample float64) {
-	if sample*4 < p.gossip.spacing || (sample < p.gossip.spacing && p.IsMeshGrowing()) {
+	if sample*4 < p.gossip.spacing || (sample < p.gossip.spacing && (p.IsMeshGrowing() || (p.isLargeMesh() && p.areNeighborsGrowing()))) {
 		p.gossip.spacing = blendGeometrically(p.gossip.spacing, sample, 0.5)
 	}
 }
