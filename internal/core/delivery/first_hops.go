@@ -67,7 +67,7 @@ func (p *Protocol) hasFirstHopRelayVacancy(f *Feed, wasFirstHopRelay bool) bool 
 
 // mayBeFirstHopRelay reports whether this peer has the links and the uplink to serve many children.
 func (p *Protocol) mayBeFirstHopRelay(f *Feed) bool {
-	return p.hasTreeLinks(f) && !p.isHolding(f) && p.MayServeChildren() && !p.IsSlowFor(f) && p.network.HasLinkCapacity(minFirstHopRelayFreeLinks-len(f.Node.ListChildren())) &&
+	return p.hasTreeLinks(f) && !p.isHolding(f) && p.MayServeChildren() && !p.IsSlowFor(f) && !p.network.IsUnfit() && p.network.HasLinkCapacity(minFirstHopRelayFreeLinks-len(f.Node.ListChildren())) &&
 		p.getUplinkLoad(f)+3*float64(p.getCopyTime(f))/float64(f.GetUpdateInterval()) < maxUplinkLoad
 }
 

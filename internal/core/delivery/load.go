@@ -93,7 +93,7 @@ func (p *Protocol) getSearchUrgency(f *Feed, openCount int) transport.Urgency {
 
 // mayTryBackup reports whether the peer can afford another backup that has yet to deliver, or one has outdone parent. If none does, the updates are late for everyone.
 func (p *Protocol) mayTryBackup(parent *network.Link) bool {
-	if !p.isBandwidthBound() {
+	if !p.isBandwidthBound() && !p.network.IsUnderLoad() {
 		return true
 	}
 	trialCount := 0

@@ -31,6 +31,10 @@ type Protocol struct {
 	// paidChangeCount is the number of changes from failed parents that the last repair token still pays for.
 	paidChangeCount int
 
+	// silentLinkCount is from silentLinksCountedAt. crashesReportedUntil follows a parent's hop.hasManyCrashedNeighbors.
+	silentLinkCount                            int
+	silentLinksCountedAt, crashesReportedUntil wire.Time
+
 	moveLimiter tree.Limiter
 	neighbors   []neighbor
 	// listReceivedAt is when the last feed list arrived.

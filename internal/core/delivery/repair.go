@@ -25,11 +25,6 @@ const (
 	// minOutlierDelay is the floor of the delivery delay from which an update teaches nothing about the next.
 	minOutlierDelay = 3 * time.Second
 
-	// minProbedSilence is the product of a subtree's watchers and its parent's silence from which a ping is worth its bytes.
-	minProbedSilence = 20 * time.Second
-	// While departureSilentCount links are silent, crashes are so frequent that a single watcher pings too.
-	departureSilentCount = 2
-
 	// transferCopyCount copies may be ahead in the uplinks on the way.
 	transferCopyCount = 4
 
@@ -53,6 +48,9 @@ const (
 
 // getOverdueMargin returns how much later than usual an update may arrive before its parent is probed.
 func (p *Protocol) getOverdueMargin() time.Duration {
+	if p.areCrashesFrequent() {
+		return minOverdueMargin
+	}
 	return max(minOverdueMargin, p.network.Transport.GetTypicalRoundTrip()*3/2)
 }
 
@@ -88,39 +86,7 @@ func (p *Protocol) scheduleRepair(f *Feed, previousDueAt wire.Time) {
 	}
 	dueAt = min(dueAt, min(max(f.Notice.LeaseAt, p.Now), p.getMaxLeaseTime(f))+2*MaxRepairInterval)
 	f.RepairAt = max(dueAt+f.deliveryDelay, p.Now) + p.getOverdueMargin()
-	lead := max(p.GetBackupDelay(), 2*(f.Parent.GetRetryTimeout()+p.network.Transport.GetTypicalRoundTrip()))
-	if probeAt := dueAt + f.deliveryDelay - lead; probeAt > p.Now {
-		if f.probeAt = probeAt; f.HasChildren() {
-			// The subtree adds its hops to those of the route, so its top starts earlier if the period allows.
-			f.probeAt = min(max(probeAt-p.GetBackupDelay()/2, p.Now+p.GetBackupDelay()*5/4), probeAt)
-		}
-	}
-}
-
-// probeQuietParent pings f's parent if a crash since its last packet would delay enough watchers.
-func (p *Protocol) probeQuietParent(f *Feed) {
-	if f.probeAt = 0; f.Parent == nil || p.isDirect(f) {
-		return
-	}
-	if f.Parent.IsSilent() {
-		// A peer with several silent links suspects itself first, and would blame the parent only after the update.
-		p.takeBackup(f)
-		return
-	}
-	silence, silentCount := p.Now-f.Parent.GetHeardTime(), 0
-	for _, l := range p.network.Links.All {
-		silentCount += driver.CompareBools(l.IsSilent(), false)
-	}
-	exposedCount := max(f.SumWeights(), 1)
-	if f.Standby != nil {
-		// The subtree waits only if both fail.
-		exposedCount = 1
-	}
-	isWorthProbe := silence >= minProbedSilence/time.Duration(exposedCount) || silentCount >= departureSilentCount
-	if silence > p.GetBackupDelay() && isWorthProbe {
-		p.network.ProbeLink(f.Parent)
-		f.probeAt = p.Now + f.Parent.GetRetryTimeout()*9/4
-	}
+	p.scheduleProbe(f, dueAt+f.deliveryDelay)
 }
 
 // takeBackup subscribes at a second neighbor, unless f has one or the peer cannot afford it.
@@ -156,10 +122,7 @@ func (p *Protocol) repairFeed(f *Feed) {
 	case f.repairCount == 0 && f.Standby != nil && f.standbyMissCount == 0:
 		// Two branches are late, so the request probably is.
 	case f.repairCount == 0:
-		// A parent that is heard may still be slow, which only a round trip shows.
-		if margin := p.getOverdueMargin(); p.Now-l.GetAckTime() > margin && (p.Now-l.GetHeardTime() > margin || p.Now-l.GetAckTime() > driver.FreshnessBound) {
-			p.network.ProbeLink(l)
-		}
+		p.probeOverdueParent(f)
 	case f.IsLarge() && l.IsReceivingFragments(p.Now) && p.Now < f.Notice.DueAt+2*driver.FreshnessBound,
 		l.IsUsable() && !l.IsSilent() && p.mayAwaitSlowUpdate(f, f.AcceptedAt):
 		// A backup would send the content a second time.

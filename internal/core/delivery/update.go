@@ -32,6 +32,7 @@ type hop struct {
 	branch uint8
 	// hasFirstHopRelayVacancy is set only if isFromRoot.
 	isFromRoot, hasFirstHopRelayVacancy bool
+	hasManyCrashedNeighbors             bool
 }
 
 // PutUpdateHead writes what precedes the record of an update.
@@ -48,13 +49,13 @@ func (p *Protocol) PutUpdateHead(w *wire.Writer, f *Feed, n *feed.Notice, origin
 		popularity = 1
 	}
 	w.PutRaw([]byte{popularity, f.Depth, p.getBranch(f)})
-	w.PutFlags(f.Root != nil, p.hasFirstHopRelayVacancy(f, false))
+	w.PutFlags(f.Root != nil, p.hasFirstHopRelayVacancy(f, false), p.hasManyCrashedNeighbors())
 }
 
 func (p *Protocol) getUpdateHead(l *network.Link, r *wire.Reader) (wire.FeedID, feed.Notice, hop) {
 	id, n := wire.FeedID(r.GetUint64()), p.feeds.GetNotice(r, l.GetClockOffset())
 	last := hop{originAt: n.CheckedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), network.MaxHops), branch: r.GetByte()}
-	r.GetFlags(&last.isFromRoot, &last.hasFirstHopRelayVacancy)
+	r.GetFlags(&last.isFromRoot, &last.hasFirstHopRelayVacancy, &last.hasManyCrashedNeighbors)
 	return id, n, last
 }
 
@@ -202,6 +203,9 @@ func (p *Protocol) HandleUpdate(l *network.Link, r *wire.Reader) {
 
 // recordHop takes in the parent's description of the tree. isSample is false for an announcement that is much faster than its content.
 func (p *Protocol) recordHop(f *Feed, last hop, isSample bool) {
+	if last.hasManyCrashedNeighbors {
+		p.crashesReportedUntil = p.Now + crashReportLifetime
+	}
 	if f.hasFirstHopRelayVacancy = last.hasFirstHopRelayVacancy; last.branch != f.parentBranch {
 		f.parentBranch, f.standbyReviewedAt = last.branch, 0
 	}
