@@ -67,6 +67,13 @@ func (p *Protocol) getTransferTime(f *Feed) time.Duration {
 	return p.network.Transport.EstimateSlowStart(f.Record.GetUpdateBytes()) + transferCopyCount*f.getCopyTime(transport.AssumedUplinkRate)
 }
 
+// scheduleFirstRepair follows a subscription at a new parent. A relay that expects no answer leaves the repair to its child.
+func (p *Protocol) scheduleFirstRepair(f *Feed) {
+	if f.RepairAt == 0 && f.childVersion == nil {
+		f.RepairAt = p.Now + 2*p.GetBackupDelay() + p.getTransferTime(f)
+	}
+}
+
 // scheduleRepair learns from the arrival of an update and sets the time at which the next is overdue.
 func (p *Protocol) scheduleRepair(f *Feed, previousDueAt wire.Time) {
 	if delay := p.Now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < max(minOutlierDelay, 2*p.GetBackupDelay())+2*p.getTransferTime(f) {

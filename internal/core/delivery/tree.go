@@ -65,6 +65,8 @@ type subscription struct {
 	Popularity uint8 // As in hop.
 	// Depth is the number of hops from a holder.
 	Depth uint8
+	// childVersion is the version that a relay without a record names in its subscription, or nil.
+	childVersion *knownVersion
 	// RestoredRequests are those that children have sent. See GetRestoredRequests.
 	RestoredRequests ledger.KeyedSet
 }
@@ -101,7 +103,9 @@ func (p *Protocol) ReconcileFeed(f *Feed) {
 	if !p.feeds.IsFetchedLocally(f.AsFeed()) {
 		route = p.network.SelectNextHop(uint64(f.ID), 0)
 	}
-	p.expirePrefetch(f)
+	if p.expirePrefetch(f); f.childVersion != nil && f.IsWatched {
+		p.requestCatchUp(f)
+	}
 	isCarried := f.IsCarried()
 	if p.Now < f.HoldingUntil && !isCarried && p.handler.CountWatchers(f) >= minReplicaWeight && p.computeFirstHopRelayCount(f) == 0 {
 		isCarried = true
@@ -111,7 +115,7 @@ func (p *Protocol) ReconcileFeed(f *Feed) {
 	p.handler.UpdateRoles(f, isClosest, isCarried)
 	best := p.selectParent(f, p.selectNewcomerRoute(f, route))
 	if !isCarried {
-		best, f.RepairAt, f.placement = nil, 0, placement{}
+		best, f.RepairAt, f.placement, f.childVersion = nil, 0, placement{}, nil
 		p.feeds.RecordIdle()
 		p.SetBackup(f, nil, 0)
 	}
@@ -204,9 +208,7 @@ func (p *Protocol) changeParent(f *Feed, parent *network.Link) {
 		if p.SendSubscribe(f, parent); f.IsPlaced() && !f.HasChildren() {
 			p.sendEntry(f)
 		}
-		if f.RepairAt == 0 {
-			f.RepairAt = p.Now + 2*p.GetBackupDelay() + p.getTransferTime(f)
-		}
+		p.scheduleFirstRepair(f)
 	}
 	switch {
 	case former == nil || former.State == network.LinkClosed:
@@ -325,21 +327,26 @@ func (p *Protocol) SendSubscribe(f *Feed, l *network.Link) {
 		bypassed = f.bypassed
 	}
 	restored := p.handler.GetRestoredRequests(f)
-	if w.PutFlags(f.Record != nil, f.Announcement != nil, bypassed != 0, !restored.IsEmpty(), p.isDeferrable(f, l)); !restored.IsEmpty() {
+	known, isChildVersion := f.childVersion, f.Record == nil && f.childVersion != nil
+	if f.Record != nil {
+		known = &knownVersion{f.Record.GetPosition(), f.Notice.CheckedAt}
+	}
+	w.PutFlags(known != nil, f.Announcement != nil || isChildVersion, bypassed != 0, !restored.IsEmpty(), p.isDeferrable(f, l), p.mayAwaitNextVersion(f), isChildVersion)
+	if !restored.IsEmpty() {
 		restored.Encode(&w, p.Now)
 	}
 	if bypassed != 0 {
 		w.PutUint64(uint64(bypassed))
 	}
-	if f.Record != nil {
-		f.Record.GetPosition().Encode(&w)
-		w.PutUint32(driver.ToStamp(p.LimitStampAge(f.Notice.CheckedAt)))
+	if known != nil {
+		known.position.Encode(&w)
+		w.PutUint32(driver.ToStamp(p.LimitStampAge(known.checkedAt)))
 	}
 	if feed.PutDescriptor(&w, f.Descriptor); f.Notice.Group.Level != 0 {
 		// A new root must enroll the feed in the group that it already has.
 		w.PutByte(f.Notice.Group.Level)
 	}
-	if m := (network.Message{Kind: wire.MsgSubscribe, Head: w.Bytes}); f.Record == nil && f.repairCount == 0 && p.network.MayDuplicate(m) {
+	if m := (network.Message{Kind: wire.MsgSubscribe, Head: w.Bytes}); known == nil && f.repairCount == 0 && p.network.MayDuplicate(m) {
 		// A user waits for the first value.
 		p.network.Transport.SendDuplicate(&l.Link, m.ToTransport(), p.network.SendNow(l, m))
 	} else {
@@ -350,12 +357,12 @@ func (p *Protocol) SendSubscribe(f *Feed, l *network.Link) {
 // HandleSubscribe makes the sender a child, and sends it the latest version if it is behind.
 func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 	id, child := decodeChild(l, r)
-	var hasRecord, hasProof, isBypass, hasRestoredRequests, isDeferrable bool
+	var hasRecord, hasProof, isBypass, hasRestoredRequests, isDeferrable, mayAwaitNext, isChildVersion bool
 	var restored ledger.KeyedSet
 	var known record.Position
 	var checkedAt wire.Time
 	var bypassed wire.PeerID
-	if r.GetFlags(&hasRecord, &hasProof, &isBypass, &hasRestoredRequests, &isDeferrable); hasRestoredRequests {
+	if r.GetFlags(&hasRecord, &hasProof, &isBypass, &hasRestoredRequests, &isDeferrable, &mayAwaitNext, &isChildVersion); hasRestoredRequests {
 		// The time in transit makes its requests seem later, so they do not expire early.
 		restored = ledger.DecodeKeyedSet(r, p.Now)
 	}
@@ -380,6 +387,11 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 	if f.Notice.Group.Level == 0 && len(r.Bytes) > 0 {
 		f.SetGroupLevel(min(r.GetByte(), batch.MaxLevel))
 	}
+	if hasRecord && mayAwaitNext && !child.IsPlaced {
+		p.recordChildVersion(f, l, &knownVersion{known, checkedAt})
+	} else {
+		p.recordChildVersion(f, l, nil)
+	}
 	f.Node.SetChild(child)
 	f.prefetchUntil = 0
 	f.removeStandbyChild(l)
@@ -398,7 +410,7 @@ func (p *Protocol) HandleSubscribe(l *network.Link, r *wire.Reader) {
 			p.sendUpdate(f, l, p.buildCatchUp(f, false))
 		}
 	}
-	if hasRecord && hasProof {
+	if hasRecord && hasProof && !isChildVersion {
 		p.recordChildPosition(f, l.Peer, &known)
 	} else if !hasRecord {
 		p.recordChildPosition(f, l.Peer, nil)

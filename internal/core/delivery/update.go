@@ -133,7 +133,7 @@ func (p *Protocol) forwardUpdate(f *Feed, source *network.Link, isNewVersion boo
 		}
 		sequences = append(sequences, sequence)
 	}
-	isSmall, isFirstValue := m.Size() <= network.MaxBodyBytes, f.AcceptedAt == 0
+	isSmall, isFirstValue := m.Size() <= network.MaxBodyBytes, f.AcceptedAt == 0 && f.childVersion == nil
 	for index, c := range children {
 		switch {
 		case p.hasOwnCopy(f, &c, m.Size()) && c.Link != source && c.Link.IsUsable() && isSmall:
@@ -273,7 +273,7 @@ func (p *Protocol) AcceptUpdate(f *Feed, record *record.Record, n feed.Notice, s
 			p.countMisses(f, source)
 		}
 	}
-	f.AcceptedAt = p.Now
+	f.AcceptedAt, f.childVersion = p.Now, nil
 	p.display.UpdateDisplay(f.AsDisplay(), origin)
 	p.handler.RecordProviderStatus(f)
 	p.handler.StoreRequests(f)
