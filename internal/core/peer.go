@@ -12,7 +12,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/replication"
-	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 const (
@@ -86,11 +85,16 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	p.finishCall()
 }
 
-// recoverFromClockStop is HandleSleep for a stop that only the links have shown. The driver has no new samples for it.
-func (p *Peer) recoverFromClockStop(stop transport.ClockStop) {
-	p.fetch.SuspendLedgers(0)
-	p.display.Reference.AddLostTime(stop.Min, stop.Max)
-	p.forgetTimes()
+// recoverFromClockStop is HandleSleep for a stop that the links have shown, if there is one.
+func (p *Peer) recoverFromClockStop() {
+	if p.network.Transport.TakeClockCheck() && p.env.Options.SampleReferenceClock != nil {
+		p.env.Options.SampleReferenceClock()
+	}
+	if stop := p.network.Transport.TakeClockStop(); stop.Min > 0 {
+		p.fetch.SuspendLedgers(0)
+		p.display.Reference.AddLostTime(stop.Min, stop.Max)
+		p.forgetTimes()
+	}
 }
 
 // forgetTimes discards all that rests on the monotonic clock.
@@ -111,6 +115,10 @@ func (p *Peer) forgetTimes() {
 func (p *Peer) SetReferenceClock(now Time, earliest, latest time.Time) {
 	if !p.beginCall(now) {
 		return
+	}
+	if p.display.Reference.IsBehind(p.env.Now, earliest) {
+		p.network.Transport.ConfirmClockStop()
+		p.recoverFromClockStop()
 	}
 	p.display.Reference.AddSample(p.env.Now, earliest, latest)
 	p.display.UpdateAllStatuses()

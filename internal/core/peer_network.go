@@ -33,9 +33,7 @@ func (p *Peer) HandleDescription(now Time, id driver.LinkID, description []byte)
 func (p *Peer) HandlePacket(now Time, id driver.LinkID, packet []byte) {
 	if p.beginCall(now) {
 		p.network.HandlePacket(id, packet)
-		if stop := p.network.Transport.TakeClockStop(); stop.Min > 0 {
-			p.recoverFromClockStop(stop)
-		}
+		p.recoverFromClockStop()
 		p.finishCall()
 	}
 }

@@ -192,7 +192,7 @@ func New(options Options) (*Node, error) {
 	if n.store, err = openStore(options.StateDirectory); err != nil {
 		return nil, err
 	}
-	options.Peer.Device, options.Peer.Streams = n.store.getDevice(), host{n}
+	options.Peer.Device, options.Peer.Streams, options.Peer.SampleReferenceClock = n.store.getDevice(), host{n}, n.sampleReferenceClock
 	if n.peer, err = core.NewPeer(0, options.Peer, host{n}); err != nil {
 		return nil, errors.Join(err, n.store.close())
 	}

@@ -6,16 +6,20 @@
 
 **Cause.** A peer noticed its stopped clock when most of its links showed the jump. The links within the machine show none.
 
-**Fix.** A link with a base round trip of at most 5 ms may be within the machine, so it no longer counts against a stop. A peer that has noticed one tells those neighbors, in a message that 0.4.0 drops.
-It counts there as that link's jump, and only if the link's offset is unchanged, so a neighbor on the same network that was not paused ignores it.
-For 2 s the peer also takes the times of those neighbors as earlier by the stop.
+**Fix.**
 
-**Failed attempts.** The first rule alone, and then with the message, still failed about a third of the seeds. One peer had forgotten its times, and took them back from another that needed 150 ms more to hear from its own outside link.
+- A link with a base round trip of at most 5 ms may be within the machine, so it no longer counts against a stop.
+- If too few links show a jump, a native peer takes a sample of its reference clock, which no neighbor can influence, and accepts the stop if that is ahead of its bounds.
+- A peer that has accepted a stop tells the neighbors whose links showed none, in a message that 0.4.0 drops. It counts there as that link's jump, and only if the link's offset is unchanged.
+- For 2 s the peer also takes the times of those neighbors as earlier by the stop.
 
-**Options.** A sample of the reference clock after any jump would need no majority, but a new effect in every driver, and a reference clock.
+**Failed attempts.** The first rule alone, and then with the message, failed about a third of the seeds. One peer had forgotten its times, and took them back from another that needed 150 ms more to hear from its own outside link.
+Without the reference clock, the tester's script still failed, because all its links have 80 ms of latency, also those between the paused peers.
 
-**Test.** `TestStoppedClocksOfMostPeersMakeNoLeaseOfAnotherLate`, whose paused peers now have 1 ms of latency between them, in place of 80 ms. It passes 144 runs.
+**Tests.** `TestStoppedClocksOfMostPeersMakeNoLeaseOfAnotherLate`, with 80 ms and with 1 ms between the paused peers: no late lease in about 1,000 runs.
+The tester's script on real peers had 39 and 49 late leases with 2 of 3 and 3 of 5 peers paused, and now has none (one run each).
 
-**Cost.** A modified neighbor can make a peer forget its times if all other links of that peer have under 5 ms. Before, it needed most of the links.
+**Cost.** After such a pause the feeds can take 20 s to become live, as when [all peers were paused](soak-1-all-peers-paused-together.md). A modified neighbor can cause one request for the reference clock every 10 s.
+It can also make a peer forget its times if all other links of that peer have under 5 ms. Before, it needed most of the links.
 
-**What remains.** As for one peer: nothing shows a pause that has outlasted all of the machine's links to the outside. Peers of one machine whose link takes over 5 ms, as through a TURN server, count as remote.
+**What remains.** As for one peer, nothing shows a pause that has outlasted all of the machine's links to the outside. A browser takes no sample on request, so it needs the majority if its links within the machine take over 5 ms.

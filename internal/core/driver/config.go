@@ -106,6 +106,8 @@ type Options struct {
 	// AllowTURN precedes the Host.CreateOffer or Host.AcceptOffer of the few links that may use a TURN server.
 	// It is nil if the driver treats all links alike.
 	AllowTURN func(link LinkID)
+	// SampleReferenceClock asks for a prompt call of Peer.SetReferenceClock with a new sample, because the peer's clock may have stood still. It may be nil.
+	SampleReferenceClock func()
 	// Storage keeps held versions across restarts. Without it the peer holds them in
 	// memory and serves them, but does not count toward EventSaved.
 	Storage Storage

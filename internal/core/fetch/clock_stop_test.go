@@ -17,7 +17,7 @@ func TestStoppedClockOfOnePeerMakesNoLeaseOfAnotherLate(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			checkLeasesAfterClockStop(t, seed, 1)
+			requireLiveThird(t, checkLeasesAfterClockStop(t, seed, 1, false))
 		})
 	}
 }
@@ -25,16 +25,30 @@ func TestStoppedClockOfOnePeerMakesNoLeaseOfAnotherLate(t *testing.T) {
 // The peers of one virtual machine are paused together.
 func TestStoppedClocksOfMostPeersMakeNoLeaseOfAnotherLate(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(24) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	for _, hasLocalLinks := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasLocalLinks=", hasLocalLinks), func(t *testing.T) {
 			t.Parallel()
-			checkLeasesAfterClockStop(t, seed, 3)
+			const seedCount = 24
+			liveFraction := 0.0
+			for seed := range uint64(seedCount) {
+				liveFraction += checkLeasesAfterClockStop(t, seed, 3, hasLocalLinks) / seedCount
+			}
+			// A mesh of which most peers were paused can take as long as one of which all were, so a single run has no limit.
+			requireLiveThird(t, liveFraction)
 		})
 	}
 }
 
+// requireLiveThird allows for the fetchers to find the phase again, as for a new feed.
+func requireLiveThird(t *testing.T, liveFraction float64) {
+	if liveFraction < 1.0/3 {
+		t.Errorf("%.2f of the samples are live, expected at least a third", liveFraction)
+	}
+}
+
 // checkLeasesAfterClockStop stops the clocks of stoppedCount of four tabs for some seconds. One of them watches feeds without times, to which another tab then subscribes.
-func checkLeasesAfterClockStop(t *testing.T, seed uint64, stoppedCount int) {
+// With hasLocalLinks, the latency between the stopped tabs is that within a machine, and they take no samples on request, like browsers.
+func checkLeasesAfterClockStop(t *testing.T, seed uint64, stoppedCount int, hasLocalLinks bool) (liveFraction float64) {
 	const period = 12 * time.Second
 	n := coretest.NewSeededNetwork(t, seed, 4)
 	n.Respond = func(*core.Descriptor) driver.FetchResult {
@@ -50,7 +64,9 @@ func checkLeasesAfterClockStop(t *testing.T, seed uint64, stoppedCount int) {
 	paused, observer, duration := n.Tabs[0], n.Tabs[1], time.Duration(3+seed%6)*time.Second
 	stopped := append([]*coretest.Tab{paused}, n.Tabs[2:1+stoppedCount]...)
 	for _, tab := range stopped {
-		tab.Machine = 1
+		if hasLocalLinks {
+			tab.Machine, tab.Peer.Env.Options.SampleReferenceClock = 1, nil
+		}
 	}
 	subscribeAll(paused)
 	n.Run(time.Minute + time.Duration(seed)*period/24)
@@ -70,10 +86,7 @@ func checkLeasesAfterClockStop(t *testing.T, seed uint64, stoppedCount int) {
 			}
 		}
 	}
-	// The fetchers must find the phase again, as for a new feed.
-	if liveCount < sampleCount/3 {
-		t.Errorf("%d of %d samples are live, expected at least a third", liveCount, sampleCount)
-	}
+	return float64(liveCount) / float64(sampleCount)
 }
 
 func TestOneNeighborWhoseClockJumpsAheadMakesNoPeerForgetItsTimes(t *testing.T) {

@@ -34,6 +34,12 @@ func (c *ReferenceClock) AddSample(now wire.Time, earliest, latest time.Time) {
 	*c = ReferenceClock{minOffset, maxOffset, now}
 }
 
+// IsBehind reports whether UTC, which is at least earliest at now, has passed the bounds.
+func (c *ReferenceClock) IsBehind(now wire.Time, earliest time.Time) bool {
+	_, maxOffset, isKnown := c.GetOffsets(now)
+	return isKnown && earliest.After(time.Unix(0, int64(now+maxOffset)))
+}
+
 // AddLostTime takes in that the monotonic clock has stood still for between minimum and maximum.
 func (c *ReferenceClock) AddLostTime(minimum, maximum time.Duration) {
 	c.minOffset, c.maxOffset = c.minOffset+minimum, c.maxOffset+maximum

@@ -168,6 +168,7 @@ func (n *Network) AddTab(options driver.Options) *Tab {
 		Unconfirmed: map[driver.RequestID][]*core.Record{},
 	}
 	options.Config, options.Namespace, options.WallClock = n.Config, "test", time.UnixMilli(Epoch).Add(n.Now)
+	options.SampleReferenceClock = func() { n.After(4*Latency, tab.setReference) }
 	binary.BigEndian.PutUint64(options.Seed[:], n.Random.Uint64())
 	peer, err := NewPeer(n.Now-tab.Origin, options, tab)
 	if err != nil {
