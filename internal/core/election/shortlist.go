@@ -57,6 +57,10 @@ type Member struct {
 	isAbsent   bool
 	// isSelfRanked means that only its own report of readiness has ranked the member, which other members may not have got.
 	isSelfRanked bool
+	// isSuspected means that a link to the member has failed since its last message.
+	isSuspected bool
+	// isVolunteer means that the member has registered with this holder, and sent nothing else.
+	isVolunteer bool
 	// isWithholding means that the member is among the list's withholders.
 	isWithholding bool
 	// wasExcluded means that the member has returned after a request without a result, and has had no result since.
@@ -177,7 +181,7 @@ func (s *Shortlist) Hear(address wire.Address, sentAt, now wire.Time) bool {
 	}
 	m := &s.members[index]
 	m.Address, m.isHeard, m.isHearsay, m.isAbsent, m.heardAt = address, true, false, false, now
-	m.isWithholding = s.IsWithholder(m.Peer)
+	m.isWithholding, m.isSuspected, m.isVolunteer = s.IsWithholder(m.Peer), false, false
 	s.sortMembers()
 	return true
 }
@@ -307,15 +311,7 @@ func (s *Shortlist) RemoveSilent(self wire.PeerID, now wire.Time) {
 // heard and ranked. A holder that kept such names would refuse the volunteers that the real members need beside them.
 func (s *Shortlist) RemoveUnlisted(listed []Member, addedBefore, now wire.Time) {
 	s.removeMembers(now, func(m Member) bool {
-		return m.heardAt < addedBefore && (!m.isHeard || !m.IsRanked) && !slices.ContainsFunc(listed, func(other Member) bool { return other.Peer == m.Peer })
-	})
-}
-
-// RemoveOutdated is for a peer that has missed results. It removes the members that the list of a later round omits,
-// unless it has heard from them since heardBefore. Another list may add them again.
-func (s *Shortlist) RemoveOutdated(listed []Member, heardBefore wire.Time) {
-	s.members = slices.DeleteFunc(s.members, func(m Member) bool {
-		return (!m.isHeard || m.heardAt < heardBefore) && !slices.ContainsFunc(listed, func(other Member) bool { return other.Peer == m.Peer })
+		return m.heardAt < addedBefore && (!m.isHeard || !m.IsRanked) && !IsListed(listed, m.Peer)
 	})
 }
 

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
@@ -42,18 +44,16 @@ func TestUnconfirmedRootUnderLoadRefillsAnActiveShortlist(t *testing.T) {
 	t.Parallel()
 	n, descriptor, root, members := startPopularFeed(t, 1)
 	id := descriptor.ComputeID("test")
-	root.RunAction(func(p *core.Internals) {
-		f := fetch.FeedOf(p.Feeds.Get(id))
+	for _, holder := range n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Election != nil && f.Election.IsHolder }) {
 		for _, tab := range members[2:] {
-			tab.IsStopped = true
-			f.Election.Shortlist.Remove(tab.Peer.Env.ID, p.Env.Now, p.Env.Now)
+			fetch.FeedOf(holder.Peer.Feeds.Get(id)).Election.Shortlist.Remove(tab.Peer.Env.ID, 0, holder.Peer.Env.Now)
 		}
-		p.Fetch.RunUnconfirmedLimitedCalls(f)
-	})
+	}
+	root.RunAction(func(p *core.Internals) { p.Fetch.RunUnconfirmedLimitedCalls(fetch.FeedOf(p.Feeds.Get(id))) })
 	// The next update, which would carry a call too, is 3 s away.
 	n.Run(time.Second)
-	if count := len(n.ListMembers(root, id)); count <= 2 {
-		t.Errorf("the root lists %d members 1s after its call, expected more than the 2 that were left", count)
+	if !slices.ContainsFunc(n.ListMembers(root, id), func(tab *coretest.Tab) bool { return !slices.Contains(members, tab) }) {
+		t.Error("the root lists no new member 1s after its call, expected at least 1")
 	}
 }
 
@@ -110,4 +110,69 @@ func TestListOfAFormerHolderBringsNoMemberBack(t *testing.T) {
 			t.Error("a root that has missed 3 results keeps a member that the current list omits, expected it to remove that member")
 		}
 	})
+}
+
+func TestCrashedMemberIsReplacedBeforeItsTurn(t *testing.T) {
+	t.Parallel()
+	// These members have no links to each other, and no readiness reports.
+	n, descriptor := coretest.NewNetwork(t, 50), coretest.NewDescriptor("eth")
+	n.Loss, descriptor.Contract.Period = 0, 4*time.Second
+	id, holders, _ := n.StartWatchers(descriptor, 20)
+	members := n.ListMembers(holders[0], id)
+	crashed, version := members[4], n.GetVersion(descriptor)
+	// An unchanged answer keeps the ranking.
+	n.Respond = func(*core.Descriptor) driver.FetchResult {
+		return n.SignResponse(descriptor, version, time.Duration(version)*descriptor.Contract.Period)
+	}
+	crashed.IsStopped = true
+	n.Run(15 * time.Second)
+	for _, tab := range append(members[:3:3], holders...) {
+		if f := fetch.FeedOf(tab.Peer.Feeds.Get(id)); f.Election.Shortlist.Contains(crashed.Peer.Env.ID) {
+			t.Errorf("tab %d lists the last member 15s after its crash, expected it to have removed that member", tab.Index)
+		}
+	}
+}
+
+func TestVolunteerThatNeverJoinsLosesItsEntry(t *testing.T) {
+	t.Parallel()
+	n, descriptor := coretest.NewNetwork(t, 20), coretest.NewDescriptor("eth")
+	descriptor.Contract.Period = 9 * time.Second
+	id, holders, _ := n.StartWatchers(descriptor, 3)
+	n.Run(descriptor.Contract.Period / 2)
+	root, volunteer := holders[0], wire.Address{Peer: 3, Gateway: 3}
+	f := fetch.FeedOf(root.Peer.Feeds.Get(id))
+	root.RunAction(func(p *core.Internals) {
+		if !p.Fetch.Register(f, &network.Routed{Origin: volunteer, Stamp: p.Env.Now}) {
+			t.Fatal("Register returned false for a shortlist with vacancies, expected true")
+		}
+	})
+	// The next result is over 6 s away.
+	n.Run(6 * time.Second)
+	root.RunAction(func(p *core.Internals) { p.Fetch.ReconcileElection(f) })
+	if f.Election.Shortlist.Contains(volunteer.Peer) {
+		t.Error("the root lists a volunteer 6s after its only registration, expected it to have removed that volunteer")
+	}
+}
+
+func TestRootRefillsADepletedShortlistBeforeTheNextUpdate(t *testing.T) {
+	t.Parallel()
+	n, descriptor, root, members := startPopularFeed(t, 1)
+	id := descriptor.ComputeID("test")
+	for _, tab := range members[2:] {
+		tab.RunAction(func(p *core.Internals) { p.Fetch.Resign(fetch.FeedOf(p.Feeds.Get(id))) })
+	}
+	// The next update is 3 s away.
+	if n.Run(2500 * time.Millisecond); len(n.ListMembers(root, id)) <= 2 {
+		t.Errorf("the root lists %d members 2.5s after 3 of 5 have resigned, expected more than 2", len(n.ListMembers(root, id)))
+	}
+}
+
+func TestMemberWhosePathBecomesSlowResigns(t *testing.T) {
+	t.Parallel()
+	n, descriptor, root, members := startPopularFeed(t, 1)
+	slow := members[0]
+	slow.PathDelay = 170 * time.Millisecond
+	if n.Run(15 * descriptor.Contract.Period); slices.Contains(n.ListMembers(root, descriptor.ComputeID("test")), slow) {
+		t.Errorf("a tab whose path is %v longer is still a member after 15 rounds, expected it to have resigned", slow.PathDelay)
+	}
 }

@@ -44,6 +44,8 @@ const (
 	claimReady
 	// claimHandOver precedes a former root's RoundReply.
 	claimHandOver
+	// claimSuspect precedes the id of a member whose link to the root has failed.
+	claimSuspect
 )
 
 type claim struct {
@@ -174,6 +176,11 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 	case claimHandOver:
 		if m.Mode == network.RouteToKey && header.IsForHolder {
 			p.acceptHandOver(f, m, r)
+		}
+		return
+	case claimSuspect:
+		if len(e.holders) > 0 && sender == e.holders[0] {
+			e.Shortlist.Suspect(wire.PeerID(r.GetUint64()))
 		}
 		return
 	case claimRegister:

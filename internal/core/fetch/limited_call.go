@@ -29,6 +29,11 @@ const (
 // limitsCalls reports whether f's vacancies are left to the root's calls with a quota.
 func (p *Protocol) limitsCalls(f *Feed) bool { return !f.IsGroup() && p.network.IsUnderLoad() }
 
+// isShortlistDepleted reports whether a popular feed loses members faster than its updates call for them. Its root then does not wait for the next update.
+func (p *Protocol) isShortlistDepleted(f *Feed) bool {
+	return p.countCalledWatchers(f) >= delivery.PopularWeight && f.Election.Shortlist.CountAvailable(p.Now) < election.ShortlistSize-1 && p.hasActiveShortlist(f) && !p.lacksUploadingMember(f)
+}
+
 // countVacancies returns the number of volunteers that a root under load calls for.
 func (p *Protocol) countVacancies(f *Feed) int {
 	size := election.ShortlistSize
@@ -71,7 +76,9 @@ func (p *Protocol) spreadLimitedCall(f *Feed, quota int, failure driver.Status, 
 	}
 	isSuited := !p.network.IsBusy() && !p.Options.IsMobile && !p.AreTimersThrottled && !p.isSlowFetcher(f) && !p.isOnSlowPath() && !p.network.IsIndirectLeaf() &&
 		(!isReload || p.network.HasJustOpened())
-	if f.Membership == nil && (isSuited || weight < quota) {
+	// A tab on a slow path usually leaves a working feed to the next call, whose quota is higher.
+	isHoldingBack := p.isOnSlowPath() && f.isBeingFetched(p.Now) && p.DrawIndex(ticketPenalty) > 0
+	if f.Membership == nil && (isSuited || weight < quota) && !isHoldingBack {
 		p.answerCall(f, election.CallEveryone, f.isOverdue(p.Now) && failure == driver.StatusLive && weight == 0)
 		quota -= driver.CompareBools(f.Membership != nil, false)
 	} else if f.isOverdue(p.Now) {

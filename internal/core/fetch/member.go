@@ -35,6 +35,8 @@ type membership struct {
 	isFetchingLocally bool
 	actAt             wire.Time
 	termEnd           wire.Time
+	// wasOnSlowPath means that it has volunteered despite that penalty, so its replacement may be no faster.
+	wasOnSlowPath bool
 	// renewAt is when the others must hear from this member again.
 	renewAt wire.Time
 	// gateway is that of the address in this member's last message.

@@ -111,7 +111,8 @@ func (p *Protocol) shouldResign(f *Feed) bool {
 		return false
 	case p.Now < f.VolunteerAt:
 		return len(members) > 1
-	case f.CountWatchers() >= delivery.PopularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.ID) && p.isSlowFetcher(f):
+	case f.CountWatchers() >= delivery.PopularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.ID) &&
+		(p.isSlowFetcher(f) || (p.isOnSlowPath() && !own.wasOnSlowPath)):
 		return p.Now-own.confirmedAt > minMemberTerm
 	}
 	return p.Now >= own.termEnd && len(members) >= election.ShortlistSize && members[len(members)-1].Peer == p.ID

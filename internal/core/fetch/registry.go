@@ -28,7 +28,9 @@ func (p *Protocol) Register(f *Feed, m *network.Routed) bool {
 			f.Calls.limitedCallCount = 0
 		}
 	}
-	return p.hearMember(f, m)
+	isMember := p.hearMember(f, m)
+	e.Shortlist.MarkVolunteer(m.Origin.Peer)
+	return isMember
 }
 
 // loadedStepFactor lengthens the steps by which a congested peer, or one in a fast-growing mesh, judges the members.
@@ -56,18 +58,5 @@ func (p *Protocol) hearMember(f *Feed, m *network.Routed) bool {
 func (p *Protocol) countUnansweredCall(f *Feed, listedCount int) {
 	if e := f.Election; f.Root != nil && !p.limitsCalls(f) && max(e.Shortlist.CountAvailable(p.Now), listedCount) < min(election.ShortlistSize, int(f.CountWatchers())) {
 		e.UnansweredCallCount++
-	}
-}
-
-// isRoundOverdue reports whether the result of round's request would have arrived by now at a peer that gets the members' messages.
-func (p *Protocol) isRoundOverdue(round *Round) bool {
-	return p.Now > round.GetDueTime()+maxTransitSteps*p.getStep()
-}
-
-// removeOutdatedMembers precedes a later round with the members in listed. A router that has not been a holder
-// for some rounds has missed resignations too, and each such name would keep a place and cost the others a step.
-func (p *Protocol) removeOutdatedMembers(f *Feed, listed []election.Member) {
-	if e := f.Election; !f.IsConfirmedMember() && e.HasRound() && p.isRoundOverdue(&e.Round) {
-		e.Shortlist.RemoveOutdated(listed, p.Now-maxTransitSteps*p.getStep())
 	}
 }

@@ -206,7 +206,9 @@ func (p *Protocol) completeRound(f *Feed, fetcher wire.PeerID, done *Result) {
 	e := f.Election
 	timing := p.getTiming(f)
 	p.settleResult(f, done)
-	e.Shortlist.Complete(fetcher, p.ID, p.Now, timing)
+	if e.Shortlist.Complete(fetcher, p.ID, p.Now, timing); e.Shortlist.Contains(fetcher) {
+		p.removeSuspectedMembers(f, done.members)
+	}
 	if done.deferral > 0 {
 		e.Shortlist.Defer(fetcher, done.ServedAt+done.deferral, p.Now)
 	}
@@ -296,7 +298,7 @@ func (f *Feed) hasSubstitutedRecord(received *Result) bool {
 }
 
 func isListed(members []election.Member, peer wire.PeerID) bool {
-	return slices.ContainsFunc(members, func(m election.Member) bool { return m.Peer == peer })
+	return election.IsListed(members, peer)
 }
 
 func (e *ElectionState) hasUnlistedMember(listed []election.Member) bool {

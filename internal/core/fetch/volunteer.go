@@ -59,10 +59,10 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 		return
 	}
 	ticket, threshold := election.NewSeed(watched.ID, watched.Record).DrawTicket(p.ID), level.GetThreshold()
-	if p.AreTimersThrottled || p.Options.IsMobile || p.isSlowFetcher(f) || p.isOnSlowPath() || p.lacksFirstHopLinks(f) {
+	if p.AreTimersThrottled || p.Options.IsMobile || p.isSlowFetcher(f) || p.lacksFirstHopLinks(f) {
 		ticket *= ticketPenalty
 	}
-	if p.delivery.IsSlowFor(f.AsDelivery()) {
+	if p.delivery.IsSlowFor(f.AsDelivery()) || p.isOnSlowPath() {
 		ticket *= ticketPenalty
 	}
 	if f.IsGroup() {
@@ -88,7 +88,7 @@ func (p *Protocol) answerCall(watched *Feed, level election.CallLevel, isUnserve
 	}
 	// The lowest tickets register first, and so get the places.
 	askAt := p.Now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
-	f.Membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.Now + p.AddJitter(memberTerm)}
+	f.Membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.Now + p.AddJitter(memberTerm), wasOnSlowPath: p.isOnSlowPath()}
 	if p.preconnect(f); f != watched {
 		p.feeds.Schedule(f.AsFeed())
 	}
@@ -188,7 +188,8 @@ func (p *Protocol) withdraw(f *Feed) {
 		p.confirmRegistration(f)
 		return
 	}
-	if len(f.Membership.listedBy) > 0 {
+	// The root's reply can follow the refusals of the other holders.
+	if own, holders := f.Membership, f.Election.holders; len(own.listedBy) > 0 || (len(holders) > 0 && len(own.unlistedBy) > 0 && !slices.Contains(own.unlistedBy, holders[0])) {
 		p.Resign(f)
 	} else {
 		p.endMembership(f)
@@ -221,6 +222,7 @@ func (p *Protocol) removeFailedMembers(f *Feed) (overdueAt wire.Time) {
 		case l == nil || l.State != network.LinkReady || f.Membership != nil:
 		case !l.IsUsable():
 			list.Remove(m.Peer, p.Now, p.Now)
+			p.reportSuspectedMember(f, m.Peer)
 		case f.Root != nil && p.Now-l.GetHeardTime() > election.RenewalInterval/3:
 			// Between rare updates nothing else would show that a member has crashed.
 			p.network.ProbeLink(l)
@@ -231,6 +233,8 @@ func (p *Protocol) removeFailedMembers(f *Feed) (overdueAt wire.Time) {
 		list.Remove(p.ID, p.Now, p.Now)
 	}
 	list.RemoveSilent(p.ID, p.Now)
+	// A volunteer that the other holders have refused may not have had this one's reply.
+	list.RemoveWithdrawn(p.Now-2*registrationSteps*p.allowForLoad(p.getStep()), p.Now)
 	timing := p.getTiming(f)
 	if f.IsStreamedGroup() {
 		timing = p.getStreamTiming(f)
@@ -267,6 +271,8 @@ func (p *Protocol) runCalls(f *Feed) wire.Time {
 	overdueAt := p.removeFailedMembers(f)
 	switch {
 	case p.limitsCalls(f) && !p.lacksUploadingMember(f) && (e.Shortlist.CountAvailable(p.Now) > 0 || calls.limitedCallCount < maxLimitedCallCount):
+		return min(overdueAt, p.runLimitedCalls(f))
+	case e.Shortlist.CountAvailable(p.Now) > 0 && p.isShortlistDepleted(f):
 		return min(overdueAt, p.runLimitedCalls(f))
 	case e.Shortlist.CountAvailable(p.Now) > 0 && !p.lacksUploadingMember(f):
 		return min(overdueAt, p.Now+maxCallInterval)
