@@ -30,3 +30,8 @@ func (s *Shortlist) EndReservation(peer wire.PeerID, sentAt wire.Time) {
 		s.reservation = reservation{}
 	}
 }
+
+// HasUnusedReservation reports whether the last reservation has lasted beyond since, and its request may still be announced.
+func (s *Shortlist) HasUnusedReservation(since wire.Time) bool {
+	return s.reservation.peer != 0 && s.reservation.endAt > since
+}

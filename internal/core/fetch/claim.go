@@ -371,7 +371,6 @@ func (p *Protocol) HandleRound(m *network.Routed, r *wire.Reader) {
 	}
 	defer p.ReconcileElection(f)
 	e, own := f.Election, f.Membership
-	e.repliedAt = p.Now
 	e.recordHolderReply(&reply)
 	if len(reply.holders) > 0 && reply.holders[0] == m.Origin.Peer {
 		p.setHolderView(f, reply.HolderView)

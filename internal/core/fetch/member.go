@@ -52,6 +52,7 @@ type membership struct {
 	// ineligibleCount counts its results that were too slow, or that its own checks had refused.
 	ineligibleCount uint8
 	reservation     reservation
+	listing         listing
 	// missingShare is the most that its share lacked while its version was polled or refused, since it last registered.
 	missingShare float64
 	anchor       anchor

@@ -14,6 +14,10 @@ import (
 // buildRoundNotice returns the notice for the record of f's round, and false if there is none.
 func (p *Protocol) buildRoundNotice(f *Feed) (feed.Notice, bool) {
 	n, isKnown := f.Election.buildNotice(&f.Descriptor.Contract)
+	if f.Descriptor.Contract.IsUnversioned && !f.Descriptor.IsSigned() && !f.Election.evidence.History.HasClock() {
+		// The round was rebuilt after a sleep, and its notice would restart the feed's clock at the old version.
+		isKnown = false
+	}
 	n.Requests = f.Election.Ledger.BuildSet(p.Now, n.CheckedAt)
 	query := p.buildQuery(f)
 	if n.Failure != driver.StatusLive {

@@ -18,6 +18,9 @@ func (p *Protocol) Register(f *Feed, m *network.Routed) bool {
 		if m.Mode == network.RouteToKey && m.Excluded == 0 && !p.mayListFirst(f) && !p.Faults.IsOverspending {
 			return false
 		}
+		if m.Mode != network.RouteToKey && p.refutesRoot(f) && !p.Faults.IsOverspending {
+			return false
+		}
 		// An excluded watcher is better than none, once calls have found no other.
 		isExcluded := e.Shortlist.IsExcluded(m.Origin.Peer, p.Now) && (e.UnansweredCallCount < 2 || e.Shortlist.CountAvailable(p.Now) > 0)
 		isFull := e.Shortlist.CountAvailable(p.Now) >= election.ShortlistSize

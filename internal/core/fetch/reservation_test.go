@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
+	"github.com/fetchmesh/fetchmesh/internal/core/ledger"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
 
@@ -61,6 +63,43 @@ func TestMembersThatEachRankFirstKeepTheVersionLimit(t *testing.T) {
 				}
 				n.Run(6 * time.Minute)
 				checkVersionLimit(s, t)
+			})
+		}
+	}
+}
+
+// forgetOtherMembers makes tab drop every other member of the election id, as it does when their messages take several steps.
+func forgetOtherMembers(tab *coretest.Tab, id core.FeedID) {
+	tab.RunAction(func(p *core.Internals) {
+		f := fetch.FeedOf(p.Feeds.Get(id))
+		for _, m := range slices.Clone(f.Election.Shortlist.ListMembers()) {
+			if m.Peer != p.Env.ID {
+				f.Election.Shortlist.Remove(m.Peer, p.Env.Now-time.Minute, p.Env.Now)
+			}
+		}
+		p.Fetch.ReconcileElection(f)
+	})
+}
+
+// A congested root drops its members as overdue and lists others, while those that it has dropped go on and hear of no result.
+func TestMoreMembersThanAShortlistKeepTheVersionLimit(t *testing.T) {
+	for _, name := range []string{"declared", "blind"} {
+		for _, isBatched := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " batched ", isBatched), func(t *testing.T) {
+				t.Parallel()
+				s, id := startFeedOfLeaves(t, countedContracts[name], isBatched)
+				n, maxMemberCount := s.Network, 0
+				for end := n.Now + 2*time.Minute; n.Now < end; n.Run(50 * time.Millisecond) {
+					for _, tab := range n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Election != nil }) {
+						if fetch.FeedOf(tab.Peer.Feeds.Get(id)).Membership != nil || n.Now%time.Second < 50*time.Millisecond {
+							forgetOtherMembers(tab, id)
+						}
+					}
+					maxMemberCount = max(maxMemberCount, len(n.ListTabsWithFeed(id, (*fetch.Feed).IsConfirmedMember)))
+				}
+				if checkVersionLimit(s, t); maxMemberCount <= ledger.MaxRequestsPerVersion {
+					t.Errorf("the feed had at most %d members, expected over %d", maxMemberCount, ledger.MaxRequestsPerVersion)
+				}
 			})
 		}
 	}

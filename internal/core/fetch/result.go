@@ -214,7 +214,9 @@ func (p *Protocol) completeRound(f *Feed, fetcher wire.PeerID, done *Result) {
 	}
 	// The fetcher's intent has blocked all members but itself, and they must start the next round a step apart.
 	e.blockedUntil = min(e.blockedUntil, p.Now)
-	p.StartRound(f, done.Round)
+	if p.StartRound(f, done.Round); f.Membership != nil && (fetcher == p.ID || isListed(done.members, p.ID)) {
+		f.Membership.listing = listing{e.AnsweredAt, done.members}
+	}
 	if done.isHeartbeat {
 		e.Shortlist.Announce(fetcher, p.ID, e.GetDueTime()+e.responseTime, p.Now, p.getTiming(f))
 	} else if poll := e.lastPoll; poll.sentAt > done.ServedAt && poll.deadline > p.Now && !e.observationIDs.contains(poll.requestID) {

@@ -166,3 +166,19 @@ func (p *Protocol) HandleRootProbe(key uint64, closest wire.PeerID, isFromNeighb
 		p.feeds.Schedule(f.AsFeed())
 	}
 }
+
+// refutesRoot reports whether this holder has a working link to a router that is closer to f than the root that has just relayed a message.
+// That root has a gap in its table which its lookups have missed, and its volunteers would form a second shortlist.
+func (p *Protocol) refutesRoot(f *Feed) bool {
+	holders := f.Election.holders
+	if len(holders) == 0 {
+		return false
+	}
+	closer := p.network.Table.SelectNextHop(uint64(f.ID), uint64(holders[0])^uint64(f.ID), 0)
+	if closer == nil || closer.IsAvoided(p.Now) {
+		return false
+	}
+	// It may be a former root whose crash this peer has not noticed.
+	p.network.ProbeLink(closer)
+	return true
+}

@@ -66,11 +66,11 @@ type ElectionState struct {
 	relay               relayState
 	// readinessAt is when runReadinessCheck is due, and readyUntil the due time for which this peer last reported its readiness.
 	readinessAt, readyUntil wire.Time
-	// askedAt is when this peer last sent something that holders reply to, and repliedAt when one did.
-	askedAt, repliedAt wire.Time
-	ActiveAt, actAt    wire.Time
-	unconfirmed        ownRequest
-	rebase             replication.RebaseState
+	// askedAt is when this peer last sent something that holders reply to.
+	askedAt         wire.Time
+	ActiveAt, actAt wire.Time
+	unconfirmed     ownRequest
+	rebase          replication.RebaseState
 }
 
 // announcedPoll is a long poll whose fetcher the others wait for until deadline.

@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,8 +51,13 @@ func TestLedgerOutlastsAStepOfAllWallClocks(t *testing.T) {
 			}
 			version++
 			sleepAll(n, time.Hour)
-			if n.Run(15 * time.Second); n.Tabs[0].Values[id].Record.Version != version {
-				t.Errorf("15 s after a sleep of an hour the version is %d, expected %d", n.Tabs[0].Values[id].Record.Version, version)
+			// Tabs that wake together draw the founder of their new mesh, which takes up to 15 s.
+			n.Run(time.Second)
+			n.RunUntil("all tabs have the share", func() bool {
+				return !slices.ContainsFunc(n.Tabs, func(tab *coretest.Tab) bool { return tab.Peer.Network.GetShare() < 1 })
+			})
+			if n.Run(3 * time.Second); n.Tabs[0].Values[id].Record.Version != version {
+				t.Errorf("3 s after the share has returned from a sleep of an hour the version is %d, expected %d", n.Tabs[0].Values[id].Record.Version, version)
 			}
 		})
 	}

@@ -363,6 +363,17 @@ func (l *Ledger) CountHeld() (count int) {
 	return count
 }
 
+// CountSimultaneousAnswers returns the number of required requests that have returned the current version together with the last one that did.
+func (l *Ledger) CountSimultaneousAnswers() (count int) {
+	lastAt := l.GetLastAnswerTime()
+	for _, r := range l.listRequests() {
+		if l.isAnswerOf(l.version, &r) && r.cost > 0 && lastAt-r.at < maxArrivalDelay {
+			count++
+		}
+	}
+	return count
+}
+
 // CountPending returns the number of listed requests that have no result.
 func (l *Ledger) CountPending() (count int) {
 	for _, r := range l.listRequests() {
