@@ -309,6 +309,30 @@ describe('a stream in direct mode', () => {
     expect([states.slice(stateCount - 1), socket.sent.length]).toEqual([['stale expired v2 20'], 5]);
   });
 
+  test('takes no busy feed without times for a replay', async () => {
+    const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices().withParameters({ symbol: 'BTC' }));
+    await advance(1500);
+    for (let version = 1; version <= 30; version++) {
+      getSocket().publish('BTC', version);
+      await advance(10);
+    }
+    expect(states.at(-1)).toBe('live v30 300');
+  });
+
+  test('takes no slow replay without times for a restarted numbering', async () => {
+    const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices().withParameters({ symbol: 'BTC' }));
+    await advance(1500);
+    getSocket().publish('BTC', 40);
+    await advance(2000);
+    getSocket().close();
+    await advance(1000);
+    for (let version = 1; version <= 40; version++) {
+      getSocket().publish('BTC', version);
+      await advance(500);
+    }
+    expect([states.filter((state) => / v(?!40 )/.test(state)), states.at(-1)]).toEqual([[], 'live v40 400']);
+  });
+
   test('gives fetchDirect the last version of a paced replay', async () => {
     const result = openMesh({ mode: 'direct' }).fetchDirect(declarePrices().withParameters({ symbol: 'BTC' }));
     await advance(1500);

@@ -225,7 +225,7 @@ func (e *Evidence) describeResponse(contract *record.Contract, known, fetched *r
 		WallClock: o.WallClock, UTC: toUTC(o.ReferenceOffset, o.ReceivedAt),
 	}
 	if o.Message != nil {
-		response.IsInOrder, response.IsRepeated = o.Message.IsInOrder, o.Message.IsRepeated
+		response.IsInOrder, response.IsRepeated = o.Message.IsInOrder, o.Message.IsRepeated || o.Message.mayLeadTo(known, fetched)
 	}
 	if e.mayHaveBacklog = false; o.IsHeld {
 		response.GeneratedAfter = e.observeHeldReply(contract, known, fetched, o)

@@ -13,6 +13,12 @@ type Message struct {
 	IsRepeated bool
 }
 
+// mayLeadTo reports whether fetched can be of a replay that ends with known, which may be nil. It is then no sign of a restarted numbering.
+func (m *Message) mayLeadTo(known, fetched *record.Record) bool {
+	const maxReplayCount = uint64(maxReplayTime / replayGap)
+	return m.MayBeReplayed && known != nil && fetched.Version != 0 && fetched.Version < known.Version && known.Version-fetched.Version <= max(fetched.Version, maxReplayCount)
+}
+
 // limitByMessage ends a lease that rests on provider times no later than the connection was heard.
 func (e *Evidence) limitByMessage(fetched *record.Record, o *Observation) {
 	limit := o.SentAt

@@ -20,6 +20,8 @@ const (
 	// A provider may answer a subscription with its recent versions, oldest first. They are at most replayGap apart for up to FreshnessBound,
 	// or else at most maxReplayGap and replaySpeedup times closer than their publish times.
 	replayGap, maxReplayGap, replaySpeedup = 50 * time.Millisecond, time.Second, 4
+	// maxUndatedBurstTime takes the place of that FreshnessBound without dates, when a busy feed looks like a replay that never ends.
+	maxUndatedBurstTime = 250 * time.Millisecond
 	// maxReplayTime is how long a connection that has never been current may take to replay its way to the present.
 	maxReplayTime = 30 * time.Second
 )
@@ -77,6 +79,8 @@ type Delivery struct {
 	IsPushed bool
 	// Lag is how late a pushed version was, if that is over lagTolerance.
 	Lag time.Duration
+	// MayBeReplayed means that it has no date, and the subscription has not had a gap of maxReplayGap within maxReplayTime. A busy feed looks the same.
+	MayBeReplayed bool
 }
 
 // Arrival says how a message relates to the last one of its Subscription.
@@ -154,6 +158,7 @@ func (s *Stream) Receive(u *Subscription, contract *record.Contract, fetched *re
 	}
 	if u.firstReceivedAt = cmp.Or(u.firstReceivedAt, now); !isSame {
 		u.IsPushed = date > u.subscribedAt || !s.mayAnswerSubscription(u, date, now)
+		u.MayBeReplayed = date == 0 && now < u.firstReceivedAt+maxReplayTime && (last == nil || (u.MayBeReplayed && now-u.ReceivedAt <= maxReplayGap))
 		u.awaitSuccessor(contract, fetched, now)
 	}
 	undatedAt := currentAt
@@ -202,7 +207,7 @@ func (s *Stream) mayAnswerSubscription(u *Subscription, date, now wire.Time) boo
 		return s.heartbeatAt <= u.subscribedAt+FreshnessBound || now-date > lastingLagMemory
 	}
 	gap := now - u.ReceivedAt
-	isBurst := gap <= replayGap && now < u.firstReceivedAt+FreshnessBound
+	isBurst := gap <= replayGap && now < u.firstReceivedAt+FreshnessBound && (date != 0 || now < u.firstReceivedAt+maxUndatedBurstTime)
 	return !u.IsPushed && (isBurst || (gap <= maxReplayGap && date-u.versionAt > replaySpeedup*max(gap, replayGap)))
 }
 

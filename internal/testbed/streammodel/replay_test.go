@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // runReplays runs s, whose only feed has the given versions, with a new connection at 50 s.
@@ -19,10 +21,7 @@ func TestPacedReplayEndsTheLeaseOfItsFirstVersion(t *testing.T) {
 				t.Parallel()
 				s := buildSequence(1, 2000, object{"version": "version", "publishedAt": "publishedAt"})
 				s.Source["timing"] = timing
-				var versions []version
-				for atMs := int64(-600_000); atMs < 0; atMs += 30_000 {
-					versions = append(versions, version{atMs, atMs, unbounded, atMs})
-				}
+				versions := listQuietVersions()
 				m, watchers := runReplays(t, s, versions, gapsMs)
 				outdatedMs := int64(0)
 				for atMs := int64(50); atMs < 15_000; atMs += 50 {
@@ -56,5 +55,48 @@ func TestReplayOfAReorgGivesTheOrphanNoNewLease(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// listQuietVersions returns 20 versions from before the first subscription, 30 s apart.
+func listQuietVersions() (versions []version) {
+	for atMs := int64(-600_000); atMs < 0; atMs += 30_000 {
+		versions = append(versions, version{atMs, atMs, unbounded, atMs})
+	}
+	return versions
+}
+
+// runUndatedReplays fails if a watcher goes back during the replay of a new connection, or is not live after it.
+func runUndatedReplays(t *testing.T, response object) {
+	s := buildSequence(1, 2000, response)
+	s.Source["timing"] = object{"mode": "none"}
+	for number := range 20 {
+		s.versionNumbers = append(s.versionNumbers, number+1)
+	}
+	m, watchers := runReplays(t, s, listQuietVersions(), []int64{500})
+	// The replay outlasts a lease, so other members may replace the connection before one completes it.
+	if m.runChecks(watchers, durationMs); watchers[0].liveCount == 0 {
+		t.Error("the feed has not returned after the replay of a new connection")
+	}
+}
+
+func TestSlowReplayWithoutTimesIsNoRestartedNumbering(t *testing.T) {
+	runUndatedReplays(t, object{"version": "version"})
+}
+
+// See journal/fixes/retest-1-retest-2-streams-without-times.md.
+func TestPacedReplayWithoutVersionsOrTimesShowsNoEarlierContent(t *testing.T) {
+	knownbug.ExpectFailure(t, "unordered-replay", "goes back from", func(t *testing.T) { runUndatedReplays(t, object{}) })
+}
+
+func TestBusyFeedWithoutTimesIsNotTakenForAReplay(t *testing.T) {
+	s := buildSequence(1, 2000, object{"version": "version"})
+	s.Source["timing"], s.Feeds[0].Versions = object{"mode": "none"}, nil
+	for atMs := int64(0); atMs < 4000; atMs += 10 {
+		s.Feeds[0].Versions = append(s.Feeds[0].Versions, version{atMs, atMs, unbounded, atMs})
+	}
+	m, watchers := startModel(t, s, 1, 1)
+	if m.runChecks(watchers, 3000); !watchers[0].isLive() {
+		t.Error("the feed has no live value 3 s after its subscription")
 	}
 }

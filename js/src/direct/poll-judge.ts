@@ -5,7 +5,7 @@ import { withTimeout } from '../errors.ts';
 import { getMaxInterval, type Contract, type Sample } from '../lease/contract.ts';
 import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
 import { hasSameContent, isAccepted, isOfHigherMagnitude, WALL_CLOCK_TOLERANCE } from '../lease/history.ts';
-import type { Subscription } from '../lease/stream.ts';
+import { mayLeadTo, type Subscription } from '../lease/stream.ts';
 import { Watch } from '../lease/watch.ts';
 import type { ReferenceClock } from '../reference-clock.ts';
 import type { RefusedVersions } from '../refused-versions.ts';
@@ -30,6 +30,7 @@ export interface StreamOrigin {
   subscription: Subscription;
   isPushed: boolean;
   lag: number;
+  mayBeReplayed: boolean;
   /** `isUsable` is unset if the value was not accepted, or the feed's history has withheld its lease. */
   reportVerdict(isUsable: boolean): void;
 }
@@ -200,7 +201,8 @@ export class PollJudge {
     // The estimate errs early if the bounds are over a second apart.
     const referenceOffset = offsets && offsets.minOffset + Math.min(offsets.maxOffset - offsets.minOffset, RESOLUTION) / 2 - CLOCK_BASE_MS;
     const { origin } = response;
-    const message = origin && { isPushed: origin.isPushed, lag: origin.lag, isInOrder: origin.subscription === this.knownSubscription, isRepeated: response.reading === this.lastReading };
+    const isRepeated = response.reading === this.lastReading || (origin?.mayBeReplayed === true && mayLeadTo(this.known, version));
+    const message = origin && { isPushed: origin.isPushed, lag: origin.lag, isInOrder: origin.subscription === this.knownSubscription, isRepeated };
     const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, ageBound: ageBoundMs, date, wallClock: response.wallClock, referenceOffset, hasLaggingSibling, isOutdated, message };
 
     const stored = shown && storedAt !== undefined ? { sample: toSample(shown), receivedAt: receivedAt - (response.wallClock - storedAt) } : undefined;

@@ -271,8 +271,8 @@ export class StreamConnection {
   private reportValue(index: number, isNew: boolean, now: number): void {
     const item = this.items[index] as Item;
     const { subscription } = item;
-    const { currentAt, isPushed, lag } = subscription;
-    const origin = { subscription, isPushed, lag, reportVerdict: (isUsable: boolean): void => void (item.isUnusable = !isUsable) };
+    const { currentAt, isPushed, lag, mayBeReplayed } = subscription;
+    const origin = { subscription, isPushed, lag, mayBeReplayed, reportVerdict: (isUsable: boolean): void => void (item.isUnusable = !isUsable) };
     const sendTime = Deadline.after(currentAt - performance.now());
     this.listener.onValue(index, { reading: item.reading as Reading, sentAt: currentAt, sendTime, receivedAt: now, wallClock: Math.round(now + this.wallOffsetMs), origin }, isNew);
   }

@@ -20,6 +20,8 @@ const SWAP_WINDOW = 1000;
 const REPLAY_GAP = 50;
 const MAX_REPLAY_GAP = 1000;
 const REPLAY_SPEEDUP = 4;
+/** Takes the place of that FRESHNESS_BOUND_MS without dates, when a busy feed looks like a replay that never ends. */
+const MAX_UNDATED_BURST_TIME = 250;
 /** How long a connection that has never been current may take to replay its way to the present. */
 const MAX_REPLAY_TIME = 30_000;
 
@@ -34,6 +36,12 @@ export function toSample({ version = 0n, content, publishedAt = 0, asOf = 0, nex
 /** Reports whether `previous` has the version and the content of `fetched`. */
 export function isSameVersion(previous: Sample | undefined, fetched: Sample): boolean {
   return previous?.version === fetched.version && hasSameContent(previous, fetched);
+}
+
+/** Reports whether `version`, if it may be replayed, can be of a replay that ends with `known`. It is then no sign of a restarted numbering. */
+export function mayLeadTo(known: Sample | undefined, version = 0n): boolean {
+  const distance = (known?.version ?? 0n) - version;
+  return version !== 0n && distance > 0n && (distance <= version || distance <= MAX_REPLAY_TIME / REPLAY_GAP);
 }
 
 /** Returns the time within which `contract` requires a version after `last`, or zero. */
@@ -54,6 +62,8 @@ export class Subscription {
   readyAt = -Infinity;
   /** Unset for the version with which the provider answers a subscription, however old that is. */
   isPushed = false;
+  /** Set if the last version has no date, and the subscription has not had a gap of MAX_REPLAY_GAP within MAX_REPLAY_TIME. A busy feed looks the same. */
+  mayBeReplayed = false;
   /** How late a pushed version was, if that is over the tolerance. */
   lag = 0;
   /** Set if a message was ignored as swapped. It may have been the provider's latest, so no heartbeat confirms the feed until further data. */
@@ -169,6 +179,8 @@ export class Stream {
     subscription.firstReceivedAt = Math.min(subscription.firstReceivedAt, now);
     if (!isSame) {
       subscription.isPushed = date > subscribedAt || !this.mayAnswerSubscription(subscription, date, now);
+      const isContinued = !last || (subscription.mayBeReplayed && now - subscription.receivedAt <= MAX_REPLAY_GAP);
+      subscription.mayBeReplayed = date === -Infinity && now < subscription.firstReceivedAt + MAX_REPLAY_TIME && isContinued;
       subscription.awaitSuccessor(fetched, now);
     }
     const undatedAt = Math.max(this.currentAt, subscribedAt - this.lag);
@@ -226,7 +238,7 @@ export class Stream {
     // A provider that sends no current version is likelier to lag than to answer late, unless the lag would be long.
     if (!last) return this.heartbeatAt <= subscribedAt + FRESHNESS_BOUND_MS || now - date > LASTING_LAG_MEMORY;
     const gap = now - receivedAt;
-    const isBurst = gap <= REPLAY_GAP && now < firstReceivedAt + FRESHNESS_BOUND_MS;
+    const isBurst = gap <= REPLAY_GAP && now < firstReceivedAt + (date === -Infinity ? MAX_UNDATED_BURST_TIME : FRESHNESS_BOUND_MS);
     return !isPushed && (isBurst || (gap <= MAX_REPLAY_GAP && date - versionAt > REPLAY_SPEEDUP * Math.max(gap, REPLAY_GAP)));
   }
 
