@@ -457,6 +457,13 @@ func (p *Protocol) HandleStreamMessage(id driver.RequestID, message *driver.Stre
 	s := p.getStream(group)
 	p.GetConnection(group).usedAt = p.Now
 	s.own.Stream.SetWallClock(p.GetWallClock(), p.Now)
+	for index := range message.Items {
+		// The table of the last holder can arrive after the subscription.
+		id := message.Items[index].Feed
+		if streamed, item := s.own.Find(id), group.GetTable().Find(id); streamed != nil && item != nil {
+			streamed.Stalled = item.GetStalledRecord()
+		}
+	}
 	for _, receipt := range s.own.Receive(message, &p.display.Reference, p.Now) {
 		p.chargeVersion(group, s, receipt)
 	}

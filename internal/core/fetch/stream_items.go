@@ -51,8 +51,7 @@ func (p *Protocol) selectStreamItems(group *Feed, connection *streaming.Connecti
 func (p *Protocol) subscribeItems(group *Feed, s *streamState, selected *batchRequest) (items []driver.FetchItem) {
 	isTrial := slices.ContainsFunc(selected.items, (*batch.Item).IsStreamSuspect)
 	for index, item := range selected.items {
-		streamed := s.own.Subscribe(item.Feed, selected.descriptors[index], p.Now)
-		if streamed.Stalled = item.GetStalledRecord(); !group.IsLocalGroup() {
+		if streamed := s.own.Subscribe(item.Feed, selected.descriptors[index], p.Now); !group.IsLocalGroup() {
 			streamed.Report = &streaming.Report{RequestID: s.own.getRequestID(s.own.ledgerID, item.Feed), NeedsVersion: isTrial, Retry: streaming.Retry{RequestAt: p.Now}}
 			s.permits.Remove(item.Feed)
 		}

@@ -11,7 +11,10 @@ import (
 // runReplays runs s, whose only feed has the given versions, with a new connection at 50 s.
 func runReplays(t *testing.T, s *sequence, versions []version, replayGapsMs []int64) (*model, []*watcher) {
 	s.Feeds[0].Versions, s.ReplayCount, s.replayGapsMs, s.Events = versions, 19, replayGapsMs, []event{{AtMs: 50_000, Kind: "close"}}
-	return startModel(t, s, 1, 3)
+	m, watchers := startModel(t, s, 1, 3)
+	// The limits have no time for a retransmission.
+	m.Loss = 0
+	return m, watchers
 }
 
 func TestPacedReplayEndsTheLeaseOfItsFirstVersion(t *testing.T) {
