@@ -10,7 +10,7 @@
 
 - After a gap of over 50 ms, each version of a replay is published at once, with no lease beyond its own date. That ends the lease of the first. Only a heartbeat from 1 s after the last confirms it. Such a replay may now last for over 5 s, and a sampling period does not delay it.
 - A swapped message takes the subscription's lease from the version before it, if that still waits.
-- The version at which a feed has stalled waits 1 s in the next answer, so the previous rule also covers a paced replay. The backoff in the group's table marks it, also for the next holder.
+- The version at which a feed has stalled waits 1 s in the next answer, so the previous rule also covers a paced replay. The backoff in the group's table marks it, also for the next holder, which reads it at each message because the table can follow its subscription.
 - `fetchDirect` cannot withdraw a value, so it waits 1 s for the successor of one that is over 5 s old.
 - In `direct` mode only a usable new version ends a backoff.
 

@@ -287,7 +287,7 @@ describe('a stream in direct mode', () => {
     const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ timing }).withParameters({ symbol: 'BTC' }));
     await advance(1500);
     for (let version = 1; version <= 30; version++) {
-      getSocket().publish('BTC', version, getUtc() - 1000_000 + 30_000 * version);
+      getSocket().publish('BTC', version, getUtc() - 1000_000 + 30_000 * (version === 11 ? 10 : version));
       await advance(version % 2 ? 80 : 320);
       if (version > 1) expect(states.at(-1)).toBe(`stale expired v${version} ${10 * version}`);
     }

@@ -18,7 +18,7 @@ const (
 	// swapWindow is how long after a message an earlier one counts as swapped with it.
 	swapWindow = time.Second
 	// A provider may answer a subscription with its recent versions, oldest first. They are at most replayGap apart for up to FreshnessBound,
-	// or else at most maxReplayGap and replaySpeedup times closer than their publish times.
+	// or else at most maxReplayGap and replaySpeedup times closer than their publish times, or FreshnessBound after two that were.
 	replayGap, maxReplayGap, replaySpeedup = 50 * time.Millisecond, time.Second, 4
 	// maxUndatedBurstTime takes the place of that FreshnessBound without dates, when a busy feed looks like a replay that never ends.
 	maxUndatedBurstTime = 250 * time.Millisecond
@@ -67,6 +67,8 @@ type Subscription struct {
 	subscribedAt, versionAt, latestDate wire.Time
 	// firstReceivedAt is when the first data arrived, and hintedAt the time that the last has given for its successor. Both may be zero.
 	firstReceivedAt, hintedAt wire.Time
+	// fastStepAt is when a version last arrived at the speed of a replay, or zero.
+	fastStepAt wire.Time
 	// unconfirmedAt is the CurrentAt of the last data if that is not the end of the answer to the subscription.
 	unconfirmedAt wire.Time
 	// ownDelay is how far the dates of this feed have been behind those that the connection had delivered for others.
@@ -208,7 +210,10 @@ func (s *Stream) mayAnswerSubscription(u *Subscription, date, now wire.Time) boo
 	}
 	gap := now - u.ReceivedAt
 	isBurst := gap <= replayGap && now < u.firstReceivedAt+FreshnessBound && (date != 0 || now < u.firstReceivedAt+maxUndatedBurstTime)
-	return !u.IsPushed && (isBurst || (gap <= maxReplayGap && date-u.versionAt > replaySpeedup*max(gap, replayGap)))
+	if date-u.versionAt > replaySpeedup*max(gap, replayGap) {
+		u.fastStepAt = now
+	}
+	return !u.IsPushed && (isBurst || (gap <= maxReplayGap && now < u.fastStepAt+FreshnessBound))
 }
 
 // mayBeReplaced reports whether only a successor can show that fetched, the latest data of u, was outdated when the provider sent it.

@@ -103,3 +103,24 @@ func TestBusyFeedWithoutTimesIsNotTakenForAReplay(t *testing.T) {
 		t.Error("the feed has no live value 3 s after its subscription")
 	}
 }
+
+// requireLiveAfterReplay fails unless the feed is live 15 s after its subscription.
+func requireLiveAfterReplay(t *testing.T, versions []version, replayGapsMs []int64) {
+	s := buildSequence(1, 2000, object{"version": "version", "publishedAt": "publishedAt"})
+	s.Source["timing"] = object{"mode": "none"}
+	m, watchers := runReplays(t, s, versions, replayGapsMs)
+	if m.runChecks(watchers, 15_000); !watchers[0].isLive() || watchers[0].shownSequence != len(versions) {
+		t.Error("the last version of the replay is not live")
+	}
+}
+
+func TestTwoClosePublicationsInAPacedReplayAreNoLag(t *testing.T) {
+	versions := listQuietVersions()
+	versions[10].StampedAtMs = versions[9].StampedAtMs + 300
+	requireLiveAfterReplay(t, versions, []int64{200})
+}
+
+// See journal/fixes/retest-3-uneven-replays.md.
+func TestReplayInPagesIsNoLag(t *testing.T) {
+	knownbug.ExpectFailure(t, "paged-replay", "is not live", func(t *testing.T) { requireLiveAfterReplay(t, listQuietVersions(), []int64{0, 0, 0, 0, 1500}) })
+}

@@ -15,7 +15,7 @@ export const SILENCE_MARGIN = 1500;
 const SWAP_WINDOW = 1000;
 /**
  * A provider may answer a subscription with its recent versions, oldest first. They are at most REPLAY_GAP apart for up to FRESHNESS_BOUND_MS,
- * or else at most MAX_REPLAY_GAP and REPLAY_SPEEDUP times closer than their publish times.
+ * or else at most MAX_REPLAY_GAP and REPLAY_SPEEDUP times closer than their publish times, or FRESHNESS_BOUND_MS after two that were.
  */
 const REPLAY_GAP = 50;
 const MAX_REPLAY_GAP = 1000;
@@ -74,6 +74,8 @@ export class Subscription {
   stalled: Sample | undefined;
   /** The `currentAt` of the last data if that is not the end of the answer to the subscription. */
   unconfirmedAt = -Infinity;
+  /** When a version last arrived at the speed of a replay. */
+  fastStepAt = -Infinity;
   last: Sample | undefined;
   /** The earliest time at which `last` can have been published. */
   versionAt = -Infinity;
@@ -234,12 +236,14 @@ export class Stream {
   }
 
   /** Reports whether a new version from before the subscription is no sign of lag. */
-  private mayAnswerSubscription({ last, isPushed, subscribedAt, firstReceivedAt, receivedAt, versionAt }: Subscription, date: number, now: number): boolean {
+  private mayAnswerSubscription(subscription: Subscription, date: number, now: number): boolean {
+    const { last, isPushed, subscribedAt, firstReceivedAt, receivedAt, versionAt } = subscription;
     // A provider that sends no current version is likelier to lag than to answer late, unless the lag would be long.
     if (!last) return this.heartbeatAt <= subscribedAt + FRESHNESS_BOUND_MS || now - date > LASTING_LAG_MEMORY;
     const gap = now - receivedAt;
     const isBurst = gap <= REPLAY_GAP && now < firstReceivedAt + (date === -Infinity ? MAX_UNDATED_BURST_TIME : FRESHNESS_BOUND_MS);
-    return !isPushed && (isBurst || (gap <= MAX_REPLAY_GAP && date - versionAt > REPLAY_SPEEDUP * Math.max(gap, REPLAY_GAP)));
+    if (date - versionAt > REPLAY_SPEEDUP * Math.max(gap, REPLAY_GAP)) subscription.fastStepAt = now;
+    return !isPushed && (isBurst || (gap <= MAX_REPLAY_GAP && now < subscription.fastStepAt + FRESHNESS_BOUND_MS));
   }
 
   /** Takes in that a message was sent at `date`, or up to `uncertainty` later. */
