@@ -34,7 +34,7 @@ func (p *Protocol) acceptsLeaf(isUrgent bool) bool {
 		return false
 	}
 	return p.Role == RoleRouter && (isUrgent || !p.IsUnfit()) && (!p.IsCongested() || len(p.Table.ListRouters()) < driver.HolderCount-1) && !p.Transport.IsSlow() &&
-		p.Roles.AdmissionDeficitUntil-p.Now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.IsMeshGrowing())
+		p.Roles.AdmissionDeficitUntil-p.Now < admissionBurst*p.getAdmissionInterval() && p.getLoad().AcceptsLeaf(isUrgent && !p.IsMeshGrowing())
 }
 
 // countWaitingTabs returns the tracker's count, if that is recent and far above the routers that stay there.
@@ -62,7 +62,15 @@ func (p *Protocol) areNeighborsGrowing() bool {
 }
 
 func (p *Protocol) recordAdmission() {
-	p.Roles.AdmissionDeficitUntil = max(p.Roles.AdmissionDeficitUntil, p.Now) + admissionInterval
+	p.Roles.AdmissionDeficitUntil = max(p.Roles.AdmissionDeficitUntil, p.Now) + p.getAdmissionInterval()
+}
+
+// getAdmissionInterval is shorter on an ample uplink. Under churn, such routers must also take the leaves that unfit ones decline.
+func (p *Protocol) getAdmissionInterval() time.Duration {
+	if p.getUplinkClass().IsAmple() {
+		return admissionInterval / 3
+	}
+	return admissionInterval
 }
 
 // CountLinksKeptForLeaves returns the links that a router's trees must leave free for its part of the leaves.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 // A router is unfit if its uplink is much weaker or its path much longer than those of other routers. It keeps its keys, because
@@ -37,13 +38,15 @@ type fitness struct {
 	lowestRoundTrip time.Duration
 }
 
-// getUplinkClass returns zero in a small mesh, which needs every router.
+// getUplinkClass returns zero in a small mesh, which needs every router, and until the uplink has been measured, which takes three links.
 func (p *Protocol) getUplinkClass() overlay.UplinkClass {
 	switch {
 	case !p.isLargeMesh():
 		return 0
 	case p.Roles.hasLongPath:
 		return overlay.ClassLongPath
+	case p.Transport.GetUplinkRate() == transport.AssumedUplinkRate:
+		return 0
 	}
 	return overlay.ClassifyUplink(p.Transport.GetUplinkRate())
 }
@@ -111,7 +114,7 @@ func (p *Protocol) updateFitness() {
 	}
 	if class := p.getUplinkClass(); class != r.reportedClass {
 		for _, l := range p.Links.All {
-			if r.reportedClass != 0 && l.IsUsable() && (l.DeclaredRole == RoleRouter || (p.Role == RoleRouter && l.isAttachedLeaf())) {
+			if l.IsUsable() && (l.DeclaredRole == RoleRouter || (p.Role == RoleRouter && l.isAttachedLeaf())) {
 				p.SendHello(l)
 			}
 		}

@@ -62,7 +62,8 @@ func (p *Protocol) recordJoiningNeighbors() {
 	}
 }
 
-// advertiseLoad tells the neighboring routers when this one's room has changed by much, and when it becomes full or ceases to be.
+// advertiseLoad tells the neighboring routers when this one's room has changed by much, when it becomes full or loaded or ceases to be,
+// and when its growth has ended.
 func (p *Protocol) advertiseLoad() {
 	reserve, load := reserveFull, p.getLoad()
 	if p.Table.isFull {
@@ -71,12 +72,21 @@ func (p *Protocol) advertiseLoad() {
 	if !p.IsMeshGrowing() {
 		p.shedLeaves(load)
 	}
-	if isFull := !p.HasLinkCapacity(reserve); isFull != p.Table.isFull || ((load.Supersedes(p.Roles.reportedLoad) || (p.Roles.isLoaded != p.uplinkMeter.isLoaded && p.isLargeMesh())) && !p.IsCongested()) {
-		p.Table.isFull, p.Roles.reportedLoad, p.Roles.isLoaded = isFull, load, p.uplinkMeter.isLoaded
-		for _, r := range p.Table.ListRouters() {
-			p.SendHello(r.Link)
+	r := &p.Roles
+	r.hasReportedGrowth = r.hasReportedGrowth || p.IsMeshGrowing()
+	if isFull := !p.HasLinkCapacity(reserve); isFull != p.Table.isFull || ((load.Supersedes(r.reportedLoad) || p.hasUnreportedState()) && !p.IsCongested()) {
+		p.Table.isFull, r.reportedLoad, r.isLoaded, r.hasReportedGrowth = isFull, load, p.uplinkMeter.isLoaded, p.IsMeshGrowing()
+		for _, router := range p.Table.ListRouters() {
+			p.SendHello(router.Link)
 		}
 	}
+}
+
+// hasUnreportedState reports whether the neighbors of this router have an outdated isLoaded or IsMeshGrowing.
+// Gossip goes to the quietest link, so it would never correct the neighbor on a busy one.
+func (p *Protocol) hasUnreportedState() bool {
+	r := &p.Roles
+	return p.isLargeMesh() && (r.isLoaded != p.uplinkMeter.isLoaded || (r.hasReportedGrowth && p.Now-p.Table.growingUntil > p.getFindTimeout()))
 }
 
 // isUnneeded reports whether l leads to a full or unfit router that another could replace.

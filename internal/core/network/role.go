@@ -36,6 +36,8 @@ const (
 	minDesktopRouters = 8
 	// mobilePressure is the overlay.Sample.GetPressure from which phones are invited.
 	mobilePressure = 0.7
+	// churnLostCount is the lostRouterCount of a router whose neighbors last about two minutes.
+	churnLostCount = 2
 )
 
 // roleState is what a peer knows of the routers' load and of its own fitness.
@@ -58,8 +60,12 @@ type roleState struct {
 	isOverloaded, isDeferring bool
 	// hasDrawnRouter is set by drawCrowdRouter.
 	hasDrawnRouter bool
+	// isCrowdPromotion means that such a draw has started the last promotion, and no router's choice.
+	isCrowdPromotion bool
 	// isLoaded is the uplinkMeter's, as the neighbors were last told.
 	isLoaded bool
+	// hasReportedGrowth means that a neighbor may still believe that IsMeshGrowing holds here.
+	hasReportedGrowth bool
 	formerRole
 	fitness
 }
@@ -178,6 +184,9 @@ func (p *Protocol) tickRole() {
 	if p.Role != RoleRouter || p.isFounding() || p.hasJustFounded() {
 		return
 	}
+	if p.hasUnreportedState() {
+		p.InvalidateTable()
+	}
 	p.Roles.wasRouter = p.Roles.wasRouter && p.Now-p.Roles.ChangedAt < EstablishedAge
 	sample, routerCount := p.sampleLoads(), p.estimateRouterCountForRoles()
 	p.Roles.TabsPerRouter, p.Roles.missingLeafCount = sample.GetTabsPerRouter(), sample.CountMissingLeaves(p.getLoad())
@@ -193,8 +202,13 @@ func (p *Protocol) tickRole() {
 	// A table is short for a moment while it is built, and after a neighbor has stepped down.
 	needsPhones := p.Now-max(p.Roles.notTinyAt, p.Roles.ChangedAt) > LongPause
 	rate := sample.GetPromotionRate(routerCount)
-	if p.uplinkMeter.isLoaded && p.isLargeMesh() && !p.IsNeighborhoodGrowing() {
-		rate = max(rate, sample.GetBandwidthRate(p.getLoadedFraction()))
+	if p.isLargeMesh() && !p.IsNeighborhoodGrowing() {
+		if p.uplinkMeter.isLoaded {
+			rate = max(rate, sample.GetBandwidthRate(p.getLoadedFraction()))
+		}
+		if p.Table.lostRouterCount >= churnLostCount && p.Now-p.Roles.ChangedAt > EstablishedAge {
+			rate = max(rate, sample.GetChurnRate())
+		}
 	}
 	// Routes end at the gaps of a new router's table, which makes it the root of other routers' feeds too.
 	mayHaveGaps := p.Now-p.Roles.ChangedAt <= EstablishedAge || p.areNeighborsGrowing()
@@ -208,7 +222,12 @@ func (p *Protocol) tickRole() {
 	}
 	if draw := p.DrawFraction(); draw < rate || (isTiny && draw < 0.25) {
 		takesUnfit := isTiny || draw < rate*unfitInvitationFactor || sample.GetPressure() >= mobilePressure
+		// In a reload an older tab is about to close, and its next run would take the role again, which moves the roots three times.
+		needsNewcomer := p.isLargeMesh() && p.IsReloadLikely()
 		p.inviteLeaf(func(l *Link) bool {
+			if needsNewcomer && !l.isNewcomer {
+				return false
+			}
 			return (l.ticket > overlay.TicketMobile && (takesUnfit || !p.isNeighborUnfit(l))) || (p.Now-l.ReadyAt > LongPause && (needsPhones || sample.GetPressure() >= mobilePressure))
 		})
 	} else if p.Now-p.Roles.ChangedAt > EstablishedAge && draw > 1-p.getDemotionRate(sample) {
@@ -273,6 +292,7 @@ func (p *Protocol) drawCrowdRouter() {
 		p.sendInvitation(best)
 	} else if p.Role == RoleLeaf && p.getTicket() > overlay.TicketMobile {
 		p.startPromotion(p.Table.Uplink)
+		p.Roles.isCrowdPromotion = true
 	}
 }
 
@@ -319,19 +339,24 @@ func (p *Protocol) acceptInvitation(from *Link) {
 	if from.hasInvitation = false; p.Role == RoleLeaf && (from.Role == RoleRouter || (from.isCrowdLink && p.isJoined())) && p.getTicket() != overlay.TicketNone {
 		// The inviter may be closing.
 		p.startPromotion(cmp.Or(p.SelectNextHop(uint64(p.ID), from.Peer), from))
+		p.Roles.isCrowdPromotion = from.Role != RoleRouter
 	}
 }
 
 // startPromotion makes a leaf build its table, beginning with a lookup over firstHop.
 func (p *Protocol) startPromotion(firstHop *Link) {
 	p.setRole(RoleJoining)
+	p.Roles.isCrowdPromotion = false
 	p.Table.findSelfAt = p.Now + p.getFindTimeout()
 	p.findSelf(firstHop)
 }
 
 // completePromotion makes a joining peer a router once its table is complete.
 func (p *Protocol) completePromotion(isTableComplete bool) {
-	if p.Table.HasFoundSelf && (isTableComplete || p.Now-p.Table.startedAt > 10*p.getFindTimeout()) {
+	if p.Roles.isCrowdPromotion && p.IsUnfit() && len(p.Table.ListRouters()) >= driver.HolderCount && !p.areNeighborsGrowing() {
+		// The arrivals of a mesh that does not grow only look like a crowd, and its routers have time to invite a better leaf.
+		p.setRole(RoleLeaf)
+	} else if p.Table.HasFoundSelf && (isTableComplete || p.Now-p.Table.startedAt > 10*p.getFindTimeout()) {
 		p.setRole(RoleRouter)
 	} else {
 		p.Table.MaintainAt = min(p.Table.MaintainAt, p.Now+p.getFindTimeout()/4)

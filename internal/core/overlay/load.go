@@ -120,10 +120,17 @@ func (s Sample) GetPromotionRate(routerCount float64) float64 {
 	return max(min(pressure*math.Sqrt(pressure)*maxGrowthRate, maxLoadGrowthRate), (1-routerCount/MinRouterCount)*driftRate)
 }
 
+// GetChurnRate is GetPromotionRate for routers that keep losing neighbors. The links that are being set up, or have just failed, take the room of leaves.
+func (s Sample) GetChurnRate() float64 {
+	const churnLeafCount, gain = 13, 0.005
+	leafCount, _ := s.getMeans()
+	return (leafCount - churnLeafCount) * gain
+}
+
 // GetBandwidthRate is GetPromotionRate for a router whose uplink is loaded, as are those of loadedFraction of its neighbors.
 // More routers relieve none that has few leaves left.
 func (s Sample) GetBandwidthRate(loadedFraction float64) float64 {
-	const minLoadedFraction, minLeafCount, gain = 0.3, 5, 0.12
+	const minLoadedFraction, minLeafCount, gain = 0.3, 7, 0.12
 	if leafCount, _ := s.getMeans(); leafCount < minLeafCount {
 		return 0
 	}

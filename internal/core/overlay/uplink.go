@@ -44,6 +44,9 @@ func (c *UplinkCounts) GetReference() UplinkClass {
 	return 0
 }
 
+// IsAmple reports whether c carries a router's load several times.
+func (c UplinkClass) IsAmple() bool { return c >= ampleUplinkClass }
+
 // IsWeakerThan reports whether c is known, and at most about a quarter of reference.
 func (c UplinkClass) IsWeakerThan(reference UplinkClass) bool {
 	return c != 0 && c+weakClassGap <= reference
