@@ -26,3 +26,4 @@
 **Cost.** A feed is live 1 to 2 s after the end of a paced replay, and 1 s later if a stall is answered with the same version. `fetchDirect` of a quiet feed without usable times takes 1 s longer. A reorg to a lower number, without times, leaves the feed stale until the chain has passed the orphan, as with polls.
 
 **What remains.** The first version of a paced replay is live until the second arrives, as in 0.4.0. Until then it looks like a provider's current version (U2).
+If the last holder's table is lost, a paced replay can give an orphan one more lease on its successor.
