@@ -151,6 +151,9 @@ func (p *Protocol) maintainHolding(f *Feed) {
 		// No other root can tell this one that the later version is lost.
 		h.History.ClearSuperseded()
 	}
+	if p.Now >= h.requestsExpireAt {
+		h.requestedAt = nil
+	}
 	if p.findLastVerified(f) {
 		h.History.DropExpired(p.Now)
 	}

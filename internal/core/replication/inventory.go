@@ -30,7 +30,10 @@ const (
 	// maxCopyBytes and maxCopyCount bound the copies that answer one inventory or one request.
 	maxCopyBytes = 512 << 10
 	maxCopyCount = 128
-	copyTimeout  = time.Second
+	// copyTimeout is how long a root waits for a requested version, or for the next new one, before it asks again. Copies have the lowest priority on each hop.
+	copyTimeout = 2 * time.Second
+	// maxRequestedCount bounds the requested ids that a root remembers for one feed.
+	maxRequestedCount = 4 * maxCopyCount
 	// deferredInventorySpacing is the mean time between the inventories of all feeds whose copies wait.
 	deferredInventorySpacing = 10 * time.Millisecond
 	// inventoryCutoff leaves out versions that are about to expire.
@@ -68,9 +71,11 @@ type inventoryState struct {
 	token, rootToken, confirmedSequence uint64
 	// reportedAt is when another holder last reported to this peer as the root, or zero.
 	reportedAt wire.Time
-	// copySource is the holder that this root has asked for copies first. copiedAt is the time of that, or of its last new copy.
-	copySource wire.PeerID
-	copiedAt   wire.Time
+	// requestedAt has the time at which this root first requested each id, until requestsExpireAt. copiedAt is the time of the last new copy.
+	requestedAt                map[store.ID]wire.Time
+	requestsExpireAt, copiedAt wire.Time
+	// wasAskedForCopies means that lastRoot lacked a version of this holder.
+	wasAskedForCopies bool
 	// deferredIDs are those that deferredRoot has requested while the uplink had no room for copies.
 	deferredIDs  []store.ID
 	deferredRoot wire.Address
@@ -115,6 +120,9 @@ func (p *Protocol) sendDueInventory(f *Feed) {
 		interval, h.inventoryDelay = 0, 0
 	case h.ConfirmedRoot != 0 && (next == nil || h.ConfirmedRoot == next.Peer):
 		interval = neighborInventoryInterval
+	case h.ConfirmedRoot != 0 && !h.wasAskedForCopies && !p.isCurrentHolder(h):
+		// The root had these versions from others, so its successor probably has them too.
+		interval = inventoryInterval
 	}
 	if dueAt := min(p.roundToMaintenance(f, h.InventoryAt+interval), h.InventoryAt+max(interval, inventoryInterval)); interval > 0 && p.Now < dueAt {
 		h.MaintainAt = min(h.MaintainAt, dueAt)
@@ -245,14 +253,16 @@ func (p *Protocol) HandleInventory(m *network.Routed) {
 	isReplica := p.recordInventory(f, m.Origin.Peer, received, requested, isUsable)
 	if len(requested) > 0 {
 		// An answer without a request would confirm that this root has every version.
-		if requested = p.omitArriving(h, m.Origin.Peer, requested); len(requested) == 0 || !p.mayRequestCopies(f, received.isIdle) {
+		if requested = p.omitArriving(h, requested); len(requested) == 0 || !p.mayRequestCopies(f, received.isIdle) {
 			return
 		}
+		requested = requested[max(0, len(requested)-maxCopyCount):]
+		p.recordRequests(h, requested)
 	}
 	h.openedAt = p.Now
 	isBehind := !isReplica && p.isHolderBehind(f, received)
 	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || isBehind != received.isSuperseded {
-		p.sendWant(m, want{isBehind, isUsable, p.isReplicaCaughtUp(f, m.Origin.Peer), h.token, received.Sequence, requested[max(0, len(requested)-maxCopyCount):]})
+		p.sendWant(m, want{isBehind, isUsable, p.isReplicaCaughtUp(f, m.Origin.Peer), h.token, received.Sequence, requested})
 	}
 	if !isReplica {
 		// A former holder may outlive the others, and would then list only its own content.
@@ -276,17 +286,24 @@ func (p *Protocol) sendWant(inventory *network.Routed, answer want) {
 	p.network.ForwardRouted(p.network.NewReply(inventory, wire.MsgWant, w.Bytes))
 }
 
-// omitArriving leaves out of requested what another holder is sending. All former holders report to a new root at once, with the same versions.
-// A holder is the only source while its copies arrive, and one that sends none delays the others by copyTimeout.
-func (p *Protocol) omitArriving(h *Holding, holder wire.PeerID, requested []store.ID) []store.ID {
-	if p.Now-h.copiedAt >= awaitedLifetime {
-		h.copySource, h.copiedAt = holder, p.Now
+// omitArriving leaves out of requested what a holder is sending. All former holders report to a new root at once, with overlapping versions.
+// Only the first request of an id counts, so a holder that sends nothing delays the others by copyTimeout.
+func (p *Protocol) omitArriving(h *Holding, requested []store.ID) []store.ID {
+	return slices.DeleteFunc(requested, func(id store.ID) bool {
+		requestedAt, isRequested := h.requestedAt[id]
+		return isRequested && p.Now-max(requestedAt, h.copiedAt) < copyTimeout
+	})
+}
+
+func (p *Protocol) recordRequests(h *Holding, requested []store.ID) {
+	if h.requestedAt == nil {
+		h.requestedAt, h.requestsExpireAt = map[store.ID]wire.Time{}, p.Now+awaitedLifetime
 	}
-	index := slices.IndexFunc(h.awaited, func(a awaitedRange) bool { return a.holder == h.copySource })
-	if holder == h.copySource || index < 0 || p.Now-h.copiedAt >= copyTimeout {
-		return requested
+	for _, id := range requested {
+		if _, isRequested := h.requestedAt[id]; !isRequested && len(h.requestedAt) < maxRequestedCount {
+			h.requestedAt[id] = p.Now
+		}
 	}
-	return slices.DeleteFunc(requested, func(id store.ID) bool { return h.awaited[index].overlaps(id.GetVersion(), id.GetVersion(), p.Now) })
 }
 
 // listMissing returns the ids of received that the root lacks. It leaves out those below its own expired versions, unless they may be
@@ -334,7 +351,7 @@ func (p *Protocol) HandleWant(m *network.Routed, r *wire.Reader) {
 		h.witnessUntil = m.Stamp + witnessLifetime
 	}
 	if h.lastRoot != m.Origin.Peer {
-		h.lastRoot, h.inventoryDelay = m.Origin.Peer, holderWatchInterval
+		h.lastRoot, h.inventoryDelay, h.wasAskedForCopies = m.Origin.Peer, holderWatchInterval, false
 	}
 	if h.rootToken != token {
 		h.rootToken, h.confirmedSequence = token, 0
@@ -344,7 +361,7 @@ func (p *Protocol) HandleWant(m *network.Routed, r *wire.Reader) {
 		h.RequestInventory(p.Now)
 		p.feeds.Schedule(f.AsFeed())
 	case len(requested) > 0:
-		h.ConfirmedRoot = 0
+		h.ConfirmedRoot, h.wasAskedForCopies = 0, true
 	default:
 		h.ConfirmedRoot, h.confirmedSequence = m.Origin.Peer, max(h.confirmedSequence, sequence)
 	}
@@ -391,9 +408,7 @@ func (p *Protocol) HandleCopy(m *network.Routed, r *wire.Reader) {
 		p.ReportUnverified(f, m)
 	}
 	if hasAdded {
-		if m.Origin.Peer == f.Holding.copySource {
-			f.Holding.copiedAt = p.Now
-		}
+		f.Holding.copiedAt = p.Now
 		p.Replicate(f)
 		p.feeds.Schedule(f.AsFeed())
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/driver"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -61,8 +60,9 @@ func (p *Protocol) repairReplica(f *Feed, r *Replica, replicas []*Replica, isSpa
 	if p.Now < r.queryAt || p.network.IsCongested() {
 		return
 	}
+	isStalled := isSpare && (p.isStalled(f, replicas) || p.LacksHolder(f))
 	ids := p.listOverdue(f.Holding, func(v *store.Version) bool {
-		return !r.hasAcknowledged(v) && (!isSpare || p.countDurableHolders(v, replicas) < driver.HolderCount)
+		return !r.hasAcknowledged(v) && (!isSpare || p.needsSpare(v, replicas, isStalled))
 	})
 	needsInventory := !isSpare && !r.hasReported && p.Now-r.selectedAt >= holderWatchInterval
 	if len(ids) == 0 && !needsInventory {

@@ -266,8 +266,18 @@ func (p *Protocol) sendStore(f *Feed, r *Replica, class transport.Class, batch .
 	}
 }
 
+// isStalled reports whether storage fails or is missing, or a replica makes no progress.
+func (p *Protocol) isStalled(f *Feed, replicas []*Replica) bool {
+	return p.countVolatileHolders(f) > 0 || p.Store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *Replica) bool { return r.queryDelay >= stalledQueryDelay })
+}
+
+// needsSpare reports whether v lacks a holder. An older version counts only if isStalled, because a
+// new replica takes time to fill, and a new root has not yet asked its replicas what they have.
+func (p *Protocol) needsSpare(v *store.Version, replicas []*Replica, isStalled bool) bool {
+	return (isStalled || (!v.IsSaved && !v.IsRestored && p.Now-v.StoredAt < SavedReportWindow)) && p.countDurableHolders(v, replicas) < driver.HolderCount
+}
+
 // reconcileSpares takes one more spare while an overdue version lacks a holder, and releases the spares once the replicas keep up.
-// An older version counts only if storage fails or is missing, or a replica makes no progress, because a new replica takes time to fill.
 func (p *Protocol) reconcileSpares(f *Feed) {
 	h := f.Holding
 	if p.Now < h.spareAt {
@@ -279,10 +289,8 @@ func (p *Protocol) reconcileSpares(f *Feed) {
 		h.spares = slices.DeleteFunc(h.spares, func(r Replica) bool { return !r.Link.IsUsable() })
 	}
 	replicas, spareLimit := f.listReplicas(), max(maxSpareCount, p.countFailingHolders(f))+volatileCount+p.countRefusingSpares(f)
-	isStalled := volatileCount > 0 || p.Store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *Replica) bool { return r.queryDelay >= stalledQueryDelay })
-	overdue := p.listOverdue(h, func(v *store.Version) bool {
-		return (isStalled || (!v.IsSaved && !v.IsRestored && p.Now-v.StoredAt < SavedReportWindow)) && p.countDurableHolders(v, replicas) < driver.HolderCount
-	})
+	isStalled := p.isStalled(f, replicas)
+	overdue := p.listOverdue(h, func(v *store.Version) bool { return p.needsSpare(v, replicas, isStalled) })
 	if len(overdue) == 0 {
 		if v := h.History.Get(h.newest); len(h.spares) > 0 && !isStalled && v != nil && countHolders(v, replicas[:len(replicas)-len(h.spares)]) == driver.HolderCount {
 			h.spares = nil
