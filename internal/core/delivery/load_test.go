@@ -18,8 +18,7 @@ type denseMesh struct {
 	descriptors []*core.Descriptor
 }
 
-func newDenseMesh(t *testing.T) *denseMesh {
-	const feedCount = 60
+func newDenseMesh(t *testing.T, feedCount int) *denseMesh {
 	m := &denseMesh{Network: coretest.NewNetwork(t, 24)}
 	m.ContentBytes = 900
 	m.LimitUplinks(125_000)
@@ -58,7 +57,8 @@ func (m *denseMesh) requireDelivery() {
 
 func TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers(t *testing.T) {
 	t.Parallel()
-	m := newDenseMesh(t)
+	// With 60 feeds, a tab that overestimates its uplink by a fifth is not bandwidth-bound.
+	m := newDenseMesh(t, 75)
 	m.requireDelivery()
 	watchedCount, relayedCount, secondParentCount := 0, 0, 0
 	for _, tab := range m.Tabs {
@@ -93,7 +93,7 @@ func TestBandwidthBoundTabsRecoverFromFaults(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newDenseMesh(t)
+			m := newDenseMesh(t, 60)
 			fail(m, m.Tabs[4:8])
 			m.Run(20 * time.Second)
 			m.requireDelivery()

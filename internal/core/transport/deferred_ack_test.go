@@ -37,14 +37,28 @@ func TestLoadedPeerSendsItsAcksWithData(t *testing.T) {
 			if roundTrip := end.remote.GetRoundTrip(); !isThrottled && (roundTrip < 160*time.Millisecond || roundTrip > 175*time.Millisecond) {
 				t.Errorf("the round trip is %v, expected about 160 ms", roundTrip)
 			}
-			if offsetError := int32(end.remote.GetClockOffset() - wire.ToStamp(hub.clockOffset-end.remote.node.clockOffset)); offsetError < -3 || offsetError > 3 {
-				t.Errorf("the clock offset is wrong by %d ms, expected at most 3", offsetError)
-			}
 		}
 		if sentCount > receivedCount || (ackCount < receivedCount/4) == isThrottled {
 			t.Errorf("isThrottled %t: %d messages took %d packets and %d acknowledgements, expected no retransmission, and under a quarter as many only if not throttled",
 				isThrottled, receivedCount, sentCount, ackCount)
 		}
+	}
+}
+
+func TestDeferredAckGivesTheExactClockOffset(t *testing.T) {
+	n, hub := newLoadedStar()
+	n.run(500 * time.Millisecond)
+	// After this time the earlier samples bound nothing.
+	n.now += time.Hour
+	end := hub.ends[0].remote
+	n.run(testStep)
+	end.send([]byte("sample"), ClassControl)
+	if n.run(200 * time.Millisecond); end.GetInFlightBytes() == 0 {
+		t.Fatal("the acknowledgement was not deferred")
+	}
+	n.run(maxAckDelay)
+	if offsetError := int32(end.GetClockOffset() - wire.ToStamp(hub.clockOffset-end.node.clockOffset)); end.GetInFlightBytes() > 0 || offsetError < -2 || offsetError > 2 {
+		t.Errorf("the clock offset is wrong by %d ms with %d bytes in flight, expected at most 2 and none", offsetError, end.GetInFlightBytes())
 	}
 }
 

@@ -28,27 +28,30 @@ func (n *testNetwork) runWithLoad(hub *testNode, duration, interval time.Duratio
 }
 
 func TestLongLossyPathIsNoCongestion(t *testing.T) {
-	// The path is long from the start, or becomes so after the links have measured it.
-	for _, firstLatency := range []time.Duration{250 * time.Millisecond, 80 * time.Millisecond} {
+	// The path is long from the start, or becomes so after the links have measured it. The loads are about 70 and 45% of the uplink.
+	for firstLatency, interval := range map[time.Duration]time.Duration{250 * time.Millisecond: 7 * time.Millisecond, 80 * time.Millisecond: 11 * time.Millisecond} {
 		n, hub := newMeasuredStar(firstLatency)
 		for _, end := range hub.ends {
 			end.latency, end.remote.latency = 250*time.Millisecond, 250*time.Millisecond
 		}
 		n.runWithTraffic(10*time.Second, hub.ends...)
 		n.loss = 0.04
-		if n.runWithLoad(hub, 5*time.Second, 8*time.Millisecond, 500) {
-			t.Errorf("first latency %v: the hub was congested at 60%% of its uplink", firstLatency)
+		if n.runWithLoad(hub, 8*time.Second, interval, 500) {
+			t.Errorf("first latency %v: the hub was congested by 500 bytes every %v", firstLatency, interval)
 		}
 	}
 }
 
 func TestQueueStaysBoundedWhenTheUplinkFallsBelowItsMeasuredRate(t *testing.T) {
-	n, hub := newMeasuredStar(80 * time.Millisecond)
-	hub.bytesPerSecond /= 3
-	n.runWithLoad(hub, 10*time.Second, 8*time.Millisecond, 500)
+	n, hub := newStar(8, 80*time.Millisecond)
+	hub.bytesPerSecond = 5 * AssumedUplinkRate
+	hub.MeasureUplink()
+	n.run(time.Second)
+	hub.bytesPerSecond = AssumedUplinkRate / 2
+	n.runWithLoad(hub, 8*time.Second, 6*time.Millisecond, 500)
 	for range 10 {
-		if n.runWithLoad(hub, time.Second, 8*time.Millisecond, 500); hub.busyUntil-n.now > 2*maxLinkQueueDelay {
-			t.Fatalf("the driver's queue is %v long, expected at most %v", hub.busyUntil-n.now, 2*maxLinkQueueDelay)
+		if n.runWithLoad(hub, time.Second, 6*time.Millisecond, 500); hub.busyUntil-n.now > maxLinkQueueDelay {
+			t.Fatalf("the driver's queue is %v long, expected at most %v", hub.busyUntil-n.now, maxLinkQueueDelay)
 		}
 	}
 }
@@ -61,6 +64,17 @@ func TestCongestedPeerMeasuresItsUplink(t *testing.T) {
 	}
 	if n.run(3 * time.Second); hub.GetUplinkRate() < 3*AssumedUplinkRate {
 		t.Errorf("the rate is %.0f B/s, expected about %.0f", hub.GetUplinkRate(), hub.bytesPerSecond)
+	}
+}
+
+func TestTrafficOutsideTheModelBuildsNoLongQueue(t *testing.T) {
+	n, hub := newMeasuredStar(80 * time.Millisecond)
+	hub.bytesPerSecond *= 0.85
+	n.runWithLoad(hub, 5*time.Second, 4*time.Millisecond, 500)
+	for range 20 {
+		if n.runWithLoad(hub, 500*time.Millisecond, 4*time.Millisecond, 500); hub.busyUntil-n.now > congestionDelay {
+			t.Fatalf("the driver's queue is %v long, expected at most %v", hub.busyUntil-n.now, congestionDelay)
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ const (
 type uplink struct {
 	rate    float64
 	burstAt wire.Time
+	// isContradicted means that packets paced at rate have built a long queue. Any further attempt would build another.
+	isContradicted bool
 	// spanBytes separates the first and the last packet of each link in the last burst, which gave dispersions.
 	spanBytes   int
 	dispersions []time.Duration
@@ -138,7 +140,7 @@ func (t *Transport) sampleBurst(l *Link, sequence uint16, stamp uint32) {
 		slices.Sort(u.dispersions)
 		median := max(u.dispersions[(count-1)/2]+u.dispersions[count/2], time.Millisecond) / 2
 		u.rate = min(max(float64(u.spanBytes)/median.Seconds(), minUplinkRate), maxUplinkRate)
-		if u.rate < maxUplinkRate {
+		if u.isContradicted = false; u.rate < maxUplinkRate {
 			u.peakThroughput = 0
 		}
 		t.window = min(max(initialWindow*u.rate/AssumedUplinkRate, minWindow), maxWindow)

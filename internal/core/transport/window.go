@@ -37,6 +37,9 @@ const (
 
 	// maxPacedDelay is how far packets beyond the window fill the queue of a measured uplink.
 	maxPacedDelay = 60 * time.Millisecond
+	// Handshakes and the page's own requests are not in the model of that queue. Over maxModelledLoad they
+	// can fill the uplink, so only the bandwidth-delay product of the idle path may then be in flight.
+	maxModelledLoad = 0.5
 )
 
 // HasRoom reports whether the window admits another packet.
@@ -45,10 +48,14 @@ func (t *Transport) HasRoom() bool { return t.isInFlightBelow(t.window) || t.has
 // getPacedWindow returns the limit of the bytes in flight while a measured uplink's queue is short, or zero if the measurement is missing or
 // the acknowledgements contradict it. Long paths, losses and crashed neighbors fill the window although the uplink is idle.
 func (t *Transport) getPacedWindow() float64 {
-	if t.unmodelledDelay > maxLinkQueueDelay {
+	if t.uplink.isContradicted {
 		return 0
 	}
-	return min(t.uplink.rate*(2*t.typicalRoundTrip+maxWindowQueueing).Seconds(), maxWindow)
+	roundTrip := t.typicalRoundTrip * 3 / 2
+	if t.uplink.load > maxModelledLoad {
+		roundTrip = t.typicalBaseRoundTrip
+	}
+	return min(t.uplink.rate*roundTrip.Seconds(), maxWindow)
 }
 
 func (t *Transport) hasPacedRoom() bool {
@@ -83,6 +90,9 @@ func (l *Link) recordDelivery(spuriousCount uint8) {
 // sampleUnmodelledDelay takes in the part of one round trip that neither the path nor the model of the uplinks explains.
 func (t *Transport) sampleUnmodelledDelay(delay time.Duration) {
 	t.unmodelledDelay += (min(delay, 2*maxLinkQueueDelay) - t.unmodelledDelay) / 16
+	if t.unmodelledDelay > maxLinkQueueDelay && float64(t.inFlightBytes) > t.window {
+		t.uplink.isContradicted = true
+	}
 }
 
 // adaptWindow takes in one acknowledgement's queueing delay. While the window
