@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
@@ -18,7 +20,7 @@ import (
 const routePeriod = 8 * time.Second
 
 // routeMesh is a mesh without loss in which only the root fetches, and leaf gets the feed on its route.
-// Neither of the leaf's two routers is a holder or on the other's route.
+// Neither of the leaf's two routers is on the other's route.
 type routeMesh struct {
 	*coretest.Network
 	descriptor                *core.Descriptor
@@ -26,20 +28,23 @@ type routeMesh struct {
 	root, leaf, parent, other *coretest.Tab
 }
 
-// newRouteMesh returns the mesh 2 s after a version.
+// newRouteMesh returns the mesh 2 s after a version. Both of the leaf's routes have three hops.
 func newRouteMesh(t *testing.T) *routeMesh {
-	m := &routeMesh{Network: coretest.NewNetwork(t, 40)}
+	m := &routeMesh{Network: coretest.NewNetwork(t, 64)}
 	m.Loss, m.leaf = 0, m.AddTab(driver.Options{IsReceiveOnly: true})
 	m.Run(10 * time.Second)
 	for index := 0; m.root == nil; index++ {
+		if index == 10_000 {
+			t.Fatal("no feed has the expected routes from the leaf")
+		}
 		m.descriptor = coretest.NewDescriptor(strconv.Itoa(index))
 		m.descriptor.Contract.Period = routePeriod
 		m.id = m.descriptor.ComputeID("test")
 		routers := m.leaf.Peer.Network.Table.ListClosest(uint64(m.id), 2)
 		m.parent, m.other = m.FindTab(routers[0].Peer), m.FindTab(routers[1].Peer)
 		route, otherRoute := listRoute(m.Network, m.parent, m.id), listRoute(m.Network, m.other, m.id)
-		if len(route) == 3 && len(otherRoute) == 3 && route[1] != otherRoute[1] && !slices.Contains(otherRoute, m.parent) && !slices.Contains(route, m.other) {
-			m.root = route[2]
+		if len(route) == 3 && len(otherRoute) == 3 && !slices.Contains(otherRoute, m.parent) && !slices.Contains(route, m.other) {
+			m.root = route[len(route)-1]
 		}
 	}
 	m.root.Subscribe(m.descriptor, driver.SubscribeOptions{})
@@ -57,18 +62,20 @@ func newRouteMesh(t *testing.T) *routeMesh {
 // measureNextDelay returns the time from the next version's arrival at the root to that at the leaf.
 func (m *routeMesh) measureNextDelay() time.Duration {
 	version := m.root.Values[m.id].Record.Version + 1
-	awaitVersion := func(tab *coretest.Tab) core.Time {
-		for end := m.Now + routePeriod; tab.Values[m.id].Record.Version < version && m.Now < end; {
-			m.Run(10 * time.Millisecond)
-		}
-		return m.Now
-	}
-	start := awaitVersion(m.root)
-	return awaitVersion(m.leaf) - start
+	start := m.awaitVersion(m.root, version)
+	return m.awaitVersion(m.leaf, version) - start
 }
 
-// maxRouteDelay is the three hops of a routeMesh's route.
-const maxRouteDelay = 3*coretest.Latency + 60*time.Millisecond
+// awaitVersion runs until tab displays version, or for one period, and returns the time.
+func (m *routeMesh) awaitVersion(tab *coretest.Tab, version uint64) core.Time {
+	for end := m.Now + routePeriod; tab.Values[m.id].Record.Version < version && m.Now < end; {
+		m.Run(10 * time.Millisecond)
+	}
+	return m.Now
+}
+
+// maxRouteDelay allows one hop more than a routeMesh's route has. A repair takes over a second.
+const maxRouteDelay = 4*coretest.Latency + 60*time.Millisecond
 
 func closeTab(tab *coretest.Tab) {
 	tab.Call(tab.Peer.Close)
@@ -174,11 +181,13 @@ func TestRelayWithoutARecordObtainsAFirstValue(t *testing.T) {
 	}
 }
 
-// crashNeighbors stops some neighbors of the parent that the leaf does not depend on, and runs until the parent has sent the next version.
-func (m *routeMesh) crashNeighbors() {
+// crashNeighbors stops some neighbors of router that neither the leaf nor the router's children depend on, and runs for one period.
+func (m *routeMesh) crashNeighbors(router *coretest.Tab) {
 	needed := slices.Concat(listRoute(m.Network, m.parent, m.id), listRoute(m.Network, m.other, m.id), []*coretest.Tab{m.leaf})
-	m.parent.RunAction(func(p *core.Internals) {
-		links := slices.DeleteFunc(slices.Clone(p.Network.Links.All), func(l *network.Link) bool { return slices.Contains(needed, m.FindTab(l.Peer)) })
+	router.RunAction(func(p *core.Internals) {
+		links := slices.DeleteFunc(slices.Clone(p.Network.Links.All), func(l *network.Link) bool {
+			return !l.IsUsable() || slices.Contains(needed, m.FindTab(l.Peer)) || getFeed(router, m.id).HasChild(l)
+		})
 		for _, l := range links[:4] {
 			m.FindTab(l.Peer).IsStopped = true
 			p.Network.ProbeLink(l)
@@ -190,7 +199,7 @@ func (m *routeMesh) crashNeighbors() {
 func TestLeafReplacesACrashedParentAheadOfTheUpdateWhileCrashesAreFrequent(t *testing.T) {
 	t.Parallel()
 	m := newRouteMesh(t)
-	m.crashNeighbors()
+	m.crashNeighbors(m.parent)
 	m.parent.IsStopped = true
 	if delay := m.measureNextDelay(); delay > maxRouteDelay+2*coretest.Latency {
 		t.Errorf("the next version took %v, expected at most %v", delay, maxRouteDelay+2*coretest.Latency)
@@ -200,14 +209,18 @@ func TestLeafReplacesACrashedParentAheadOfTheUpdateWhileCrashesAreFrequent(t *te
 func TestOneTimeoutBringsABackupForAnOverdueUpdateWhileCrashesAreFrequent(t *testing.T) {
 	t.Parallel()
 	m := newRouteMesh(t)
-	m.crashNeighbors()
-	// The parent answers the ping ahead of the update.
-	m.Run(routePeriod - m.Now%routePeriod)
-	m.parent.IsStopped = true
-	f := getFeed(m.leaf, m.id)
-	for l := f.Parent; f.Backup == nil && !l.IsSilent(); {
+	m.crashNeighbors(m.parent)
+	withholdRecords(m.parent)
+	m.awaitVersion(m.root, m.root.Values[m.id].Record.Version+1)
+	// The parent has answered the ping ahead of the update, and crashes at the next.
+	m.OnPacket = func(from, to *coretest.Tab, packet []byte) {
+		to.IsStopped = to.IsStopped || (from == m.leaf && to == m.parent && wire.MessageType(packet[0]) == wire.MsgPing)
+	}
+	for end := m.Now + 2*time.Second; !m.parent.IsStopped && m.Now < end; {
 		m.Run(10 * time.Millisecond)
 	}
+	f := getFeed(m.leaf, m.id)
+	m.Run(f.Parent.GetRetryTimeout() * 5 / 4)
 	if f.Backup == nil || f.Parent.Peer != m.parent.Peer.ID() || f.Parent.IsSilent() {
 		t.Error("the leaf has no backup before its second timeout, expected one after the first")
 	}
@@ -225,7 +238,44 @@ func TestBusyPeerTriesFewBackupsWhenAllItsFeedsAreLate(t *testing.T) {
 		})
 		m.Run(100 * time.Millisecond)
 	}
-	if ids = slices.DeleteFunc(ids, func(id core.FeedID) bool { return getFeed(m.leaf, id).Backup == nil }); len(ids) > 1 {
-		t.Errorf("%d of 20 feeds that nobody fetches have a backup, expected at most 1", len(ids))
+	if ids = slices.DeleteFunc(ids, func(id core.FeedID) bool { return getFeed(m.leaf, id).Backup == nil }); len(ids) > 3 {
+		t.Errorf("%d of 20 feeds that nobody fetches have a backup, expected at most 3", len(ids))
+	}
+}
+
+func TestRelayWithSeveralChildrenIsAStandbyWhileCrashesAreFrequent(t *testing.T) {
+	t.Parallel()
+	m := newRouteMesh(t)
+	m.other.Subscribe(m.descriptor, driver.SubscribeOptions{})
+	f := getFeed(m.other, m.id)
+	for _, r := range slices.DeleteFunc(slices.Clone(m.other.Peer.Network.Table.ListRouters()), func(r network.Router) bool { return r.Link == f.Parent })[:2] {
+		// The serial outlasts the unsubscriptions with which these neighbors answer the updates.
+		f.Node.SetChild(tree.Child[*network.Link]{Link: r.Link, Peer: r.Peer, Report: tree.Report{Weight: 1, BestSlot: tree.NoSlot}, Serial: math.MaxUint64})
+	}
+	m.other.Call(func(now core.Time) { m.other.Peer.Unsubscribe(now, m.id) })
+	if m.Run(2 * routePeriod); getFeed(m.leaf, m.id).Standby != nil {
+		t.Fatal("the leaf has a standby in a mesh without crashes, expected none")
+	}
+	m.crashNeighbors(m.other)
+	withholdRecords(m.parent)
+	if delay := m.measureNextDelay(); delay > maxRouteDelay {
+		t.Errorf("the next version took %v, expected at most %v", delay, maxRouteDelay)
+	}
+}
+
+func TestRootThatLacksLinksToCloserRoutersTakesABackup(t *testing.T) {
+	t.Parallel()
+	m := newRouteMesh(t)
+	closest := slices.DeleteFunc(m.ListClosestTabs(m.id), func(tab *coretest.Tab) bool { return tab == m.leaf })
+	index := slices.IndexFunc(closest, func(tab *coretest.Tab) bool { return getFeed(tab, m.id) == nil })
+	watcher := closest[index]
+	// The watcher takes the mesh for a large one.
+	watcher.Peer.SetFaults(driver.Faults{EstimateFactor: 1000})
+	m.ForbidLinks(watcher, closest[:index]...)
+	if watcher.Subscribe(m.descriptor, driver.SubscribeOptions{}); getFeed(watcher, m.id).Root == nil {
+		t.Fatal("the watcher has a parent, expected it to act as the root")
+	}
+	if m.Run(4*coretest.Latency + 40*time.Millisecond); watcher.Values[m.id].Record == nil {
+		t.Error("the watcher has no value after two round trips")
 	}
 }

@@ -23,6 +23,7 @@ const (
 	// A neighbor is unlikely to want a rarer feed, and that of a wallet would identify its watcher.
 	minListedPopularity = 6
 	listedRatio         = 200
+	minSharedChildCount = 2
 )
 
 // neighbor is the exchange of feed lists on one direct link.
@@ -53,9 +54,15 @@ func (p *Protocol) removeNeighbor(l *network.Link) {
 	p.neighbors = slices.DeleteFunc(p.neighbors, func(n neighbor) bool { return n.link == l })
 }
 
+// isSharedRelay reports whether this router relays f for so many children that it will go on doing so, and should be a standby for it.
+// That is worth a router's uplink only while crashes are so frequent that most watchers are on their routes, and those often break.
+func (p *Protocol) isSharedRelay(f *Feed) bool {
+	return p.network.Role == network.RoleRouter && f.Node.CountActive() >= minSharedChildCount && p.areCrashesFrequent() && !p.network.IsUnfit()
+}
+
 // isListed reports whether this peer has a lasting source of f that a neighbor could share.
 func (p *Protocol) isListed(f *Feed) bool {
-	return f.isHub() && f.Announcement != nil && (f.Parent != nil || f.Root != nil) && f.Node.GetArrival() < tree.NoSlot &&
+	return (f.isHub() || p.isSharedRelay(f)) && f.Announcement != nil && (f.Parent != nil || f.Root != nil) && f.Node.GetArrival() < tree.NoSlot &&
 		(f.Popularity >= minListedPopularity || (f.Popularity > 1 && p.estimateWatchedFraction(f)*listedRatio >= 1))
 }
 

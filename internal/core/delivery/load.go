@@ -17,8 +17,10 @@ const (
 	maxRelayingLoad = maxUplinkLoad / 2
 	// A subscription is deferrable for maxDeferredRepairCount repairs, which take about half a minute.
 	maxDeferredRepairCount = 6
-	// One in feedsPerTrialBackup feeds may have a backup that has yet to deliver.
+	// One in feedsPerTrialBackup feeds of a bandwidth-bound peer may have a backup that has yet to deliver. For another peer under load it is
+	// one in feedsPerLoadedBackup, so that the few feeds without a fetcher leave some backups to the rest.
 	feedsPerTrialBackup  = 40
+	feedsPerLoadedBackup = 8
 	maxUrgentSearchCount = 6
 )
 
@@ -93,7 +95,10 @@ func (p *Protocol) getSearchUrgency(f *Feed, openCount int) transport.Urgency {
 
 // mayTryBackup reports whether the peer can afford another backup that has yet to deliver, or one has outdone parent. If none does, the updates are late for everyone.
 func (p *Protocol) mayTryBackup(parent *network.Link) bool {
-	if !p.isBandwidthBound() && !p.network.IsUnderLoad() {
+	feedsPerBackup := feedsPerLoadedBackup
+	if p.isBandwidthBound() {
+		feedsPerBackup = feedsPerTrialBackup
+	} else if !p.network.IsUnderLoad() {
 		return true
 	}
 	trialCount := 0
@@ -104,5 +109,5 @@ func (p *Protocol) mayTryBackup(parent *network.Link) bool {
 		}
 		trialCount += driver.CompareBools(f.Backup != nil && f.backupWinCount == 0 && f.repairCount > 0, false)
 	}
-	return trialCount <= len(p.feeds.Entries)/feedsPerTrialBackup
+	return trialCount <= len(p.feeds.Entries)/feedsPerBackup
 }

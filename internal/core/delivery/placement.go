@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -210,6 +211,14 @@ func (p *Protocol) dropPlacement(f *Feed, hasFailed bool) {
 	p.feeds.Schedule(f.AsFeed())
 }
 
+// getSearchTimeout returns the time for a search and its grant, which cross the overlay up to three times.
+func (p *Protocol) getSearchTimeout() time.Duration {
+	roundTrip := p.network.Transport.GetTypicalRoundTrip()
+	// A long round trip is usually that of the peer's own links, and not that of each hop.
+	overlayTime := min(roundTrip*time.Duration(bits.Len(uint(p.network.EstimateTabCount())))*3/2, 2*searchTimeout)
+	return max(searchTimeout, 12*roundTrip, overlayTime)
+}
+
 func (p *Protocol) searchParent(f *Feed) {
 	report := f.Node.BuildReport(f.IsWatched, tree.NoSlot)
 	search := tree.Search{Weight: max(report.Weight, 1), HasChildren: f.Node.HasPlacedChild(), Limit: tree.NoSlot, Excluded: f.excluded}
@@ -230,7 +239,7 @@ func (p *Protocol) searchParent(f *Feed) {
 			search.Limit = report.Arrival - p.getMinGain(f)
 		}
 	}
-	f.searchingUntil = p.Now + max(searchTimeout, 12*p.network.Transport.GetTypicalRoundTrip())
+	f.searchingUntil = p.Now + p.getSearchTimeout()
 	backoff := f.searchCount
 	if f.Placed == nil && (p.network.Role == network.RoleLeaf || f.Popularity >= minEntryPopularity) {
 		// Routers drop searches until a young tree has enough entries.

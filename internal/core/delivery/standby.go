@@ -155,6 +155,7 @@ func (p *Protocol) ReviewStandbys() {
 		if f.standbyReviewedAt <= p.listReceivedAt || (f.Standby != nil && (!f.Standby.IsUsable() || !p.needsStandby(f))) || (f.Standby == nil && p.isOverdueRoot(f)) {
 			p.reviewStandby(f)
 		}
+		p.reviewRootBackup(f)
 		if len(f.standbyChildren) > 0 && !p.maySpareCopy(f) {
 			p.refuseStandbyChildren(f)
 		}

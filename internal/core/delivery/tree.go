@@ -129,6 +129,7 @@ func (p *Protocol) ReconcileFeed(f *Feed) {
 	}
 	if f.Root != nil {
 		f.Depth = 0
+		p.reviewRootBackup(f)
 		f.Node.InitArrival()
 		f.frontier, f.Popularity = f.Node.ComputeFrontier(p.computeSlot(f, 1, false)), uint8(bits.Len32(f.SumWeights()))
 	}
@@ -323,6 +324,8 @@ func (p *Protocol) SendSubscribe(f *Feed, l *network.Link) {
 	var bypassed wire.PeerID
 	if l != f.Parent && f.Parent != nil {
 		bypassed = f.Parent.Peer
+	} else if f.Root != nil {
+		bypassed = p.ID
 	} else if f.SumWeights() == 0 {
 		bypassed = f.bypassed
 	}
