@@ -196,9 +196,19 @@ func (m *routeMesh) crashNeighbors(router *coretest.Tab) {
 	m.Run(routePeriod)
 }
 
+// suppressSearches keeps the leaf's repair budget too low for searches, whose packets would find a crashed parent by chance.
+func (m *routeMesh) suppressSearches() {
+	m.leaf.RunAction(func(p *core.Internals) {
+		for p.Network.Transport.TakeRepairTokens(1, transport.UrgencyLow/2) {
+		}
+	})
+	m.After(100*time.Millisecond, m.suppressSearches)
+}
+
 func TestLeafReplacesACrashedParentAheadOfTheUpdateWhileCrashesAreFrequent(t *testing.T) {
 	t.Parallel()
 	m := newRouteMesh(t)
+	m.suppressSearches()
 	m.crashNeighbors(m.parent)
 	m.parent.IsStopped = true
 	if delay := m.measureNextDelay(); delay > maxRouteDelay+2*coretest.Latency {
@@ -277,5 +287,47 @@ func TestRootThatLacksLinksToCloserRoutersTakesABackup(t *testing.T) {
 	}
 	if m.Run(4*coretest.Latency + 40*time.Millisecond); watcher.Values[m.id].Record == nil {
 		t.Error("the watcher has no value after two round trips")
+	}
+}
+
+func TestSearchInAVeryLargeMeshIsRepeatedLater(t *testing.T) {
+	t.Parallel()
+	m := newRouteMesh(t)
+	m.leaf.Peer.SetFaults(driver.Faults{EstimateFactor: 1 << 20})
+	var times []core.Time
+	m.OnPacket = func(from, _ *coretest.Tab, packet []byte) {
+		info, _ := transport.InspectPacket(packet)
+		info.ForEachMessage(func(kind wire.MessageType, _ []byte) {
+			if from == m.leaf && kind == wire.MsgSearch {
+				times = append(times, m.Now)
+			}
+		})
+	}
+	m.leaf.Call(func(now core.Time) { m.leaf.Peer.Unsubscribe(now, m.id) })
+	m.leaf.Subscribe(m.descriptor, driver.SubscribeOptions{})
+	// Only the first search gets a grant, from the root that the leaf cannot link to.
+	if m.Run(25 * time.Second); len(times) < 3 || times[2]-times[1] < 5*time.Second {
+		t.Errorf("the leaf searched at %v, expected at least 5s between the second and the third time", times)
+	}
+}
+
+func TestLeafOnALongPathIsNoFirstHopRelay(t *testing.T) {
+	t.Parallel()
+	n, _, watchers := newLeafNetwork(t, 40, 300)
+	for _, tab := range watchers {
+		tab.PathDelay = 200 * time.Millisecond
+	}
+	n.Run(30 * time.Second)
+	descriptor, unfitCount := coretest.NewDescriptor("btc"), 0
+	watchers = slices.DeleteFunc(watchers, func(tab *coretest.Tab) bool { return !tab.Peer.Network.IsUnfit() })
+	for _, tab := range watchers {
+		tab.Subscribe(descriptor, driver.SubscribeOptions{})
+	}
+	n.Run(15 * time.Second)
+	for _, tab := range watchers {
+		unfitCount += driver.CompareBools(tab.Peer.Network.IsUnfit() && getFeed(tab, descriptor.ComputeID("test")).IsFirstHopRelay, false)
+	}
+	if len(watchers) < 16 || unfitCount > 0 {
+		t.Errorf("%d of %d watchers on a long path are first-hop relays, expected none of at least 16", unfitCount, len(watchers))
 	}
 }
