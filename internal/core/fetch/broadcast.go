@@ -39,8 +39,9 @@ func (p *Protocol) sendOnOwnRoutes(f *Feed, kind wire.MessageType, header Envelo
 	}
 	p.recordBroadcast(f)
 	header.hasRelayFailed = p.Now < f.Election.relay.reportUntil
+	header.needsCopies = p.lacksMemberLink(f)
 	forMember := p.BuildEnvelope(f, header, body)
-	header.IsForHolder = true
+	header.IsForHolder, header.needsCopies = true, false
 	forHolder := p.BuildEnvelope(f, header, body)
 	replicas, members := p.listRecipients(f)
 	p.network.SendToRoot(f.AsFeed(), kind, forHolder, announcement)
@@ -57,7 +58,7 @@ type Envelope struct {
 	IsForHolder bool
 	// IsRelayed marks the copy that a holder passed on, with its own HolderView.
 	IsRelayed bool
-	// needsCopies asks the root to pass the message on to all members and holders.
+	// needsCopies asks the root to pass the message on to all members and holders, or a member to pass it on over its links to the others.
 	needsCopies bool
 	// isTakeover means that a member ahead of the sender has been silent, and hasRelayFailed that the root has not copied the sender's message.
 	isTakeover, hasRelayFailed bool
@@ -107,6 +108,7 @@ func (p *Protocol) openEnvelope(m *network.Routed, r *wire.Reader) (*Feed, Envel
 	}
 	if m.Origin.Peer != p.ID {
 		p.recordRelayFailure(f, m.Origin.Peer, &header)
+		p.relayOverMemberLinks(f, m, header, r.Bytes)
 	}
 	if header.IsRelayed {
 		p.setHolderView(f, header.HolderView)

@@ -31,3 +31,8 @@ func (p *Protocol) MergeListedRound(f *Feed, round Round, member wire.PeerID) {
 func (p *Protocol) RecordReportedRelayFailure(f *Feed) {
 	p.recordRelayFailure(f, 0, &Envelope{hasRelayFailed: true})
 }
+
+// AnnounceRequest sends the other members the claim of a request that this member does not make.
+func (p *Protocol) AnnounceRequest(f *Feed) {
+	p.broadcastClaim(f, claim{kind: claimRequest, requestID: p.drawRequestID(f), duration: firstResponseTime})
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/fetch"
 	"github.com/fetchmesh/fetchmesh/internal/core/network"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/coretest"
 )
@@ -174,5 +175,23 @@ func TestMemberWhosePathBecomesSlowResigns(t *testing.T) {
 	slow.PathDelay = 170 * time.Millisecond
 	if n.Run(15 * descriptor.Contract.Period); slices.Contains(n.ListMembers(root, descriptor.ComputeID("test")), slow) {
 		t.Errorf("a tab whose path is %v longer is still a member after 15 rounds, expected it to have resigned", slow.PathDelay)
+	}
+}
+
+func TestAnnouncementReachesAnUnlinkedMemberThroughAnother(t *testing.T) {
+	t.Parallel()
+	n, descriptor := coretest.NewSeededNetwork(t, 1, 50), coretest.NewDescriptor("eth")
+	n.Loss, descriptor.Contract.Timing = 0, record.TimingSampled
+	id := n.SubscribeAll(descriptor)
+	n.Run(40 * time.Second)
+	members := n.ListMembers(n.ListRoots(id)[0], id)
+	fetcher, unlinked := members[0], members[4]
+	fetcher.RunAction(func(p *core.Internals) { p.Network.CloseLink(p.Network.Links.GetByPeer(unlinked.Peer.Env.ID)) })
+	// Only the other members can reach it.
+	n.IsCut = func(from, to *coretest.Tab) bool { return to == unlinked && !slices.Contains(members[1:], from) }
+	fetcher.RunAction(func(p *core.Internals) { p.Fetch.AnnounceRequest(fetch.FeedOf(p.Feeds.Get(id))) })
+	n.Run(5 * coretest.Latency / 2)
+	if fetch.FeedOf(unlinked.Peer.Feeds.Get(id)).Election.Shortlist.CountAnnounced() == 0 {
+		t.Errorf("the unlinked member has not heard of the request after %v, expected another member to pass it on", 5*coretest.Latency/2)
 	}
 }

@@ -66,7 +66,7 @@ func (p *Protocol) MaintainFirstHopLinks() {
 			p.pinLink(f, wire.Address{Peer: root, Gateway: root}, false)
 			p.linkToFirstHopRelays(f)
 		}
-		if f.needsFastFailover() {
+		if f.needsMemberLinks() {
 			p.linkToMembers(f)
 		}
 	}

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
@@ -31,14 +32,39 @@ func (p *Protocol) prepareToFetch(f *Feed) {
 		p.pinLink(f, wire.Address{Peer: holder, Gateway: holder}, false)
 	}
 	p.linkToFirstHopRelays(f)
-	if p.linkToGroup(f); f.needsFastFailover() {
+	if p.linkToGroup(f); f.needsMemberLinks() {
 		p.linkToMembers(f)
 	}
 }
 
-// needsFastFailover reports whether f has so many watchers that a shorter wait for a crashed fetcher is worth links between its members.
-func (f *Feed) needsFastFailover() bool {
-	return f.isDueAtKnownTimes() && f.CountWatchers() >= delivery.PopularWeight
+// needsMemberLinks reports whether f has so many watchers that their mesh is large, and a route between two members can take longer than a step.
+func (f *Feed) needsMemberLinks() bool {
+	return !f.IsGroup() && f.CountWatchers() >= delivery.PopularWeight
+}
+
+// needsFastFailover reports whether f's members use their links to shorten the wait for a crashed fetcher.
+func (f *Feed) needsFastFailover() bool { return f.isDueAtKnownTimes() && f.needsMemberLinks() }
+
+// lacksMemberLink reports whether this member should have a link to each of the others, and has not.
+func (p *Protocol) lacksMemberLink(f *Feed) bool {
+	return f.needsMemberLinks() && slices.ContainsFunc(f.Election.Shortlist.ListMembers(), func(m election.Member) bool { return m.Peer != p.ID && !p.isLinkedDirectly(m.Peer) })
+}
+
+// relayOverMemberLinks passes a linked member's message on to the other linked ones. NATs keep about a third of the pairs
+// from linking, and two links between idle tabs are much shorter than a route. body follows header in m.
+func (p *Protocol) relayOverMemberLinks(f *Feed, m *network.Routed, header Envelope, body []byte) {
+	list := &f.Election.Shortlist
+	if !header.needsCopies || header.IsForHolder || m.HopCount != 1 || f.Membership == nil || !list.Contains(m.Origin.Peer) {
+		return
+	}
+	// A result that waits for its content is handled again.
+	header.needsCopies = false
+	m.Payload = p.BuildEnvelope(f, header, body)
+	for _, member := range list.ListMembers() {
+		if member.Peer != m.Origin.Peer && p.isLinkedDirectly(member.Peer) && p.network.Links.GetUsable(member.Peer) != nil {
+			p.Relay(m, member.Address, m.Payload)
+		}
+	}
 }
 
 // linkToMembers keeps a member's links to the others.

@@ -80,7 +80,7 @@ func (p *Protocol) broadcastResult(f *Feed, sent *Result, body, announcement []b
 	}
 }
 
-// sendThroughRoot also sends a copy to each member that may take a short step and, of a claim, to the next member.
+// sendThroughRoot also sends a copy to each member that it has a link to for that purpose and, of a claim, to the next member.
 func (p *Protocol) sendThroughRoot(f *Feed, kind wire.MessageType, body, announcement []byte) {
 	f.Election.relay.relayedAt = p.Now
 	p.recordBroadcast(f)
@@ -89,8 +89,8 @@ func (p *Protocol) sendThroughRoot(f *Feed, kind wire.MessageType, body, announc
 	m.Record, m.IsSentTwice = announcement, f.Membership.Request != nil && kind == wire.MsgClaim
 	p.network.ForwardRouted(m)
 	for index, member := range slices.DeleteFunc(slices.Clone(f.Election.Shortlist.ListMembers()), func(other election.Member) bool { return other.Peer == p.ID }) {
-		if (index == 0 && kind == wire.MsgClaim) || (f.needsFastFailover() && p.isLinkedDirectly(member.Peer)) {
-			p.network.SendToPeer(member.Address, kind, f.ID, p.BuildEnvelope(f, Envelope{}, body), announcement)
+		if (index == 0 && kind == wire.MsgClaim) || (f.needsMemberLinks() && p.isLinkedDirectly(member.Peer)) {
+			p.network.SendToPeer(member.Address, kind, f.ID, p.BuildEnvelope(f, Envelope{needsCopies: p.lacksMemberLink(f)}, body), announcement)
 		}
 	}
 }
@@ -106,7 +106,7 @@ func (p *Protocol) recordRelayFailure(f *Feed, sender wire.PeerID, header *Envel
 	}
 	// A later takeover is from the first member of the next round.
 	isOwnTurn := f.Membership.Request != nil || e.readyUntil >= e.GetDueTime() || p.Now < e.GetDueTime()-election.ReadinessLead
-	if isOwnTurn && (!f.needsFastFailover() || !p.isLinkedDirectly(sender)) {
+	if isOwnTurn && (!f.needsMemberLinks() || !p.isLinkedDirectly(sender)) {
 		p.reportRelayFailure(f)
 	}
 }
