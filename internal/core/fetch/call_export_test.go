@@ -36,3 +36,8 @@ func (p *Protocol) RecordReportedRelayFailure(f *Feed) {
 func (p *Protocol) AnnounceRequest(f *Feed) {
 	p.broadcastClaim(f, claim{kind: claimRequest, requestID: p.drawRequestID(f), duration: firstResponseTime})
 }
+
+// MergeGrantedReservation takes in a holder's reply that lists members and grants a reservation.
+func (p *Protocol) MergeGrantedReservation(f *Feed, members ...election.Member) {
+	p.MergeReply(f, &RoundReply{HasState: true, isReserved: true, members: members})
+}

@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -187,11 +188,71 @@ func TestAnnouncementReachesAnUnlinkedMemberThroughAnother(t *testing.T) {
 	members := n.ListMembers(n.ListRoots(id)[0], id)
 	fetcher, unlinked := members[0], members[4]
 	fetcher.RunAction(func(p *core.Internals) { p.Network.CloseLink(p.Network.Links.GetByPeer(unlinked.Peer.Env.ID)) })
-	// Only the other members can reach it.
-	n.IsCut = func(from, to *coretest.Tab) bool { return to == unlinked && !slices.Contains(members[1:], from) }
+	// No route leads to it, and only the second member can reach it.
+	list := &fetch.FeedOf(fetcher.Peer.Feeds.Get(id)).Election.Shortlist
+	list.Hear(wire.Address{Peer: unlinked.Peer.Env.ID, Gateway: members[3].Peer.Env.ID}, fetcher.Peer.Env.Now, fetcher.Peer.Env.Now)
+	n.IsCut = func(from, to *coretest.Tab) bool { return to == unlinked && from != members[1] }
 	fetcher.RunAction(func(p *core.Internals) { p.Fetch.AnnounceRequest(fetch.FeedOf(p.Feeds.Get(id))) })
 	n.Run(5 * coretest.Latency / 2)
 	if fetch.FeedOf(unlinked.Peer.Feeds.Get(id)).Election.Shortlist.CountAnnounced() == 0 {
 		t.Errorf("the unlinked member has not heard of the request after %v, expected another member to pass it on", 5*coretest.Latency/2)
+	}
+}
+
+func TestReservationEndsWithItsMembersResignation(t *testing.T) {
+	t.Parallel()
+	n, descriptor, root, members := startPopularFeed(t, 1)
+	id := descriptor.ComputeID("test")
+	list, now := &fetch.FeedOf(root.Peer.Feeds.Get(id)).Election.Shortlist, root.Peer.Env.Now
+	list.Reserve(members[4].Peer.Env.ID, now, now+2*time.Second)
+	n.Run(coretest.Latency)
+	members[4].RunAction(func(p *core.Internals) { p.Fetch.Resign(fetch.FeedOf(p.Feeds.Get(id))) })
+	if n.Run(4 * coretest.Latency); !list.Reserve(members[3].Peer.Env.ID, root.Peer.Env.Now, now+2*time.Second) {
+		t.Error("Reserve returned false after the member with the reservation has resigned, expected true")
+	}
+}
+
+func TestReplyWithAReservationKeepsTheMembersPosition(t *testing.T) {
+	t.Parallel()
+	_, descriptor, _, members := startPopularFeed(t, 1)
+	members[0].RunAction(func(p *core.Internals) {
+		f := fetch.FeedOf(p.Feeds.Get(descriptor.ComputeID("test")))
+		own, other := election.Member{Address: members[0].GetAddress()}, election.Member{Address: members[1].GetAddress()}
+		f.Election.Shortlist = election.Shortlist{}
+		p.Fetch.StartRound(f, f.Election.Round)
+		f.Election.Shortlist.Merge([]election.Member{own, other}, false, p.Env.Now)
+		if p.Fetch.MergeGrantedReservation(f, other, own); !f.Election.Shortlist.IsFirst(p.Env.ID) {
+			t.Error("the member with the reservation has moved behind another, expected it to stay first")
+		}
+	})
+}
+
+func TestRootInAReloadCallsForEachNewVacancyAtOnce(t *testing.T) {
+	t.Parallel()
+	n, descriptor := coretest.NewNetwork(t, 80), coretest.NewDescriptor("eth")
+	n.Loss = 0
+	id, holders, _ := n.StartWatchers(descriptor, 72)
+	root, members, callCount := holders[0], n.ListMembers(holders[0], id), 0
+	var call wire.Writer
+	call.PutUint64(uint64(id))
+	call.PutRaw([]byte{1, byte(driver.StatusLive)})
+	n.OnPacket = func(from, _ *coretest.Tab, packet []byte) {
+		callCount += driver.CompareBools(from == root && bytes.Contains(packet, call.Bytes), false)
+	}
+	// The closes of neighboring routers show the reload.
+	for _, tab := range n.ListClosestTabs(id)[3:8] {
+		tab.Call(func(now core.Time) { tab.Peer.Close(now) })
+	}
+	n.Run(2 * coretest.Latency)
+	for index, tab := range members[3:] {
+		callCount = 0
+		root.RunAction(func(p *core.Internals) {
+			f := fetch.FeedOf(p.Feeds.Get(id))
+			f.Election.Shortlist.Remove(tab.Peer.Env.ID, p.Env.Now, p.Env.Now)
+			p.Fetch.RunUnconfirmedLimitedCalls(f)
+		})
+		if callCount == 0 {
+			t.Errorf("the root has sent no call for vacancy %d, expected at least 1", index+1)
+		}
 	}
 }

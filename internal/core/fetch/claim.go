@@ -231,7 +231,10 @@ func (p *Protocol) HandleClaim(m *network.Routed, r *wire.Reader) {
 				p.recordClaimedRequest(f, sender, &c, m.Stamp)
 				e.observationIDs.add(c.requestID)
 			}
-			e.Shortlist.Remove(sender, m.Stamp, p.Now)
+			// The announcement of a completed request can be late too, which only a version with requests to spare may risk.
+			if e.Shortlist.Remove(sender, m.Stamp, p.Now); !f.IsGroup() && p.countRemainingRequests(f) > election.ShortlistSize {
+				e.Shortlist.EndReservation(sender, m.Stamp)
+			}
 		}
 	}
 	if isFirstHolder {
@@ -387,9 +390,9 @@ func (p *Protocol) HandleRound(m *network.Routed, r *wire.Reader) {
 	case own == nil || own.isFetchingLocally:
 	case reply.isOverfull && p.isRefutedBy(f, m.Origin.Peer):
 		p.withdraw(f)
-	case reply.confirmedID == 0 && own.isConfirmed && own.Request == nil && !e.Shortlist.IsRanked(p.ID) &&
+	case reply.confirmedID == 0 && own.isConfirmed && own.Request == nil && own.reservation.askAt == 0 && !e.Shortlist.IsRanked(p.ID) &&
 		len(reply.holders) > 0 && reply.holders[0] == m.Origin.Peer && !isListed(reply.members, p.ID):
-		// No fetcher may know this member, and the first holder relays nothing to it.
+		// No fetcher may know this member, and the first holder relays nothing to it. One that waits for a reservation is listed with that.
 		p.SuspendMembership(f)
 	case reply.confirmedID == 0:
 		p.recordListing(f, m.Origin.Peer, isListed(reply.members, p.ID))
@@ -417,8 +420,13 @@ func (p *Protocol) MergeReply(f *Feed, reply *RoundReply) {
 		e.Shortlist.ForgetRemovals()
 		p.removeOutdatedMembers(f, reply.members)
 	}
-	// A former holder that has missed results still lists the members that have left since.
-	if order >= 0 || !reply.HasRound || !p.isRoundOverdue(&reply.Round) {
+	switch {
+	case order < 0 && reply.HasRound && p.isRoundOverdue(&reply.Round):
+		// A former holder that has missed results still lists the members that have left since.
+	case reply.isReserved && f.IsConfirmedMember():
+		// A member that moved back would leave its reservation unused, while the holder refuses the others.
+		e.Shortlist.Merge(slices.DeleteFunc(slices.Clone(reply.members), func(m election.Member) bool { return m.Peer == p.ID }), true, p.Now)
+	default:
 		e.Shortlist.MergeReply(reply.members, p.ID, f.IsConfirmedMember(), p.Now)
 	}
 	if reply.confirmedID != 0 {

@@ -46,19 +46,26 @@ func (p *Protocol) countVacancies(f *Feed) int {
 // runLimitedCalls is runCalls for a root under load. Each call without a volunteer doubles the quota. It returns when to look again.
 func (p *Protocol) runLimitedCalls(f *Feed) wire.Time {
 	e, calls, vacancyCount := f.Election, f.Calls, p.countVacancies(f)
+	calls.calledVacancyCount = min(calls.calledVacancyCount, vacancyCount)
 	if vacancyCount == 0 || (!p.hasActiveShortlist(f) && !p.isConfirmedRoot(f)) {
 		return p.Now + driver.TickInterval
 	}
 	// In a reload the listed members may have closed, and their resignations have gone to a former root.
-	isReload := p.network.IsReloadLikely() && f.CountWatchers() >= delivery.PopularWeight
+	isReload := p.network.IsReloadLikely() && p.countCalledWatchers(f) >= delivery.PopularWeight
 	interval := min(limitedCallSteps*p.getStep(), maxCallInterval)
 	if e.Shortlist.CountAvailable(p.Now) > 0 && calls.limitedCallCount > 0 && !isReload {
 		interval <<= calls.limitedCallCount - 1
 	}
+	// Half of the quota ends at tabs that are about to close, or in their broken subtrees.
+	reloadShift := driver.CompareBools(isReload, false)
 	if p.Now >= calls.limitedCallAt+interval {
 		p.hastenRootProbe()
-		p.spreadLimitedCall(f, min(vacancyCount<<calls.limitedCallCount, maxCallQuota), e.Failure, isReload)
-		calls.limitedCallAt, calls.limitedCallCount = p.Now, min(calls.limitedCallCount+1, maxLimitedCallCount)
+		p.spreadLimitedCall(f, min(vacancyCount<<(calls.limitedCallCount+reloadShift), maxCallQuota), e.Failure, isReload)
+		calls.limitedCallAt, calls.limitedCallCount, calls.calledVacancyCount = p.Now, min(calls.limitedCallCount+1, maxLimitedCallCount), vacancyCount
+	} else if isReload && vacancyCount > calls.calledVacancyCount {
+		// The last members close within one interval.
+		p.spreadLimitedCall(f, (vacancyCount-calls.calledVacancyCount)<<reloadShift, e.Failure, isReload)
+		calls.calledVacancyCount = vacancyCount
 	}
 	return min(calls.limitedCallAt+interval, p.Now+maxCallInterval)
 }
@@ -76,8 +83,8 @@ func (p *Protocol) spreadLimitedCall(f *Feed, quota int, failure driver.Status, 
 	}
 	isSuited := !p.network.IsBusy() && !p.Options.IsMobile && !p.AreTimersThrottled && !p.isSlowFetcher(f) && !p.isOnSlowPath() && !p.network.IsIndirectLeaf() &&
 		(!isReload || p.network.HasJustOpened())
-	// A tab on a slow path usually leaves a working feed to the next call, whose quota is higher.
-	isHoldingBack := p.isOnSlowPath() && f.isBeingFetched(p.Now) && p.DrawIndex(ticketPenalty) > 0
+	// A tab on a slow path, or one that is about to close, usually leaves a working feed to the next call, whose quota is higher.
+	isHoldingBack := (p.isOnSlowPath() || (isReload && !p.network.HasJustOpened())) && f.isBeingFetched(p.Now) && p.DrawIndex(ticketPenalty) > 0
 	if f.Membership == nil && (isSuited || weight < quota) && !isHoldingBack {
 		p.answerCall(f, election.CallEveryone, f.isOverdue(p.Now) && failure == driver.StatusLive && weight == 0)
 		quota -= driver.CompareBools(f.Membership != nil, false)

@@ -22,6 +22,8 @@ type rootCalls struct {
 	// limitedCallAt is the time of the last call with a quota, of which limitedCallCount have had no volunteer.
 	limitedCallAt    wire.Time
 	limitedCallCount int
+	// calledVacancyCount is the number of vacancies that those calls cover.
+	calledVacancyCount int
 	// vacancyCallAt is the same for a group that still has members.
 	vacancyCallAt wire.Time
 	enrollment
