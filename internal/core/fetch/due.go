@@ -17,6 +17,8 @@ import (
 const (
 	// deliveryRoundTrips is the time, in round trips of a link, in which a result reaches almost every watcher.
 	deliveryRoundTrips = 6
+	// repairRoundTrips are added where peers crash so often that many results wait for the next member or for a new parent.
+	repairRoundTrips = 4
 	// deliveryMargin is added to it for the error of clocks and the lateness of timers.
 	deliveryMargin = 150 * time.Millisecond
 	minFreshGap    = driver.FreshnessBound / 2
@@ -50,7 +52,11 @@ func (p *Protocol) buildPlanInput(f *Feed, result *driver.FetchResult) planInput
 
 // getFreshGap returns how far into a lease a request can be made if its result is to reach all watchers before the end.
 func (p *Protocol) getFreshGap(f *Feed) time.Duration {
-	return max(driver.FreshnessBound-deliveryMargin-f.Election.responseTime-deliveryRoundTrips*p.network.Transport.GetTypicalRoundTrip(), minFreshGap)
+	roundTripCount := time.Duration(deliveryRoundTrips)
+	if p.network.Share.Account.GetState().Churn.IsSteady() && !p.feeds.IsFetchedLocally(f.AsFeed()) {
+		roundTripCount += repairRoundTrips
+	}
+	return max(driver.FreshnessBound-deliveryMargin-f.Election.responseTime-roundTripCount*p.network.Transport.GetTypicalRoundTrip(), minFreshGap)
 }
 
 // getVerdict returns what an observation means for a round whose record is previous, which may be later than its fetcher's.

@@ -94,6 +94,11 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, l *ledger.Ledge
 		factor := max(1+correction/float64(damping), 0.5)
 		p.gap = min(time.Duration(float64(p.getBaseGap(contract, o))*factor).Round(time.Millisecond), ledger.Window)
 	}
+	if transfer > 0 && unpaidCount == 0 && contract.MaxInterval != 0 && c.learnedPeriod == 0 && p.sampleCount > 0 {
+		// The corrections would take dozens of versions to use a grant, and start again with each plan that is lost. This inverts estimateCost.
+		affordedGap := time.Duration(float64(meanInterval-contract.MinInterval) / (o.Budget + transfer/updates - 0.5))
+		p.gap = min(p.getBaseGap(contract, o), max(affordedGap, o.FreshGap).Round(time.Millisecond))
+	}
 	p.sampleCount = min(p.sampleCount+1, maxDamping)
 	return transfer, pooled
 }

@@ -39,6 +39,9 @@ func (c Churn) getUsual() float64 {
 	return c.Usual
 }
 
+// IsSteady reports whether the component keeps losing about one router in 400 or more each second.
+func (c Churn) IsSteady() bool { return c.Usual >= minUsual*3/4 }
+
 // getUsualPart returns the part of Fresh that does not lower the level.
 func (c Churn) getUsualPart() float64 { return min(max(c.Fresh, 0), c.getUsual()) }
 

@@ -98,3 +98,11 @@ func TestForgivenLinkThatAnswersAgainDoesNotHideASplit(t *testing.T) {
 		t.Errorf("the levels are %.3f and %.3f, expected a sum of at most 1.1", g.getMedianLevel(0), g.getMedianLevel(1))
 	}
 }
+
+func TestOnlyFrequentLossesAreSteadyChurn(t *testing.T) {
+	for lossRate, expected := range map[float64]bool{0.0005: false, 0.01: true} {
+		if churn := newChurningGraph(1, lossRate).routers[0].GetState().Churn; churn.IsSteady() != expected {
+			t.Errorf("IsSteady is %t at a loss of %v a second and a Usual of %.4f, expected %t", !expected, lossRate, churn.Usual, expected)
+		}
+	}
+}
