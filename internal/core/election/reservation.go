@@ -1,6 +1,13 @@
 package election
 
-import "github.com/fetchmesh/fetchmesh/internal/core/wire"
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// unusedReservationLifetime covers a reply that waits in the holder's queue.
+const unusedReservationLifetime = 5 * time.Second
 
 // reservation is a holder's record of the one member that is about to announce a request.
 type reservation struct {
@@ -8,6 +15,8 @@ type reservation struct {
 	startAt, endAt wire.Time
 	// isContested means that another member has been refused meanwhile.
 	isContested bool
+	// unusedCount counts this reservation, and those of other members that it has followed without a request.
+	unusedCount int
 }
 
 // Reserve keeps other members from a reservation until endAt, or until peer announces its request.
@@ -20,7 +29,11 @@ func (s *Shortlist) Reserve(peer wire.PeerID, now, endAt wire.Time) bool {
 	case held.peer == peer && held.isContested && now-held.endAt < endAt-now, s.HasOpenRequest(peer, now):
 		return false
 	}
-	s.reservation = reservation{peer: peer, startAt: now, endAt: endAt}
+	unusedCount := s.CountUnusedReservations(now)
+	if peer != s.reservation.peer || unusedCount == 0 {
+		unusedCount++
+	}
+	s.reservation = reservation{peer: peer, startAt: now, endAt: endAt, unusedCount: unusedCount}
 	return true
 }
 
@@ -31,7 +44,10 @@ func (s *Shortlist) EndReservation(peer wire.PeerID, sentAt wire.Time) {
 	}
 }
 
-// HasUnusedReservation reports whether the last reservation has lasted beyond since, and its request may still be announced.
-func (s *Shortlist) HasUnusedReservation(since wire.Time) bool {
-	return s.reservation.peer != 0 && s.reservation.endAt > since
+// CountUnusedReservations returns the number of members in a row that have had a reservation, and may still announce its request.
+func (s *Shortlist) CountUnusedReservations(now wire.Time) int {
+	if now-s.reservation.endAt > unusedReservationLifetime {
+		return 0
+	}
+	return s.reservation.unusedCount
 }

@@ -25,6 +25,8 @@ const (
 	// A member that has been refused for maxRefusalTime in a round goes by the holder's ledger alone, so that no peer
 	// stops a feed by reserving it. No holder keeps a reservation for longer.
 	maxRefusalTime = 10 * time.Second
+	// maxShortReservationCount reservations in a row may end before their requests are announced.
+	maxShortReservationCount = 2
 )
 
 // reservation is a member's progress toward one reservation.
@@ -180,13 +182,13 @@ func (p *Protocol) mayHaveOtherGrantor(f *Feed, m *network.Routed) bool {
 // A reader often learns from the reply that it need not pay, so that is a round trip while the version can afford a duplicate.
 func (p *Protocol) getReservationTime(f *Feed, m *network.Routed) time.Duration {
 	limit := min(2*reservationSteps*p.getStep(), maxRefusalTime)
-	if f.Election.Shortlist.HasUnusedReservation(p.Now - limit) {
-		return limit
-	}
 	for item := range f.listItems() {
-		if item.ledger.CountRemainingRequests(p.Now, item.contract, p.getElectionShare(f)) <= election.ShortlistSize {
+		if item.ledger.CountRemainingRequests(p.Now, item.contract, p.getElectionShare(f)) <= ledger.MaxRequestsPerVersion/2 {
 			return limit
 		}
+	}
+	if f.Election.Shortlist.CountUnusedReservations(p.Now) >= maxShortReservationCount {
+		return limit
 	}
 	return min(2*(p.Now-m.Stamp)+p.getStep()/2, limit)
 }

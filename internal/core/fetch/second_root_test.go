@@ -69,15 +69,34 @@ func TestUnconfirmedRootLeavesAReservationToTheCloserOne(t *testing.T) {
 	if len(n.ListRoots(id)) != 2 {
 		t.Fatalf("the feed has %d roots, expected 2", len(n.ListRoots(id)))
 	}
-	sentAt := n.Now
 	second.RunAction(func(p *core.Internals) {
 		p.Network.SendToRoot(p.Feeds.Get(id), wire.MsgClaim, encodeHolderClaim(descriptor, reserveKind, nil), nil)
 	})
 	n.Run(4 * coretest.Latency)
 	for _, tab := range []*coretest.Tab{root, second} {
-		hasReserved := fetch.FeedOf(tab.Peer.Feeds.Get(id)).Election.Shortlist.HasUnusedReservation(tab.Peer.Env.Now - (n.Now - sentAt))
+		hasReserved := fetch.FeedOf(tab.Peer.Feeds.Get(id)).Election.Shortlist.CountUnusedReservations(tab.Peer.Env.Now) > 0
 		if expected := tab == root; hasReserved != expected {
 			t.Errorf("router %d by distance has reserved the request: %t, expected %t", slices.Index(closest, tab), hasReserved, expected)
+		}
+	}
+}
+
+// A reader that learns from the reply that it need not pay must not hold up the next for long, and late replies must not add up.
+func TestOnlyTwoUnusedReservationsInARowAreShort(t *testing.T) {
+	t.Parallel()
+	n, descriptor := coretest.NewNetwork(t, 10), coretest.NewDescriptor("eth")
+	n.Loss, descriptor.Contract.Period = 0, time.Minute
+	id := n.SubscribeAll(descriptor)
+	n.Run(10 * time.Second)
+	n.RunUntil("a round has just started", func() bool { return n.Now%time.Minute > 10*time.Second && n.Now%time.Minute < 30*time.Second })
+	closest := n.ListClosestTabs(id)
+	for index, expected := range []int{1, 2, 3, 3} {
+		closest[4+index].RunAction(func(p *core.Internals) {
+			p.Network.SendToRoot(p.Feeds.Get(id), wire.MsgClaim, encodeHolderClaim(descriptor, reserveKind, nil), nil)
+		})
+		n.Run(800 * time.Millisecond)
+		if count := fetch.FeedOf(closest[0].Peer.Feeds.Get(id)).Election.Shortlist.CountUnusedReservations(closest[0].Peer.Env.Now); count != expected {
+			t.Fatalf("the root has reserved %d requests for %d readers, expected %d", count, index+1, expected)
 		}
 	}
 }
