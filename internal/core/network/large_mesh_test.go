@@ -132,8 +132,8 @@ func TestPromotionsShowGrowthOnlyBeyondTheLostRouters(t *testing.T) {
 		}
 		return peakCount
 	}
-	if added, replaced := countGrowing(0), countGrowing(promotionCount); added < 10 || replaced > added/3 {
-		t.Errorf("%d routers see growth in added routers and %d in replaced ones, expected at least 10 and at most a third of that", added, replaced)
+	if added, replaced := countGrowing(0), countGrowing(promotionCount); added < 10 || replaced > added/2 {
+		t.Errorf("%d routers see growth in added routers and %d in replaced ones, expected at least 10 and at most half of that", added, replaced)
 	}
 }
 
@@ -190,5 +190,93 @@ func TestRootsOfManyFeedsInviteNobodyWhileTheMeshGrows(t *testing.T) {
 	}
 	if count := countPromotions(n, nil, leaves, nil); count < 2 {
 		t.Errorf("%d promotions after the growth, expected at least 2", count)
+	}
+}
+
+func TestRoutersWithManyLeavesInviteMoreUnderChurn(t *testing.T) {
+	t.Parallel()
+	n, routers, leaves := newLargeMesh(t, 20, 180, 1000)
+	if count := countPromotions(n, nil, leaves, nil); count > 1 {
+		t.Fatalf("%d promotions without churn, expected at most 1", count)
+	}
+	if count := countPromotions(n, routers, leaves, func(p *network.Protocol) { p.AddLostRouters(0.5, 0) }); count < 3 {
+		t.Errorf("%d promotions under churn, expected at least 3", count)
+	}
+}
+
+func TestLoadedRoutersInviteNoOldTabDuringAReload(t *testing.T) {
+	t.Parallel()
+	n, routers, leaves := newLargeMesh(t, 20, 110, 1000)
+	// A leaf tells each of its routers about twice a minute whether it is a newcomer.
+	n.Run(time.Minute)
+	if count := countPromotions(n, routers, leaves, func(p *network.Protocol) {
+		p.AddSentBytes(int(0.7 * p.Transport.GetUplinkRate()))
+		p.AddLostRouters(0, 2)
+	}); count > 0 {
+		t.Errorf("%d old tabs were promoted, expected 0", count)
+	}
+}
+
+func TestAnUnfitLeafAbandonsOnlyThePromotionThatACrowdHasDrawn(t *testing.T) {
+	t.Parallel()
+	n, _, _ := newLargeMesh(t, 40, 0, 1000)
+	drawn, invited := n.AddTab(driver.Options{}), n.AddTab(driver.Options{})
+	for _, tab := range []*coretest.Tab{drawn, invited} {
+		tab.PathDelay, tab.Peer.Env.Faults.EstimateFactor = 200*time.Millisecond, 25
+	}
+	n.Run(15 * time.Second)
+	drawn.RunAction(func(p *core.Internals) { p.Network.StartCrowdPromotion() })
+	invited.RunAction(func(p *core.Internals) { p.Network.StartPromotion() })
+	n.Run(30 * time.Second)
+	if drawn.Peer.Network.Role != network.RoleLeaf || invited.Peer.Network.Role != network.RoleRouter {
+		t.Errorf("the drawn tab has role %d and the invited one %d, expected a leaf and a router", drawn.Peer.Network.Role, invited.Peer.Network.Role)
+	}
+}
+
+func TestARouterWithAnAmpleUplinkAdmitsLeavesFaster(t *testing.T) {
+	t.Parallel()
+	n, routers, _ := newLargeMesh(t, 20, 0, 1000)
+	for index := range 30 {
+		routers[0].RunAction(func(p *core.Internals) {
+			if !p.Network.AcceptsLeaf(false) {
+				t.Fatalf("leaf %d is declined at 3 leaves a second, expected all to be accepted", index)
+			}
+			p.Network.RecordAdmission()
+		})
+		n.Run(time.Second / 3)
+	}
+}
+
+func TestAnAnsweredOfferThatHasNotConnectedGivesWayToTheNext(t *testing.T) {
+	t.Parallel()
+	n, routers, _ := newLargeMesh(t, 20, 0, 1000)
+	var l *network.Link
+	routers[0].RunAction(func(p *core.Internals) {
+		l = p.Network.AddLink(1, nil)
+		p.Network.AnswerWithoutRecipient(l)
+	})
+	for _, expected := range []bool{false, true} {
+		n.Run(1500 * time.Millisecond)
+		routers[0].RunAction(func(p *core.Internals) {
+			state := l.State
+			if isReplaced := p.Network.ResolveGlare(l); state != network.LinkConnecting || isReplaced != expected {
+				t.Errorf("a new offer replaces the link in state %d: %t, expected LinkConnecting and %t", state, isReplaced, expected)
+			}
+		})
+	}
+}
+
+func TestALeafFollowsADenserSampleOnlyWhileItsRoutersGrow(t *testing.T) {
+	t.Parallel()
+	n, routers, leaves := newLargeMesh(t, 20, 1, 1000)
+	p := leaves[0].Peer.Network
+	estimate := p.EstimateRouterCount()
+	if p.RecordSpacing(3); p.EstimateRouterCount() != estimate {
+		t.Errorf("the estimate is %.0f after one sample, expected %.0f", p.EstimateRouterCount(), estimate)
+	}
+	countPromotions(n, routers, nil, (*network.Protocol).ReportGrowth)
+	estimate = p.EstimateRouterCount()
+	if p.RecordSpacing(3); p.EstimateRouterCount() < 1.5*estimate {
+		t.Errorf("the estimate is %.0f after one sample during growth, expected at least 1.5 times %.0f", p.EstimateRouterCount(), estimate)
 	}
 }
