@@ -77,7 +77,7 @@ At the same time the transport put lookups and offers first again, and the chang
 
 The router closest to a joining peer's id answered two such peers at a time, and a peer routed only after a lookup had found nobody new.
 
-| surge to 16,000 tabs in 36 s, 11 and 19 s after it | routers | routes that end at the root | stale |
+| surge to 16,000 tabs in 36 s, 11 and 19 s after it | routers | routes that end at the root | stale, 24 s after it |
 | --- | --- | --- | --- |
 | all build at once (kept) | 1,577 and 3,180 | 44 and 68% | 14% |
 | with admissions | 263 and 281 | 82 and 75% | 40% |
