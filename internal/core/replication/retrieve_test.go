@@ -245,7 +245,8 @@ func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
 func TestGetFindsAFormerHolderThatOnlyTheHopsBeforeACrashedRootKnow(t *testing.T) {
 	t.Parallel()
 	checkedCount := 0
-	for seed := range uint64(12) {
+	// About a third of the meshes have such a hop.
+	for seed := uint64(0); seed < 12 || (checkedCount < 3 && seed < 40); seed++ {
 		checkedCount += driver.CompareBools(checkGetThroughLastHop(coretest.NewSeededNetwork(t, seed+1, 100)), false)
 	}
 	if checkedCount < 3 {
