@@ -59,6 +59,8 @@ All uplinks in *reload* are equal and few dials fail, so that gain is from the r
 | An unfit tab abandons a promotion that a crowd has drawn, unless the mesh grows | Those arrivals formed a permanent crowd, and a third of the routers were still weak. |
 | A reload promotes only newcomers, and load promotes only down to 7 leaves per router | With 5, the routers overshot to 48,000. |
 
+Promotion by load at first also slowed `peak` at full size: the placement after its warmup took the routers from 20,000 to 34,000, and prices to 631 / 1,881 ms against 578 / 1,520. It now needs lost routers, or 40 s of load after the last growth.
+
 ## The first step shattered the overlay of a surge
 
 We had tried it on churn only. At 150,000 tabs the warmup's surge then left 45 roots per feed, against 7 before, and 34,000 routers. A surge to 24,000 tabs in 33 s showed the same: 24 to 48% of the routes ended at the root.

@@ -163,15 +163,30 @@ func countPromotions(n *coretest.Network, routers, leaves []*coretest.Tab, actio
 	return countTabs(leaves, func(p *network.Protocol) bool { return p.Role != network.RoleLeaf })
 }
 
-func TestRoutersInviteLeavesOnlyIfMostUplinksAreLoaded(t *testing.T) {
+func TestRoutersInviteLeavesOnlyIfMostUplinksStayLoadedOrRoutersAreLost(t *testing.T) {
 	t.Parallel()
 	n, routers, leaves := newLargeMesh(t, 20, 110, 1000)
 	loadUplink := func(p *network.Protocol) { p.AddSentBytes(int(0.7 * p.Transport.GetUplinkRate())) }
-	if count := countPromotions(n, routers[:3], leaves, loadUplink); count > 0 {
-		t.Errorf("3 loaded routers of 20 caused %d promotions, expected 0", count)
+	for range 3 {
+		if count := countPromotions(n, routers[:3], leaves, loadUplink); count > 0 {
+			t.Fatalf("3 loaded routers of 20 caused %d promotions, expected 0", count)
+		}
+	}
+	countPromotions(n, nil, leaves, nil)
+	for range 2 {
+		if count := countPromotions(n, routers, leaves, loadUplink); count > 0 {
+			t.Fatalf("20 routers that were loaded for up to 40s caused %d promotions, expected 0", count)
+		}
 	}
 	if count := countPromotions(n, routers, leaves, loadUplink); count < 4 {
-		t.Errorf("20 loaded routers caused %d promotions, expected at least 4", count)
+		t.Errorf("20 routers that were loaded for 60s caused %d promotions, expected at least 4", count)
+	}
+	n, routers, leaves = newLargeMesh(t, 20, 110, 1000)
+	if count := countPromotions(n, routers, leaves, func(p *network.Protocol) {
+		loadUplink(p)
+		p.AddLostRouters(1, 0)
+	}); count < 4 {
+		t.Errorf("20 loaded routers that lose neighbors caused %d promotions in 20s, expected at least 4", count)
 	}
 }
 

@@ -38,6 +38,8 @@ const (
 	mobilePressure = 0.7
 	// churnLostCount is the lostRouterCount of a router whose neighbors last about two minutes.
 	churnLostCount = 2
+	// settlingTime covers the placement of a crowd's subscriptions. That load ends by itself, and more routers would only move roots.
+	settlingTime = 40 * time.Second
 )
 
 // roleState is what a peer knows of the routers' load and of its own fitness.
@@ -202,11 +204,12 @@ func (p *Protocol) tickRole() {
 	// A table is short for a moment while it is built, and after a neighbor has stepped down.
 	needsPhones := p.Now-max(p.Roles.notTinyAt, p.Roles.ChangedAt) > LongPause
 	rate := sample.GetPromotionRate(routerCount)
-	if p.isLargeMesh() && !p.IsNeighborhoodGrowing() {
-		if p.uplinkMeter.isLoaded {
+	if p.isLargeMesh() && !p.IsNeighborhoodGrowing() && p.Now-p.Roles.ChangedAt > EstablishedAge {
+		isLasting := p.Now-max(p.uplinkMeter.unloadedAt, p.Table.growingUntil) > settlingTime
+		if p.uplinkMeter.isLoaded && (isLasting || p.Table.lostRouterCount >= 2*churnLostCount) {
 			rate = max(rate, sample.GetBandwidthRate(p.getLoadedFraction()))
 		}
-		if p.Table.lostRouterCount >= churnLostCount && p.Now-p.Roles.ChangedAt > EstablishedAge {
+		if p.Table.lostRouterCount >= churnLostCount {
 			rate = max(rate, sample.GetChurnRate())
 		}
 	}

@@ -32,6 +32,8 @@ type uplinkMeter struct {
 	peakAt             wire.Time
 	meanLoad           float64
 	isLoaded           bool
+	// unloadedAt is the last tick without isLoaded.
+	unloadedAt wire.Time
 }
 
 // tick runs once per tick. rate is the capacity of the uplink in bytes per second.
@@ -44,6 +46,9 @@ func (m *uplinkMeter) tick(now wire.Time, rate float64) {
 	}
 	m.meanLoad += (m.bytesPerSecond/rate - m.meanLoad) / meanLoadTickCount
 	m.isLoaded = m.meanLoad > loadedUplinkLoad || (m.isLoaded && m.meanLoad > unloadedUplinkLoad)
+	if !m.isLoaded {
+		m.unloadedAt = now
+	}
 	m.sentBytes, m.tickAt = 0, now
 }
 
