@@ -23,6 +23,7 @@ We had expected elections to wait behind other messages. With the window fixed, 
 | and a bucket for pings, deferred acknowledgements, and a measurement when congested | 0.3% | 55 | 115 | 693 / 2,955 | 2.1% |
 
 The budget then grew with the spare uplink, up to five times. At 150,000 tabs, with the changes to the overlay, the trees and the elections, routers have 125 tokens and 0.6% are congested.
+The steady state did not change: in `peak-500-feeds.yaml` at 4,000 tabs, seeds 7 and 8, prices took 438 / 753 and 420 / 757 ms before, and 436 / 767 and 420 / 745 after.
 
 **An acknowledgement is deferred only if the sender allows it,** because the sender must lengthen its timeout, and only on loaded links, because an idle link has no packet to wait for. It states its wait in whole milliseconds of the same clock as its time, so the bounds of the clock offset are as tight as before.
 Release 0.4.0 masks the two new bits of the header, so no feature bit is needed. That was read in its source, and not run.
