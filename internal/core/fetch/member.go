@@ -140,9 +140,14 @@ func (p *Protocol) runAttempt(f *Feed) wire.Time {
 		// Whatever the holders' round says, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.Notice.DueAt+election.UnrankedStepCount*timing.Step, f.Notice.LeaseAt+driver.FreshnessBound))
 	}
+	rankedAt := e.Shortlist.GetEarliestAttemptTime(p.ID, timing.Step)
+	if p.Now < own.reservation.heldUntil && e.Shortlist.CountAnnounced() == 0 {
+		// Its rank may have changed since it asked, and the holder refuses the members that are now ahead.
+		attemptAt = min(attemptAt, max(timing.StartAt, own.notBefore))
+		rankedAt = min(rankedAt, attemptAt)
+	}
 	isLate := own.attemptAt == attemptAt && p.Now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
-	rankedAt := e.Shortlist.GetEarliestAttemptTime(p.ID, timing.Step)
 	gateway, probeAt := p.getUnheardGateway(f, timing), attemptAt-timing.Step*3/4
 	switch cooldownEnd := p.getCooldownEnd(f); {
 	case p.Now < attemptAt && p.Now < e.blockedUntil:

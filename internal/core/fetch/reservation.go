@@ -33,18 +33,18 @@ const (
 type reservation struct {
 	// askedAt is the time of the last read, askAt the earliest of the next, and heldUntil the end of the reservation.
 	askedAt, askAt, heldUntil wire.Time
-	// firstUntil follows a reply that has listed the member first, which stands for a reservation while no fetcher has ranked it.
-	firstUntil wire.Time
 	// refusedAt is the time of the first refusal, or zero.
 	refusedAt       wire.Time
 	unansweredCount uint8
 }
 
-// listing is the last result that has ended a member's round and listed it.
+// listing is what shows that a member is still on its feed's shortlist.
 type listing struct {
+	// answeredAt and members are from the last result that has ended its round and listed it. members is nil for its own.
 	answeredAt wire.Time
-	// members is nil for its own result.
-	members []election.Member
+	members    []election.Member
+	// firstUntil follows a reply that has listed the member first, which stands for a reservation while no fetcher has ranked it.
+	firstUntil wire.Time
 }
 
 // countUnheardMembers returns the number of members that may have requested without this one hearing of it: the silent ones ahead of it,
@@ -65,7 +65,7 @@ func (p *Protocol) needsReservation(f *Feed, selected *batchRequest) bool {
 	switch {
 	case f.Membership.isFetchingLocally:
 		return false
-	case !list.IsRanked(p.ID) && (!list.IsFirst(p.ID) || p.Now > f.Membership.reservation.firstUntil):
+	case !list.IsRanked(p.ID) && (!list.IsFirst(p.ID) || p.Now > f.Membership.listing.firstUntil):
 		// The fetchers may not know of this member.
 		return true
 	case list.IsRanked(p.ID) && e.AnsweredAt > f.Membership.listing.answeredAt+p.getStep():
@@ -100,10 +100,10 @@ func (p *Protocol) needsReservation(f *Feed, selected *batchRequest) bool {
 }
 
 // prefersReservation reports whether a member's request is likely to be a duplicate that a holder could prevent.
-// The version's limit allows for it, so a holder that does not answer costs only one step.
+// The version's limit allows for it, so a holder that does not answer costs only one step, and one that keeps refusing reservationSteps.
 func (p *Protocol) prefersReservation(f *Feed) bool {
 	e, own := f.Election, &f.Membership.reservation
-	if own.unansweredCount > 0 && p.Now >= own.askedAt+p.getStep() {
+	if (own.unansweredCount > 0 && p.Now >= own.askedAt+p.getStep()) || (own.refusedAt != 0 && p.Now >= own.refusedAt+reservationSteps*p.getStep()) {
 		return false
 	}
 	// The members whose turns have passed without a result may only be late.
@@ -197,7 +197,7 @@ func (p *Protocol) getReservationTime(f *Feed, m *network.Routed) time.Duration 
 func (p *Protocol) recordReservation(f *Feed, reply *RoundReply) {
 	own, duration := &f.Membership.reservation, reservationSteps*p.getStep()
 	if len(reply.members) > 0 && reply.members[0].Peer == p.ID && !reply.isRefused {
-		own.firstUntil = p.Now + duration
+		f.Membership.listing.firstUntil = p.Now + duration
 	}
 	switch {
 	case own.askAt == 0:

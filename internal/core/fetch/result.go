@@ -215,7 +215,7 @@ func (p *Protocol) completeRound(f *Feed, fetcher wire.PeerID, done *Result) {
 	// The fetcher's intent has blocked all members but itself, and they must start the next round a step apart.
 	e.blockedUntil = min(e.blockedUntil, p.Now)
 	if p.StartRound(f, done.Round); f.Membership != nil && (fetcher == p.ID || isListed(done.members, p.ID)) {
-		f.Membership.listing = listing{e.AnsweredAt, done.members}
+		f.Membership.listing = listing{answeredAt: e.AnsweredAt, members: done.members}
 	}
 	if done.isHeartbeat {
 		e.Shortlist.Announce(fetcher, p.ID, e.GetDueTime()+e.responseTime, p.Now, p.getTiming(f))
