@@ -51,7 +51,7 @@ The first three rows are from one pair of builds, told apart by their counters. 
 
 In visits 1.7% of the versions are still over 1 s late, and the p99 is 1.14 s (seed 3). The largest class, 0.4%, is a first member whose response is slow. Crashes within the round cost 0.5%.
 
-**A member that no fetcher has ranked needs a reservation, so it is as slow as the root.** After a surge from 300 to 9,000 tabs on uplinks of 400 to 2,000 kbit/s (seed 2), 21% of the versions were over 1 s late 20 to 55 s later, over half of them in a retry or a first request that waited for a reservation.
+**A member that no fetcher has ranked needs a reservation, so it is as slow as the root.** After a surge from 300 to 9,000 tabs on uplinks of 400 to 2,000 kbit/s (seed 2), 20% of the versions were over 1 s late 20 to 55 s later, over half of them in a retry or a first request that waited for a reservation.
 A feed whose members have all left still waits for a confirmed root.
 
 About three quarters of the time by which blind feeds exceed 3.7 s between answers is their planned gap, which follows the budget, and a fifth is crashed members. They have no readiness reports.

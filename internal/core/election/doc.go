@@ -6,5 +6,6 @@
 //
 // Invariant: a member's attempt starts no earlier than the due time plus one step
 // for each waiting member ahead of it. Only a member's own message, or its silence at the time of
-// its attempt or its readiness report, takes it out of the way. No third peer's message moves another's attempt forward.
+// its attempt or its readiness report, takes it out of the way within a round. No third peer's message moves another's attempt forward
+// in that round. Between two rounds, a member is also dropped if the fetcher omits it and a link to it has failed, at this peer or at the root.
 package election

@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -36,5 +37,33 @@ func TestOldRelayLeavesTheCallOfAReloadToItsSubtree(t *testing.T) {
 	}
 	if ordinaryCount == 0 {
 		t.Error("no relay has volunteered for an ordinary call, expected at least 1")
+	}
+}
+
+func TestMostLeavesThatAreOldOrSlowLeaveACallToOthers(t *testing.T) {
+	for _, isReload := range []bool{true, false} {
+		t.Run(fmt.Sprint("isReload=", isReload), func(t *testing.T) {
+			t.Parallel()
+			n, descriptor := coretest.NewNetwork(t, 1), coretest.NewDescriptor("eth")
+			if !isReload {
+				n.ExtraDelay = 150 * time.Millisecond
+			}
+			n.Grow(50)
+			id := n.SubscribeAll(descriptor)
+			n.Run(time.Minute + descriptor.Contract.Period*3/4 - n.Now%descriptor.Contract.Period)
+			leaves, volunteerCount := n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Parent != nil && f.Membership == nil && f.Node.SumWeights() == 0 }), 0
+			for _, tab := range leaves {
+				tab.RunAction(func(p *core.Internals) {
+					f, w := fetch.FeedOf(p.Feeds.Get(id)), wire.Writer{}
+					w.PutUint64(uint64(id))
+					w.PutRaw([]byte{byte(driver.CompareBools(isReload, false)), byte(driver.StatusLive), 1})
+					p.DispatchMessage(f.Parent, wire.MsgCall, w.Bytes)
+					volunteerCount += driver.CompareBools(f.Membership != nil, false)
+				})
+			}
+			if volunteerCount == 0 || volunteerCount > len(leaves)/2 {
+				t.Errorf("%d of %d leaves have volunteered, expected at least 1 and at most half", volunteerCount, len(leaves))
+			}
+		})
 	}
 }
