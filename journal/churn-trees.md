@@ -35,13 +35,13 @@ Other changes landed between the rows, so only the two figures of one row compar
 - A root's backup is for the full size, which had 1.2 to 1.9 roots per feed where these runs have about 1.1.
 - **Not measured alone:** a peer under load keeps one untried backup for eight feeds, because a third of all subscriptions had one in the surge to 150,000 tabs. An unfit leaf is no first-hop relay.
   A search waits 4.9 s for its grant at 150,000 tabs and not 3, because it crosses the overlay up to three times.
-- The steady state is as before: with `peak-500-feeds.yaml` at 4,000 tabs (40 s, seed 3), prices took 412 / 792 before all of the work on churn, and 402 / 769 after these changes.
+- The steady state is as before: with `peak-500-feeds.yaml` at 4,000 tabs (40 s, seed 3), prices took 412 / 792 before all of the work on churn, and 402 / 769 with these changes and those of the other protocols.
 
 `churn_test.go` in `delivery` has a test for each change.
 
 ## Failures and wrong guesses
 
-- **Later backups.** Nearly half of the backups for an overdue update delivered first, but we suspected that they only won a race. With the first one left out for half of the feeds of A, their spread p99 was 3,026 against 2,430. Backups pay, so only load limits them.
+- **Later backups.** A third of the backups for an overdue update delivered first, but we suspected that they only won a race. With the first one left out for half of the feeds of A, their spread p99 was 3,026 against 2,430. Backups pay, so only load limits them.
 - **One untried backup for 40 feeds under load,** as for a bandwidth-bound tab. At the end of a reload at full size, 85% of the routers are busy and 6% of the feeds have no member, so those feeds would have held every backup.
 - **Pings ahead of updates as ordinary messages,** to spare the repair budget. The transport gave probes their own bucket instead.
 - **Keeping a working parent unless the new hop is much closer** was computed and not built. A change costs about three updates, and the longer route would cost as many.
