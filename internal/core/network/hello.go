@@ -86,11 +86,12 @@ func (p *Protocol) HandleHello(l *Link, r *wire.Reader) {
 		return
 	}
 	shareReport, estimates, feedList, watchedFeeds := p.decodeShareReport(l, r), r.GetBytes(), r.GetBytes(), r.GetBytes()
-	if len(estimates) > 0 && l.hasHello && l.Via != nil && count == 1 && l.remoteHelloCount > 0 && l.State == LinkReady {
+	if len(estimates) > 0 && l.hasHello && l.Via != nil && count == 1 && l.hasFirstHello && l.State == LinkReady {
 		// The other side of a relayed link started over and needs this side's hello again.
 		l.remoteHelloCount, l.linkShare = 0, linkShare{Loss: l.Loss}
 		p.SendHello(l)
 	}
+	l.hasFirstHello = l.hasFirstHello || count == 1
 	if len(feedList) > 0 && l.IsUpstream() {
 		l.FeedList = slices.Clone(feedList[:min(len(feedList), driver.MaxPacketBytes)])
 	}

@@ -48,8 +48,10 @@ type Link struct {
 	Role, DeclaredRole role
 	// hasHello and Link.HasClock are the two conditions of LinkReady.
 	hasHello bool
-	Peer     wire.PeerID // Zero until a tracker offer or an open dial is answered.
-	Via      *Link       // The common neighbor of a relayed link.
+	// hasFirstHello means that the hello with count 1 has arrived, which a later one may have overtaken.
+	hasFirstHello bool
+	Peer          wire.PeerID // Zero until a tracker offer or an open dial is answered.
+	Via           *Link       // The common neighbor of a relayed link.
 	transport.Link
 	linkShare
 	crowdLink
