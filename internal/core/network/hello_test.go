@@ -64,3 +64,29 @@ func TestRouterObtainsTheFeedsOfAHelloAndReleasesThemWithoutASubscription(t *tes
 		t.Errorf("the router has %d subscriptions without a subscriber, expected 0", countSubscriptions())
 	}
 }
+
+func TestOnlyARepeatedFirstHelloRestartsARelayedLink(t *testing.T) {
+	t.Parallel()
+	// The relay's header and the packet's precede the hello.
+	const typeIndex, helloIndex, roleIndex = 9, 13, 10
+	n := coretest.NewNetwork(t, 6)
+	receiver, sender := n.Tabs[0], n.Tabs[1]
+	n.Loss = 0
+	var firstHello []byte
+	n.OnPacket = func(from, _ *coretest.Tab, packet []byte) {
+		if from == sender && firstHello == nil && wire.MessageType(packet[0]) == wire.MsgRelay && wire.MessageType(packet[typeIndex]) == wire.MsgHello {
+			firstHello = slices.Clone(packet[helloIndex:])
+		}
+	}
+	n.ForbidLinks(receiver, sender)
+	n.RunUntil("the tabs have a relayed link", func() bool { return receiver.Peer.Network.Links.GetUsable(sender.Peer.ID()) != nil })
+	l := receiver.Peer.Network.Links.GetUsable(sender.Peer.ID())
+	l.ForgetFirstHello()
+	firstHello[roleIndex] = byte(network.RoleJoining)
+	for _, isRestart := range []bool{false, true} {
+		receiver.RunAction(func(p *core.Internals) { p.DispatchMessage(l, wire.MsgHello, firstHello) })
+		if isApplied := l.DeclaredRole == network.RoleJoining; isApplied != isRestart {
+			t.Errorf("the role of the first hello is applied: %t, expected %t", isApplied, isRestart)
+		}
+	}
+}
