@@ -115,10 +115,10 @@ func TestFeedResumesWithoutAReservationFromItsRoot(t *testing.T) {
 		},
 		"reserved by a peer that never requests": func(n *coretest.Network, _ *coretest.Tab, id core.FeedID) {
 			for _, holder := range n.ListTabsWithFeed(id, func(f *fetch.Feed) bool { return f.Election != nil && f.Election.IsHolder }) {
-				now := holder.Peer.Env.Now
-				if !fetch.FeedOf(holder.Peer.Feeds.Get(id)).Election.Shortlist.Reserve(1, now, now+time.Hour) {
-					n.T.Fatalf("Reserve returned false at holder %d, expected true", holder.Index)
-				}
+				n.RunUntil("no member has a reservation", func() bool {
+					now := holder.Peer.Env.Now
+					return fetch.FeedOf(holder.Peer.Feeds.Get(id)).Election.Shortlist.Reserve(1, now, now+time.Hour)
+				})
 			}
 		},
 	}
