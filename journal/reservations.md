@@ -50,4 +50,4 @@ It replaced three rules: the declared last requests, the wait for a confirmation
 ## What stands in the way
 
 Two routers that both take themselves for the root each give a reservation, and so does the second holder once the root is silent. Each then admits one request at a time against its own ledger, which the readers' ledgers complete.
-That bounds the excess by the number of such routers, not by zero.
+That bounds the excess by the number of such routers, not by zero. It [happened](fixes/full-1-open-37-more-members-than-a-shortlist.md) at full size, and the rules have changed since.
