@@ -15,6 +15,8 @@ const (
 	credentialHeaderWords = " auth authorization authentication bearer jwt key apikey secret password passphrase credential credentials cookie session csrf xsrf signature "
 	// qualifierWords, like a version, may follow one of those, as in X-Password-Hash. Any other word may name the data, as in X-Session-Date.
 	qualifierWords = " id uid uuid guid email login account pass ticket assertion hash value header expires expiry "
+	// callerQualifierWords are those that no asset has.
+	callerQualifierWords = " email login account pass ticket assertion expires expiry "
 	// callerWords end the name of a header that says who sends a request, or which request it is.
 	callerWords = " sig sign nonce timestamp user username agent client device peer process tab project app application origin referer request correlation trace traceparent tracestate baggage "
 	// callerSuffixes do so also as the end of a longer word.
@@ -40,6 +42,14 @@ func isQualifier(word string) bool {
 	return containsWord(qualifierWords, word) || strings.Trim(strings.TrimPrefix(word, "v"), "0123456789") == ""
 }
 
+// trimQualifiers returns words without the final qualifiers that can also belong to an asset, as in X-Pool-Key-Hash.
+func trimQualifiers(words []string) []string {
+	for len(words) > 0 && isQualifier(words[len(words)-1]) && !containsWord(callerQualifierWords, words[len(words)-1]) {
+		words = words[:len(words)-1]
+	}
+	return words
+}
+
 func isCallerWord(word string) bool {
 	return isCredentialWord(word) || containsWord(callerWords, word) || slices.ContainsFunc(strings.Fields(callerSuffixes), func(suffix string) bool { return strings.HasSuffix(word, suffix) })
 }
@@ -52,10 +62,10 @@ func isCallerHeader(name string) bool {
 		return strings.FieldsFunc(text, func(character rune) bool { return strings.ContainsRune("-_.~", character) })
 	}
 	words := splitWords(strings.TrimSuffix(name, "id"))
-	if len(words) == 0 || isAssetName(words) {
+	subject := slices.DeleteFunc(splitWords(name), isQualifier)
+	if len(words) == 0 || isAssetName(words) || isAssetName(trimQualifiers(splitWords(name))) {
 		return false
 	}
-	subject := slices.DeleteFunc(splitWords(name), isQualifier)
 	return isCallerWord(words[len(words)-1]) || slices.ContainsFunc(subject, isCredentialWord) && isCallerWord(subject[len(subject)-1])
 }
 

@@ -6,6 +6,8 @@ import { listPlaceholders } from './template.ts';
 const CREDENTIAL_HEADER_WORDS = 'auth authorization authentication bearer jwt key apikey secret password passphrase credential credentials cookie session csrf xsrf signature'.split(' ');
 /** These may follow one of those, as in X-Password-Hash. Any other word may name the data, as in X-Session-Date. */
 const QUALIFIER = /^(id|uid|uuid|guid|email|login|account|pass|ticket|assertion|hash|value|header|expires|expiry|v?\d*)$/;
+/** The final qualifiers that can also belong to an asset, as in X-Pool-Key-Hash. */
+const ASSET_QUALIFIERS = /([-_.~](id|uid|uuid|guid|hash|value|header|v?\d*))+$/;
 /** These end the name of a header that says who sends a request, or which request it is. */
 const CALLER_WORDS = 'sig sign nonce timestamp user username agent client device peer process tab project app application origin referer request correlation trace traceparent tracestate baggage'.split(' ');
 const CALLER_SUFFIX = /(key|token|secret)$/;
@@ -20,11 +22,15 @@ const NEUTRAL_ACCEPT_VALUES = ['*/*', 'application/json', 'text/event-stream'];
 const splitWords = (name: string): string[] => name.toLowerCase().split(/[-_.~]/).filter(Boolean);
 const isCallerWord = (word = ''): boolean => CREDENTIAL_HEADER_WORDS.includes(word) || CALLER_WORDS.includes(word) || CALLER_SUFFIX.test(word);
 
+function isAssetName(words: string[]): boolean {
+  return ['token', 'key', 'session'].includes(words.at(-1) ?? '') && ASSET_WORDS.includes(words.at(-2) ?? '') && !words.slice(0, -1).some((word) => ACCESS_WORDS.includes(word));
+}
+
 /** Reports whether `name`, without a final "id", ends with a word for the caller, or with a credential and its qualifiers. */
 function isCallerHeader(name: string): boolean {
   const words = splitWords(name.replace(/id$/, ''));
   const last = words.at(-1) ?? '';
-  if (['token', 'key', 'session'].includes(last) && ASSET_WORDS.includes(words.at(-2) ?? '') && !words.slice(0, -1).some((word) => ACCESS_WORDS.includes(word))) return false;
+  if (isAssetName(words) || isAssetName(splitWords(name.replace(ASSET_QUALIFIERS, '')))) return false;
   const subject = splitWords(name).filter((word) => !QUALIFIER.test(word));
   return isCallerWord(last) || (subject.some((word) => CREDENTIAL_HEADER_WORDS.includes(word)) && isCallerWord(subject.at(-1)));
 }
