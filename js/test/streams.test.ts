@@ -1,7 +1,7 @@
 // @vitest-environment happy-dom
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
-import { beforeEach, describe, expect, test, vi } from 'vitest';
+import { beforeEach, describe, expect, onTestFinished, test, vi } from 'vitest';
 import { EventParser } from '../src/direct/event-parser.ts';
 import { StreamConnection } from '../src/direct/stream-connection.ts';
 import { httpSource, type HttpSourceOptions, type Source } from '../src/index.ts';
@@ -307,6 +307,22 @@ describe('a stream in direct mode', () => {
     const stateCount = states.length;
     await advance(30_000);
     expect([states.slice(stateCount - 1), socket.sent.length]).toEqual([['stale expired v2 20'], 5]);
+  });
+
+  test('requests a replay in pages again only once', async () => {
+    const lastPublishedAt = getUtc() - 30_000;
+    let replayCount = 0;
+    const send = FakeSocket.prototype.send;
+    vi.spyOn(FakeSocket.prototype, 'send').mockImplementation(function (this: FakeSocket, text) {
+      send.call(this, text);
+      if (!text.includes('"subscribe"')) return;
+      replayCount++;
+      for (let index = 0; index < 20; index++) setTimeout(() => this.publish('BTC', index + 1, lastPublishedAt - 30_000 * (19 - index)), 20 + 1500 * Math.floor(index / 5));
+    });
+    onTestFinished(() => void (FakeSocket.prototype.send = send));
+    await watchFeed(openMesh({ mode: 'direct' }), declarePrices().withParameters({ symbol: 'BTC' }));
+    await advance(120_000);
+    expect(replayCount).toBe(2);
   });
 
   test('takes no busy feed without times for a replay', async () => {

@@ -37,6 +37,8 @@ type Stream struct {
 	// lastDate is that of the last dated message, or zero.
 	lastDate             wire.Time
 	wasCurrent, isBehind bool
+	// isReplayLag means that lag is that of a version for which Subscription.mayBeSlowReplay holds.
+	isReplayLag bool
 	// slowSince is when the heartbeats without a time became too old to renew a lease, or zero.
 	slowSince wire.Time
 	// wallClock stands in for a missing reference clock, only to show that a message is late.
@@ -216,6 +218,17 @@ func (s *Stream) mayAnswerSubscription(u *Subscription, date, now wire.Time) boo
 	return !u.IsPushed && (isBurst || (gap <= maxReplayGap && now < u.fastStepAt+FreshnessBound))
 }
 
+// mayBeSlowReplay reports whether a version with date that has arrived at receivedAt may continue a replay after a pause.
+// It counts as late, but a further subscription would pay for the same messages.
+func (u *Subscription) mayBeSlowReplay(date, receivedAt wire.Time) bool {
+	return u.fastStepAt != 0 && date < u.subscribedAt && receivedAt < u.firstReceivedAt+maxReplayTime
+}
+
+// isStalledVersion reports whether an earlier subscription has stalled at fetched.
+func (u *Subscription) isStalledVersion(contract *record.Contract, fetched *record.Record) bool {
+	return u.Stalled != nil && [2]byte(u.Stalled.Hash[:]) == [2]byte(fetched.Hash[:]) && (contract.IsUnversioned || u.Stalled.Version == fetched.Version)
+}
+
 // mayBeReplaced reports whether only a successor can show that fetched, the latest data of u, was outdated when the provider sent it.
 func (u *Subscription) mayBeReplaced(contract *record.Contract, fetched *record.Record) bool {
 	return !u.IsPushed && (!hasUsableTimes(contract, fetched, false) || contract.HasMaxLag)
@@ -225,10 +238,9 @@ func (u *Subscription) mayBeReplaced(contract *record.Contract, fetched *record.
 func (u *Subscription) awaitSuccessor(contract *record.Contract, fetched *record.Record, now wire.Time) {
 	mayBeReplaced := u.mayBeReplaced(contract, fetched)
 	u.IsPacedReplay = mayBeReplaced && u.last != nil && (u.IsPacedReplay || now-u.ReceivedAt > replayGap)
-	isStalled := u.Stalled != nil && [2]byte(u.Stalled.Hash[:]) == [2]byte(fetched.Hash[:]) && (contract.IsUnversioned || u.Stalled.Version == fetched.Version)
 	switch u.ReadyAt = now; {
 	case u.IsPacedReplay:
-	case isStalled && now < u.firstReceivedAt+FreshnessBound:
+	case u.isStalledVersion(contract, fetched) && now < u.firstReceivedAt+FreshnessBound:
 		u.ReadyAt += maxReplayGap
 	case mayBeReplaced:
 		u.ReadyAt += replayGap
@@ -255,6 +267,7 @@ func (s *Stream) observeDate(u *Subscription, date wire.Time, uncertainty time.D
 		u.latestDate, u.ownDelay = date, min(max(u.ownDelay, s.dataAt-date), now-date)
 	}
 	u.Lag, s.lag, s.lagSeenAt, s.dataAt = ignoreShortLag(lag, uncertainty), ignoreShortLag(lag-u.ownDelay, uncertainty), now, max(s.dataAt, date)
+	s.isReplayLag = u.mayBeSlowReplay(date, now)
 	s.recordDate(date, now)
 }
 
@@ -272,7 +285,7 @@ func (s *Stream) recordDate(date, now wire.Time) {
 	hasAdvanced := s.isBehind || (s.lastDate != 0 && date > s.lastDate)
 	// Like a silent connection, it is given up in time for a successor to renew the leases.
 	isOld := now-max(date, s.dataAt) > FreshnessBound && now-s.currentAt > MaxHeartbeatInterval+SilenceMargin
-	s.isBehind = isOld && hasAdvanced && (s.wasCurrent || now-s.startedAt > maxReplayTime)
+	s.isBehind = isOld && hasAdvanced && (!s.isReplayLag || s.lag == 0) && (s.wasCurrent || now-s.startedAt > maxReplayTime)
 	s.lastDate = date
 }
 
@@ -344,7 +357,7 @@ func (u *Subscription) GetOverdueTime(contract *record.Contract) wire.Time {
 	if u.IsInDoubt {
 		return u.ReceivedAt + swapWindow
 	}
-	if u.Lag > MaxHeartbeatInterval {
+	if u.Lag > MaxHeartbeatInterval && (!u.mayBeSlowReplay(u.latestDate, u.ReceivedAt) || !u.isStalledVersion(contract, u.last)) {
 		return u.ReceivedAt + FreshnessBound
 	}
 	if interval := u.getMaxInterval(contract); interval != 0 {

@@ -124,3 +124,14 @@ func TestTwoClosePublicationsInAPacedReplayAreNoLag(t *testing.T) {
 func TestReplayInPagesIsNoLag(t *testing.T) {
 	knownbug.ExpectFailure(t, "paged-replay", "is not live", func(t *testing.T) { requireLiveAfterReplay(t, listQuietVersions(), []int64{0, 0, 0, 0, 1500}) })
 }
+
+func TestReplayInPagesIsRequestedAgainOnlyOnce(t *testing.T) {
+	s := buildSequence(1, 2000, object{"version": "version", "publishedAt": "publishedAt"})
+	s.Source["timing"] = object{"mode": "none"}
+	versions := listQuietVersions()
+	m, watchers := runReplays(t, s, versions, []int64{0, 0, 0, 0, 1500})
+	// The first subscription, its repetition, and the one after the provider's close each pay for a connection, a subscription and the versions.
+	if m.runChecks(watchers, durationMs); m.paidCount > 3*(len(versions)+2) {
+		t.Errorf("paidCount is %d, expected at most three replays of %d versions", m.paidCount, len(versions))
+	}
+}

@@ -108,6 +108,11 @@ export class Subscription {
     return this.mayBeReplaced(this.last as Sample) && this.versionAt < this.subscribedAt - FRESHNESS_BOUND_MS ? this.receivedAt + MAX_REPLAY_GAP : this.readyAt;
   }
 
+  /** Reports whether a version with `date` that has arrived at `receivedAt` may continue a replay after a pause. It counts as late, but a further subscription would pay for the same messages. */
+  mayBeSlowReplay(date: number, receivedAt: number): boolean {
+    return this.fastStepAt > -Infinity && date < this.subscribedAt && receivedAt < this.firstReceivedAt + MAX_REPLAY_TIME;
+  }
+
   /** Reports whether only a successor can show that `fetched`, the latest data, was outdated when the provider sent it. */
   private mayBeReplaced(fetched: Sample): boolean {
     return !this.isPushed && (!hasUsableTimes(this.contract, fetched) || this.contract.hasMaxLag);
@@ -122,7 +127,8 @@ export class Subscription {
   /** Returns when the provider must have sent further data, or Infinity. Only data ends a lag that leaves no lease. */
   getOverdueTime(): number {
     if (this.isInDoubt) return this.receivedAt + SWAP_WINDOW;
-    if (this.lag > MAX_HEARTBEAT_INTERVAL) return this.receivedAt + FRESHNESS_BOUND_MS;
+    const isRepeatedReplay = this.mayBeSlowReplay(this.latestDate, this.receivedAt) && isSameVersion(this.stalled, this.last as Sample);
+    if (this.lag > MAX_HEARTBEAT_INTERVAL && !isRepeatedReplay) return this.receivedAt + FRESHNESS_BOUND_MS;
     const interval = getRequiredInterval(this.contract, this.last);
     return (interval ? this.receivedAt + interval : this.hintedAt + this.contract.jitter) + SILENCE_MARGIN;
   }
@@ -150,6 +156,8 @@ export class Stream {
   private lagSeenAt = -Infinity;
   private lastDate = -Infinity;
   private wasCurrent = false;
+  /** Set if `lag` is that of a version for which `mayBeSlowReplay` holds. */
+  private isReplayLag = false;
   /** When the heartbeats without a time became too old to renew a lease. */
   private slowSince = Infinity;
   private readonly startedAt: number;
@@ -254,6 +262,7 @@ export class Stream {
     if (date > subscription.latestDate) [subscription.latestDate, subscription.ownDelay] = [date, Math.min(Math.max(subscription.ownDelay, this.dataAt - date), now - date)];
     subscription.lag = ignoreShortLag(lag, uncertainty);
     [this.lag, this.lagSeenAt, this.dataAt] = [ignoreShortLag(lag - subscription.ownDelay, uncertainty), now, Math.max(this.dataAt, date)];
+    this.isReplayLag = subscription.mayBeSlowReplay(date, now);
     this.recordDate(date, now);
   }
 
@@ -264,7 +273,7 @@ export class Stream {
     const hasAdvanced = this.isBehind || (this.lastDate > -Infinity && date > this.lastDate);
     // Like a silent connection, it is given up in time for the next to renew the leases.
     const isOld = now - Math.max(date, this.dataAt) > FRESHNESS_BOUND_MS && now - this.currentAt > MAX_HEARTBEAT_INTERVAL + SILENCE_MARGIN;
-    this.isBehind = isOld && hasAdvanced && (this.wasCurrent || now - this.startedAt > MAX_REPLAY_TIME);
+    this.isBehind = isOld && hasAdvanced && !(this.isReplayLag && this.lag) && (this.wasCurrent || now - this.startedAt > MAX_REPLAY_TIME);
     this.lastDate = date;
   }
 }
