@@ -24,7 +24,7 @@ That would refuse two empty accounts, so it applies only where a copy is possibl
 
 **Test.** The second half of `js/test/private-copies.test.ts`.
 
-**Cost.** In those setups the second of two owners with equal data has that error until the data differs, or the source has `cacheBusting: false`.
+**Cost.** In those setups the second of two owners with equal data has that error until the data differs, or the source has `cacheBusting: false`. [retest-5](retest-5-equal-bodies-behind-an-adapter.md) narrows that.
 
 **Not chosen.** Requiring `no-store` would stop every such source behind an ordinary service worker, which `e2e/service-worker.test.ts` supports. Probing the function with an aborted signal sends an uncounted request if it drops the signal.
 

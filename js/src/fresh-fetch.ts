@@ -9,6 +9,7 @@ import { addQueryNonce, createNonce, hasNonce, removeFragment } from './nonce.ts
 import { unprovenResponses } from './private-bodies.ts';
 import { PrivateDates } from './private-dates.ts';
 import { RedirectMemory, splitQuery } from './redirects.ts';
+import { watchNetworkResponse } from './resource-timing.ts';
 import { hasCurrentDate, isConstructedResponse, isPageControlled } from './service-worker.ts';
 import type { HttpRequest } from './sources/feed-definition.ts';
 
@@ -162,7 +163,7 @@ export class FreshFetcher {
   private async sendAttempt(attempt: Attempt, url: string, signal: AbortSignal): Promise<Response> {
     const { request, nonce, hasQueryNonce } = attempt;
     const [sentUrl, sentAt, isReusable] = [this.redirects.resolve(url), performance.now(), this.httpCache.createReuseTest()];
-    const response = await this.sendToUrl(request, url, signal);
+    const response = await this.sendToUrl(request, url, signal, hasQueryNonce ? nonce : undefined);
     if (!response.ok && !request.isStatusIgnored) return response;
     if (isPageControlled()) await this.checkConstruction(request, response, sentAt);
     if (response.url.includes(nonce)) {
@@ -203,11 +204,11 @@ export class FreshFetcher {
     refuseResponse(response, message);
   }
 
-  private async sendToUrl(request: FreshRequest, declaredUrl: string, signal: AbortSignal): Promise<Response> {
+  private async sendToUrl(request: FreshRequest, declaredUrl: string, signal: AbortSignal, queryNonce?: string): Promise<Response> {
     const { fetch: fetchOption } = request;
     const url = this.redirects.resolve(declaredUrl);
     try {
-      const response = await (fetchOption ? callFetchOption(fetchOption, { ...request, url }, signal) : this.httpCache.send({ ...request, url }, signal));
+      const response = await (fetchOption ? callFetchOption(fetchOption, { ...request, url }, signal, queryNonce) : this.httpCache.send({ ...request, url }, signal));
       this.redirects.update(removeFragment(declaredUrl), response);
       return response;
     } catch (error) {
@@ -217,15 +218,21 @@ export class FreshFetcher {
   }
 }
 
-/** A function that constructs a response without reading `signal` has not passed the request on, and may have answered from a copy. */
-async function callFetchOption(fetchOption: NonNullable<FreshRequest['fetch']>, { url, method, headers, body }: FreshRequest, signal: AbortSignal): Promise<Response> {
+/** A function that constructs a response without reading `signal` may have answered from a copy, unless the browser has recorded a response to `queryNonce`. */
+async function callFetchOption(fetchOption: NonNullable<FreshRequest['fetch']>, { url, method, headers, body, isPrivate }: FreshRequest, signal: AbortSignal, queryNonce: string | undefined): Promise<Response> {
   let [isSignalRead, initSignal]: [boolean, RequestInit['signal']] = [false, signal];
   // The function may replace the headers, so only the cache mode can bypass the cache.
   const init: RequestInit = { method, headers, body, cache: selectCacheMode(method) };
   Object.defineProperty(init, 'signal', { get: () => ((isSignalRead = true), initSignal), set: (value: AbortSignal) => (initSignal = value), enumerable: true, configurable: true });
-  const response = await fetchOption(url, init);
-  if (response.url === '') unprovenResponses.set(response, !isSignalRead);
-  return response;
+  // A service worker's copy would be recorded too.
+  const stopWatching = isPrivate && queryNonce && !isPageControlled() && 'PerformanceObserver' in globalThis ? watchNetworkResponse(queryNonce) : undefined;
+  let response: Response | undefined;
+  try {
+    return (response = await fetchOption(url, init));
+  } finally {
+    const hasNetworkResponse = stopWatching?.();
+    if (response?.url === '') unprovenResponses.set(response, !isSignalRead && (hasNetworkResponse?.then((isRecorded) => !isRecorded) ?? true));
+  }
 }
 
 /** Returns the network's response to a request whose `response` lacks the nonce, or undefined if that may be from Cache Storage. */

@@ -13,10 +13,10 @@ const COPY_MESSAGE =
   "have the source's fetch pass on url and init, and the provider send Cache-Control: no-store; or set cacheBusting to false if nothing caches this URL";
 
 /** The responses without a nonce, of which a later one may be a copy. The value says whether this one can be. */
-export const unprovenResponses = new WeakMap<Response, boolean>();
+export const unprovenResponses = new WeakMap<Response, boolean | Promise<boolean>>();
 
 /** Throws if `body` may be a copy of another owner's, and otherwise records it. The record is in localStorage, because a sign-in may load another page. */
-export function checkPrivateBody(options: CommonSourceOptions, request: HttpRequest, response: Response, body: Uint8Array): void {
+export async function checkPrivateBody(options: CommonSourceOptions, request: HttpRequest, response: Response, body: Uint8Array): Promise<void> {
   const mayBeCopy = unprovenResponses.get(response);
   if (mayBeCopy === undefined || options.owner === undefined || options.cacheBusting === false || !hasUserData(options)) return;
   const key = getFloorKey(JSON.stringify(['body', request.url, request.body]));
@@ -24,7 +24,7 @@ export function checkPrivateBody(options: CommonSourceOptions, request: HttpRequ
   let isCopy = false;
   try {
     const [, lastOwner, lastBody] = localStorage.getItem(key)?.split(' ') ?? [];
-    isCopy = mayBeCopy && lastOwner !== ownerFingerprint && lastBody === bodyFingerprint;
+    isCopy = lastOwner !== ownerFingerprint && lastBody === bodyFingerprint && (await mayBeCopy);
     // The item has the prefix and the leading time of a floor, so `deleteOldestFloors` covers it.
     if (!isCopy) localStorage.setItem(key, [Date.now(), ownerFingerprint, bodyFingerprint].join(' '));
   } catch {

@@ -89,7 +89,8 @@ test.for([false, true])('a service worker that forces the HTTP cache, before a p
 test('a fetch function that constructs its response from a copy gives the next owner an error that names the remedy', async () => {
   const fetch = createCopyingFetch();
   expect(await listSecondUsersValues((owner) => declareAccount({ owner, fetch }))).toEqual([]);
-  await expect(openMesh({ mode: 'direct' }).fetchDirect(declareAccount({ owner: 'bob', fetch }))).rejects.toThrow(/equals the previous owner's.*cacheBusting/);
+  const result = openMesh({ mode: 'direct' }).fetchDirect(declareAccount({ owner: 'bob', fetch }));
+  await Promise.all([expect(result).rejects.toThrow(/equals the previous owner's.*cacheBusting/), advance(1000)]);
   expect((await openMesh({ mode: 'direct' }).fetchDirect(declareAccount({ owner: 'alice', fetch }))).data).toBe(1);
 });
 
@@ -107,6 +108,40 @@ test.for<[string, Partial<HttpSourceOptions<number>>]>([
   ['is declared to keep no copy', { fetch: () => Promise.resolve(Response.json(1)), cacheBusting: false }],
 ])('two owners get equal bodies from a fetch function that %s', async ([, options]) => {
   expect(await listSecondUsersValues((owner) => declareAccount({ owner, ...options }))).toEqual([1]);
+});
+
+/** Returns a `fetch` that ignores `init`, and whose requests get a resource timing entry with `responseStatus` after `durationMs`. It does not wait for that. */
+function createRecordedFetch(responseStatus: number | undefined, durationMs = 0, getName = (url: string): string => url): NonNullable<HttpSourceOptions<number>['fetch']> {
+  const entries: Partial<PerformanceResourceTiming>[] = [];
+  vi.stubGlobal('PerformanceObserver', class {
+    observe = vi.fn();
+    disconnect = vi.fn();
+    takeRecords = (): unknown[] => entries;
+  });
+  return (url) => {
+    entries.push({ name: getName(url), responseEnd: performance.now() + durationMs, ...(responseStatus !== undefined && { responseStatus }) });
+    return Promise.resolve(Response.json(1));
+  };
+}
+
+test('retest-5: two owners get equal bodies from a fetch function whose request the browser has recorded', async () => {
+  const fetch = createRecordedFetch(200);
+  expect(await listSecondUsersValues((owner) => declareAccount({ owner, fetch }))).toEqual([1]);
+});
+
+test.for<[string, Parameters<typeof createRecordedFetch>]>([
+  ['has failed', [0]],
+  ['was refused', [503]],
+  ['ends after it has returned', [200, 50]],
+  ['lacks the nonce', [200, 0, (url) => url.split('?')[0] as string]],
+])('the next owner gets no equal body from a fetch function whose request %s', async ([, parameters]) => {
+  const fetch = createRecordedFetch(...parameters);
+  expect(await listSecondUsersValues((owner) => declareAccount({ owner, fetch }))).toEqual([]);
+});
+
+test.fails('equal-bodies: two owners get equal bodies from a fetch function whose request is recorded without a status', async () => {
+  const fetch = createRecordedFetch(undefined);
+  expect(await listSecondUsersValues((owner) => declareAccount({ owner, fetch }))).toEqual([1]);
 });
 
 test.fails('private-copy: without an owner, a fetch function that constructs its response from a copy gives the next user none', async () => {

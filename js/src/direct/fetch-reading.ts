@@ -106,8 +106,8 @@ export async function fetchReadings<T>(
     if (proxyError) throw proxyError;
     if (first.format instanceof EthereumFormat && first.format.recordRefusedOverride(formats, response.status)) throw new ProviderError(`provider returned HTTP ${response.status}`, 'failed');
     if (!response.ok) throw classifyStatus(response, body);
-    checkPrivateBody(first.options, request, response, body);
     const times = { sentAt, sendTime, receivedAt: performance.now(), wallClock: Date.now(), isRedirected: response.redirected };
+    await checkPrivateBody(first.options, request, response, body);
     const single = batch ? undefined : first.format.parseResponse(body, response.headers, client.signers);
     const readItem = batch?.parseResponse(formats, body, response.headers, client.signers) ?? ((): Reading => single as Reading);
     const items = feeds.map((_, index): Reading | ProviderError => {
