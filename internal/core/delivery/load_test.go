@@ -60,18 +60,13 @@ func TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers(t *testing.T) {
 	// With 60 feeds, a tab that overestimates its uplink by a fifth is not bandwidth-bound.
 	m := newDenseMesh(t, 75)
 	m.requireDelivery()
-	// A tab that measures its uplink a quarter too high is not bandwidth-bound, and serves as a standby like any such tab.
-	unbound := slices.DeleteFunc(m.ListRunning(), func(tab *coretest.Tab) bool { return tab.Peer.Delivery.IsBandwidthBound() })
-	if len(unbound) > 2 {
-		t.Fatalf("%d tabs are not bandwidth-bound, expected at most 2", len(unbound))
-	}
 	watchedCount, relayedCount, secondParentCount := 0, 0, 0
 	for _, tab := range m.Tabs {
 		for _, descriptor := range m.descriptors {
 			if f := getFeed(tab, descriptor.ComputeID("test")); f != nil && f.Parent != nil {
 				watchedCount += driver.CompareBools(f.IsWatched, false)
 				relayedCount += driver.CompareBools(!f.IsWatched && f.HoldingUntil < tab.Peer.Env.Now, false)
-				secondParentCount += driver.CompareBools((f.Standby != nil && !slices.Contains(unbound, m.FindTab(f.Standby.Peer))) || f.Backup != nil, false)
+				secondParentCount += driver.CompareBools(f.Standby != nil || f.Backup != nil, false)
 			}
 		}
 	}

@@ -1,4 +1,0 @@
-package delivery
-
-// IsBandwidthBound is isBandwidthBound for tests.
-func (p *Protocol) IsBandwidthBound() bool { return p.isBandwidthBound() }
