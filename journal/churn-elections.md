@@ -40,6 +40,11 @@ The first three rows are from one pair of builds, told apart by their counters. 
 - The larger quota in a reload raised the refused registrations from 2,900 to 4,500. It did not lower the p99 by itself (1.45 and 1.49 s), because the new members waited for reservations.
 - A modified root can have any member dropped at the next result. It could already relay a resignation in that member's name.
 
+## Members that withhold their results
+
+Once takeovers asked for reservations, `TestShortlistOfWithholdingMembersIsReplaced` failed in 15 of 40 runs, against 3 of 120 before. Dropped withholders ranked themselves again by a readiness report, the honest members waited behind them, and their requests used up the limit.
+That report no longer ranks a member that was dropped for a missing result: 4 of 120. Refusing such a member's reservations as well gave 1 of 120, and was left out because it came after the last large runs.
+
 ## Not built
 
 - **A reloading member takes its place again from storage.** It needs a new stored entry, and still a root that lists it. Lists no longer emptied without it.

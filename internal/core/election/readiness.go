@@ -13,8 +13,9 @@ const ReadinessLead = 900 * time.Millisecond
 
 // RecordReadiness takes in that peer is ready for a request that is due at dueAt or earlier. That ranks it,
 // so that of two members with different lists, each of which ranks first in its own, the higher ticket waits.
+// A member that was dropped for a request without a result has to be ranked by a fetcher.
 func (s *Shortlist) RecordReadiness(peer wire.PeerID, dueAt wire.Time) {
-	if index := s.find(peer); index >= 0 {
+	if index := s.find(peer); index >= 0 && (s.members[index].IsRanked || !s.members[index].wasExcluded) {
 		m := &s.members[index]
 		m.readyUntil, m.isSelfRanked, m.IsRanked = dueAt, m.isSelfRanked || !m.IsRanked, true
 		s.sortMembers()

@@ -47,3 +47,14 @@ func TestReadinessOfAStrangerMovesNoMemberIntoAnothersStep(t *testing.T) {
 		t.Errorf("the first member's attempt is %v after the due time, expected a step after the last member's at %v", shiftedAt-dueAt, lastAt-dueAt)
 	}
 }
+
+func TestReadinessDoesNotRankAMemberThatHasWithheldItsResult(t *testing.T) {
+	list, peers := newRankedList()
+	withholder, self := peers[0], peers[1]
+	list.Announce(withholder, self, dueAt+step, dueAt, testTiming)
+	list.Complete(self, self, dueAt+3*step, testTiming)
+	list.Hear(toAddress(withholder), dueAt+4*step, dueAt+4*step)
+	if list.RecordReadiness(withholder, dueAt+10*step); !list.Contains(withholder) || list.IsRanked(withholder) {
+		t.Errorf("Contains is %t and IsRanked %t for the withholder, expected true and false", list.Contains(withholder), list.IsRanked(withholder))
+	}
+}
