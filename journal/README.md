@@ -35,6 +35,8 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [batches](batches.md): groups of feeds with one election and one ledger.
 - [streams](streams.md): one connection per group, its holder, and what its messages prove.
 - [messages-are-responses](messages-are-responses.md): one owner for the leases and the order of streams, and the model test.
+- [churn-elections](churn-elections.md): shortlists that were full of departed members, and duplicates on slow paths.
+- [churn-cost](churn-cost.md): the share was not a cause; duplicates, reservations and earlier polls for blind feeds.
 
 ## Freshness
 
@@ -100,6 +102,9 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [large-content](large-content.md): fan-out in proportion to a measured uplink.
 - [spread-at-full-size](spread-at-full-size.md): watchers on long routes, delegates, and less slack for deep trees.
 - [compressed-content](compressed-content.md): deflate, zstd, dictionaries and edits.
+- [churn-overlay](churn-overlay.md): weak and distant routers, replacement against growth, and the overlay that a surge shattered.
+- [churn-trees](churn-trees.md): routes that outlived their watchers, pings ahead of updates, and what placement costs under churn.
+- [churn-transport](churn-transport.md): a window for long paths, deferred acknowledgements, a budget for pings, and fewer copies.
 
 ## Structure and drivers
 
@@ -134,6 +139,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [checks-of-0.5.0](checks-of-0.5.0.md): what the testers found in the fixes, what the fixes cost, and the leads that are open.
 - [final-checks-of-0.4.0](final-checks-of-0.4.0.md): every scenario on new seeds, the attempts at a million tabs, and what got worse.
 - [full-size](full-size.md): the trees at 150,000 tabs.
+- [churn-at-full-size](churn-at-full-size.md): where the time goes in short visits and a redeploy at 150,000 tabs, before and after.
 - [questions-at-full-size](questions-at-full-size.md): what only runs of 150,000 tabs can answer.
 - [centrifugo](centrifugo.md): a fan-out server as a baseline.
 - [latency-misses](latency-misses.md): each missed target of the scenarios on latency, with its breakdown and the attempts.
