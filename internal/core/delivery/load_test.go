@@ -18,7 +18,8 @@ type denseMesh struct {
 	descriptors []*core.Descriptor
 }
 
-func newDenseMesh(t *testing.T, feedCount int) *denseMesh {
+func newDenseMesh(t *testing.T) *denseMesh {
+	const feedCount = 60
 	m := &denseMesh{Network: coretest.NewNetwork(t, 24)}
 	m.ContentBytes = 900
 	m.LimitUplinks(125_000)
@@ -57,16 +58,20 @@ func (m *denseMesh) requireDelivery() {
 
 func TestBandwidthBoundTabsTakeEachFeedOnceAndFromWatchers(t *testing.T) {
 	t.Parallel()
-	// With 60 feeds, a tab that overestimates its uplink by a fifth is not bandwidth-bound.
-	m := newDenseMesh(t, 75)
+	m := newDenseMesh(t)
 	m.requireDelivery()
+	// A tab that measures its uplink a quarter too high is not bandwidth-bound, and serves as a standby like any such tab.
+	unbound := slices.DeleteFunc(m.ListRunning(), func(tab *coretest.Tab) bool { return tab.Peer.Delivery.IsBandwidthBound() })
+	if len(unbound) > 2 {
+		t.Fatalf("%d tabs are not bandwidth-bound, expected at most 2", len(unbound))
+	}
 	watchedCount, relayedCount, secondParentCount := 0, 0, 0
 	for _, tab := range m.Tabs {
 		for _, descriptor := range m.descriptors {
 			if f := getFeed(tab, descriptor.ComputeID("test")); f != nil && f.Parent != nil {
 				watchedCount += driver.CompareBools(f.IsWatched, false)
 				relayedCount += driver.CompareBools(!f.IsWatched && f.HoldingUntil < tab.Peer.Env.Now, false)
-				secondParentCount += driver.CompareBools(f.Standby != nil || f.Backup != nil, false)
+				secondParentCount += driver.CompareBools((f.Standby != nil && !slices.Contains(unbound, m.FindTab(f.Standby.Peer))) || f.Backup != nil, false)
 			}
 		}
 	}
@@ -93,7 +98,7 @@ func TestBandwidthBoundTabsRecoverFromFaults(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := newDenseMesh(t, 60)
+			m := newDenseMesh(t)
 			fail(m, m.Tabs[4:8])
 			m.Run(20 * time.Second)
 			m.requireDelivery()

@@ -50,11 +50,7 @@ func requireOneBudgetAfterSplit(t *testing.T, test trackerSplit) {
 		tab.IsCutFromTracker = false
 	}
 	n.IsCut = nil
-	// The lost MsgBye of a spare link lowers one tab's share for about 4 s, so the shares are read in the last 10 s of the minute.
-	end := n.Now + time.Minute
-	for n.Run(50 * time.Second); n.Now < end && slices.ContainsFunc(n.Tabs, func(tab *coretest.Tab) bool { return tab.Peer.GetStats().Share < 1 }); {
-		n.Run(time.Second)
-	}
+	n.Run(time.Minute)
 	n.RequireShare(n.Tabs, 1, 1)
 	n.RequireLive(n.Tabs, descriptor)
 }
