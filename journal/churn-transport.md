@@ -53,3 +53,13 @@ The saved fraction was 99.97% in both. A root whose first source has crashed now
 - Updates in the queue are not ordered by the weight of their subtrees. Few wait there any more.
 - Acknowledgements are still 95 kbit/s per router at 150,000 tabs. Updates, pings and hellos get theirs at once, and most links carry under ten packets a second.
 - A new holder still copies each feed's whole history, also if it reloads a moment later.
+
+## Three late calls of `get`
+
+The acceptance tests had three at a93e84df, and none at 7688b58e, which has other draws and no fix for them.
+
+| run | time | what the caller's state showed |
+| --- | --- | --- |
+| `TestRandomDays`, seed 2 | 10.2 s | A holder lost its links for 2 s, and then had two routers and an answer. It counts as rejoined only with three, so it waited 7 s from the cut for further links. |
+| the same | 21.7 s | A tenfold surge, departures and a reload overlapped. The caller had one router for 15 s, its dials did not complete, and 11 attempts got no answer. The content came 2 s after its second router. The feed's first three holders had left, and no root confirmed the inventory of the one that had reloaded. Where the attempts ended was not traced. |
+| `short-visits`, 30 tabs | 10.1 s | The caller's round trips were 0.5 to 1.9 s, two of its routers fell silent, and the version had one holder. This is [`slow-leaf`](gets-under-churn.md#the-late-calls-that-remain-slow-leaf-late-confirmation). |
