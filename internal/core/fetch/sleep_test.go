@@ -51,11 +51,15 @@ func TestLedgerOutlastsAStepOfAllWallClocks(t *testing.T) {
 			}
 			version++
 			sleepAll(n, time.Hour)
-			// Tabs that wake together draw the founder of their new mesh, which takes up to 15 s.
+			// Tabs that wake together draw the founder of their new mesh, which takes up to 13 s, and then claim its share.
+			wokeAt := n.Now
 			n.Run(time.Second)
 			n.RunUntil("all tabs have the share", func() bool {
 				return !slices.ContainsFunc(n.Tabs, func(tab *coretest.Tab) bool { return tab.Peer.Network.GetShare() < 1 })
 			})
+			if limit := map[int]time.Duration{1: 12 * time.Second, 4: 16 * time.Second}[tabCount]; n.Now-wokeAt > limit {
+				t.Errorf("the share has returned %v after the sleep, expected at most %v", n.Now-wokeAt, limit)
+			}
 			if n.Run(3 * time.Second); n.Tabs[0].Values[id].Record.Version != version {
 				t.Errorf("3 s after the share has returned from a sleep of an hour the version is %d, expected %d", n.Tabs[0].Values[id].Record.Version, version)
 			}
