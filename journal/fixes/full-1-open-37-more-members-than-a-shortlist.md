@@ -32,3 +32,8 @@ The limit then rests on there being few of them, each with one or two requests p
 
 After all tabs had slept, a member rebuilt its round from the displayed record, without the feed's clock. A root that read this round announced it, and the fetcher then continued that clock from the old version.
 The versions of a feed without version numbers stayed 30 to 40 s behind the wall clock. Such a round is no longer announced. `TestFeedWithoutVersionsIsNumberedByTheWallClockAfterASleep` failed on 3 of 6 salts with the first form of the fix above, and on none of 8 with this check.
+
+## A third, which they exposed too
+
+A modified root could answer a read with the displayed record of a signed sampled feed and a later round, and so postpone the member by a period. Results were checked for that, and replies were not.
+A reply that reserves the request no longer postpones it without a later record. `TestSampledFeedStaysLiveBesideAMemberThatSubstitutesRecords` failed on 4 of its 250 cases, and now on none.

@@ -446,7 +446,9 @@ func (p *Protocol) MergeReply(f *Feed, reply *RoundReply) {
 	// Only the members know that another feed has resumed this one.
 	isResumed := e.Plan.WasResumed() && reply.Round.AnsweredAt < e.AnsweredAt+p.getStep()
 	// Only a later answer postpones a request that is due, or repeated replies would do so without limit.
-	isDue := p.Now >= e.GetDueTime() && reply.Round.AnsweredAt < e.AnsweredAt+p.getStep()/2
+	// A later signed sample would have a later record, unless the holder has substituted it.
+	mayBeSubstituted := f.Descriptor.IsSigned() && f.Descriptor.Contract.Timing == record.TimingSampled && reply.isReserved && reply.Round.Failure == driver.StatusLive && e.Record != nil
+	isDue := p.Now >= e.GetDueTime() && (reply.Round.AnsweredAt < e.AnsweredAt+p.getStep()/2 || mayBeSubstituted)
 	// A peer that has missed earlier failures takes the last one for its fetcher's own. The reply corrects that once.
 	hasMissedFailures := e.Failure == driver.StatusLive && e.Failures != (election.FailureLog{}) && reply.Round.Failure != driver.StatusLive &&
 		reply.Round.AnsweredAt > e.AnsweredAt-p.getStep()/2

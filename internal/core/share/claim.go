@@ -181,7 +181,7 @@ func (a *Account) Observe(now wire.Time, other Advertisement, size float64) {
 	if a.total.addSearched(other); other.Component == 0 || other.Component == own.Component {
 		return
 	}
-	a.observeSides(now, other)
+	a.observeSides(now, other, size)
 	if a.total.add(other); other.Share > 0 {
 		c.shareSeenAt = now
 	}

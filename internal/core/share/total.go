@@ -48,8 +48,13 @@ type seenShare struct {
 
 // observeSides takes in another component's advertisement, and renews State.SmallSidesUntil once half of it has passed.
 // The small sides must add up to over a half, because a component with more keeps paying without the tracker.
-func (a *Account) observeSides(now wire.Time, other Advertisement) {
+// size is as for Advertise.
+func (a *Account) observeSides(now wire.Time, other Advertisement, size float64) {
 	t, sum := &a.total, a.state.GetShare()
+	if other.Share == 0 && now < a.state.SmallSidesUntil && 2*other.Size >= size {
+		// A side whose estimate has fallen under Min since the sum was reached is still apart, so the rest is still no majority.
+		other.Share = Min
+	}
 	t.small = slices.DeleteFunc(t.small, func(s seenShare) bool {
 		return s.Component == other.Component || s.Component == a.state.Component || now-s.at > totalInterval
 	})
