@@ -7,3 +7,8 @@ func InspectGet(m *network.Routed) (attempt int, isInFlood bool) {
 	q, _ := decodeGetQuery(m)
 	return q.AttemptCount, len(q.reached) > 0
 }
+
+// MarkEndedCutOff sets the state of a peer that has had no working link until now, and has meanwhile heard of a router through the tracker.
+func (p *Protocol) MarkEndedCutOff() {
+	p.cutOffAt, p.linkedAt, p.otherMeshSeenAt = p.Now-1, p.Now, p.Now
+}

@@ -152,7 +152,10 @@ func (p *Protocol) retryGets() {
 		return cmp.Or(cmp.Compare(p.getTokenRank(a), p.getTokenRank(b)), cmp.Compare(a.AttemptCount, b.AttemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
 	p.Gets = slices.DeleteFunc(p.Gets, func(get *pendingGet) bool {
-		if p.expectsLinks(get) {
+		if expectsLinks := p.expectsLinks(get); expectsLinks && get.isAnswered {
+			// A holder is reachable, so the time limit applies.
+			p.extendSettleTime(get, minSettleTime)
+		} else if expectsLinks {
 			get.settleAt = max(get.settleAt, min(p.Now+minSettleTime, get.startedAt+GetTimeout-minSettleTime))
 		}
 		if p.Now >= get.lookupAt {

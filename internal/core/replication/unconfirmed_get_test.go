@@ -143,3 +143,23 @@ func TestBusyCallerIsOnTimeWithoutAConfirmation(t *testing.T) {
 		})
 	}
 }
+
+func TestAnsweredCallOfAHolderWithTwoRoutersEndsOnTime(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 3, false, 300)
+	version, closest := n.waitUntilSaved(), n.ListClosestTabs(n.id)
+	caller := closest[2]
+	n.Loss = 0
+	// The second mark is that of a cut which ends 4 s into the call.
+	for _, delay := range []time.Duration{time.Second, 5 * time.Second} {
+		n.After(delay, func() { caller.RunAction(func(p *core.Internals) { p.Replication.MarkEndedCutOff() }) })
+	}
+	n.After(time.Second, func() { n.checkGet(caller, version, replication.GetTimeLimit) })
+	for end := n.Now + replication.GetTimeLimit + 2*time.Second; n.Now < end; n.Run(100 * time.Millisecond) {
+		// A new root without a witness answers, and does not confirm.
+		closest[0].RunAction(func(p *core.Internals) { replication.FeedOf(p.Feeds.Get(n.id)).Root.StartedAt = p.Env.Now })
+		for _, tab := range closest {
+			replication.FeedOf(tab.Peer.Feeds.Get(n.id)).EndWitness()
+		}
+	}
+}
