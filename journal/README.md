@@ -136,6 +136,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [timing-by-interface](timing-by-interface.md): small and large inputs through TypeScript, Go and the CLI, and the worst gap.
 - [where-the-time-goes](where-the-time-goes.md): the phases of a delivery at full size, beside their limits.
 - [spikes-on-real-sockets](spikes-on-real-sockets.md): 2,250 joins a second on four trackers, and a surge and a reload over WebRTC.
+- [replaced-tests-churn](replaced-tests-churn.md): the same for the tests that the work on churn changed.
 - [checks-of-0.5.0](checks-of-0.5.0.md): what the testers found in the fixes, what the fixes cost, and the leads that are open.
 - [final-checks-of-0.4.0](final-checks-of-0.4.0.md): every scenario on new seeds, the attempts at a million tabs, and what got worse.
 - [full-size](full-size.md): the trees at 150,000 tabs.

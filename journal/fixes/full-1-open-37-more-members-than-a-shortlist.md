@@ -21,6 +21,8 @@ while the routers multiply only a confirmed root reserves. The mean is in [churn
 **Tests.** `fetch.TestMoreMembersThanAShortlistKeepTheVersionLimit` has 12 to 16 members that keep dropping each other: 9 to 11 requests for a version before, in all four cases, and the limit holds after, on 16 salts.
 `TestHolderListsNoVolunteerOfARootThatIsNotTheClosest`, `TestUnconfirmedRootLeavesAReservationToTheCloserOne` and `TestOnlyTwoUnusedReservationsInARowAreShort` cover the holders.
 
+**Rerun.** `full-short-visits` at 150,000 tabs (7688b58e, seed 92101) had 1.27 requests per update and at most 5 for a version, and kept the limit in its warmup too.
+
 **Cost.** With short visits a fifth of the requests ask a holder first, against 1%. That added 0.5 s to the p99 of the fetch when it was introduced (3,000 simulated tabs, two seeds).
 
 **Failed attempts.** They are in [churn-cost](../churn-cost.md#what-failed).
