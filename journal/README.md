@@ -141,6 +141,7 @@ Start with [five rules](five-rules.md), which replaced many of the entries on si
 - [final-checks-of-0.4.0](final-checks-of-0.4.0.md): every scenario on new seeds, the attempts at a million tabs, and what got worse.
 - [full-size](full-size.md): the trees at 150,000 tabs.
 - [churn-at-full-size](churn-at-full-size.md): where the time goes in short visits and a redeploy at 150,000 tabs, before and after.
+- [churn-mixes](churn-mixes.md): twelve random mixes of traffic, before and after that work.
 - [questions-at-full-size](questions-at-full-size.md): what only runs of 150,000 tabs can answer.
 - [centrifugo](centrifugo.md): a fan-out server as a baseline.
 - [latency-misses](latency-misses.md): each missed target of the scenarios on latency, with its breakdown and the attempts.

@@ -116,3 +116,9 @@ The tester of mixed releases (a model) ran native peers as processes, on a conte
 | 42, 32343610, fetchers killed | 1.24; 7 | none |
 
 The outdated first values are `mixed-1`. Two leads are not traced: with full uplinks one fetcher's results reached nobody for a minute, and during a pause one `get` without a hash omitted a saved content that two reachable holders had.
+
+## Random mixes
+
+Twelve seeded scenarios mixed short visits, surges, reloads, slow phones, order books and 2,000 batched feeds. Nothing was tuned on them. Each [ran once](churn-mixes.md) on b5d1b0a1 and on 18a7e860, with 1,000 to 2,000 tabs.
+The new code kept the promises in all, and the old code in 11. Stale time and the median of prices fell in all, and their p99 in 10. Order books were slower in one, and blind feeds are polled more.
+**A reload with 2,000 batched feeds is still 32 to 68% stale,** with first live values of 41 to 50 s. That is not traced.

@@ -1,5 +1,5 @@
 import { randomBytes } from 'node:crypto';
-import { createServer, type AddressInfo } from 'node:net';
+import { createSocket } from 'node:dgram';
 import { join } from 'node:path';
 import { findExecutable, startProcess } from './process.ts';
 import { createTemporaryDirectory, type Scope } from './scope.ts';
@@ -9,10 +9,11 @@ export const turnserverPath: string | undefined = findExecutable('turnserver');
 
 /** Starts coturn on `address` and returns its HOST:PORT. */
 export async function startCoturnAt(scope: Scope, address: string): Promise<string> {
-  const reservation = createServer();
-  await new Promise<void>((resolve) => reservation.listen(0, address, resolve));
-  const { port } = reservation.address() as AddressInfo;
-  await new Promise((resolve) => reservation.close(resolve));
+  // The browsers of other tests hold hundreds of UDP ports, and coturn retries an occupied one for a minute.
+  const reservation = createSocket('udp4');
+  await new Promise<void>((resolve) => reservation.bind(0, address, resolve));
+  const { port } = reservation.address();
+  await new Promise<void>((resolve) => reservation.close(resolve));
   const directory = createTemporaryDirectory();
   const coturn = startProcess(scope, turnserverPath ?? 'turnserver', [
     ...['-n', '--no-cli', '--no-tls', '--no-dtls', '--no-tcp', '--relay-threads=1', '--log-file=stdout'],
